@@ -128,6 +128,17 @@ Each has a page that says how it showed, its cause, the fix, the test and the co
 - [A refused upload lost the payments that had come down a pipe](bug-piped-payments-lost.md)
 - [A bad bit in etcd's own records kept the ledger down, or had a sound member replaced](bug-bad-bit-in-etcds-own-records.md)
 - [A guard could delete a copy whose database had just come from the leader](bug-leaders-database-did-not-count.md)
+- [A late copy of an operator's command undid a later one](bug-late-copy-undid-a-change.md)
+- [Adding a removed queue again deleted its outcomes](bug-queue-that-was-added-again-was-pruned.md)
+- [The ids that a restore had skipped pushed real outcomes out of a pruned ledger](bug-skipped-ids-pruned-real-outcomes.md)
+- [The next `pack` destroyed the only copy of a proven batch's blobs](bug-next-pack-destroyed-blobs.md)
+- [Packing an undone batch again emptied the file of left-over payments](bug-repack-destroyed-left-over.md)
+- [A packer that was killed at its seal lost the earlier left-over payments](bug-killed-pack-lost-left-over.md)
+- [A copy that a restore had erased stood for a whole one, which was deleted](bug-erased-copy-stood-for-a-whole-one.md)
+- [A bad bit in etcd's applied index could skip an acknowledged write](bug-applied-index-skipped-a-write.md)
+- [One bad bit in the leader could lose idempotency keys as it packed them](bug-bad-bit-in-a-pack.md)
+- [One bad bit in the leader, in a write that was on its way, lost an acknowledged batch](bug-bad-bit-on-the-way-to-the-ledger.md)
+- [A queue that was added again did not come back with its keys](bug-queue-that-was-added-again-lost-its-keys.md)
 
 ### Forgeries
 
@@ -140,6 +151,7 @@ Each has a page that says how it showed, its cause, the fix, the test and the co
 - [`ceremony check` passed a destroyed table](bug-ceremony-check-on-old-notes.md)
 - [A ledger in use took a forged manifest](bug-forged-manifest.md)
 - [A single-party setup's time depended on its secrets](bug-setup-time.md)
+- [`tutti audit` said that a contract held the key, without asking it](bug-audit-vouched-for-an-unasked-contract.md)
 
 ### Wrong answers
 
@@ -174,6 +186,21 @@ Each has a page that says how it showed, its cause, the fix, the test and the co
 - [A fleet's folder, and a fleet's settings, guessed the keys](bug-a-fleets-folder-guessed-its-keys.md)
 - [`tutti verify` rejected receipts that the frozen verifier accepts](bug-verify-rejected-odd-json.md)
 - [In a cluster of one worker, a worker that had been replaced still confirmed a crash](bug-replaced-worker-confirmed-a-crash.md)
+- [Workers did not halt a replicated ledger that had gone back to before a restore](bug-snapshot-from-before-a-restore.md)
+- [A worker that came late did not halt a replicated ledger that had been made in the place of its own](bug-late-worker-let-a-new-ledger-pass.md)
+- [The sequencer proved an open file that was not the block](bug-sequencer-proved-a-stale-open-block.md)
+- [The sequencer rewound another rollup's chain](bug-sequencer-took-over-a-chain.md)
+- [A second `ceremony accept` called an accepted upload damaged or false](bug-second-accept-called-the-upload-false.md)
+- [A valid upload got 400 for a crash that was not its own](bug-signals-from-outside-refused-a-batch.md)
+- [The repeat of a saved batch got 413](bug-repeat-was-too-large.md)
+- [Uploads got their ids in another order than they ended in](bug-ids-out-of-order.md)
+- [A fleet's settings meant the first keys for ever](bug-settings-meant-the-first-keys.md)
+- [After a restore, a cancel succeeded for a batch whose proof was published](bug-cancel-after-a-restore.md)
+- [A halted ledger gave an id for a repeated upload](bug-halted-ledger-answered-a-repeat.md)
+- [A restore or a backup took a member's folder for an embedded ledger](bug-restore-into-a-members-folder.md)
+- [One crash of an executor had a batch saved under the old keys](bug-one-crash-chose-the-old-keys.md)
+- [An upload that had been saved got 408](bug-saved-upload-got-408.md)
+- [The sequencer still rewound a rollup that was in step with it](bug-sequencer-took-over-a-chain-in-step.md)
 
 ### Who gets in, and what they can do
 
@@ -193,6 +220,9 @@ Each has a page that says how it showed, its cause, the fix, the test and the co
 - [The dashboard sent a new token to an old thief's address](bug-dashboard-sent-token-to-thief.md)
 - [A web page of another origin could POST with a token](bug-web-page-posted-with-token.md)
 - [Anyone on the machine could read the high-water mark](bug-mark-is-readable-by-all.md)
+- [Workers went on serving a stolen coordinator after a rotation](bug-rotation-left-a-thiefs-links-open.md)
+- [A list of tokens that was cut short gave a token another queue](bug-cut-token-list-opened-another-queue.md)
+- [A client's batch could pass for the header of a member's database](bug-batch-passed-for-a-header.md)
 
 ### Crashes and hangs
 
@@ -235,6 +265,27 @@ Each has a page that says how it showed, its cause, the fix, the test and the co
 - [systemd stopped a daemon along with its executor](bug-systemd-stopped-a-daemon-with-its-executor.md)
 - [One queue's endless witness got another queue's batches refused](bug-long-tries-got-other-queues-refused.md)
 - [Copies of each call swamped a ledger that was merely slow](bug-copies-swamped-a-slow-ledger.md)
+- [Elections never ended if the backlog took long to read](bug-elections-never-ended.md)
+- [On a slow link, a client never saved its batch](bug-upload-starved-itself.md)
+- [After a member had moved, the restart of another stopped the cluster](bug-moved-member-stopped-the-reads.md)
+- [After a worker was revoked, `tutti up` never resumed its cluster](bug-up-waited-for-a-revoked-worker.md)
+- [A guard never started an etcd that was in a relative entry of its PATH](bug-etcd-on-a-relative-path.md)
+- [Each restart could keep another damaged copy, until the disk was full](bug-damaged-copies-filled-the-disk.md)
+- [A ledger that was not pruned outgrew its members' memory](bug-kept-outcomes-outgrew-the-memory.md)
+- [On Kubernetes, an executor that ate memory took its whole container with it](bug-container-was-killed-with-its-executor.md)
+- [A worker's old orders for a proven batch kept it from every other batch](bug-old-orders-held-a-workers-memory.md)
+- [After one long pause, an endless witness could keep a worker for an hour](bug-one-pause-gave-a-witness-an-hour.md)
+- [An executor that was stopped while it was idle held a large upload for 40 s](bug-stopped-executor-held-an-upload.md)
+- [A set of keys that a worker could not open kept the next one out](bug-unopened-set-kept-its-memory.md)
+- [A running member's damaged file passed its scrubs, and ended each member that copied it](bug-misfiled-record-was-copied.md)
+- [`tutti ledger recover` gave up on one slow guard](bug-recover-gave-up-on-a-slow-guard.md)
+- [No coordinator started after a restore with no backup, once the first keys were deleted](bug-restore-needed-deleted-keys.md)
+- [A ledger that was full by its entries could stay full, however it was pruned](bug-pruning-made-no-room.md)
+- [Uploads that came at once overfilled etcd, and nobody could lead again](bug-uploads-at-once-overfilled-etcd.md)
+- [A standby's mark halted a sound ledger after a restore with no backup](bug-standby-signed-in-the-old-ledgers-name.md)
+- [A standby gave no answer to an upload whose splits took over a minute](bug-standby-gave-up-a-slow-split.md)
+- [On a slow link, a client broke off a sealed upload that was moving](bug-sealed-upload-was-taken-for-silence.md)
+- [`tutti outcomes` could not read a long page over a slow link](bug-slow-answer-was-broken-off.md)
 
 ### Other broken promises
 
@@ -256,11 +307,20 @@ Each has a page that says how it showed, its cause, the fix, the test and the co
 - [During a long upload, the status counted a frozen worker for minutes](bug-status-counted-a-frozen-worker.md)
 - [A batch was refused in the moment that a new leader's last worker joined](bug-refused-as-the-last-worker-joined.md)
 - [On a disk that another program had filled, the status said only to wait](bug-full-disk-said-to-wait.md)
+- [A new leader forgot that an operator had drained a worker](bug-drain-was-forgotten.md)
+- [`rewind` could not take the state forward after the first `pack`](bug-first-pack-could-not-go-forward.md)
+- [An upload with no whole input yet had workers probed at a fixed rate](bug-upload-with-no-input-was-probed-as-idle.md)
+- [A worker took two sets of keys that fitted only without their executors](bug-sets-fitted-without-their-executors.md)
+- [`prune` left an undone batch's payments for ever](bug-prune-left-undone-payments.md)
+- [The benchmark's `node stop` left the workers' marks](bug-benchmark-kept-the-marks.md)
+- [An upload that a proxy cut short was not sent again](bug-broken-upload-was-final.md)
 
 ### The tests
 
 - [Five of the leader's defences could be removed, and no test failed](bug-five-defences-had-no-test.md)
 - [Tests failed on a busy machine, with nothing wrong](bug-tests-that-failed-by-chance.md)
+- [The test of a rolling restart would have passed a handover that is sometimes slow](bug-restart-test-excused-a-slow-handover.md)
+- [A test's cluster could lose its ports while it was stopped](bug-tests-lost-a-stopped-clusters-ports.md)
 
 ## Reading a page
 

@@ -15,3 +15,5 @@ cannot be opened does not make it do so, since that would harm the other queues.
 
 **Cost.** A coordinator keeps one more body in memory for each set of keys. Until it has saved or loaded a batch with those keys, one that crashes its
 split gets 503 and not 400, after two tries.
+
+**Found by** the developers, while they fixed other bugs and tried to break the fixes.

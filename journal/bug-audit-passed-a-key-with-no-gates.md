@@ -22,3 +22,5 @@ refused as well. See [the ceremony's page](ceremony.md#what-we-got-wrong).
 ## Cost
 
 None.
+
+**Found by** an outside review of `12fda12`.

@@ -28,3 +28,5 @@ pass the check. The disk from that trial passes the old guard, and the new one n
 ## Cost
 
 None.
+
+**Found by** the developers, in a trial of `harness/bits.py`.

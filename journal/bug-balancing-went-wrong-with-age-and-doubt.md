@@ -24,3 +24,5 @@ other slices count only beyond the fleet's median, so a few liars are still avoi
 ## Cost
 
 None.
+
+**Found by** an outside review of `12fda12`.

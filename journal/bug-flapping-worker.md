@@ -21,3 +21,5 @@ The leader counts how often a worker abandons each run, and quarantines and name
 ## Cost
 
 None for a sound worker. One that flaps can do so nine times again after each quarantine, and under each new leader.
+
+**Found by** an outside review of `12fda12`.

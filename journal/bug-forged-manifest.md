@@ -22,3 +22,5 @@ warning goes by the verifying key itself.
 ## Cost
 
 One more small file on each coordinator.
+
+**Found by** an outside review of `12fda12`.

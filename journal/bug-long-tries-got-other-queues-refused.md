@@ -14,3 +14,5 @@ as hung, so other batches' work and keys move away from it.
 
 **Cost.** A worker that really hangs in that time is counted until it is over: 46 s for the first long try, and an hour for the
 longest. Meanwhile the status can show fewer workers alive than needed, for a queue that admits.
+
+**Found by** the developers, in a run of the harness.

@@ -17,3 +17,5 @@ Such an outcome has `"lost": true`. Its state stays `failed`, since the API only
 
 ## Cost
 One more field in the API.
+
+**Found by** an outside review of `12fda12`.

@@ -22,3 +22,5 @@ goes on with the others. The status says how much `--memory` is needed.
 ## Cost
 
 The workers' protocol.
+
+**Found by** an outside review of `12fda12`.

@@ -11,3 +11,5 @@ expected, and too few alive. A batch that was already held stayed so, but one th
 **Test.** `a_late_worker_is_still_connecting_until_it_has_answered_its_first_probe`, in `crates/scheduler/tests/admission.rs`.
 
 **Cost.** If that worker has died, a batch in the next 10 s is held for 3 s before it is refused.
+
+**Found by** the developers, in a run of the tests on a busy machine.

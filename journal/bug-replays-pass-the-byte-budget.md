@@ -41,3 +41,5 @@ What is bounded is [the replays for each wrong worker](bug-all-holders-of-a-slic
 
 In `simulator/tests/recovery.rs`, `wrong_replies_take_no_worker_past_its_byte_budget` is expected to fail.
 `one_wrong_worker_takes_no_other_past_its_byte_budget` and `a_proof_that_stalls_for_a_quarter_of_an_hour_keeps_to_the_byte_budget` pass.
+
+**Found by** the developers, in the simulator, after an outside review had shown that its check was waived.

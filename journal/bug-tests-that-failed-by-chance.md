@@ -33,3 +33,5 @@ Nine of the guard's fault tests later failed in one run, at a load of over 400 o
 **Test.** Those above, repeated on a crowded machine.
 
 **Cost.** None.
+
+**Found by** CI, an outside review of `12fda12`, and the developers.

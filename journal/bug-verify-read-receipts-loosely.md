@@ -9,3 +9,5 @@
 **Test.** `the_fields_beside_the_statement_are_read_as_the_frozen_verifier_reads_them`.
 
 **Cost.** None. That left `tutti verify` [the stricter on odd JSON](bug-verify-rejected-odd-json.md).
+
+**Found by** an outside review of `12fda12`.

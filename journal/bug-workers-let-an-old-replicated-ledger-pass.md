@@ -15,3 +15,5 @@ Such a mark does not show a lost change that gave out no id, nor a ledger that h
 `signed_last_ids_halt_a_ledger_in_use_that_has_gone_back_and_no_other`, in `crates/ledger/tests/rollback.rs`.
 
 **Cost.** A mark is about 50 bytes longer, and after a restore also has that restore's ids. It is sent no more often.
+
+**Found by** the developers, while they fixed other bugs and tried to break the fixes.
