@@ -201,6 +201,7 @@ Each has a page that says how it showed, its cause, the fix, the test and the co
 - [One crash of an executor had a batch saved under the old keys](bug-one-crash-chose-the-old-keys.md)
 - [An upload that had been saved got 408](bug-saved-upload-got-408.md)
 - [The sequencer still rewound a rollup that was in step with it](bug-sequencer-took-over-a-chain-in-step.md)
+- [Workers do not halt a replicated ledger that has gone back and then grown past their marks](bug-ledger-grew-past-a-workers-mark.md)
 
 ### Who gets in, and what they can do
 
@@ -286,6 +287,7 @@ Each has a page that says how it showed, its cause, the fix, the test and the co
 - [A standby gave no answer to an upload whose splits took over a minute](bug-standby-gave-up-a-slow-split.md)
 - [On a slow link, a client broke off a sealed upload that was moving](bug-sealed-upload-was-taken-for-silence.md)
 - [`tutti outcomes` could not read a long page over a slow link](bug-slow-answer-was-broken-off.md)
+- [A paused coordinator holds the workers to a ledger that has been replaced](bug-paused-coordinator-holds-the-workers.md)
 
 ### Other broken promises
 

@@ -412,6 +412,40 @@ async fn signed_last_ids_halt_a_ledger_from_before_a_restore_that_has_given_out_
     }
 }
 
+#[tokio::test]
+#[should_panic(expected = "known issue: a ledger that has grown past a worker's mark is not halted")]
+async fn signed_last_ids_halt_a_ledger_that_has_gone_back_and_grown_past_them() {
+    let rig = Rig::new().await;
+    assert_eq!(accept(&rig.forgetful(), 2).await, Accepted::New(2));
+    let mark = last_ids_signer(&rig.forgetful()).await.next(None).await;
+    rig.go_back();
+    assert_halted_after_reuse(&rig, &mark).await;
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue: a ledger that has grown past a worker's mark is not halted")]
+async fn signed_last_ids_halt_a_ledger_from_before_a_restore_that_has_grown_past_them() {
+    let rig = Rig::new().await;
+    let backup = rig.dir.path().join("backup");
+    rig.forgetful().backup(&backup).await.unwrap();
+    rig.replace(Vec::new());
+    rig.restore(Some(&backup), 1).await.unwrap();
+    assert_eq!(accept(&rig.forgetful(), 2).await, Accepted::New(2));
+    let mark = last_ids_signer(&rig.forgetful()).await.next(None).await;
+    rig.go_back();
+    assert_halted_after_reuse(&rig, &mark).await;
+}
+
+/// Coordinators that remember nothing give out id 2 again, and then id 3. Only then does a worker bring its `mark` of id 2.
+async fn assert_halted_after_reuse(rig: &Rig, mark: &Bytes) {
+    for id in 2..=3 {
+        assert_eq!(accept(&rig.forgetful(), 10 + id).await, Accepted::New(id));
+    }
+    let answer = last_ids_signer(&rig.forgetful()).await.check(mark).await;
+    assert!(answer.is_err(), "known issue: a ledger that has grown past a worker's mark is not halted");
+    assert_halted(answer, "", 3);
+}
+
 /// Until then only the original's mark would halt an old copy of the original.
 #[tokio::test(start_paused = true)]
 async fn a_restored_ledger_replaces_no_signed_last_ids_until_it_has_given_out_an_id() {

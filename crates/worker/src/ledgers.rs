@@ -187,6 +187,19 @@ mod tests {
         assert_eq!(served(&ledgers), "b");
     }
 
+    /// A restore with no backup gives the ledger a new id. "c" is paused, so it says nothing, and its link stays open.
+    #[test]
+    #[should_panic(expected = "known issue: a paused coordinator holds the workers to the old ledger")]
+    fn a_paused_coordinator_does_not_hold_workers_to_a_ledger_that_was_replaced() {
+        let restored = LedgerIdentity { restore_epoch: 9, ..replicated(2) };
+        let mut ledgers = linked_to([replicated(1); 3]);
+        for address in ["a", "b"] {
+            ledgers.note_ledger(address, restored);
+        }
+        assert_ne!(served(&ledgers), "c", "known issue: a paused coordinator holds the workers to the old ledger");
+        assert_eq!(served(&ledgers), "ab");
+    }
+
     #[test]
     fn a_conflict_is_told_once_on_each_link_and_so_is_its_end() {
         let mut ledgers = linked_to([embedded(1), replicated(2), replicated(2)]);
