@@ -139,6 +139,7 @@ Each has a page that says how it showed, its cause, the fix, the test and the co
 - [One bad bit in the leader could lose idempotency keys as it packed them](bug-bad-bit-in-a-pack.md)
 - [One bad bit in the leader, in a write that was on its way, lost an acknowledged batch](bug-bad-bit-on-the-way-to-the-ledger.md)
 - [A queue that was added again did not come back with its keys](bug-queue-that-was-added-again-lost-its-keys.md)
+- [`circom pack --left-over` can lose a left-over step](bug-packers-lose-a-left-over-step.md)
 
 ### Forgeries
 

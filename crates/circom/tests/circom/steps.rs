@@ -1,7 +1,7 @@
 //! Step circuits: what a batch claims, and what is refused with which words.
 
-use std::io::Write;
-use std::path::PathBuf;
+use std::io::{Cursor, Read, Write};
+use std::path::{Path, PathBuf};
 use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
@@ -102,7 +102,7 @@ fn steps_may_follow_one_another_in_a_pipe() {
     let lines = format!("{{\"step_in\": [100]}}{}", format!("\n{}", inputs["steps"][0]).repeat(5));
     for json in [lines, inputs.to_string()] {
         let mut written = Vec::new();
-        let batch = PURSE.stream_steps(std::io::Cursor::new(json.clone()), &mut written, None, LIMITS).unwrap();
+        let batch = PURSE.stream_steps(Cursor::new(json.clone()), &mut written, None, LIMITS).unwrap();
         assert_eq!(batch, pack(&inputs).unwrap());
         assert_eq!(batch, written);
         assert_eq!(batch, PURSE.pack_steps(json.as_bytes(), LIMITS).unwrap());
@@ -184,7 +184,7 @@ fn a_batch_that_cannot_be_sealed_leaves_the_last_ones_left_over_steps_in_their_f
     /// A reader that goes away just before the seal, which is when the left-over steps are written. With `kills`, the
     /// packer does not get to clean up.
     struct GoneAtTheSeal<'a> {
-        left_over: &'a std::path::Path,
+        left_over: &'a Path,
         earlier: &'a str,
         kills: bool,
     }
@@ -204,8 +204,7 @@ fn a_batch_that_cannot_be_sealed_leaves_the_last_ones_left_over_steps_in_their_f
     let (left_over, earlier) = (&dir.path().join("left-over"), &format!("{}\n", inputs(100, 1)["steps"][0]));
     std::fs::write(left_over, earlier).unwrap();
     let pack = |kills: bool| {
-        let (steps, out) =
-            (std::io::Cursor::new(inputs(100, 1).to_string()), GoneAtTheSeal { left_over, earlier, kills });
+        let (steps, out) = (Cursor::new(inputs(100, 1).to_string()), GoneAtTheSeal { left_over, earlier, kills });
         PURSE.stream_steps(steps, out, Some(Filling { timer: None, left_over }), LIMITS)
     };
     assert!(pack(false).unwrap_err().to_string().contains("broken pipe"));
@@ -361,13 +360,66 @@ fn left_over_steps_replace_only_steps_that_have_come_again() {
     let (filling, json) = (Filling { timer: None, left_over: &dir.path().join("file") }, inputs(100, 1).to_string());
     let replaces = |text: &str| {
         std::fs::write(filling.left_over, text).unwrap();
-        let packed = PURSE.stream_steps(std::io::Cursor::new(json.clone()), Vec::new(), Some(filling), LIMITS);
+        let packed = PURSE.stream_steps(Cursor::new(json.clone()), Vec::new(), Some(filling), LIMITS);
         assert_eq!(std::fs::read_to_string(filling.left_over).unwrap(), if packed.is_ok() { "" } else { text });
         packed.is_ok()
     };
     let step = format!("{}\n", inputs(100, 1)["steps"][0]);
     assert_eq!([&json, "0x1234\n", "{\"spin\": 3}\n", &step.repeat(2)].map(replaces), [false; 4]);
     assert!(replaces(&step));
+}
+
+fn pack_leaving_over(json: impl Read + Send + 'static, left_over: &Path) -> Result<Bytes, PackError> {
+    PURSE.stream_steps(json, Vec::new(), Some(Filling { timer: None, left_over }), LIMITS)
+}
+
+fn piped(balance: u32, steps: u32) -> Cursor<String> {
+    Cursor::new(inputs(balance, steps as usize).to_string())
+}
+
+fn count_lines(path: &Path) -> usize {
+    std::fs::read_to_string(path).unwrap().lines().count()
+}
+
+#[test]
+#[should_panic(expected = "known issue: the other packer's left-over step is lost")]
+fn packers_that_overlap_lose_no_left_over_step() {
+    /// A pipe that says when the packer first waits for it, which is after the packer has read its left-over file.
+    struct Awaited(std::io::PipeReader, std::sync::mpsc::Sender<()>);
+    impl Read for Awaited {
+        fn read(&mut self, bytes: &mut [u8]) -> std::io::Result<usize> {
+            let _ = self.1.send(());
+            self.0.read(bytes)
+        }
+    }
+    let dir = TempDir::new().unwrap();
+    let left_over = &dir.path().join("left-over");
+    std::thread::scope(|scope| {
+        let ((reader, mut writer), (tell, told)) = (std::io::pipe().unwrap(), std::sync::mpsc::channel());
+        let last_to_seal = scope.spawn(|| pack_leaving_over(Awaited(reader, tell), left_over));
+        told.recv().unwrap();
+        let is_sealed = pack_leaving_over(piped(1000, CAPACITY + 1), left_over).is_ok();
+        assert!(!is_sealed || count_lines(left_over) == 1);
+
+        write!(writer, "{}", inputs(910, 0)).unwrap();
+        write!(writer, "{}", changed(inputs(910, 1)["steps"][0].take(), |step| step["spin"] = json!(2))).unwrap();
+        drop(writer);
+        let _ = last_to_seal.join().unwrap(); // Either packer may refuse.
+        assert!(!is_sealed || count_lines(left_over) == 1, "known issue: the other packer's left-over step is lost");
+    });
+}
+
+#[test]
+#[should_panic(expected = "known issue: an earlier batch's step passes for the left-over one")]
+fn an_earlier_batch_that_is_packed_again_loses_no_left_over_step() {
+    let dir = TempDir::new().unwrap();
+    let left_over = &dir.path().join("left-over");
+    pack_leaving_over(piped(1000, CAPACITY), left_over).unwrap();
+    pack_leaving_over(piped(910, CAPACITY + 1), left_over).unwrap();
+    assert_eq!(count_lines(left_over), 1);
+
+    let _ = pack_leaving_over(piped(1000, CAPACITY), left_over); // It may refuse.
+    assert_eq!(count_lines(left_over), 1, "known issue: an earlier batch's step passes for the left-over one");
 }
 
 #[test]
