@@ -246,3 +246,20 @@ fn an_accept_can_be_run_again_after_the_next_contribution() {
     assert!(run("accept c upload").contains("Nothing was added"));
     assert!(run("check c").contains("Ben"));
 }
+
+#[test]
+#[should_panic(expected = "known issue: an upload that was cut short passes")]
+fn an_upload_that_lacks_its_last_record_gets_an_error() {
+    let dir = Folder::new();
+    let command = |args: &str| tutti(dir.path(), &format!("ceremony {args}"));
+    let run = |args: &str| succeeds(&mut command(args));
+    run("new c --curve bn254 --slices 2 --rows-log2 4");
+    run("contribute c --name Ada --allow-swap");
+    run("contribute c --name Ben --out upload --allow-swap");
+    let records = dir.path().join("upload/chain").read_dir().unwrap();
+    std::fs::remove_file(records.map(|record| record.unwrap().path()).max().unwrap()).unwrap();
+
+    let accepted = command("accept c upload").output().unwrap();
+    assert!(!run("check c").contains("Ben"));
+    assert!(!accepted.status.success(), "known issue: an upload that was cut short passes");
+}
