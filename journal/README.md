@@ -203,7 +203,7 @@ Each has a page that says how it showed, its cause, the fix, the test and the co
 - [An upload that had been saved got 408](bug-saved-upload-got-408.md)
 - [The sequencer still rewound a rollup that was in step with it](bug-sequencer-took-over-a-chain-in-step.md)
 - [Workers do not halt a replicated ledger that has gone back and then grown past their marks](bug-ledger-grew-past-a-workers-mark.md)
-- [`ceremony accept` succeeds for an upload that lacks its last record](bug-accept-passes-a-cut-upload.md)
+- [`ceremony accept` succeeded for an upload that lacked its last record](bug-accept-passes-a-cut-upload.md)
 
 ### Who gets in, and what they can do
 
@@ -290,7 +290,7 @@ Each has a page that says how it showed, its cause, the fix, the test and the co
 - [On a slow link, a client broke off a sealed upload that was moving](bug-sealed-upload-was-taken-for-silence.md)
 - [`tutti outcomes` could not read a long page over a slow link](bug-slow-answer-was-broken-off.md)
 - [A paused coordinator holds the workers to a ledger that has been replaced](bug-paused-coordinator-holds-the-workers.md)
-- [A queue comes back with keys that are no longer in its folder](bug-queue-comes-back-with-replaced-keys.md)
+- [A queue came back with keys that were no longer in its folder](bug-queue-comes-back-with-replaced-keys.md)
 - [The sequencer exits at every start if the id of its last receipt is pruned](bug-sequencer-stops-at-a-pruned-id.md)
 
 ### Other broken promises

@@ -1,6 +1,4 @@
-# `ceremony accept` succeeds for an upload that lacks its last record
-
-**This is still open.**
+# `ceremony accept` succeeded for an upload that lacked its last record
 
 **How it showed.** An upload had its contributor's table, but not his record, which is written last. `accept` exited with 0, and said that the
 ceremony had all of the upload's contributions already. He was not in the ceremony.
@@ -8,11 +6,13 @@ ceremony had all of the upload's contributions already. He was not in the ceremo
 **Cause.** It came with [the fix that lets an accept be run again](bug-second-accept-called-the-upload-false.md). That looks only at the upload's chain, and
 one that lacks its last record is a part of the ceremony's.
 
-**Fix.** None yet, and none was tried. A true repeat has the table of its own last record, which should tell the two apart.
+**Fix.** A true repeat has the table of its own last record, so `accept` now demands that.
 
-A repeat that overlaps the accept of the next upload can also say that an accepted upload was not, since the other has deleted the table that it checks.
+Still open: a repeat that overlaps the accept of the next upload can also say that an accepted upload was not, since the other has deleted the table that it checks.
 The ceremony stays sound. No test shows that.
 
-**Test.** `an_upload_that_lacks_its_last_record_gets_an_error`, in `end_to_end/ceremony.rs`, is expected to fail.
+**Test.** `an_upload_that_lacks_its_last_record_gets_an_error`, in `end_to_end/ceremony.rs`.
+
+**Cost.** A repeat needs the upload's table, and not only its records.
 
 **Found by** a tester of the clients.

@@ -1,15 +1,15 @@
-# A queue comes back with keys that are no longer in its folder
-
-**This is still open.**
+# A queue came back with keys that were no longer in its folder
 
 **How it showed.** A queue's folder had keys A, then B, and then A again, and the queue was removed and added each time. The last `queue add` put B into
 service, and waited for workers that could not fetch it. Batches for A got 422.
 
-**Cause.** It came with [the fix that brings a queue back with its keys](bug-queue-that-was-added-again-lost-its-keys.md). `open_own_keys` takes any keys that the
-queue has ever had for ones that it was switched from, even if its current set is named by this very folder.
+**Cause.** It came with [the fix that brings a queue back with its keys](bug-queue-that-was-added-again-lost-its-keys.md). `open_own_keys` took any keys that the
+queue had ever had for ones that it was switched from, even if its current set was named by this very folder.
 
-**Fix.** None yet, and none was tried.
+**Fix.** If the current set came from that folder, the folder's keys now take its place.
 
-**Test.** None yet.
+**Test.** `a_queue_that_is_added_again_follows_its_folder_back_to_earlier_keys`, in `end_to_end/changing_keys.rs`.
+
+**Cost.** None.
 
 **Found by** a tester of the clients.

@@ -83,6 +83,11 @@ impl<C: Curve> Ceremony<C> {
         Table::open(self.store.within(TABLES).within(self.table_name()), &self.chain)
     }
 
+    /// Fails unless the store has the last contribution's table. An upload that lacks its last record has another's.
+    pub fn check_has_table(&self) -> Result<(), Error> {
+        self.table().map(drop)
+    }
+
     /// Makes this ceremony what its store holds: copies the checked table there, and then the records that it lacks.
     /// Until the last record is in, the store's ceremony is as it was. A second call carries on where the first ended.
     ///

@@ -83,13 +83,15 @@ pub(super) async fn add(call: Call, leader: Leading) -> Answer<Json<Fit>> {
     Ok(Json(fit))
 }
 
-/// Opens the keys in the folder that has the queue's name, unless the queue has changed from those to others.
+/// Opens the keys in the folder that has the queue's name, unless the queue has changed from those to another folder's.
 async fn open_own_keys(node: &Node, queue: &str, earlier: Option<&QueueRecord>) -> Answer<Arc<OpenKeys>> {
     let folder = if queue == DEFAULT_QUEUE { FIRST_KEYS } else { queue };
     let manifest = manifest_in(node, folder).await?;
     let sets = earlier.map(|record| &record.sets).filter(|sets| sets.all.iter().any(|set| set.manifest == manifest));
     match sets.map(|sets| &sets[sets.current]) {
-        Some(current) if current.manifest != manifest => open(node, &current.name, current.manifest).await,
+        Some(current) if current.manifest != manifest && current.name != folder => {
+            open(node, &current.name, current.manifest).await
+        }
         _ => open(node, folder, manifest).await,
     }
 }

@@ -162,6 +162,7 @@ impl Command {
                     let upload = Ceremony::open(Store::open(&upload)?)?;
                     // An earlier run may have been killed just after it had added the record, and others may have followed.
                     if ceremony.chain().as_bytes().starts_with(upload.chain().as_bytes()) {
+                        upload.check_has_table()?;
                         let done = "Nothing was added: the ceremony has all of the upload's contributions already.";
                         return check.run(ceremony.chain(), done, |work, runner| {
                             ceremony.check(work, runner).map(|()| ceremony.discard_old_tables())

@@ -248,7 +248,6 @@ fn an_accept_can_be_run_again_after_the_next_contribution() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: an upload that was cut short passes")]
 fn an_upload_that_lacks_its_last_record_gets_an_error() {
     let dir = Folder::new();
     let command = |args: &str| tutti(dir.path(), &format!("ceremony {args}"));
@@ -261,5 +260,5 @@ fn an_upload_that_lacks_its_last_record_gets_an_error() {
 
     let accepted = command("accept c upload").output().unwrap();
     assert!(!run("check c").contains("Ben"));
-    assert!(!accepted.status.success(), "known issue: an upload that was cut short passes");
+    assert!(!accepted.status.success(), "an upload that was cut short has passed");
 }

@@ -7,7 +7,7 @@ use bytes::Bytes;
 use revm::primitives::Address;
 use rustix::process::Signal;
 use tutti_client::api::KeyRole;
-use tutti_client::{Client, Error, State};
+use tutti_client::{Client, Error, QueueSettings, State};
 
 use crate::keys::real_keys;
 use crate::on_chain::{Chain, InvalidProof, SpecId, compile, deploy_verifier_for, receipt, settleCall, unhex};
@@ -370,6 +370,28 @@ async fn a_queue_that_is_added_again_has_the_keys_that_it_had() {
         let sets = cluster.client.key_sets().await.unwrap().sets;
         assert_eq!(Vec::from_iter(sets.iter().map(|set| set.role)), [role_of_first, KeyRole::Current]);
     }
+}
+
+#[tokio::test]
+async fn a_queue_that_is_added_again_follows_its_folder_back_to_earlier_keys() {
+    let cluster = Cluster::start(&format!("{TINY} --workers 1")).await;
+    let (store, inkwell) = (cluster.dir().join("keys"), cluster.client.clone().for_queue("inkwell"));
+    let flags = "--curve bn254 --insecure-test-keys --circuit random --slices 2 --rows-log2";
+    for rows_log2 in [8, 9] {
+        succeeds(&mut cluster.tutti(&format!("setup --keys keys/rows-{rows_log2} {flags} {rows_log2}")));
+    }
+    let settings = QueueSettings { background: Some(true), force: true, ..QueueSettings::default() };
+    let mut served = Vec::new();
+    for folder in ["rows-8", "rows-9", "rows-8"] {
+        std::fs::rename(store.join(folder), store.join("inkwell")).unwrap();
+        cluster.client.add_queue("inkwell", &settings).await.unwrap();
+        let sets = inkwell.key_sets().await.unwrap().sets;
+        served.push(sets.into_iter().find(|set| set.role == KeyRole::Current).unwrap().key);
+        cluster.client.remove_queue("inkwell").await.unwrap();
+        std::fs::rename(store.join("inkwell"), store.join(folder)).unwrap();
+    }
+    assert_ne!(served[1], served[0]);
+    assert_eq!(served[2], served[0]);
 }
 
 /// With no batch under the new keys, the last outcome is under the old ones, which have left the workers' disks.
