@@ -14,6 +14,8 @@ with which to refuse it. That is a known issue.
 **Test.** `a_body_that_is_damaged_on_its_way_gets_no_id` and `a_record_that_is_damaged_on_its_way_is_saved_again`, in `crates/ledger/tests/saving.rs`.
 
 **Cost.** A body crosses the network twice, and is hashed once more, before its 202. Each change waits for one more round trip, of about six reads at once.
-We have not measured the time.
+
+On one busy host, with three coordinators, saving 30.7 MB took about 0.3 s longer (1.2 s became 1.6 s at the median of three noisy runs), and a small batch
+20 to 30 ms longer. Over a link of 10 Mbit/s to the members, 6.5 MB took 10.8 s and not 7.1. At 8 Mbit/s two uploads of three got 503, where both had been saved before.
 
 **Found by** a tester of the fix for a bad bit in a pack, on a lead from its author.
