@@ -119,11 +119,7 @@ paths:
     post:
       operationId: cancelBatch
       summary: Make a batch fail in its turn, and stop the work on it
-      description: |
-        It is safe to repeat. After 503 or no answer the batch may or may not be cancelled, so ask again.
-
-        A batch that still waits, and was saved before the ledger was restored, may have been proven after the backup. So
-        its cancel gets 409, though it is on disk: the batch gets no new proof, and fails in its turn with `lost`.
+      description: It is safe to repeat. After 503 or no answer the batch may or may not be cancelled, so ask again.
       parameters: &cancelBatchParameters
         - $ref: "#/components/parameters/Id"
       responses: &cancelBatchResponses
@@ -750,7 +746,7 @@ components:
           - string
           - 'null'
         lost:
-          description: True if a restore of the ledger has lost this batch, or what became of it. Its state is then `failed`, but it may have been proven, and a receipt that was published for it is still valid. Otherwise this is absent.
+          description: True if a restore of the ledger has lost this batch. Its state is then `failed`, but it may have been proven, and a receipt that was published for it is still valid. Otherwise this is absent.
           type: boolean
         stats:
           anyOf:

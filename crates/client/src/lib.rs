@@ -182,8 +182,7 @@ impl Client {
     }
 
     /// Makes a batch fail in its turn. Once this returns `Ok`, the batch has no proof and never will have.
-    /// A batch that is published is [`Error::Rejected`] with 409. So is one that may have been, before a restore of the
-    /// ledger. If that one still waits, it gets no new proof, and ends as [`Error::OutcomeLost`].
+    /// A batch that is published is [`Error::Rejected`] with 409.
     pub async fn cancel(&self, batch_id: u64) -> Result<(), Error> {
         let request = Request::post(&self.in_queue(&format!("batches/{batch_id}/cancel")), Bytes::new());
         self.send_expecting(&request, Acknowledgement { batch_id }).await

@@ -12,10 +12,6 @@ pub(super) async fn cancel(call: Call, leader: Leading) -> Answer<Json<Acknowled
     let (id, Call { node, queue, .. }) = (call.batch_id()?, call);
     let why_not = match leader.term.cancel(&queue, id).await {
         Ok(Cancellation::Recorded) => None,
-        Ok(Cancellation::InDoubt) => Some(
-            "waited in the backup from which the ledger was restored, and may have been proven before. It will get no \
-             new proof, and shows as lost in its turn; a receipt that was published for it is still valid",
-        ),
         // A batch that has failed gets 200 too, so that a repeated request gets the answer of the first.
         Ok(Cancellation::HasOutcome) => match node.ledger.outcome(&queue, id).await? {
             Some(json) => outcome::why_not_cancelled(&json),

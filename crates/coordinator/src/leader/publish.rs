@@ -107,16 +107,7 @@ impl Leader {
             }
         };
         self.check_queues()?; // The outcome names the keys.
-        let json = match &outcome {
-            // An invalid batch has no proof in any ledger. But the one that was lost may have had other cancels, and
-            // so another chain.
-            Outcome::Failure(failure @ (Failure::Cancelled | Failure::BreaksChain(_)))
-                if self.term.predates_restore(queue, *id) =>
-            {
-                outcome::rejected_after_restore(*id, failure)
-            }
-            _ => outcome::encode(*id, &keys.verifying_key, &outcome, &public_inputs, stats),
-        };
+        let json = outcome::encode(*id, &keys.verifying_key, &outcome, &public_inputs, stats);
         match self.term.publish(queue, *id, json, matches!(outcome, Outcome::Proof(_)), *is_late).await {
             // The scheduler hears of the cancel from the ledger, and publishes a failure instead.
             Ok(()) | Err(tutti_ledger::Error::Cancelled) => Ok(()),

@@ -143,12 +143,6 @@ impl Term {
         self.run(|writer| async move { writer.cancel(queue, id).await }).await
     }
 
-    /// Whether this id was given out before the ledger was last restored. If its batch waited in the backup, the
-    /// ledger that was lost may have published a proof of it.
-    pub fn predates_restore(&self, queue: &str, id: BatchId) -> bool {
-        self.writer.predates_restore(queue, id)
-    }
-
     /// Has a waiting batch's record name the states that `link` does, and says whether it named others, as it does if
     /// memory was damaged while the batch was being saved. It writes only then, and reports no [`Change`].
     pub async fn correct_link(&self, queue: &str, id: BatchId, link: StateTransition) -> Result<bool, Error> {

@@ -18,8 +18,6 @@ pub(super) const OUTCOME_BYTES_MAX: usize = 256 << 10;
 pub enum Cancellation {
     /// The batch waits for its turn, and its outcome will be a failure.
     Recorded,
-    /// The same, but the batch [predates a restore](crate::Term::predates_restore), so a proof of it may exist.
-    InDoubt,
     /// The batch has its outcome already, and keeps it.
     HasOutcome,
     /// The id was never given out.
@@ -93,7 +91,7 @@ impl Writer {
             self.advance_queue(&mut head, &queue, writes).await?;
             self.report(Change::Cancelled { queue: name, id });
         }
-        Ok(if self.predates_restore(&queue.record.name, id) { Cancellation::InDoubt } else { Cancellation::Recorded })
+        Ok(Cancellation::Recorded)
     }
 
     pub(super) async fn correct_link(&self, name: &str, id: BatchId, link: StateTransition) -> Result<bool, Error> {

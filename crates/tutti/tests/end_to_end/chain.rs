@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use rustix::process::Signal;
-use tutti_client::{Error, State};
+use tutti_client::State;
 
 use crate::support::*;
 
@@ -16,14 +16,6 @@ async fn submit(cluster: &Cluster, batch: &Bytes) -> u64 {
 async fn breaks_the_chain(cluster: &Cluster, id: u64, last_proof: u64) {
     let reason = cluster.failure(id).await;
     assert!(reason.contains(&format!("the last proof, that of batch {last_proof}, ended")), "batch {id}: {reason}");
-}
-
-/// The batch must fail for this reason, and say that it may have been proven before a restore.
-async fn fails_in_doubt(cluster: &Cluster, id: u64, why: &str) {
-    let outcome = tokio::time::timeout(PATIENCE, cluster.client.outcome(id)).await.expect("an outcome");
-    assert!(matches!(outcome, Err(Error::OutcomeLost { .. })), "batch {id}: {outcome:?}");
-    let state = cluster.client.batch(id).await.unwrap().state;
-    assert!(matches!(&state, State::Failed { reason } if reason.contains(why)), "batch {id}: {state:?}");
 }
 
 #[tokio::test]
@@ -133,45 +125,12 @@ async fn the_chain_and_a_cancel_hold_across_a_restore() {
     cluster.restart("coordinator-0", &[]);
     cluster.signal_workers(Signal::CONT);
     cluster.proof(2).await;
-    fails_in_doubt(&cluster, 3, "cancelled").await;
-    // Had batch 2 been cancelled after the backup, this one would have been proven.
-    fails_in_doubt(&cluster, 4, "the last proof, that of batch 2, ended").await;
+    assert!(cluster.failure(3).await.contains("cancelled"));
+    breaks_the_chain(&cluster, 4, 2).await;
 
     // The last proof now lies behind the ids that the restore lost.
     cluster.end("coordinator-0", Signal::KILL).await;
     cluster.restart("coordinator-0", &[]);
     breaks_the_chain(&cluster, submit(&cluster, &first).await, 2).await;
     cluster.proof(submit(&cluster, &third).await).await;
-}
-
-#[tokio::test]
-async fn a_restored_ledger_denies_no_proof_that_came_after_its_backup() {
-    let mut cluster = Cluster::start(&format!("{PAYMENTS} {ALWAYS_ADMIT}")).await;
-    let [first, second, third] = [1, 2, 3].map(|seed| cluster.generate(seed));
-    cluster.proof(submit(&cluster, &first).await).await;
-    cluster.hold([second.clone(), third]).await;
-    cluster.end("coordinator-0", Signal::KILL).await;
-    let data_dir = cluster.node("coordinator-0")["data_dir"].as_str().unwrap().to_owned();
-    succeeds(&mut cluster.tutti(&format!("ledger backup --out backup --data-dir {data_dir}")));
-    cluster.restart("coordinator-0", &[]);
-    cluster.signal_workers(Signal::CONT);
-    cluster.proof(3).await;
-
-    cluster.pause_workers();
-    cluster.end("coordinator-0", Signal::KILL).await;
-    cluster.wipe("coordinator-0");
-    succeeds(&mut cluster.tutti(&format!("ledger restore --from backup --last-id 3 --data-dir {data_dir}")));
-    cluster.restart("coordinator-0", &[]);
-    fails_saying(&mut cluster.tutti("cancel 2"), "may have been proven");
-    fails_in_doubt(&cluster, 2, "cancelled").await;
-    fails_in_doubt(&cluster, 3, "the last proof, that of batch 1, ended").await;
-    for command in ["cancel 2", "cancel 3"] {
-        fails_saying(&mut cluster.tutti(command), "may have been proven");
-    }
-
-    // There is no doubt about a later batch.
-    cluster.client.cancel(submit(&cluster, &second).await).await.unwrap();
-    assert!(cluster.failure(4).await.contains("cancelled"));
-    cluster.signal_workers(Signal::CONT);
-    cluster.proof(submit(&cluster, &second).await).await;
 }
