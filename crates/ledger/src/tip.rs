@@ -54,8 +54,10 @@ impl Tip {
             (_, Some(link)) if is_proof => Tip::Proof { id, end: link.end },
             (_, None) if is_proof => Tip::Free,
             (Tip::Proof { .. }, _) => self,
-            // If a failed batch ends where it starts, a batch built on it looks the same as one that replaces it, so
-            // neither is rejected.
+            // Nothing can replace a child of a failed batch from the same start, even if that child is empty.
+            (Tip::Failure { end, .. }, Some(link)) if link.end == end => Tip::Failure { id, end },
+            // If any other failed batch ends where it starts, a batch built on it looks the same as one that replaces it,
+            // so neither is rejected.
             (_, Some(link)) if link.start != link.end => Tip::Failure { id, end: link.end },
             _ => Tip::Free,
         }

@@ -139,6 +139,18 @@ fn the_children_of_a_failed_batch_fail_together_and_its_correction_does_not() {
 }
 
 #[test]
+fn an_empty_child_of_a_failed_first_batch_does_not_free_the_chain() {
+    let mut cluster = Cluster::new(Tip::Free);
+    cluster.save(link(0, 1), false, false);
+    for link in [link(1, 1), link(1, 1), link(1, 2), link(0, 3)] {
+        cluster.save(link, true, false);
+    }
+    while cluster.write_outcome() {}
+    assert_eq!(cluster.outcomes.len(), 5);
+    assert_eq!(cluster.proofs_sent_out, [15]);
+}
+
+#[test]
 fn a_batch_is_not_judged_by_a_proof_that_may_yet_be_cancelled() {
     let mut cluster = Cluster::new(PROVEN_TO_0);
     cluster.save(link(0, 1), true, false);

@@ -169,10 +169,10 @@ impl QueueHistory {
 
     fn push(&mut self, id: u64, statement: &Statement, outcome: Bytes) {
         if let Some((chain, link)) = statement.link {
-            self.unreached.remove(&chain);
+            let is_still_unreached = self.unreached.remove(&chain) == Some(link.end);
             if matches!(outcome[0], PROOF | LATE_PROOF) {
                 self.proven.insert(chain, (id, link.end));
-            } else if link.start != link.end {
+            } else if link.start != link.end || is_still_unreached {
                 self.unreached.insert(chain, link.end);
             }
         }
