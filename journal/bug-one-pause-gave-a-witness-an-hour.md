@@ -14,8 +14,6 @@ It now grows past the first step only for a try that has crashed.
 
 **Cost.** None that we have seen.
 
-**Still open.** In the seed 2384 of streams, the usual limit has grown to half a minute all the same. One worker's long try then outlasts the hold, and the other is
-given the batch's other endless slices, each with a long limit too. To withhold every other unbuilt slice while a check has crashed should help, and has not been tried.
-`a_batch_of_endless_witnesses_keeps_the_fleet_for_under_twenty_minutes` is expected to fail.
+The seed 2384 of streams showed [a third way](bug-endless-witnesses-took-turns.md).
 
 **Found by** the developers, with the simulator.

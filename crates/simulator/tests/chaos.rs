@@ -54,12 +54,10 @@ fn tries_that_were_cut_short_do_not_give_an_endless_witness_an_hour() {
     assert_eq!(failures(vec![1517, 2206], mayhem_with_crashing_checks), [""; 0]);
 }
 
-/// Two workers, and a batch most of whose witnesses never end. Its usual limit has grown to about half a minute.
+/// Two workers, and a batch most of whose witnesses never end.
 #[test]
-#[should_panic(expected = "known issue: long tries hold the fleet")]
 fn a_batch_of_endless_witnesses_keeps_the_fleet_for_under_twenty_minutes() {
-    let violation = run(&Scenario { do_checks_crash: true, ..Scenario::streams(2384) }).err();
-    assert!(violation.is_none_or(|violation| violation.promise != "P1"), "known issue: long tries hold the fleet");
+    assert_eq!(run(&Scenario { do_checks_crash: true, ..Scenario::streams(2384) }).err(), None);
 }
 
 #[test]

@@ -149,15 +149,28 @@ impl ProvingBatch {
     }
 
     /// The slices that no further worker may be given for now: those from the first invalid one on, those held back after
-    /// crashes, and those of an unsaved batch that may be invalid.
+    /// crashes, the unbuilt ones beside a slice that is on trial, and those of an unsaved batch that may be invalid.
     pub fn withheld_slices(&self, now: Duration) -> BTreeSet<SliceId> {
-        let first_invalid = self.first_invalid_slice();
+        let (first_invalid, on_trial) = (self.first_invalid_slice(), self.slices_on_trial());
         let is_withheld = |&slice: &SliceId| {
+            let has_witness = self.slices[slice as usize].has_witness();
             slice >= first_invalid
-                || self.crashes.holds_back(slice, self.slices[slice as usize].has_witness(), now)
+                || self.crashes.holds_back(slice, has_witness, now)
+                || !(has_witness || on_trial.is_empty() || on_trial.contains(&slice))
                 || self.awaits_save(slice)
         };
         (0..self.slices.len() as SliceId).filter(is_withheld).collect()
+    }
+
+    /// The unbuilt slices that have crashed on a worker and in their checks. The batch fails unless a worker builds them, so
+    /// a long try of any other slice would only keep a worker from that. An invalid batch fails without them.
+    fn slices_on_trial(&self) -> BTreeSet<SliceId> {
+        let is_on_trial = |&slice: &SliceId| {
+            matches!(self.checks.get(&Some(slice)), Some(Check::Crashed(_)))
+                && !self.slices[slice as usize].has_witness()
+                && !self.has_invalid_slice()
+        };
+        self.complaints.iter().filter(|it| it.is_crash).map(|it| it.slice).filter(is_on_trial).collect()
     }
 
     pub fn has_invalid_slice(&self) -> bool {
