@@ -184,6 +184,8 @@ impl Client {
     /// Makes a batch fail in its turn. Once this returns `Ok`, the batch has no proof and never will have.
     /// A batch that is published is [`Error::Rejected`] with 409.
     pub async fn cancel(&self, batch_id: u64) -> Result<(), Error> {
+        // A copy of a request may arrive at any time, so none is sent for an id that a later batch could get.
+        self.send_hedged(&Request::get(&self.in_queue(&format!("batches/{batch_id}")))).await?;
         let request = Request::post(&self.in_queue(&format!("batches/{batch_id}/cancel")), Bytes::new());
         self.send_expecting(&request, Acknowledgement { batch_id }).await
     }

@@ -3,7 +3,7 @@
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
-use axum::http::{HeaderMap, StatusCode};
+use axum::http::{HeaderMap, Method, StatusCode};
 use rand::{Rng, SeedableRng};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpListener;
@@ -74,7 +74,8 @@ async fn a_long_upload_that_has_stalled_is_sent_to_the_next_coordinator_with_its
         assert!(batch.len() == BATCH_BYTES && headers["content-length"] == BATCH_BYTES.to_string());
         SAVED.1
     };
-    tokio::spawn(axum::serve(listener, axum::Router::new().fallback(save)).into_future());
+    let routes = axum::Router::new().route("/readyz", axum::routing::get(async || "")).fallback(save);
+    tokio::spawn(axum::serve(listener, routes).into_future());
     assert_eq!(client(&[&paused, &healthy]).submit(vec![0; BATCH_BYTES].into(), "key").await.unwrap().batch_id, 7);
 }
 
@@ -193,6 +194,17 @@ async fn a_strangers_page_confirms_no_change() {
         assert!(client.remove_queue("queue").await.is_err());
         assert!(client.switch_keys("keys", false).await.is_err());
     }
+}
+
+/// A copy that was held up could cancel the batch that gets this id later.
+#[tokio::test]
+async fn no_cancel_is_sent_for_an_id_that_has_not_been_given_out() {
+    let (url, listener) = silent().await;
+    let answer =
+        async |method: Method| if method == Method::GET { StatusCode::NOT_FOUND } else { StatusCode::CONFLICT };
+    tokio::spawn(axum::serve(listener, axum::Router::new().fallback(answer)).into_future());
+    let refusal = client(&[&url]).cancel(7).await;
+    assert!(matches!(refusal, Err(Error::Rejected { status: 404, may_have_acted: false, .. })), "{refusal:?}");
 }
 
 #[tokio::test]
