@@ -10,6 +10,6 @@ the upload off, even after the seal, and it began again.
 **Test.** `a_sealed_upload_that_is_moving_outlasts_its_coordinators_silence`.
 
 **Cost.** A coordinator that is paused at the seal is left after the hedge delay, which for 26 MB is 3.4 s, and not after about 1 s. Before the seal, a slow
-link can still make an upload begin again, which loses its head start. After it, a link as slow as this one still carries a copy for each coordinator, so that batch still takes 180 s: that is a known issue.
+link can still make an upload begin again, which loses its head start. After it, a link as slow as this one still carried [a copy for each coordinator](bug-very-slow-upload-got-rivals.md).
 
 **Found by** a tester of the fix for [uploads on a slow link](bug-upload-starved-itself.md).

@@ -11,6 +11,6 @@ since it may be the coordinator that is slow. It is never broken off.
 **Test.** `an_upload_that_is_moving_gets_no_rival` and `an_upload_that_is_moving_is_not_timed_out`, on a paused clock.
 
 **Cost.** A coordinator that stalls in the middle of an upload is left one hedge delay after that, and not after the start. One that crawls can hold a batch
-for 40 delays: 30 s, and 4 s for each MB. What waits in the connection's buffers counts as sent, so a very slow link can still carry a copy for each coordinator.
+for 40 delays: 30 s, and 4 s for each MB. What waits in the connection's buffers counts as sent, so a very slow link still carried [a copy for each coordinator](bug-very-slow-upload-got-rivals.md).
 
 **Found by** a tester of the clients.

@@ -19,10 +19,10 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures::{StreamExt, stream::FuturesUnordered};
+use futures::{StreamExt, future::join_all, stream::FuturesUnordered};
 use reqwest::{Method, RequestBuilder, Response, StatusCode, header};
 use rustls::CertificateError;
-use tokio::time::{Instant, sleep, sleep_until};
+use tokio::time::{Instant, sleep, sleep_until, timeout_at};
 use tutti_api::{Problem, TICKET_HEADER, UPLOAD_BROKE_OFF};
 
 use crate::open::OpenBody;
@@ -35,8 +35,10 @@ pub(crate) const HEDGE_DELAY: Duration = Duration::from_millis(750);
 /// healthy link.
 const UPLOAD_BYTES_PER_S: f64 = 10e6;
 /// An attempt times out after this many hedge delays, on top of its long poll's time. One that goes on sending holds
-/// the others back for no longer than that, since it may be its coordinator that is slow.
+/// the others back for no longer than that, or than half the client's patience, since its coordinator may be what is slow.
 const ATTEMPT_HEDGE_DELAYS_MAX: u32 = 40;
+/// An upload may stand still for this many more hedge delays while its coordinator answers. Its connection may be dead.
+const STALL_HEDGE_DELAYS_MAX: u32 = 4;
 /// The pause before a coordinator that gave no hint is asked again.
 const RETRY_PAUSE: Duration = Duration::from_millis(250);
 /// The pause before a coordinator that denied the token is asked again. It reads its list of tokens this often.
@@ -143,11 +145,14 @@ impl Request {
     }
 
     fn hedge_delay(&self) -> Duration {
-        let bytes = match &self.body {
+        HEDGE_DELAY + Duration::from_secs_f64(self.bytes() as f64 / UPLOAD_BYTES_PER_S)
+    }
+
+    fn bytes(&self) -> usize {
+        match &self.body {
             Body::Whole(body) => body.len(),
             Body::Open(body) => body.bytes(),
-        };
-        HEDGE_DELAY + Duration::from_secs_f64(bytes as f64 / UPLOAD_BYTES_PER_S)
+        }
     }
 
     fn is_sealed(&self) -> bool {
@@ -282,14 +287,10 @@ impl Client {
                     tracing::warn!("still trying after {} s: {last}", sealed_at.unwrap_or(start).elapsed().as_secs());
                     next_warning = Instant::now() + WARNING_PERIOD;
                 }
-                () = sleep_until(due.map_or(start, |(at, _)| at.max(not_before))), if due.is_some() => {
-                    let held_until_max = sealed_at.unwrap_or(start) + hedge_delay() * ATTEMPT_HEDGE_DELAYS_MAX;
-                    if let Some(sent_at) = progress.values().filter_map(Progress::last_sent_at).max() {
-                        hedge_from = hedge_from.max(held_until_max.min(sent_at + hedge_delay()));
-                        if hedge_from > Instant::now() {
-                            continue;
-                        }
-                    }
+                () = async {
+                    sleep_until(due.map_or(start, |(at, _)| at.max(not_before))).await;
+                    self.wait_for_uploads(request, sealed_at.unwrap_or(start), &progress).await;
+                }, if due.is_some() => {
                     let (_, coordinator) = due.expect("the branch is enabled");
                     untried.next_if_eq(&coordinator);
                     retries.retain(|&(_, k)| k != coordinator);
@@ -299,6 +300,36 @@ impl Client {
                         next_turn = Instant::now() + hedge_delay();
                     }
                 }
+            }
+        }
+    }
+
+    /// Waits until none of the uploads in flight is moving, since another copy would share their link.
+    async fn wait_for_uploads(&self, request: &Request, sealed_at: Instant, uploads: &BTreeMap<usize, Progress>) {
+        let time_max = (request.hedge_delay() * ATTEMPT_HEDGE_DELAYS_MAX).max(self.patience / 2);
+        let stalls = uploads.iter().map(|(&to, progress)| self.until_stalled(to, request, sealed_at, progress));
+        let _ = timeout_at(sealed_at + time_max, join_all(stalls)).await;
+    }
+
+    /// A slow link takes a body in bursts, and its buffers hide the last of it. So an upload may stand still for as long
+    /// as it has been moving. Its first pause shows nothing either, but its coordinator's silence does.
+    async fn until_stalled(&self, coordinator: usize, request: &Request, sealed_at: Instant, progress: &Progress) {
+        let delay = request.hedge_delay();
+        while let Some(sent_at) = progress.last_sent_at() {
+            sleep_until(sent_at + delay.max(progress.time_sending_since(sealed_at))).await;
+            let has_moved = || progress.last_sent_at() != Some(sent_at);
+            if !has_moved() && progress.bytes_sent() < request.bytes() {
+                let too_long = async {
+                    sleep(delay * STALL_HEDGE_DELAYS_MAX).await;
+                    self.until_another_is_ready(coordinator).await;
+                };
+                tokio::select! {
+                    _ = self.until_silent(coordinator) => {}
+                    () = too_long => {}
+                }
+            }
+            if !has_moved() {
+                return;
             }
         }
     }

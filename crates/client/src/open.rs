@@ -86,9 +86,7 @@ impl Client {
         loop {
             let another_is_ready = async {
                 sleep(SILENCE_MAX).await;
-                let others = (0..self.urls.len()).filter(|&other| other != coordinator);
-                let mut others: FuturesUnordered<_> = others.map(|other| self.until_ready(other)).collect();
-                others.next().await
+                self.until_another_is_ready(coordinator).await
             };
             tokio::select! {
                 biased;
@@ -98,6 +96,12 @@ impl Client {
                 }
             }
         }
+    }
+
+    /// `None` if there is no other.
+    pub(crate) async fn until_another_is_ready(&self, coordinator: usize) -> Option<()> {
+        let others = (0..self.urls.len()).filter(|&other| other != coordinator);
+        others.map(|other| self.until_ready(other)).collect::<FuturesUnordered<_>>().next().await
     }
 
     async fn until_ready(&self, coordinator: usize) {

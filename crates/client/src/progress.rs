@@ -1,6 +1,7 @@
 //! Telling an upload or an answer that is slow from one that has stalled.
 
 use std::sync::{Arc, Mutex, MutexGuard};
+use std::time::Duration;
 
 use bytes::Bytes;
 use futures::stream::{self, Stream, TryStreamExt};
@@ -17,6 +18,8 @@ pub(crate) struct Progress(Arc<Mutex<Times>>);
 
 #[derive(Default)]
 struct Times {
+    first_sent: Option<Instant>,
+    bytes_sent: usize,
     sent: Option<Instant>,
     received: Option<Instant>,
 }
@@ -24,6 +27,16 @@ struct Times {
 impl Progress {
     pub fn last_sent_at(&self) -> Option<Instant> {
         self.times().sent
+    }
+
+    /// For how long the connection has gone on taking chunks after this time.
+    pub fn time_sending_since(&self, since: Instant) -> Duration {
+        let times = self.times();
+        times.sent.zip(times.first_sent).map_or(Duration::ZERO, |(last, first)| last - first.max(since))
+    }
+
+    pub fn bytes_sent(&self) -> usize {
+        self.times().bytes_sent
     }
 
     pub fn last_received_at(&self) -> Option<Instant> {
@@ -42,7 +55,12 @@ impl Progress {
     /// A body of these parts, whose progress this is.
     pub fn track(&self, parts: impl Stream<Item = Result<Bytes, Error>> + Send + 'static) -> reqwest::Body {
         let progress = self.clone();
-        let note = move |_: &Bytes| progress.times().sent = Some(Instant::now());
+        let note = move |chunk: &Bytes| {
+            let (mut times, now) = (progress.times(), Instant::now());
+            times.first_sent.get_or_insert(now);
+            times.bytes_sent += chunk.len();
+            times.sent = Some(now);
+        };
         reqwest::Body::wrap_stream(parts.map_ok(chunks).try_flatten().inspect_ok(note))
     }
 

@@ -142,7 +142,62 @@ async fn a_sealed_upload_that_is_moving_outlasts_its_coordinators_silence() {
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "known issue: a very slow upload gets rivals")]
 async fn a_very_slow_upload_keeps_its_link_to_itself() {
-    assert!(attempts(3, false, Duration::from_secs(200)).await == 1, "known issue: a very slow upload gets rivals");
+    assert_eq!(attempts(3, false, Duration::from_secs(200)).await, 1);
+}
+
+/// A coordinator that says that it is ready, and answers every upload with `answer`.
+fn serve_ready<F: Future<Output = &'static str> + Send + 'static>(answer: fn(axum::body::Body) -> F) -> Url {
+    let (url, listener) = listen();
+    let routes = axum::Router::new().route("/readyz", axum::routing::get(async || "")).fallback(answer);
+    tokio::spawn(axum::serve(listener, routes).into_future());
+    url
+}
+
+fn serve_saving() -> Url {
+    serve_ready(|body| async {
+        axum::body::to_bytes(body, usize::MAX).await.unwrap();
+        r#"{"batch_id":7}"#
+    })
+}
+
+/// It is paused, or it answers while the upload's own connection is dead. The attempt would time out only after 97 s.
+#[tokio::test]
+async fn an_upload_that_stands_still_half_way_gets_a_rival() {
+    let (paused, _listener) = listen();
+    let deaf = serve_ready(|body| async move {
+        let _unread = body;
+        std::future::pending().await
+    });
+    for stalled in [paused, deaf] {
+        let client = Client::new(vec![stalled, serve_saving()], "token", None).unwrap();
+        let submitted = client.with_patience(Duration::from_secs(90)).submit(vec![0; PART_BYTES].into(), "key").await;
+        assert_eq!(submitted.unwrap().batch_id, 7);
+    }
+}
+
+/// Its pauses are longer than the hedge delay, but no longer than it has been moving. Another coordinator is ready.
+#[tokio::test(start_paused = true)]
+async fn an_upload_that_has_long_been_slow_may_pause_for_longer() {
+    let (_held, (slow_url, slow)) = (hold_the_clock(), listen());
+    let client = Client::new(vec![slow_url, serve_saving()], "token", None).unwrap();
+    let take = async {
+        let (mut upload, mut part) = (BufReader::new(slow.accept().await.unwrap().0), vec![0; PART_BYTES]);
+        let mut head = String::new();
+        while !head.ends_with("\r\n\r\n") {
+            upload.read_line(&mut head).await.unwrap();
+        }
+        for seconds in [7, 7, 13, 26] {
+            upload.read_exact(&mut part).await.unwrap();
+            tokio::time::advance(Duration::from_secs(seconds)).await;
+        }
+        upload.write_all(SAVED).await.unwrap();
+        std::future::pending().await
+    };
+    tokio::select! {
+        submitted = client.submit(vec![b'x'; PARTS * PART_BYTES].into(), "key") => {
+            assert_eq!(submitted.unwrap().attempts, 1);
+        }
+        () = take => unreachable!(),
+    }
 }
