@@ -1,22 +1,30 @@
 # Uploads got their ids in another order than they ended in
 
 **How it showed.** The leader was paused, and three chained batches were sent whole to one standby, 0.25 s apart, with no wait for their ids.
-They got the ids 3, 4 and 2, and one failed for breaking the chain.
+They got the ids 3, 4 and 2, and one failed for breaking the chain. With no fault at all, an upload overtook one that was slower to split or to save.
 
-**Cause.** Each upload looked for the next leader on a poll of its own.
+**Cause.** Each upload looked for the leader, was split and was saved on its own. And a body was not read until the ledger had said whether its
+idempotency key was new, so small uploads that waited for a slow ledger all ended together.
 
-**Fix.** A coordinator keeps the order of each queue's seals (`upload/line.rs`). An upload that has to be sent to a leader again first waits until
-the earlier ones have their answers, or until its own wait for a leader is over.
+**Fix.** A coordinator keeps the order of each queue's seals (`upload/line.rs`). The leader admits an upload only once those that ended there
+before it are saved or refused, and a standby holds back the end of an upload until then. Uploads are still split side by side. A body of a stated length is
+read while its key is looked up, if there is room to spare.
 
-**Still open.** An upload can overtake one that has no id yet, if it goes to another coordinator, or if it is quicker to split and save at its first try.
-The first has no fix. An upload that ends at a paused coordinator is known only to that machine's kernel, so the leader could keep its place only by
-waiting for every coordinator, and the cluster must work with one paused. For the second, every upload of a queue would have to wait for the split
-and the save of all before it, so that one which hangs its split held up the rest. We did not try that, since a client would still have to wait for each id.
-The second is likely just after a change of leader, when a fresh upload passes those that still wait their turn.
+A first fix ordered only the uploads that were sent to a leader again, and a fresh one passed them.
 
-**Test.** `uploads_that_wait_at_one_coordinator_for_a_leader_keep_their_order`, in `end_to_end/order.rs`. Beside it,
-`an_upload_that_ended_at_a_paused_coordinator_keeps_its_place` is expected to fail.
+**Still open.** An upload can overtake one that ended at *another* coordinator, and that has no fix. Say that one ends at a standby, which is then paused or cut off.
+The leader cannot tell that from a standby that has no upload, and it must work with one paused. So it gives the next id to a later upload.
+To refuse the earlier one afterwards would keep the promise's words, given a true time for its end. But its client would send it again, for a later id
+all the same, and an upload may be refused only for want of workers or room.
 
-**Cost.** After a change of leader, the uploads that waited at one coordinator are saved one after another, for up to 4 s, or 15 s if they were in doubt.
+An upload ends when its coordinator has read it. So those that wait unread end in no certain order: at a paused coordinator, for room, or,
+if they state no length, for a slow ledger.
+
+**Test.** In `end_to_end/order.rs`, `uploads_that_wait_at_one_coordinator_for_a_leader_keep_their_order`, `an_upload_that_is_quick_to_split_does_not_overtake_a_slow_one`
+and `uploads_that_wait_at_one_coordinator_for_the_ledger_keep_their_order`. Beside them, `an_upload_that_ended_at_a_paused_coordinator_keeps_its_place` is expected to fail.
+
+**Cost.** A queue's uploads are saved one after another. One that hangs its split holds up that queue's later uploads until it is refused, which takes
+twice `--check-time`: 20 s by default. An upload that a standby has held back for 10 s gets 503 if the leader needs its room. A repeat takes
+room while it is read, if there is some to spare.
 
 **Found by** a tester of the cluster.

@@ -18,7 +18,7 @@ use axum::response::{IntoResponse, Response};
 use futures::TryStreamExt;
 use serde::Deserialize;
 use tokio::sync::watch;
-use tokio::time::{sleep, timeout_at};
+use tokio::time::sleep;
 use tutti_api::Acknowledgement;
 use tutti_ledger::{Accepted, BatchId, DEFAULT_QUEUE, Digest, LeaderRecord, request_digest};
 
@@ -29,7 +29,7 @@ use crate::leader::{Leader, NotSaved};
 use crate::node::Node;
 use crate::problem::Problem;
 use crate::splitters;
-use crate::upload::{Line, Received, Upload};
+use crate::upload::{Received, Upload};
 
 const IDEMPOTENCY_KEY: &str = "idempotency-key";
 /// Names the term for which a standby has forwarded an upload.
@@ -39,7 +39,7 @@ const AGE: &str = "tutti-age";
 const KEY_BYTES_MAX: usize = 255;
 /// How long an upload that may or may not have been saved waits for a leader that can tell.
 const DOUBT_TIME_MAX: Duration = Duration::from_secs(15);
-/// How long after its seal a forwarded upload waits for the leader's answer, beyond the time that its splits may take. A
+/// How long after its seal is passed on a forwarded upload waits for the leader's answer, beyond the time that its splits may take. A
 /// leader that is lost, or a link that is dead, shows far sooner.
 const FORWARD_TIME_MAX: Duration = Duration::from_secs(60);
 
@@ -71,8 +71,12 @@ async fn receive(call @ Call { node, .. }: &Call, body: Body) -> Answer<Response
     }
     let uploads = node.uploads.of(&queue).ok_or(tutti_ledger::Error::NoSuchQueue(queue.clone()))?;
     // An upload that repeats a saved one gets its id whatever state the cluster is in. It needs neither the leader nor
-    // room in memory.
-    if let Some(key) = &key
+    // room in memory. But if there is room, the body is read while its key is looked up, or a slow ledger would hide
+    // the order in which uploads end.
+    let spare_room = uploads.spare_room_for(length).filter(|_| call.caller.via.is_none());
+    let key_to_find = key.clone().filter(|_| spare_room.is_some());
+    if spare_room.is_none()
+        && let Some(key) = &key
         && let Some((id, digest)) = call.read(node.ledger.find(&queue, key)).await?
     {
         // A standby may be in doubt about this very upload, and any other refusal would tell it that it was not saved.
@@ -81,7 +85,10 @@ async fn receive(call @ Call { node, .. }: &Call, body: Body) -> Answer<Response
             uploads.digest(body).await.map_err(|why| if call.caller.via.is_some() { cut_short() } else { why })?;
         return answer_repeat(&queue, id, digest, request_digest(sent, rewind));
     }
-    let room = Arc::new(uploads.room_for(length).await?);
+    let room = Arc::new(match spare_room {
+        Some(room) => room,
+        None => uploads.room_for(length).await?,
+    });
     let (sender, received) = watch::channel(Received::default());
     let idempotency_key = key.unwrap_or_else(|| format!("tutti-{:032x}", rand::random::<u128>()));
     let upload = Upload::new(queue, idempotency_key, rewind, began, length, received, room.clone());
@@ -89,13 +96,20 @@ async fn receive(call @ Call { node, .. }: &Call, body: Body) -> Answer<Response
     let receive = async {
         uploads.receive(body, &room, &sender).await;
         let _sealed = node.uploads.near_answer.token();
-        let _place = upload.end().and_then(Result::ok).map(|seal| uploads.line.join(seal.at));
         std::future::pending().await
+    };
+    let find_or_send = async {
+        if let Some(key) = &key_to_find
+            && let Some((id, digest)) = call.read(node.ledger.find(&upload.queue, key)).await?
+        {
+            return answer_repeat(&upload.queue, id, digest, request_digest(upload.sealed().await?.digest, rewind));
+        }
+        send_to_leader(call, &upload).await
     };
     let answer = tokio::select! {
         never = receive => never,
         answer = save_forwarded(call, &upload), if call.caller.via.is_some() => answer,
-        answer = send_to_leader(call, &upload, &uploads.line), if call.caller.via.is_none() => answer,
+        answer = find_or_send, if call.caller.via.is_none() => answer,
     }?;
     // A client takes such a refusal as final, and it may have come before the seal, where the copy is checked.
     if answer.status().is_client_error() && answer.status() != StatusCode::TOO_MANY_REQUESTS {
@@ -105,11 +119,11 @@ async fn receive(call @ Call { node, .. }: &Call, body: Body) -> Answer<Response
 }
 
 /// Sends an upload to the leader, which may be this coordinator, and to the next leader if that one is lost.
-async fn send_to_leader(call @ Call { node, .. }: &Call, upload: &Upload, line: &Line) -> Answer<Response> {
+async fn send_to_leader(call @ Call { node, .. }: &Call, upload: &Upload) -> Answer<Response> {
     // The last epoch that may have saved the upload. Only an id, or a later epoch's refusal, ends the doubt.
     let mut doubt: Option<u64> = None;
     // An open upload waits for a leader for as long as it stays open.
-    let mut deadline = None;
+    let (began, mut deadline) = (Instant::now(), None);
     loop {
         let (epoch, answer) = match forward::route(node).await {
             Ok(Some(Route::Here(leader))) => (leader.term.epoch(), save(node, &leader, upload).await),
@@ -125,16 +139,12 @@ async fn send_to_leader(call @ Call { node, .. }: &Call, upload: &Upload, line: 
                     deadline = Some(Instant::now() + DOUBT_TIME_MAX);
                 }
             }
-            Ok(_) | Err(_) => deadline = deadline.or(seal.map(|seal| seal.at + LEADER_WAIT_MAX)),
+            Ok(_) | Err(_) => deadline = deadline.or(seal.map(|seal| seal.at.max(began) + LEADER_WAIT_MAX)),
         }
         if deadline.is_some_and(|deadline| Instant::now() >= deadline) {
             return doubt.map(|_| HangUp.into_response()).ok_or_else(forward::no_leader);
         }
         sleep(POLL_PERIOD).await;
-        // The uploads that have waited for a leader go to it in turn, so that it gives them ids in the order of their seals.
-        if let Some((seal, deadline)) = seal.zip(deadline) {
-            let _ = timeout_at(deadline.into(), line.wait_for_earlier(seal.at)).await;
-        }
     }
 }
 
@@ -147,11 +157,12 @@ async fn pass_on(call: &Call, leader: &LeaderRecord, upload: &Upload) -> Result<
     }
     let overdue = async {
         if upload.sealed().await.is_ok() {
+            upload.wait_for_earlier().await;
             sleep(FORWARD_TIME_MAX.saturating_add(splitters::refusal_time_max(&call.node.options))).await;
         }
     };
     let (break_off, broke_off) = watch::channel(None);
-    let body = Body::from_stream(upload.pieces().map_err(move |problem| {
+    let body = Body::from_stream(upload.pieces_in_turn().map_err(move |problem| {
         break_off.send_replace(Some(problem));
         "the upload broke off"
     }));
@@ -159,6 +170,13 @@ async fn pass_on(call: &Call, leader: &LeaderRecord, upload: &Upload) -> Result<
         answer = forward::ask(call, leader, request, body) => answer,
         () = overdue => Err(Unanswered::InDoubt),
     };
+    // It was this coordinator that kept the leader waiting, and not the client.
+    if answer.as_ref().is_ok_and(|answer| answer.status() == StatusCode::REQUEST_TIMEOUT)
+        && upload.end().is_some_and(|end| end.is_ok())
+    {
+        let detail = "batch not saved: it waited too long behind earlier uploads; send it again";
+        return Ok(Problem::unavailable(detail).public().into_response());
+    }
     // If the body ended in an error, the leader has seen no seal, and so has saved nothing.
     let problem = broke_off.borrow().clone();
     problem.map_or(answer, |problem| Ok(problem.into_response()))

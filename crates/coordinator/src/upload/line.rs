@@ -1,37 +1,42 @@
-//! The order in which one queue's uploads were sealed at this coordinator.
+//! The order in which one queue's uploads were sealed at this coordinator, which is the order of their ids.
+//!
+//! A leader admits an upload, and a standby passes its seal on, only once every earlier one is saved or refused.
 
-use std::time::Instant;
+use std::collections::BTreeSet;
 
 use tokio::sync::watch;
 
-/// The time of the seal of each upload that has no answer yet.
+/// The numbers of the sealed uploads that are not done with. A later seal has a higher number.
 #[derive(Default)]
-pub(crate) struct Line(watch::Sender<Vec<Instant>>);
+pub(crate) struct Line(watch::Sender<BTreeSet<u64>>);
 
 /// An upload is in the line until this is dropped.
-pub(crate) struct Place<'a> {
-    line: &'a Line,
-    sealed_at: Instant,
+pub(crate) struct Place {
+    line: Line,
+    number: u64,
 }
 
 impl Line {
-    pub fn join(&self, sealed_at: Instant) -> Place<'_> {
-        self.0.send_modify(|seals| seals.push(sealed_at));
-        Place { line: self, sealed_at }
-    }
-
-    /// Waits until every upload that was sealed before this time has its answer.
-    pub async fn wait_for_earlier(&self, sealed_at: Instant) {
-        let _ = self.0.subscribe().wait_for(|seals| seals.iter().all(|&other| other >= sealed_at)).await;
+    pub fn join(&self) -> Place {
+        let mut number = 0;
+        self.0.send_modify(|numbers| {
+            number = numbers.last().map_or(0, |last| last + 1);
+            numbers.insert(number);
+        });
+        Place { line: Line(self.0.clone()), number }
     }
 }
 
-impl Drop for Place<'_> {
+impl Place {
+    /// Waits until every earlier upload has left the line.
+    pub fn wait_for_earlier(&self) -> impl Future<Output = ()> + use<> {
+        let (mut line, number) = (self.line.0.subscribe(), self.number);
+        async move { _ = line.wait_for(|numbers| numbers.range(..number).next().is_none()).await }
+    }
+}
+
+impl Drop for Place {
     fn drop(&mut self) {
-        self.line.0.send_modify(|seals| {
-            if let Some(index) = seals.iter().position(|&at| at == self.sealed_at) {
-                seals.swap_remove(index);
-            }
-        });
+        self.line.0.send_modify(|numbers| _ = numbers.remove(&self.number));
     }
 }

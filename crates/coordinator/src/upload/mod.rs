@@ -12,11 +12,12 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use bytes::Bytes;
-use futures::Stream;
+use futures::future::OptionFuture;
+use futures::{FutureExt, Stream, StreamExt, TryStreamExt, stream};
 use tokio::sync::{SemaphorePermit, watch};
 use tutti_ledger::{Digest, QueueName};
 
-pub(crate) use self::line::Line;
+use self::line::{Line, Place};
 use self::room::Room;
 pub(crate) use self::room::Uploads;
 use crate::problem::Problem;
@@ -49,6 +50,8 @@ pub(crate) struct Received {
     pub digest: Option<Digest>,
     /// `None` while the upload is open. An error says why it will never be sealed.
     pub end: Option<Result<Seal, Problem>>,
+    /// Taken at the seal. It lasts as long as the body does, and so until a save whose client has hung up is over.
+    place: Option<Place>,
 }
 
 /// The end of a whole body.
@@ -75,26 +78,42 @@ impl Upload {
     /// The body from its start, as it comes. If the upload breaks off or is damaged, this ends in an error instead of
     /// the last piece, so that nobody takes it for sealed.
     pub fn pieces(&self) -> impl Stream<Item = Result<Bytes, Problem>> + use<> {
-        futures::stream::try_unfold(
-            (self.clone(), Box::new(blake3::Hasher::new())),
-            async |(mut upload, mut hasher)| {
-                let offset = hasher.count() as usize;
-                let has_news = |received: &Received| received.end.is_some() || received.bytes.len() > offset;
-                let received = upload.received.wait_for(has_news).await.map_err(|_| Problem::upload_broke_off())?;
-                if let Some(Err(problem)) = &received.end {
-                    return Err(problem.clone());
-                }
-                let end = received.bytes.len().min(offset + PIECE_BYTES_MAX);
-                let piece = Bytes::copy_from_slice(&received.bytes[offset..end]);
-                let seal = received.end.clone().and_then(Result::ok).filter(|_| end == received.bytes.len());
-                drop(received);
-                hasher.update(&piece);
-                if seal.is_some_and(|seal| hasher.finalize() != seal.digest || !upload.has_intact_head()) {
-                    return Err(damaged());
-                }
-                Ok((end > offset).then_some((piece, (upload, hasher))))
-            },
-        )
+        stream::try_unfold((self.clone(), Box::new(blake3::Hasher::new())), async |(mut upload, mut hasher)| {
+            let offset = hasher.count() as usize;
+            let has_news = |received: &Received| received.end.is_some() || received.bytes.len() > offset;
+            let received = upload.received.wait_for(has_news).await.map_err(|_| Problem::upload_broke_off())?;
+            if let Some(Err(problem)) = &received.end {
+                return Err(problem.clone());
+            }
+            let end = received.bytes.len().min(offset + PIECE_BYTES_MAX);
+            let piece = Bytes::copy_from_slice(&received.bytes[offset..end]);
+            let seal = received.end.clone().and_then(Result::ok).filter(|_| end == received.bytes.len());
+            drop(received);
+            hasher.update(&piece);
+            if seal.is_some_and(|seal| hasher.finalize() != seal.digest || !upload.has_intact_head()) {
+                return Err(damaged());
+            }
+            Ok((end > offset).then_some((piece, (upload, hasher))))
+        })
+    }
+
+    /// As [`Upload::pieces`], but what is left at the seal waits for the earlier uploads. So does the end of the stream,
+    /// which is the seal of a body with no stated length.
+    pub fn pieces_in_turn(&self) -> impl Stream<Item = Result<Bytes, Problem>> + use<> {
+        let upload = self.clone();
+        self.pieces().map_ok(Some).chain(stream::iter([Ok(None)])).try_filter_map(move |piece| {
+            let earlier = upload.wait_for_earlier();
+            async move {
+                earlier.await;
+                Ok(piece)
+            }
+        })
+    }
+
+    /// If this upload is sealed, waits until those that were sealed before it at this coordinator are saved or refused.
+    pub fn wait_for_earlier(&self) -> impl Future<Output = ()> + use<> {
+        let earlier = self.received.borrow().place.as_ref().map(Place::wait_for_earlier);
+        OptionFuture::from(earlier).map(drop)
     }
 
     /// Waits for a turn to be split. An upload whose client has gone does not wait.

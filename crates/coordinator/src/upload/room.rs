@@ -54,7 +54,7 @@ pub(crate) struct QueueUploads {
     of_known_length: Arc<Pool>,
     of_unknown_length: Arc<Pool>,
     split_turns: Arc<SplitTurns>,
-    pub line: Line,
+    line: Line,
 }
 
 /// Bounds the processes that split one queue's uploads.
@@ -133,6 +133,13 @@ impl QueueUploads {
         length.is_some_and(|bytes| self.check_length(bytes).is_ok())
     }
 
+    /// Room for a body of a stated length, if it fits and no other upload lacks room.
+    pub fn spare_room_for(&self, length: Option<u64>) -> Option<Room> {
+        let (pool, bytes) = (self.of_known_length.clone(), self.check_length(length?).ok()?);
+        let permit = pool.permits.clone().try_acquire_many_owned(units(bytes)).ok()?;
+        Some(Room { pool, _permit: permit, split_turns: self.split_turns.clone() })
+    }
+
     /// Waits a moment for room for a body of this length.
     pub async fn room_for(&self, length: Option<u64>) -> Result<Room, Problem> {
         let (pool, permits) = match length {
@@ -169,6 +176,7 @@ impl QueueUploads {
         received.send_modify(|received| {
             received.bytes.extend(last_chunk);
             received.digest = digest;
+            received.place = end.is_ok().then(|| self.line.join());
             received.end = Some(end);
         });
     }

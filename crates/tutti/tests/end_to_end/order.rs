@@ -4,13 +4,17 @@ use std::time::{Duration, Instant};
 
 use rustix::process::Signal;
 
+use crate::splitting::kill_executors;
 use crate::stalls::Stalls;
 use crate::support::*;
 use crate::upload::Upload;
 
+fn flags() -> String {
+    format!("{TINY} --workers 1 --coordinators 3 {ALWAYS_ADMIT} --coordinator-flag=--backlog-max=100")
+}
+
 async fn start() -> Cluster {
-    Cluster::start(&format!("{TINY} --workers 1 --coordinators 3 {ALWAYS_ADMIT} --coordinator-flag=--backlog-max=100"))
-        .await
+    Cluster::start(&flags()).await
 }
 
 /// The leader, and a standby.
@@ -22,7 +26,8 @@ async fn roles(cluster: &Cluster) -> (String, String) {
 
 /// Sends a whole batch, and does not wait for its answer.
 async fn send(cluster: &Cluster, coordinator: &str, batch: &[u8]) -> Upload {
-    let headers = format!("authorization: Bearer {}\r\ncontent-length: {}", cluster.token(), batch.len());
+    let (token, key, length) = (cluster.token(), rand::random::<u64>(), batch.len());
+    let headers = format!("authorization: Bearer {token}\r\nidempotency-key: {key}\r\ncontent-length: {length}");
     let mut upload = Upload::with_headers(cluster, coordinator, &headers).await;
     upload.write(batch).await;
     upload
@@ -51,6 +56,67 @@ async fn uploads_that_wait_at_one_coordinator_for_a_leader_keep_their_order() {
         let is_in_order = ids.is_sorted() && !ids.contains(&None);
         assert!(is_in_order || !stalls.around(began).is_zero(), "their ids are {ids:?}");
         is_in_order
+    })
+    .await;
+}
+
+/// The earlier upload's split hangs until the test ends it. A split begins only after the seal.
+#[tokio::test]
+async fn an_upload_that_is_quick_to_split_does_not_overtake_a_slow_one() {
+    /// Ample for an upload that does not wait to be saved. One that does is in order, however long this is.
+    const HEAD_START: Duration = Duration::from_secs(2);
+    let cluster = Cluster::start_poisoned(&format!("{} --coordinator-flag=--check-time=1000", flags())).await;
+    let (batch, script) = (cluster.generate(1), cluster.dir().join("split-script"));
+    for is_standby in [false, true] {
+        eventually("both uploads are saved", async || {
+            let (leader, standby) = roles(&cluster).await;
+            let coordinator = if is_standby { standby } else { leader };
+            // Saved batches are split again until they are published.
+            eventually("none waits", async || cluster.client.status().await.unwrap().queues[0].backlog == 0).await;
+            std::fs::write(&script, [Poison::Deadlock as u8]).unwrap();
+            let mut earlier = send(&cluster, &coordinator, &batch).await;
+            let hangs = eventually("its split hangs", async || std::fs::read(&script).unwrap().is_empty());
+            tokio::select! {
+                () = hangs => {}
+                () = earlier.until_answered() => return false,
+            }
+            let mut later = send(&cluster, &coordinator, &batch).await;
+            let _ = tokio::time::timeout(HEAD_START, later.until_answered()).await;
+            for name in cluster.names("coordinator") {
+                kill_executors(&cluster, &name).await;
+            }
+            let Some((earlier, later)) = earlier.id_if_saved().await.zip(later.id_if_saved().await) else {
+                return false;
+            };
+            assert!(earlier < later, "the later upload has overtaken");
+            true
+        })
+        .await;
+    }
+}
+
+/// Each upload's key is looked up in the ledger, which answers them all at once when it is back.
+#[tokio::test]
+async fn uploads_that_wait_at_one_coordinator_for_the_ledger_keep_their_order() {
+    const GAP: Duration = Duration::from_millis(100);
+    let cluster = start().await;
+    let (batch, stalls) = (cluster.generate(1), Stalls::watch(&cluster));
+    let signal_ledger = |how| cluster.names("ledger").iter().for_each(|name| cluster.signal_with_children(name, how));
+    eventually("the uploads get their ids in order", async || {
+        let ((leader, _), began) = (roles(&cluster).await, Instant::now());
+        signal_ledger(Signal::STOP);
+        let (mut uploads, mut ids) = (Vec::new(), Vec::new());
+        for _ in 0..6 {
+            uploads.push(send(&cluster, &leader, &batch).await);
+            tokio::time::sleep(GAP).await;
+        }
+        signal_ledger(Signal::CONT);
+        for mut upload in uploads {
+            ids.push(upload.id_if_saved().await);
+        }
+        let is_in_order = ids.iter().flatten().is_sorted();
+        assert!(is_in_order || !stalls.around(began).is_zero(), "their ids are {ids:?}");
+        is_in_order && !ids.contains(&None)
     })
     .await;
 }

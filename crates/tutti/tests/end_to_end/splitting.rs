@@ -27,7 +27,7 @@ async fn open_upload(cluster: &Cluster, coordinator: &str) -> Upload {
     upload
 }
 
-async fn kill_executors(cluster: &Cluster, coordinator: &str) {
+pub async fn kill_executors(cluster: &Cluster, coordinator: &str) {
     for executor in cluster.children(coordinator) {
         let _ = kill_process(Pid::from_raw(executor as i32).unwrap(), Signal::KILL); // It may have ended meanwhile.
         eventually("the executor has ended", async || has_ended(executor)).await;

@@ -55,6 +55,11 @@ impl Upload {
         self.answer().await
     }
 
+    /// Waits until an answer begins or the connection is closed, and reads none of it.
+    pub async fn until_answered(&mut self) {
+        let _ = self.0.fill_buf().await;
+    }
+
     /// `None` if it is refused for now, or if its connection is closed with no answer.
     pub async fn id_if_saved(&mut self) -> Option<u64> {
         self.answer_if_any(PATIENCE).await.filter(|answer| answer.status != 503).map(|answer| answer.id())
