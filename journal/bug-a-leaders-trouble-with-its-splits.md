@@ -13,7 +13,7 @@ cannot be opened does not make it do so, since that would harm the other queues.
 
 **Test.** `a_split_that_crashes_on_everything_blames_no_batch` and `a_leader_that_cannot_start_a_process_gives_way_to_a_standby`, in `end_to_end/splitting.rs`.
 
-**Cost.** A coordinator keeps one more body in memory for each set of keys. Until it has saved or loaded a batch with those keys, one that crashes its
-split gets 503 and not 400, after two tries.
+**Cost.** A coordinator keeps one more body in memory for each set of keys. Until it has saved or loaded a batch with those keys, the control is
+[the circuit's example](bug-new-circuit-crashed-on-old-batches.md).
 
 **Found by** the developers, while they fixed other bugs and tried to break the fixes.

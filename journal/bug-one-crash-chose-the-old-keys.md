@@ -10,6 +10,6 @@ the batch, which was then saved and proven under `first`.
 **Test.** `one_crash_in_a_split_does_not_send_a_batch_to_the_old_keys`, in `end_to_end/changing_keys.rs`.
 
 **Cost.** Between a switch and the old keys' removal, a batch that fits only those waits for a new executor to open the new circuit and refuse it again.
-If that circuit crashes on it, and does not just refuse it, it gets 503 until the leader has a control for the new keys.
+If that circuit crashes on it, and does not just refuse it, the leader needs [a control for the new keys](bug-new-circuit-crashed-on-old-batches.md).
 
 **Found by** a tester of the fix for [crashes that were not a batch's own](bug-signals-from-outside-refused-a-batch.md).

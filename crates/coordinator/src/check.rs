@@ -111,6 +111,12 @@ impl Checker {
         self.within(self.threads, SPLIT_TIME_MAX, u64::MAX, split).await
     }
 
+    /// The batch that the circuit makes up, if its example is one.
+    pub async fn example_body(&self) -> Option<Bytes> {
+        let made = self.make_example(tutti_executor::example_body).await;
+        made.inspect_err(|failure| warn!("cannot make the circuit's example: {failure}")).ok().flatten()
+    }
+
     /// Remembers a batch whose proof has verified, as the control for later checks.
     pub fn note_proven(&self, batch: SplitBatch) {
         *self.control.lock() = Some(batch);
@@ -195,9 +201,7 @@ impl Checker {
     /// Whether the circuit's example for this slice can be made, and passes within the limits of a check.
     async fn passes_example(&self, slice: SliceId) -> bool {
         let make = move |keys: &_, limits: Limits| tutti_executor::example(keys, slice, limits);
-        // Making a batch up takes less than checking all of it.
-        let time = Duration::from_secs(self.seconds.saturating_mul(self.keys.manifest.shape.active.into()));
-        match self.within(self.threads, time, self.memory_mib.saturating_mul(self.threads.into()), make).await {
+        match self.make_example(make).await {
             Ok(SplitExample::Batch(batch)) => self.run(batch, Some(slice)).await.is_ok(),
             Ok(SplitExample::DummyInputs(inputs)) => {
                 for input in inputs {
@@ -213,6 +217,15 @@ impl Checker {
                 false
             }
         }
+    }
+
+    async fn make_example<T: Send + 'static>(
+        &self,
+        make: impl FnOnce(&KeySet, Limits) -> Result<T, Failure> + Send + 'static,
+    ) -> Result<T, Failure> {
+        // Making a batch up takes less than checking all of it.
+        let time = Duration::from_secs(self.seconds.saturating_mul(self.keys.manifest.shape.active.into()));
+        self.within(self.threads, time, self.memory_mib.saturating_mul(self.threads.into()), make).await
     }
 
     async fn run(&self, batch: SplitBatch, slice: Option<SliceId>) -> Result<(), Failure> {

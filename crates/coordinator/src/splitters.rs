@@ -36,7 +36,7 @@ pub(crate) struct Splitters {
     /// Whether the ledger is one that other coordinators can share.
     may_have_standbys: bool,
     idle: Mutex<Vec<Executor>>,
-    /// The last batch that was taken and split again. An executor that crashes on it too is itself at fault.
+    /// The last batch that was taken and split again, or else the example. An executor that crashes on it too is itself at fault.
     control: Mutex<Option<Bytes>>,
     /// Why the last executor did not start, or why its crash proved nothing, for the status.
     trouble: Mutex<Option<Failure>>,
@@ -95,17 +95,25 @@ impl Splitters {
     }
 
     /// A crash stands only if a new executor then splits the control, within the same limits. Otherwise the machine or
-    /// the release may be at fault.
-    pub async fn confirm(&self, crash: Failure) -> NotSplit {
+    /// the release may be at fault. Until a batch has been taken, the control is the circuit's `example`.
+    pub async fn confirm(&self, crash: Failure, example: impl Future<Output = Option<Bytes>>) -> NotSplit {
         let control = self.control.lock().clone();
-        let doubt = match control {
-            None => "it has split no batch that would show that this machine and this release are sound",
-            Some(body) => match self.split_control(body).await {
-                Ok(()) => return NotSplit::Crashed(crash),
-                Err(NotSplit::Invalid(_) | NotSplit::Crashed(_)) => "it also fails on a batch that it has split before",
-                Err(other) => return other,
-            },
+        let (control, doubt) = match control {
+            Some(body) => (Some(body), "it also fails on a batch that it has split before"),
+            None => {
+                (example.await, "it has split no batch that would show that this machine and this release are sound")
+            }
         };
+        if let Some(body) = control {
+            match self.split_control(body.clone()).await {
+                Ok(()) => {
+                    self.control.lock().get_or_insert(body);
+                    return NotSplit::Crashed(crash);
+                }
+                Err(NotSplit::Invalid(_) | NotSplit::Crashed(_)) => {}
+                Err(other) => return other,
+            }
+        }
         let trouble = Failure::Trouble(format!("{}, and {doubt}", with_flag(&crash)));
         *self.trouble.lock() = Some(trouble.clone());
         NotSplit::Trouble(trouble)

@@ -207,6 +207,13 @@ fn answer<F: PrimeField>(
                 Ok(Answer { inputs, ..reply.into() })
             }
         },
+        Question::ExampleBody => match circuit.example(0).map_err(|error| Failure::Unavailable(error.0))? {
+            Example::Batch(body) => {
+                let reply = Reply::ExampleBody(Some(body.len()));
+                Ok(Answer { inputs: vec![body], ..reply.into() })
+            }
+            Example::DummyInputs(_) => Ok(Reply::ExampleBody(None).into()),
+        },
         Question::DryRun { slice, input } => {
             dry_run(circuit, slice, &input)?;
             Ok(Reply::Done.into())

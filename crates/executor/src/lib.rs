@@ -71,6 +71,18 @@ pub fn example(keys: &KeySet, slice: SliceId, limits: Limits) -> Result<SplitExa
     }
 }
 
+/// Has a new executor make the circuit's example, and returns it unsplit. `None` if it is dummy inputs, and not a batch.
+pub fn example_body(keys: &KeySet, limits: Limits) -> Result<Option<Bytes>, Failure> {
+    let mut executor = Executor::start(keys, Purpose::Check, limits.is_wanted)?;
+    let meter = &mut executor.meter(limits);
+    let Reply::ExampleBody(length) = executor.ask_within(Question::ExampleBody, meter)? else { return Err(garbled()) };
+    let receive = |length| {
+        let mut body = vec![0; length];
+        executor.fill(&mut body, meter).map(|()| body.into())
+    };
+    length.map(receive).transpose()
+}
+
 /// Does the work of checking one slice on a dummy input, in a new executor.
 pub fn dry_run(keys: &KeySet, slice: SliceId, input: Bytes, limits: Limits) -> Result<(), Failure> {
     match Executor::start(keys, Purpose::Check, limits.is_wanted)?.ask(Question::DryRun { slice, input }, limits)? {

@@ -71,6 +71,8 @@ pub(crate) enum Question {
     },
     /// Asks for the circuit's example for this slice.
     Example(SliceId),
+    /// Asks for the example before it is split.
+    ExampleBody,
     DryRun {
         slice: SliceId,
         input: Bytes,
@@ -92,6 +94,8 @@ pub(crate) enum Reply {
     Split(SplitSummary),
     /// The example is this batch, of which only one slice has its input.
     Example(SplitBatch),
+    /// The example's body, whose bytes follow, has this length. Dummy inputs have no body.
+    ExampleBody(Option<usize>),
     /// The example is inputs of these lengths, whose bytes follow.
     DummyInputs(Vec<usize>),
     /// These slices' inputs are whole.

@@ -186,7 +186,7 @@ impl Attempt<'_> {
         let why = match step {
             Ok(done) => return Ok(done),
             // The first crash needs its control too, or one spell of trouble could cause both and end before the control.
-            Err(NotSplit::Crashed(crash)) => keys.splitters.confirm(crash).await,
+            Err(NotSplit::Crashed(crash)) => keys.splitters.confirm(crash, keys.checker.example_body()).await,
             Err(why) => why,
         };
         match why {
@@ -200,10 +200,14 @@ impl Attempt<'_> {
         Err(NotSaved::Trouble)
     }
 
-    /// Seals a batch in the scheduler, if that admits one. A batch that lacks only workers that are on their way is held
-    /// for a short time.
+    /// Seals a batch in the scheduler, if that admits one, after the uploads that ended before it. A batch that lacks only
+    /// workers that are on their way is held for a short time.
     async fn seal(&self, loaded: Arc<Loaded>, intake: Intake) -> Result<(), NotSaved> {
         let Attempt { leader, upload, job, .. } = *self;
+        tokio::select! {
+            () = upload.wait_for_earlier() => {}
+            () = leader.term.lost() => return Err(NotSaved::Ledger(Error::Deposed)),
+        }
         self.call_roll(loaded.keys.id()).await?;
         let arrived = Instant::now();
         let mut is_held = false;

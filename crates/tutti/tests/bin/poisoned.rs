@@ -4,7 +4,7 @@
 //! travels with that slice's input. With the number 255 it travels with every input. After `x`, a letter in place of
 //! the number poisons the split itself.
 //! Keys and unmarked batches are the same as `tutti`'s. But while the current folder has a file `broken-split`, every
-//! split aborts, as in a broken release.
+//! split aborts, as in a broken release. With a file `strict-split`, a circuit aborts on each batch that it would refuse.
 //!
 //! A marker may go in front of the batch instead. Then every slice but the first gets its input as soon as the batch's
 //! bytes have come, even if its upload stays open. So tests can have early work with a circuit that is tiny.
@@ -152,7 +152,11 @@ impl<F: PrimeField> Circuit<F> for Poisoned<F> {
         let front = if has_marker_in_front(batch) { MARKER_BYTES } else { 0 };
         let batch = Bytes::from([&batch[front..], &batch[..front]].concat());
         let (rest, marker) = take_marker(&batch);
-        let mut split = self.0.split(&batch.slice_ref(rest))?;
+        let split = self.0.split(&batch.slice_ref(rest));
+        if split.is_err() && Path::new("strict-split").exists() {
+            std::process::abort();
+        }
+        let mut split = split?;
         let Some((letter, victim)) = marker else { return Ok(split) };
         if letter == b'x' {
             suffer(victim, rest);

@@ -103,6 +103,18 @@ async fn one_crash_in_a_split_does_not_send_a_batch_to_the_old_keys() {
     }
 }
 
+/// No batch has been saved under the new keys, so only the circuit's example can show that its crashes are for this batch.
+#[tokio::test]
+async fn a_batch_that_crashes_the_new_circuit_is_saved_under_the_old_keys() {
+    let cluster = Cluster::start_poisoned(&format!("{TINY} --workers 1")).await;
+    succeeds(&mut cluster.tutti("setup --keys keys/v2 --curve bn254 --circuit random-plain --slices 8 --rows-log2 7"));
+    keys_command(&cluster, "add v2").await;
+    keys_command(&cluster, "switch v2").await;
+    std::fs::write(cluster.dir().join("strict-split"), "").unwrap();
+    let submitted = cluster.client.clone().with_patience(PATIENCE).submit(generate(&cluster, "first", 1), "old").await;
+    proven_under(&cluster, "first", submitted.unwrap().batch_id).await;
+}
+
 #[tokio::test]
 async fn another_circuit_on_another_curve_takes_over_under_load_and_no_batch_is_refused() {
     let mut cluster = Cluster::start_in(real_keys(), "--workers 4 --worker-memory 256").await;
