@@ -21,7 +21,7 @@ An upload ends when its coordinator has read it. So those that wait unread end i
 if they state no length, for a slow ledger.
 
 **Test.** In `end_to_end/order.rs`, `uploads_that_wait_at_one_coordinator_for_a_leader_keep_their_order`, `an_upload_that_is_quick_to_split_does_not_overtake_a_slow_one`
-and `uploads_that_wait_at_one_coordinator_for_the_ledger_keep_their_order`. Beside them, `an_upload_that_ended_at_a_paused_coordinator_keeps_its_place` is expected to fail.
+and `an_upload_is_read_while_its_key_is_looked_up`. Beside them, `an_upload_that_ended_at_a_paused_coordinator_keeps_its_place` is expected to fail.
 
 **Cost.** A queue's uploads are saved one after another. One that hangs its split holds up that queue's later uploads until it is refused, which takes
 twice `--check-time`: 20 s by default. An upload that a standby has held back for 10 s gets 503 if the leader needs its room. A repeat takes

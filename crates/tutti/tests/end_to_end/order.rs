@@ -26,8 +26,7 @@ async fn roles(cluster: &Cluster) -> (String, String) {
 
 /// Sends a whole batch, and does not wait for its answer.
 async fn send(cluster: &Cluster, coordinator: &str, batch: &[u8]) -> Upload {
-    let (token, key, length) = (cluster.token(), rand::random::<u64>(), batch.len());
-    let headers = format!("authorization: Bearer {token}\r\nidempotency-key: {key}\r\ncontent-length: {length}");
+    let headers = format!("authorization: Bearer {}\r\ncontent-length: {}", cluster.token(), batch.len());
     let mut upload = Upload::with_headers(cluster, coordinator, &headers).await;
     upload.write(batch).await;
     upload
@@ -78,7 +77,7 @@ async fn an_upload_that_is_quick_to_split_does_not_overtake_a_slow_one() {
             let hangs = eventually("its split hangs", async || std::fs::read(&script).unwrap().is_empty());
             tokio::select! {
                 () = hangs => {}
-                () = earlier.until_answered() => return false,
+                _ = earlier.until_answered() => return false,
             }
             let mut later = send(&cluster, &coordinator, &batch).await;
             let _ = tokio::time::timeout(HEAD_START, later.until_answered()).await;
@@ -95,28 +94,23 @@ async fn an_upload_that_is_quick_to_split_does_not_overtake_a_slow_one() {
     }
 }
 
-/// Each upload's key is looked up in the ledger, which answers them all at once when it is back.
+/// Otherwise small uploads would all end together once the ledger answers, and in any order. A coordinator says
+/// "100 Continue" when it begins to read a body.
 #[tokio::test]
-async fn uploads_that_wait_at_one_coordinator_for_the_ledger_keep_their_order() {
-    const GAP: Duration = Duration::from_millis(100);
+async fn an_upload_is_read_while_its_key_is_looked_up() {
     let cluster = start().await;
-    let (batch, stalls) = (cluster.generate(1), Stalls::watch(&cluster));
+    let (token, length) = (cluster.token(), cluster.generate(1).len());
+    let headers = format!(
+        "authorization: Bearer {token}\r\nidempotency-key: k\r\nexpect: 100-continue\r\ncontent-length: {length}"
+    );
     let signal_ledger = |how| cluster.names("ledger").iter().for_each(|name| cluster.signal_with_children(name, how));
-    eventually("the uploads get their ids in order", async || {
-        let ((leader, _), began) = (roles(&cluster).await, Instant::now());
+    eventually("a body is read while the ledger is paused", async || {
+        let (leader, _) = roles(&cluster).await;
         signal_ledger(Signal::STOP);
-        let (mut uploads, mut ids) = (Vec::new(), Vec::new());
-        for _ in 0..6 {
-            uploads.push(send(&cluster, &leader, &batch).await);
-            tokio::time::sleep(GAP).await;
-        }
+        let mut upload = Upload::with_headers(&cluster, &leader, &headers).await;
+        let is_read = upload.until_answered().await.starts_with(b"HTTP/1.1 100");
         signal_ledger(Signal::CONT);
-        for mut upload in uploads {
-            ids.push(upload.id_if_saved().await);
-        }
-        let is_in_order = ids.iter().flatten().is_sorted();
-        assert!(is_in_order || !stalls.around(began).is_zero(), "their ids are {ids:?}");
-        is_in_order && !ids.contains(&None)
+        is_read
     })
     .await;
 }

@@ -55,9 +55,9 @@ impl Upload {
         self.answer().await
     }
 
-    /// Waits until an answer begins or the connection is closed, and reads none of it.
-    pub async fn until_answered(&mut self) {
-        let _ = self.0.fill_buf().await;
+    /// Waits until an answer begins or the connection is closed, and shows what has come without taking it.
+    pub async fn until_answered(&mut self) -> &[u8] {
+        self.0.fill_buf().await.unwrap_or_default()
     }
 
     /// `None` if it is refused for now, or if its connection is closed with no answer.
