@@ -119,7 +119,7 @@ impl KeyStore {
     /// their own order. But a node keeps to the one that it had while any mirror may have that, or none gives a manifest.
     pub async fn manifest(&self) -> Result<Manifest, Error> {
         let own = self.own_manifest(manifest::FILE, |_| true).await;
-        let manifest = match (read_manifest(&self.mirrors, manifest::FILE, |_| true).await, own) {
+        let manifest = match (self.manifest_in_mirrors().await, own) {
             (Ok(given), Some(own)) if given != own => {
                 match read_manifest(&self.mirrors, manifest::FILE, |found| *found == own).await {
                     Ok(_) | Err(Error::Unreachable { .. }) => own,
@@ -134,6 +134,11 @@ impl KeyStore {
         };
         self.keep_manifest(&manifest).await;
         Ok(manifest)
+    }
+
+    /// The manifest that the mirrors have now, whichever this node had before.
+    pub async fn manifest_in_mirrors(&self) -> Result<Manifest, Error> {
+        read_manifest(&self.mirrors, manifest::FILE, |_| true).await
     }
 
     /// Looks in all the mirrors for such a manifest, and says whether [`KeyStore::manifest`] gives it from now on.

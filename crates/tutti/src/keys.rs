@@ -7,7 +7,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use bytes::Bytes;
 use clap::parser::ValueSource;
 use clap::{ArgMatches, Command};
@@ -124,14 +124,21 @@ impl Location {
         };
         let top = KeyStore::open(store)?;
         let key = key_at(&top).await?;
-        if sets.iter().any(|set| set.name != FIRST_KEYS && set.key == key) {
-            return Ok(store.into());
-        }
         let current =
             sets.iter().find(|set| set.role == KeyRole::Current).context("the queue has no keys in service")?;
         let inner = top.named(&current.name)?;
-        ensure!(key_at(&inner).await? == current.key, "the cluster at `url` has other keys than {}", inner.location());
-        Ok(inner.location().into())
+        let inner_key = key_at(&inner).await;
+        if inner_key.as_ref().is_ok_and(|key| *key == current.key) {
+            return Ok(inner.location().into());
+        }
+        // The key alone does not say which folder this is: the top of a store may have the same as a later set.
+        let has_name = |name: &str| store.split(',').any(|mirror| Path::new(mirror).ends_with(name));
+        if key == current.key || sets.iter().any(|set| set.name != FIRST_KEYS && set.key == key && has_name(&set.name))
+        {
+            return Ok(store.into());
+        }
+        inner_key?;
+        bail!("the cluster at `url` has other keys than {}", inner.location())
     }
 
     /// A fleet's settings name the top of its store, and the keys that lie there are not those of its other queues.

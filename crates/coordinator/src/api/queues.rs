@@ -10,7 +10,7 @@ use serde::Deserialize;
 use tracing::info;
 use tutti_api::{Fit, Queue};
 use tutti_keys::FIRST_KEYS;
-use tutti_ledger::{DEFAULT_QUEUE, Digest, Error, QueueChange, QueueRecord, QueueSettings};
+use tutti_ledger::{DEFAULT_QUEUE, Digest, Error, KeySets, QueueChange, QueueRecord, QueueSettings};
 
 use super::call::{Answer, Call, Leading};
 use super::ticket;
@@ -85,15 +85,40 @@ pub(super) async fn add(call: Call, leader: Leading) -> Answer<Json<Fit>> {
 
 /// Opens the keys in the folder that has the queue's name, unless the queue has changed from those to another folder's.
 async fn open_own_keys(node: &Node, queue: &str, earlier: Option<&QueueRecord>) -> Answer<Arc<OpenKeys>> {
-    let folder = if queue == DEFAULT_QUEUE { FIRST_KEYS } else { queue };
-    let manifest = manifest_in(node, folder).await?;
-    let sets = earlier.map(|record| &record.sets).filter(|sets| sets.all.iter().any(|set| set.manifest == manifest));
-    match sets.map(|sets| &sets[sets.current]) {
-        Some(current) if current.manifest != manifest && current.name != folder => {
-            open(node, &current.name, current.manifest).await
-        }
-        _ => open(node, folder, manifest).await,
+    if queue == FIRST_KEYS {
+        let why =
+            format!("no folder of keys can have the name `{FIRST_KEYS}`, which stands for the top of the key store");
+        return Err(Problem::conflict(format!("{why}; choose another name, or give --keys-folder")));
     }
+    let folder = if queue == DEFAULT_QUEUE { FIRST_KEYS } else { queue };
+    let Some(sets) = earlier.map(|record| &record.sets).filter(|sets| sets[sets.current].name != folder) else {
+        return open_folder(node, folder).await;
+    };
+    let current = &sets[sets.current];
+    match manifest_in(node, folder).await {
+        Ok(manifest) if is_new_in(folder, manifest, sets)? => open(node, folder, manifest).await,
+        Ok(_) | Err(tutti_keys::Error::Missing(_)) => open(node, &current.name, current.manifest).await,
+        Err(error) => Err(cannot_read(error)),
+    }
+}
+
+/// Whether a folder has been given this manifest since a queue changed from that folder to another.
+fn is_new_in(folder: &str, manifest: Digest, sets: &KeySets) -> Answer<bool> {
+    if let Some(in_service) = sets.in_service().map(|index| &sets[index]).find(|set| set.name == folder) {
+        return Ok(in_service.manifest != manifest);
+    }
+    if sets.all.iter().all(|set| set.manifest != manifest) {
+        return Ok(true);
+    }
+    // The ledger does not say which of a folder's sets was there last.
+    if sets.all.iter().any(|set| set.name == folder && set.manifest != manifest) {
+        let current = &sets[sets.current].name;
+        return Err(Problem::conflict(format!(
+            "the folder `{folder}` has had several sets of keys, and this queue last had `{current}`; say which you \
+             mean, with --keys-folder {current} or --keys-folder {folder}"
+        )));
+    }
+    Ok(false)
 }
 
 /// The name's own `keep_outcomes`, if the coordinators' flag would delete outcomes that it has kept.
@@ -162,14 +187,18 @@ fn check_no_tokens_are_left(node: &Node, queue: &str, earlier: Option<&QueueReco
 
 /// Opens the keys that are now in this folder of the key store.
 pub(super) async fn open_folder(node: &Node, name: &str) -> Answer<Arc<OpenKeys>> {
-    open(node, name, manifest_in(node, name).await?).await
+    open(node, name, manifest_in(node, name).await.map_err(cannot_read)?).await
 }
 
-async fn manifest_in(node: &Node, folder: &str) -> Answer<Digest> {
-    match async { node.keyring.first.store.named(folder)?.manifest().await }.await {
-        Ok(manifest) => Ok(manifest.digest().0),
-        Err(error) => Err(cannot_open(matches!(error, tutti_keys::Error::Unreachable { .. }), error.to_string())),
-    }
+/// A node keeps to the manifest at the top of the store, which names the cluster. Any other folder may have new keys.
+async fn manifest_in(node: &Node, folder: &str) -> Result<Digest, tutti_keys::Error> {
+    let store = node.keyring.first.store.named(folder)?;
+    let manifest = if folder == FIRST_KEYS { store.manifest().await } else { store.manifest_in_mirrors().await };
+    Ok(manifest?.digest().0)
+}
+
+fn cannot_read(error: tutti_keys::Error) -> Problem {
+    cannot_open(matches!(error, tutti_keys::Error::Unreachable { .. }), error.to_string())
 }
 
 async fn open(node: &Node, folder: &str, manifest: Digest) -> Answer<Arc<OpenKeys>> {

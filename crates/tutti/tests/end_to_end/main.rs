@@ -29,6 +29,7 @@ mod hiding;
 mod hosts;
 mod javascript;
 mod kernels;
+mod key_folders;
 mod keys;
 mod ledger_trouble;
 mod lifecycle;
