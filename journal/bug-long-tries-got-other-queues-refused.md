@@ -13,6 +13,6 @@ as hung, so other batches' work and keys move away from it.
 `workers_that_outlast_a_long_try_stop_counting_towards_admission`.
 
 **Cost.** A worker that really hangs in that time is counted until it is over: 46 s for the first long try, and an hour for the
-longest. Meanwhile the status can show fewer workers alive than needed, for a queue that admits.
+longest. Meanwhile the status [needs as many fewer alive](bug-status-admitted-with-too-few-workers.md).
 
 **Found by** the developers, in a run of the harness.

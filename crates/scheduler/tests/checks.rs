@@ -250,6 +250,7 @@ fn long_tries_of_a_witness_that_never_ends_get_no_batch_refused() {
         fleet.run(SECOND / 100, |_, work| right(work));
         fewest_alive = fleet.summary().alive.min(fewest_alive);
         assert_eq!(fleet.admission(), Ok(()), "at {:?}", fleet.now);
+        assert!(fleet.summary().alive >= fleet.summary().needed, "the status shows a shortage at {:?}", fleet.now);
     }
     assert!(fewest_alive < 3, "too few tries passed the hard limit together");
     assert_eq!(fleet.outcomes, [Outcome::Failure(Failure::Invalid("it crashed".into()))]);

@@ -36,9 +36,12 @@ impl Scheduler {
         let queue = self.queues.named(queue)?;
         let set = queue.current_set();
         let srs = self.key_sets[set].keys.srs;
+        // These count for admission though they show as hung, so as many fewer live ones are needed.
+        let is_in_long_try = |it: &&Worker| !it.is_alive() && it.counts_for_admission(self.now) && it.is_able(set);
+        let in_long_tries = self.workers.iter().filter(is_in_long_try).count() as u32;
         let mut summary = Summary {
             alive: self.workers.able(set),
-            needed: self.workers_needed(queue),
+            needed: self.workers_needed(queue).saturating_sub(in_long_tries),
             for_cadence: self.workers_for_cadence(queue),
             expected: self.config.workers_expected,
             quarantined: self.workers.iter().filter(|worker| worker.is_blamed()).count() as u32,
