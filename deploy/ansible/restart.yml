@@ -9,6 +9,7 @@
   any_errors_fatal: true
   tasks:
     - ansible.builtin.import_tasks: tasks/wait-for-ledger.yml
+    - ansible.builtin.import_tasks: tasks/wait-for-workers.yml
 
     - name: Check that the other coordinators can take over
       ansible.builtin.uri:

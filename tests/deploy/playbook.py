@@ -46,6 +46,7 @@ def main(tutti, package, next_package):
         moves_to_release(ansible, machines, rollup, package)
         keeps_a_rack_that_cannot_be_spared(ansible, machines)
         stops_nothing_while_a_member_is_down(ansible, machines, rollup)
+        stops_nothing_while_another_role_is_down(ansible, machines)
         replaces_and_adds_machines(ansible, machines, rollup, boot("worker-c2"))
         rotates_and_revokes(ansible, machines, rollup)
         removes_the_package(machines["worker-c1"])
@@ -103,6 +104,19 @@ def stops_nothing_while_a_member_is_down(ansible, machines, rollup):
         eventually("it is back by itself", lambda: lab.works(*lost.ssh, "tutti ledger status --config /etc/tutti/tutti.toml"))
     rollup.prove(URLS[2:])
     say("with a machine down nothing is restarted, and it comes back by itself")
+
+
+def stops_nothing_while_another_role_is_down(ansible, machines):
+    for host, service, limit in [("worker-c1", "tutti-worker", "coordinators"), ("coordinator-2", "tutti-ledger", "worker-a1")]:
+        machines[host].run(f"systemctl stop {service}")
+        before = outages(machines)
+        assert ansible.run("restart.yml", f"--limit={limit}", "-e", "tutti_wait_seconds=14").returncode != 0
+        assert outages(machines) == before, f"something was restarted while {service} was down on {host}"
+        machines[host].run(f"systemctl start {service}")
+        for check in ["ledger status", "status --wait-ready"]:
+            command = f"tutti {check} --config /etc/tutti/tutti.toml"
+            eventually("the cluster is whole", lambda: lab.works(*machines["coordinator-0"].ssh, command))
+    say("with a worker or a ledger member down, no other role is restarted")
 
 
 def replaces_and_adds_machines(ansible, machines, rollup, new_worker):

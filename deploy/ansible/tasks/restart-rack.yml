@@ -1,3 +1,7 @@
+- ansible.builtin.import_tasks: wait-for-ledger.yml
+  run_once: true
+  delegate_to: "{{ groups.coordinators[0] }}"
+
 - name: Check that every queue still admits batches without rack {{ rack }}
   run_once: true
   vars:
