@@ -115,6 +115,19 @@ pub enum PackError {
     )]
     LeftOut { path: PathBuf, steps: usize },
     #[error(
+        "the steps in {} were not this batch's first, in their order, so it was not sealed; put them first, or empty that file",
+        .path.display()
+    )]
+    LeftOverNotFirst { path: PathBuf },
+    #[error(
+        "the steps in {} were left over by a batch that did not end where this one starts, so this one was not sealed; \
+         give it a file of its own. Or, if you mean them to go first in it, delete {}",
+        .path.display(), .origin.display()
+    )]
+    LeftByAnother { path: PathBuf, origin: PathBuf },
+    #[error("another packer is using {}; let it end, and then put the steps that it leaves over first", .path.display())]
+    LeftOverInUse { path: PathBuf },
+    #[error(
         "a packer died at its seal. If its batch was saved, move {} over {}. Otherwise delete it, and pack its input again",
         .sealing.display(), .left_over.display()
     )]

@@ -38,7 +38,8 @@ pub struct Filling<'a> {
     /// When to pad, if at all before the end.
     pub timer: Option<Timer>,
     /// The file for the steps that do not fit. They are written unchecked, one on each line. Those that it has
-    /// already must come again among this batch's steps.
+    /// already must come again: first, in a batch that starts where theirs ended, or in the same input as before.
+    /// One packer may use it at a time.
     pub left_over: &'a Path,
 }
 
@@ -117,10 +118,11 @@ impl<F: PrimeField> Circom<F> {
                 }
             }
         }
+        let states = packer.states();
         let end = packer.finish()?;
         let seal = || write(&mut batch, end).and_then(|()| keep(&batch).map_err(PackError::Write));
         match left_over {
-            Some(left_over) => left_over.seal_and_save(seal)?,
+            Some(left_over) => left_over.seal_and_save(&states, seal)?,
             None => seal()?,
         }
         Ok(batch.into())

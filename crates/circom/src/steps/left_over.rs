@@ -1,10 +1,20 @@
 //! The file of the steps that did not fit in a batch. They came from a pipe, so it may have their only copy.
+//!
+//! ```text
+//! FILE           the steps, one on each line
+//! FILE.origin    which batch left them over
+//! FILE.sealing   the next steps, while their batch is being sealed
+//! FILE.lock      held by the packer that is using these
+//! ```
 
 use std::collections::VecDeque;
-use std::fs::{self, File};
+use std::fs::{self, File, TryLockError};
 use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 
+use ark_ff::{BigInteger, PrimeField};
+use blake3::Hasher;
+use serde::{Deserialize, Serialize};
 use serde_json::Value;
 
 use super::inputs::is_output;
@@ -15,56 +25,158 @@ use crate::PackError;
 pub(super) struct LeftOver {
     /// After any symbolic links, so that a link stays a link.
     path: PathBuf,
+    /// `None` if the file is empty, or was written by hand or by an older release.
+    origin: Option<Origin>,
     /// The steps in the file that have not come again yet.
     awaited: VecDeque<StepJson>,
+    /// Whether another step has come before one of those.
+    is_overtaken: bool,
+    /// Of all this batch's steps, whether they fit or not.
+    input: Hasher,
     /// This batch's, one on each line.
     lines: String,
+    _lock: Lock,
+}
+
+/// The batch that left some steps over, in digests. Steps have no identity, so equal ones of another batch would pass
+/// for them. They can come again only in the same input, or first in a batch that starts where this one ended.
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+struct Origin {
+    /// Of its steps, and its first state.
+    input: String,
+    /// Of its last state.
+    end: String,
 }
 
 impl LeftOver {
-    /// Fails if the file holds anything but steps, or if its last packer died at its seal.
+    /// Fails if the file holds anything but steps, if another packer has it, or if its last packer died at its seal.
     pub fn open(path: &Path) -> Result<Self, PackError> {
         let path = path.canonicalize().unwrap_or_else(|_| path.into());
+        let lock = Lock::take(&path)?;
         let sealing = sealing_path(&path);
         if sealing.exists() {
             return Err(PackError::DiedSealing { left_over: path, sealing });
         }
-        match read(&path) {
-            Ok(awaited) => Ok(LeftOver { path, awaited, lines: String::new() }),
-            Err(error) => Err(PackError::LeftOver { path, error }),
-        }
+        let awaited = read(&path).map_err(cannot_use(&path))?;
+        let origin = Origin::read(&origin_path(&path)).map_err(cannot_use(&origin_path(&path)))?;
+        let origin = origin.filter(|_| !awaited.is_empty());
+        let (input, lines) = (Hasher::new(), String::new());
+        Ok(LeftOver { path, origin, awaited, is_overtaken: false, input, lines, _lock: lock })
     }
 
     /// Sees the next steps, and takes out those that there is no room for.
     pub fn take_excess(&mut self, steps: &mut Vec<StepJson>, room: usize) {
-        for step in steps.iter() {
-            if let Some(index) = self.awaited.iter().position(|earlier| has_same_inputs(earlier, step)) {
+        for (number, step) in steps.iter().enumerate() {
+            let index = self.awaited.iter().position(|earlier| has_same_inputs(earlier, step));
+            self.is_overtaken |= !self.awaited.is_empty() && index != Some(0);
+            if let Some(index) = index {
                 self.awaited.remove(index);
             }
-        }
-        for mut step in steps.split_off(steps.len().min(room)) {
             // A step's `batch_out` is of no use in another batch, so none keeps its outputs.
-            step.retain(|name, _| !is_output(name));
-            self.lines += &format!("{}\n", Value::Object(step));
+            let mut inputs = step.clone();
+            inputs.retain(|name, _| !is_output(name));
+            let line = format!("{}\n", Value::Object(inputs));
+            self.input.update(line.as_bytes());
+            if number >= room {
+                self.lines += &line;
+            }
+        }
+        steps.truncate(room);
+    }
+
+    /// Seals the batch that goes between these states, and then replaces the file. Until then the new steps wait beside
+    /// it, so a packer that fails or is killed at any moment loses neither those nor the earlier ones.
+    pub fn seal_and_save<F: PrimeField>(
+        self,
+        [start, end]: &[Vec<F>; 2],
+        seal: impl FnOnce() -> Result<(), PackError>,
+    ) -> Result<(), PackError> {
+        let path = &self.path;
+        let origin = Origin { input: digest(self.input.clone(), start), end: digest(Hasher::new(), end) };
+        self.check_all_came_again(&origin.input, &digest(Hasher::new(), start))?;
+        let (sealing, origin_path) = (sealing_path(path), origin_path(path));
+        if self.lines.is_empty() && path.metadata().is_ok_and(|file| file.len() == 0) {
+            let _ = fs::remove_file(origin_path);
+            return seal();
+        }
+        create(&sealing, self.lines.as_bytes()).map_err(cannot_use(path))?;
+        // After a kill the new origin suits either file, since the same input has the earlier steps too.
+        let saved = origin.write(&origin_path).map_err(cannot_use(&origin_path));
+        saved.and_then(|()| seal()).inspect_err(|_| {
+            let _ = self.origin.as_ref().map_or_else(|| fs::remove_file(&origin_path), |old| old.write(&origin_path));
+            let _ = fs::remove_file(&sealing);
+        })?;
+        let moved = fs::rename(&sealing, path).and_then(|()| File::open(folder_of(path))?.sync_all());
+        moved.map_err(|error| PackError::LeftOverBehind { path: path.clone(), error })?;
+        if self.lines.is_empty() {
+            let _ = fs::remove_file(origin_path);
+        }
+        Ok(())
+    }
+
+    /// `input` and `start` are digests of this batch, as in an [`Origin`].
+    fn check_all_came_again(&self, input: &str, start: &str) -> Result<(), PackError> {
+        let path = self.path.clone();
+        match &self.origin {
+            _ if !self.awaited.is_empty() => Err(PackError::LeftOut { path, steps: self.awaited.len() }),
+            Some(origin) if origin.input == input => Ok(()),
+            Some(origin) if origin.end != start => Err(PackError::LeftByAnother { origin: origin_path(&path), path }),
+            _ if self.is_overtaken => Err(PackError::LeftOverNotFirst { path }),
+            _ => Ok(()),
+        }
+    }
+}
+
+impl Origin {
+    fn read(path: &Path) -> io::Result<Option<Self>> {
+        match fs::read(path) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
+            bytes => serde_json::from_slice(&bytes?).map_err(|_| holds_something_else()),
         }
     }
 
-    /// Seals the batch, and then replaces the file. Until then the new steps wait beside it, so a packer that fails or
-    /// is killed at any moment loses neither those nor the earlier ones.
-    pub fn seal_and_save(self, seal: impl FnOnce() -> Result<(), PackError>) -> Result<(), PackError> {
-        let LeftOver { path, awaited, lines } = self;
-        if !awaited.is_empty() {
-            return Err(PackError::LeftOut { path, steps: awaited.len() });
-        }
-        if lines.is_empty() && path.metadata().is_ok_and(|file| file.len() == 0) {
-            return seal();
-        }
-        let sealing = sealing_path(&path);
-        create(&sealing, lines.as_bytes()).map_err(|error| PackError::LeftOver { path: path.clone(), error })?;
-        seal().inspect_err(|_| _ = fs::remove_file(&sealing))?;
-        let moved = fs::rename(&sealing, &path).and_then(|()| File::open(folder_of(&path))?.sync_all());
-        moved.map_err(|error| PackError::LeftOverBehind { path, error })
+    fn write(&self, path: &Path) -> io::Result<()> {
+        create(path, &serde_json::to_vec(self)?)
     }
+}
+
+/// Keeps other packers out. It has a file of its own, since the file of steps is replaced.
+struct Lock(File);
+
+impl Lock {
+    /// It does not wait: a packer's input is made from the file as it was, so it would be out of date by then.
+    fn take(left_over: &Path) -> Result<Self, PackError> {
+        let path = left_over.with_added_extension("lock");
+        let file = File::options().create(true).append(true).open(&path).map_err(cannot_use(left_over))?;
+        match file.try_lock() {
+            Ok(()) => Ok(Lock(file)),
+            Err(TryLockError::WouldBlock) => Err(PackError::LeftOverInUse { path: left_over.into() }),
+            Err(TryLockError::Error(error)) => Err(cannot_use(&path)(error)),
+        }
+    }
+}
+
+impl Drop for Lock {
+    /// Closing is not enough, since a child that another thread is starting has the file open too.
+    fn drop(&mut self) {
+        let _ = self.0.unlock();
+    }
+}
+
+fn digest<F: PrimeField>(mut hasher: Hasher, state: &[F]) -> String {
+    for value in state {
+        hasher.update(&value.into_bigint().to_bytes_le());
+    }
+    hasher.finalize().to_string()
+}
+
+fn cannot_use(path: &Path) -> impl FnOnce(io::Error) -> PackError {
+    move |error| PackError::LeftOver { path: path.into(), error }
+}
+
+fn holds_something_else() -> io::Error {
+    io::Error::other("it holds something else; name another file")
 }
 
 fn read(path: &Path) -> io::Result<VecDeque<StepJson>> {
@@ -78,7 +190,7 @@ fn read(path: &Path) -> io::Result<VecDeque<StepJson>> {
         Ok(file) if file.is_file() => fs::read(path)?.split_inclusive(|&byte| byte == b'\n').map(step).collect(),
         Ok(_) => None,
     };
-    steps.ok_or_else(|| io::Error::other("it holds something else; name another file"))
+    steps.ok_or_else(holds_something_else)
 }
 
 fn has_same_inputs(one: &StepJson, other: &StepJson) -> bool {
@@ -96,6 +208,10 @@ fn create(path: &Path, bytes: &[u8]) -> io::Result<()> {
 
 fn sealing_path(path: &Path) -> PathBuf {
     path.with_added_extension("sealing")
+}
+
+fn origin_path(path: &Path) -> PathBuf {
+    path.with_added_extension("origin")
 }
 
 fn folder_of(path: &Path) -> &Path {

@@ -164,6 +164,11 @@ impl<F: PrimeField> StepPacker<'_, F> {
         (self.steps.capacity - self.slots) as usize
     }
 
+    /// The state before the first step, and after the latest.
+    pub(super) fn states(&self) -> [Vec<F>; 2] {
+        [&self.first, &self.state].map(|carried| carried[..self.steps.state_length as usize].to_vec())
+    }
+
     /// The next bytes of the batch: the inputs of the slices that the steps so far have filled.
     pub fn take(&mut self) -> Result<Bytes, PackError> {
         let start = self.next_slice;

@@ -214,6 +214,8 @@ fn a_batch_that_cannot_be_sealed_leaves_the_last_ones_left_over_steps_in_their_f
 
     // It might as well have been killed just after the seal, and the next would then run those steps again.
     assert_says(pack(false), "left-over.sealing");
+    std::fs::remove_file(left_over.with_added_extension("sealing")).unwrap();
+    pack_leaving_over(piped(100, 1), left_over).unwrap();
 }
 
 #[test]
@@ -382,7 +384,6 @@ fn count_lines(path: &Path) -> usize {
 }
 
 #[test]
-#[should_panic(expected = "known issue: the other packer's left-over step is lost")]
 fn packers_that_overlap_lose_no_left_over_step() {
     /// A pipe that says when the packer first waits for it, which is after the packer has read its left-over file.
     struct Awaited(std::io::PipeReader, std::sync::mpsc::Sender<()>);
@@ -405,12 +406,11 @@ fn packers_that_overlap_lose_no_left_over_step() {
         write!(writer, "{}", changed(inputs(910, 1)["steps"][0].take(), |step| step["spin"] = json!(2))).unwrap();
         drop(writer);
         let _ = last_to_seal.join().unwrap(); // Either packer may refuse.
-        assert!(!is_sealed || count_lines(left_over) == 1, "known issue: the other packer's left-over step is lost");
+        assert!(!is_sealed || count_lines(left_over) == 1, "the other packer's left-over step is lost");
     });
 }
 
 #[test]
-#[should_panic(expected = "known issue: an earlier batch's step passes for the left-over one")]
 fn an_earlier_batch_that_is_packed_again_loses_no_left_over_step() {
     let dir = TempDir::new().unwrap();
     let left_over = &dir.path().join("left-over");
@@ -419,7 +419,35 @@ fn an_earlier_batch_that_is_packed_again_loses_no_left_over_step() {
     assert_eq!(count_lines(left_over), 1);
 
     let _ = pack_leaving_over(piped(1000, CAPACITY), left_over); // It may refuse.
-    assert_eq!(count_lines(left_over), 1, "known issue: an earlier batch's step passes for the left-over one");
+    assert_eq!(count_lines(left_over), 1, "an earlier batch's step passes for the left-over one");
+
+    pack_leaving_over(piped(820, 1), left_over).unwrap();
+    assert_eq!(count_lines(left_over), 0);
+}
+
+#[test]
+fn left_over_steps_come_again_only_in_their_own_input_or_first_in_the_next() {
+    let dir = TempDir::new().unwrap();
+    let left_over = &dir.path().join("left-over");
+    let pack = |inputs: Value| pack_leaving_over(Cursor::new(inputs.to_string()), left_over);
+    for _ in 0..2 {
+        pack(inputs(1000, CAPACITY as usize + 1)).unwrap();
+        assert_eq!(count_lines(left_over), 1);
+    }
+    assert_says(pack(changed(inputs(910, 2), |v| v["steps"][0]["spin"] = json!(2))), "put them first");
+
+    // A batch that is not sealed does not become their origin.
+    let (filling, full) = (Some(Filling { timer: None, left_over }), |_: &[u8]| Err(std::io::Error::other("full")));
+    assert_says(PURSE.stream_steps_and_keep(piped(910, 1), Vec::new(), full, filling, LIMITS), "full");
+    assert_says(pack(inputs(900, 1)), "left-over.origin");
+    pack(inputs(910, CAPACITY as usize + 2)).unwrap();
+    assert_eq!(count_lines(left_over), 2);
+
+    // After a reorg they follow another state.
+    assert_says(pack(inputs(500, 2)), "left-over.origin");
+    std::fs::remove_file(left_over.with_added_extension("origin")).unwrap();
+    pack(inputs(500, 2)).unwrap();
+    assert_eq!(count_lines(left_over), 0);
 }
 
 #[test]
