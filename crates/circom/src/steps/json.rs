@@ -98,7 +98,7 @@ impl<F: PrimeField> Circom<F> {
         let mut packer = self.step_packer(&BatchStart { step_in, batch_constants }, limits)?;
         loop {
             if let Some(left_over) = &mut left_over {
-                left_over.take_excess(&mut steps, packer.room());
+                left_over.take_excess(&mut steps, packer.room())?;
             }
             packer.extend(&steps)?;
             // The timer must not take the room of steps that have come, and only wait for their turn.

@@ -66,7 +66,7 @@ impl LeftOver {
     }
 
     /// Sees the next steps, and takes out those that there is no room for.
-    pub fn take_excess(&mut self, steps: &mut Vec<StepJson>, room: usize) {
+    pub fn take_excess(&mut self, steps: &mut Vec<StepJson>, room: usize) -> Result<(), PackError> {
         for (number, step) in steps.iter().enumerate() {
             let index = self.awaited.iter().position(|earlier| has_same_inputs(earlier, step));
             self.is_overtaken |= !self.awaited.is_empty() && index != Some(0);
@@ -76,13 +76,21 @@ impl LeftOver {
             // A step's `batch_out` is of no use in another batch, so none keeps its outputs.
             let mut inputs = step.clone();
             inputs.retain(|name, _| !is_output(name));
-            let line = format!("{}\n", Value::Object(inputs));
+            let inputs = Value::Object(inputs);
+            let line = format!("{inputs}\n");
             self.input.update(line.as_bytes());
             if number >= room {
+                if let Some(value) = first_float(&inputs) {
+                    return Err(PackError::Number {
+                        place: "a value of a step that does not fit".into(),
+                        value: value.to_string(),
+                    });
+                }
                 self.lines += &line;
             }
         }
         steps.truncate(room);
+        Ok(())
     }
 
     /// Seals the batch that goes between these states, and then replaces the file. Until then the new steps wait beside
@@ -191,6 +199,15 @@ fn read(path: &Path) -> io::Result<VecDeque<StepJson>> {
         Ok(_) => None,
     };
     steps.ok_or_else(holds_something_else)
+}
+
+/// An integer that is too large for 64 bits is read as a float, and has lost its last digits.
+fn first_float(value: &Value) -> Option<&Value> {
+    match value {
+        Value::Array(values) => values.iter().find_map(first_float),
+        Value::Object(fields) => fields.values().find_map(first_float),
+        _ => value.is_f64().then_some(value),
+    }
 }
 
 fn has_same_inputs(one: &StepJson, other: &StepJson) -> bool {

@@ -451,6 +451,16 @@ fn left_over_steps_come_again_only_in_their_own_input_or_first_in_the_next() {
 }
 
 #[test]
+fn a_left_over_steps_large_integer_is_not_rounded() {
+    let dir = TempDir::new().unwrap();
+    let left_over = &dir.path().join("left-over");
+    let full = inputs(1000, CAPACITY as usize);
+    let json = format!(r#"{full} {{"spends": [{{"amount": 100000000000000000001}}]}}"#);
+    assert_says(pack_leaving_over(Cursor::new(json), left_over), "as a string");
+    assert!(!left_over.exists());
+}
+
+#[test]
 fn the_count_of_steps_cannot_be_another() {
     let batch = pack(&inputs(100, 5)).unwrap();
     let count_at = batch.len() - PURSE.split(&batch).unwrap().inputs[0].len() + 3 * 32 - 1;
