@@ -8,6 +8,6 @@
 
 **Test.** `another_rollup_with_the_same_last_id_keeps_its_chain`.
 
-**Cost.** One more request after a failed batch. If that outcome has been pruned, the sequencer needs an operator.
+**Cost.** One more request after a failed batch. It also [stopped at a pruned id](bug-sequencer-stops-at-a-pruned-id.md), so the check now reads the last proof instead.
 
 **Found by** a tester of the fix for that check.

@@ -106,6 +106,11 @@ impl UndoLog {
         Ok(())
     }
 
+    /// Whether `end` is `start`, or recorded batches lead from `start` to it. Those that were undone count too.
+    pub fn leads(&self, start: CheckpointWords, end: CheckpointWords) -> Result<bool, FileError> {
+        Ok(self.lineage(end)?.contains(&start))
+    }
+
     /// Durably records how `state` differs from `before`.
     pub fn record<F: PaymentField>(&self, before: &Snapshot, state: &State<F>) -> Result<(), FileError> {
         let after = state.checkpoint_words();

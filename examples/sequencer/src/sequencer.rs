@@ -9,8 +9,8 @@
 //!   batch of an attempt asks the cluster to rewind, so it does not matter what the last attempt left there.
 //! - **The loss of a coordinator** is the client library's business, and nothing here notices it.
 //!
-//! It stops if the cluster has lost its ledger: when ids fall, or when an outcome is lost. It also stops if a batch has
-//! failed after another rollup's proof. Somebody must look then.
+//! It stops if the cluster has lost its ledger: when ids fall, or when an outcome is lost. It also stops before it would
+//! rewind another rollup's proof. Somebody must look then.
 
 use std::collections::VecDeque;
 use std::fs::File;
@@ -18,7 +18,7 @@ use std::fs::File;
 use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
 use tracing::{info, warn};
-use tutti_client::{Batch, Client};
+use tutti_client::{Batch, Client, Error};
 use tutti_payments::{CheckpointWords, PaymentField, State, Target, UndoLog, rewind_file};
 
 use crate::filling::{Filling, Saved, Settings};
@@ -55,6 +55,10 @@ struct Progress {
     attempt: u64,
     /// The block at which it last did so. That block's batch asks the cluster to rewind.
     rewinding_block: Option<u64>,
+    /// That rewind may undo only this rollup's proofs, and batches after this id may be of blocks that were never
+    /// recorded here. `None` if an operator has let it take the queue over.
+    #[serde(default)]
+    unsure_after_id: Option<u64>,
 }
 
 /// A batch that the cluster has saved. The oldest is that of the block after [`Progress::proven`].
@@ -78,7 +82,14 @@ impl<F: PaymentField> Sequencer<F> {
                 "progress.json is missing, but this folder has been used; put that file back, or start in a new folder"
             );
             genesis.save(&folder.state(), &genesis.snapshot())?;
-            let progress = Progress { proven: 0, checkpoint, last_batch_id: 0, attempt: 0, rewinding_block: None };
+            let progress = Progress {
+                proven: 0,
+                checkpoint,
+                last_batch_id: 0,
+                attempt: 0,
+                rewinding_block: None,
+                unsure_after_id: None,
+            };
             write_json(&folder.progress(), &progress)?;
         }
         let progress: Progress = read_json(&folder.progress())?;
@@ -89,6 +100,10 @@ impl<F: PaymentField> Sequencer<F> {
 
     /// Gets every block up to `last_block` proven. After an error, or a kill, open the folder and run again.
     pub async fn run(mut self, client: &Client, keys: &PinnedKeys, settings: Settings, last_block: u64) -> Result<()> {
+        // The rewind may have been decided on for another queue, or long ago.
+        if let Some(id) = self.progress.unsure_after_id.filter(|_| self.is_rewinding()) {
+            self.check_chain_is_ours(client, id).await?;
+        }
         let mut failures = 0;
         let mut filling = None;
         while self.progress.proven < last_block {
@@ -98,45 +113,53 @@ impl<F: PaymentField> Sequencer<F> {
                 filling = Some(Box::pin(self.filling(client, settings, next_block).submit(state)));
             }
             // One block fills at a time, so ids come in the order of the blocks. Receipts are kept meanwhile.
-            let outcome = tokio::select! {
+            let (failed_id, reason) = tokio::select! {
                 saved = async { filling.as_mut().expect("the branch is enabled").await }, if filling.is_some() => {
                     let Saved { batch_id, state, point } = saved.with_context(|| format!("block {next_block}"))?;
-                    self.check_id_rises(batch_id)?;
-                    self.in_flight.push_back(InFlight { batch_id, end: state.checkpoint_words(), point });
-                    self.state = Some(state);
                     filling = None;
-                    continue;
+                    if self.is_in_order(client, batch_id).await? {
+                        self.in_flight.push_back(InFlight { batch_id, end: state.checkpoint_words(), point });
+                        self.state = Some(state);
+                        continue;
+                    }
+                    (batch_id, "a restore lost the batch before it, which now has a later id".into())
                 }
-                outcome = self.oldest_outcome(client), if !self.in_flight.is_empty() => outcome?,
+                outcome = self.oldest_outcome(client), if !self.in_flight.is_empty() => match outcome? {
+                    Batch { batch_id, state: tutti_client::State::Failed { reason }, .. } => (batch_id, reason),
+                    published => {
+                        self.keep_receipt(&published, keys)?;
+                        failures = 0;
+                        continue;
+                    }
+                },
             };
-            match outcome {
-                Batch { batch_id, state: tutti_client::State::Failed { reason }, .. } => {
-                    self.check_chain_is_ours(client, batch_id).await?;
-                    warn!(block = self.progress.proven + 1, batch_id, reason, "failed, and will be sent again");
-                    filling = None;
-                    self.begin_attempt(self.progress.proven, self.progress.checkpoint)?;
-                    failures += 1;
-                    ensure!(failures < FAILURES_MAX, "{failures} attempts have failed, the last because {reason}");
-                }
-                published => {
-                    self.keep_receipt(&published, keys)?;
-                    failures = 0;
-                }
+            filling = None;
+            let unsure_after_id = if self.is_rewinding() { self.progress.unsure_after_id } else { Some(failed_id) };
+            if let Some(id) = unsure_after_id {
+                self.check_chain_is_ours(client, id).await.with_context(|| format!("batch {failed_id} has failed"))?;
             }
+            warn!(block = self.progress.proven + 1, batch_id = failed_id, reason, "failed, and will be sent again");
+            self.begin_attempt(self.progress.proven, self.progress.checkpoint, unsure_after_id)?;
+            failures += 1;
+            ensure!(failures < FAILURES_MAX, "{failures} attempts have failed, the last because {reason}");
         }
         Ok(())
     }
 
-    /// Abandons the blocks after `block`, proven or in flight, so that others can take their places.
+    /// Abandons the blocks after `block`, proven or in flight, so that others can take their places. If that is the last
+    /// proven block, the next run may also take a queue over.
     pub fn rewind(&mut self, block: u64) -> Result<()> {
         let proven = self.progress.proven;
         ensure!(block <= proven, "only the blocks up to {proven} are proven; rewind to that, and keep those you want");
-        let checkpoint = if block == proven {
-            self.progress.checkpoint
-        } else {
-            Receipt::of(&read_json(&self.folder.receipt(block + 1))?)?.start
-        };
-        self.begin_attempt(block, checkpoint)
+        if block == proven {
+            return self.begin_attempt(block, self.progress.checkpoint, None);
+        }
+        let checkpoint = Receipt::of(&read_json(&self.folder.receipt(block + 1))?)?.start;
+        self.begin_attempt(block, checkpoint, Some(self.progress.last_batch_id))
+    }
+
+    fn is_rewinding(&self) -> bool {
+        self.progress.rewinding_block == Some(self.progress.proven + 1)
     }
 
     fn filling<'a>(&self, client: &'a Client, settings: Settings, block: u64) -> Filling<'a> {
@@ -144,45 +167,45 @@ impl<F: PaymentField> Sequencer<F> {
         Filling { client, folder: self.folder.clone(), settings, block, attempt: self.progress.attempt, rewind }
     }
 
-    fn check_id_rises(&self, batch_id: u64) -> Result<()> {
+    /// A block keeps its old id when the one before it is sent again, after a restore. It is an error if ids have fallen.
+    async fn is_in_order(&self, client: &Client, batch_id: u64) -> Result<bool> {
         let last = self.in_flight.back().map_or(self.progress.last_batch_id, |batch| batch.batch_id);
+        if batch_id < last && client.status().await?.last_accepted >= last {
+            return Ok(false);
+        }
         ensure!(
             batch_id > last,
             "the cluster's ids have fallen: it gave out {batch_id} after {last}, and such a proof can never settle. Check \
              --url and --queue. If its ledger was lost, restore that with a --last-id of at least {last}"
         );
-        Ok(())
+        Ok(true)
     }
 
-    /// The next attempt will ask the cluster to rewind, which must not undo another rollup's proofs by mistake.
-    async fn check_chain_is_ours(&self, client: &Client, failed_id: u64) -> Result<()> {
-        let Progress { proven, checkpoint, last_batch_id, rewinding_block, .. } = self.progress;
-        if rewinding_block == Some(proven + 1) {
-            return Ok(());
-        }
-        // On another queue, even the id of the last receipt is another rollup's.
-        for batch_id in (last_batch_id.max(1)..failed_id).rev() {
-            let batch = client.batch(batch_id).await?;
-            let is_ours = if matches!(batch.state, tutti_client::State::Published { .. }) {
-                let end = Receipt::of(&batch)?.end;
-                end == checkpoint || self.in_flight.iter().any(|ours| ours.end == end)
-            } else if batch_id == last_batch_id {
-                batch.lost // A restore has lost that proof, so the cluster's chain is behind.
-            } else {
-                continue;
-            };
-            ensure!(
-                is_ours,
-                "batch {failed_id} has failed, and batch {batch_id} before it is not this rollup's. Check --url and \
-                 --queue. To take this queue over all the same, run `rewind {proven}`"
-            );
-            break;
-        }
+    /// A rewind undoes the queue's last proof, which must not be another rollup's.
+    async fn check_chain_is_ours(&self, client: &Client, unsure_after_id: u64) -> Result<()> {
+        let Progress { proven, checkpoint, last_batch_id, .. } = self.progress;
+        // Pruning spares the last proof, so a queue that shows none has no chain to lose.
+        let Some(last_proof) = client.last_proof().await? else { return Ok(()) };
+        let Receipt { batch_id, start, end, .. } = Receipt::of(&last_proof)?;
+        let log = UndoLog::of(&self.folder.state());
+        // A block is recorded only once it has its id, so the end of the last one that was sent may be unknown.
+        let is_ours = log.leads(checkpoint, end)? || (batch_id > unsure_after_id && log.leads(checkpoint, start)?);
+        ensure!(
+            is_ours || (batch_id < last_batch_id && is_lost(client, last_batch_id).await?),
+            "the queue's last proof, that of batch {batch_id}, is not this rollup's. Check --url and --queue. To take \
+             this queue over all the same, run `rewind {proven}`"
+        );
         Ok(())
     }
 
     async fn oldest_outcome(&self, client: &Client) -> Result<Batch> {
-        Ok(client.outcome(self.in_flight[0].batch_id).await?)
+        match client.outcome(self.in_flight[0].batch_id).await {
+            Err(error @ Error::Rejected { status: 410, .. }) => Err(error).context(format!(
+                "an outcome was pruned before it was read; raise --keep-outcomes. To send its block again, run `rewind {}`",
+                self.progress.proven
+            )),
+            outcome => Ok(outcome?),
+        }
     }
 
     /// Saves the oldest batch's receipt, if it proves just what was packed.
@@ -207,15 +230,29 @@ impl<F: PaymentField> Sequencer<F> {
     }
 
     /// Forgets the batches in flight, and goes on from the end of `block`, which is at `checkpoint`.
-    fn begin_attempt(&mut self, block: u64, checkpoint: CheckpointWords) -> Result<()> {
+    fn begin_attempt(&mut self, block: u64, checkpoint: CheckpointWords, unsure_after_id: Option<u64>) -> Result<()> {
         // The state goes first: if it cannot be taken back so far, the progress must stay as it is.
         self.state = Some(state_at(&self.folder, checkpoint)?);
         self.in_flight.clear();
         let attempt = self.progress.attempt + 1;
-        self.progress =
-            Progress { proven: block, checkpoint, attempt, rewinding_block: Some(block + 1), ..self.progress };
+        self.progress = Progress {
+            proven: block,
+            checkpoint,
+            attempt,
+            rewinding_block: Some(block + 1),
+            unsure_after_id,
+            ..self.progress
+        };
         write_json(&self.folder.progress(), &self.progress)?;
         self.folder.abandon_receipts_after(block)
+    }
+}
+
+/// Whether a restore has lost this batch. If it had a proof, the cluster's chain is behind.
+async fn is_lost(client: &Client, batch_id: u64) -> Result<bool> {
+    match client.batch(batch_id).await {
+        Err(Error::Rejected { status: 404, .. }) => Ok(false),
+        batch => Ok(batch?.lost),
     }
 }
 

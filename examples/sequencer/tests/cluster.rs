@@ -54,7 +54,83 @@ fn main() -> ExitCode {
         another_rollup_with_the_same_last_id_keeps_its_chain();
         Ok(())
     });
-    libtest_mimic::run(&Arguments::from_args(), vec![test, whole_loop, stale_block, cancelled, in_step]).exit_code()
+    let pruned = Trial::test("a_cancelled_block_is_sent_again_though_the_last_receipts_id_is_pruned", || {
+        a_cancelled_block_is_sent_again_though_the_last_receipts_id_is_pruned();
+        Ok(())
+    });
+    let pending = Trial::test("a_pending_rewind_leaves_another_rollups_chain_alone", || {
+        a_pending_rewind_leaves_another_rollups_chain_alone();
+        Ok(())
+    });
+    let restored = Trial::test("a_block_that_was_sent_after_a_lost_one_is_sent_again", || {
+        a_block_that_was_sent_after_a_lost_one_is_sent_again();
+        Ok(())
+    });
+    let trials = vec![test, whole_loop, stale_block, cancelled, in_step, pruned, pending, restored];
+    libtest_mimic::run(&Arguments::from_args(), trials).exit_code()
+}
+
+/// A restore with no backup has lost the proof of block 1, so nothing keeps its id from being pruned.
+fn a_cancelled_block_is_sent_again_though_the_last_receipts_id_is_pruned() {
+    let flags = "--coordinator-flag=--workers-needed=0 --coordinator-flag=--keep-outcomes=1";
+    let rollup = Rollup::start(flags);
+    succeeds(rollup.sequencer("make-up --blocks 2 --payments 2"));
+    succeeds(rollup.run_until(1, KEY));
+    let rollup = rollup.restore(1, flags);
+    rollup.cancel_unseen(2);
+    rollup.signal_workers(Signal::CONT);
+    eventually("batch 1 is pruned", || rollup.status()["last_pruned"] == 1);
+    succeeds(rollup.run_until(2, KEY));
+    assert_eq!(rollup.proven_ids(), [1, 3]);
+}
+
+/// A restore loses the batch of block 2 before the sequencer has its receipt, and block 3 is saved after the restore.
+fn a_block_that_was_sent_after_a_lost_one_is_sent_again() {
+    let flags = "--coordinator-flag=--workers-needed=0";
+    let rollup = Rollup::start(flags);
+    let progress = rollup.dir.path().join("rollup/progress.json");
+    succeeds(rollup.sequencer("make-up --blocks 3 --payments 2"));
+    succeeds(rollup.run_until(1, KEY));
+    let before = fs::read(&progress).unwrap();
+    succeeds(rollup.run_until(2, KEY));
+    let rollup = rollup.restore(2, flags);
+    rollup.cancel_unseen(3); // It would fail, since it follows a batch that has no proof.
+    rollup.signal_workers(Signal::CONT);
+    fs::write(progress, before).unwrap();
+
+    // Block 2 gets id 4, and then block 3 gets id 3 again.
+    succeeds(rollup.run_until(3, KEY));
+    assert_eq!(rollup.proven_ids().len(), 3);
+}
+
+/// The sequencer is stopped with a rewind pending, after a failure and after a reorg, and started on the wrong queue.
+fn a_pending_rewind_leaves_another_rollups_chain_alone() {
+    let rollup = Rollup::start("--coordinator-flag=--workers-needed=0");
+    let tutti = |args: &str| succeeds(tutti(rollup.dir.path(), &format!("{args} --timeout {}", PATIENCE.as_secs())));
+    tutti("queue add theirs --keys-folder first --background --force");
+    for seed in 1..=4 {
+        succeeds(crate::tutti(rollup.dir.path(), &format!("generate --dir . --seed {seed} --out stray")));
+        tutti("submit stray --queue theirs --wait");
+    }
+    let on_their_queue = || rollup.run_until(2, &format!("{KEY} --queue theirs"));
+    succeeds(rollup.sequencer("make-up --blocks 2 --payments 2"));
+    succeeds(rollup.run_until(1, KEY));
+
+    rollup.cancel_unseen(2);
+    let running = rollup.run();
+    eventually("block 2 is sent again", || rollup.status()["last_accepted"] == 3);
+    drop(running);
+    rollup.signal_workers(Signal::CONT);
+    fails_saying(on_their_queue(), "is not this rollup's");
+    tutti("receipt 3");
+    succeeds(rollup.run_until(2, KEY));
+    assert_eq!(rollup.proven_ids(), [1, 3]);
+
+    succeeds(rollup.sequencer("rewind 1"));
+    fails_saying(on_their_queue(), "is not this rollup's");
+    succeeds(rollup.run_until(2, KEY));
+    assert_eq!(rollup.proven_ids(), [1, 4]);
+    assert_eq!(tutti("outcomes --queue theirs").lines().count(), 4);
 }
 
 /// Each of two queues has proven one batch, and the sequencer is then started on the wrong one.
@@ -73,20 +149,15 @@ fn another_rollup_with_the_same_last_id_keeps_its_chain() {
 /// The cancelled block is empty, so the one after it is proven all the same, and the next attempt must rewind.
 fn a_cancelled_block_is_sent_again() {
     let rollup = Rollup::start("--coordinator-flag=--workers-needed=0");
-    let signal_workers = |signal| {
-        for node in rollup.description["processes"].as_array().unwrap().iter().filter(|node| node["role"] == "worker") {
-            kill_process(Pid::from_raw(node["pid"].as_i64().unwrap() as i32).unwrap(), signal).unwrap();
-        }
-    };
     for payments in [2, 0, 2] {
         succeeds(rollup.sequencer(&format!("make-up --blocks 1 --payments {payments}")));
     }
     succeeds(rollup.run_until(1, KEY));
-    signal_workers(Signal::STOP);
+    rollup.signal_workers(Signal::STOP);
     let mut running = Running(rollup.run_until(3, KEY).spawn().unwrap());
     eventually("every block is saved", || rollup.status()["last_accepted"] == 3);
     succeeds(tutti(rollup.dir.path(), &format!("cancel 2 --timeout {}", PATIENCE.as_secs())));
-    signal_workers(Signal::CONT);
+    rollup.signal_workers(Signal::CONT);
     assert!(running.0.wait().unwrap().success());
     assert_eq!(rollup.proven_ids(), [1, 4, 5]);
 }
@@ -286,7 +357,10 @@ struct Rollup {
 
 impl Rollup {
     fn start(flags: &str) -> Self {
-        let dir = tempfile::tempdir().unwrap();
+        Self::start_in(tempfile::tempdir().unwrap(), flags)
+    }
+
+    fn start_in(dir: TempDir, flags: &str) -> Self {
         let up = "up --dir . --circuit payments --slices 2 --rows-log2 15 --workers 2 --threads 1 --worker-memory 256";
         let mut cluster = Running(tutti(dir.path(), &format!("{up} {flags}")).spawn().unwrap());
         eventually("the cluster is up", || {
@@ -296,6 +370,15 @@ impl Rollup {
         let description = read_json(&dir.path().join("cluster.json"));
         fs::write(dir.path().join("token"), description["token"].as_str().unwrap()).unwrap();
         Rollup { _cluster: cluster, description, dir }
+    }
+
+    /// Loses every disk of the cluster, and restores its ledger with no backup.
+    fn restore(self, last_id: u64, flags: &str) -> Self {
+        succeeds(tutti(self.dir.path(), "down --dir ."));
+        fs::remove_dir_all(self.dir.path().join("data")).unwrap();
+        let ledger = "--data-dir data/coordinator-0 --credentials credentials";
+        succeeds(tutti(self.dir.path(), &format!("ledger restore --last-id {last_id} {ledger}")));
+        Self::start_in(self.dir, flags)
     }
 
     fn sequencer(&self, args: &str) -> Command {
@@ -311,6 +394,21 @@ impl Rollup {
 
     fn run(&self) -> Running {
         Running(self.run_until(u64::MAX, KEY).spawn().unwrap())
+    }
+
+    fn signal_workers(&self, signal: Signal) {
+        for node in self.description["processes"].as_array().unwrap().iter().filter(|node| node["role"] == "worker") {
+            kill_process(Pid::from_raw(node["pid"].as_i64().unwrap() as i32).unwrap(), signal).unwrap();
+        }
+    }
+
+    /// Has the next block saved under this id, and cancels it while the sequencer is down. The workers stay paused.
+    fn cancel_unseen(&self, id: u64) {
+        self.signal_workers(Signal::STOP);
+        let running = self.run();
+        eventually("the block is saved", || self.status()["last_accepted"] == id);
+        drop(running);
+        succeeds(tutti(self.dir.path(), &format!("cancel {id} --timeout {}", PATIENCE.as_secs())));
     }
 
     fn status(&self) -> Value {
