@@ -1411,6 +1411,11 @@ components:
           items:
             $ref: '#/components/schemas/Queue'
           type: array
+        revoked:
+          description: The names of the workers that are revoked.
+          items:
+            type: string
+          type: array
         summary:
           $ref: '#/components/schemas/Summary'
           description: The totals, as the oldest queue sees them.

@@ -8,8 +8,7 @@
 
 **Test.** `a_cluster_resumes_with_another_worker_in_place_of_a_revoked_one`, in `end_to_end/lifecycle.rs`.
 
-**Still open.** Only a queue's status lists the revoked names, so a cluster that resumes with no queue starts its revoked workers. A tester of this fix found that:
-`a_cluster_with_no_queue_resumes_without_its_revoked_worker`.
+A cluster with no queue [still started them](bug-up-with-no-queue-started-revoked-workers.md).
 
 **Cost.** None.
 

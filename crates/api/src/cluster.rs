@@ -49,6 +49,9 @@ pub struct Snapshot {
     pub workers: Vec<WorkerView>,
     /// The batches being proven, the most pressing first.
     pub batches: Vec<BatchView>,
+    /// The names of the workers that are revoked.
+    #[serde(default)]
+    pub revoked: Vec<String>,
 }
 
 /// One worker.

@@ -152,7 +152,9 @@ fn circuit(manifest: &Manifest) -> Circuit {
 }
 
 pub(super) async fn snapshot(call: Call, leader: Leading) -> Json<Snapshot> {
-    Json(leader.view(|scheduler, now| scheduler.snapshot(now, call.caller.scope.as_deref())))
+    let snapshot = leader.view(|scheduler, now| scheduler.snapshot(now, call.caller.scope.as_deref()));
+    let revoked = call.node.credentials.revoked().borrow().iter().cloned().collect();
+    Json(Snapshot { revoked, ..snapshot })
 }
 
 pub(super) async fn timeline(call: Call, leader: Leading) -> Answer<Json<Timeline>> {

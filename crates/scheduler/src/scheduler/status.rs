@@ -78,6 +78,7 @@ impl Scheduler {
             queues: shown.map(|queue| self.queue_view(queue)).collect(),
             workers,
             batches: batches.filter(|batch| is_shown(&batch.queue)).collect(),
+            revoked: Vec::new(), // The coordinator keeps those, and fills them in.
         }
     }
 

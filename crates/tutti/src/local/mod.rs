@@ -127,13 +127,18 @@ impl Cluster {
 
     /// Why the cluster is not whole yet. It admits batches with less, but then one fault could stop it.
     async fn hindrance(&mut self) -> Result<Option<String>> {
-        match self.client.clone().with_patience(Duration::from_secs(1)).status_of_any_queue().await {
+        let client = self.client.clone().with_patience(Duration::from_secs(1));
+        match client.status_of_any_queue().await {
             Ok(Some(status)) if status.ready && status.admitting => {}
             Ok(Some(status)) => {
                 self.replace_workers(&status.credentials.map(|it| it.revoked).unwrap_or_default()).await?;
                 return Ok(Some(status.problems.first().cloned().unwrap_or_default()));
             }
-            Ok(None) => {} // With no queue, there are no keys to wait for.
+            // With no queue, there are no keys to wait for.
+            Ok(None) => match client.snapshot().await {
+                Ok(snapshot) => self.replace_workers(&snapshot.revoked).await?,
+                Err(_) => return Ok(Some("no coordinator leads yet".into())),
+            },
             Err(_) => return Ok(Some("no coordinator leads yet".into())),
         }
         if let Some(url) = self.client.unready().await.first() {

@@ -38,13 +38,12 @@ async fn a_cluster_resumes_with_another_worker_in_place_of_a_revoked_one() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "known issue: the revoked worker is started again")]
 async fn a_cluster_with_no_queue_resumes_without_its_revoked_worker() {
     let cluster = Cluster::start(&format!("{TINY} --workers 1")).await;
     succeeds(&mut cluster.tutti("revoke worker-0"));
     succeeds(&mut cluster.tutti("queue remove default"));
     let cluster = Cluster::start_in(cluster.stop(Signal::TERM).await, "").await;
-    assert_eq!(cluster.names("worker"), ["worker-1"], "known issue: the revoked worker is started again");
+    assert_eq!(cluster.names("worker"), ["worker-1"], "the revoked worker is started again");
 }
 
 #[tokio::test]
