@@ -83,9 +83,14 @@ impl<C: Curve> Ceremony<C> {
         Table::open(self.store.within(TABLES).within(self.table_name()), &self.chain)
     }
 
-    /// Fails unless the store has the last contribution's table. An upload that lacks its last record has another's.
-    pub fn check_has_table(&self) -> Result<(), Error> {
-        self.table().map(drop)
+    /// Fails if this upload lacks its last record. It then has that contribution's table, in place of its chain's or beside it.
+    pub fn check_is_whole(&self) -> Result<(), Error> {
+        self.table()?;
+        let is_later =
+            |name: &String| table_number(name).is_some_and(|number| number > self.chain.contributions().len());
+        let tables = self.store.within(TABLES);
+        let has_later = tables.can_be_listed() && tables.list()?.iter().any(is_later);
+        Invalid::CutShort.unless(!has_later).map_err(|reason| reason.at(&self.store))
     }
 
     /// Makes this ceremony what its store holds: copies the checked table there, and then the records that it lacks.
@@ -165,10 +170,8 @@ impl<C: Curve> Ceremony<C> {
 
     /// Whether this names the folder of a table that no chain which begins as this one does can end with.
     fn has_passed(&self, name: &str) -> bool {
-        let Some((number, digest)) = name.strip_suffix(INCOMING).unwrap_or(name).split_once('-') else { return false };
-        let is_digest = digest.len() == DIGEST_DIGITS && digest.bytes().all(|byte| byte.is_ascii_hexdigit());
-        let is_passed = (1..=self.chain.contributions().len()).any(|passed| numbered(passed) == number);
-        is_digest && is_passed && name != self.table_name()
+        let is_passed = |number: usize| (1..=self.chain.contributions().len()).contains(&number);
+        table_number(name).is_some_and(is_passed) && name != self.table_name()
     }
 
     /// The digest keeps apart the tables of two contributions that follow the same record.
@@ -176,4 +179,11 @@ impl<C: Curve> Ceremony<C> {
         let last = self.chain.contributions().last().expect("only a contribution has a table");
         format!("{}-{:.DIGEST_DIGITS$}", numbered(self.chain.contributions().len()), last.table)
     }
+}
+
+/// Which contribution's table a folder of this name holds, if it holds one.
+fn table_number(name: &str) -> Option<usize> {
+    let (digits, digest) = name.strip_suffix(INCOMING).unwrap_or(name).split_once('-')?;
+    let is_digest = digest.len() == DIGEST_DIGITS && digest.bytes().all(|byte| byte.is_ascii_hexdigit());
+    digits.parse().ok().filter(|&number| is_digest && numbered(number) == digits)
 }

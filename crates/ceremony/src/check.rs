@@ -28,6 +28,18 @@ impl<C: Curve> Ceremony<C> {
         })
     }
 
+    /// [`Ceremony::check`], for a ceremony that others may be adding to. Each contribution deletes the table before it,
+    /// so this then starts again with the new one. It returns the ceremony whose table has passed.
+    pub fn check_latest(mut self, work: &Store, runner: &Runner) -> Result<Self, Error> {
+        // The chain grows in each turn, and has a limit.
+        while let Err(error) = self.check(work, runner) {
+            let before = self.chain.as_bytes();
+            let has_grown = |now: &Self| now.chain.as_bytes().strip_prefix(before).is_some_and(|new| !new.is_empty());
+            self = Self::open(self.store.clone()).ok().filter(has_grown).ok_or(error)?;
+        }
+        Ok(self)
+    }
+
     /// Checks an upload, and if it passes, makes it this ceremony's last contribution. If it does not, nothing changes.
     pub fn accept(&self, upload: &Ceremony<C>, work: &Store, runner: &Runner) -> Result<(), Error> {
         let [before, after] = [self, upload].map(|ceremony| ceremony.chain.as_bytes());

@@ -70,6 +70,8 @@ pub enum Invalid {
     Rewritten,
     #[error("the chain did not grow by one record")]
     NotOneRecord,
+    #[error("it has a table that no record belongs to, so it is unfinished or was cut short")]
+    CutShort,
 
     #[error("nobody has contributed")]
     NoContribution,

@@ -133,6 +133,11 @@ impl Store {
         }
     }
 
+    /// A web server only gives the files that are asked for by name.
+    pub(crate) fn can_be_listed(&self) -> bool {
+        !["http://", "https://"].iter().any(|scheme| self.location.starts_with(scheme))
+    }
+
     /// The names of the files and folders that are right here.
     pub(crate) fn list(&self) -> Result<BTreeSet<String>, Error> {
         let found = block_on(self.objects.list_with_delimiter(Some(&self.root)));

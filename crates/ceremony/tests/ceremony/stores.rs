@@ -84,6 +84,20 @@ fn an_upload_that_changes_after_its_check_is_refused() {
 }
 
 #[test]
+fn a_check_follows_a_contribution_that_is_accepted_meanwhile() {
+    let (ceremony, upload) = with_upload::<Bn254>([3, 2, 4]);
+    let once = std::sync::Once::new();
+    let accept = At("Checking", |_, _| once.call_once(|| ceremony.accept::<Bn254>(&upload).unwrap()));
+    let check = |runner| ceremony.open::<Bn254>().unwrap().check_latest(&Folder::new().store(), runner);
+    let runner = Runner { progress: &accept, ..RUNNER };
+    assert_eq!(check(&runner).unwrap().chain().contributions().len(), 2);
+
+    let table = ceremony.files().into_keys().find(|name| name.starts_with("tables")).unwrap();
+    std::fs::remove_file(ceremony.path().join(table)).unwrap();
+    assert!(matches!(check(&RUNNER), Err(Error::Missing(_))));
+}
+
+#[test]
 fn a_named_pipe_in_an_upload_is_not_waited_for() {
     let (ceremony, upload) = with_upload::<Bn254>([3, 2, 4]);
     let path = upload.path().join(upload.files().into_keys().find(|name| name.starts_with("tables")).unwrap());

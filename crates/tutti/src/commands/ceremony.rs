@@ -120,6 +120,8 @@ pub struct Machines {
     pub threads: Option<NonZeroUsize>,
 }
 
+const NOT_ACCEPTED: &str = "the upload was not accepted";
+
 pub const PART_IS_DONE: &str = "This part is done. Once the others are, run the same command without --part.";
 
 impl Machines {
@@ -158,25 +160,25 @@ impl Command {
             Command::Contribute(contribute) => contribute.run::<C>(store),
             Command::Accept(Accept { check, upload }) => {
                 let ceremony = Ceremony::<C>::open(store)?;
-                let accept = || -> Result<()> {
-                    let upload = Ceremony::open(Store::open(&upload)?)?;
-                    // An earlier run may have been killed just after it had added the record, and others may have followed.
-                    if ceremony.chain().as_bytes().starts_with(upload.chain().as_bytes()) {
-                        upload.check_has_table()?;
-                        let done = "Nothing was added: the ceremony has all of the upload's contributions already.";
-                        return check.run(ceremony.chain(), done, |work, runner| {
-                            ceremony.check(work, runner).map(|()| ceremony.discard_old_tables())
-                        });
-                    }
-                    let done = "The upload has passed, and is now the ceremony's last contribution.";
-                    check.run(upload.chain(), done, |work, runner| ceremony.accept(&upload, work, runner))
-                };
-                accept().context("the upload was not accepted")
+                let upload = Store::open(&upload).and_then(Ceremony::open).context(NOT_ACCEPTED)?;
+                // An earlier run may have been killed just after it had added the record, and others may have followed.
+                if ceremony.chain().as_bytes().starts_with(upload.chain().as_bytes()) {
+                    upload.check_is_whole().context(NOT_ACCEPTED)?;
+                    let done = "Nothing was added: the ceremony has all of the upload's contributions already.";
+                    let checked = check.run(done, |work, runner| {
+                        ceremony.check_latest(work, runner).inspect(Ceremony::discard_old_tables)
+                    });
+                    return checked.context("the upload was accepted before, but the ceremony's table has not passed");
+                }
+                let done = "The upload has passed, and is now the ceremony's last contribution.";
+                check
+                    .run(done, |work, runner| ceremony.accept(&upload, work, runner).map(|()| upload))
+                    .context(NOT_ACCEPTED)
             }
             Command::Check(check) => {
                 let ceremony = Ceremony::<C>::open(store)?;
                 let done = "The chain is valid, and the table is the last contribution's.";
-                check.run(ceremony.chain(), done, |work, runner| ceremony.check(work, runner))
+                check.run(done, |work, runner| ceremony.check_latest(work, runner))
             }
             Command::Show(_) => {
                 show(Ceremony::<C>::open(store)?.chain());
@@ -236,11 +238,11 @@ impl Contribute {
 }
 
 impl Check {
+    /// Runs `check`, and shows the ceremony that has passed it.
     fn run<C: Curve>(
         &self,
-        chain: &Chain<C>,
         done: &str,
-        check: impl FnOnce(&Store, &Runner) -> Result<(), tutti_ceremony::Error>,
+        check: impl FnOnce(&Store, &Runner) -> Result<Ceremony<C>, tutti_ceremony::Error>,
     ) -> Result<()> {
         ensure!(
             self.machines.part.is_none() || self.work.is_some(),
@@ -250,12 +252,12 @@ impl Check {
             Some(location) => WorkFolder::shared(location)?,
             None => WorkFolder::in_cache("check", &self.place.ceremony)?,
         };
-        self.machines.run(|runner| check(&work.store, runner))?;
+        let checked = self.machines.run(|runner| check(&work.store, runner))?;
         work.finish();
         if self.machines.part.is_some() {
             println!("{PART_IS_DONE}");
         } else {
-            show(chain);
+            show(checked.chain());
             println!("{done}");
         }
         Ok(())

@@ -262,3 +262,17 @@ fn an_upload_that_lacks_its_last_record_gets_an_error() {
     assert!(!run("check c").contains("Ben"));
     assert!(!accepted.status.success(), "an upload that was cut short has passed");
 }
+
+#[test]
+fn an_upload_that_was_cut_short_in_the_folder_of_an_earlier_one_gets_an_error() {
+    let dir = Folder::new();
+    let command = |args: &str| tutti(dir.path(), &format!("ceremony {args}"));
+    let run = |args: &str| succeeds(&mut command(args));
+    run("new c --curve bn254 --slices 2 --rows-log2 4");
+    run("contribute c --name Ada --out upload --allow-swap");
+    run("accept c upload");
+    run("contribute c --name Ben --out whole --allow-swap");
+    let table = dir.path().join("whole/tables").read_dir().unwrap().next().unwrap().unwrap();
+    std::fs::rename(table.path(), dir.path().join("upload/tables").join(table.file_name())).unwrap();
+    fails_saying(&mut command("accept c upload"), "cut short");
+}
