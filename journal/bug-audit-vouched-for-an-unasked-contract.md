@@ -4,7 +4,7 @@
 
 **Cause.** The file's values reach clap as defaults, for which it checks no `requires`. The call was skipped without `rpc`, and the claim was printed from `contract` alone.
 
-**Fix.** The command itself refuses a contract with no endpoint.
+**Fix.** A contract with no endpoint is refused, now [by the settings](bug-settings-skipped-the-rules-between-flags.md).
 
 **Test.** The audits in the first test of `end_to_end/ceremony.rs`.
 

@@ -11,8 +11,10 @@ use std::ffi::OsString;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
+use clap::builder::Resettable;
+use clap::error::{ContextKind, ErrorKind};
 use clap::parser::ValueSource;
-use clap::{Arg, Command};
+use clap::{Arg, ArgMatches, Command};
 use toml::{Table, Value};
 
 /// The flag that makes a command read no file of settings, whatever the environment names.
@@ -46,8 +48,39 @@ fn variable(flag: &str) -> String {
 }
 
 fn with_settings(command: Command, args: &[OsString], file: &Table) -> Result<Command> {
-    let overridden = overridden(&command, args, file);
-    with_file(with_environment(command, &overridden), file, &overridden)
+    let call = Call::of(&command, args, file);
+    let ignored = call.as_ref().map(Call::ignored).unwrap_or_default();
+    let from_file = call.map(|call| call.flags_from_file(&ignored)).unwrap_or_default();
+    let command = with_file(with_environment(command, &ignored), file, &ignored)?;
+    if from_file.is_empty() { Ok(command) } else { with_relations_checked(command, args, from_file) }
+}
+
+/// The file's values reach clap as defaults, which for it neither require, conflict with nor satisfy another flag.
+/// So this parses a command line on which they are spelt out.
+fn with_relations_checked(command: Command, args: &[OsString], from_file: Vec<OsString>) -> Result<Command> {
+    let (flags, rest) = args.split_at(args.iter().position(|arg| arg == "--").unwrap_or(args.len()));
+    let Err(error) = command.clone().try_get_matches_from([flags, &from_file, rest].concat()) else {
+        return Ok(without_requirements(command));
+    };
+    // If the command line is wrong by itself, clap says so.
+    if command.clone().try_get_matches_from(args).is_ok() {
+        let named = |kind| error.get(kind).map(ToString::to_string).unwrap_or_default();
+        let flag = named(ContextKind::InvalidArg);
+        match error.kind() {
+            ErrorKind::MissingRequiredArgument => {
+                bail!("one of them needs another flag; give {} too", flag.split(' ').next().unwrap_or_default())
+            }
+            ErrorKind::ArgumentConflict => {
+                bail!("{flag} cannot be used with {}; take one out", named(ContextKind::PriorArg))
+            }
+            _ => {}
+        }
+    }
+    Ok(command)
+}
+
+fn without_requirements(command: Command) -> Command {
+    command.mut_args(|arg| arg.requires(Resettable::Reset)).mut_subcommands(without_requirements)
 }
 
 /// The flags that a command would follow in place of `flag`, if it were given both. Those that are declared to
@@ -61,10 +94,8 @@ fn alternatives(command: &str, flag: &str) -> &'static [&'static str] {
             | "chain-id" | "blobs" | "steps" | "workers" | "threads" | "worker-memory" | "coordinators" | "etcd"
             | "api-tls" | "coordinator-flag" | "worker-flag" | "fault",
         ) => &["url"],
-        ("export-verifier", "dir" | "queue") => &["url", "keys", "key"],
-        ("export-verifier", "keys") => &["key"],
-        // A fleet's `keys` is the top of its store, which has the first keys of `default`.
-        ("generate" | "pack" | "audit", "queue") => &["url", "keys"],
+        ("export-verifier", "dir") => &["url", "keys", "key"],
+        ("export-verifier", "keys" | "queue") => &["key"],
         ("backup" | "restore", "data-dir") => &["members"],
         (_, "dir") => &["url", "keys", "credentials"],
         (_, "token-file") => &["token"],
@@ -72,51 +103,104 @@ fn alternatives(command: &str, flag: &str) -> &'static [&'static str] {
     }
 }
 
-/// The flags that must not be taken from the settings, since a stronger source gives an alternative.
-fn overridden(program: &Command, args: &[OsString], file: &Table) -> BTreeSet<String> {
-    // The settings may supply what this parse misses. Any other error comes again from the one that counts.
-    let Ok(line) = program.clone().ignore_errors(true).try_get_matches_from(args) else { return BTreeSet::new() };
-    let (mut command, mut line, mut tables) = (program, &line, vec![Some(file)]);
-    while let Some((name, inner)) = line.subcommand() {
-        let Some(subcommand) = command.find_subcommand(name) else { break };
-        (command, line) = (subcommand, inner);
-        tables.push(tables[tables.len() - 1].and_then(|table| table.get(name)?.as_table()));
+/// The subcommand that is being run, and where its flags are given.
+struct Call<'a> {
+    command: &'a Command,
+    line: ArgMatches,
+    /// The file's top, and then each table on the way to the subcommand's own.
+    tables: Vec<Option<&'a Table>>,
+}
+
+impl<'a> Call<'a> {
+    fn of(program: &'a Command, args: &[OsString], file: &'a Table) -> Option<Self> {
+        // The settings may supply what this parse misses. Any other error comes again from the one that counts.
+        let mut line = program.clone().ignore_errors(true).try_get_matches_from(args).ok()?;
+        let (mut command, mut tables) = (program, vec![Some(file)]);
+        while let Some((name, inner)) = line.remove_subcommand() {
+            let Some(subcommand) = command.find_subcommand(&name) else { break };
+            (command, line) = (subcommand, inner);
+            tables.push(tables[tables.len() - 1].and_then(|table| table.get(&name)?.as_table()));
+        }
+        Some(Call { command, line, tables })
     }
 
-    let source = |arg: &Arg| {
+    /// The flags that must not be taken from the settings.
+    fn ignored(&self) -> BTreeSet<String> {
+        let ignored =
+            self.command.get_arguments().filter(|arg| self.is_overridden(arg) || self.is_the_coordinators(arg));
+        ignored.filter_map(Arg::get_long).map(String::from).collect()
+    }
+
+    /// The flags that the file gives, as a command line would have them. Of a list, only the first value is there.
+    fn flags_from_file(&self, ignored: &BTreeSet<String>) -> Vec<OsString> {
+        let spelt_out = |arg: &Arg| {
+            let flag = arg.get_long().filter(|flag| !ignored.contains(*flag))?;
+            let Source::File(depth) = self.source(arg)? else { return None };
+            let value = words(self.tables[depth]?.get(flag)?).ok()?.into_iter().next()?;
+            match arg.get_action().takes_values() {
+                true => Some(format!("--{flag}={value}")),
+                false => (value == "true").then(|| format!("--{flag}")),
+            }
+        };
+        self.command.get_arguments().filter_map(spelt_out).map(OsString::from).collect()
+    }
+
+    fn source(&self, arg: &Arg) -> Option<Source> {
         let flag = arg.get_long()?;
         let has_flag =
             |table: &Option<&Table>| table.and_then(|table| table.get(flag)).is_some_and(|it| !it.is_table());
-        if line.value_source(arg.get_id().as_str()) == Some(ValueSource::CommandLine) {
+        if self.line.value_source(arg.get_id().as_str()) == Some(ValueSource::CommandLine) {
             Some(Source::CommandLine)
         } else if std::env::var_os(variable(flag)).is_some() {
             Some(Source::Environment)
         } else {
-            tables.iter().rposition(has_flag).map(Source::File)
+            self.tables.iter().rposition(has_flag).map(Source::File)
         }
-    };
-    let conflicts = |one: &Arg, other: &Arg| command.get_arg_conflicts_with(one).contains(&other);
-    let overrides = |strong: &Arg, weak: &Arg| {
-        let listed = alternatives(command.get_name(), strong.get_long().unwrap_or_default());
-        let is_listed = weak.get_long().is_some_and(|flag| listed.contains(&flag));
+    }
+
+    /// Whether a stronger source gives an alternative.
+    fn is_overridden(&self, weak: &Arg) -> bool {
+        self.command.get_arguments().any(|strong| self.overrides(strong, weak))
+    }
+
+    fn overrides(&self, strong: &Arg, weak: &Arg) -> bool {
+        let (name, flag) = (self.command.get_name(), strong.get_long().unwrap_or_default());
+        let conflicts = |one: &Arg, other: &Arg| self.command.get_arg_conflicts_with(one).contains(&other);
+        let is_listed = weak.get_long().is_some_and(|weak| alternatives(name, flag).contains(&weak));
+        // A fleet's `keys` is the top of its store. Only its cluster can say where a queue's keys are in that.
+        let is_wrong_queues = || {
+            matches!((name, flag), ("generate" | "pack" | "audit" | "export-verifier", "queue"))
+                && weak.get_long() == Some("keys")
+                && !self.has_url()
+        };
         // In `[ledger]` this is a member's folder, which goes with `members` and holds no embedded ledger.
-        let is_members_folder = matches!(command.get_name(), "backup" | "restore")
-            && strong.get_long() == Some("data-dir")
-            && source(strong) == Some(Source::File(1));
-        source(strong) > source(weak)
+        let is_members_folder =
+            matches!((name, flag), ("backup" | "restore", "data-dir")) && self.source(strong) == Some(Source::File(1));
+        self.source(strong) > self.source(weak)
             && !is_members_folder
-            && (is_listed || conflicts(strong, weak) || conflicts(weak, strong))
-    };
-    let overridden = command.get_arguments().filter(|weak| command.get_arguments().any(|arg| overrides(arg, weak)));
-    overridden.filter_map(Arg::get_long).map(String::from).collect()
+            && (is_listed || is_wrong_queues() || conflicts(strong, weak) || conflicts(weak, strong))
+    }
+
+    fn has_url(&self) -> bool {
+        let url = self.command.get_arguments().find(|arg| arg.get_long() == Some("url"));
+        url.is_some_and(|url| self.source(url).is_some() && !self.is_overridden(url))
+    }
+
+    /// To a coordinator these flags are defaults for every queue. To `tutti queue` they replace one queue's own settings,
+    /// which can prune its proofs. So it does not take them from where a coordinator would.
+    fn is_the_coordinators(&self, arg: &Arg) -> bool {
+        matches!(self.command.get_name(), "add" | "set")
+            && matches!(arg.get_long(), Some("cadence" | "deadline" | "backlog-max" | "keep-outcomes"))
+            && matches!(self.source(arg), Some(Source::File(0) | Source::Environment))
+    }
 }
 
-fn with_environment(command: Command, overridden: &BTreeSet<String>) -> Command {
-    let from_environment = |arg: Arg| match arg.get_long().filter(|flag| !overridden.contains(*flag)).map(variable) {
+fn with_environment(command: Command, ignored: &BTreeSet<String>) -> Command {
+    let from_environment = |arg: Arg| match arg.get_long().filter(|flag| !ignored.contains(*flag)).map(variable) {
         Some(variable) => arg.env(variable).hide_env(true),
         None => arg,
     };
-    command.mut_args(from_environment).mut_subcommands(|subcommand| with_environment(subcommand, overridden))
+    command.mut_args(from_environment).mut_subcommands(|subcommand| with_environment(subcommand, ignored))
 }
 
 /// The file decides which flags are required, so it must be found before the command line is parsed.
@@ -131,17 +215,17 @@ fn read(path: &Path) -> Result<Table> {
 }
 
 /// Outer settings go first, so that a command's own table overrides them.
-fn with_file(mut command: Command, table: &Table, overridden: &BTreeSet<String>) -> Result<Command> {
+fn with_file(mut command: Command, table: &Table, ignored: &BTreeSet<String>) -> Result<Command> {
     for (flag, value) in table.iter().filter(|(_, value)| !value.is_table()) {
         ensure!(has_flag(&command, flag), "`{}` has no flag --{flag}; see its --help", command.get_name());
         let values = words(value).with_context(|| format!("in `{flag}`"))?;
-        if !overridden.contains(flag) {
+        if !ignored.contains(flag) {
             command = with_default(command, flag, &values);
         }
     }
     for (name, inner) in table.iter().filter_map(|(name, value)| Some((name, value.as_table()?))) {
         let subcommand = command.find_subcommand_mut(name).with_context(|| format!("[{name}] is not a command"))?;
-        *subcommand = with_file(subcommand.clone(), inner, overridden)?;
+        *subcommand = with_file(subcommand.clone(), inner, ignored)?;
     }
     Ok(command)
 }

@@ -40,8 +40,6 @@ pub struct Options {
 
 impl Options {
     pub async fn run(self, circuits: &Arc<dyn Circuits>) -> Result<()> {
-        // clap checks no `requires` for a flag that comes from the file of settings.
-        ensure!(self.contract.is_none() || self.rpc.is_some(), "give --rpc too, so that the contract can be asked");
         let store = KeyStore::open(&self.keys.store().await?)?;
         let set = KeySet::open(store.clone()).await.context("give --dir, a cluster's folder, or --keys")?;
         let Some(origin) = &set.manifest.ceremony else {

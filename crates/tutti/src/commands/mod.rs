@@ -236,13 +236,17 @@ mod tests {
         }
     }
 
-    /// The flags, of those in `file`, that the command on `line` gets.
-    fn flags_taken(file: &str, line: &str) -> Vec<String> {
-        let path = tempfile::NamedTempFile::new().unwrap();
-        std::fs::write(&path, file).unwrap();
+    fn parse(file: &str, line: &str) -> Result<clap::ArgMatches> {
+        let path = tempfile::NamedTempFile::new()?;
+        std::fs::write(&path, file)?;
         let line = format!("tutti {line} --config={}", path.path().display());
         let args = Vec::from_iter(line.split(' ').map(std::ffi::OsString::from));
-        let mut matches = crate::settings::apply(Cli::command(), &args).unwrap().try_get_matches_from(args).unwrap();
+        Ok(crate::settings::apply(Cli::command(), &args)?.try_get_matches_from(args)?)
+    }
+
+    /// The flags, of those in `file`, that the command on `line` gets.
+    fn flags_taken(file: &str, line: &str) -> Vec<String> {
+        let mut matches = parse(file, line).unwrap();
         while let Some((_, inner)) = matches.remove_subcommand() {
             matches = inner;
         }
@@ -271,10 +275,12 @@ mod tests {
             (fleet, "bench --workers 2", &["keys"]),
             (fleet, "bench --fault kill", &["keys"]),
             (fleet, "bench --queue other", &["url", "keys"]),
-            (fleet, "export-verifier --queue other", &[]),
-            (fleet, "audit --queue other", &[]),
-            (fleet, "generate --queue other --seed 1 --out batch", &[]),
-            (fleet, "payments pack --queue other --state state payments --out batch", &[]),
+            ("keys = 'fleet'", "export-verifier --queue other", &[]),
+            ("keys = 'fleet'", "audit --queue other", &[]),
+            ("keys = 'fleet'", "generate --queue other --seed 1 --out batch", &[]),
+            ("keys = 'fleet'", "payments pack --queue other --state state payments --out batch", &[]),
+            (fleet, "payments pack --queue other --state state payments --out batch", &["url", "keys"]),
+            (fleet, "export-verifier --queue other --dir sandbox", &[]),
             ("out = 'batch'\nkeys = 'fleet'", "generate --seed 1 --dir sandbox", &["out"]),
             ("url = 'http://fleet/'\n[status]\ndir = 'sandbox'", "status", &["dir"]),
             ("dir = 'sandbox'\n[status]\nurl = 'http://fleet/'", "status", &["dir", "url"]),
@@ -291,6 +297,32 @@ mod tests {
         ] {
             assert_eq!(flags_taken(file, line), taken, "{line}, with\n{file}");
         }
+    }
+
+    #[test]
+    fn the_coordinators_defaults_do_not_replace_a_queues_own_settings() {
+        let defaults = "keep-outcomes = 2\ncadence = 9\ndeadline = 8\nbacklog-max = 7";
+        for line in ["queue set inkwell --background", "queue add inkwell"] {
+            assert_eq!(flags_taken(defaults, line), [""; 0], "{line}");
+            assert_eq!(flags_taken(&format!("[queue]\n{defaults}"), line).len(), 4, "{line}");
+        }
+    }
+
+    #[test]
+    fn the_files_flags_require_and_conflict_as_those_on_a_command_line_do() {
+        let pack = "payments pack --state state - --out batch";
+        for (file, line, words) in [
+            ("part = '1/2'", "setup", "give --ceremony too"),
+            ("fill-time = 90", pack, "give --left-over too"),
+            ("ceremony = 'c'\ninsecure-test-keys = true", "setup", "cannot be used with"),
+            ("to = 1\nback = 3", "payments rewind --state state", "cannot be used with"),
+        ] {
+            let error = format!("{:#}", parse(file, line).expect_err(file));
+            assert!(error.contains(words), "{error}");
+        }
+        assert_eq!(flags_taken("left-over = 'file'", &format!("{pack} --fill-time 90")), ["left-over"]);
+        parse("ceremony = 'c'\ninsecure-test-keys = false", "setup").unwrap();
+        parse("url = 'http://fleet/'", &format!("{pack} --fill-time 90")).unwrap_err();
     }
 
     #[test]

@@ -131,6 +131,7 @@ async fn a_fleets_settings_mean_the_keys_that_are_in_service() {
     succeeds(&mut cluster.tutti("keys switch first"));
     let variables = [("TUTTI_KEYS", &*keys), ("TUTTI_URL", cluster.url()), ("TUTTI_QUEUE", "inkwell")];
     assert!(contract(export("").envs(variables)) == second);
+    assert!(contract(&mut export("--queue inkwell")) == second);
     fails_saying(export("").env("TUTTI_KEYS", "foreign"), "other keys");
 }
 
