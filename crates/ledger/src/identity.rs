@@ -16,11 +16,20 @@ pub(crate) fn random_id() -> LedgerId {
 impl Ledger {
     /// Which ledger this is. It has an identity once it is [bound](Ledger::bind).
     pub async fn identity(&self) -> Result<LedgerIdentity, Error> {
-        let Some(Binding::Bound { id, .. }) = self.record(BINDING).await? else {
-            return Err(Error::Unavailable("it is new, or is being restored".into()));
-        };
-        let restore: LastRestore = self.record(RESTORE).await?.unwrap_or_default();
+        let (id, restore) = self.id_and_restore().await?;
         Ok(LedgerIdentity { id, restore_epoch: restore.epoch, is_embedded: self.is_embedded })
+    }
+
+    /// The ledger's id and the restore that filled it, as they were at one moment.
+    pub(crate) async fn id_and_restore(&self) -> Result<(LedgerId, LastRestore), Error> {
+        let restore: Option<LastRestore> = self.record(RESTORE).await?;
+        match self.record(BINDING).await? {
+            // A restore may end between two reads, and may give the ledger another id.
+            Some(Binding::Bound { id, .. }) if self.record(RESTORE).await? == restore => {
+                Ok((id, restore.unwrap_or_default()))
+            }
+            _ => Err(Error::Unavailable("it is new, or is being restored".into())),
+        }
     }
 
     /// Whether a read has shown a later restore than the one in `identity`. It asks nobody.

@@ -192,6 +192,23 @@ async fn a_finding_from_before_a_restore_does_not_halt_the_restored_ledger() {
     }
 }
 
+/// Workers would serve only the coordinator that named such a ledger, and its marks would halt the real one.
+#[tokio::test(start_paused = true)]
+async fn no_identity_has_the_id_from_before_a_restore_and_the_epoch_from_after_it() {
+    for key in ["binding", "progress/restore"] {
+        let rig = Rig::new().await;
+        let before = rig.sleeper.identity().await.unwrap();
+        let meanwhile = async {
+            rig.lose_the_disks();
+            rig.other().restore(None, &last_id(1), |_| "lost".into()).await.unwrap();
+            rig.other().bind(KEY).await.unwrap();
+        };
+        let found = rig.path.pausing(Moment::AfterRead(key.into()), rig.sleeper.identity(), meanwhile).await;
+        let after = rig.sleeper.identity().await.unwrap();
+        assert!(found.iter().all(|found| [before, after].contains(found)), "{found:?}");
+    }
+}
+
 /// A client takes that for final, and gives its batch up.
 #[tokio::test(start_paused = true)]
 async fn a_ledger_that_is_lost_or_being_restored_does_not_say_that_there_is_no_such_queue() {
