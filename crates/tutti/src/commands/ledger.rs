@@ -133,8 +133,9 @@ impl Command {
                 }
                 if from.is_none() {
                     println!(
-                        "With no backup, `default` has the keys `first` again, if they are still in the store. Before \
-                         clients return, repeat every revocation, and every change of a queue or its keys."
+                        "With no backup, `default` has the keys `first` again, if it was given a last id and they are \
+                         still in the store. Before clients return, repeat every revocation, and every change of a \
+                         queue or its keys."
                     );
                 }
             }

@@ -200,6 +200,22 @@ async fn a_lone_coordinator_that_needs_no_worker_gives_no_id_before_they_have_ha
 }
 
 #[tokio::test]
+async fn a_restore_that_was_not_told_of_default_does_not_bring_it_back_at_id_1() {
+    let mut cluster = Cluster::start(&format!("{TINY} --workers 1")).await;
+    for node in [FIRST, WORKERS[0]] {
+        cluster.end(node, Signal::KILL).await;
+        cluster.wipe(node);
+    }
+    succeeds(cluster.tutti("ledger restore --last-id inkwell=1 --data-dir").arg(cluster.data_dir(FIRST)));
+    cluster.restart(FIRST, &[]);
+    let add = |queue: &str| cluster.tutti(&format!("queue add {queue} --keys-folder first --force"));
+    eventually("the other queue is added", async || add("inkwell").output().unwrap().status.success()).await;
+    assert!(!succeeds(&mut cluster.tutti("queue list")).contains("default"));
+    fails_saying(&mut add("default"), "--last-id default=ID");
+    succeeds(add("default").arg("--new"));
+}
+
+#[tokio::test]
 async fn workers_serve_a_lone_coordinator_that_has_a_new_disk_and_was_told_the_last_id() {
     let mut cluster = Cluster::start(TINY).await;
     prove_and_end(&cluster, 1).await;
