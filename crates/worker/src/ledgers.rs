@@ -11,6 +11,9 @@
 //!
 //! A ledger that was replaced must not hold the workers for ever. So once any coordinator has gone over from one ledger
 //! to another, rule 2 no longer holds for the first. Nor does it hold for a coordinator whose authority is no longer trusted.
+//!
+//! A restore with no backup makes a newer ledger, and a paused coordinator seems to keep the old one. So a replicated ledger
+//! that most of the coordinators name also comes before any whose last restore, if it has had one, was earlier.
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
@@ -94,6 +97,16 @@ impl Ledgers {
 
     /// The ledgers to choose from, each with the address of a coordinator that keeps it.
     fn candidates(&self) -> impl Iterator<Item = (&str, LedgerIdentity)> {
+        let is_named_by_most = |ledger| {
+            2 * self.0.values().filter(|coordinator| coordinator.ledger == Some(ledger)).count() > self.0.len()
+        };
+        let of_most = self.in_use().find(|&(_, ledger)| !ledger.is_embedded && is_named_by_most(ledger));
+        let restore_epoch_min = of_most.map_or(0, |(_, ledger)| ledger.restore_epoch);
+        self.in_use().filter(move |(_, ledger)| ledger.restore_epoch >= restore_epoch_min)
+    }
+
+    /// The ledgers that may still give out ids, in the same form.
+    fn in_use(&self) -> impl Iterator<Item = (&str, LedgerIdentity)> {
         self.0.iter().filter_map(|(address, coordinator)| {
             let ledger = coordinator.ledger?;
             let is_replaced = self.0.values().any(|any| any.replaced == Some(ledger));
@@ -189,15 +202,15 @@ mod tests {
 
     /// A restore with no backup gives the ledger a new id. "c" is paused, so it says nothing, and its link stays open.
     #[test]
-    #[should_panic(expected = "known issue: a paused coordinator holds the workers to the old ledger")]
     fn a_paused_coordinator_does_not_hold_workers_to_a_ledger_that_was_replaced() {
         let restored = LedgerIdentity { restore_epoch: 9, ..replicated(2) };
         let mut ledgers = linked_to([replicated(1); 3]);
-        for address in ["a", "b"] {
-            ledgers.note_ledger(address, restored);
-        }
-        assert_ne!(served(&ledgers), "c", "known issue: a paused coordinator holds the workers to the old ledger");
+        ledgers.note_ledger("a", restored);
+        assert_eq!(served(&ledgers), "bc", "one coordinator may have been given another ledger by mistake");
+        ledgers.note_ledger("b", restored);
         assert_eq!(served(&ledgers), "ab");
+        assert_eq!(served(&linked_to([restored, restored, replicated(1)])), "ab", "a new worker chooses the same");
+        assert_eq!(served(&linked_to([replicated(2), replicated(2), replicated(1)])), "c", "that one is no restore");
     }
 
     #[test]
