@@ -9,7 +9,7 @@ Any other passed them, and then replaced them with its own.
 **Fix.** They name their ledger, and hold its revision. One with an id that the coordinator has not seen is compared with that ledger,
 as the coordinator's own mark is. Another ledger's mark still halts no ledger in use, unless it is [from a later restore](bug-snapshot-from-before-a-restore.md) or [an older ledger](bug-late-worker-let-a-new-ledger-pass.md).
 
-Such a mark does not show a lost change that gave out no id, nor [a ledger that has grown past it](bug-ledger-grew-past-a-workers-mark.md) before the worker comes.
+Such a mark does not show a later change that gave out no id. [Every mark is now compared](bug-ledger-grew-past-a-workers-mark.md), since the ledger may have grown past it.
 
 **Test.** `workers_halt_a_replicated_ledger_that_has_gone_back_with_all_its_coordinators`, end to end, and
 `signed_last_ids_halt_a_ledger_in_use_that_has_gone_back_and_no_other`, in `crates/ledger/tests/rollback.rs`.

@@ -4,13 +4,14 @@
 //! it. So it sends each worker its signed high-water mark, and a worker begins each link with the last that it got.
 //!
 //! The coordinators of a replicated ledger are each other's witnesses, unless they all go back or are lost with it. So
-//! their workers are sent a mark only when an id is given out, and halt only a ledger that would give that out again.
+//! their workers are sent a mark only when an id is given out, and halt only a ledger that has lost what that mark holds.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
 
 use bytes::Bytes;
-use tokio::sync::watch;
+use tokio::sync::{Mutex, watch};
+use tracing::warn;
 use tutti_ledger::{Digest, Error, MarkSigner};
 
 use crate::node::Node;
@@ -20,6 +21,10 @@ pub(crate) const START_WAIT_MAX: Duration = Duration::from_secs(2);
 /// How much longer a new id waits for them. Any worker that can be reached has dialled by then, even one that first took
 /// 8 s to give its old link up, and 3 s more for a call that got no answer.
 pub(crate) const ID_WAIT_MAX: Duration = Duration::from_secs(13);
+/// The pause before a mark is compared again with a ledger that did not answer, or is halted.
+const RETRY_PAUSE: Duration = Duration::from_millis(250);
+/// How many marks are remembered as having passed. Workers that were linked at the same time have the same one.
+const PASSED_MAX: usize = 64;
 
 pub(crate) struct Witnesses {
     signer: MarkSigner,
@@ -28,6 +33,9 @@ pub(crate) struct Witnesses {
     are_needed: bool,
     /// The workers whose marks have been checked.
     heard: watch::Sender<BTreeSet<String>>,
+    /// The digests of marks that need not be compared with a replicated ledger again. It is locked for each comparison, so
+    /// that a fleet which dials all at once sends the ledger one read at a time.
+    passed: Mutex<BTreeSet<Digest>>,
     /// How an embedded ledger has gone back, if a mark has shown that. A replicated one is restored while coordinators run.
     finding: watch::Sender<Option<Error>>,
 }
@@ -42,13 +50,18 @@ impl Witnesses {
             false => ledger.last_ids_signer(secret, node.ledger_identity.subscribe()),
         };
         let are_needed = is_embedded || !ledger.is_known_to_be_used();
-        Ok(Self { signer, is_embedded, are_needed, heard: watch::Sender::default(), finding: watch::Sender::default() })
+        let (heard, passed, finding) = Default::default();
+        Ok(Self { signer, is_embedded, are_needed, heard, passed, finding })
     }
 
     /// Checks the ledger against what a worker remembers. Until that succeeds, the worker must get no order, and no mark
     /// in place of its own.
     pub async fn hear(&self, worker: &str, mark: Option<Bytes>) -> Result<(), Error> {
         let checked = match mark {
+            Some(mark) if !self.is_embedded && self.signer.has_seen_ids_of(&mark) => {
+                self.wait_until_passed(&mark).await;
+                Ok(())
+            }
             Some(mark) => self.signer.check(&mark).await,
             None => Ok(()),
         };
@@ -61,6 +74,34 @@ impl Witnesses {
         }
         self.heard.send_if_modified(|heard| heard.insert(worker.to_owned()));
         checked
+    }
+
+    /// Nearly every worker shows a mark whose ids this coordinator has seen. Its link stays open while the ledger does not
+    /// answer or is halted, since dialling again would cost bytes.
+    ///
+    /// Such a mark needs to pass only once. From then on, the coordinator's own mark stands for those ids.
+    async fn wait_until_passed(&self, mark: &Bytes) {
+        let digest = tutti_ledger::digest(mark);
+        loop {
+            let mut passed = self.passed.lock().await;
+            if passed.contains(&digest) {
+                return;
+            }
+            match self.signer.check(mark).await {
+                Ok(()) => {
+                    if passed.len() >= PASSED_MAX {
+                        passed.clear();
+                    }
+                    passed.insert(digest);
+                    return;
+                }
+                // One damaged entry of the ledger's past must not shut every worker out.
+                Err(error @ Error::Damaged(_)) => {
+                    return warn!(%error, "cannot compare a worker's mark with the ledger");
+                }
+                Err(_) => tokio::time::sleep(RETRY_PAUSE).await,
+            }
+        }
     }
 
     /// The mark to send a worker that has shown `kept`, once there is one.

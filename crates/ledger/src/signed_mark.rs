@@ -8,7 +8,7 @@ use tokio::sync::watch;
 use tutti_protocol::{LedgerId, LedgerIdentity};
 
 use crate::high_water::Mark;
-use crate::schema::{decode, encode};
+use crate::schema::{LastRestore, decode, encode};
 use crate::{Digest, Error, Ledger};
 
 /// Signs a coordinator's marks, and checks those that come back.
@@ -34,7 +34,7 @@ impl Ledger {
     }
 
     /// A signer for whichever ledger is in this store, which `identity` follows. It has a new mark only once for each
-    /// batch, and a mark halts only a ledger that would give out one of its ids again.
+    /// batch, and a mark halts only a ledger that has lost a change, or would give out one of its ids again.
     pub fn last_ids_signer(&self, secret: Digest, identity: watch::Receiver<Option<LedgerIdentity>>) -> MarkSigner {
         MarkSigner { ledger: self.clone(), subject: Subject::Replicated(identity), secret }
     }
@@ -96,37 +96,37 @@ impl MarkSigner {
         }
     }
 
-    /// Most marks pass this with no read. So a worker can link while the store does not answer.
+    /// Whether this coordinator has seen every id of this signed mark given out. It asks nobody. The ledger may have given
+    /// them to other batches, which only [`MarkSigner::check`] can tell.
+    pub fn has_seen_ids_of(&self, signed: &Bytes) -> bool {
+        let seen = self.ledger.high_water.mark().last_ids;
+        self.verify(signed).is_some_and(|(_, mark)| mark.last_ids.first_beyond(&seen).is_none())
+    }
+
+    /// A ledger that has gone back and grown again has the mark's ids too. So it must have passed the mark's revision,
+    /// unless its restore has skipped those ids.
     async fn check_last_ids(&self, id: Option<LedgerId>, mark: &Mark) -> Result<(), Error> {
-        let own = self.ledger.high_water.mark();
-        let has_unskipped_ids = mark.last_ids.first_beyond(&own.restore.last_ids).is_some();
-        if has_unskipped_ids && !self.ledger.is_known_to_be_used() {
-            self.ledger.check_successor_of(mark, false).await?;
-        }
-        let is_older_than = |other: LedgerId| id.is_some_and(|id| id.made_ms < other.made_ms);
-        let may_be_replaced = has_unskipped_ids && self.id().is_some_and(is_older_than);
-        if !may_be_replaced && mark.last_ids.first_beyond(&own.last_ids).is_none() {
+        let is_skipped_by = |restore: &LastRestore| mark.last_ids.first_beyond(&restore.last_ids).is_none();
+        if is_skipped_by(&self.ledger.high_water.mark().restore) {
             return Ok(());
         }
-        let found = self.ledger.identity().await?;
-        if mark.restore.epoch > found.restore_epoch {
-            // A later restore that has given out no id may only have been tried out.
-            if mark.is_of_used_ledger() {
-                self.ledger.check_against(mark).await?;
-            }
-        } else if id == Some(found.id) {
+        if !self.ledger.is_known_to_be_used() {
+            self.ledger.check_successor_of(mark, false).await?;
+        }
+        let (own_id, restore) = self.ledger.id_and_restore().await?;
+        // A later restore that has given out no id may only have been tried out.
+        let may_be_a_trial = mark.restore.epoch > restore.epoch && !mark.is_of_used_ledger();
+        if is_skipped_by(&restore) || may_be_a_trial {
+            return Ok(());
+        }
+        // A restore may change the ledger's id. Any other newer ledger may have been begun by mistake.
+        let was_restored_and_used = mark.restore.epoch > 0 && mark.is_of_used_ledger();
+        if id == Some(own_id) || was_restored_and_used {
             self.ledger.check_against(mark).await?;
-        } else if is_older_than(found.id) {
+        } else if id.is_some_and(|id| id.made_ms < own_id.made_ms) {
             self.ledger.check_successor_of(mark, true).await?;
         }
         Ok(())
-    }
-
-    fn id(&self) -> Option<LedgerId> {
-        match &self.subject {
-            Subject::Embedded(id) => Some(*id),
-            Subject::Replicated(identity) => identity.borrow().map(|identity| identity.id),
-        }
     }
 
     fn sign(&self, id: LedgerId, mark: &Mark) -> Bytes {

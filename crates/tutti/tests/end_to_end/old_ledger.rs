@@ -176,6 +176,45 @@ async fn workers_halt_a_replicated_ledger_that_has_gone_back_with_all_its_coordi
 }
 
 #[tokio::test]
+async fn a_late_worker_halts_a_replicated_ledger_that_has_gone_back_and_grown_past_its_mark() {
+    let mut cluster = cluster_with_old_copies(&format!("--workers 1 {ALWAYS_ADMIT}")).await;
+    cluster.prove(2).await;
+    eventually("the worker has saved the mark", async || cluster.has_saved_mark("worker-0", 2)).await;
+    cluster.end("worker-0", Signal::KILL).await;
+    for coordinator in cluster.names("coordinator") {
+        cluster.end(&coordinator, Signal::KILL).await;
+        cluster.wipe(&coordinator);
+    }
+    go_back(&mut cluster).await;
+    cluster.names("coordinator").iter().for_each(|coordinator| cluster.restart(coordinator, &[]));
+    for id in 2..=3 {
+        let submitted = cluster.client.submit(cluster.generate(10 + id), &format!("again-{id}")).await.unwrap();
+        assert_eq!(submitted.batch_id, id);
+    }
+    for coordinator in cluster.names("coordinator") {
+        eventually("the coordinator has seen id 3", async || {
+            let answer = cluster.request(&coordinator, "GET", "/v1/batches/3").send().await;
+            answer.is_ok_and(|answer| answer.status() == 200)
+        })
+        .await;
+    }
+
+    cluster.restart("worker-0", &[]);
+    eventually("the ledger is halted, and id 2 has no second proof", async || {
+        let Ok(answer) = cluster.request("coordinator-0", "GET", "/v1/batches/2").send().await else { return false };
+        let text = answer.text().await.unwrap_or_default();
+        assert!(!text.contains(r#""state":"published""#), "{text}");
+        text.contains("gone back") && text.contains("--last-id 3")
+    })
+    .await;
+
+    // The worker has kept its links, and works again once the ledger is restored.
+    succeeds(&mut cluster.ledger("backup --out backup"));
+    succeeds(&mut cluster.ledger("restore --from backup --last-id 3"));
+    assert_eq!(cluster.prove(4).await.batch_id, 4);
+}
+
+#[tokio::test]
 async fn an_old_embedded_ledger_is_refused_and_a_new_one_must_be_deliberate() {
     let cluster = Cluster::start(TINY).await;
     cluster.prove(1).await;
@@ -204,10 +243,14 @@ async fn an_old_embedded_ledger_is_refused_and_a_new_one_must_be_deliberate() {
 /// Every coordinator and member loses its disk. The members start again.
 async fn lose_the_machines(cluster: &mut Cluster) {
     let machines = [cluster.names("coordinator"), cluster.names("ledger")].concat();
-    for node in &machines {
+    lose_the_disks(cluster, &machines).await;
+}
+
+async fn lose_the_disks(cluster: &mut Cluster, machines: &[String]) {
+    for node in machines {
         cluster.end(node, Signal::KILL).await;
     }
-    for node in &machines {
+    for node in machines {
         // A guard's etcd ends just after it, and may write until then.
         let data_dir = cluster.data_dir(node);
         eventually("the disk is empty", async || std::fs::remove_dir_all(&data_dir).is_ok() || !data_dir.exists())
@@ -339,4 +382,17 @@ async fn coordinators_that_miss_a_restore_wait_again_for_an_outcome_that_it_took
     }
     cluster.signal_workers(Signal::CONT);
     assert_eq!(cluster.proof(1).await.state, first.state);
+}
+
+#[tokio::test]
+async fn workers_go_over_to_a_ledger_that_was_restored_with_no_backup_while_a_coordinator_is_paused() {
+    let mut cluster = Cluster::start(&format!("{TINY} --coordinators 3 --workers 1")).await;
+    cluster.prove(1).await;
+    eventually("the worker has heard from every coordinator", async || cluster.has_saved_mark("worker-0", 1)).await;
+    signal(cluster.pid("coordinator-2"), Signal::STOP);
+    lose_the_disks(&mut cluster, &MEMBERS.map(String::from)).await;
+    succeeds(&mut cluster.ledger("restore --last-id 1"));
+    assert_eq!(cluster.prove(2).await.batch_id, 2);
+    signal(cluster.pid("coordinator-2"), Signal::CONT);
+    assert_eq!(cluster.prove(3).await.batch_id, 3);
 }
