@@ -119,7 +119,11 @@ paths:
     post:
       operationId: cancelBatch
       summary: Make a batch fail in its turn, and stop the work on it
-      description: It is safe to repeat. After 503 or no answer the batch may or may not be cancelled, so ask again.
+      description: |
+        It is safe to repeat. After 503 or no answer the batch may or may not be cancelled, so ask again.
+
+        A batch that waited in a backup may have been proven before the ledger was restored from it. So its cancel gets 410,
+        unless the backup held that cancel. It is on disk all the same: the batch gets no new proof, and fails in its turn with `lost`.
       parameters: &cancelBatchParameters
         - $ref: "#/components/parameters/Id"
       responses: &cancelBatchResponses
@@ -132,8 +136,8 @@ paths:
         "401": { $ref: "#/components/responses/Problem" }
         "403": { $ref: "#/components/responses/Forbidden" }
         "404": { $ref: "#/components/responses/Problem", description: "The id was never given out, or there is no such queue." }
-        "409": { $ref: "#/components/responses/Problem", description: "The batch's proof is published, or may have been before a restore lost it." }
-        "410": { $ref: "#/components/responses/Problem", description: "The batch's outcome has been pruned, by --keep-outcomes." }
+        "409": { $ref: "#/components/responses/Problem", description: "The batch's proof is published." }
+        "410": { $ref: "#/components/responses/Problem", description: "The batch gets no new proof, but may have had one. Its outcome has been pruned, by --keep-outcomes, or a restore has lost what became of it." }
         "503": { $ref: "#/components/responses/Retry" }
   /v1/batches/{id}/timeline:
     get:
@@ -746,7 +750,7 @@ components:
           - string
           - 'null'
         lost:
-          description: True if a restore of the ledger has lost this batch. Its state is then `failed`, but it may have been proven, and a receipt that was published for it is still valid. Otherwise this is absent.
+          description: True if a restore of the ledger has lost this batch, or what became of it. Its state is then `failed`, but it may have been proven, and a receipt that was published for it is still valid. Otherwise this is absent.
           type: boolean
         stats:
           anyOf:

@@ -9,7 +9,7 @@ An outcome had no way to say that the cluster does not know.
 
 ## Fix
 Such an outcome has `"lost": true`. Its state stays `failed`, since the API only gains fields. `Client::outcome` gives
-`Error::OutcomeLost` for it, so `submit --wait`, `receipt` and the sequencer stop. A cancel gets 409.
+`Error::OutcomeLost` for it, so `submit --wait`, `receipt` and the sequencer stop. A cancel [gets 410](bug-cancel-after-a-restore.md).
 
 ## Test
 `an_outcome_that_a_restore_has_lost_is_no_failure` in `crates/client/tests/retries.rs`, and the end-to-end test

@@ -21,8 +21,8 @@ pub struct Batch {
     /// How far it has got.
     #[serde(flatten)]
     pub state: State,
-    /// True if a restore of the ledger has lost this batch. Its state is then `failed`, but it may have been proven, and a
-    /// receipt that was published for it is still valid. Otherwise this is absent.
+    /// True if a restore of the ledger has lost this batch, or what became of it. Its state is then `failed`, but it may
+    /// have been proven, and a receipt that was published for it is still valid. Otherwise this is absent.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub lost: bool,
     /// The verifying key that its outcome is for, as 0x and the hex of keccak256("tutti/v1/key" ‖ key). It is absent

@@ -182,7 +182,8 @@ impl Client {
     }
 
     /// Makes a batch fail in its turn. Once this returns `Ok`, the batch has no proof and never will have.
-    /// A batch that is published is [`Error::Rejected`] with 409.
+    /// A batch that is published is [`Error::Rejected`] with 409. One that gets no new proof, but may have had one that is
+    /// pruned or that a restore has lost, is rejected with 410.
     pub async fn cancel(&self, batch_id: u64) -> Result<(), Error> {
         let request = Request::post(&self.in_queue(&format!("batches/{batch_id}/cancel")), Bytes::new());
         self.send_expecting(&request, Acknowledgement { batch_id }).await

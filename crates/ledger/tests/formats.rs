@@ -89,7 +89,7 @@ async fn check_history(ledger: &Ledger) {
     let term = ledger.campaign("b", "there").await;
     let [(_, id, waiting)] = *saved(&term) else { panic!("one batch waits") };
     assert_eq!(ledger.body(QUEUE, id).await, Ok(Some(batch(id, 150, None).body)));
-    assert_eq!((id, waiting.link, waiting.is_cancelled), (3, Some(LINK), true));
+    assert_eq!((id, waiting.link, waiting.cancel), (3, Some(LINK), Cancel::Confirmed));
     assert_eq!(waiting.seed, batch(3, 150, None).seed);
     assert_eq!(ledger.outcome(QUEUE, 1).await, Err(Error::Pruned(1)));
     assert_eq!(ledger.outcome(QUEUE, 2).await, Ok(Some("two".into())));

@@ -136,7 +136,7 @@ async fn each_write_is_reported_once_and_the_next_term_inherits_the_result() {
     let expected = [
         Change::Queue { record: added, last_published: 0, tips: Tips::new(), deadlines_missed: 0 },
         Change::Saved { queue: queue(), id: 1, batch: stored(1).await },
-        Change::Saved { queue: queue(), id: 2, batch: Batch { is_cancelled: false, ..stored(2).await } },
+        Change::Saved { queue: queue(), id: 2, batch: Batch { cancel: tutti_ledger::Cancel::None, ..stored(2).await } },
         Change::Cancelled { queue: queue(), id: 2 },
         Change::Published { queue: queue(), last_published: 1, tips, deadlines_missed: 1 },
         changed.clone(),

@@ -413,7 +413,6 @@ async fn signed_last_ids_halt_a_ledger_from_before_a_restore_that_has_given_out_
 }
 
 #[tokio::test]
-#[should_panic(expected = "known issue: a ledger that has grown past a worker's mark is not halted")]
 async fn signed_last_ids_halt_a_ledger_that_has_gone_back_and_grown_past_them() {
     let rig = Rig::new().await;
     assert_eq!(accept(&rig.forgetful(), 2).await, Accepted::New(2));
@@ -423,7 +422,6 @@ async fn signed_last_ids_halt_a_ledger_that_has_gone_back_and_grown_past_them() 
 }
 
 #[tokio::test]
-#[should_panic(expected = "known issue: a ledger that has grown past a worker's mark is not halted")]
 async fn signed_last_ids_halt_a_ledger_from_before_a_restore_that_has_grown_past_them() {
     let rig = Rig::new().await;
     let backup = rig.dir.path().join("backup");
@@ -442,8 +440,65 @@ async fn assert_halted_after_reuse(rig: &Rig, mark: &Bytes) {
         assert_eq!(accept(&rig.forgetful(), 10 + id).await, Accepted::New(id));
     }
     let answer = last_ids_signer(&rig.forgetful()).await.check(mark).await;
-    assert!(answer.is_err(), "known issue: a ledger that has grown past a worker's mark is not halted");
     assert_halted(answer, "", 3);
+    restore_as_advised(rig, rig.forgetful().bind(KEY).await).await;
+    assert_eq!(last_ids_signer(&rig.forgetful()).await.check(mark).await, Ok(()));
+}
+
+/// A restore with no backup gives the ledger a new id, and one from a backup gives it that backup's id again.
+#[tokio::test]
+async fn signed_last_ids_halt_a_ledger_that_was_restored_without_them_and_has_grown_past_them() {
+    for had_backup in [true, false] {
+        let rig = Rig::new().await;
+        let backup = rig.dir.path().join("backup");
+        rig.forgetful().backup(&backup).await.unwrap();
+        sleep(Duration::from_millis(2)).await; // A ledger's age and a restore's epoch are in milliseconds.
+        rig.replace(Vec::new());
+        rig.restore(had_backup.then_some(&backup), 1).await.unwrap();
+        rig.forgetful().bind(KEY).await.unwrap();
+        assert_eq!(accept(&rig.forgetful(), 2).await, Accepted::New(2));
+        let mark = last_ids_signer(&rig.forgetful()).await.next(None).await;
+        sleep(Duration::from_millis(2)).await;
+        rig.replace(Vec::new());
+        rig.restore(Some(&backup), 1).await.unwrap();
+        assert_halted_after_reuse(&rig, &mark).await;
+    }
+}
+
+/// The first restore's clock is fast, so the second looks like an earlier one.
+#[tokio::test]
+async fn signed_last_ids_halt_no_ledger_whose_restore_has_skipped_them() {
+    let rig = Rig::new().await;
+    let (backup, lagging) = (rig.dir.path().join("backup"), last_ids_signer(&rig.forgetful()).await);
+    rig.forgetful().backup(&backup).await.unwrap();
+    restore_with_a_fast_clock(&rig, &backup).await;
+    accept(&rig.forgetful(), 2).await;
+    let mark = last_ids_signer(&rig.forgetful()).await.next(None).await;
+
+    rig.replace(Vec::new());
+    rig.restore(Some(&backup), 2).await.unwrap();
+    accept(&rig.forgetful(), 3).await;
+    for signer in [lagging, last_ids_signer(&rig.forgetful()).await] {
+        assert_eq!(signer.check(&mark).await, Ok(()));
+    }
+}
+
+#[tokio::test]
+async fn signed_last_ids_halt_no_ledger_that_has_only_grown_and_been_pruned_since() {
+    let rig = Rig::new().await;
+    let mark = last_ids_signer(&rig.forgetful()).await.next(None).await;
+    accept(&rig.forgetful(), 2).await;
+    let term = rig.forgetful().campaign("a", "").await;
+    for id in 1..=2 {
+        prove(&term, id, "proof".into()).await.unwrap();
+    }
+    term.prune(QUEUE, 1).await.unwrap();
+    // As happens to all but the last 30,000.
+    let dropped = Transaction::default().delete("revision/".into().."revision/0000000000000004".into());
+    for change in [Transaction::default(), dropped] {
+        rig.store.apply(change);
+        assert_eq!(last_ids_signer(&rig.forgetful()).await.check(&mark).await, Ok(()));
+    }
 }
 
 /// Until then only the original's mark would halt an old copy of the original.
@@ -517,16 +572,20 @@ async fn restore_as_advised(rig: &Rig, answer: Result<(), Error>) {
     rig.forgetful().restore(Some(backup.path()), &halt.last_ids, |_| "lost".into()).await.unwrap();
 }
 
+async fn restore_with_a_fast_clock(rig: &Rig, backup: &Path) {
+    // A restore's epoch is its clock, unless it finds a higher one. This is a vacant seat with a very high one.
+    let seal = |bytes: Vec<u8>| Bytes::from([&bytes, &tutti_ledger::digest(&bytes)[..8]].concat());
+    let [seat, restoring] = [postcard::to_stdvec(&(0u8, 1u64 << 50)).unwrap(), vec![0]].map(seal);
+    rig.replace(vec![("seat".into(), seat), ("binding".into(), restoring)]);
+    rig.restore(Some(backup), 1).await.unwrap();
+}
+
 #[tokio::test]
 async fn a_signed_mark_from_a_restore_with_a_fast_clock_halts_a_ledger_only_once() {
     let rig = Rig::new().await;
     let backup = rig.dir.path().join("backup");
     rig.forgetful().backup(&backup).await.unwrap();
-    // A restore's epoch is its clock, unless it finds a higher one. This is a vacant seat with a very high one.
-    let seal = |bytes: Vec<u8>| Bytes::from([&bytes, &tutti_ledger::digest(&bytes)[..8]].concat());
-    let [seat, restoring] = [postcard::to_stdvec(&(0u8, 1u64 << 50)).unwrap(), vec![0]].map(seal);
-    rig.replace(vec![("seat".into(), seat), ("binding".into(), restoring)]);
-    rig.restore(Some(&backup), 1).await.unwrap();
+    restore_with_a_fast_clock(&rig, &backup).await;
     let mark = signer(&rig.forgetful()).await.next(None).await;
 
     rig.replace(Vec::new());
@@ -598,7 +657,6 @@ async fn a_halted_ledger_gives_no_id_for_a_repeated_idempotency_key() {
     }
 }
 
-#[should_panic(expected = "known issue: a batch that was proven after the backup can be cancelled")]
 #[tokio::test]
 async fn a_batch_that_was_proven_after_the_backup_cannot_be_cancelled() {
     let rig = Rig::new().await;
@@ -607,6 +665,64 @@ async fn a_batch_that_was_proven_after_the_backup_cannot_be_cancelled() {
     prove(&lead(&rig.forgetful(), "a", "").await, 1, "proof".into()).await.unwrap();
     rig.replace(Vec::new());
     rig.restore(Some(&backup), 1).await.unwrap();
-    let answer = lead(&rig.forgetful(), "a", "").await.cancel(QUEUE, 1).await.unwrap();
-    assert!(answer != Cancellation::Recorded, "known issue: a batch that was proven after the backup can be cancelled");
+    for _ in 0..2 {
+        let term = lead(&rig.forgetful(), "a", "").await;
+        assert_eq!(term.cancel(QUEUE, 1).await, Ok(Cancellation::InDoubt));
+        assert_eq!(prove(&term, 1, "proof".into()).await, Err(Error::Cancelled));
+    }
+}
+
+#[tokio::test]
+async fn a_cancel_keeps_its_answer_through_every_restore_and_only_a_doubtful_one_puts_later_batches_in_doubt() {
+    let rig = Rig::new().await;
+    let lose_and_restore = async |last_id| {
+        let backup = tempfile::NamedTempFile::new().unwrap();
+        rig.forgetful().backup(backup.path()).await.unwrap();
+        rig.replace(Vec::new());
+        rig.restore(Some(backup.path()), last_id).await.unwrap();
+        lead(&rig.forgetful(), "a", "").await
+    };
+    for job in 2..=6 {
+        accept(&rig.forgetful(), job).await;
+    }
+    let term = lead(&rig.forgetful(), "a", "").await;
+    for id in [1, 4] {
+        term.cancel(QUEUE, id).await.unwrap();
+    }
+    lose_and_restore(6).await.cancel(QUEUE, 3).await.unwrap();
+    let term = lose_and_restore(6).await;
+    for job in 7..=8 {
+        term.accept(batch(job, 10, None)).await.unwrap();
+    }
+    for (id, answer) in [(1, Cancellation::Recorded), (3, Cancellation::InDoubt), (8, Cancellation::Recorded)] {
+        assert_eq!(term.cancel(QUEUE, id).await, Ok(answer), "batch {id}");
+    }
+
+    let mut in_doubt = Vec::new();
+    for id in 1..=8 {
+        let record = rig.forgetful().batch(QUEUE, id).await.unwrap().unwrap();
+        in_doubt.extend(record.is_in_doubt().then_some(id));
+        let term = lead(&rig.forgetful(), "a", "").await;
+        term.publish(QUEUE, id, "outcome".into(), !record.is_cancelled(), false).await.unwrap();
+    }
+    assert_eq!(in_doubt, [3, 5, 6]);
+}
+
+/// A body is deleted when its outcome is published, so that batch may well have been proven.
+#[tokio::test]
+async fn the_batches_behind_one_whose_body_a_restore_lacks_are_in_doubt() {
+    let rig = Rig::new().await;
+    let witness = rig.forgetful();
+    for job in 2..=3 {
+        accept(&witness, job).await;
+    }
+    let bodies = || rig.store.scan("body/".into().."body0".into(), usize::MAX);
+    let (mut old, second_body) = (rig.store.scan("a".into().."z".into(), usize::MAX), bodies().remove(1));
+    old.retain(|entry| *entry != second_body);
+    lead(&witness, "a", "").await.revoke("worker").await.unwrap();
+    rig.replace(old);
+    restore_as_advised(&rig, witness.bind(KEY).await).await;
+    for (id, is_in_doubt) in [(1, Some(false)), (2, None), (3, Some(true))] {
+        assert_eq!(witness.batch(QUEUE, id).await.unwrap().map(|batch| batch.is_in_doubt()), is_in_doubt);
+    }
 }

@@ -28,7 +28,7 @@ async fn a_link_is_corrected_once_and_the_rest_of_the_record_stays() {
     assert_eq!(term.correct_link(QUEUE, 1, true_link).await, Ok(true));
     assert_eq!(term.correct_link(QUEUE, 1, true_link).await, Ok(false));
     let saved = ledger.batch(QUEUE, 1).await.unwrap().unwrap();
-    assert_eq!((saved.link, saved.is_cancelled), (Some(StateTransition { rewinds: true, ..true_link }), true));
+    assert_eq!((saved.link, saved.is_cancelled()), (Some(StateTransition { rewinds: true, ..true_link }), true));
 }
 
 /// A store whose writes do nothing at their first poll, like one across a network.

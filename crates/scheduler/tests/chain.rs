@@ -8,7 +8,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use proptest::collection::vec;
 use proptest::prelude::*;
-use tutti_ledger::{Batch, BatchId, StateTransition, Tip, Tips};
+use tutti_ledger::{Batch, BatchId, Cancel, StateTransition, Tip, Tips};
 use tutti_protocol::{JobId, Usage, Verdict};
 use tutti_scheduler::{Action, Agenda, Event, Failure, LinkId, Outcome, Publication, Scheduler, TaskResult};
 
@@ -58,7 +58,8 @@ impl Cluster {
     fn save(&mut self, link: StateTransition, is_valid: bool, is_cancelled: bool) {
         let id = FIRST_ID + self.batches.len() as u64;
         self.batches.push((link, is_valid));
-        self.handle(common::saved(id, Batch { link: Some(link), is_cancelled, ..common::record(JobId(id)) }));
+        let cancel = if is_cancelled { Cancel::Confirmed } else { Cancel::None };
+        self.handle(common::saved(id, Batch { link: Some(link), cancel, ..common::record(JobId(id)) }));
     }
 
     /// Writes the outcome that the leader has asked for, if it has.
@@ -164,7 +165,7 @@ fn a_replay_is_judged_before_the_proof_that_it_already_has_can_go_out() {
 #[test]
 fn a_gap_in_the_ids_is_stepped_over_as_after_a_restore() {
     let mut cluster = Cluster::new(Tip::Free);
-    cluster.handle(common::saved(20, Batch { is_cancelled: true, ..common::record(JobId(20)) }));
+    cluster.handle(common::saved(20, Batch { cancel: Cancel::Confirmed, ..common::record(JobId(20)) }));
     assert_eq!(cluster.publishing.unwrap().id, 20);
 }
 

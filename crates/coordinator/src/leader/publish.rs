@@ -107,7 +107,15 @@ impl Leader {
             }
         };
         self.check_queues()?; // The outcome names the keys.
-        let json = outcome::encode(*id, &keys.verifying_key, &outcome, &public_inputs, stats);
+        let json = match &outcome {
+            // An invalid batch has no proof in any ledger.
+            Outcome::Failure(failure @ (Failure::Cancelled | Failure::BreaksChain(_)))
+                if self.context.ledger.batch(queue, *id).await?.context("its record is gone")?.is_in_doubt() =>
+            {
+                outcome::rejected_in_doubt(*id, failure)
+            }
+            _ => outcome::encode(*id, &keys.verifying_key, &outcome, &public_inputs, stats),
+        };
         match self.term.publish(queue, *id, json, matches!(outcome, Outcome::Proof(_)), *is_late).await {
             // The scheduler hears of the cancel from the ledger, and publishes a failure instead.
             Ok(()) | Err(tutti_ledger::Error::Cancelled) => Ok(()),
@@ -143,7 +151,7 @@ impl Leader {
         let ledger = &self.context.ledger;
         let record = ledger.batch(queue, *id).await?.context("its record is gone")?;
         // This comes before the body is read, so that a cancel frees the queue of a batch that has no good copy.
-        if record.is_cancelled {
+        if record.is_cancelled() {
             return Ok(stands(Failure::Cancelled));
         }
         let body = ledger.body(queue, *id).await?.context("another leader has published it")?;

@@ -45,7 +45,7 @@ impl<'a> Cover<'a> {
                         if outcome.is_some() && outcome != own_outcome {
                             Some("the outcome of ")
                         } else {
-                            (record.batch.is_cancelled && !own.batch.is_cancelled).then_some("the cancel of ")
+                            (record.batch.is_cancelled() && !own.batch.is_cancelled()).then_some("the cancel of ")
                         }
                     }
                     _ => Some(""),

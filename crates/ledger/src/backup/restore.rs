@@ -18,7 +18,7 @@ use crate::schema::{
     self, BINDING, Binding, FORMAT, HALT, LastRestore, RESTORE, REVISION, Record, SEAT, Seat, Upload, decode, encode,
 };
 use crate::store::{Key, Transaction, only};
-use crate::{BatchId, Error, Halt, LastIds, Ledger, Progress, QueueName};
+use crate::{BatchId, Cancel, Error, Halt, LastIds, Ledger, Progress, QueueName};
 
 /// How often a restore tries for the seat. Each coordinator that knows of later ids than the last may halt the ledger anew.
 const CLAIMS_MAX: u32 = 10;
@@ -63,10 +63,15 @@ impl Ledger {
         let mut restore = Restore::begin(self, &mut backup, &last_ids).await?;
         backup.rewind()?;
         while let Some(mut item) = backup.item()? {
-            if let Item::Batch { queue, id, record, outcome: outcome @ None } = &mut item
-                && backup.lost_bodies.contains(&(queue.clone(), *id))
-            {
-                (*record, *outcome) = (None, Some(lost_outcome(*id)));
+            if let Item::Batch { queue, id, record, outcome: outcome @ None } = &mut item {
+                let last_lost = backup.lost_bodies.range((queue.clone(), 0)..=(queue.clone(), *id)).next_back();
+                match (last_lost, &mut *record) {
+                    (Some((_, lost)), _) if lost == id => (*record, *outcome) = (None, Some(lost_outcome(*id))),
+                    (Some(_), Some(Record { batch, .. })) if !batch.is_cancelled() => {
+                        batch.cancel = Cancel::BehindDoubt
+                    }
+                    _ => {}
+                }
             }
             restore.add(item).await?;
         }

@@ -65,7 +65,7 @@ impl NewBatch {
             accepted_at_ms: self.accepted_at_ms,
             sealed_at_ms: self.sealed_at_ms,
             link: self.link,
-            is_cancelled: false,
+            cancel: crate::Cancel::None,
             key_set: self.key_set,
             seed: self.seed,
         }

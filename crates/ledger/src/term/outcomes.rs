@@ -8,7 +8,7 @@ use crate::pruning::Skipped;
 use crate::requests::{LooseKeys, Packing};
 use crate::schema::{self, Record, Standing, encode};
 use crate::store::Transaction;
-use crate::{BatchId, Change, Error, LastIds, Progress, QueueName, StateTransition, Tip};
+use crate::{BatchId, Cancel, Change, Error, LastIds, Progress, QueueName, StateTransition, Tip};
 
 /// The largest outcome. Each is stored as one value, and a whole page of them must fit in one answer from the store.
 pub(super) const OUTCOME_BYTES_MAX: usize = 256 << 10;
@@ -18,6 +18,8 @@ pub(super) const OUTCOME_BYTES_MAX: usize = 256 << 10;
 pub enum Cancellation {
     /// The batch waits for its turn, and its outcome will be a failure.
     Recorded,
+    /// The same, but it [may have been proven](Cancel::InDoubt) before the ledger was restored.
+    InDoubt,
     /// The batch has its outcome already, and keeps it.
     HasOutcome,
     /// The id was never given out.
@@ -48,7 +50,7 @@ impl Writer {
         else {
             return Err(Error::Refused(format!("batch {id} is not the oldest without an outcome")));
         };
-        if is_proof && batch.is_cancelled {
+        if is_proof && batch.is_cancelled() {
             return Err(Error::Cancelled);
         }
         // Ids between this batch and the next were lost in a restore, which wrote their outcomes.
@@ -61,9 +63,17 @@ impl Writer {
         }
         *tip = tip.after(id, batch.link, is_proof);
 
-        let writes = Transaction::default()
+        let mut writes = Transaction::default()
             .put(schema::outcome(&name, id), schema::seal(&outcome))
             .delete(upload.until(&name, upload.next()));
+        // From here on the chain may not be that of the ledger that was lost, so each batch passes its doubt to the next.
+        if batch.is_in_doubt()
+            && let Some((&next, record)) = queue.backlog.iter_mut().find(|(_, record)| !record.batch.is_cancelled())
+            && self.predates_restore(&name, next)
+        {
+            record.batch.cancel = Cancel::BehindDoubt;
+            writes = writes.put(schema::batch(&name, next), encode(record));
+        }
         self.advance_queue(&mut head, &queue, writes).await?;
         self.uploads().release(&name, upload);
         let Standing { tips, deadlines_missed, .. } = queue.standing;
@@ -85,13 +95,15 @@ impl Writer {
             let was_given_out = (1..=queue.standing.progress.last_accepted).contains(&id);
             return Ok(if was_given_out { Cancellation::HasOutcome } else { Cancellation::NoSuchBatch });
         };
-        if !record.batch.is_cancelled {
-            record.batch.is_cancelled = true;
+        let mut cancel = record.batch.cancel;
+        if !record.batch.is_cancelled() {
+            cancel = if self.predates_restore(&name, id) { Cancel::InDoubt } else { Cancel::Confirmed };
+            record.batch.cancel = cancel;
             let writes = Transaction::default().put(schema::batch(&name, id), encode(record));
             self.advance_queue(&mut head, &queue, writes).await?;
             self.report(Change::Cancelled { queue: name, id });
         }
-        Ok(Cancellation::Recorded)
+        Ok(if cancel == Cancel::InDoubt { Cancellation::InDoubt } else { Cancellation::Recorded })
     }
 
     pub(super) async fn correct_link(&self, name: &str, id: BatchId, link: StateTransition) -> Result<bool, Error> {

@@ -15,7 +15,7 @@ use crate::revision::Revision;
 use crate::schema::{self, LastRestore, REVISION, SEAT, encode};
 use crate::sealed::Sealed;
 use crate::store::{Key, StoreError, Transaction};
-use crate::{Change, Error, LastIds, Ledger, QueueName};
+use crate::{BatchId, Change, Error, LastIds, Ledger, QueueName};
 
 /// The state of a term that its tasks share.
 pub struct Writer {
@@ -79,6 +79,11 @@ impl Writer {
         let queue =
             head.get(name).map_err(|_| self.distrust_memory("its copy of a queue does not match its checksum"))?;
         queue.ok_or_else(|| self.unknown(name))
+    }
+
+    /// Whether this id was given out before the ledger was last restored.
+    pub fn predates_restore(&self, queue: &str, id: BatchId) -> bool {
+        id <= self.restore.last_ids.of(queue)
     }
 
     /// Ends the term, because something shows that this process's memory is damaged.

@@ -184,7 +184,7 @@ impl Queue {
             }
         };
         let chain = self.record.sets[record.key_set].chain;
-        batch.saved = Some(Saved { id, chain, link: record.link, is_cancelled: record.is_cancelled });
+        batch.saved = Some(Saved { id, chain, link: record.link, is_cancelled: record.is_cancelled() });
         if let Some(proving) = batch.proving_mut() {
             proving.on_saved(id, now);
         }

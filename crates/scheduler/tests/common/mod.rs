@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use tutti_ledger::{Batch, BatchId, Change, KeySetRecord, KeySets, QueueRecord, QueueSettings, Seed, Tips};
+use tutti_ledger::{Batch, BatchId, Cancel, Change, KeySetRecord, KeySets, QueueRecord, QueueSettings, Seed, Tips};
 use tutti_protocol::{
     Hello, JobId, KeyId, KeySetId, NamedKeys, Order, Report, SliceId, SrsId, Task, TaskId, TaskSet, TaskTable,
 };
@@ -97,7 +97,7 @@ pub fn record(job: JobId) -> Batch {
         accepted_at_ms: 0,
         sealed_at_ms: 0,
         link: None,
-        is_cancelled: false,
+        cancel: Cancel::None,
         key_set: 0,
         seed,
     }

@@ -80,7 +80,7 @@ impl World<'_> {
         self.referee.cancelled.insert(batch);
         self.spawn(index, async move {
             match term.cancel(&queue, id).await {
-                Ok(Cancellation::Recorded) => News::Cancelled(batch),
+                Ok(Cancellation::Recorded | Cancellation::InDoubt) => News::Cancelled(batch),
                 Ok(Cancellation::NoSuchBatch) => News::Broken("P1", format!("the ledger has lost batch {batch}")),
                 Ok(Cancellation::HasOutcome) | Err(_) => News::Written,
             }

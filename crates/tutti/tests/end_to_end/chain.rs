@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use rustix::process::Signal;
-use tutti_client::State;
+use tutti_client::{Error, State};
 
 use crate::support::*;
 
@@ -133,4 +133,50 @@ async fn the_chain_and_a_cancel_hold_across_a_restore() {
     cluster.restart("coordinator-0", &[]);
     breaks_the_chain(&cluster, submit(&cluster, &first).await, 2).await;
     cluster.proof(submit(&cluster, &third).await).await;
+}
+
+#[tokio::test]
+async fn a_restored_ledger_denies_no_proof_that_came_after_its_backup() {
+    let mut cluster = Cluster::start(&format!("{PAYMENTS} {ALWAYS_ADMIT}")).await;
+    let [first, second, third] = [1, 2, 3].map(|seed| cluster.generate(seed));
+    cluster.proof(submit(&cluster, &first).await).await;
+    cluster.hold([second.clone(), third.clone(), third]).await;
+    cluster.client.cancel(3).await.unwrap();
+    cluster.end("coordinator-0", Signal::KILL).await;
+    let data_dir = cluster.data_dir("coordinator-0").display().to_string();
+    succeeds(&mut cluster.tutti(&format!("ledger backup --out backup --data-dir {data_dir}")));
+    cluster.restart("coordinator-0", &[]);
+    cluster.signal_workers(Signal::CONT);
+    cluster.proof(4).await;
+
+    cluster.pause_workers();
+    cluster.end("coordinator-0", Signal::KILL).await;
+    cluster.wipe("coordinator-0");
+    succeeds(&mut cluster.tutti(&format!("ledger restore --from backup --last-id 5 --data-dir {data_dir}")));
+    cluster.restart("coordinator-0", &[]);
+    let assert_cancel_is_in_doubt = async |id| {
+        let answer = cluster.client.cancel(id).await;
+        assert!(matches!(answer, Err(Error::Rejected { status: 410, .. })), "batch {id}: {answer:?}");
+    };
+    cluster.client.cancel(3).await.unwrap();
+    for id in [2, 5] {
+        assert_cancel_is_in_doubt(id).await;
+    }
+    for (id, why) in [(2, "cancelled"), (4, "the last proof, that of batch 1, ended"), (5, "does not hold this batch")]
+    {
+        let outcome = tokio::time::timeout(PATIENCE, cluster.client.outcome(id)).await.expect("an outcome");
+        assert!(matches!(outcome, Err(Error::OutcomeLost { .. })), "batch {id}: {outcome:?}");
+        let state = cluster.client.batch(id).await.unwrap().state;
+        assert!(matches!(&state, State::Failed { reason } if reason.contains(why)), "batch {id}: {state:?}");
+        assert_cancel_is_in_doubt(id).await;
+    }
+
+    // There is no doubt about the backup's own cancel, nor about a later batch.
+    assert_eq!(submit(&cluster, &second).await, 6);
+    for id in [3, 6] {
+        cluster.client.cancel(id).await.unwrap();
+        assert!(cluster.failure(id).await.contains("cancelled"));
+    }
+    cluster.signal_workers(Signal::CONT);
+    cluster.proof(submit(&cluster, &second).await).await;
 }
