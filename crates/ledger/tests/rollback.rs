@@ -434,6 +434,17 @@ async fn signed_last_ids_halt_a_ledger_from_before_a_restore_that_has_grown_past
     assert_halted_after_reuse(&rig, &mark).await;
 }
 
+/// Such a ledger is just like one that never went further, and to wait for every worker would stop a sound cluster.
+#[tokio::test]
+#[should_panic(expected = "known issue: an id is given out again before a worker that remembers it has dialled")]
+async fn a_ledger_that_has_gone_back_reuses_no_id_while_all_who_remember_are_away() {
+    let rig = Rig::new().await;
+    let first = accept(&rig.forgetful(), 2).await;
+    rig.go_back();
+    let second = lead(&rig.forgetful(), "a", "").await.accept(batch(3, 10, None)).await;
+    assert!(second != Ok(first), "known issue: an id is given out again before a worker that remembers it has dialled");
+}
+
 /// Coordinators that remember nothing give out id 2 again, and then id 3. Only then does a worker bring its `mark` of id 2.
 async fn assert_halted_after_reuse(rig: &Rig, mark: &Bytes) {
     for id in 2..=3 {
@@ -724,5 +735,19 @@ async fn the_batches_behind_one_whose_body_a_restore_lacks_are_in_doubt() {
     restore_as_advised(&rig, witness.bind(KEY).await).await;
     for (id, is_in_doubt) in [(1, Some(false)), (2, None), (3, Some(true))] {
         assert_eq!(witness.batch(QUEUE, id).await.unwrap().map(|batch| batch.is_in_doubt()), is_in_doubt);
+    }
+}
+
+#[tokio::test]
+async fn a_restore_that_has_ended_is_known_by_its_last_ids() {
+    for has_backup in [true, false] {
+        let rig = Rig::new().await;
+        let (ledger, backup) = (rig.forgetful(), rig.dir.path().join("backup"));
+        let was_restored_with = async |id| ledger.was_restored_with(&last_id(id)).await.unwrap();
+        ledger.backup(&backup).await.unwrap();
+        assert!(!was_restored_with(1).await);
+        rig.replace(Vec::new());
+        rig.restore(has_backup.then_some(&backup), 2).await.unwrap();
+        assert_eq!([was_restored_with(2).await, was_restored_with(3).await], [true, false]);
     }
 }

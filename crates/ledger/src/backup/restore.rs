@@ -84,6 +84,16 @@ impl Ledger {
         Ok(restored)
     }
 
+    /// Whether a restore with these last ids has filled this ledger, and has ended.
+    pub async fn was_restored_with(&self, last_ids: &LastIds) -> Result<bool, Error> {
+        // The record of the last restore stays while the next is under way.
+        if self.record(BINDING).await? == Some(Binding::Restoring) {
+            return Ok(false);
+        }
+        let restored = self.record::<LastRestore>(RESTORE).await?.map(|restore| restore.last_ids);
+        Ok(restored.is_some_and(|restored| last_ids.0.iter().all(|(queue, id)| restored.0.get(queue) == Some(id))))
+    }
+
     /// Checks that this ledger may be erased for the backup, and returns its binding and its seat as they were.
     async fn check_erasable(
         &self,

@@ -5,7 +5,9 @@ use std::path::PathBuf;
 use anyhow::{Context, Result, bail, ensure};
 use tutti_coordinator::lost_in_restore;
 use tutti_guard::Cluster;
-use tutti_ledger::{Address, BatchId, DEFAULT_QUEUE, LastIds, Ledger, QueueName, Restored, check_queue_name};
+use tutti_ledger::{
+    Address, BackupError, BatchId, DEFAULT_QUEUE, LastIds, Ledger, QueueName, Restored, check_queue_name,
+};
 
 #[derive(clap::Args)]
 #[command(subcommand_negates_reqs = true, args_conflicts_with_subcommands = true)]
@@ -128,7 +130,15 @@ impl Command {
                     ensure!(last_ids.0.insert(queue.clone(), id).is_none(), "give only one --last-id for `{queue}`");
                 }
                 ledger.start_empty_members().await?;
-                for (queue, restored) in ledger.open()?.restore(from.as_deref(), &last_ids, lost_in_restore).await? {
+                let ledger = ledger.open()?;
+                let restored = ledger.restore(from.as_deref(), &last_ids, lost_in_restore).await;
+                if matches!(restored, Err(BackupError::InUse)) && ledger.was_restored_with(&last_ids).await? {
+                    bail!(
+                        "this ledger is in use, and is left as it is: a restore with {last_ids} has filled it, and has \
+                         ended. If you are repeating that restore, nothing is left to do. Go on with this ledger"
+                    );
+                }
+                for (queue, restored) in restored? {
                     print_restored(&queue, restored);
                 }
                 if from.is_none() {

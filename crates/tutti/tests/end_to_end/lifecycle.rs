@@ -143,6 +143,8 @@ async fn a_restored_ledger_keeps_its_proofs_and_uses_no_id_twice() {
     fails_saying(&mut restore(0), "goes up to 1");
     succeeds(&mut restore(2));
     fails_saying(&mut restore(2), "in use");
+    fails_saying(&mut restore(2), "nothing is left to do");
+    fails_saying(&mut restore(3), "restore to a new one");
     let restored = Cluster::start_in(dir, TINY).await;
     assert_eq!(restored.proof(1).await.state, first.state);
     assert!(matches!(restored.client.batch(2).await.unwrap().state, State::Failed { .. }));
