@@ -207,7 +207,9 @@ async fn a_restore_that_was_not_told_of_default_does_not_bring_it_back_at_id_1()
         cluster.wipe(node);
     }
     succeeds(cluster.tutti("ledger restore --last-id inkwell=1 --data-dir").arg(cluster.data_dir(FIRST)));
-    cluster.restart(FIRST, &[]);
+    for node in [FIRST, WORKERS[0]] {
+        cluster.restart(node, &[]);
+    }
     let add = |queue: &str| cluster.tutti(&format!("queue add {queue} --keys-folder first --force"));
     eventually("the other queue is added", async || add("inkwell").output().unwrap().status.success()).await;
     assert!(!succeeds(&mut cluster.tutti("queue list")).contains("default"));
