@@ -177,6 +177,25 @@ async fn a_crowded_ledger_packs_its_idempotency_keys() {
     assert_eq!(request_entries(&store).len(), 1);
 }
 
+#[tokio::test]
+#[should_panic(expected = "known issue: the skipped ids of an idle queue keep another refused")]
+async fn the_ids_that_a_restore_skipped_in_an_idle_queue_crowd_out_no_other() {
+    let (_, ledger, term) = new_ledger().await;
+    term.change_queue("idle", add(keys("idle"))).await.unwrap();
+    publish(&term, 1..=1).await;
+    let file = tempfile::NamedTempFile::new().unwrap();
+    ledger.backup(file.path()).await.unwrap();
+    let store = Arc::default();
+    let restored = open(&store).keeping_outcomes(Some(10));
+    let last_ids = [(QUEUE.into(), 1), ("idle".into(), 3000)].into();
+    restored.restore(Some(file.path()), &last_ids, |_| "lost".into()).await.unwrap();
+
+    let term = restored.campaign("a", "").await;
+    term.prune("idle", u64::MAX).await.unwrap();
+    restored.note_crowded(store.scan("a".into().."z".into(), usize::MAX).len() > 1000);
+    assert!(term.has_room(QUEUE), "known issue: the skipped ids of an idle queue keep another refused");
+}
+
 /// etcd keeps an index of all its keys in memory, so a member's memory is bounded only if their number is.
 #[tokio::test]
 async fn a_ledger_that_is_pruned_stops_growing() {
