@@ -62,6 +62,19 @@ impl Store for Small {
     }
 }
 
+#[tokio::test]
+#[should_panic(expected = "known issue: a restore that has filled its store cannot be run again")]
+async fn a_restore_that_has_filled_its_store_can_be_run_again_with_fewer_ids() {
+    let store = Arc::new(Small { hides_free_bytes: true, ..Small::default() });
+    let ledger = Ledger::new(store.clone(), Options::default());
+    let restore = async |id| ledger.restore(None, &last_id(id), |_| vec![0; 100_000].into()).await;
+    assert!(matches!(restore(100).await, Err(BackupError::Ledger(Error::Full))));
+    // etcd finds that it is full only once it has no room at all.
+    let key = "outcome/rest";
+    store.store.apply(Transaction::default().put(key, vec![0; store.room() as usize - key.len()].into()));
+    assert!(restore(1).await.is_ok(), "known issue: a restore that has filled its store cannot be run again");
+}
+
 #[tokio::test(start_paused = true)]
 async fn every_batch_that_got_an_id_has_room_for_its_outcome() {
     for (hides_free_bytes, body_bytes) in [(false, 10_000), (false, 700_000), (true, 10_000), (true, 700_000)] {
