@@ -18,7 +18,7 @@ use crate::schema::{
     self, BINDING, Binding, FORMAT, HALT, LastRestore, RESTORE, REVISION, Record, SEAT, Seat, Upload, decode, encode,
 };
 use crate::store::{Key, Transaction, only};
-use crate::{BatchId, Error, Halt, LastIds, Ledger, Progress, QueueName};
+use crate::{BatchId, Cancel, Error, Halt, LastIds, Ledger, Progress, QueueName};
 
 /// How often a restore tries for the seat. Each coordinator that knows of later ids than the last may halt the ledger anew.
 const CLAIMS_MAX: u32 = 10;
@@ -63,10 +63,15 @@ impl Ledger {
         let mut restore = Restore::begin(self, &mut backup, &last_ids).await?;
         backup.rewind()?;
         while let Some(mut item) = backup.item()? {
-            if let Item::Batch { queue, id, record, outcome: outcome @ None } = &mut item
-                && backup.lost_bodies.contains(&(queue.clone(), *id))
-            {
-                (*record, *outcome) = (None, Some(lost_outcome(*id)));
+            if let Item::Batch { queue, id, record, outcome: outcome @ None } = &mut item {
+                let last_lost = backup.lost_bodies.range((queue.clone(), 0)..=(queue.clone(), *id)).next_back();
+                match (last_lost, &mut *record) {
+                    (Some((_, lost)), _) if lost == id => (*record, *outcome) = (None, Some(lost_outcome(*id))),
+                    (Some(_), Some(Record { batch, .. })) if !batch.is_cancelled() => {
+                        batch.cancel = Cancel::BehindDoubt
+                    }
+                    _ => {}
+                }
             }
             restore.add(item).await?;
         }
@@ -77,6 +82,16 @@ impl Ledger {
         }
         restore.finish(&backup, last_ids).await?;
         Ok(restored)
+    }
+
+    /// Whether a restore with these last ids has filled this ledger, and has ended.
+    pub async fn was_restored_with(&self, last_ids: &LastIds) -> Result<bool, Error> {
+        // The record of the last restore stays while the next is under way.
+        if self.record(BINDING).await? == Some(Binding::Restoring) {
+            return Ok(false);
+        }
+        let restored = self.record::<LastRestore>(RESTORE).await?.map(|restore| restore.last_ids);
+        Ok(restored.is_some_and(|restored| last_ids.0.iter().all(|(queue, id)| restored.0.get(queue) == Some(id))))
     }
 
     /// Checks that this ledger may be erased for the backup, and returns its binding and its seat as they were.

@@ -38,13 +38,12 @@ async fn a_cluster_resumes_with_another_worker_in_place_of_a_revoked_one() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "known issue: the revoked worker is started again")]
 async fn a_cluster_with_no_queue_resumes_without_its_revoked_worker() {
     let cluster = Cluster::start(&format!("{TINY} --workers 1")).await;
     succeeds(&mut cluster.tutti("revoke worker-0"));
     succeeds(&mut cluster.tutti("queue remove default"));
     let cluster = Cluster::start_in(cluster.stop(Signal::TERM).await, "").await;
-    assert_eq!(cluster.names("worker"), ["worker-1"], "known issue: the revoked worker is started again");
+    assert_eq!(cluster.names("worker"), ["worker-1"], "the revoked worker is started again");
 }
 
 #[tokio::test]
@@ -143,6 +142,8 @@ async fn a_restored_ledger_keeps_its_proofs_and_uses_no_id_twice() {
     fails_saying(&mut restore(0), "goes up to 1");
     succeeds(&mut restore(2));
     fails_saying(&mut restore(2), "in use");
+    fails_saying(&mut restore(2), "nothing is left to do");
+    fails_saying(&mut restore(3), "restore to a new one");
     let restored = Cluster::start_in(dir, TINY).await;
     assert_eq!(restored.proof(1).await.state, first.state);
     assert!(matches!(restored.client.batch(2).await.unwrap().state, State::Failed { .. }));
