@@ -186,7 +186,10 @@ impl Client {
     /// pruned or that a restore has lost, is rejected with 410.
     pub async fn cancel(&self, batch_id: u64) -> Result<(), Error> {
         // A copy of a request may arrive at any time, so none is sent for an id that a later batch could get.
-        self.send_hedged(&Request::get(&self.in_queue(&format!("batches/{batch_id}")))).await?;
+        match self.send_hedged(&Request::get(&self.in_queue(&format!("batches/{batch_id}")))).await {
+            Ok(_) | Err(Error::Rejected { status: 410, .. }) => {}
+            Err(error) => return Err(error),
+        }
         let request = Request::post(&self.in_queue(&format!("batches/{batch_id}/cancel")), Bytes::new());
         self.send_expecting(&request, Acknowledgement { batch_id }).await
     }
