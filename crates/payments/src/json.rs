@@ -1,7 +1,7 @@
 //! The JSON that wallets and operators write: docs/payments.md.
 
 use std::fmt;
-use std::io::{BufRead, Cursor, Read};
+use std::io::BufRead;
 use std::marker::PhantomData;
 
 use num_bigint::BigUint;
@@ -57,50 +57,68 @@ pub(crate) fn accounts<F: PaymentField>(genesis: &[u8]) -> serde_json::Result<Ve
     Ok(accounts.into_iter().map(account).collect())
 }
 
-/// Reads signed payments: a list, or any number of objects one after another. It does not check them.
+/// Reads signed payments: any number of objects and lists of them, one after another. It does not check them.
 pub fn parse_payments<F: PaymentField>(json: &[u8]) -> serde_json::Result<Vec<Payment<F>>> {
-    let payments: Vec<PaymentJson<F>> = if is_list(json) {
-        from_slice(json)?
-    } else {
-        serde_json::Deserializer::from_slice(json).into_iter().collect::<Result<_, _>>()?
-    };
-    Ok(payments.into_iter().map(Payment::from).collect())
+    let mut payments = Vec::new();
+    for group in serde_json::Deserializer::from_slice(json).into_iter::<Group<F>>() {
+        payments.extend(group?.0);
+    }
+    Ok(payments)
 }
 
-/// [`parse_payments`] for a pipe. It hands each payment over as soon as it has been read, for as long as `take` wants more.
+/// [`parse_payments`] for a pipe. It hands each payment over as soon as it has been read, and fails if `take` says no.
 pub(crate) fn each_payment<F: PaymentField>(
-    mut json: impl BufRead,
+    json: impl BufRead,
     mut take: impl FnMut(Payment<F>) -> bool,
 ) -> serde_json::Result<()> {
-    let first = json.by_ref().bytes().find(|byte| !byte.as_ref().is_ok_and(u8::is_ascii_whitespace));
-    let Some(first) = first.transpose().map_err(serde_json::Error::io)? else { return Ok(()) };
-    let mut json = serde_json::Deserializer::from_reader(Cursor::new([first]).chain(json));
-    if first == b'[' {
-        json.deserialize_seq(ListVisitor(take, PhantomData))?;
-        return json.end();
-    }
-    for payment in json.into_iter::<PaymentJson<F>>() {
-        if !take(payment?.into()) {
-            break;
+    let mut json = serde_json::Deserializer::from_reader(json);
+    loop {
+        match json.end() {
+            // More follows, and none of it has been consumed.
+            Err(error) if error.is_syntax() => json.deserialize_any(GroupVisitor(&mut take, PhantomData))?,
+            ended => return ended,
         }
     }
-    Ok(())
 }
 
-struct ListVisitor<T, F>(T, PhantomData<F>);
+/// One payment, or a list of them.
+struct Group<F>(Vec<Payment<F>>);
 
-impl<'de, F: PaymentField, T: FnMut(Payment<F>) -> bool> Visitor<'de> for ListVisitor<T, F> {
+impl<'de, F: PaymentField> Deserialize<'de> for Group<F> {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        let mut payments = Vec::new();
+        let take = |payment| {
+            payments.push(payment);
+            true
+        };
+        deserializer.deserialize_any(GroupVisitor(take, PhantomData))?;
+        Ok(Group(payments))
+    }
+}
+
+/// Hands over each payment of a [`Group`].
+struct GroupVisitor<T, F>(T, PhantomData<F>);
+
+impl<F: PaymentField, T: FnMut(Payment<F>) -> bool> GroupVisitor<T, F> {
+    fn take<E: de::Error>(&mut self, payment: PaymentJson<F>) -> Result<(), E> {
+        if self.0(payment.into()) { Ok(()) } else { Err(E::custom("no more payments are wanted")) }
+    }
+}
+
+impl<'de, F: PaymentField, T: FnMut(Payment<F>) -> bool> Visitor<'de> for GroupVisitor<T, F> {
     type Value = ();
 
     fn expecting(&self, f: &mut fmt::Formatter) -> fmt::Result {
-        f.write_str("a list of payments")
+        f.write_str("a payment or a list of payments")
+    }
+
+    fn visit_map<A: de::MapAccess<'de>>(mut self, fields: A) -> Result<(), A::Error> {
+        self.take(PaymentJson::deserialize(de::value::MapAccessDeserializer::new(fields))?)
     }
 
     fn visit_seq<A: de::SeqAccess<'de>>(mut self, mut list: A) -> Result<(), A::Error> {
-        while let Some(payment) = list.next_element::<PaymentJson<F>>()? {
-            if !self.0(payment.into()) {
-                break;
-            }
+        while let Some(payment) = list.next_element()? {
+            self.take(payment)?;
         }
         Ok(())
     }
