@@ -20,6 +20,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::{StreamExt, stream::FuturesUnordered};
+use percent_encoding::percent_decode_str;
 use reqwest::{Method, RequestBuilder, Response, StatusCode, header};
 use rustls::CertificateError;
 use tokio::time::{Instant, sleep, sleep_until};
@@ -142,6 +143,17 @@ impl Request {
         Request { has_empty_answer: true, ..self }
     }
 
+    /// A URL resolves `.` and `..` even if they are escaped, and a gateway may drop an empty segment. A request with such
+    /// a name would reach another route, such as that of the queue `default`.
+    fn check_path(&self) -> Result<(), Error> {
+        let path = self.path.split_once('?').map_or(&*self.path, |(path, _)| path);
+        let mut names = path.split('/').map(|segment| percent_decode_str(segment).decode_utf8_lossy());
+        match names.find(|name| matches!(&**name, "" | "." | "..")) {
+            Some(name) => Err(Error::Settings(format!("{name:?} cannot be a name in a URL, so nothing was sent"))),
+            None => Ok(()),
+        }
+    }
+
     fn hedge_delay(&self) -> Duration {
         let bytes = match &self.body {
             Body::Whole(body) => body.len(),
@@ -169,6 +181,7 @@ impl Request {
 impl Client {
     /// Asks until some coordinator answers, rejects the request, or the client's patience ends.
     pub(crate) async fn send_hedged(&self, request: &Request) -> Result<Answer, Error> {
+        request.check_path()?;
         let count = self.urls.len();
         let first = self.preferred.load(Ordering::Relaxed);
         let start = Instant::now();
@@ -244,7 +257,7 @@ impl Client {
                         Err(AttemptError::Untrusted(detail)) => {
                             untrusted += 1;
                             if untrusted == count {
-                                return Err(Error::Settings(detail));
+                                return Err(if may_have_acted { Error::InDoubt(detail) } else { Error::Settings(detail) });
                             }
                             tracing::warn!("{detail}");
                             next_turn = Instant::now();

@@ -77,6 +77,9 @@ pub enum Error {
         /// Whether another attempt at this request may have been acted on. A batch may then be saved all the same.
         may_have_acted: bool,
     },
+    /// An attempt got no answer, and no coordinator's certificate can be trusted now. A batch may be saved all the same.
+    #[error("{0}; but an earlier attempt at the request may have taken effect")]
+    InDoubt(String),
     /// No coordinator gave an answer in time.
     #[error("no coordinator answered within {} s; the last said: {last}", patience.as_secs())]
     GaveUp {

@@ -218,6 +218,44 @@ async fn a_workers_name_reaches_its_route_whole() {
 }
 
 #[tokio::test]
+async fn a_name_that_would_lead_to_another_route_is_not_sent() {
+    let (url, seen) = scripted(&[SAVED]).await;
+    for name in ["..", ".", ""] {
+        let (client, queue) = (client(&[&url]), client(&[&url]).for_queue(name));
+        let (writer, upload) = queue.open_batch("key", false);
+        writer.seal();
+        for result in [
+            queue.submit("batch".into(), "key").await.map(drop),
+            upload.await.map(drop),
+            queue.cancel(7).await,
+            queue.status().await.map(drop),
+            queue.remove_keys("v2").await,
+            client.add_queue(name, &Default::default()).await.map(drop),
+            client.remove_queue(name).await,
+            client.switch_keys(name, false).await,
+            client.drain(name).await,
+            client.revoke(name).await.map(drop),
+        ] {
+            assert!(matches!(result, Err(Error::Settings(_))), "{name:?}: {result:?}");
+        }
+    }
+    assert!(seen.lock().unwrap().is_empty());
+}
+
+#[tokio::test]
+async fn a_queues_name_reaches_its_route_whole() {
+    for name in ["a/../b", "a?x", "a#x", "a\\..", "%2e%2e", ".\t.", "..."] {
+        let (url, listener) = silent().await;
+        let save = async move |axum::extract::Path(queue): axum::extract::Path<String>| {
+            if queue == name { SAVED.1 } else { "another queue" }
+        };
+        let routes = axum::Router::new().route("/v1/queues/{queue}/batches", axum::routing::post(save));
+        tokio::spawn(axum::serve(listener, routes).into_future());
+        client(&[&url]).for_queue(name).submit("batch".into(), "key").await.expect(name);
+    }
+}
+
+#[tokio::test]
 async fn mutated_answers_neither_panic_nor_hang() {
     let (url, listener) = silent().await;
     tokio::spawn(async move {

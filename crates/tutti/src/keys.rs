@@ -16,7 +16,7 @@ use tutti_api::KeyRole;
 use tutti_circuit::{Recipe, Shape};
 use tutti_kernels::Backend;
 use tutti_keys::{FIRST_KEYS, INSECURE_WARNING, KeyKind, KeySet, KeyStore, Secrecy};
-use tutti_ledger::DEFAULT_QUEUE;
+use tutti_ledger::{DEFAULT_QUEUE, check_queue_name};
 
 use crate::connection::Api;
 use crate::description::{Description, LAUNCH_FILE};
@@ -90,6 +90,8 @@ impl clap::FromArgMatches for Settings {
 impl Location {
     /// Where the manifest of the queue's current keys is.
     pub async fn store(&self) -> Result<String> {
+        // The name becomes a folder's, and `.` would lead to the keys of `default`.
+        self.queue.as_deref().map(check_queue_name).transpose().map_err(anyhow::Error::msg)?;
         if let Some(store) = &self.keys {
             if let Settings { have_keys: true, api: Some(api) } = &self.settings {
                 return self.set_in_service(store, api).await.with_context(|| {

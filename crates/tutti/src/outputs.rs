@@ -7,14 +7,18 @@ use std::path::{Path, PathBuf};
 use anyhow::{Result, bail, ensure};
 use tutti_payments::STATE_MAGIC;
 
-use crate::files;
+use crate::{files, pipes};
 
 /// How much of a file is read to tell what it is. A certificate and its key fit.
 const HEAD_BYTES: u64 = 4096;
+/// How a circuit, its witness calculator, a witness, powers of tau and a proving key start.
+const CIRCOM_MAGICS: [&str; 5] = ["r1cs", "\0asm", "wtns", "ptau", "zkey"];
 
 /// Fails if writing `outputs` would replace another of them, any of `kept` or a file inside one, or a file that no
 /// command's output may replace. Call it before anything is changed.
 pub fn check(outputs: &[PathBuf], kept: &[PathBuf]) -> Result<()> {
+    let printed = outputs.iter().filter(|path| pipes::is_standard_output(path)).count();
+    ensure!(printed <= 1, "only one output can go to the standard output, so nothing was changed; name a file");
     let outputs = Vec::from_iter(outputs.iter().filter(|path| *path != Path::new("-") && !files::is_stream(path)));
     for (index, output) in outputs.iter().enumerate() {
         let (place, name) = (place_of(output), output.display());
@@ -33,6 +37,13 @@ pub fn check(outputs: &[PathBuf], kept: &[PathBuf]) -> Result<()> {
     Ok(())
 }
 
+/// Fails if the file for a batch holds JSON. That may be a genesis, or another batch's payments or steps.
+pub fn check_not_json(batch: &Path) -> Result<()> {
+    let is_json = !files::is_stream(batch) && matches!(head(batch).trim_ascii_start(), [b'[' | b'{', ..]);
+    ensure!(!is_json, "writing {} would destroy JSON, which is no batch; name another file", batch.display());
+    Ok(())
+}
+
 /// A batch's file, and those of its blobs and their openings if it has any.
 pub fn of_batch(path: &Path, has_blobs: bool) -> Vec<PathBuf> {
     let extensions = if has_blobs { &["blobs", "blobs.json"][..] } else { &[] };
@@ -40,7 +51,7 @@ pub fn of_batch(path: &Path, has_blobs: bool) -> Vec<PathBuf> {
 }
 
 /// The start of a file, or nothing if it cannot be read.
-pub fn head(path: &Path) -> Vec<u8> {
+fn head(path: &Path) -> Vec<u8> {
     let mut head = Vec::new();
     let _ = File::open(path).and_then(|file| file.take(HEAD_BYTES).read_to_end(&mut head));
     head
@@ -69,9 +80,18 @@ fn irreplaceable(path: &Path) -> Option<&'static str> {
         Some("a token")
     } else if path.ends_with("coordinator/tokens") {
         Some("the list of tokens")
-    } else if path.ends_with("manifest.json") || path.ends_with("verifying-key.hex") {
+    } else if path.ends_with("manifest.json") || path.ends_with("verifying-key.hex") || is_in_key_store(path) {
         Some("a part of a set of keys")
+    } else if CIRCOM_MAGICS.iter().any(|magic| head.starts_with(magic.as_bytes()))
+        || path.extension().is_some_and(|extension| extension == "circom" || extension == "sym")
+    {
+        Some("a file of circom's or snarkjs's")
     } else {
         None
     }
+}
+
+fn is_in_key_store(path: &Path) -> bool {
+    let folder = files::folder_of(path);
+    folder.ends_with("objects") && folder.with_file_name("manifest.json").exists()
 }

@@ -3,10 +3,12 @@
 use std::fs::File;
 use std::io::{self, Read, Write};
 use std::os::fd::AsFd;
-use std::os::unix::fs::FileTypeExt;
+use std::os::unix::fs::{FileTypeExt, MetadataExt};
 use std::path::Path;
 
 use anyhow::{Context, Result};
+
+use crate::files;
 
 /// The pipe that `path` names, unless it names a file.
 pub fn reader(path: &Path) -> Result<Option<Box<dyn Read + Send>>> {
@@ -20,10 +22,11 @@ pub fn reader(path: &Path) -> Result<Option<Box<dyn Read + Send>>> {
 }
 
 /// The same for writing. Dropping it closes the pipe, so that its reader need not wait for this process to end.
+/// If it is the standard output, whatever is printed from now on goes to the standard error.
 pub fn writer(path: &Path) -> Result<Option<Box<dyn Write>>> {
     if is_standard_output(path) {
         let pipe = File::from(io::stdout().as_fd().try_clone_to_owned()?);
-        rustix::stdio::dup2_stdout(File::options().write(true).open("/dev/null")?)?;
+        rustix::stdio::dup2_stdout(io::stderr())?;
         Ok(Some(Box::new(pipe)))
     } else if is_named_pipe(path) {
         let pipe = File::options().write(true).open(path);
@@ -33,17 +36,16 @@ pub fn writer(path: &Path) -> Result<Option<Box<dyn Write>>> {
     }
 }
 
-/// Prints a command's result, on the standard error if its batch went to the standard output.
-pub fn print_beside(out: &Path, result: &serde_json::Value) {
-    if is_standard_output(out) {
-        eprintln!("{result}");
-    } else {
-        println!("{result}");
-    }
-}
-
-fn is_standard_output(path: &Path) -> bool {
-    path == Path::new("-") || path == Path::new("/dev/stdout")
+/// Whether `path` is `-`, or leads to the standard output by any name, such as `/dev/fd/1`.
+pub fn is_standard_output(path: &Path) -> bool {
+    let is_same_stream = || -> io::Result<bool> {
+        let (named, ours) = (path.metadata()?, File::from(io::stdout().as_fd().try_clone_to_owned()?).metadata()?);
+        // Two outputs may each go to /dev/null.
+        Ok((named.dev(), named.ino()) == (ours.dev(), ours.ino()) && !named.file_type().is_char_device())
+    };
+    path == Path::new("-")
+        || path == Path::new("/dev/stdout")
+        || (files::is_stream(path) && is_same_stream().unwrap_or(false))
 }
 
 fn is_named_pipe(path: &Path) -> bool {

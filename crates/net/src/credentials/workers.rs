@@ -20,6 +20,9 @@ const OWN_FILE: &str = "worker/own.pem";
 /// Returns how many it wrote.
 pub fn issue(dir: &Path, names: &[String]) -> Result<usize, Error> {
     names.iter().try_for_each(|name| check_name(name))?;
+    if let Some(name) = names.iter().find(|name| matches!(name.as_str(), "." | "..")) {
+        return Err(Error::Refused(format!("{name:?} cannot be a name, since no URL could revoke it; choose another")));
+    }
     if !can_issue(dir) {
         return Err(Error::Refused(format!(
             "there is no {}. Use the operator's own folder",

@@ -78,6 +78,7 @@ impl Command {
                 );
                 let written = Vec::from_iter([out.clone()].into_iter().chain(left_over.clone()));
                 outputs::check(&written, std::slice::from_ref(&witness))?;
+                outputs::check_not_json(&out)?;
                 let keys = keys.open(circuits).await?;
                 let limits = Limits { fuel_max: step_fuel, memory_mib_max: step_memory };
                 let timer = fill_time.map(|fill_time| Timer::new(fill_time, pad_over));
@@ -103,7 +104,7 @@ pub enum Out<'a> {
 fn pack_to(keys: &Keys, witness: &Path, out: &Path, filling: Option<Filling>, limits: Limits) -> Result<()> {
     let batch = pack(keys, witness, pipes::writer(out)?.map_or(Out::File(out), Out::Pipe), filling, limits)?;
     let public_inputs = keys.public_inputs(&batch)?;
-    pipes::print_beside(out, &serde_json::json!({ "bytes": batch.len(), "public_inputs": public_inputs }));
+    println!("{}", serde_json::json!({ "bytes": batch.len(), "public_inputs": public_inputs }));
     Ok(())
 }
 

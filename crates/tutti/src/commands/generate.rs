@@ -26,6 +26,10 @@ impl Options {
         let state = self.keys.generator_state();
         let has_blobs = keys.payments_params().is_ok_and(|params| params.blobs);
         outputs::check(&outputs::of_batch(&self.out, has_blobs), &StateFile::paths(&state))?;
+        // Another circuit's own batches may be JSON.
+        if keys.payments_params().is_ok() {
+            outputs::check_not_json(&self.out)?;
+        }
         keys.generate_and_keep(&state, self.traffic, &mut |batch, blobs| {
             if let Some(blobs) = blobs {
                 let path = self.out.with_added_extension("blobs");

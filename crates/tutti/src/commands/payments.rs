@@ -121,11 +121,7 @@ impl Pack {
         kept.extend(self.genesis.clone());
         kept.push(self.payments.clone());
         outputs::check(&written, &kept)?;
-        // It may be the genesis, or another batch's payments.
-        let is_json =
-            !files::is_stream(&self.out) && matches!(outputs::head(&self.out).trim_ascii_start(), [b'[' | b'{', ..]);
-        ensure!(!is_json, "writing {} would destroy JSON, which is no batch; name another file", self.out.display());
-        Ok(())
+        outputs::check_not_json(&self.out)
     }
 
     fn pack(self, keys: Option<Keys>) -> Result<()> {
@@ -164,7 +160,7 @@ impl Pack {
                 packed[name] = path.display().to_string().into();
             }
         }
-        pipes::print_beside(&self.out, &packed);
+        println!("{packed}");
         Ok(())
     }
 }

@@ -44,7 +44,10 @@ impl Options {
         let submitted = self.send(&client, &key).await?;
         let batch_id = match submitted {
             Err(
-                error @ (Error::GaveUp { .. } | Error::Malformed(_) | Error::Rejected { may_have_acted: true, .. }),
+                error @ (Error::GaveUp { .. }
+                | Error::InDoubt(_)
+                | Error::Malformed(_)
+                | Error::Rejected { may_have_acted: true, .. }),
             ) => {
                 bail!("{error}. The batch may be saved; to be sure, submit it again with --idempotency-key {key}")
             }

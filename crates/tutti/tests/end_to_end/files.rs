@@ -130,6 +130,94 @@ fn no_output_replaces_an_input_a_state_or_a_key() {
     }
 }
 
+#[test]
+fn no_output_replaces_a_circuit_and_no_batch_replaces_json() {
+    let dir = folder_with_a_state();
+    let run = |args: &str| tutti(dir.path(), args);
+    for name in ["multiply.circom", "multiply.r1cs", "multiply.wtns"] {
+        fs::copy(repository().join("crates/circom/tests/multiply").join(name), dir.path().join(name)).unwrap();
+    }
+    for (name, head) in [("other.wtns", "wtns"), ("a.wasm", "\0asm"), ("a.sym", "1,1,0,main.c"), ("a.ptau", "ptau")] {
+        fs::write(dir.path().join(name), head).unwrap();
+    }
+    succeeds(&mut run("setup --curve bn254 --slices 2 --rows-log2 15 --insecure-test-keys"));
+    succeeds(&mut run("setup --dir circom --circuit multiply.r1cs --insecure-test-keys"));
+    let pack = "circom pack --dir circom multiply.wtns";
+    // An earlier batch may be replaced.
+    succeeds(&mut run(&format!("{pack} --out batch")));
+
+    let before = contents(dir.path());
+    let key = dir.path().join("circom/keys/objects").read_dir().unwrap().next().unwrap().unwrap().file_name();
+    let key = format!("circom/keys/objects/{}", key.display());
+    for command in [pack, "generate --seed 1 --accounts 10", "payments pack --state state p1"] {
+        for out in ["multiply.r1cs", "multiply.circom", "other.wtns", "a.wasm", "a.sym", "a.ptau", "accounts", &key] {
+            fails_saying(&mut run(&format!("{command} --out {out}")), "would destroy");
+            assert!(contents(dir.path()) == before, "`{command} --out {out}` has changed a file");
+        }
+    }
+}
+
+#[test]
+fn the_standard_output_gets_only_the_batch_by_any_of_its_names() {
+    let dir = folder_with_a_state();
+    let run = |args: &str| tutti(dir.path(), args);
+    symlink("/dev/stdout", dir.path().join("link")).unwrap();
+    let pack = |out: &str| {
+        let output = run(&format!("payments pack --state state --unchecked p1 --out {out}")).output().unwrap();
+        assert!(output.status.success());
+        (output.stdout, String::from_utf8(output.stderr).unwrap())
+    };
+    let (batch, summary) = pack("-");
+    assert!(summary.contains("public_inputs"));
+    for out in ["/dev/stdout", "/dev/fd/1", "/proc/self/fd/1", "link"] {
+        assert!(pack(out) == (batch.clone(), summary.clone()), "{out} has more than the batch");
+    }
+    let file = dir.path().join("redirected");
+    succeeds(run("payments pack --state state --unchecked p1 --out /dev/fd/1").stdout(File::create(&file).unwrap()));
+    assert!(fs::read(file).unwrap() == batch);
+
+    succeeds(&mut run("setup --curve bn254 --slices 1 --rows-log2 15 --insecure-test-keys"));
+    let mut both = run("payments pack --state state - --out - --left-over /dev/fd/1");
+    fails_saying(both.stdin(joined(dir.path(), &["p1", "p2"])), "only one output");
+}
+
+#[test]
+fn left_over_payments_can_go_before_a_list() {
+    let dir = folder_with_a_state();
+    let run = |args: &str| tutti(dir.path(), &format!("payments {args} --state state"));
+    let read = |name: &str| fs::read_to_string(dir.path().join(name)).unwrap();
+    let line = |name: &str| format!("{}\n", serde_json::from_str::<Value>(&read(name)).unwrap()[0]);
+    let pack = |payments: String, input: &str| {
+        let path = dir.path().join("mixed");
+        fs::write(&path, payments).unwrap();
+        let mut pack = run(&format!("pack {input} --out batch"));
+        pack.stdin(File::open(path).unwrap());
+        pack
+    };
+    for input in ["-", "mixed"] {
+        for payments in [line("p1") + &read("p2"), read("p1") + &line("p2"), read("p1") + "[] " + &read("p2") + "\n"] {
+            let packed: Value = serde_json::from_str(&succeeds(&mut pack(payments, input))).unwrap();
+            assert_eq!(packed["payments"], 2);
+            succeeds(&mut run("rewind --back 1"));
+        }
+        for rest in ["[", "]", "7", "[[]]", "{}", ","] {
+            fails_saying(&mut pack(read("p1") + rest, input), "gives the format");
+        }
+    }
+}
+
+#[test]
+fn dots_name_neither_a_queue_nor_a_worker() {
+    let dir = Folder::new();
+    let run = |args: &str| tutti(dir.path(), args);
+    succeeds(&mut run(&format!("setup {TINY} --curve bn254 --insecure-test-keys")));
+    for name in [".", ".."] {
+        fails_saying(&mut run(&format!("generate --queue {name} --seed 1 --out batch")), "a queue's name has");
+        // No request could revoke it.
+        fails_saying(&mut run(&format!("credentials add-worker {name}")), "cannot be a name");
+    }
+}
+
 #[tokio::test]
 async fn no_output_replaces_a_ledger_or_its_backup() {
     let cluster = Cluster::start(&format!("{TINY} --workers 1")).await;

@@ -8,6 +8,8 @@ use std::process::{Command, Stdio};
 
 use rustix::process::Signal;
 use serde_json::Value;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::TcpStream;
 
 use crate::support::*;
 
@@ -225,4 +227,45 @@ async fn submit_does_not_retry_a_certificate_for_another_name_in_silence() {
     let said = String::from_utf8_lossy(&alone.stderr);
     assert!(!alone.status.success() && said.contains("--api-name") && !said.contains("may be saved"), "{said}");
     assert!(succeeds(&mut submit(&format!("{wrong},{right}"))).contains("batch_id"));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_upload_stays_in_doubt_when_its_retry_meets_an_untrusted_certificate() {
+    const BATCH_BYTES: usize = 64 << 10;
+    let cluster = Cluster::start(&format!("{TINY} --api-tls")).await;
+    std::fs::write(cluster.dir().join("large"), [0; BATCH_BYTES]).unwrap();
+    // The port for workers has a certificate from another authority.
+    let [trusted, untrusted] = ["--api", "--listen"].map(|flag| cluster.flag("coordinator-0", flag));
+    let target = tokio::sync::watch::Sender::new(trusted);
+    let gateway = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let url = format!("https://{}", gateway.local_addr().unwrap());
+    // It passes on only the client's first TLS record, so no request is answered. After a whole batch, it hangs up.
+    let relay = async move |mut client: TcpStream| {
+        let address = target.borrow().clone();
+        let (mut from_server, mut to_server) = TcpStream::connect(address).await?.into_split();
+        let (mut from_client, mut to_client) = client.split();
+        let mut hello = vec![0; 5];
+        from_client.read_exact(&mut hello).await?;
+        hello.resize(5 + usize::from(u16::from_be_bytes([hello[3], hello[4]])), 0);
+        from_client.read_exact(&mut hello[5..]).await?;
+        to_server.write_all(&hello).await?;
+        let mut batch = vec![0; BATCH_BYTES];
+        tokio::select! {
+            read = from_client.read_exact(&mut batch) => read?,
+            copied = tokio::io::copy(&mut from_server, &mut to_client) => return copied.map(drop),
+        };
+        target.send_replace(untrusted);
+        std::io::Result::Ok(())
+    };
+    tokio::spawn(async move {
+        while let Ok((client, _)) = gateway.accept().await {
+            tokio::spawn(relay.clone()(client));
+        }
+    });
+
+    let flags = "--token-file credentials/token --ca credentials/api-ca.pem --idempotency-key block-7";
+    let submit = cluster.tutti(&format!("submit large --url {url} {flags}")).output().unwrap();
+    let said = String::from_utf8_lossy(&submit.stderr);
+    assert!(!submit.status.success() && said.contains("certificate"), "{said}");
+    assert!(said.contains("may be saved") && said.contains("--idempotency-key block-7"), "{said}");
 }
