@@ -38,7 +38,8 @@ pub struct Filling<'a> {
     /// When to pad, if at all before the end.
     pub timer: Option<Timer>,
     /// The file for the steps that do not fit. They are written unchecked, one on each line. Those that it has
-    /// already must come again among this batch's steps.
+    /// already must come again: first, in a batch that starts where theirs ended, or in the same input as before.
+    /// One packer may use it at a time.
     pub left_over: &'a Path,
 }
 
@@ -97,7 +98,7 @@ impl<F: PrimeField> Circom<F> {
         let mut packer = self.step_packer(&BatchStart { step_in, batch_constants }, limits)?;
         loop {
             if let Some(left_over) = &mut left_over {
-                left_over.take_excess(&mut steps, packer.room());
+                left_over.take_excess(&mut steps, packer.room())?;
             }
             packer.extend(&steps)?;
             // The timer must not take the room of steps that have come, and only wait for their turn.
@@ -117,10 +118,11 @@ impl<F: PrimeField> Circom<F> {
                 }
             }
         }
+        let states = packer.states();
         let end = packer.finish()?;
         let seal = || write(&mut batch, end).and_then(|()| keep(&batch).map_err(PackError::Write));
         match left_over {
-            Some(left_over) => left_over.seal_and_save(seal)?,
+            Some(left_over) => left_over.seal_and_save(&states, seal)?,
             None => seal()?,
         }
         Ok(batch.into())
