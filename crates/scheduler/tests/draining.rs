@@ -42,14 +42,28 @@ fn a_worker_that_has_missed_its_drain_is_told_on_its_next_link() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: the drain is forgotten")]
-fn the_drain_of_a_worker_that_is_cut_off_outlasts_a_change_of_leader() {
+fn a_drain_is_confirmed_only_once_it_outlasts_a_change_of_leader() {
     let mut fleet = at_work();
     fleet.frozen = Some(LinkId(0));
     fleet.handle(Event::Drain("0".into()));
+    assert!(fleet.is_unaware_of_drain(0));
+    fleet.handle(Event::Left(LinkId(0)));
+    assert!(fleet.is_unaware_of_drain(0), "a link that broke is taken for the worker's word");
     fleet.frozen = None;
+    fleet.connect(0);
+    fleet.handle(Event::Tick);
+    assert!(!fleet.is_unaware_of_drain(0));
     fleet.replace_leader(JOB);
     fleet.run(Duration::from_secs(10), |_, work| right(work));
-    assert!(fleet.is_proven());
-    assert!(fleet.is_dismissed(0), "known issue: the drain is forgotten");
+    assert!(fleet.is_proven() && fleet.is_dismissed(0));
+}
+
+#[test]
+fn an_idle_worker_is_dismissed_only_once_it_has_confirmed_its_drain() {
+    let mut fleet = at_work();
+    fleet.run(Duration::from_secs(10), |_, work| right(work));
+    fleet.frozen = Some(LinkId(0));
+    fleet.handle(Event::Drain("0".into()));
+    fleet.run(Duration::from_secs(1), |_, work| right(work));
+    assert!(!fleet.actions.iter().any(|action| matches!(action, Action::Send(_, Order::Dismiss))));
 }

@@ -181,7 +181,7 @@ fn cannot_open(may_pass: bool, why: String) -> Problem {
 }
 
 pub(super) async fn change(call: &Call, leader: &Arc<Leader>, change: QueueChange) -> Answer<StatusCode> {
-    ticket::redeem(call, leader, write(leader, &call.queue, change)).await
+    ticket::redeem(call, leader, "", write(leader, &call.queue, change)).await
 }
 
 async fn write(leader: &Arc<Leader>, queue: &str, change: QueueChange) -> Answer<StatusCode> {

@@ -12,9 +12,15 @@ use crate::leader::Leader;
 use crate::problem::Problem;
 
 /// Makes a change, unless the call's ticket is out of date. Success uses the ticket up, even if all was as asked already.
-pub(super) async fn redeem<T>(call: &Call, leader: &Leader, change: impl Future<Output = Answer<T>>) -> Answer<T> {
+/// The ticket ends in `suffix`, which names whatever else must not have changed.
+pub(super) async fn redeem<T>(
+    call: &Call,
+    leader: &Leader,
+    suffix: &str,
+    change: impl Future<Output = Answer<T>>,
+) -> Answer<T> {
     let mut used = leader.tickets_used.lock().await;
-    let due = format!("{}-{}", leader.term.epoch(), used.get(&call.queue).unwrap_or(&0));
+    let due = format!("{}-{}{suffix}", leader.term.epoch(), used.get(&call.queue).unwrap_or(&0));
     if call.head.headers.get(TICKET_HEADER).is_some_and(|ticket| *ticket != due) {
         return Err(Problem::needs_ticket(due));
     }

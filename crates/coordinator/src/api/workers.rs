@@ -15,21 +15,29 @@ use super::forward::POLL_PERIOD;
 use super::ticket;
 use crate::problem::Problem;
 
-const DRAIN_ANSWER_WAIT_MAX: Duration = Duration::from_secs(2);
+const DRAIN_ANSWER_WAIT_MAX: Duration = Duration::from_secs(3);
 
+/// 202 means that the worker knows, and so will tell each later leader.
 pub(super) async fn drain(call: Call, leader: Leading) -> Answer<(StatusCode, Json<Draining>)> {
     let name = call.item.clone();
-    if !leader.view(|scheduler, _| scheduler.knows_worker(&name)) {
-        return Err(Problem::not_found(format!("no worker is named {name}; /v1/cluster lists them")));
-    }
+    let link = || leader.view(|scheduler, _| scheduler.link_of(&name));
+    let unknown = || Problem::not_found(format!("no worker named {name} is connected; /v1/cluster lists them"));
+    let meant = link().ok_or_else(unknown)?;
     let order = async {
+        // The request may have waited for another change.
+        link().filter(|&now| now == meant).ok_or_else(unknown)?;
         leader.handle(Event::Drain(name.clone()));
         Ok(())
     };
-    ticket::redeem(&call, &leader, order).await?;
-    // Until the worker knows, the drain would end with this term. One that is stuck can be drained all the same.
+    // A late copy must not drain a worker that has restarted since.
+    ticket::redeem(&call, &leader, &format!("-{}", meant.0), order).await?;
     let deadline = Instant::now() + DRAIN_ANSWER_WAIT_MAX;
-    while leader.view(|scheduler, _| scheduler.is_unaware_of_drain(&name)) && Instant::now() < deadline {
+    while leader.view(|scheduler, _| scheduler.is_unaware_of_drain(&name)) {
+        if Instant::now() >= deadline {
+            let detail =
+                "has not answered. It gets no new work, and exits if it hears of this before the leader changes";
+            return Err(Problem::unavailable(format!("{name} {detail}; drain it again, or stop it")).public());
+        }
         sleep(POLL_PERIOD).await;
     }
     Ok((StatusCode::ACCEPTED, Json(Draining { draining: name })))

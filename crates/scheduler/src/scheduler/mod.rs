@@ -482,12 +482,12 @@ impl Scheduler {
     }
 
     /// Dismisses each draining worker once no reply is wanted from it, and each of its keys has another holder that is
-    /// staying.
+    /// staying. It must first have said that it knows, or its leaving could not be told from a link that broke.
     fn dismiss_drained(&mut self) {
         for id in self.workers.ids() {
             let worker = &self.workers[id];
             let is_needed = || self.assignments.of(id).iter().any(|run| !run.wanted.is_empty());
-            if !worker.is_draining || worker.health == Health::Gone || is_needed() {
+            if !worker.knows_of_drain || worker.health == Health::Gone || is_needed() {
                 continue;
             }
             let is_staying = |other: &WorkerId| self.workers[*other].is_staying();

@@ -9,6 +9,7 @@ use tutti_protocol::{Ability, KeySetId, SliceId, SrsId};
 
 use super::capacity::Estimate;
 use super::{Scheduler, Startup};
+use crate::LinkId;
 use crate::queue::Queue;
 use crate::rounds::{ProvingBatch, SliceState, milliseconds};
 use crate::workers::{Health, Offence, Worker, WorkerId};
@@ -21,14 +22,14 @@ const REPORTED_MAX: usize = 16;
 const SLOWNESS_NAMED: f32 = 3.0;
 
 impl Scheduler {
-    /// Whether a worker of this name is connected.
-    pub fn knows_worker(&self, name: &str) -> bool {
-        self.workers.named(name).is_some_and(|id| self.workers[id].link.is_some())
+    /// The link of the worker of this name, if it is connected.
+    pub fn link_of(&self, name: &str) -> Option<LinkId> {
+        self.workers[self.workers.named(name)?].link
     }
 
-    /// Whether a worker of this name is connected, and has yet to say that it is draining.
+    /// Whether this worker has been drained, and has yet to say that it knows. Until it does, the drain ends with this term.
     pub fn is_unaware_of_drain(&self, name: &str) -> bool {
-        self.knows_worker(name) && self.workers.named(name).is_some_and(|id| !self.workers[id].knows_of_drain)
+        self.workers.named(name).is_some_and(|id| self.workers[id].is_draining && !self.workers[id].knows_of_drain)
     }
 
     /// The fleet in a few numbers, as the clients of one queue see it. `None` if there is no such queue.

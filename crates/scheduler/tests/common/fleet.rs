@@ -124,6 +124,10 @@ impl Fleet {
         self.handle(super::saved(1, super::record(job)));
     }
 
+    pub fn is_unaware_of_drain(&self, worker: usize) -> bool {
+        self.scheduler.is_unaware_of_drain(&worker.to_string())
+    }
+
     pub fn is_dismissed(&self, worker: usize) -> bool {
         self.agendas[worker].is_dismissed()
     }

@@ -62,6 +62,40 @@ async fn a_drained_worker_gives_up_its_slices() {
     fails_saying(&mut cluster.tutti("drain nobody"), "404");
 }
 
+#[tokio::test]
+async fn a_worker_that_does_not_answer_is_not_said_to_be_drained() {
+    let cluster = Cluster::start(&format!("{TINY} --workers 2")).await;
+    signal(cluster.pid("worker-0"), Signal::STOP);
+    let answer = cluster.request(cluster.url(), "POST", "/v1/workers/worker-0/drain").send().await.unwrap();
+    signal(cluster.pid("worker-0"), Signal::CONT);
+    // It is 404 if the leader has given up its link.
+    assert!([503, 404].contains(&answer.status().as_u16()), "{answer:?}");
+}
+
+#[tokio::test]
+async fn a_late_copy_of_a_drain_spares_a_worker_that_has_restarted() {
+    let mut cluster = Cluster::start(&format!("{TINY} --workers 2")).await;
+    let drain = async |cluster: &Cluster, ticket: &str| {
+        let mut answer = None;
+        eventually("the worker is connected", async || {
+            let request = cluster.request(cluster.url(), "POST", "/v1/workers/worker-0/drain");
+            let request = request.header(tutti_client::api::TICKET_HEADER, ticket);
+            ![404, 503].contains(&answer.insert(request.send().await.unwrap()).status().as_u16())
+        })
+        .await;
+        answer.unwrap()
+    };
+    let ticket = drain(&cluster, "none").await.headers()[tutti_client::api::TICKET_HEADER].clone();
+    cluster.end("worker-0", Signal::KILL).await;
+    eventually("the leader has missed it", async || {
+        let request = cluster.request(cluster.url(), "POST", "/v1/workers/worker-0/drain");
+        request.header(tutti_client::api::TICKET_HEADER, "none").send().await.unwrap().status() == 404
+    })
+    .await;
+    cluster.restart("worker-0", &[]);
+    assert_eq!(drain(&cluster, ticket.to_str().unwrap()).await.status(), 412);
+}
+
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn every_node_restarts_in_turn_with_no_batch_failed_or_refused() {
     let mut cluster = Cluster::start(&format!("{TINY} --workers 5 --coordinators 3")).await;
