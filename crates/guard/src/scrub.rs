@@ -136,7 +136,7 @@ mod tests {
             let kvs: Vec<_> = entries[start..end].iter().take(limit as usize).cloned().collect();
             walked += end - start;
             seen.extend(kvs.iter().map(|entry| entry.key.clone()));
-            cursor = at.after(&RangeAnswer { more: kvs.len() < end - start, kvs, count: 0 });
+            cursor = at.after(&RangeAnswer { more: kvs.len() < end - start, kvs, ..RangeAnswer::default() });
         }
         assert!(seen.iter().eq(keys.iter()));
         assert!(walked < 40 * keys.len(), "{walked}");

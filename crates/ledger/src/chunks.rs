@@ -32,7 +32,9 @@ impl Ledger {
             let chunk = body.slice(start..body.len().min(start + size));
             self.note_written_bytes(chunk.len() as u64);
             let key = upload.chunk(queue, index);
-            if !self.commit(&fenced.clone().put(&key, chunk.clone())).await? {
+            // A late copy, which may be damaged, must not replace one that has been read back.
+            let first_copy = fenced.clone().check(&key, None).put(&key, chunk.clone());
+            if !self.commit(&first_copy).await? && !self.commit(fenced).await? {
                 return Err(Error::Deposed);
             }
             // A bit that flips on the way to the store spoils every copy.

@@ -267,6 +267,7 @@ impl Ledger {
     }
 
     pub(crate) async fn commit(&self, transaction: &Transaction) -> Result<bool, StoreError> {
+        let transaction = transaction.clone().sealed();
         self.retry(|| self.store.commit(transaction.clone())).await
     }
 

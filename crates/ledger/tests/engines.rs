@@ -67,6 +67,7 @@ macro_rules! suite {
 
 suite!(memory, embedded, etcd; [
     a_transaction_is_all_or_nothing,
+    a_transaction_whose_keys_have_changed_is_refused,
     batches_get_ids_and_outcomes_in_order,
     a_repeated_request_gets_its_first_id,
     the_idempotency_keys_of_an_old_ledger_are_packed_when_it_is_first_pruned,
@@ -101,6 +102,16 @@ async fn a_transaction_is_all_or_nothing(store: Arc<dyn Store>) {
     assert_eq!(store.read("a".into().."z".into(), 2).await.unwrap(), [("a".into(), empty), ("ab".into(), x.clone())]);
     assert_eq!(store.commit(Transaction::default().delete("a".into().."b".into())).await, Ok(true));
     assert_eq!(store.read("a".into().."z".into(), 9).await.unwrap(), [("b".into(), x)]);
+}
+
+async fn a_transaction_whose_keys_have_changed_is_refused(store: Arc<dyn Store>) {
+    let sealed = Transaction::default().delete(only("b")).put("c", "x".into()).sealed();
+    let [mut moved, mut grown] = [sealed.clone(), sealed];
+    (moved.puts[0].0, grown.deletes[0].end) = ("a".into(), "c\0".into());
+    for damaged in [moved, grown] {
+        assert!(store.commit(damaged).await.is_err_and(|error| error.to_string().contains("was damaged")));
+    }
+    assert_eq!(store.read("a".into().."z".into(), 9).await.unwrap(), []);
 }
 
 async fn batches_get_ids_and_outcomes_in_order(store: Arc<dyn Store>) {

@@ -18,6 +18,10 @@ struct Flipping {
     store: MemoryStore,
     /// Applies to the next entry whose key begins so.
     due: Mutex<Option<(&'static str, Flip)>>,
+    /// Takes the place of `due`, once that has been applied.
+    due_next: Mutex<Option<(&'static str, Flip)>>,
+    /// The last write of a chunk.
+    chunk: Mutex<Transaction>,
 }
 
 #[async_trait]
@@ -27,12 +31,17 @@ impl Store for Flipping {
     }
 
     async fn commit(&self, mut transaction: Transaction) -> Result<bool, StoreError> {
+        if transaction.puts.iter().any(|(key, _)| key.starts_with("body/")) {
+            *self.chunk.lock().unwrap() = transaction.clone();
+        }
         for entry in &mut transaction.puts {
-            if let Some((_, flip)) = self.due.lock().unwrap().take_if(|(start, _)| entry.0.starts_with(*start)) {
+            let mut due = self.due.lock().unwrap();
+            if let Some((_, flip)) = due.take_if(|(start, _)| entry.0.starts_with(*start)) {
                 flip(entry);
+                *due = self.due_next.lock().unwrap().take();
             }
         }
-        Ok(self.store.apply(transaction))
+        self.store.commit(transaction).await
     }
 }
 
@@ -75,12 +84,31 @@ async fn a_record_that_is_damaged_on_its_way_is_saved_again() {
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "known issue: another entry is overwritten")]
 async fn a_bad_bit_in_a_key_on_its_way_spoils_no_other_entry() {
     let (ledger, term, _) = with_flip_due("outcome/", |(key, _)| *key = key.replace("03", "02")).await;
     term.accept(batch(3, 10, None)).await.unwrap();
     prove(&term, 3, "proof".into()).await.unwrap();
     assert_eq!(ledger.outcome(QUEUE, 3).await, Ok(Some("proof".into())));
     let earlier = ledger.outcome(QUEUE, 2).await;
-    assert_eq!(earlier, Ok(Some("earlier".into())), "known issue: another entry is overwritten");
+    assert_eq!(earlier, Ok(Some("earlier".into())));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_record_that_is_damaged_again_as_it_is_saved_again_is_saved_once_more() {
+    let (ledger, term, store) = with_flip_due("outcome/", flip_in_value).await;
+    *store.due_next.lock().unwrap() = Some(("outcome/", flip_in_value));
+    term.accept(batch(3, 10, None)).await.unwrap();
+    prove(&term, 3, "proof".into()).await.unwrap();
+    assert_eq!(ledger.outcome(QUEUE, 3).await, Ok(Some("proof".into())));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_late_copy_of_a_chunk_that_is_damaged_spoils_no_saved_body() {
+    let (ledger, term, store) = with_flip_due("nothing", flip_in_value).await;
+    let new = batch(3, 10, None);
+    term.accept(new.clone()).await.unwrap();
+    let mut late = store.chunk.lock().unwrap().clone();
+    flip_in_value(&mut late.puts[0]);
+    store.store.commit(late).await.unwrap();
+    assert_eq!(ledger.body(QUEUE, 3).await, Ok(Some(new.body)));
 }

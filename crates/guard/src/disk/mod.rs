@@ -22,7 +22,7 @@ use prost::Message;
 use roster::{Members, Roster};
 use serde::{Deserialize, Serialize};
 use tutti_ledger::etcd::barrier;
-use tutti_ledger::etcd::messages::{KeyValue, Operation};
+use tutti_ledger::etcd::messages::{KeyValue, Operation, Txn};
 use tutti_ledger::{Milestone, is_erasure, is_heartbeat};
 use writes::Transactions;
 
@@ -324,15 +324,23 @@ impl Replay {
 
 /// Whether a request is sure to change nothing but heartbeats.
 fn is_idle(request: &Request) -> bool {
+    request.compaction.is_some() || request.txn.as_ref().is_some_and(is_idle_txn)
+}
+
+fn is_idle_txn(txn: &Txn) -> bool {
     let barrier_key = barrier().success.pop().and_then(|operation| operation.delete_range).map(|delete| delete.key);
-    let is_idle = |operation: &Operation| match (&operation.range, &operation.put, &operation.delete_range) {
-        (Some(_), None, None) => true,
-        (None, Some(put), None) => is_heartbeat(&put.key),
-        (None, None, Some(delete)) => delete.range_end.is_empty() && Some(&delete.key) == barrier_key.as_ref(),
-        _ => false,
-    };
-    request.compaction.is_some()
-        || request.txn.as_ref().is_some_and(|txn| txn.success.iter().chain(&txn.failure).all(is_idle))
+    let is_idle =
+        |operation: &Operation| match (&operation.range, &operation.put, &operation.delete_range, &operation.txn) {
+            (Some(_), None, None, None) => true,
+            (None, Some(put), None, None) => is_heartbeat(&put.key),
+            (None, None, Some(delete), None) => {
+                delete.range_end.is_empty() && Some(&delete.key) == barrier_key.as_ref()
+            }
+            (None, None, None, Some(inner)) => is_idle_txn(inner),
+            _ => false,
+        };
+    // With no condition, a transaction cannot fail.
+    txn.success.iter().all(is_idle) && (txn.compare.is_empty() || txn.failure.iter().all(is_idle))
 }
 
 fn invalid(why: &str) -> io::Error {

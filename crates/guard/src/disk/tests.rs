@@ -5,8 +5,8 @@ use std::fs;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use serde_json::json;
-use tutti_ledger::etcd::barrier;
-use tutti_ledger::etcd::messages::{Operation, Put};
+use tutti_ledger::etcd::requests::to_commit;
+use tutti_ledger::store::Transaction;
 
 use super::*;
 
@@ -37,9 +37,7 @@ impl Segment {
     }
 
     fn put(self, term: u64, index: u64, key: &str) -> Self {
-        let mut txn = barrier();
-        txn.success
-            .push(Operation { put: Some(Put { key: key.into(), value: "a value".into() }), ..Operation::default() });
+        let txn = to_commit(&Transaction::default().check("seat", None).put(key, "a value".into()));
         let data = Request { txn: Some(txn), ..Request::default() }.encode_to_vec().into();
         self.with(Record::ENTRY, Entry { kind: 0, term, index, data })
     }

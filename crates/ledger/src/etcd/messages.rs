@@ -101,6 +101,26 @@ pub struct Operation {
     pub put: Option<Put>,
     #[prost(message, optional, tag = 3)]
     pub delete_range: Option<DeleteRange>,
+    #[prost(message, optional, tag = 4)]
+    pub txn: Option<Txn>,
+}
+
+impl Operation {
+    pub fn range(range: Range) -> Self {
+        Self { range: Some(range), ..Self::default() }
+    }
+
+    pub fn put(key: String, value: Bytes) -> Self {
+        Self { put: Some(Put { key, value }), ..Self::default() }
+    }
+
+    pub fn delete(keys: std::ops::Range<String>) -> Self {
+        Self { delete_range: Some(DeleteRange { key: keys.start, range_end: keys.end }), ..Self::default() }
+    }
+
+    pub fn txn(txn: Txn) -> Self {
+        Self { txn: Some(txn), ..Self::default() }
+    }
 }
 
 #[derive(Clone, Message)]
@@ -138,12 +158,20 @@ impl Range {
 
 #[derive(Clone, Message)]
 pub struct RangeAnswer {
+    #[prost(message, required, tag = 1)]
+    pub header: Header,
     #[prost(message, repeated, tag = 2)]
     pub kvs: Vec<KeyValue>,
     #[prost(bool, tag = 3)]
     pub more: bool,
     #[prost(int64, tag = 4)]
     pub count: i64,
+}
+
+impl From<RangeAnswer> for TxnAnswer {
+    fn from(range: RangeAnswer) -> Self {
+        Self { header: range.header.clone(), succeeded: true, responses: vec![OperationAnswer { range: Some(range) }] }
+    }
 }
 
 /// An entry, in an answer or in etcd's database. It has all of etcd's fields, so that it fails to decode when etcd's does.

@@ -1,8 +1,10 @@
 //! A small client for one etcd member, shared by the etcd engine and the guard.
 
 mod address;
+mod bounds;
 mod checksum;
 pub mod messages;
+pub mod requests;
 
 use std::time::Duration;
 

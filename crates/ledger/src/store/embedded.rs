@@ -106,20 +106,24 @@ fn read(database: &Database, chunks: &ChunkFiles, keys: &Range<Key>, limit: usiz
 
 /// The records change all at once. Chunks are put before that, and deleted after it.
 fn commit(database: &Database, chunks: &ChunkFiles, transaction: Transaction) -> Checked<bool> {
-    let Transaction { checks, deletes, puts } = transaction;
-    let holds = table::holds(database, &checks)?;
+    let Transaction { checks, deletes, puts, .. } = &transaction;
+    let holds = table::holds(database, checks)?;
+    let holds = transaction.check_keys().and(holds);
     if holds != Ok(true) {
         return Ok(holds);
     }
-    let (new_chunks, records): (Vec<_>, Vec<_>) = puts.into_iter().partition(|(key, _)| schema::chunks().contains(key));
+    let (new_chunks, records): (Vec<_>, Vec<_>) =
+        puts.iter().cloned().partition(|(key, _)| schema::chunks().contains(key));
     if let Err(error) = new_chunks.iter().try_for_each(|(key, chunk)| chunks.put(key, chunk)) {
         return Ok(Err(explain_for_chunk(error)));
     }
     let changes_records = !records.is_empty() || !deletes.iter().all(are_chunks);
-    if changes_records && let Err(damage) = table::write(database, &deletes, &records)? {
+    if changes_records && let Err(damage) = table::write(database, deletes, &records)? {
         return Ok(Err(damage));
     }
-    if let Err(error) = deletes.iter().try_for_each(|keys| chunks.delete(keys)) {
+    // The ranges have waited for the disk.
+    let delete = |keys| transaction.check_keys().map_err(std::io::Error::other).and_then(|()| chunks.delete(keys));
+    if let Err(error) = deletes.iter().try_for_each(delete) {
         tracing::warn!(%error, "cannot delete a body; the next sweep tries again");
     }
     Ok(Ok(true))

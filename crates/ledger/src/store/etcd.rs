@@ -18,10 +18,9 @@ use tokio::time::{Instant, sleep, timeout};
 use super::pacing::Pacing;
 use super::{Key, Store, StoreError, Transaction, only};
 use crate::credentials::{self, Identity};
-use crate::etcd::messages::{
-    self, Compare, DeleteRange, Header, KeyValue, MemberList, Operation, Put, Status, Txn, TxnAnswer,
-};
-use crate::etcd::{Address, CallError, Client, barrier, with_checksum};
+use crate::etcd::messages::{self, Call, Header, KeyValue, MemberList, Status, Txn, TxnAnswer};
+use crate::etcd::requests::{range, to_commit, to_read, without_bounds};
+use crate::etcd::{Address, CallError, Client, barrier};
 
 const CALL_TIME_MAX: Duration = Duration::from_secs(10);
 /// How long a member whose own copy is wanted may take to show that it works.
@@ -79,11 +78,17 @@ struct Lane {
 }
 
 impl Lane {
-    async fn call(&self, member: usize, txn: Txn) -> Result<TxnAnswer, CallError> {
+    /// Sends the next of a call's `forms` only if the last is refused for lack of space.
+    async fn call(&self, member: usize, forms: &[impl Call<Answer: Into<TxnAnswer>>]) -> Result<TxnAnswer, CallError> {
         let sent = Instant::now();
-        let answer = self.clients[member].call(txn, CALL_TIME_MAX).await?;
-        self.pacing.note_answer(sent.elapsed());
-        Ok(answer)
+        let mut answer = Err(CallError::internal("a call has no form"));
+        for form in forms {
+            answer = self.clients[member].call(form.clone(), CALL_TIME_MAX).await;
+            if !answer.as_ref().is_err_and(is_no_space) {
+                break;
+            }
+        }
+        answer.map(Into::into).inspect(|_| self.pacing.note_answer(sent.elapsed()))
     }
 }
 
@@ -124,7 +129,8 @@ impl EtcdStore {
         let known = self.revision.load(Relaxed);
         let is_suspect =
             |answer: &TxnAnswer| answer.header.revision < known || !stored(answer).all(KeyValue::is_intact);
-        let answer = self.send(lane, txn, is_suspect).await?;
+        let forms = Vec::from_iter([without_bounds(&txn), Some(txn)].into_iter().rev().flatten());
+        let answer = self.send(lane, &forms, is_suspect).await?;
         if answer.header.revision < known {
             self.revision.store(answer.header.revision, Relaxed);
         } else {
@@ -136,15 +142,12 @@ impl EtcdStore {
     async fn send(
         &self,
         lane: &Lane,
-        txn: Txn,
+        forms: &[impl Call<Answer: Into<TxnAnswer>>],
         is_suspect: impl Fn(&TxnAnswer) -> bool,
     ) -> Result<TxnAnswer, StoreError> {
         let members = lane.clients.len();
         let first = self.favourite.load(Relaxed);
-        let attempt = |member: usize| {
-            let txn = txn.clone();
-            async move { (member, lane.call(member, txn).await) }
-        };
+        let attempt = |member: usize| async move { (member, lane.call(member, forms).await) };
         let mut attempts = FuturesUnordered::new();
         let mut elections = self.election.subscribe();
         let mut why = String::from("no member answers");
@@ -180,7 +183,22 @@ impl EtcdStore {
                     self.follow_leader(member != first, member, answer.header.raft_term);
                     return Ok(answer);
                 }
-                Err(error) if copy == 0 && is_no_space(&error) => return Err(StoreError::Full),
+                Err(error) if is_no_space(&error) => {
+                    *self.refused_at.lock().expect("no holder of the lock panics") = Some(Instant::now());
+                    // More copies would be refused too. Once all that were sent are, none can be applied later.
+                    let mut refused = 1;
+                    while let Ok(Some((_, answer))) = timeout(lane.pacing.gap_min * 10, attempts.next()).await {
+                        match answer {
+                            Ok(answer) if !is_suspect(&answer) => return Ok(answer),
+                            answer => refused += usize::from(answer.is_err_and(|error| is_no_space(&error))),
+                        }
+                    }
+                    return Err(if refused > copy {
+                        StoreError::Full
+                    } else {
+                        StoreError::Unavailable(error.message().into())
+                    });
+                }
                 Err(error) => {
                     why = error.message().into();
                     refusing.insert(member);
@@ -291,8 +309,7 @@ impl EtcdStore {
 #[async_trait]
 impl Store for EtcdStore {
     async fn read(&self, keys: Range<Key>, limit: usize) -> Result<Vec<(Key, Bytes)>, StoreError> {
-        let mut txn = barrier();
-        txn.success.push(range(keys.clone(), limit, false));
+        let txn = to_read(&keys, limit);
         for _ in 0..=self.replicas() {
             let answer = self.send_through_log(&self.small, txn.clone()).await?;
             if self.is_vouched_for(&answer.header) {
@@ -304,9 +321,8 @@ impl Store for EtcdStore {
     }
 
     async fn peek(&self, key: &str) -> Result<Option<Bytes>, StoreError> {
-        let txn = Txn { success: vec![range(only(key), 1, true)], ..Txn::default() };
         // A reader of chunks checks its body's digest, and repairs a damaged one.
-        let answer = self.send(&self.bulk, txn, |_| false).await?;
+        let answer = self.send(&self.bulk, &[range(&only(key), 1, true)], |_| false).await?;
         Ok(entries(&answer).pop().map(|(_, value)| value))
     }
 
@@ -324,8 +340,7 @@ impl Store for EtcdStore {
         let unavailable = |error: CallError| StoreError::Unavailable(format!("member {replica}: {}", error.message()));
         // Once the member has applied the barrier, its own copy is current.
         member.call(barrier(), BARRIER_TIME_MAX).await.map_err(unavailable)?;
-        let txn = Txn { success: vec![range(keys, limit, true)], ..Txn::default() };
-        Ok(entries(&member.call(txn, CALL_TIME_MAX).await.map_err(unavailable)?))
+        Ok(entries(&member.call(range(&keys, limit, true), CALL_TIME_MAX).await.map_err(unavailable)?.into()))
     }
 
     fn free_bytes(&self) -> u64 {
@@ -334,33 +349,11 @@ impl Store for EtcdStore {
     }
 
     async fn commit(&self, transaction: Transaction) -> Result<bool, StoreError> {
-        let mut txn = barrier(); // Without a write, etcd would answer the checks like a read.
-        for (key, value) in transaction.checks {
-            // If a check fails, the answer shows whether that is because the member's copy is damaged.
-            txn.failure.push(range(only(&key), 1, false));
-            let value = value.map(|value| with_checksum(&key, &value));
-            txn.compare.push(Compare::equal(key, value));
-        }
-        txn.success.extend(transaction.deletes.into_iter().map(|keys| Operation {
-            delete_range: Some(DeleteRange { key: keys.start, range_end: keys.end }),
-            ..Operation::default()
-        }));
-        let puts = transaction.puts.into_iter().map(|(key, value)| Put { value: with_checksum(&key, &value), key });
-        txn.success.extend(puts.map(|put| Operation { put: Some(put), ..Operation::default() }));
+        let txn = to_commit(&transaction);
+        transaction.check_keys()?; // From here on the bounds protect them.
         let lane = if txn.encoded_len() > SMALL_BYTES_MAX { &self.bulk } else { &self.small };
-        let answer = self.send_through_log(lane, txn).await.map(|answer| answer.succeeded);
-        if answer == Err(StoreError::Full) {
-            *self.refused_at.lock().expect("no holder of the lock panics") = Some(Instant::now());
-        }
-        answer
+        self.send_through_log(lane, txn).await.map(|answer| answer.succeeded)
     }
-}
-
-fn range(keys: Range<Key>, limit: usize, serializable: bool) -> Operation {
-    let limit = limit.try_into().unwrap_or(i64::MAX);
-    let (key, range_end) = (keys.start.into(), keys.end.into());
-    let range = messages::Range { key, range_end, limit, serializable, ..messages::Range::default() };
-    Operation { range: Some(range), ..Operation::default() }
 }
 
 fn stored(answer: &TxnAnswer) -> impl Iterator<Item = &KeyValue> {
@@ -396,6 +389,7 @@ fn is_no_space(error: &CallError) -> bool {
 mod tests {
     use super::*;
     use crate::etcd::messages::{OperationAnswer, RangeAnswer};
+    use crate::etcd::with_checksum;
 
     /// The answer of a member that was given `k1` to `k3`, and has them under these keys.
     fn answer(keys: [&'static str; 3]) -> TxnAnswer {

@@ -44,6 +44,7 @@ impl Store for MemoryStore {
     }
 
     async fn commit(&self, transaction: Transaction) -> Result<bool, StoreError> {
+        transaction.check_keys()?;
         Ok(self.apply(transaction))
     }
 }

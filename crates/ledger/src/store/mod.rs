@@ -16,6 +16,8 @@ pub use embedded::EmbeddedStore;
 pub use etcd::EtcdStore;
 pub use memory::MemoryStore;
 
+use crate::Digest;
+
 /// Keys are text, and sort bytewise.
 pub type Key = String;
 
@@ -58,6 +60,8 @@ pub trait Store: Send + Sync + 'static {
     ///
     /// An engine may send a transaction along several paths, and each copy may arrive at any later time. So a
     /// transaction must be harmless when repeated, and `false` may mean that another copy came first.
+    ///
+    /// A copy of a [sealed](Transaction::sealed) transaction in which a key has changed is not applied.
     async fn commit(&self, transaction: Transaction) -> Result<bool, StoreError>;
 }
 
@@ -70,6 +74,8 @@ pub struct Transaction {
     pub deletes: Vec<Range<Key>>,
     /// Values to write, each under a different key.
     pub puts: Vec<(Key, Bytes)>,
+    /// Covers the checks, the ranges and the keys to write, once the transaction is [sealed](Transaction::sealed).
+    pub checksum: Option<Digest>,
 }
 
 impl Transaction {
@@ -89,6 +95,24 @@ impl Transaction {
     pub fn put(mut self, key: impl Into<Key>, value: Bytes) -> Self {
         self.puts.push((key.into(), value));
         self
+    }
+
+    /// Gives a complete transaction its checksum, unless it has one. It may then wait for the store for seconds, and a bit
+    /// that flips in a key meanwhile spoils no other entry.
+    pub fn sealed(self) -> Self {
+        Self { checksum: self.checksum.or_else(|| Some(self.checksum_now())), ..self }
+    }
+
+    /// An engine calls this as late as it can. After an error, another copy may still be applied.
+    fn check_keys(&self) -> Result<(), StoreError> {
+        if self.checksum.is_some_and(|checksum| checksum != self.checksum_now()) {
+            return Err(StoreError::Unavailable("a write was damaged as it waited; test this machine's memory".into()));
+        }
+        Ok(())
+    }
+
+    fn checksum_now(&self) -> Digest {
+        crate::checksum(&(&self.checks, &self.deletes, Vec::from_iter(self.puts.iter().map(|(key, _)| key))))
     }
 }
 

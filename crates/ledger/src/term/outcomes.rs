@@ -114,10 +114,12 @@ impl Writer {
         loop {
             let mut head = self.head.lock().await;
             let last = last.min(self.last_prunable(&self.queue(&head, name)?, &skipped)?);
-            let step = self.ledger.pruning_step(name, last).await?;
             // Packing needs room, and must not keep pruning from making some.
             let may_pack = last > 0 && !self.ledger.is_full();
-            match if may_pack { self.next_packing(name, &mut loose).await? } else { None } {
+            let packing = if may_pack { self.next_packing(name, &mut loose).await? } else { None };
+            // This comes last, so that its ranges do not wait without a checksum.
+            let step = self.ledger.pruning_step(name, last).await?;
+            match packing {
                 Some(packing) => self.advance_and_pack(&mut head, step, &packing).await?,
                 None if step == Transaction::default() => return Ok(()),
                 None => self.advance(&mut head, step, LastIds::default()).await?,

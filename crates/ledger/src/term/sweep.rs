@@ -29,8 +29,9 @@ impl Writer {
     /// Deletes one queue's chunks that belong to no batch. If that fails, a later sweep does it.
     pub(super) async fn sweep(&self, queue: &str) {
         let Ok(garbage) = self.garbage(queue).await else { return };
-        for deletes in garbage.chunks(DELETES_MAX) {
-            if self.ledger.commit(&Transaction { deletes: deletes.to_vec(), ..self.fenced() }).await != Ok(true) {
+        let step = |deletes: &[_]| Transaction { deletes: deletes.to_vec(), ..self.fenced() }.sealed();
+        for step in Vec::from_iter(garbage.chunks(DELETES_MAX).map(step)) {
+            if self.ledger.commit(&step).await != Ok(true) {
                 break;
             }
         }

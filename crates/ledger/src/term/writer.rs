@@ -17,6 +17,9 @@ use crate::sealed::Sealed;
 use crate::store::{Key, StoreError, Transaction};
 use crate::{Change, Error, LastIds, Ledger, QueueName};
 
+/// How often a change that does not read back is written again.
+const REWRITES_MAX: u32 = 3;
+
 /// The state of a term that its tasks share.
 pub struct Writer {
     pub ledger: Ledger,
@@ -140,17 +143,24 @@ impl Writer {
     /// A bit that flips on the way to the store spoils every copy of an entry. So the entries of the change that led to
     /// `revision` are read back, and written again if they are not as they were `meant`.
     async fn mend(&self, revision: Revision, meant: &Sealed<Vec<(Key, Bytes)>>) -> Result<(), Error> {
-        let puts =
-            meant.get().ok_or_else(|| self.distrust_memory("its copy of a change does not match its checksum"))?;
-        if self.ledger.reads_back(&puts).await? {
-            return Ok(());
-        }
-        // A late copy of this must not undo the next change.
-        let again = Transaction { puts, ..self.fenced().check(schema::revision(revision.number + 1), None) };
-        if self.ledger.commit(&again).await? {
+        let mut rewrites = 0;
+        loop {
+            let puts =
+                meant.get().ok_or_else(|| self.distrust_memory("its copy of a change does not match its checksum"))?;
+            if self.ledger.reads_back(&puts).await? {
+                return Ok(());
+            }
+            if rewrites == REWRITES_MAX {
+                return Err(self.distrust_memory("a change is damaged each time that it is saved"));
+            }
+            // A late copy of this must not undo the next change.
+            let again = Transaction { puts, ..self.fenced().check(schema::revision(revision.number + 1), None) };
+            if !self.ledger.commit(&again).await? {
+                return Err(Error::Deposed);
+            }
             tracing::warn!("a change was damaged as it was saved, and is saved again; test this machine's memory");
+            rewrites += 1;
         }
-        Ok(())
     }
 
     /// Tells the leader of a change. Call it before unlocking the head, so that changes are reported in order.

@@ -291,7 +291,7 @@ async fn restore_between_two_polls(cluster: &Cluster, last_id: u64) {
     let starts = std::iter::once("a".to_owned()).chain(puts.iter().map(|(key, _)| only(key).end));
     let ends = puts.iter().map(|(key, _)| key.clone()).chain(["z".to_owned()]);
     let deletes = starts.zip(ends).map(|(start, end)| start..end).collect();
-    let replace = Transaction { checks: vec![("progress/restore".into(), None)], deletes, puts };
+    let replace = Transaction { checks: vec![("progress/restore".into(), None)], deletes, puts, checksum: None };
 
     let members: Result<Vec<Address>, _> = cluster.flag(MEMBERS[0], "--members").split(',').map(str::parse).collect();
     let etcd = EtcdStore::new(&members.unwrap(), &Identity::load(&cluster.dir().join("credentials")).unwrap()).unwrap();
