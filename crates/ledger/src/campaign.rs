@@ -132,7 +132,9 @@ impl Ledger {
             // Nobody can take the seat of a full store, so there it is enough to check it, even if a beat is in doubt.
             let write_or_check = || async {
                 match self.store.commit(fenced.clone().put(BEAT, encode(&beat))).await {
-                    Err(StoreError::Full) => self.store.commit(fenced.clone()).await,
+                    Err(error) if error == StoreError::Full || self.store.free_bytes() == 0 => {
+                        self.store.commit(fenced.clone()).await
+                    }
                     answer => answer,
                 }
             };

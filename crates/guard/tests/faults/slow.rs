@@ -9,7 +9,7 @@ use tokio::time::sleep;
 use tutti_ledger::credentials::Identity;
 use tutti_ledger::etcd::Address;
 use tutti_ledger::etcd::messages::Range;
-use tutti_ledger::store::{EtcdStore, Store, Transaction};
+use tutti_ledger::store::{EtcdStore, Store, StoreError, Transaction};
 
 use crate::rig::{Rig, until};
 
@@ -86,6 +86,24 @@ async fn is_sent_each_call_once(delay: Duration) {
     until("writes in a row are each sent once", async || {
         copies.push(copies_of_a_write(&rig, &store, &format!("TEST/{}", copies.len())).await);
         copies.ends_with(&[Some(1); WRITES_IN_A_ROW])
+    })
+    .await;
+}
+
+/// Any other error would end the leader's term, and nobody can take the seat of a store that is over its quota.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_slow_ledger_that_is_over_its_quota_says_that_it_is_full() {
+    let mut rig = Rig::on_loopback();
+    rig.quota_mib = 16;
+    let rig = rig.found().await;
+    let (quick, mut filled) = (crate::bits::store(&rig), 0);
+    // Each write is answered only after its second copy has been sent.
+    let slow = slow_store(&rig, Duration::from_millis(250)).await;
+    let write = Transaction::default().put("TEST/more", "more".into());
+    until("the store is full, and a write is refused for certain", async || {
+        let ballast = Transaction::default().put(format!("TEST/{filled}"), vec![0; 1 << 20].into());
+        filled += usize::from(quick.commit(ballast).await.is_ok());
+        quick.free_bytes() == 0 && slow.commit(write.clone()).await == Err(StoreError::Full)
     })
     .await;
 }
