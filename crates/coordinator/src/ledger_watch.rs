@@ -162,9 +162,10 @@ async fn watch_members(node: Arc<Node>) {
     let ledger =
         tutti_guard::Cluster { members: node.options.ledger.clone(), credentials: node.options.credentials.clone() };
     let hear = |members: Vec<MemberStatus>| {
+        let limiting = || tutti_guard::limiting_members(&members);
         // One member that is over its quota stops them all. If none says, the last figure must not refuse batches for ever.
-        node.ledger.note_free_bytes(members.iter().filter_map(|member| member.free_bytes).min().unwrap_or(u64::MAX));
-        node.ledger.note_crowded(members.iter().any(|member| member.is_crowded));
+        node.ledger.note_free_bytes(limiting().filter_map(|member| member.free_bytes).min().unwrap_or(u64::MAX));
+        node.ledger.note_crowded(limiting().any(|member| member.is_crowded));
         *node.ledger_members.lock() = members;
     };
     let _ = tutti_guard::watch(&ledger, MEMBERS_PERIOD, hear).await;

@@ -129,6 +129,12 @@ pub fn spare_members(members: &[MemberStatus]) -> usize {
     members.iter().filter(|member| member.works).count().saturating_sub(quorum(members.len()))
 }
 
+/// The members whose room limits the ledger's. One that is left behind prunes nothing, so its figures are out of date.
+pub fn limiting_members(members: &[MemberStatus]) -> impl Iterator<Item = &MemberStatus> {
+    let has_quorum = members.iter().filter(|member| member.commits).count() >= quorum(members.len());
+    members.iter().filter(move |member| member.commits || !has_quorum)
+}
+
 /// Why the ledger as a whole does not work, and what to do; `None` if it works.
 pub fn outage(members: &[MemberStatus]) -> Option<String> {
     if members.iter().any(|member| member.commits) {
@@ -303,5 +309,28 @@ fn advise(reports: &[Report]) -> &'static str {
         "waits for another member to catch up"
     } else {
         "is about to start"
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_member_that_is_left_behind_does_not_keep_the_ledger_full() {
+        let member = |commits| MemberStatus {
+            address: "host:7702".parse().unwrap(),
+            works: commits,
+            was_mended: false,
+            detail: String::new(),
+            release: None,
+            free_bytes: None,
+            is_crowded: !commits,
+            state: None,
+            commits,
+        };
+        let is_crowded = |commits: [bool; 3]| limiting_members(&commits.map(member)).any(|member| member.is_crowded);
+        assert!(!is_crowded([true, true, false]));
+        assert!(is_crowded([true, false, false]), "a slow moment must not lift the limit");
     }
 }

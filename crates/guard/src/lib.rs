@@ -63,7 +63,7 @@ mod scrub;
 mod turn;
 mod upkeep;
 
-pub use admin::{MemberStatus, init, outage, recover, spare_members, status, watch};
+pub use admin::{MemberStatus, init, limiting_members, outage, recover, spare_members, status, watch};
 pub use error::Error;
 pub use guard::{run, run_until};
 pub use lobby::serve_if_lobby;
