@@ -10,7 +10,9 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use common::*;
 use tutti_ledger::store::{Key, MemoryStore, Store, StoreError, Transaction, only};
-use tutti_ledger::{Accepted, Cancellation, Error, Ledger, Options, QueueChange, QueueSettings, Term};
+use tutti_ledger::{
+    Accepted, Cancellation, Error, Ledger, NewBatch, Options, QueueChange, QueueSettings, StateTransition, Term,
+};
 
 const KEY: [u8; 32] = [1; 32];
 
@@ -165,6 +167,61 @@ async fn a_crowded_ledger_takes_the_batches_that_let_pruning_pass_a_restore_and_
     let term = next.campaign("b", "").await;
     publish(&term, 101..=1110).await;
     assert_eq!(term.accept(batch(1111, 10, None)).await, Err(Error::Full));
+}
+
+fn step(job: u64, start: u8, rewinds: bool) -> NewBatch {
+    let link = StateTransition { start: [start; 32], end: [start + 1; 32], rewinds };
+    NewBatch { link: Some(link), ..batch(job, 10, None) }
+}
+
+async fn fail(term: &Term, new: NewBatch) {
+    let id = new.job;
+    assert_eq!(term.accept(new).await, Ok(Accepted::New(id)));
+    term.publish(QUEUE, id, "failure".into(), false, false).await.unwrap();
+}
+
+/// The chain ends at state 1, and the nine outcomes since its proof have crowded the store.
+async fn crowded_by_failures() -> (Ledger, Term) {
+    let (_, ledger, term) = new_ledger().await;
+    term.accept(step(1, 0, false)).await.unwrap();
+    prove(&term, 1, "proof".into()).await.unwrap();
+    for id in 2..=10 {
+        fail(&term, step(id, 0, false)).await;
+    }
+    term.prune(QUEUE, u64::MAX).await.unwrap();
+    ledger.note_crowded(true);
+    (ledger, term)
+}
+
+#[tokio::test]
+async fn a_ledger_that_is_crowded_by_failures_takes_the_batch_that_lets_pruning_pass_them() {
+    for (start, rewinds) in [(1, false), (7, true)] {
+        let (ledger, term) = crowded_by_failures().await;
+        assert_eq!(term.accept(step(11, 0, false)).await, Err(Error::Full));
+        assert_eq!(term.accept(step(11, start, rewinds)).await, Ok(Accepted::New(11)));
+        prove(&term, 11, "proof".into()).await.unwrap();
+        term.prune(QUEUE, u64::MAX).await.unwrap();
+        assert_eq!(ledger.last_pruned(QUEUE).await, Ok(10));
+        assert_eq!(term.accept(step(12, start + 1, false)).await, Err(Error::Full));
+    }
+}
+
+#[tokio::test]
+async fn a_crowded_ledger_takes_only_so_many_batches_that_might_have_let_it_prune() {
+    let (_, term) = crowded_by_failures().await;
+    for id in 11..=1010 {
+        fail(&term, step(id, 1, false)).await;
+    }
+    assert_eq!(term.accept(step(1011, 1, false)).await, Err(Error::Full));
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue: another queue is refused")]
+async fn one_queues_failures_crowd_out_no_other_queue() {
+    let (_, term) = crowded_by_failures().await;
+    term.change_queue("other", add(keys("other"))).await.unwrap();
+    let answer = term.accept(batch_for("other", 1, 10, None)).await;
+    assert_eq!(answer, Ok(Accepted::New(1)), "known issue: another queue is refused");
 }
 
 #[tokio::test]

@@ -14,6 +14,9 @@ use crate::schema::{self, Record, Upload, encode};
 use crate::store::Transaction;
 use crate::{Batch, BatchId, Change, Digest, Error, KeySetIndex, QueueName, Seed, StateTransition};
 
+/// How many batches a term takes for a queue, while the store is crowded, in the hope of a proof that lets pruning go on.
+const RESCUES_MAX: u64 = 1000;
+
 /// A batch to save.
 #[derive(Clone, Debug)]
 pub struct NewBatch {
@@ -119,17 +122,29 @@ impl Writer {
     ///
     /// A body is freed only once its outcome is written. So a store that took batches to its last byte would never drain.
     pub(super) fn spare_bytes(&self, queue: &str) -> Option<u64> {
-        if self.ledger.is_crowded() && !self.uploads().is_passing_a_restore(queue) {
-            return None;
-        }
+        self.spare_bytes_if_uncrowded()
+            .filter(|_| !self.ledger.is_crowded() || self.uploads().is_passing_a_restore(queue))
+    }
+
+    fn spare_bytes_if_uncrowded(&self) -> Option<u64> {
         let reserved_bytes = FREE_BYTES_MIN + self.uploads().count() * OUTCOME_BYTES_MAX as u64;
         self.ledger.free_bytes().checked_sub(reserved_bytes)
     }
 
+    /// Whether a crowded store takes this batch all the same, since its proof would let pruning make room.
+    async fn is_rescue(&self, new: &NewBatch, throttle: &Throttle) -> Result<bool, Error> {
+        let is_wanted = self.ledger.is_crowded() && throttle.rescues.load(SeqCst) < RESCUES_MAX;
+        let Some(link) = new.link.filter(|_| is_wanted) else { return Ok(false) };
+        let queue = self.queue(&*self.head.lock().await, &new.queue)?;
+        Ok(queue.tip_that_holds_pruning(new.key_set, &self.ledger).is_some_and(|tip| tip.admits(link)))
+    }
+
     async fn save(&self, new: &NewBatch, upload: Upload, throttle: &Throttle) -> Result<Accepted, Error> {
+        let is_rescue = self.is_rescue(new, throttle).await?;
+        let spare_bytes = || if is_rescue { self.spare_bytes_if_uncrowded() } else { self.spare_bytes(&new.queue) };
         // The bodies that are on their way must all fit together. Nobody can take the seat of a store that they overfill.
         let bytes = new.body.len() as u64;
-        let with_this = |others: u64| Some(others + bytes).filter(|&all| Some(all) <= self.spare_bytes(&new.queue));
+        let with_this = |others: u64| Some(others + bytes).filter(|&all| Some(all) <= spare_bytes());
         self.arriving_bytes.fetch_update(SeqCst, SeqCst, with_this).map_err(|_| Error::Full)?;
         let chunks = self.ledger.put_chunks(&self.fenced(), &new.queue, upload, &new.body, &throttle.chunks).await;
         self.arriving_bytes.fetch_sub(bytes, SeqCst);
@@ -140,7 +155,8 @@ impl Writer {
         }
 
         let _turn = throttle.turn.lock().await;
-        self.spare_bytes(&new.queue).ok_or(Error::Full)?; // Other uploads may have taken the room meanwhile.
+        spare_bytes().ok_or(Error::Full)?; // Other uploads may have taken the room meanwhile.
+        throttle.rescues.fetch_add(is_rescue.into(), SeqCst);
         self.give_id(new, Record { batch: new.to_batch(), upload, chunks }).await.map(Accepted::New)
     }
 

@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::revision::Revision;
 use crate::schema::{LastRestore, Record, Standing, decode, encode};
-use crate::{BatchId, Change, Error, Ledger, QueueName, QueueRecord};
+use crate::{BatchId, Change, Error, KeySetIndex, Ledger, QueueName, QueueRecord, Tip};
 
 /// For the batches that fail after a restore, and those that come before the store is seen to have room again.
 const PASSING_SLACK_IDS: u64 = 1000;
@@ -109,8 +109,19 @@ impl Queue {
     pub fn is_passing(&self, restore: &LastRestore, ledger: &Ledger) -> bool {
         let restored = restore.last_ids.of(&self.record.name);
         let since = self.standing.progress.last_accepted.saturating_sub(restored);
-        let keep = self.record.settings.keep_outcomes.or(ledger.keep_outcomes.get().flatten());
-        keep.is_some_and(|keep| keep < restored && since < keep.saturating_add(PASSING_SLACK_IDS))
+        self.keep_outcomes(ledger).is_some_and(|keep| keep < restored && since < keep.saturating_add(PASSING_SLACK_IDS))
+    }
+
+    /// The last proof of a set's chain, if so many outcomes follow it that pruning waits for the next.
+    pub fn tip_that_holds_pruning(&self, set: KeySetIndex, ledger: &Ledger) -> Option<Tip> {
+        let set = self.record.sets.taking_batches().find(|&taking| taking == set)?;
+        let tip = *self.standing.tips.get(&self.record.sets[set].chain)?;
+        let prunable = self.standing.progress.last_published.saturating_sub(self.keep_outcomes(ledger)?);
+        matches!(tip, Tip::Proof { id, .. } if id <= prunable).then_some(tip)
+    }
+
+    fn keep_outcomes(&self, ledger: &Ledger) -> Option<u64> {
+        self.record.settings.keep_outcomes.or(ledger.keep_outcomes.get().flatten())
     }
 
     pub fn seal(&self) -> SealedQueue {

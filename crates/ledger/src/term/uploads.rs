@@ -7,6 +7,7 @@
 
 use std::collections::BTreeMap;
 use std::ops::Range;
+use std::sync::atomic::AtomicU64;
 use std::sync::{Arc, Weak};
 
 use tokio::sync::{Mutex, OwnedMutexGuard, Semaphore};
@@ -54,6 +55,8 @@ pub struct Throttle {
     pub chunks: Semaphore,
     /// Held by the one upload that is asking for an id. The others wait here, and not ahead of other queues' writes.
     pub turn: Mutex<()>,
+    /// How many batches this term has taken because their proofs would let pruning make room.
+    pub rescues: AtomicU64,
     /// A lock for each idempotency key that is being saved. It holds the error, once the store has not answered a copy.
     requests: Mutex<BTreeMap<String, Weak<Mutex<Option<Error>>>>>,
 }
@@ -90,7 +93,8 @@ impl Uploads {
     /// Notes a queue, if it is new, and whether it takes batches.
     pub fn set_in_service(&mut self, queue: &QueueName, is_in_service: bool) {
         let chunks = Semaphore::new(self.options.chunks_in_flight);
-        let throttle = Arc::new(Throttle { chunks, turn: Mutex::default(), requests: Mutex::default() });
+        let throttle =
+            Arc::new(Throttle { chunks, turn: Mutex::default(), rescues: 0.into(), requests: Mutex::default() });
         let new =
             QueueUploads { live: BTreeMap::new(), last_bytes: 0, is_in_service, is_passing_a_restore: false, throttle };
         self.queues.entry(queue.clone()).or_insert(new).is_in_service = is_in_service;
