@@ -506,7 +506,9 @@ paths:
         - $ref: "#/components/parameters/Ticket"
       responses:
         "202":
-          description: The worker is draining. That outlasts a change of leader, unless the worker hears nothing more from this one.
+          description: >-
+            The worker has said that it is draining, which outlasts a change of leader. One that does not say so within 3 s gets 503.
+            It may still drain, and is then 404 once it has left.
           content:
             application/json:
               schema: { $ref: "#/components/schemas/Draining" }
@@ -629,8 +631,8 @@ components:
       in: header
       description: >-
         Keeps a copy of this request that arrives late from undoing a later change. Send `none` first, and then the ticket
-        that comes with the 412. A ticket is out of date once the queue has had another change, or the leader has changed.
-        Without this header the change is made whenever the request arrives.
+        that comes with the 412. A ticket is out of date once the queue has had another change, or the leader has changed,
+        or the worker to drain has connected again. Without this header the change is made whenever the request arrives.
       schema: { type: string }
     KeysName:
       name: name

@@ -8,8 +8,9 @@ the next leader found every copy damaged. If it was an outcome, the same write d
 **Fix.** Each chunk is read back, and the body is hashed again after the last. If either differs, the client gets 503 and no id. Every change keeps a second copy of
 its entries under a checksum, reads them back before anybody hears of it, and writes them again if they differ. That takes the place of the packs' own check.
 
-**What is left.** A bit that flips in a key, or in a range to delete, has spoiled another entry by the time that anything is read back. etcd has no checksum of a request
-with which to refuse it. That is a known issue.
+A rewrite was at first trusted, and a leader that was deposed before it could make one confirmed the damaged change. Now each rewrite is read back too, up to three, and
+a deposed leader confirms nothing that it has not read back (`a_record_that_is_damaged_again_as_it_is_saved_again_is_saved_once_more`).
+A bit that flips in a key has [a cure of its own](bug-bad-bit-in-a-key-on-its-way.md).
 
 **Test.** `a_body_that_is_damaged_on_its_way_gets_no_id` and `a_record_that_is_damaged_on_its_way_is_saved_again`, in `crates/ledger/tests/saving.rs`.
 
