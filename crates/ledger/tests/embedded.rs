@@ -97,3 +97,18 @@ async fn a_file_that_has_gone_back_past_a_deleted_body_can_be_backed_up_and_rest
     assert_eq!(ledger.outcomes_after(QUEUE, 0, 9).await.unwrap(), outcomes);
     assert_eq!(ledger.scrub().await, Ok(Vec::new()));
 }
+
+#[tokio::test]
+#[should_panic(expected = "known issue: the file keeps its size")]
+async fn pruning_gives_the_disk_its_room_back() {
+    let dir = tempfile::tempdir().unwrap();
+    let term = lead(&Ledger::embedded(dir.path()).unwrap(), "a", "").await;
+    for id in 1..=100 {
+        term.accept(batch(id, 10, None)).await.unwrap();
+        prove(&term, id, vec![0; 30_000].into()).await.unwrap();
+    }
+    let bytes = || fs::metadata(dir.path().join("ledger.redb")).unwrap().len();
+    let before = bytes();
+    term.prune(QUEUE, 99).await.unwrap();
+    assert!(bytes() < before / 2, "known issue: the file keeps its size");
+}

@@ -130,25 +130,26 @@ impl Writer {
         if answer != Ok(true) && self.ledger.record(&key).await.map_err(|error| self.end(error))? != Some(revision) {
             return Err(answer.map_or_else(Error::from, |_| self.end(Error::Deposed)));
         }
-        self.mend(revision, &meant).await.map_err(|error| self.end(error))?;
+        let is_whole = self.mend(revision, &meant).await.map_err(|error| self.end(error))?;
         head.revision = Some(revision);
         let was_restored_since = self.ledger.high_water.mark().restore.epoch > self.restore.epoch;
         // The change is marked on this coordinator's own disk before any client hears of it.
         let mark = Mark { restore: self.restore.clone(), revision, last_ids };
         self.ledger.high_water.raise(mark).await;
         // This process has slept through a restore, which may have taken the change back.
-        if was_restored_since { Err(self.end(Error::Deposed)) } else { Ok(()) }
+        if was_restored_since || !is_whole { Err(self.end(Error::Deposed)) } else { Ok(()) }
     }
 
     /// A bit that flips on the way to the store spoils every copy of an entry. So the entries of the change that led to
-    /// `revision` are read back, and written again if they are not as they were `meant`.
-    async fn mend(&self, revision: Revision, meant: &Sealed<Vec<(Key, Bytes)>>) -> Result<(), Error> {
+    /// `revision` are read back, and written again if they are not as they were `meant`. It says whether they are
+    /// now, which only a term that has been deposed cannot bring about.
+    async fn mend(&self, revision: Revision, meant: &Sealed<Vec<(Key, Bytes)>>) -> Result<bool, Error> {
         let mut rewrites = 0;
         loop {
             let puts =
                 meant.get().ok_or_else(|| self.distrust_memory("its copy of a change does not match its checksum"))?;
             if self.ledger.reads_back(&puts).await? {
-                return Ok(());
+                return Ok(true);
             }
             if rewrites == REWRITES_MAX {
                 return Err(self.distrust_memory("a change is damaged each time that it is saved"));
@@ -156,7 +157,7 @@ impl Writer {
             // A late copy of this must not undo the next change.
             let again = Transaction { puts, ..self.fenced().check(schema::revision(revision.number + 1), None) };
             if !self.ledger.commit(&again).await? {
-                return Err(Error::Deposed);
+                return Ok(false);
             }
             tracing::warn!("a change was damaged as it was saved, and is saved again; test this machine's memory");
             rewrites += 1;
