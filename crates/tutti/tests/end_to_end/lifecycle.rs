@@ -66,7 +66,7 @@ async fn a_drained_worker_gives_up_its_slices() {
 async fn a_worker_that_does_not_answer_is_not_said_to_be_drained() {
     let cluster = Cluster::start(&format!("{TINY} --workers 2")).await;
     signal(cluster.pid("worker-0"), Signal::STOP);
-    let answer = cluster.request(cluster.url(), "POST", "/v1/workers/worker-0/drain").send().await.unwrap();
+    let answer = cluster.request("coordinator-0", "POST", "/v1/workers/worker-0/drain").send().await.unwrap();
     signal(cluster.pid("worker-0"), Signal::CONT);
     // It is 404 if the leader has given up its link.
     assert!([503, 404].contains(&answer.status().as_u16()), "{answer:?}");
@@ -78,7 +78,7 @@ async fn a_late_copy_of_a_drain_spares_a_worker_that_has_restarted() {
     let drain = async |cluster: &Cluster, ticket: &str| {
         let mut answer = None;
         eventually("the worker is connected", async || {
-            let request = cluster.request(cluster.url(), "POST", "/v1/workers/worker-0/drain");
+            let request = cluster.request("coordinator-0", "POST", "/v1/workers/worker-0/drain");
             let request = request.header(tutti_client::api::TICKET_HEADER, ticket);
             ![404, 503].contains(&answer.insert(request.send().await.unwrap()).status().as_u16())
         })
@@ -88,7 +88,7 @@ async fn a_late_copy_of_a_drain_spares_a_worker_that_has_restarted() {
     let ticket = drain(&cluster, "none").await.headers()[tutti_client::api::TICKET_HEADER].clone();
     cluster.end("worker-0", Signal::KILL).await;
     eventually("the leader has missed it", async || {
-        let request = cluster.request(cluster.url(), "POST", "/v1/workers/worker-0/drain");
+        let request = cluster.request("coordinator-0", "POST", "/v1/workers/worker-0/drain");
         request.header(tutti_client::api::TICKET_HEADER, "none").send().await.unwrap().status() == 404
     })
     .await;
