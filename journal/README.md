@@ -139,7 +139,11 @@ Each has a page that says how it showed, its cause, the fix, the test and the co
 - [One bad bit in the leader could lose idempotency keys as it packed them](bug-bad-bit-in-a-pack.md)
 - [One bad bit in the leader, in a write that was on its way, lost an acknowledged batch](bug-bad-bit-on-the-way-to-the-ledger.md)
 - [A queue that was added again did not come back with its keys](bug-queue-that-was-added-again-lost-its-keys.md)
-- [`circom pack --left-over` can lose a left-over step](bug-packers-lose-a-left-over-step.md)
+- [`circom pack --left-over` could lose a left-over step](bug-packers-lose-a-left-over-step.md)
+- [A batch was written over its circuit](bug-a-batch-replaced-its-circuit.md)
+- [One bad bit in a key, on its way to etcd, overwrote or deleted another entry](bug-bad-bit-in-a-key-on-its-way.md)
+- [`circom pack --left-over` rounded a step's large integer](bug-left-over-integer-was-rounded.md)
+- [`tutti queue set` pruned a queue's proofs by the coordinators' setting](bug-settings-pruned-another-queue.md)
 
 ### Forgeries
 
@@ -202,8 +206,21 @@ Each has a page that says how it showed, its cause, the fix, the test and the co
 - [One crash of an executor had a batch saved under the old keys](bug-one-crash-chose-the-old-keys.md)
 - [An upload that had been saved got 408](bug-saved-upload-got-408.md)
 - [The sequencer still rewound a rollup that was in step with it](bug-sequencer-took-over-a-chain-in-step.md)
-- [Workers do not halt a replicated ledger that has gone back and then grown past their marks](bug-ledger-grew-past-a-workers-mark.md)
+- [Workers did not halt a replicated ledger that had gone back and then grown past their marks](bug-ledger-grew-past-a-workers-mark.md)
 - [`ceremony accept` succeeded for an upload that lacked its last record](bug-accept-passes-a-cut-upload.md)
+- [`--queue ..` submitted to the queue `default`](bug-a-name-of-dots-reached-another-queue.md)
+- [An untrusted certificate hid that a batch may be saved](bug-an-untrusted-certificate-hid-the-doubt.md)
+- [A repeated `ceremony accept` said that an accepted upload was not](bug-check-lost-its-table-to-an-accept.md)
+- [An empty child of a failed first batch freed the chain](bug-empty-child-freed-the-chain.md)
+- [A coordinator could name a ledger that never existed](bug-identity-from-two-ledgers.md)
+- [With a mirror down, keys that were no longer in their folder were put into service](bug-keys-that-were-on-no-mirror.md)
+- [A late copy of a cancel failed a batch that was sent after it](bug-late-cancel-failed-a-later-batch.md)
+- [A sequencer with a rewind pending took another rollup's chain over](bug-pending-rewind-took-over-a-chain.md)
+- [A queue named `first` got the keys of `default`](bug-queue-named-first.md)
+- [After a change of keys, a queue again passed over the keys in its folder](bug-queue-passed-over-its-folders-keys.md)
+- [After a restore with no backup, `default` came back by itself and gave out id 1 again](bug-restore-restarts-default.md)
+- [`export-verifier` wrote the contract of removed keys, if the top of the store had the same](bug-top-of-the-store-was-taken-for-a-later-set.md)
+- [`tutti drain` succeeded for a worker that never heard of it](bug-drain-of-a-silent-worker-succeeded.md)
 
 ### Who gets in, and what they can do
 
@@ -289,9 +306,20 @@ Each has a page that says how it showed, its cause, the fix, the test and the co
 - [A standby gave no answer to an upload whose splits took over a minute](bug-standby-gave-up-a-slow-split.md)
 - [On a slow link, a client broke off a sealed upload that was moving](bug-sealed-upload-was-taken-for-silence.md)
 - [`tutti outcomes` could not read a long page over a slow link](bug-slow-answer-was-broken-off.md)
-- [A paused coordinator holds the workers to a ledger that has been replaced](bug-paused-coordinator-holds-the-workers.md)
+- [A paused coordinator held the workers to a ledger that had been replaced](bug-paused-coordinator-holds-the-workers.md)
 - [A queue came back with keys that were no longer in its folder](bug-queue-comes-back-with-replaced-keys.md)
-- [The sequencer exits at every start if the id of its last receipt is pruned](bug-sequencer-stops-at-a-pruned-id.md)
+- [The sequencer exited at every start if the id of its last receipt was pruned](bug-sequencer-stops-at-a-pruned-id.md)
+- [A batch with several endless witnesses kept a small fleet for over 20 minutes](bug-endless-witnesses-took-turns.md)
+- [One queue's missing folder stops another queue that has the very same keys in its own](bug-equal-keys-in-two-folders.md)
+- [One queue's failed batches filled a pruned ledger for good](bug-failures-filled-the-ledger.md)
+- [After a restore, the ids that an idle queue skipped keep the ledger full for the others](bug-idle-queue-keeps-a-restored-ledger-full.md)
+- [After a switch of keys, a batch that crashed the new circuit got 503 for ever](bug-new-circuit-crashed-on-old-batches.md)
+- [A restore that has overfilled etcd cannot be run again](bug-overfull-restore-cannot-be-run-again.md)
+- [Pruning makes no room in an embedded ledger that has filled its disk](bug-pruning-frees-no-disk.md)
+- [After a right restore, the sequencer said at every start that ids had fallen](bug-sequencer-took-an-old-id-for-a-fall.md)
+- [A ledger that was slow, and over its quota, lost its leader](bug-slow-and-full-ledger-lost-its-leader.md)
+- [A member whose etcd was down kept a pruned ledger full](bug-stopped-member-kept-the-ledger-full.md)
+- [Over a very slow link, a client sent a copy of its batch to each coordinator](bug-very-slow-upload-got-rivals.md)
 
 ### Other broken promises
 
@@ -320,6 +348,14 @@ Each has a page that says how it showed, its cause, the fix, the test and the co
 - [`prune` left an undone batch's payments for ever](bug-prune-left-undone-payments.md)
 - [The benchmark's `node stop` left the workers' marks](bug-benchmark-kept-the-marks.md)
 - [An upload that a proxy cut short was not sent again](bug-broken-upload-was-final.md)
+- [Left-over payments before a list were refused](bug-left-overs-before-a-list-were-refused.md)
+- [`pack` appended its summary to the batch](bug-pack-appended-its-summary.md)
+- [`restart.yml` restarted nodes of a cluster that was not whole](bug-playbook-restarted-a-cluster-that-was-not-whole.md)
+- [`--queue` made `pack` forget the fleet in the settings](bug-queue-flag-dropped-the-fleets-settings.md)
+- [The repeat of a restore that had ended advised a new ledger](bug-repeated-restore-advised-a-new-ledger.md)
+- [Flags from the settings' file skipped the rules between flags](bug-settings-skipped-the-rules-between-flags.md)
+- [The status said `admitting` with fewer workers alive than needed](bug-status-admitted-with-too-few-workers.md)
+- [With no queue, `tutti up` started revoked workers again](bug-up-with-no-queue-started-revoked-workers.md)
 
 ### The tests
 
