@@ -201,6 +201,21 @@ fn a_rotation_does_not_begin_in_a_machines_copy_of_the_credentials() {
     assert!(!dir.join("authority").exists());
 }
 
+#[test]
+fn a_rotation_does_not_go_on_in_a_machines_copy_of_the_credentials() {
+    for lacking in [["authority", "worker"].as_slice(), &["authority"]] {
+        let cluster = Cluster::new();
+        let dir = cluster.0.path();
+        rotation::begin(dir, 30).unwrap();
+        lacking.iter().for_each(|folder| std::fs::remove_dir_all(dir.join(folder)).unwrap());
+        let trusted = std::fs::read(dir.join("coordinator/ca.pem")).unwrap();
+        for step in [rotation::finish, rotation::switch] {
+            assert!(step(dir).unwrap_err().to_string().contains("the whole folder"));
+        }
+        assert_eq!(std::fs::read(dir.join("coordinator/ca.pem")).unwrap(), trusted);
+    }
+}
+
 #[tokio::test]
 async fn an_expired_certificate_opens_nothing() {
     let cluster = Cluster::new();

@@ -28,14 +28,34 @@ pub const DAYS_DEFAULT: u16 = 5 * 365;
 
 /// Makes new authorities that last for `days`, and trusts them beside the old.
 pub fn begin(dir: &Path, days: u16) -> Result<(), Error> {
-    // A machine has only its own role's files. A rotation of those would cut it off from the others.
-    if let Some(missing) = Authority::Nodes.trust_files().iter().find(|file| !dir.join(file).exists()) {
-        return Err(Error::Refused(format!(
-            "{} has no {missing}; give --credentials the whole folder that `tutti setup` made, not a machine's copy",
-            dir.display()
-        )));
-    }
+    check_is_whole(dir)?;
     trust_next(dir, days)
+}
+
+/// A machine has only its own role's files. A rotation of those would cut it off from the others.
+fn check_is_whole(dir: &Path) -> Result<(), Error> {
+    match Authority::Nodes.trust_files().iter().find(|file| !dir.join(file).exists()) {
+        Some(missing) => Err(not_whole(dir, missing)),
+        None => Ok(()),
+    }
+}
+
+/// A machine with both roles has both of those files. But it lacks the new authorities' keys, and so cannot switch.
+fn check_has_switched(dir: &Path) -> Result<(), Error> {
+    let trusted = Authority::Nodes.trusted(dir)?;
+    let is_old = |shown: &Certificate| trusted.iter().rev().skip(1).any(|old| old.expires == shown.expires);
+    // A damaged certificate must not hold this rotation up, since the next one replaces it.
+    if read(&dir.join("coordinator/cert.pem"), Certificate::parse_all).is_ok_and(|shown| is_old(&shown[0])) {
+        return Err(not_whole(dir, "keys of the new authorities"));
+    }
+    Ok(())
+}
+
+fn not_whole(dir: &Path, missing: &str) -> Error {
+    Error::Refused(format!(
+        "{} has no {missing}; give --credentials the whole folder that `tutti setup` made, not a machine's copy",
+        dir.display()
+    ))
 }
 
 fn trust_next(dir: &Path, days: u16) -> Result<(), Error> {
@@ -65,6 +85,7 @@ fn trust_next(dir: &Path, days: u16) -> Result<(), Error> {
 
 /// Signs with the new authorities from now on, and replaces every certificate in `dir`.
 pub fn switch(dir: &Path) -> Result<(), Error> {
+    check_is_whole(dir)?;
     let has_begun = |authority: Authority| {
         let is_trusted = |file| read(&dir.join(file), Certificate::parse_all).is_ok_and(|all| all.len() > 1);
         authority.trust_files().iter().all(is_trusted)
@@ -72,16 +93,19 @@ pub fn switch(dir: &Path) -> Result<(), Error> {
     if !Authority::ALL.into_iter().all(has_begun) {
         return Err(Error::Refused("no rotation has begun; run `tutti credentials rotate begin` first".into()));
     }
-    sign_with_next(dir)
+    sign_with_next(dir)?;
+    check_has_switched(dir)
 }
 
 /// Stops trusting the old authorities.
 pub fn finish(dir: &Path) -> Result<(), Error> {
+    check_is_whole(dir)?;
     if Authority::ALL.into_iter().any(|authority| next_file(dir, authority).exists()) {
         return Err(Error::Refused(
             "the old authorities still sign; run `tutti credentials rotate switch` first".into(),
         ));
     }
+    check_has_switched(dir)?;
     for authority in Authority::ALL {
         let trusted = read_text(&dir.join(authority.trust_files()[0]))?;
         trust(dir, authority, &trusted[trusted.rfind(BEGIN).unwrap_or(0)..])?;
