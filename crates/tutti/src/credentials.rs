@@ -2,8 +2,8 @@
 
 use std::path::Path;
 
-use anyhow::Result;
-use tutti_net::credentials::{Authority, Created, create};
+use anyhow::{Result, ensure};
+use tutti_net::credentials::{Authority, Created, Tokens, admin_token, create};
 
 /// The credentials, inside a cluster's folder.
 pub const CREDENTIALS: &str = "credentials";
@@ -18,4 +18,16 @@ pub fn ensure(dir: &Path) -> Result<()> {
         );
     }
     Ok(())
+}
+
+/// The operator's own token, if coordinators with these credentials accept it.
+pub fn listed_token(dir: &Path) -> Result<String> {
+    let token = admin_token(dir)?;
+    ensure!(
+        Tokens::load(dir)?.find(&token).is_some(),
+        "the token in {} is no longer listed; write an admin's token there, such as one that `tutti credentials \
+         add-token NAME --role admin` prints",
+        dir.join("token").display()
+    );
+    Ok(token)
 }

@@ -76,7 +76,7 @@ impl Cluster {
         let fleet = plan.fleet;
         let description = Description {
             urls: plan.urls(),
-            token: tutti_net::credentials::admin_token(&credentials)?,
+            token: credentials::listed_token(&credentials)?,
             ca: options.api_tls.then(|| credentials.join("api-ca.pem")),
             warning: keys.warning().map(String::from),
             launcher_pid: Some(std::process::id()),

@@ -92,6 +92,20 @@ async fn a_lost_list_does_not_bring_a_removed_token_back() {
 }
 
 #[tokio::test]
+async fn up_says_that_its_own_token_is_not_on_a_new_list() {
+    let dir = Cluster::start(TINY).await.stop(Signal::TERM).await;
+    let token = succeeds(&mut tutti(dir.path(), "credentials add-token admin --role admin --new-list"));
+    let said = dir.path().join("said");
+    let mut up = tutti(dir.path(), &format!("up --dir . --threads 1 {TINY}"));
+    let mut up = Running(up.stderr(std::fs::File::create(&said).unwrap()).spawn().unwrap());
+    eventually("`tutti up` has refused to start", async || up.0.try_wait().unwrap().is_some()).await;
+    assert!(std::fs::read_to_string(said).unwrap().contains("credentials/token is no longer listed"));
+
+    std::fs::write(dir.path().join("credentials/token"), token).unwrap();
+    Cluster::start_in(dir, TINY).await;
+}
+
+#[tokio::test]
 async fn a_web_page_of_another_origin_can_only_read() {
     let cluster = Cluster::start(&format!("{TINY} --workers 1")).await;
     let from = async |origin: &str, method, path| {
