@@ -32,7 +32,8 @@ impl<C: Curve> Ceremony<C> {
     ///
     /// `work` must be a folder on this machine that nobody else can write to. If it holds an earlier run's finished
     /// table, this gives [`Error::Unfinished`]. `draw` is called just before the secrets are needed. The caller must keep
-    /// this process out of swap and core dumps.
+    /// this process out of swap and core dumps. Once the contributor has her fingerprint, it calls
+    /// [`Ceremony::discard_work`].
     ///
     /// # Panics
     /// If the runner has a part: the secrets never leave one process.
@@ -59,6 +60,12 @@ impl<C: Curve> Ceremony<C> {
     /// If the runner has a part.
     pub fn resume(&self, name: Name, upload: Option<Store>, work: &Store, runner: &Runner) -> Result<Self, Error> {
         self.check_and_save(|| Ok(()), upload, &self.folder_for(name, work), runner)
+    }
+
+    /// Deletes what a saved contribution on top of this ceremony has left in `work`. Until then it can be resumed. Only
+    /// that can tell a contributor her fingerprint again, since others may have written the record in her upload.
+    pub fn discard_work(&self, name: Name, work: &Store) {
+        self.folder_for(name, work).discard();
     }
 
     fn folder_for(&self, name: Name, work: &Store) -> Store {
@@ -92,7 +99,7 @@ impl<C: Curve> Ceremony<C> {
                 saved => saved.map(|()| next),
             }
         });
-        if !matches!(result, Err(Error::Store { .. } | Error::Occupied(_))) {
+        if !matches!(result, Ok(_) | Err(Error::Store { .. } | Error::Occupied(_))) {
             work.discard();
         }
         match result {

@@ -22,7 +22,7 @@ pub enum Error {
     #[error("another contribution to {0} came first; contribute again, on top of it")]
     Overtaken(String),
     #[error(
-        "{0} holds a contribution that was computed, but not handed in. If you made it yourself, give --resume. \
+        "{0} holds a contribution that was computed by a run that did not finish. If you made it yourself, give --resume. \
          Otherwise delete that folder: whoever made it knows its secrets"
     )]
     Unfinished(String),

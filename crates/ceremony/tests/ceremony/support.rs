@@ -68,9 +68,11 @@ impl Folder {
     pub fn contribute<C: Curve>(&self, name: &str, secrets: Secrets<C>, upload: Option<&Folder>) -> Result<(), Error> {
         let work = Folder::new();
         let upload = upload.map(Folder::store);
-        let result = self.open()?.contribute(name.parse().unwrap(), || secrets, upload, &work.store(), &RUNNER);
+        let (ceremony, name) = (self.open()?, name.parse().unwrap());
+        let result = ceremony.contribute(name, || secrets, upload, &work.store(), &RUNNER);
+        let result = result.map(|_| ceremony.discard_work(name, &work.store()));
         assert!(work.files().is_empty());
-        result.map(drop)
+        result
     }
 }
 

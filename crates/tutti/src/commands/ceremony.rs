@@ -223,7 +223,6 @@ impl Contribute {
                 result => result,
             }
         })?;
-        work.finish();
 
         let number = next.chain().contributions().len();
         println!("Contribution {number} by {} has passed its check, and its secrets are wiped.", self.name);
@@ -231,6 +230,8 @@ impl Contribute {
             println!("It counts once the organiser has run: tutti ceremony accept CEREMONY {upload}");
         }
         println!("Publish this where people know that it is you:\n\n  fingerprint {}", next.chain().state());
+        ceremony.discard_work(self.name, &work.store);
+        work.finish();
         Ok(())
     }
 }

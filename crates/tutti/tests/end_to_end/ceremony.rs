@@ -151,6 +151,24 @@ fn a_contributor_uses_only_a_private_folder_and_resumes_only_when_asked() {
 }
 
 #[test]
+fn a_contributor_whose_run_ends_after_her_upload_still_gets_her_fingerprint() {
+    let dir = Folder::new();
+    let run = |args: &str| tutti(dir.path(), &format!("ceremony {args}"));
+    let contribute =
+        |flags: &str| run(&format!("contribute c --name Ada --out upload --work work --allow-swap {flags}"));
+    succeeds(&mut run("new c --curve bn254 --slices 2 --rows-log2 4"));
+    // The run ends at its first word to her, as a kill at that moment would end it.
+    let full_disk = std::fs::File::options().write(true).open("/dev/full").unwrap();
+    fails_saying(contribute("").stdout(full_disk), "failed printing");
+    let uploaded = succeeds(&mut run("show upload"));
+
+    fails_saying(&mut contribute(""), "give --resume");
+    assert!(uploaded.contains(&format!("{}  Ada", fingerprint(&mut contribute("--resume")))));
+    assert_eq!(files_in(&dir.path().join("work"), ""), 0);
+    succeeds(&mut run("accept c upload"));
+}
+
+#[test]
 fn setup_picks_a_shape_that_the_table_serves() {
     let dir = Folder::new();
     let run = |args: &str| tutti(dir.path(), args);
