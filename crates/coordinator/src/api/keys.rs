@@ -85,5 +85,7 @@ pub(super) async fn switch(call: Call, leader: Leading) -> Answer<StatusCode> {
 }
 
 pub(super) async fn remove(call: Call, leader: Leading) -> Answer<StatusCode> {
+    // To the ledger, a name that is not in service has been removed already.
+    call.node.keyring.first.store.named(&call.item).map_err(Problem::bad_request)?;
     change(&call, &leader, QueueChange::Keys(KeyChange::Remove(call.item.clone()))).await
 }

@@ -96,10 +96,18 @@ async fn open_own_keys(node: &Node, queue: &str, earlier: Option<&QueueRecord>) 
     };
     let current = &sets[sets.current];
     match manifest_in(node, folder).await {
-        Ok(manifest) if is_new_in(folder, manifest, sets)? => open(node, folder, manifest).await,
-        Ok(_) | Err(tutti_keys::Error::Missing(_)) => open(node, &current.name, current.manifest).await,
-        Err(error) => Err(cannot_read(error)),
+        Ok(manifest) if is_new_in(folder, manifest, sets)? => return open(node, folder, manifest).await,
+        Ok(_) | Err(tutti_keys::Error::Missing(_)) => {}
+        Err(error) => return Err(cannot_read(error)),
     }
+    // This node could open its own copy of keys that no worker can fetch any more.
+    if manifest_in(node, &current.name).await.map_err(cannot_read)? != current.manifest {
+        return Err(Problem::conflict(format!(
+            "this queue last had the keys in `{}`, which has others now; say which you mean, with --keys-folder",
+            current.name
+        )));
+    }
+    open(node, &current.name, current.manifest).await
 }
 
 /// Whether a folder has been given this manifest since a queue changed from that folder to another.
@@ -107,15 +115,16 @@ fn is_new_in(folder: &str, manifest: Digest, sets: &KeySets) -> Answer<bool> {
     if let Some(in_service) = sets.in_service().map(|index| &sets[index]).find(|set| set.name == folder) {
         return Ok(in_service.manifest != manifest);
     }
-    if sets.all.iter().all(|set| set.manifest != manifest) {
+    let current = &sets[sets.current];
+    if current.manifest == manifest || sets.all.iter().all(|set| set.manifest != manifest) {
         return Ok(true);
     }
-    // The ledger does not say which of a folder's sets was there last.
-    if sets.all.iter().any(|set| set.name == folder && set.manifest != manifest) {
-        let current = &sets[sets.current].name;
+    // The ledger does not say which of a folder's sets was there last, nor when another folder's was copied there.
+    if sets.all.iter().any(|set| (set.name == folder) != (set.manifest == manifest)) {
+        let current = &current.name;
         return Err(Problem::conflict(format!(
-            "the folder `{folder}` has had several sets of keys, and this queue last had `{current}`; say which you \
-             mean, with --keys-folder {current} or --keys-folder {folder}"
+            "the folder `{folder}` has keys that this queue had before it changed to `{current}`; say which you mean, \
+             with --keys-folder {current} or --keys-folder {folder}"
         )));
     }
     Ok(false)

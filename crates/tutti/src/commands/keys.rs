@@ -1,7 +1,7 @@
 //! `tutti keys`: changing a running cluster's keys, as docs/changing-keys.md describes.
 
-use anyhow::Result;
-use tutti_api::{KeySet, KeySets};
+use anyhow::{Result, bail};
+use tutti_api::{KeyRole, KeySet, KeySets};
 
 use crate::connection::{BRIEFLY, Connection, PATIENTLY};
 
@@ -68,10 +68,22 @@ impl Command {
             Command::Remove(Target { name, connection }) => {
                 let client = connection.client(PATIENTLY)?;
                 client.remove_keys(&name).await?;
-                print(&client.key_sets().await?);
+                let left = client.key_sets().await?;
+                print(&left);
+                ensure_not_mistyped(&name, &left.sets)?;
             }
         }
         Ok(())
+    }
+}
+
+/// The cluster takes the removal of a name that it does not know for a repeat, since it forgets a set that was called off.
+fn ensure_not_mistyped(name: &str, left: &[KeySet]) -> Result<()> {
+    match left.iter().find(|set| matches!(set.role, KeyRole::Next | KeyRole::Previous)) {
+        Some(other) if left.iter().all(|set| set.name != name) => {
+            bail!("no set of keys is named `{name}`, and `{}` is still in service", other.name)
+        }
+        _ => Ok(()),
     }
 }
 

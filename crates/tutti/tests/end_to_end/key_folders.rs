@@ -87,6 +87,50 @@ async fn a_queue_that_has_changed_its_keys_comes_back_without_its_first_folder()
 }
 
 #[tokio::test]
+async fn a_queue_follows_its_keys_into_the_folder_of_its_name_or_asks() {
+    let cluster = Cluster::start(&format!("{TINY} --workers 1")).await;
+    let keys = cluster.dir().join("keys");
+    fill(&cluster, "v1", 9);
+    fill(&cluster, "v2", 7);
+    succeeds(&mut cluster.tutti("queue add inkwell --background --force --keys-folder v1"));
+    change_keys(&cluster, "inkwell", &["add v2", "switch v2", "remove v1"]);
+    cluster.client.remove_queue("inkwell").await.unwrap();
+
+    fill(&cluster, "inkwell", 9);
+    fails_once_answered(&mut cluster.tutti("queue add inkwell --force"), "--keys-folder v2 or --keys-folder inkwell");
+
+    std::fs::remove_dir_all(keys.join("inkwell")).unwrap();
+    std::fs::rename(keys.join("v2"), keys.join("inkwell")).unwrap();
+    add(&cluster, "inkwell").await;
+    let queues = cluster.client.queues().await.unwrap();
+    assert_eq!(queues.iter().find(|queue| queue.name == "inkwell").unwrap().keys, "inkwell");
+}
+
+#[tokio::test]
+async fn a_queue_does_not_come_back_with_keys_that_have_left_their_folder() {
+    let cluster = Cluster::start(&format!("{TINY} --workers 1")).await;
+    fill(&cluster, "v1", 9);
+    succeeds(&mut cluster.tutti("queue add inkwell --background --force --keys-folder v1"));
+    cluster.client.remove_queue("inkwell").await.unwrap();
+
+    fill(&cluster, "v1", 7);
+    fails_once_answered(&mut cluster.tutti("queue add inkwell --force"), "which has others now");
+    std::fs::remove_dir_all(cluster.dir().join("keys/v1")).unwrap();
+    fails_once_answered(&mut cluster.tutti("queue add inkwell --force"), "v1/manifest.json is missing");
+}
+
+#[tokio::test]
+async fn the_removal_of_a_mistyped_set_fails_and_a_repeated_one_does_not() {
+    let cluster = Cluster::start(&format!("{TINY} --workers 1")).await;
+    fill(&cluster, "v2", 7);
+    change_keys(&cluster, "default", &["add v2", "remove v2", "remove v2", "add v2", "switch v2"]);
+    fails_once_answered(&mut cluster.tutti("keys remove frist"), "`first` is still in service");
+    let answer = ask_until_answered(&cluster, "coordinator-0", "POST", "/v1/keys/first%2F/remove", cluster.token());
+    assert_eq!(answer.await.status(), 400);
+    change_keys(&cluster, "default", &["remove first", "remove first"]);
+}
+
+#[tokio::test]
 async fn a_queue_named_first_does_not_get_the_keys_of_default() {
     let cluster = Cluster::start(&format!("{TINY} --workers 1")).await;
     fill(&cluster, "first", 9);
