@@ -7,8 +7,12 @@ So it was with `cadence`, `deadline` and `backlog-max`.
 
 **Fix.** Those two commands take these four flags only from the command line, or from `[queue]` and its tables.
 
-**Test.** `the_coordinators_defaults_do_not_replace_a_queues_own_settings`, in `crates/tutti/src/commands/mod.rs`.
+At first such a variable, though ignored, still overrode `[queue]`. With `TUTTI_KEEP_OUTCOMES=2`, and 1,000 in that table, a new queue got neither, and was pruned by
+the coordinators' 2. Now the variable does not count as a source.
+
+**Test.** `the_coordinators_defaults_do_not_replace_a_queues_own_settings`, in `crates/tutti/src/commands/mod.rs`, and
+`the_coordinators_variable_does_not_hide_a_setting_for_queues`, in `end_to_end/settings.rs`.
 
 **Cost.** A script that gave them to `tutti queue` as `TUTTI_` variables must use flags.
 
-**Found by** a tester of the operator's tools.
+**Found by** a tester of the operator's tools, and a tester of the fix for that.

@@ -50,8 +50,9 @@ fn variable(flag: &str) -> String {
 fn with_settings(command: Command, args: &[OsString], file: &Table) -> Result<Command> {
     let call = Call::of(&command, args, file);
     let ignored = call.as_ref().map(Call::ignored).unwrap_or_default();
+    let coordinators = call.as_ref().map(|call| call.flags(|arg| call.is_the_coordinators(arg))).unwrap_or_default();
     let from_file = call.map(|call| call.flags_from_file(&ignored)).unwrap_or_default();
-    let command = with_file(with_environment(command, &ignored), file, &ignored)?;
+    let command = with_file(with_environment(command, &(&ignored | &coordinators)), file, &ignored)?;
     if from_file.is_empty() { Ok(command) } else { with_relations_checked(command, args, from_file) }
 }
 
@@ -126,9 +127,13 @@ impl<'a> Call<'a> {
 
     /// The flags that must not be taken from the settings.
     fn ignored(&self) -> BTreeSet<String> {
-        let ignored =
-            self.command.get_arguments().filter(|arg| self.is_overridden(arg) || self.is_the_coordinators(arg));
-        ignored.filter_map(Arg::get_long).map(String::from).collect()
+        self.flags(|arg| {
+            self.is_overridden(arg) || (self.is_the_coordinators(arg) && self.source(arg) == Some(Source::File(0)))
+        })
+    }
+
+    fn flags(&self, is_wanted: impl Fn(&Arg) -> bool) -> BTreeSet<String> {
+        self.command.get_arguments().filter(|arg| is_wanted(arg)).filter_map(Arg::get_long).map(String::from).collect()
     }
 
     /// The flags that the file gives, as a command line would have them. Of a list, only the first value is there.
@@ -151,7 +156,7 @@ impl<'a> Call<'a> {
             |table: &Option<&Table>| table.and_then(|table| table.get(flag)).is_some_and(|it| !it.is_table());
         if self.line.value_source(arg.get_id().as_str()) == Some(ValueSource::CommandLine) {
             Some(Source::CommandLine)
-        } else if std::env::var_os(variable(flag)).is_some() {
+        } else if std::env::var_os(variable(flag)).is_some() && !self.is_the_coordinators(arg) {
             Some(Source::Environment)
         } else {
             self.tables.iter().rposition(has_flag).map(Source::File)
@@ -187,11 +192,10 @@ impl<'a> Call<'a> {
     }
 
     /// To a coordinator these flags are defaults for every queue. To `tutti queue` they replace one queue's own settings,
-    /// which can prune its proofs. So it does not take them from where a coordinator would.
+    /// which can prune its proofs. So it takes them neither from the environment nor from the file's top.
     fn is_the_coordinators(&self, arg: &Arg) -> bool {
         matches!(self.command.get_name(), "add" | "set")
             && matches!(arg.get_long(), Some("cadence" | "deadline" | "backlog-max" | "keep-outcomes"))
-            && matches!(self.source(arg), Some(Source::File(0) | Source::Environment))
     }
 }
 

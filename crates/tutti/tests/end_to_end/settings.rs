@@ -135,6 +135,19 @@ async fn a_fleets_settings_mean_the_keys_that_are_in_service() {
     fails_saying(export("").env("TUTTI_KEYS", "foreign"), "other keys");
 }
 
+#[tokio::test]
+async fn the_coordinators_variable_does_not_hide_a_setting_for_queues() {
+    let cluster = Cluster::start(&format!("{TINY} --workers 1")).await;
+    let file = cluster.dir().join("fleet.toml");
+    for settings in ["[queue]\nkeep-outcomes = 1000", "keep-outcomes = 3"] {
+        std::fs::write(&file, settings).unwrap();
+        let mut set = cluster.tutti("queue set default --force");
+        succeeds(set.env("TUTTI_CONFIG", &file).env("TUTTI_KEEP_OUTCOMES", "2"));
+        let listed = succeeds(&mut cluster.tutti("queue list --json"));
+        assert!(listed.contains(r#""keep_outcomes": 1000"#), "{settings}: {listed}");
+    }
+}
+
 #[test]
 fn a_members_folder_is_not_taken_for_an_embedded_ledger() {
     let dir = Folder::new();
