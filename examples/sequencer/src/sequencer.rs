@@ -184,6 +184,8 @@ impl<F: PaymentField> Sequencer<F> {
     /// A rewind undoes the queue's last proof, which must not be another rollup's.
     async fn check_chain_is_ours(&self, client: &Client, unsure_after_id: u64) -> Result<()> {
         let Progress { proven, checkpoint, last_batch_id, .. } = self.progress;
+        // After a restore, the last proof is behind until the batches that waited in the backup are proven again.
+        let is_lost = last_batch_id > 0 && turns_out_lost(client, last_batch_id).await?;
         // Pruning spares the last proof, so a queue that shows none has no chain to lose.
         let Some(last_proof) = client.last_proof().await? else { return Ok(()) };
         let Receipt { batch_id, start, end, .. } = Receipt::of(&last_proof)?;
@@ -191,7 +193,7 @@ impl<F: PaymentField> Sequencer<F> {
         // A block is recorded only once it has its id, so the end of the last one that was sent may be unknown.
         let is_ours = log.leads(checkpoint, end)? || (batch_id > unsure_after_id && log.leads(checkpoint, start)?);
         ensure!(
-            is_ours || (batch_id < last_batch_id && is_lost(client, last_batch_id).await?),
+            is_ours || (batch_id < last_batch_id && is_lost),
             "the queue's last proof, that of batch {batch_id}, is not this rollup's. Check --url and --queue. To take \
              this queue over all the same, run `rewind {proven}`"
         );
@@ -248,11 +250,12 @@ impl<F: PaymentField> Sequencer<F> {
     }
 }
 
-/// Whether a restore has lost this batch. If it had a proof, the cluster's chain is behind.
-async fn is_lost(client: &Client, batch_id: u64) -> Result<bool> {
-    match client.batch(batch_id).await {
-        Err(Error::Rejected { status: 404, .. }) => Ok(false),
-        batch => Ok(batch?.lost),
+/// Waits for this batch's outcome, and says whether a restore has lost it. If it had a proof, the cluster's chain is behind.
+async fn turns_out_lost(client: &Client, batch_id: u64) -> Result<bool> {
+    match client.outcome(batch_id).await {
+        Err(Error::OutcomeLost { .. }) => Ok(true),
+        Ok(_) | Err(Error::Rejected { status: 404 | 410, .. }) => Ok(false),
+        Err(error) => Err(error.into()),
     }
 }
 

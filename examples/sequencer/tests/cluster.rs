@@ -66,8 +66,48 @@ fn main() -> ExitCode {
         a_block_that_was_sent_after_a_lost_one_is_sent_again();
         Ok(())
     });
-    let trials = vec![test, whole_loop, stale_block, cancelled, in_step, pruned, pending, restored];
+    let behind = Trial::test("a_pending_rewind_waits_for_a_restored_cluster_to_catch_up", || {
+        a_pending_rewind_waits_for_a_restored_cluster_to_catch_up();
+        Ok(())
+    });
+    let trials = vec![test, whole_loop, stale_block, cancelled, in_step, pruned, pending, restored, behind];
     libtest_mimic::run(&Arguments::from_args(), trials).exit_code()
+}
+
+/// Block 2 waits in the backup. Until it is proven again, the last proof is block 1's, and batch 3 does not show as lost.
+fn a_pending_rewind_waits_for_a_restored_cluster_to_catch_up() {
+    let rollup = Rollup::start("--coordinator-flag=--workers-needed=0");
+    let dir = rollup.dir.path();
+    let nodes = rollup.description["processes"].as_array().unwrap();
+    let node = nodes.iter().find(|node| node["role"] == "coordinator").unwrap();
+    let argv: Vec<String> = serde_json::from_value(node["argv"].clone()).unwrap();
+    let start_coordinator = || Running(tutti(dir, "").args(&argv[1..]).spawn().unwrap());
+    let ledger =
+        |args: &str| tutti(dir, &format!("ledger {args} --data-dir data/coordinator-0 --credentials credentials"));
+    succeeds(rollup.sequencer("make-up --blocks 3 --payments 2"));
+    succeeds(rollup.run_until(1, KEY));
+
+    rollup.signal_workers(Signal::STOP);
+    let running = Running(rollup.run_until(2, KEY).spawn().unwrap());
+    eventually("block 2 is saved", || rollup.status()["last_accepted"] == 2);
+    drop(running);
+    kill_process(Pid::from_raw(node["pid"].as_i64().unwrap() as i32).unwrap(), Signal::KILL).unwrap();
+    eventually("the coordinator has ended", || ledger("backup --out backup").output().unwrap().status.success());
+    let coordinator = start_coordinator();
+    rollup.signal_workers(Signal::CONT);
+    succeeds(rollup.run_until(3, KEY));
+    succeeds(rollup.sequencer("rewind 2"));
+
+    rollup.signal_workers(Signal::STOP);
+    drop(coordinator);
+    fs::remove_dir_all(dir.join("data/coordinator-0")).unwrap();
+    succeeds(ledger("restore --from backup --last-id 3"));
+    let _coordinator = start_coordinator();
+    assert_eq!(rollup.status()["last_published"], 1);
+    let mut running = Running(rollup.run_until(3, KEY).spawn().unwrap());
+    rollup.signal_workers(Signal::CONT);
+    assert!(running.0.wait().unwrap().success());
+    assert_eq!(rollup.proven_ids(), [1, 2, 4]);
 }
 
 /// A restore with no backup has lost the proof of block 1, so nothing keeps its id from being pruned.
