@@ -17,8 +17,6 @@ const CIRCOM_MAGICS: [&str; 5] = ["r1cs", "\0asm", "wtns", "ptau", "zkey"];
 /// Fails if writing `outputs` would replace another of them, any of `kept` or a file inside one, or a file that no
 /// command's output may replace. Call it before anything is changed.
 pub fn check(outputs: &[PathBuf], kept: &[PathBuf]) -> Result<()> {
-    let printed = outputs.iter().filter(|path| pipes::is_standard_output(path)).count();
-    ensure!(printed <= 1, "only one output can go to the standard output, so nothing was changed; name a file");
     let outputs = Vec::from_iter(outputs.iter().filter(|path| *path != Path::new("-") && !files::is_stream(path)));
     for (index, output) in outputs.iter().enumerate() {
         let (place, name) = (place_of(output), output.display());
@@ -34,6 +32,16 @@ pub fn check(outputs: &[PathBuf], kept: &[PathBuf]) -> Result<()> {
             bail!("writing {name} would destroy {what}, so nothing was changed; name another file");
         }
     }
+    Ok(())
+}
+
+/// Fails if a packer's batch would replace JSON, or share the standard output with what is left over.
+pub fn check_packed(batch: &Path, left_over: Option<&Path>) -> Result<()> {
+    if !pipes::is_standard_output(batch) {
+        return check_not_json(batch);
+    }
+    let is_shared = left_over.is_some_and(pipes::is_standard_output);
+    ensure!(!is_shared, "only one output can go to the standard output, so nothing was changed; name a file");
     Ok(())
 }
 

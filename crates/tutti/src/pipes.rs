@@ -45,7 +45,7 @@ pub fn is_standard_output(path: &Path) -> bool {
     };
     path == Path::new("-")
         || path == Path::new("/dev/stdout")
-        || (files::is_stream(path) && is_same_stream().unwrap_or(false))
+        || ((files::is_stream(path) || path.is_symlink()) && is_same_stream().unwrap_or(false))
 }
 
 fn is_named_pipe(path: &Path) -> bool {

@@ -78,7 +78,7 @@ impl Command {
                 );
                 let written = Vec::from_iter([out.clone()].into_iter().chain(left_over.clone()));
                 outputs::check(&written, std::slice::from_ref(&witness))?;
-                outputs::check_not_json(&out)?;
+                outputs::check_packed(&out, left_over.as_deref())?;
                 let keys = keys.open(circuits).await?;
                 let limits = Limits { fuel_max: step_fuel, memory_mib_max: step_memory };
                 let timer = fill_time.map(|fill_time| Timer::new(fill_time, pad_over));

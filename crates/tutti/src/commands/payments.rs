@@ -121,7 +121,7 @@ impl Pack {
         kept.extend(self.genesis.clone());
         kept.push(self.payments.clone());
         outputs::check(&written, &kept)?;
-        outputs::check_not_json(&self.out)
+        outputs::check_packed(&self.out, self.left_over.as_deref())
     }
 
     fn pack(self, keys: Option<Keys>) -> Result<()> {

@@ -182,6 +182,45 @@ fn the_standard_output_gets_only_the_batch_by_any_of_its_names() {
 }
 
 #[test]
+fn a_link_to_a_redirected_standard_output_does_not_lose_the_summary() {
+    let dir = folder_with_a_state();
+    symlink("/dev/stdout", dir.path().join("link")).unwrap();
+    let file = dir.path().join("redirected");
+    for out in ["/proc/self/fd/1", "link"] {
+        let mut pack = tutti(dir.path(), &format!("payments pack --state state --unchecked p1 --out {out}"));
+        let output = pack.stdout(File::create(&file).unwrap()).output().unwrap();
+        let summary: Value = serde_json::from_slice(&output.stderr).expect("a summary");
+        assert_eq!(summary["bytes"], file.metadata().unwrap().len());
+    }
+}
+
+#[test]
+fn both_contracts_can_go_to_the_standard_output() {
+    let dir = Folder::new();
+    let run = |args: &str| succeeds(&mut tutti(dir.path(), args));
+    run("setup --curve bn254 --slices 1 --rows-log2 15 --insecure-test-keys");
+    run("export-verifier --force --out verifier --settlement settlement");
+    let printed = run("export-verifier --force --out /dev/stdout --settlement /dev/stdout");
+    for name in ["verifier", "settlement"] {
+        assert!(printed.contains(fs::read_to_string(dir.path().join(name)).unwrap().trim()), "no {name}");
+    }
+}
+
+#[test]
+fn a_file_named_as_the_standard_output_does_not_stop_a_packer() {
+    let dir = folder_with_a_state();
+    for name in ["multiply.r1cs", "multiply.wtns"] {
+        fs::copy(repository().join("crates/circom/tests/multiply").join(name), dir.path().join(name)).unwrap();
+    }
+    succeeds(&mut tutti(dir.path(), "setup --dir circom --circuit multiply.r1cs --insecure-test-keys"));
+    fs::write(dir.path().join("-"), "{}").unwrap();
+    for pack in ["circom pack --dir circom multiply.wtns", "payments pack --state state p1"] {
+        succeeds(tutti(dir.path(), &format!("{pack} --out -")).stdout(Stdio::null()));
+    }
+    assert_eq!(fs::read(dir.path().join("-")).unwrap(), b"{}");
+}
+
+#[test]
 fn left_over_payments_can_go_before_a_list() {
     let dir = folder_with_a_state();
     let run = |args: &str| tutti(dir.path(), &format!("payments {args} --state state"));
