@@ -63,7 +63,6 @@ impl Store for Small {
 }
 
 #[tokio::test]
-#[should_panic(expected = "known issue: a restore that has filled its store cannot be run again")]
 async fn a_restore_that_has_filled_its_store_can_be_run_again_with_fewer_ids() {
     let store = Arc::new(Small { hides_free_bytes: true, ..Small::default() });
     let ledger = Ledger::new(store.clone(), Options::default());
@@ -72,7 +71,49 @@ async fn a_restore_that_has_filled_its_store_can_be_run_again_with_fewer_ids() {
     // etcd finds that it is full only once it has no room at all.
     let key = "outcome/rest";
     store.store.apply(Transaction::default().put(key, vec![0; store.room() as usize - key.len()].into()));
-    assert!(restore(1).await.is_ok(), "known issue: a restore that has filled its store cannot be run again");
+    restore(1).await.unwrap();
+}
+
+/// It would open a ledger that lacks all that it had written before.
+#[tokio::test(start_paused = true)]
+async fn a_restore_cannot_go_on_once_another_has_erased_its_entries_to_make_room() {
+    let store = Arc::<Small>::default();
+    let ledger = Ledger::new(store.clone(), Options::default());
+    let restore = async |id| ledger.restore(None, &last_id(id), |_| "lost".into()).await;
+    let has_outcomes = || !store.store.scan("outcome/".into().."outcome0".into(), 1).is_empty();
+    let mut first = Box::pin(restore(1000));
+    while !has_outcomes() {
+        assert!(futures::poll!(&mut first).is_pending());
+        tokio::task::yield_now().await;
+    }
+
+    store.is_alarmed.store(true, Relaxed);
+    assert!(matches!(restore(1).await, Err(BackupError::Ledger(Error::Full))));
+    assert!(!has_outcomes());
+    store.is_alarmed.store(false, Relaxed);
+    assert!(matches!(first.await, Err(BackupError::InUse)));
+    restore(1).await.unwrap();
+}
+
+#[tokio::test]
+async fn a_restore_erases_no_halted_ledger_to_make_room() {
+    let store = Arc::<Small>::default();
+    let ledger = Ledger::new(store.clone(), Options::default());
+    ledger.restore(None, &last_id(1), |_| "lost".into()).await.unwrap();
+    ledger.bind([1; 32]).await.unwrap();
+    let entries = || store.store.scan("a".into().."z".into(), usize::MAX);
+    let old = entries();
+    lead(&ledger, "a", "").await.revoke("worker").await.unwrap();
+    store.store.apply(Transaction { puts: old, ..Transaction::default() }.delete("a".into().."z".into()));
+    assert!(matches!(ledger.all_progress().await, Err(Error::WentBack(_))));
+    let backup = tempfile::NamedTempFile::new().unwrap();
+    Ledger::new(store.clone(), Options::default()).backup(backup.path()).await.unwrap();
+
+    let halted = entries();
+    store.is_alarmed.store(true, Relaxed);
+    let answer = ledger.restore(Some(backup.path()), &last_id(1), |_| "lost".into()).await;
+    assert!(matches!(answer, Err(BackupError::Ledger(Error::Full))), "{answer:?}");
+    assert_eq!(entries(), halted);
 }
 
 #[tokio::test(start_paused = true)]

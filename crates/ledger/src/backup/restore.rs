@@ -3,10 +3,11 @@
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 use std::path::Path;
-use std::time::{SystemTime, UNIX_EPOCH};
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use bytes::Bytes;
 use tokio::sync::Semaphore;
+use tokio::time::{Instant, sleep};
 
 use super::checked::Backup;
 use super::cover::Cover;
@@ -15,13 +16,17 @@ use super::{BackupError, before_queues, last_ids};
 use crate::pruning::Skipped;
 use crate::requests::{Pack, hash_in};
 use crate::schema::{
-    self, BINDING, Binding, FORMAT, HALT, LastRestore, RESTORE, REVISION, Record, SEAT, Seat, Upload, decode, encode,
+    self, BINDING, Binding, FORMAT, HALT, LastRestore, RESTORE, RESTORING, REVISION, Record, SEAT, Seat, Upload,
+    decode, encode,
 };
 use crate::store::{Key, Transaction, only};
 use crate::{BatchId, Cancel, Error, Halt, LastIds, Ledger, Progress, QueueName};
 
 /// How often a restore tries for the seat. Each coordinator that knows of later ids than the last may halt the ledger anew.
 const CLAIMS_MAX: u32 = 10;
+/// How long the guards get to free the room that an earlier try took, and how often a restore looks whether they have.
+const ROOM_WAIT_MAX: Duration = Duration::from_secs(120);
+const ROOM_PAUSE: Duration = Duration::from_millis(500);
 /// etcd takes 128 operations and 1.5 MiB in a transaction.
 const PUTS_MAX: usize = 64;
 const PUTS_BYTES_MAX: usize = 512 << 10;
@@ -60,7 +65,7 @@ impl Ledger {
             None => Backup::of_items(vec![Item::Head(Head::default())])?,
         };
         let last_ids = last_ids::complete(last_ids, &backup)?;
-        let mut restore = Restore::begin(self, &mut backup, &last_ids).await?;
+        let mut restore = Restore::begin_with_room(self, &mut backup, &last_ids).await?;
         backup.rewind()?;
         while let Some(mut item) = backup.item()? {
             if let Item::Batch { queue, id, record, outcome: outcome @ None } = &mut item {
@@ -115,6 +120,16 @@ impl Ledger {
         Ok((binding.as_ref().map(encode), seat))
     }
 
+    /// Stops a restore that has not ended, and erases what it has written. Says whether there was one.
+    ///
+    /// A full store takes no put, so this cannot take that restore's seat. It deletes the copy that its writes check.
+    async fn erase_unfinished_restore(&self) -> Result<bool, Error> {
+        let Some(seat) = self.get(RESTORING).await? else { return Ok(false) };
+        let mut erase = Restore::fence(seat).delete(only(RESTORING));
+        erase.deletes.extend(schema::contents());
+        Ok(self.commit(&erase).await?)
+    }
+
     async fn check_covered_by(&self, backup: &mut Backup) -> Result<(), BackupError> {
         if let Some((queue, held)) = LastIds::of_standings(&self.standings().await?).first_beyond(&backup.last_ids()) {
             return Err(BackupError::OlderBackup { queue, held });
@@ -145,9 +160,22 @@ struct Restore<'a> {
 }
 
 impl<'a> Restore<'a> {
+    /// Begins, even if an earlier try has filled the store.
+    async fn begin_with_room(ledger: &'a Ledger, backup: &mut Backup, last_ids: &LastIds) -> Result<Self, BackupError> {
+        let is_full = |begun: &Result<Self, _>| matches!(begun, Err(BackupError::Ledger(Error::Full)));
+        let mut begun = Self::begin(ledger, backup, last_ids).await;
+        if is_full(&begun) && ledger.erase_unfinished_restore().await? {
+            let deadline = Instant::now() + ROOM_WAIT_MAX;
+            while is_full(&begun) && Instant::now() < deadline {
+                sleep(ROOM_PAUSE).await;
+                begun = Self::begin(ledger, backup, last_ids).await;
+            }
+        }
+        begun
+    }
+
     /// Erases the ledger, and takes its seat.
     async fn begin(ledger: &'a Ledger, backup: &mut Backup, last_ids: &LastIds) -> Result<Self, BackupError> {
-        let restoring = encode(&Binding::Restoring);
         for _ in 0..CLAIMS_MAX {
             let (binding, seat) = ledger.check_erasable(backup, last_ids).await?;
             // Workers obey the highest epoch they have seen, which may be later than the backup's. No ledger goes through
@@ -158,15 +186,22 @@ impl<'a> Restore<'a> {
             let mine = encode(&Seat::Vacant { epoch });
             let mut claim = Transaction::default().check(BINDING, binding).check(SEAT, seat).delete(only(FORMAT));
             claim.deletes.extend(schema::contents());
-            let claim = claim.put(BINDING, restoring.clone()).put(SEAT, mine.clone());
+            let claim = claim.put(BINDING, encode(&Binding::Restoring)).put(SEAT, mine.clone());
+            let claim = claim.put(RESTORING, mine.clone());
             // If only the answer was lost, the next claim takes the seat from this one.
             if ledger.commit(&claim).await.map_err(Error::from)? {
-                let fenced = Transaction::default().check(SEAT, Some(mine)).check(BINDING, Some(restoring));
+                let fenced = Self::fence(mine);
                 let (chunks, waiting, packs, skipped) = Default::default();
                 return Ok(Self { ledger, fenced, epoch, puts: Vec::new(), chunks, waiting, packs, skipped });
             }
         }
         Err(BackupError::InUse)
+    }
+
+    /// A transaction that is applied only while the restore that took this seat is under way.
+    fn fence(seat: Bytes) -> Transaction {
+        let fence = Transaction::default().check(SEAT, Some(seat.clone())).check(RESTORING, Some(seat));
+        fence.check(BINDING, Some(encode(&Binding::Restoring)))
     }
 
     async fn add(&mut self, item: Item) -> Result<(), BackupError> {
@@ -238,7 +273,7 @@ impl<'a> Restore<'a> {
         self.flush().await?;
         let restore = encode(&LastRestore { epoch: self.epoch, last_ids });
         let open = self.fenced.put(FORMAT, encode(&backup.format)).put(RESTORE, restore.clone());
-        let open = open.delete(only(HALT)).delete(only(REVISION));
+        let open = open.delete(only(HALT)).delete(only(REVISION)).delete(only(RESTORING));
         let open = match backup.head.binding {
             Some(binding) => open.put(BINDING, encode(&binding)),
             None => open.delete(only(BINDING)),
