@@ -21,7 +21,7 @@ as usual, since no ledger can have proven it.
 | Answer 202 | A client that takes any 2xx for success would believe that there is no proof. |
 
 A cancel that came after the backup is lost with the ledger, like any other write. Unless it is repeated, the batch is proven, and a rival
-behind it fails. Only to prove no batch of a backup would prevent that.
+behind it fails, and [shows as lost](bug-rival-after-a-restore.md). Only to prove no batch of a backup would prevent that.
 
 **Test.** `a_restored_ledger_denies_no_proof_that_came_after_its_backup`, end to end. In the ledger's `rollback.rs`,
 `a_batch_that_was_proven_after_the_backup_cannot_be_cancelled` and the two tests after it.

@@ -12,7 +12,9 @@ use common::*;
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 use tutti_ledger::store::{Key, MemoryStore, Transaction};
-use tutti_ledger::{Accepted, BackupError, Cancellation, Error, Ledger, MarkSigner, Options, Progress};
+use tutti_ledger::{
+    Accepted, BackupError, Cancellation, Error, Ledger, MarkSigner, NewBatch, Options, Progress, StateTransition,
+};
 
 const KEY: [u8; 32] = [1; 32];
 
@@ -717,6 +719,37 @@ async fn a_cancel_keeps_its_answer_through_every_restore_and_only_a_doubtful_one
         term.publish(QUEUE, id, "outcome".into(), !record.is_cancelled(), false).await.unwrap();
     }
     assert_eq!(in_doubt, [3, 5, 6]);
+}
+
+/// The ledger that was lost may have cancelled batch 3, and proven 7 and 8. No cancel would have let 5 or 6 be proven.
+#[tokio::test]
+async fn a_rival_that_waited_in_a_backup_is_in_doubt_and_so_are_those_behind_it() {
+    let rig = Rig::new().await;
+    let linked = |job, start, end| {
+        let link = StateTransition { start: [start; 32], end: [end; 32], rewinds: false };
+        NewBatch { link: Some(link), ..batch(job, 10, None) }
+    };
+    let term = lead(&rig.forgetful(), "a", "").await;
+    for (job, start, end) in [(2, 0, 1), (3, 1, 2), (4, 2, 3), (5, 0, 1), (6, 9, 9), (7, 1, 4), (8, 4, 5)] {
+        term.accept(linked(job, start, end)).await.unwrap();
+    }
+    for id in 1..=2 {
+        prove(&term, id, "proof".into()).await.unwrap();
+    }
+    let backup = rig.dir.path().join("backup");
+    rig.forgetful().backup(&backup).await.unwrap();
+    rig.replace(Vec::new());
+    rig.restore(Some(&backup), 8).await.unwrap();
+
+    let term = lead(&rig.forgetful(), "a", "").await;
+    term.accept(linked(9, 1, 4)).await.unwrap();
+    let mut in_doubt = Vec::new();
+    for id in 3..=9 {
+        let record = rig.forgetful().batch(QUEUE, id).await.unwrap().unwrap();
+        in_doubt.extend(record.is_in_doubt().then_some(id));
+        term.publish(QUEUE, id, "outcome".into(), id <= 4, false).await.unwrap();
+    }
+    assert_eq!(in_doubt, [7, 8]);
 }
 
 /// A body is deleted when its outcome is published, so that batch may well have been proven.

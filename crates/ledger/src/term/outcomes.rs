@@ -8,7 +8,7 @@ use crate::pruning::Skipped;
 use crate::requests::{LooseKeys, Packing};
 use crate::schema::{self, Record, Standing, encode};
 use crate::store::Transaction;
-use crate::{BatchId, Cancel, Change, Error, LastIds, Progress, QueueName, StateTransition, Tip};
+use crate::{Batch, BatchId, Cancel, Change, Error, LastIds, Progress, QueueName, StateTransition, Tip};
 
 /// The largest outcome. Each is stored as one value, and a whole page of them must fit in one answer from the store.
 pub(super) const OUTCOME_BYTES_MAX: usize = 256 << 10;
@@ -61,16 +61,19 @@ impl Writer {
         if is_proof && batch.link.is_some_and(|link| !tip.admits(link)) {
             return Err(self.distrust_memory("a proof that was to be published breaks its chain"));
         }
+        let tip_if_cancelled = tip.after(id, batch.link, false);
         *tip = tip.after(id, batch.link, is_proof);
 
         let mut writes = Transaction::default()
             .put(schema::outcome(&name, id), schema::seal(&outcome))
             .delete(upload.until(&name, upload.next()));
-        // From here on the chain may not be that of the ledger that was lost, so each batch passes its doubt to the next.
-        if batch.is_in_doubt()
-            && let Some((&next, record)) = queue.backlog.iter_mut().find(|(_, record)| !record.batch.is_cancelled())
-            && self.predates_restore(&name, next)
-        {
+        // A ledger that was lost may have cancelled this batch, and proven a rival. From a batch in doubt on, the chain may
+        // not be that ledger's, so each passes its doubt to the next.
+        let is_rival = |link| tip_if_cancelled.admits(link) && !tip.admits(link);
+        let takes_doubt =
+            |later: &Batch| !later.is_cancelled() && (batch.is_in_doubt() || later.link.is_some_and(is_rival));
+        let mut from_backup = queue.backlog.iter_mut().take_while(|&(&later, _)| self.predates_restore(&name, later));
+        if let Some((&next, record)) = from_backup.find(|(_, record)| takes_doubt(&record.batch)) {
             record.batch.cancel = Cancel::BehindDoubt;
             writes = writes.put(schema::batch(&name, next), encode(record));
         }

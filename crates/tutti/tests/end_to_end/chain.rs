@@ -126,7 +126,11 @@ async fn the_chain_and_a_cancel_hold_across_a_restore() {
     cluster.signal_workers(Signal::CONT);
     cluster.proof(2).await;
     assert!(cluster.failure(3).await.contains("cancelled"));
-    breaks_the_chain(&cluster, 4, 2).await;
+    // The ledger that was lost may have cancelled batch 2, and proven this one.
+    let outcome = tokio::time::timeout(PATIENCE, cluster.client.outcome(4)).await.expect("an outcome");
+    assert!(matches!(outcome, Err(Error::OutcomeLost { .. })), "{outcome:?}");
+    let State::Failed { reason } = cluster.client.batch(4).await.unwrap().state else { panic!("batch 4 was proven") };
+    assert!(reason.contains("the last proof, that of batch 2, ended"), "{reason}");
 
     // The last proof now lies behind the ids that the restore lost.
     cluster.end("coordinator-0", Signal::KILL).await;
