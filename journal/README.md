@@ -144,6 +144,7 @@ Each has a page that says how it showed, its cause, the fix, the test and the co
 - [One bad bit in a key, on its way to etcd, overwrote or deleted another entry](bug-bad-bit-in-a-key-on-its-way.md)
 - [`circom pack --left-over` rounded a step's large integer](bug-left-over-integer-was-rounded.md)
 - [`tutti queue set` pruned a queue's proofs by the coordinators' setting](bug-settings-pruned-another-queue.md)
+- [A contributor who was killed just after her upload never got her fingerprint](bug-contributor-lost-her-fingerprint.md)
 
 ### Forgeries
 
@@ -221,6 +222,9 @@ Each has a page that says how it showed, its cause, the fix, the test and the co
 - [After a restore with no backup, `default` came back by itself and gave out id 1 again](bug-restore-restarts-default.md)
 - [`export-verifier` wrote the contract of removed keys, if the top of the store had the same](bug-top-of-the-store-was-taken-for-a-later-set.md)
 - [`tutti drain` succeeded for a worker that never heard of it](bug-drain-of-a-silent-worker-succeeded.md)
+- [`keys remove` succeeded with a mistyped name, and removed nothing](bug-mistyped-keys-were-removed.md)
+- [A queue came back with keys that had left their folder](bug-queue-came-back-with-keys-that-had-moved.md)
+- [After a restore, a rival whose proof was published read as plainly failed](bug-rival-after-a-restore.md)
 
 ### Who gets in, and what they can do
 
@@ -320,6 +324,9 @@ Each has a page that says how it showed, its cause, the fix, the test and the co
 - [A ledger that was slow, and over its quota, lost its leader](bug-slow-and-full-ledger-lost-its-leader.md)
 - [A member whose etcd was down kept a pruned ledger full](bug-stopped-member-kept-the-ledger-full.md)
 - [Over a very slow link, a client sent a copy of its batch to each coordinator](bug-very-slow-upload-got-rivals.md)
+- [`rotate finish` in a machine's copy of the credentials cut that machine off](bug-rotation-finished-in-a-machines-copy.md)
+- [After a restore, the sequencer took its own chain for another rollup's](bug-sequencer-disowned-a-restored-chain.md)
+- [`tutti up` waited for ever after the list of tokens was begun again](bug-up-waited-with-an-unlisted-token.md)
 
 ### Other broken promises
 
@@ -356,6 +363,7 @@ Each has a page that says how it showed, its cause, the fix, the test and the co
 - [Flags from the settings' file skipped the rules between flags](bug-settings-skipped-the-rules-between-flags.md)
 - [The status said `admitting` with fewer workers alive than needed](bug-status-admitted-with-too-few-workers.md)
 - [With no queue, `tutti up` started revoked workers again](bug-up-with-no-queue-started-revoked-workers.md)
+- [Harmless uses of the standard output were refused, and one lost its summary](bug-harmless-outputs-were-refused.md)
 
 ### The tests
 
