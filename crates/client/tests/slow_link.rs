@@ -161,9 +161,22 @@ fn serve_saving() -> Url {
     })
 }
 
+/// Moves the clock in small steps, with many turns for every task in each. So it stands still while the test is starved.
+async fn turn_the_clock() {
+    let _held = hold_the_clock();
+    loop {
+        for _ in 0..100 {
+            tokio::task::yield_now().await;
+        }
+        std::thread::sleep(Duration::from_millis(10)); // The kernel's timers run by the real clock.
+        tokio::time::advance(Duration::from_millis(100)).await;
+    }
+}
+
 /// It is paused, or it answers while the upload's own connection is dead. The attempt would time out only after 97 s.
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn an_upload_that_stands_still_half_way_gets_a_rival() {
+    tokio::spawn(turn_the_clock());
     let (paused, _listener) = listen();
     let deaf = serve_ready(|body| async move {
         let _unread = body;
