@@ -19,6 +19,7 @@ use futures::TryStreamExt;
 use serde::Deserialize;
 use tokio::sync::watch;
 use tokio::time::sleep;
+use tokio_util::sync::CancellationToken;
 use tutti_api::Acknowledgement;
 use tutti_ledger::{Accepted, BatchId, DEFAULT_QUEUE, Digest, LeaderRecord, request_digest};
 
@@ -65,17 +66,18 @@ async fn receive(call @ Call { node, .. }: &Call, body: Body) -> Answer<Response
     let _whole = length.map(|_| node.uploads.near_answer.token());
     let key = idempotency_key(&call.head.headers)?;
     let Options { rewind } = call.query()?;
-    if node.uploads.of(&queue).is_none_or(|uploads| !uploads.surely_fits(length)) {
-        // The queue, or keys for larger batches, may be a moment old.
-        node.uploads.allow_for(&call.read(node.ledger.queue(&queue)).await?);
+    // If there is room, the body is read while the ledger is, or a slow ledger would hide the order in which uploads end.
+    let known = node.uploads.of(&queue);
+    let spare_room = known.as_ref().filter(|_| call.caller.via.is_none()).and_then(|it| it.spare_room_for(length));
+    let is_read_at_once = spare_room.is_some();
+    if !is_read_at_once && known.is_none_or(|uploads| !uploads.surely_fits(length)) {
+        update_bound(call).await?;
     }
     let uploads = node.uploads.of(&queue).ok_or(tutti_ledger::Error::NoSuchQueue(queue.clone()))?;
     // An upload that repeats a saved one gets its id whatever state the cluster is in. It needs neither the leader nor
-    // room in memory. But if there is room, the body is read while its key is looked up, or a slow ledger would hide
-    // the order in which uploads end.
-    let spare_room = uploads.spare_room_for(length).filter(|_| call.caller.via.is_none());
-    let key_to_find = key.clone().filter(|_| spare_room.is_some());
-    if spare_room.is_none()
+    // room in memory.
+    let key_to_find = key.clone().filter(|_| is_read_at_once);
+    if !is_read_at_once
         && let Some(key) = &key
         && let Some((id, digest)) = call.read(node.ledger.find(&queue, key)).await?
     {
@@ -92,6 +94,11 @@ async fn receive(call @ Call { node, .. }: &Call, body: Body) -> Answer<Response
     let (sender, received) = watch::channel(Received::default());
     let idempotency_key = key.unwrap_or_else(|| format!("tutti-{:032x}", rand::random::<u128>()));
     let upload = Upload::new(queue, idempotency_key, rewind, began, length, received, room.clone());
+    let bound_updated = (is_read_at_once && length.is_none()).then(CancellationToken::new);
+    let body = match &bound_updated {
+        Some(updated) => uploads.pause_at_bound(body, updated.clone()),
+        None => body,
+    };
     // The body is read while it is passed on. Reading never finishes, so only an answer ends the `select!`.
     let receive = async {
         uploads.receive(body, &room, &sender).await;
@@ -99,6 +106,10 @@ async fn receive(call @ Call { node, .. }: &Call, body: Body) -> Answer<Response
         std::future::pending().await
     };
     let find_or_send = async {
+        if let Some(updated) = &bound_updated {
+            update_bound(call).await?;
+            updated.cancel();
+        }
         if let Some(key) = &key_to_find
             && let Some((id, digest)) = call.read(node.ledger.find(&upload.queue, key)).await?
         {
@@ -116,6 +127,12 @@ async fn receive(call @ Call { node, .. }: &Call, body: Body) -> Answer<Response
         upload.check_intact()?;
     }
     Ok(answer)
+}
+
+/// The queue, or keys for larger batches, may be a moment old.
+async fn update_bound(call @ Call { node, queue, .. }: &Call) -> Answer<()> {
+    node.uploads.allow_for(&call.read(node.ledger.queue(queue)).await?);
+    Ok(())
 }
 
 /// Sends an upload to the leader, which may be this coordinator, and to the next leader if that one is lost.

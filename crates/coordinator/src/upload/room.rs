@@ -11,10 +11,12 @@ use std::time::Duration;
 
 use axum::body::{Body, HttpBody};
 use axum::http::StatusCode;
-use futures::StreamExt;
+use futures::future::OptionFuture;
+use futures::{FutureExt, StreamExt, TryStreamExt};
 use parking_lot::Mutex;
 use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore, watch};
 use tokio::time::{Instant, sleep, sleep_until, timeout};
+use tokio_util::sync::CancellationToken;
 use tokio_util::task::TaskTracker;
 use tutti_circuit::BatchError;
 use tutti_ledger::{Digest, QueueName, QueueRecord, checksum};
@@ -133,19 +135,27 @@ impl QueueUploads {
         length.is_some_and(|bytes| self.check_length(bytes).is_ok())
     }
 
-    /// Room for a body of a stated length, if it fits and no other upload lacks room.
+    /// Room for a body, if no other upload lacks room. There is none for one that may pass `--batch-max`, as a repeat may.
     pub fn spare_room_for(&self, length: Option<u64>) -> Option<Room> {
-        let (pool, bytes) = (self.of_known_length.clone(), self.check_length(length?).ok()?);
-        let permit = pool.permits.clone().try_acquire_many_owned(units(bytes)).ok()?;
-        Some(Room { pool, _permit: permit, split_turns: self.split_turns.clone() })
+        self.check_length(length.unwrap_or(self.circuit_bytes_max.load(Relaxed) as u64)).ok()?;
+        let (pool, permits) = self.share_for(length).ok()?;
+        let permit = pool.permits.clone().try_acquire_many_owned(permits).ok()?;
+        Some(Room { pool: pool.clone(), _permit: permit, split_turns: self.split_turns.clone() })
+    }
+
+    /// Holds back what a body has beyond the present bound, which may yet grow, until `resumed` is cancelled.
+    pub fn pause_at_bound(&self, body: Body, resumed: CancellationToken) -> Body {
+        let (bytes_max, mut bytes) = (self.batch_bytes_max(), 0);
+        Body::from_stream(body.into_data_stream().and_then(move |chunk| {
+            bytes += chunk.len();
+            let pause = OptionFuture::from((bytes > bytes_max).then(|| resumed.clone().cancelled_owned()));
+            pause.map(|_| Ok(chunk))
+        }))
     }
 
     /// Waits a moment for room for a body of this length.
     pub async fn room_for(&self, length: Option<u64>) -> Result<Room, Problem> {
-        let (pool, permits) = match length {
-            Some(bytes) => (&self.of_known_length, units(self.check_length(bytes)?)),
-            None => (&self.of_unknown_length, 1),
-        };
+        let (pool, permits) = self.share_for(length)?;
         if pool.permits.available_permits() < permits as usize {
             pool.is_needed.notify_waiters();
         }
@@ -153,6 +163,13 @@ impl QueueUploads {
             Ok(Ok(permit)) => Ok(Room { pool: pool.clone(), _permit: permit, split_turns: self.split_turns.clone() }),
             _ => Err(Problem::transient(StatusCode::TOO_MANY_REQUESTS, "batch not saved: too many uploads at once")),
         }
+    }
+
+    fn share_for(&self, length: Option<u64>) -> Result<(&Arc<Pool>, u32), Problem> {
+        Ok(match length {
+            Some(bytes) => (&self.of_known_length, units(self.check_length(bytes)?)),
+            None => (&self.of_unknown_length, 1),
+        })
     }
 
     /// Receives a body into `received`, up to its end.
@@ -288,6 +305,20 @@ mod tests {
     use axum::response::IntoResponse;
 
     use super::*;
+
+    #[tokio::test]
+    async fn a_body_is_not_refused_by_a_bound_that_is_out_of_date() {
+        let (uploads, resumed) =
+            (QueueUploads::new(Limits::new(1000, Duration::from_secs(512))), CancellationToken::new());
+        uploads.allow_for(100);
+        let room = uploads.spare_room_for(None).unwrap();
+        let body = uploads.pause_at_bound(vec![0; 101].into(), resumed.clone());
+        let mut read = std::pin::pin!(uploads.read(body, Some(&room), |_, _| ()));
+        assert!(read.as_mut().now_or_never().is_none());
+        uploads.allow_for(101);
+        resumed.cancel();
+        assert!(read.await.is_ok());
+    }
 
     #[tokio::test]
     async fn a_bad_bit_in_a_limit_is_not_blamed_on_an_upload() {

@@ -100,19 +100,20 @@ async fn an_upload_that_is_quick_to_split_does_not_overtake_a_slow_one() {
 async fn an_upload_is_read_while_its_key_is_looked_up() {
     let cluster = start().await;
     let (token, length) = (cluster.token(), cluster.generate(1).len());
-    let headers = format!(
-        "authorization: Bearer {token}\r\nidempotency-key: k\r\nexpect: 100-continue\r\ncontent-length: {length}"
-    );
     let signal_ledger = |how| cluster.names("ledger").iter().for_each(|name| cluster.signal_with_children(name, how));
-    eventually("a body is read while the ledger is paused", async || {
-        let (leader, _) = roles(&cluster).await;
-        signal_ledger(Signal::STOP);
-        let mut upload = Upload::with_headers(&cluster, &leader, &headers).await;
-        let is_read = upload.until_answered().await.starts_with(b"HTTP/1.1 100");
-        signal_ledger(Signal::CONT);
-        is_read
-    })
-    .await;
+    for framing in [format!("content-length: {length}"), "transfer-encoding: chunked".into()] {
+        let headers =
+            format!("authorization: Bearer {token}\r\nidempotency-key: k\r\nexpect: 100-continue\r\n{framing}");
+        eventually("a body is read while the ledger is paused", async || {
+            let (leader, _) = roles(&cluster).await;
+            signal_ledger(Signal::STOP);
+            let mut upload = Upload::with_headers(&cluster, &leader, &headers).await;
+            let is_read = upload.until_answered().await.starts_with(b"HTTP/1.1 100");
+            signal_ledger(Signal::CONT);
+            is_read
+        })
+        .await;
+    }
 }
 
 #[tokio::test]
