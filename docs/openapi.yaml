@@ -1592,7 +1592,7 @@ components:
             $ref: '#/components/schemas/Queue'
           type: array
         ready:
-          description: Whether every expected worker is alive and holds all its keys.
+          description: Whether every expected worker is alive and holds all its keys, and none is in a long try.
           type: boolean
         workers:
           $ref: '#/components/schemas/Workers'
@@ -1655,7 +1655,7 @@ components:
           description: Workers in quarantine.
           type: integer
         ready:
-          description: Whether every expected worker is alive and holds all of its keys.
+          description: Whether every expected worker is alive and holds all of its keys, and none is in a long try.
           type: boolean
         slices_unserved:
           description: Slices whose key no live worker holds.

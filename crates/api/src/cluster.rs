@@ -21,7 +21,7 @@ pub struct Summary {
     pub expected: u32,
     /// Workers in quarantine.
     pub quarantined: u32,
-    /// Whether every expected worker is alive and holds all of its keys.
+    /// Whether every expected worker is alive and holds all of its keys, and none is in a long try.
     pub ready: bool,
     /// Keys that live workers have still to fetch.
     pub keys_missing: u32,

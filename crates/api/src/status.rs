@@ -18,7 +18,7 @@ pub struct Status {
     pub queue: String,
     /// Whether a new batch would be taken now.
     pub admitting: bool,
-    /// Whether every expected worker is alive and holds all its keys.
+    /// Whether every expected worker is alive and holds all its keys, and none is in a long try.
     pub ready: bool,
     /// The workers.
     pub workers: Workers,

@@ -9,7 +9,7 @@ use std::time::Duration;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use tutti_protocol::{JobId, SliceId};
-use tutti_scheduler::{Action, Config, Event, Failure, LinkId, Outcome, TaskResult, Work};
+use tutti_scheduler::{Action, Config, Event, Failure, LinkId, Outcome, Summary, TaskResult, Work};
 
 use crate::common::fleet::{Fleet, reply_of, right};
 
@@ -245,14 +245,18 @@ fn long_tries_of_a_witness_that_never_ends_get_no_batch_refused() {
     fleet.endless = Some(1);
     fleet.run(5 * SECOND, |_, work| right(work));
     fleet.handle(check_crashed());
-    let mut fewest_alive = 4;
+    let mut most_past_limit = 0;
     while fleet.now < 100 * SECOND {
         fleet.run(SECOND / 100, |_, work| right(work));
-        fewest_alive = fleet.summary().alive.min(fewest_alive);
         assert_eq!(fleet.admission(), Ok(()), "at {:?}", fleet.now);
-        assert!(fleet.summary().alive >= fleet.summary().needed, "the status shows a shortage at {:?}", fleet.now);
+        let Summary { alive, needed, problems, .. } = fleet.summary();
+        assert_eq!((alive, needed), (4, 3), "at {:?}", fleet.now);
+        assert!(!problems.iter().any(|problem| problem.contains("restart")), "{problems:?}");
+        if let Some((names, _)) = problems.iter().find_map(|problem| problem.split_once(": in a long try")) {
+            most_past_limit = most_past_limit.max(names.split(", ").count());
+        }
     }
-    assert!(fewest_alive < 3, "too few tries passed the hard limit together");
+    assert!(most_past_limit >= 2, "too few tries passed the hard limit together");
     assert_eq!(fleet.outcomes, [Outcome::Failure(Failure::Invalid("it crashed".into()))]);
 }
 
@@ -265,6 +269,25 @@ fn workers_that_outlast_a_long_try_stop_counting_towards_admission() {
     fleet.handle(check_crashed());
     fleet.run(60 * SECOND, |_, work| right(work));
     assert!(fleet.admission().is_err());
+}
+
+/// The first batch is proven with a limit of minutes. Then the workers hang in a batch that has the usual one.
+#[test]
+fn a_long_try_that_is_over_does_not_excuse_a_later_hang() {
+    const NEXT: JobId = JobId(2);
+    let mut fleet = Fleet::with_config(2, Config { workers_min: 2, ..Config::new(2) }, JOB);
+    fleet.run(SECOND, needing(60 * SECOND));
+    fleet.handle(Event::Checked { job: JOB, slice: Some(1), result: Ok(()) });
+    while !fleet.is_proven() {
+        assert!(fleet.now < 300 * SECOND);
+        fleet.run(SECOND, needing(60 * SECOND));
+    }
+    (fleet.endless, fleet.ignores_limit) = (Some(1), true);
+    common::upload(NEXT, vec![Default::default(); 2]).into_iter().for_each(|event| fleet.handle(event));
+    fleet.handle(common::saved(2, common::record(NEXT)));
+    fleet.run(20 * SECOND, |_, work| right(work));
+    assert!(fleet.admission().is_err());
+    assert!(fleet.summary().problems.iter().any(|problem| problem.contains("hung")));
 }
 
 /// The slices whose checks have been asked for, and not stopped.

@@ -116,6 +116,11 @@ impl Crashes {
         self.long_tries.iter().any(|&(tried, _)| tried == slice)
     }
 
+    /// The workers that have been given a long try.
+    pub fn long_triers(&self) -> impl Iterator<Item = WorkerId> {
+        self.long_tries.iter().map(|&(_, worker)| worker)
+    }
+
     /// Whether a slice has crashed on a worker that had a longer limit than the usual one.
     pub fn is_confirmed(&self, slice: SliceId) -> bool {
         self.confirmers(slice).next().is_some()

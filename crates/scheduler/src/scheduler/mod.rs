@@ -11,6 +11,7 @@ mod orders;
 mod reports;
 mod status;
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use tutti_ledger::{Change, QueueRecord};
@@ -43,6 +44,9 @@ const PLACING_GAP_MAX: Duration = Duration::from_secs(20);
 
 /// How long a leader may take to open keys that workers have opened. It is long, since the next leader may do no better.
 const OPENING_TIME_MAX: Duration = Duration::from_secs(300);
+
+/// How long after its batch has ended a long try may still explain why a worker has finished no other task.
+const LONG_TRY_GRACE: Duration = Duration::from_secs(30);
 
 /// Decides everything for one term of leadership.
 #[derive(Debug)]
@@ -243,6 +247,7 @@ impl Scheduler {
             self.hang_up(silent);
         }
         self.weigh_crashes();
+        self.end_long_tries();
 
         let has_startup_advanced = self.advance_startup();
         let gap_min = if self.is_placement_stale() { self.tick_gap_min() * PLACING_GAP_TICKS } else { PLACING_GAP_MAX };
@@ -271,6 +276,17 @@ impl Scheduler {
                 runs.any(|run| !run.wanted.is_empty())
             };
             batch.crashes.shorten_hold(is_being_tried, self.now);
+        }
+    }
+
+    /// A long try ends with its batch, and must not excuse a later hang. A worker that has other work gets time to show it.
+    fn end_long_tries(&mut self) {
+        let batches = self.queues.iter().flat_map(Queue::proving);
+        let triers = BTreeSet::from_iter(batches.flat_map(|batch| batch.crashes.long_triers()));
+        for id in self.workers.ids().filter(|id| !triers.contains(id)) {
+            let worker = &mut self.workers[id];
+            let grace = if worker.running.is_some() { LONG_TRY_GRACE } else { Duration::ZERO };
+            worker.long_tries_end_by = worker.long_tries_end_by.min(self.now + grace);
         }
     }
 

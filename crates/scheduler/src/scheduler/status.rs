@@ -36,12 +36,10 @@ impl Scheduler {
         let queue = self.queues.named(queue)?;
         let set = queue.current_set();
         let srs = self.key_sets[set].keys.srs;
-        // These count for admission though they show as hung, so as many fewer live ones are needed.
-        let is_in_long_try = |it: &&Worker| !it.is_alive() && it.counts_for_admission(self.now) && it.is_able(set);
-        let in_long_tries = self.workers.iter().filter(is_in_long_try).count() as u32;
+        let counts = |worker: &&Worker| worker.counts_for_admission(self.now) && worker.is_able(set);
         let mut summary = Summary {
-            alive: self.workers.able(set),
-            needed: self.workers_needed(queue).saturating_sub(in_long_tries),
+            alive: self.workers.iter().filter(counts).count() as u32,
+            needed: self.workers_needed(queue),
             for_cadence: self.workers_for_cadence(queue),
             expected: self.config.workers_expected,
             quarantined: self.workers.iter().filter(|worker| worker.is_blamed()).count() as u32,
@@ -54,7 +52,7 @@ impl Scheduler {
             problems: [self.queue_problems(queue), self.fleet_problems()].concat(),
         };
         let has_keys = self.is_placed(srs) && summary.keys_missing == 0 && summary.slices_unserved == 0;
-        summary.ready = summary.alive >= summary.expected && has_keys;
+        summary.ready = self.workers.able(set) >= summary.expected && has_keys;
         Some(summary)
     }
 
@@ -214,6 +212,9 @@ impl Scheduler {
             let of_health = match worker.health {
                 Health::Gone if are_some_missing => Some("not connected; restart or replace"),
                 Health::Down => Some("connected but not answering; check the machine and its network"),
+                _ if worker.is_in_long_try(self.now) => {
+                    Some("in a long try of a witness that has crashed or run out of time; that ends by itself")
+                }
                 Health::Hung => Some("hung in a task, though still answering; restart the worker"),
                 _ if worker.is_alive() && self.slowness(id) > SLOWNESS_NAMED => {
                     Some("less than a third of the usual speed; check what else runs there")
@@ -257,6 +258,7 @@ impl Scheduler {
             Health::Gone => WorkerState::Gone,
             _ if worker.is_blamed() => WorkerState::Quarantined,
             Health::Suspected | Health::Down => WorkerState::Silent,
+            _ if worker.is_in_long_try(self.now) => WorkerState::Busy,
             Health::Hung => WorkerState::Hung,
             Health::Responsive if worker.is_draining => WorkerState::Draining,
             Health::Responsive if self.next_task(id).is_some() => WorkerState::Busy,

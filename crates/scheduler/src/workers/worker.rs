@@ -208,7 +208,12 @@ impl Worker {
     /// Whether it counts towards the workers that a new batch needs. One that is only in a long try does, though that
     /// passes the hard limit. Otherwise one queue's endless witness would get every queue's batches refused.
     pub fn counts_for_admission(&self, now: Duration) -> bool {
-        self.is_alive() || (self.health == Health::Hung && self.quarantine.is_none() && now < self.long_tries_end_by)
+        self.is_alive() || self.is_in_long_try(now)
+    }
+
+    /// Whether it is past the hard limit, but within a longer one that the leader gave it.
+    pub fn is_in_long_try(&self, now: Duration) -> bool {
+        self.health == Health::Hung && self.quarantine.is_none() && now < self.long_tries_end_by
     }
 
     /// Whether an order sent now would be acted on.
