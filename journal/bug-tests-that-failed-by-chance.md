@@ -26,7 +26,7 @@ Nine of the guard's fault tests later failed in one run, at a load of over 400 o
 | `a_recovery_starts_its_two_empty_members_in_turn` | The guards waited for an order. `recover` had most likely given up, and the test hid its error while it waited for a member. | It, and one other, fail at once with that error. |
 | `a_restarted_member_does_not_copy_from_a_damaged_leader` | The member joined without waiting, so the sound one must have taken the lead during the 6,000 writes. | The damaged one is made leader just before. A join is excused only by an election, and the restart is then made again. |
 | `the_no_space_alarm_lifts_itself` | It took any error for a full store, even a timeout, and ended the term that sweeps up. The logs do not show which of the two it met. | It uploads until the store has been full, and keeps its term. |
-| `a_recovery_of_five_works_when_three_replacements_have_new_addresses` | Five starved guards took 95 s to agree, and the 120 s of `init` ran out as the members came up. | A rig of five runs `init` again if it runs out of time, as an operator would. The recovery itself has one try, as before. |
+| `a_recovery_of_five_works_when_three_replacements_have_new_addresses` | Five starved guards took 95 s to agree, and the 120 s of `init` ran out as the members came up. | Unchanged, since a second `init` would only lengthen its limit. At a load of 85, five members are made in 4 to 6 s. |
 
 `.ci/run` ends with the names and messages of what failed.
 

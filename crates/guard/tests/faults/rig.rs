@@ -62,16 +62,7 @@ impl Rig {
 
     /// A new ledger of five members on loopback.
     pub async fn five_running() -> Self {
-        let mut rig = Self::with_ports([2400, 2410, 2420, 2430, 2440]);
-        rig.start_all();
-        // Five guards on a starved machine can need longer than `init` waits. An operator would then run it again.
-        until("the ledger is made", async || match tutti_guard::init(&rig.cluster).await {
-            Err(tutti_guard::Error::NotWorking(_)) => false,
-            made => made.map(|()| true).unwrap(),
-        })
-        .await;
-        add_queue(&rig.ledger()).await;
-        rig
+        Self::with_ports([2400, 2410, 2420, 2430, 2440]).found().await
     }
 
     /// Nothing runs yet.
