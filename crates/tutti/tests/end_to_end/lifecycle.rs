@@ -65,6 +65,9 @@ async fn a_drained_worker_gives_up_its_slices() {
 async fn a_worker_that_does_not_answer_is_not_said_to_be_drained() {
     let cluster = Cluster::start(&format!("{TINY} --workers 2")).await;
     signal(cluster.pid("worker-0"), Signal::STOP);
+    // Its other threads go on until the one that got the signal has had a core.
+    let worker = procfs::process::Process::new(cluster.pid("worker-0") as i32).unwrap();
+    eventually("it has stopped", async || worker.stat().unwrap().state == 'T').await;
     let answer = cluster.request("coordinator-0", "POST", "/v1/workers/worker-0/drain").send().await.unwrap();
     signal(cluster.pid("worker-0"), Signal::CONT);
     // It is 404 if the leader has given up its link.
