@@ -82,7 +82,12 @@ impl Ledger {
         }
         watch.polled_at = Instant::now();
         watch.polls = watch.polls.saturating_add(1);
-        let seat = watch.seat.as_ref().map_or(Ok(Seat::Vacant { epoch: 0 }), |bytes| decode(SEAT, bytes))?;
+        let seat = watch.seat.as_ref().map_or(Ok(Seat::Vacant { epoch: 0 }), |bytes| decode(SEAT, bytes));
+        if seat.is_err() {
+            // A bit that flips in a bid, on its way to the store, spoils every copy.
+            self.store.correct(SEAT).await?;
+        }
+        let seat = seat?;
         let beat = watch.beat.as_ref().and_then(|bytes| decode::<Beat>(BEAT, bytes).ok());
         let leader_workers = beat.map_or(0, |beat| beat.workers);
         let mut is_unfit = || matches!(&seat, Seat::Held(leader) if should_replace(leader, leader_workers));

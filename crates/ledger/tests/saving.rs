@@ -4,10 +4,12 @@ mod common;
 
 use std::ops::Range;
 use std::sync::{Arc, Mutex};
+use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
 use common::*;
+use tokio::time::timeout;
 use tutti_ledger::store::{Key, MemoryStore, Store, StoreError, Transaction};
 use tutti_ledger::{Accepted, Error, Ledger, Options, Term};
 
@@ -111,4 +113,22 @@ async fn a_late_copy_of_a_chunk_that_is_damaged_spoils_no_saved_body() {
     flip_in_value(&mut late.puts[0]);
     store.store.commit(late).await.unwrap();
     assert_eq!(ledger.body(QUEUE, 3).await, Ok(Some(new.body)));
+}
+
+async fn elects_a_successor(ledger: &Ledger) -> bool {
+    timeout(Duration::from_secs(600), ledger.campaign("b", "")).await.is_ok()
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_bid_that_is_damaged_as_it_waits_is_not_saved() {
+    let (ledger, _term, _) = with_flip_due("seat", flip_in_value).await;
+    assert!(elects_a_successor(&ledger).await);
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "known issue: nobody is elected")]
+async fn a_seat_that_has_lost_its_value_on_its_way_does_not_stop_elections() {
+    let (ledger, _term, store) = with_flip_due("nothing", flip_in_value).await;
+    store.store.apply(Transaction::default().put("seat", Bytes::new()));
+    assert!(elects_a_successor(&ledger).await, "known issue: nobody is elected");
 }

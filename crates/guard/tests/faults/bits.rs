@@ -5,15 +5,15 @@ use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 use tutti_ledger::credentials::Identity;
-use tutti_ledger::etcd::messages::{MemberList, MoveLeader, Operation, Put, Status, Txn};
+use tutti_ledger::etcd::messages::{Compare, MemberList, MoveLeader, Operation, Put, Status, Txn};
 use tutti_ledger::etcd::{Client, barrier, with_checksum};
 use tutti_ledger::store::{EtcdStore, Store, Transaction, only};
 
 use crate::disks::{assert_saved, save};
 use crate::load::Load;
-use crate::rig::{Rig, answer, signal, until};
+use crate::rig::{PATIENCE, Rig, answer, signal, until};
 use crate::snapshots::pause_with_descendants;
 
 /// An entry of the tests' own, beside the ledger's.
@@ -437,4 +437,26 @@ async fn a_ledger_from_before_queues_is_refused_and_not_taken_for_a_damaged_one(
     rig.start(0);
     until("the guard refuses it", async || fs::read_to_string(rig.log(0)).unwrap().contains("OlderFormat")).await;
     assert!(fs::read(database(&rig, 0)).unwrap() == before);
+}
+
+/// The bad bit is sent to etcd, as it would be in a bid or a resignation.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_seat_that_is_damaged_on_its_way_does_not_stop_elections() {
+    let rig = Rig::running().await;
+    let (ledger, store, etcd) = (rig.ledger(), store(&rig), rig.etcd(0));
+    let epoch = ledger.campaign("a", "").await.epoch();
+    until("the seat is damaged", async || {
+        let Ok(found) = store.read(only("seat"), 2).await else { return false };
+        if !found[0].1.is_empty() {
+            let mut seat = with_checksum("seat", &found[0].1).to_vec();
+            let compare = vec![Compare::equal("seat".into(), Some(seat.clone().into()))];
+            seat[1] ^= 1;
+            let success = vec![Operation::put("seat".into(), seat.into())];
+            etcd.call(Txn { compare, success, ..Txn::default() }, PATIENCE).await.ok();
+        }
+        found[0].1.is_empty()
+    })
+    .await;
+    let successor = timeout(PATIENCE, ledger.campaign("b", "")).await.expect("nobody is elected");
+    assert!(successor.epoch() > epoch);
 }

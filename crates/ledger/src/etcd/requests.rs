@@ -4,7 +4,7 @@ use std::ops::Range;
 use std::slice;
 
 use super::bounds::bounds;
-use super::messages::{self, Compare, Operation, Txn};
+use super::messages::{self, Compare, KeyValue, Operation, Txn};
 use super::{barrier, with_checksum};
 use crate::store::{Key, Transaction, only};
 
@@ -34,6 +34,13 @@ pub fn to_commit(Transaction { checks, deletes, puts, .. }: &Transaction) -> Txn
     let mut failure = vec![bounds(&[&checked[..], deletes].concat(), &[], &[])];
     failure.extend(checked.iter().map(|keys| Operation::range(range(keys, 1, false))));
     Txn { compare: compare.collect(), success, failure }
+}
+
+/// The request that undoes the one bad bit in the value of `key`, unless that has changed since it was `found`.
+pub fn to_correct(key: &str, found: &KeyValue) -> Option<Txn> {
+    let write = Transaction::default().put(key, found.corrected()?.value_without_checksum());
+    let is_unchanged = Compare::equal(key.into(), Some(found.value.clone()));
+    Some(Txn { compare: vec![is_unchanged; 2], ..to_commit(&write) })
 }
 
 /// What to send if `txn` puts nothing, and is refused for lack of space all the same. Late releases of etcd 3.5 count the

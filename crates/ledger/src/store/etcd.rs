@@ -10,6 +10,7 @@ use std::time::Duration;
 use async_trait::async_trait;
 use bytes::Bytes;
 use futures::StreamExt;
+use futures::future::try_join_all;
 use futures::stream::FuturesUnordered;
 use prost::Message;
 use tokio::sync::watch;
@@ -19,7 +20,7 @@ use super::pacing::Pacing;
 use super::{Key, Store, StoreError, Transaction, only};
 use crate::credentials::{self, Identity};
 use crate::etcd::messages::{self, Call, Header, KeyValue, MemberList, Status, Txn, TxnAnswer};
-use crate::etcd::requests::{range, to_commit, to_read, without_bounds};
+use crate::etcd::requests::{range, to_commit, to_correct, to_read, without_bounds};
 use crate::etcd::{Address, CallError, Client, barrier};
 
 const CALL_TIME_MAX: Duration = Duration::from_secs(10);
@@ -247,6 +248,14 @@ impl EtcdStore {
         }
     }
 
+    async fn ask_replica(&self, replica: usize, keys: Range<Key>, limit: usize) -> Result<TxnAnswer, StoreError> {
+        let member = &self.bulk.clients[replica];
+        let unavailable = |error: CallError| StoreError::Unavailable(format!("member {replica}: {}", error.message()));
+        // Once the member has applied the barrier, its own copy is current.
+        member.call(barrier(), BARRIER_TIME_MAX).await.map_err(unavailable)?;
+        Ok(member.call(range(&keys, limit, true), CALL_TIME_MAX).await.map_err(unavailable)?.into())
+    }
+
     fn is_vouched_for(&self, header: &Header) -> bool {
         let terms = self.vouched_for.lock().expect("no holder of the lock panics");
         self.replicas() == 1 || terms.get(&header.member_id) == Some(&header.raft_term)
@@ -336,11 +345,19 @@ impl Store for EtcdStore {
         keys: Range<Key>,
         limit: usize,
     ) -> Result<Vec<(Key, Bytes)>, StoreError> {
-        let member = &self.bulk.clients[replica];
-        let unavailable = |error: CallError| StoreError::Unavailable(format!("member {replica}: {}", error.message()));
-        // Once the member has applied the barrier, its own copy is current.
-        member.call(barrier(), BARRIER_TIME_MAX).await.map_err(unavailable)?;
-        Ok(entries(&member.call(range(&keys, limit, true), CALL_TIME_MAX).await.map_err(unavailable)?.into()))
+        Ok(entries(&self.ask_replica(replica, keys, limit).await?))
+    }
+
+    async fn correct(&self, key: &str) -> Result<(), StoreError> {
+        let copies = try_join_all((0..self.replicas()).map(|replica| self.ask_replica(replica, only(key), 1))).await?;
+        let copies = Vec::from_iter(copies.iter().flat_map(stored));
+        // If a member has another value, the rest may have skipped its writes, and must not come to look sound.
+        let is_shared = copies.len() == self.replicas() && copies.iter().all(|copy| copy.value == copies[0].value);
+        if is_shared && let Some(txn) = to_correct(key, copies[0]) {
+            self.send_through_log(&self.small, txn).await?;
+            tracing::warn!(key, "a value was damaged as it was saved, and is corrected; test its writer's memory");
+        }
+        Ok(())
     }
 
     fn free_bytes(&self) -> u64 {

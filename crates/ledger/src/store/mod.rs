@@ -17,6 +17,7 @@ pub use etcd::EtcdStore;
 pub use memory::MemoryStore;
 
 use crate::Digest;
+use crate::schema::SEAT;
 
 /// Keys are text, and sort bytewise.
 pub type Key = String;
@@ -51,6 +52,11 @@ pub trait Store: Send + Sync + 'static {
         self.read(keys, limit).await
     }
 
+    /// Undoes one bad bit that every replica has in this key's value, if the engine can tell which it is.
+    async fn correct(&self, _key: &str) -> Result<(), StoreError> {
+        Ok(())
+    }
+
     /// An estimate of how much more can be stored, made without waiting. Batches are refused by it, and nothing else.
     fn free_bytes(&self) -> u64 {
         u64::MAX
@@ -74,7 +80,7 @@ pub struct Transaction {
     pub deletes: Vec<Range<Key>>,
     /// Values to write, each under a different key.
     pub puts: Vec<(Key, Bytes)>,
-    /// Covers the checks, the ranges and the keys to write, once the transaction is [sealed](Transaction::sealed).
+    /// Covers the checks, the ranges, the keys to write and any new seat, once the transaction is [sealed](Transaction::sealed).
     pub checksum: Option<Digest>,
 }
 
@@ -112,7 +118,9 @@ impl Transaction {
     }
 
     fn checksum_now(&self) -> Digest {
-        crate::checksum(&(&self.checks, &self.deletes, Vec::from_iter(self.puts.iter().map(|(key, _)| key))))
+        // A term can mend its other values afterwards, but only while it has its seat.
+        let puts = self.puts.iter().map(|(key, value)| (key, (key == SEAT).then_some(value)));
+        crate::checksum(&(&self.checks, &self.deletes, Vec::from_iter(puts)))
     }
 }
 
