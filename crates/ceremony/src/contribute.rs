@@ -23,7 +23,7 @@ use crate::ceremony::CONTRIBUTIONS_MAX;
 use crate::check::check;
 use crate::jobs::Step;
 use crate::table::{File, Index, Table};
-use crate::{Ceremony, Chain, Curve, Error, Hash, Name, Runner, Secrets, Store};
+use crate::{Ceremony, Chain, Curve, Error, Hash, Header, Name, Runner, Secrets, Store};
 
 const RECORD: &str = "record";
 
@@ -45,7 +45,7 @@ impl<C: Curve> Ceremony<C> {
         work: &Store,
         runner: &Runner,
     ) -> Result<Ceremony<C>, Error> {
-        let work = self.folder_for(name, work);
+        let work = self.own_folder(name, work);
         if work.has(RECORD)? {
             return Err(Error::Unfinished(work.to_string()));
         }
@@ -53,23 +53,43 @@ impl<C: Curve> Ceremony<C> {
     }
 
     /// Checks and saves the contribution that an interrupted [`Ceremony::contribute`] left in `work`.
+    /// If this ceremony has that contribution already, nothing is saved, and the result ends with it.
     ///
     /// This draws no secrets, so whoever wrote that folder has chosen them. Call it only if the contributor asks.
     ///
     /// # Panics
     /// If the runner has a part.
     pub fn resume(&self, name: Name, upload: Option<Store>, work: &Store, runner: &Runner) -> Result<Self, Error> {
-        self.check_and_save(|| Ok(()), upload, &self.folder_for(name, work), runner)
+        if let Some((_, chain)) = self.added_from(name, work) {
+            return Ok(Ceremony { store: self.store.clone(), chain });
+        }
+        self.check_and_save(|| Ok(()), upload, &folder_for(self.chain.state(), name, work), runner)
     }
 
-    /// Deletes what a saved contribution on top of this ceremony has left in `work`. Until then it can be resumed. Only
+    /// Deletes what a saved contribution to this ceremony has left in `work`. Until then it can be resumed. Only
     /// that can tell a contributor her fingerprint again, since others may have written the record in her upload.
     pub fn discard_work(&self, name: Name, work: &Store) {
-        self.folder_for(name, work).discard();
+        self.own_folder(name, work).discard();
     }
 
-    fn folder_for(&self, name: Name, work: &Store) -> Store {
-        work.within(format_args!("contribute-{:.32}-{}", self.chain.state(), hex::encode(name.0)))
+    /// The folder of a run whose contribution is in the chain already, or else that of the next contribution.
+    fn own_folder(&self, name: Name, work: &Store) -> Store {
+        self.added_from(name, work).map_or_else(|| folder_for(self.chain.state(), name, work), |(folder, _)| folder)
+    }
+
+    /// Finds a record of the chain that is still in `work`, and gives its folder there, and the chain up to it.
+    fn added_from(&self, name: Name, work: &Store) -> Option<(Store, Chain<C>)> {
+        let mut state = Chain::<C>::new(*self.chain.header()).state();
+        for (number, (added, record)) in (1..).zip(self.chain.contributions().iter().zip(self.chain.entries().skip(1)))
+        {
+            let folder = folder_for(state, name, work);
+            if added.name == name && folder.read(RECORD, record.len()).is_ok_and(|own| own == record) {
+                let bytes = &self.chain.as_bytes()[..Header::BYTES + number * record.len()];
+                return Some((folder, Chain::from_bytes(bytes).expect("a valid chain begins with a valid chain")));
+            }
+            state = added.fingerprint;
+        }
+        None
     }
 
     /// Has `compute` leave a table and its record in `work`, and lets both out if the table passes its check.
@@ -175,6 +195,11 @@ impl<C: Curve> Ceremony<C> {
         };
         publish_index(&index, folder)
     }
+}
+
+/// Where a contribution on top of the chain with this hash is made.
+fn folder_for(state: Hash, name: Name, work: &Store) -> Store {
+    work.within(format_args!("contribute-{state:.32}-{}", hex::encode(name.0)))
 }
 
 /// Writes a file of the new table, and returns the hashes of its strips.

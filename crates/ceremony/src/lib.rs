@@ -46,6 +46,7 @@
 //! let work = Store::open(work_folder)?;
 //! let runner = Runner { threads: NonZeroUsize::MIN, part: None, progress: &() };
 //! let ceremony = ceremony.contribute("Ada".parse()?, Secrets::random, None, &work, &runner)?;
+//! ceremony.discard_work("Ada".parse()?, &work);
 //! ceremony.check(&work, &runner)?;
 //! assert_eq!(ceremony.chain().contributions().len(), 1);
 //! # Ok::<(), Box<dyn std::error::Error>>(())

@@ -226,7 +226,7 @@ impl Contribute {
 
         let number = next.chain().contributions().len();
         println!("Contribution {number} by {} has passed its check, and its secrets are wiped.", self.name);
-        if let Some(upload) = self.out {
+        if let Some(upload) = self.out.filter(|_| number > ceremony.chain().contributions().len()) {
             println!("It counts once the organiser has run: tutti ceremony accept CEREMONY {upload}");
         }
         println!("Publish this where people know that it is you:\n\n  fingerprint {}", next.chain().state());

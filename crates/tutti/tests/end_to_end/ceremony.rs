@@ -169,6 +169,27 @@ fn a_contributor_whose_run_ends_after_her_upload_still_gets_her_fingerprint() {
 }
 
 #[test]
+fn a_contributor_gets_her_fingerprint_even_if_the_ceremony_has_her_contribution_already() {
+    let dir = Folder::new();
+    let run = |args: &str| tutti(dir.path(), &format!("ceremony {args}"));
+    succeeds(&mut run("new c --curve bn254 --slices 2 --rows-log2 4"));
+    for (name, out, meanwhile) in
+        [("Ada", "", "contribute c --name Ben --allow-swap"), ("Cleo", "--out upload", "accept c upload")]
+    {
+        let contribute = |flag: &str| run(&format!("contribute c --name {name} {out} --work work --allow-swap {flag}"));
+        let full_disk = std::fs::File::options().write(true).open("/dev/full").unwrap();
+        fails_saying(contribute("").stdout(full_disk), "failed printing");
+        succeeds(&mut run(meanwhile));
+        let listing = succeeds(&mut run("show c"));
+
+        fails_saying(&mut contribute(""), "give --resume");
+        assert!(listing.contains(&format!("{}  {name}", fingerprint(&mut contribute("--resume")))));
+        assert_eq!(files_in(&dir.path().join("work"), ""), 0);
+        assert!(succeeds(&mut run("check c")).starts_with(&listing));
+    }
+}
+
+#[test]
 fn setup_picks_a_shape_that_the_table_serves() {
     let dir = Folder::new();
     let run = |args: &str| tutti(dir.path(), args);
