@@ -146,8 +146,9 @@ impl KeySets {
     /// Unlike a change of keys, this lets a name stand for other keys than it once did: a queue's folder in the key store
     /// has the queue's name, whatever keys it holds now.
     pub(crate) fn resumed_with(mut self, keys: KeySetRecord, next_id: BatchId) -> Result<Self, String> {
-        let current = &self[self.current];
-        if current.manifest == keys.manifest && current.name == keys.name {
+        let replaces_alternate = self.alternate.is_some_and(|alternate| self[alternate.id()].name == keys.name);
+        if self[self.current].manifest == keys.manifest && !replaces_alternate {
+            self.all[self.current as usize].name = keys.name;
             return Ok(self); // To retire the alternate would let its chain's last proof be pruned.
         }
         self.retire_alternate();

@@ -107,6 +107,22 @@ async fn a_queue_follows_its_keys_into_the_folder_of_its_name_or_asks() {
 }
 
 #[tokio::test]
+async fn a_queue_whose_current_keys_have_moved_keeps_its_previous_ones() {
+    let cluster = Cluster::start(&format!("{TINY} --workers 1")).await;
+    let keys = cluster.dir().join("keys");
+    fill(&cluster, "v1", 9);
+    fill(&cluster, "v2", 7);
+    succeeds(&mut cluster.tutti("queue add inkwell --background --force --keys-folder v1"));
+    change_keys(&cluster, "inkwell", &["add v2", "switch v2"]);
+    cluster.client.remove_queue("inkwell").await.unwrap();
+
+    std::fs::rename(keys.join("v2"), keys.join("inkwell")).unwrap();
+    add(&cluster, "inkwell").await;
+    let listing = succeeds_once_answered(&mut cluster.tutti("keys list --queue inkwell"));
+    assert!(listing.contains("v1       previous") && listing.contains("inkwell  current"), "{listing}");
+}
+
+#[tokio::test]
 async fn a_queue_does_not_come_back_with_keys_that_have_left_their_folder() {
     let cluster = Cluster::start(&format!("{TINY} --workers 1")).await;
     fill(&cluster, "v1", 9);
