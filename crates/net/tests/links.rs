@@ -202,6 +202,20 @@ fn a_rotation_does_not_begin_in_a_machines_copy_of_the_credentials() {
 }
 
 #[test]
+fn a_rotation_does_not_begin_on_a_machine_with_both_roles() {
+    let cluster = Cluster::new();
+    let dir = cluster.0.path();
+    std::fs::remove_dir_all(dir.join("authority")).unwrap();
+    std::fs::write(dir.join("worker/own.pem"), "").unwrap();
+    assert!(rotation::begin(dir, 30).unwrap_err().to_string().contains("the whole folder"));
+    assert!(!dir.join("authority").exists());
+
+    // A rotation is also the way to replace an `authority/` that was lost.
+    std::fs::remove_file(dir.join("worker/own.pem")).unwrap();
+    rotation::begin(dir, 30).unwrap();
+}
+
+#[test]
 fn a_rotation_does_not_go_on_in_a_machines_copy_of_the_credentials() {
     for lacking in [["authority", "worker"].as_slice(), &["authority"]] {
         let cluster = Cluster::new();

@@ -36,11 +36,15 @@ pub fn begin(dir: &Path, days: u16) -> Result<(), Error> {
 fn check_is_whole(dir: &Path) -> Result<(), Error> {
     match Authority::Nodes.trust_files().iter().find(|file| !dir.join(file).exists()) {
         Some(missing) => Err(not_whole(dir, missing)),
+        // A machine with both roles has both of those files.
+        None if dir.join(workers::OWN_FILE).exists() && !dir.join("authority").exists() => {
+            Err(not_whole(dir, &format!("authority/, but a worker's {}", workers::OWN_FILE)))
+        }
         None => Ok(()),
     }
 }
 
-/// A machine with both roles has both of those files. But it lacks the new authorities' keys, and so cannot switch.
+/// A copy that lacks the new authorities' keys cannot have switched.
 fn check_has_switched(dir: &Path) -> Result<(), Error> {
     let trusted = Authority::Nodes.trusted(dir)?;
     let is_old = |shown: &Certificate| trusted.iter().rev().skip(1).any(|old| old.expires == shown.expires);

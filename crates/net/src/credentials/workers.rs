@@ -14,7 +14,7 @@ use crate::tls::{self, Identity};
 
 const AUTHORITIES_FILE: &str = "worker/ca.pem";
 /// On a worker's machine: its copy of `workers/NAME.pem`.
-const OWN_FILE: &str = "worker/own.pem";
+pub(super) const OWN_FILE: &str = "worker/own.pem";
 
 /// Writes `workers/NAME.pem` for each of `names`, unless the present authority has signed the one that is there.
 /// Returns how many it wrote.
