@@ -225,6 +225,7 @@ Each has a page that says how it showed, its cause, the fix, the test and the co
 - [`keys remove` succeeded with a mistyped name, and removed nothing](bug-mistyped-keys-were-removed.md)
 - [A queue came back with keys that had left their folder](bug-queue-came-back-with-keys-that-had-moved.md)
 - [After a restore, a rival whose proof was published read as plainly failed](bug-rival-after-a-restore.md)
+- [An upload of no stated length was overtaken at its own coordinator](bug-chunked-upload-was-overtaken.md)
 
 ### Who gets in, and what they can do
 
@@ -327,6 +328,7 @@ Each has a page that says how it showed, its cause, the fix, the test and the co
 - [`rotate finish` in a machine's copy of the credentials cut that machine off](bug-rotation-finished-in-a-machines-copy.md)
 - [After a restore, the sequencer took its own chain for another rollup's](bug-sequencer-disowned-a-restored-chain.md)
 - [`tutti up` waited for ever after the list of tokens was begun again](bug-up-waited-with-an-unlisted-token.md)
+- [One bad bit in a bid stopped elections and backups for good](bug-bad-bit-in-a-bid.md)
 
 ### Other broken promises
 
@@ -364,6 +366,7 @@ Each has a page that says how it showed, its cause, the fix, the test and the co
 - [The status said `admitting` with fewer workers alive than needed](bug-status-admitted-with-too-few-workers.md)
 - [With no queue, `tutti up` started revoked workers again](bug-up-with-no-queue-started-revoked-workers.md)
 - [Harmless uses of the standard output were refused, and one lost its summary](bug-harmless-outputs-were-refused.md)
+- [A long try that was over let hung workers count for admission](bug-long-try-excused-a-later-hang.md)
 
 ### The tests
 
