@@ -145,6 +145,7 @@ Each has a page that says how it showed, its cause, the fix, the test and the co
 - [`circom pack --left-over` rounded a step's large integer](bug-left-over-integer-was-rounded.md)
 - [`tutti queue set` pruned a queue's proofs by the coordinators' setting](bug-settings-pruned-another-queue.md)
 - [A contributor who was killed just after her upload never got her fingerprint](bug-contributor-lost-her-fingerprint.md)
+- [A queue whose current keys had moved came back without its previous set](bug-moved-keys-retired-the-previous-set.md)
 
 ### Forgeries
 
@@ -226,6 +227,7 @@ Each has a page that says how it showed, its cause, the fix, the test and the co
 - [A queue came back with keys that had left their folder](bug-queue-came-back-with-keys-that-had-moved.md)
 - [After a restore, a rival whose proof was published read as plainly failed](bug-rival-after-a-restore.md)
 - [An upload of no stated length was overtaken at its own coordinator](bug-chunked-upload-was-overtaken.md)
+- [A contributor's rerun made a second contribution, and never told her the first's fingerprint](bug-rerun-contributed-twice.md)
 
 ### Who gets in, and what they can do
 
@@ -329,6 +331,7 @@ Each has a page that says how it showed, its cause, the fix, the test and the co
 - [After a restore, the sequencer took its own chain for another rollup's](bug-sequencer-disowned-a-restored-chain.md)
 - [`tutti up` waited for ever after the list of tokens was begun again](bug-up-waited-with-an-unlisted-token.md)
 - [One bad bit in a bid stopped elections and backups for good](bug-bad-bit-in-a-bid.md)
+- [A rotation could be made in the copy of a machine with both roles](bug-rotation-began-on-a-machine-with-both-roles.md)
 
 ### Other broken promises
 
