@@ -146,6 +146,7 @@ Each has a page that says how it showed, its cause, the fix, the test and the co
 - [`tutti queue set` pruned a queue's proofs by the coordinators' setting](bug-settings-pruned-another-queue.md)
 - [A contributor who was killed just after her upload never got her fingerprint](bug-contributor-lost-her-fingerprint.md)
 - [A queue whose current keys had moved came back without its previous set](bug-moved-keys-retired-the-previous-set.md)
+- [What had gone to a redirected standard output was erased](bug-redirected-output-was-erased.md)
 
 ### Forgeries
 

@@ -30,7 +30,8 @@ pub fn replace_private(path: &Path, bytes: &[u8]) -> Result<()> {
 fn replace_with_mode(path: &Path, bytes: &[u8], mode: u32) -> Result<()> {
     let replace = || {
         if is_stream(path) {
-            return tutti_net::private_file::create(path)?.write_all(bytes);
+            // It may be redirected to a file that has something already.
+            return tutti_net::private_file::open(path, File::options().append(true))?.write_all(bytes);
         }
         let path = path.canonicalize().unwrap_or_else(|_| path.into()); // A link stays a link.
         let mut file =

@@ -17,6 +17,12 @@ const CIRCOM_MAGICS: [&str; 5] = ["r1cs", "\0asm", "wtns", "ptau", "zkey"];
 /// Fails if writing `outputs` would replace another of them, any of `kept` or a file inside one, or a file that no
 /// command's output may replace. Call it before anything is changed.
 pub fn check(outputs: &[PathBuf], kept: &[PathBuf]) -> Result<()> {
+    let (printed, named): (Vec<_>, Vec<_>) = outputs.iter().partition(|path| pipes::is_standard_output(path));
+    if !printed.is_empty()
+        && let Some(file) = named.into_iter().find(|path| pipes::receives_standard_output(path))
+    {
+        bail!("the standard output goes to {} too, so nothing was changed; name another file", file.display());
+    }
     let outputs = Vec::from_iter(outputs.iter().filter(|path| *path != Path::new("-") && !files::is_stream(path)));
     for (index, output) in outputs.iter().enumerate() {
         let (place, name) = (place_of(output), output.display());

@@ -38,14 +38,19 @@ pub fn writer(path: &Path) -> Result<Option<Box<dyn Write>>> {
 
 /// Whether `path` is `-`, or leads to the standard output by any name, such as `/dev/fd/1`.
 pub fn is_standard_output(path: &Path) -> bool {
-    let is_same_stream = || -> io::Result<bool> {
+    path == Path::new("-")
+        || path == Path::new("/dev/stdout")
+        || ((files::is_stream(path) || path.is_symlink()) && receives_standard_output(path))
+}
+
+/// Whether what is printed goes to `path`, which may be an ordinary file.
+pub fn receives_standard_output(path: &Path) -> bool {
+    let is_same = || -> io::Result<bool> {
         let (named, ours) = (path.metadata()?, File::from(io::stdout().as_fd().try_clone_to_owned()?).metadata()?);
         // Two outputs may each go to /dev/null.
         Ok((named.dev(), named.ino()) == (ours.dev(), ours.ino()) && !named.file_type().is_char_device())
     };
-    path == Path::new("-")
-        || path == Path::new("/dev/stdout")
-        || ((files::is_stream(path) || path.is_symlink()) && is_same_stream().unwrap_or(false))
+    is_same().unwrap_or(false)
 }
 
 fn is_named_pipe(path: &Path) -> bool {

@@ -207,6 +207,21 @@ fn both_contracts_can_go_to_the_standard_output() {
 }
 
 #[test]
+fn a_redirected_standard_output_loses_nothing_that_was_written_to_it() {
+    let dir = folder_with_a_state();
+    let (run, file) = (|args: &str| tutti(dir.path(), args), dir.path().join("redirected"));
+    succeeds(&mut run("setup --curve bn254 --slices 1 --rows-log2 15 --insecure-test-keys"));
+    let both = "export-verifier --force --out /dev/stdout --settlement /dev/stdout";
+    succeeds(run(both).stdout(File::create(&file).unwrap()));
+    let piped = run(both).output().unwrap().stdout;
+    assert!(fs::read(&file).unwrap() == piped, "one contract has replaced the other");
+
+    let mut pack = run("payments pack --state state - --out - --left-over redirected");
+    pack.stdin(joined(dir.path(), &["p1", "p2"])).stdout(File::create(&file).unwrap());
+    fails_saying(&mut pack, "the standard output goes to redirected too");
+}
+
+#[test]
 fn a_file_named_as_the_standard_output_does_not_stop_a_packer() {
     let dir = folder_with_a_state();
     for name in ["multiply.r1cs", "multiply.wtns"] {

@@ -1,0 +1,14 @@
+# What had gone to a redirected standard output was erased
+
+**How it showed.** `export-verifier --out /dev/stdout --settlement /dev/stdout > FILE` succeeded, and `FILE` had only the verifier.
+`payments pack --out - --left-over FILE > FILE` succeeded, and `FILE` had only the payments that were left over.
+
+**Cause.** `/dev/stdout` was opened anew for each result, which truncates a file behind it. And outputs were compared only by their names.
+
+**Fix.** A result is appended to a stream. If one output is the standard output, no other may be the file that it goes to.
+
+**Test.** `a_redirected_standard_output_loses_nothing_that_was_written_to_it`, in `end_to_end/files.rs`.
+
+**Cost.** None.
+
+**Found by** a tester of the fix for harmless outputs that were refused.
