@@ -9,6 +9,8 @@ use anyhow::{Context, Result};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
+use crate::pipes;
+
 pub fn read(path: &Path) -> Result<Vec<u8>> {
     std::fs::read(path).with_context(|| format!("cannot read {}", path.display()))
 }
@@ -30,8 +32,7 @@ pub fn replace_private(path: &Path, bytes: &[u8]) -> Result<()> {
 fn replace_with_mode(path: &Path, bytes: &[u8], mode: u32) -> Result<()> {
     let replace = || {
         if is_stream(path) {
-            // It may be redirected to a file that has something already.
-            return tutti_net::private_file::open(path, File::options().append(true))?.write_all(bytes);
+            return append(path, bytes);
         }
         let path = path.canonicalize().unwrap_or_else(|_| path.into()); // A link stays a link.
         let mut file =
@@ -42,6 +43,15 @@ fn replace_with_mode(path: &Path, bytes: &[u8], mode: u32) -> Result<()> {
         File::open(folder_of(&path))?.sync_all()
     };
     replace().with_context(|| format!("cannot write {}", path.display()))
+}
+
+/// A stream may be redirected to a file, where the result must neither replace other output nor be written over.
+fn append(stream: &Path, bytes: &[u8]) -> std::io::Result<()> {
+    tutti_net::private_file::open(stream, File::options().append(true))?.write_all(bytes)?;
+    if pipes::receives_standard_output(stream) {
+        let _a_pipe_cannot_seek = rustix::fs::seek(std::io::stdout(), rustix::fs::SeekFrom::End(0));
+    }
+    Ok(())
 }
 
 /// Whether `path` names a pipe, a device or an open file. Those are written to, and never replaced.

@@ -2,6 +2,7 @@
 
 use std::fs::File;
 use std::io::Read;
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Result, bail, ensure};
@@ -17,13 +18,13 @@ const CIRCOM_MAGICS: [&str; 5] = ["r1cs", "\0asm", "wtns", "ptau", "zkey"];
 /// Fails if writing `outputs` would replace another of them, any of `kept` or a file inside one, or a file that no
 /// command's output may replace. Call it before anything is changed.
 pub fn check(outputs: &[PathBuf], kept: &[PathBuf]) -> Result<()> {
-    let (printed, named): (Vec<_>, Vec<_>) = outputs.iter().partition(|path| pipes::is_standard_output(path));
-    if !printed.is_empty()
-        && let Some(file) = named.into_iter().find(|path| pipes::receives_standard_output(path))
-    {
-        bail!("the standard output goes to {} too, so nothing was changed; name another file", file.display());
+    let (streams, outputs): (Vec<_>, Vec<_>) =
+        outputs.iter().partition(|path| pipes::is_standard_output(path) || files::is_stream(path));
+    for stream in streams {
+        if let Some(file) = outputs.iter().find(|file| goes_to(stream, file)) {
+            bail!("another output goes to {} too, so nothing was changed; name another file", file.display());
+        }
     }
-    let outputs = Vec::from_iter(outputs.iter().filter(|path| *path != Path::new("-") && !files::is_stream(path)));
     for (index, output) in outputs.iter().enumerate() {
         let (place, name) = (place_of(output), output.display());
         for other in kept.iter().chain(outputs[..index].iter().copied()) {
@@ -39,6 +40,15 @@ pub fn check(outputs: &[PathBuf], kept: &[PathBuf]) -> Result<()> {
         }
     }
     Ok(())
+}
+
+/// Whether a stream is redirected to this file.
+fn goes_to(stream: &Path, file: &Path) -> bool {
+    if pipes::is_standard_output(stream) {
+        return pipes::receives_standard_output(file);
+    }
+    let identity = |path: &Path| path.metadata().ok().map(|found| (found.dev(), found.ino()));
+    identity(file).is_some_and(|file| identity(stream) == Some(file))
 }
 
 /// Fails if a packer's batch would replace JSON, or share the standard output with what is left over.

@@ -215,10 +215,18 @@ fn a_redirected_standard_output_loses_nothing_that_was_written_to_it() {
     succeeds(run(both).stdout(File::create(&file).unwrap()));
     let piped = run(both).output().unwrap().stdout;
     assert!(fs::read(&file).unwrap() == piped, "one contract has replaced the other");
+    let mut shared = File::create(&file).unwrap();
+    succeeds(run(both).stdout(shared.try_clone().unwrap()));
+    std::io::Write::write_all(&mut shared, b"later output").unwrap();
+    assert!(fs::read(&file).unwrap().starts_with(&piped), "later output has spoilt a contract");
 
     let mut pack = run("payments pack --state state - --out - --left-over redirected");
     pack.stdin(joined(dir.path(), &["p1", "p2"])).stdout(File::create(&file).unwrap());
-    fails_saying(&mut pack, "the standard output goes to redirected too");
+    fails_saying(&mut pack, "another output goes to redirected too");
+    let mut pack = run("payments pack --state state - --out /dev/stderr --left-over redirected");
+    pack.stdin(joined(dir.path(), &["p1", "p2"])).stderr(File::create(&file).unwrap());
+    assert!(!pack.status().unwrap().success());
+    assert!(fs::read_to_string(&file).unwrap().contains("another output goes to redirected too"));
 }
 
 #[test]
