@@ -1,15 +1,14 @@
 //! Whole files in and out, with errors that name them.
 
 use std::fs::{File, Permissions};
-use std::io::Write;
-use std::os::unix::fs::PermissionsExt;
+use std::io::{self, Write};
+use std::os::fd::AsFd;
+use std::os::unix::fs::{FileTypeExt, MetadataExt, PermissionsExt};
 use std::path::Path;
 
 use anyhow::{Context, Result};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-
-use crate::pipes;
 
 pub fn read(path: &Path) -> Result<Vec<u8>> {
     std::fs::read(path).with_context(|| format!("cannot read {}", path.display()))
@@ -46,10 +45,10 @@ fn replace_with_mode(path: &Path, bytes: &[u8], mode: u32) -> Result<()> {
 }
 
 /// A stream may be redirected to a file, where the result must neither replace other output nor be written over.
-fn append(stream: &Path, bytes: &[u8]) -> std::io::Result<()> {
+fn append(stream: &Path, bytes: &[u8]) -> io::Result<()> {
     tutti_net::private_file::open(stream, File::options().append(true))?.write_all(bytes)?;
-    if pipes::receives_standard_output(stream) {
-        let _a_pipe_cannot_seek = rustix::fs::seek(std::io::stdout(), rustix::fs::SeekFrom::End(0));
+    if receives_standard_output(stream) {
+        let _a_pipe_cannot_seek = rustix::fs::seek(io::stdout(), rustix::fs::SeekFrom::End(0));
     }
     Ok(())
 }
@@ -58,6 +57,16 @@ fn append(stream: &Path, bytes: &[u8]) -> std::io::Result<()> {
 pub fn is_stream(path: &Path) -> bool {
     ["/dev/stdout", "/dev/stderr", "/dev/fd"].iter().any(|name| path.starts_with(name))
         || path.metadata().is_ok_and(|found| !found.is_file())
+}
+
+/// Whether what is printed goes to `path`, which may be an ordinary file.
+pub fn receives_standard_output(path: &Path) -> bool {
+    let is_same = || -> io::Result<bool> {
+        let (named, ours) = (path.metadata()?, File::from(io::stdout().as_fd().try_clone_to_owned()?).metadata()?);
+        // Two outputs may each go to /dev/null.
+        Ok((named.dev(), named.ino()) == (ours.dev(), ours.ino()) && !named.file_type().is_char_device())
+    };
+    is_same().unwrap_or(false)
 }
 
 pub fn folder_of(path: &Path) -> &Path {

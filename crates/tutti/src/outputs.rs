@@ -45,7 +45,7 @@ pub fn check(outputs: &[PathBuf], kept: &[PathBuf]) -> Result<()> {
 /// Whether a stream is redirected to this file.
 fn goes_to(stream: &Path, file: &Path) -> bool {
     if pipes::is_standard_output(stream) {
-        return pipes::receives_standard_output(file);
+        return files::receives_standard_output(file);
     }
     let identity = |path: &Path| path.metadata().ok().map(|found| (found.dev(), found.ino()));
     identity(file).is_some_and(|file| identity(stream) == Some(file))

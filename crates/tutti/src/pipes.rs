@@ -3,7 +3,7 @@
 use std::fs::File;
 use std::io::{self, Read, Write};
 use std::os::fd::AsFd;
-use std::os::unix::fs::{FileTypeExt, MetadataExt};
+use std::os::unix::fs::FileTypeExt;
 use std::path::Path;
 
 use anyhow::{Context, Result};
@@ -40,17 +40,7 @@ pub fn writer(path: &Path) -> Result<Option<Box<dyn Write>>> {
 pub fn is_standard_output(path: &Path) -> bool {
     path == Path::new("-")
         || path == Path::new("/dev/stdout")
-        || ((files::is_stream(path) || path.is_symlink()) && receives_standard_output(path))
-}
-
-/// Whether what is printed goes to `path`, which may be an ordinary file.
-pub fn receives_standard_output(path: &Path) -> bool {
-    let is_same = || -> io::Result<bool> {
-        let (named, ours) = (path.metadata()?, File::from(io::stdout().as_fd().try_clone_to_owned()?).metadata()?);
-        // Two outputs may each go to /dev/null.
-        Ok((named.dev(), named.ino()) == (ours.dev(), ours.ino()) && !named.file_type().is_char_device())
-    };
-    is_same().unwrap_or(false)
+        || ((files::is_stream(path) || path.is_symlink()) && files::receives_standard_output(path))
 }
 
 fn is_named_pipe(path: &Path) -> bool {
