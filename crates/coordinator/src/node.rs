@@ -8,7 +8,7 @@ use parking_lot::Mutex;
 use tokio::sync::watch;
 use tracing::{info, warn};
 use tutti_guard::MemberStatus;
-use tutti_ledger::{CoordinatorRecord, LeaderRecord, Ledger, QueueRecord};
+use tutti_ledger::{CoordinatorRecord, LeaderRecord, Ledger, QueueRecord, Term};
 use tutti_net::Connector;
 use tutti_net::credentials::Tokens;
 use tutti_protocol::LedgerIdentity;
@@ -146,6 +146,9 @@ impl Node {
                     continue;
                 }
             };
+            if let Err(error) = self.repeat_lost_revocations(&term).await {
+                warn!("cannot repeat the revocations that a restore has lost: {error}");
+            }
             info!(epoch = leader.term.epoch(), "leading");
             self.metrics.terms.inc();
             self.leadership.send_replace(Some(leader.clone()));
@@ -161,6 +164,20 @@ impl Node {
 
     pub async fn read_revocations(&self) -> Result<(), tutti_ledger::Error> {
         self.credentials.add_revoked(self.ledger.revoked().await?);
+        Ok(())
+    }
+
+    /// A coordinator that runs through a restore remembers the names that were revoked after the backup. Its status
+    /// lists them, so they must outlast its next restart.
+    async fn repeat_lost_revocations(&self, term: &Term) -> Result<(), tutti_ledger::Error> {
+        let remembered = self.credentials.revoked().borrow().clone();
+        if remembered.is_empty() {
+            return Ok(());
+        }
+        for worker in remembered.difference(&self.ledger.revoked().await?) {
+            term.revoke(worker).await?;
+            warn!(worker, "revoked again, since the restored ledger lacked it");
+        }
         Ok(())
     }
 

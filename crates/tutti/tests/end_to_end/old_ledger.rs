@@ -156,6 +156,36 @@ async fn coordinators_remember_a_revocation_across_their_own_crash() {
 }
 
 #[tokio::test]
+async fn a_revocation_that_is_listed_after_a_restore_outlasts_the_coordinators() {
+    let mut cluster = Cluster::start(&format!("{TINY} --coordinators 3 {ALWAYS_ADMIT}")).await;
+    cluster.prove(1).await;
+    succeeds(&mut cluster.ledger("backup --out backup"));
+    cluster.client.revoke("worker-0").await.unwrap();
+    cluster.end("worker-0", Signal::KILL).await;
+    // Whichever coordinator leads after the restore must have heard of it.
+    let coordinators = cluster.names("coordinator");
+    for coordinator in &coordinators {
+        cluster.end(coordinator, Signal::KILL).await;
+    }
+    cluster.restart(&coordinators[0], &[]);
+    let revoked = async |cluster: &Cluster| cluster.client.status().await.unwrap().credentials.unwrap().revoked;
+    assert_eq!(revoked(&cluster).await, ["worker-0"]);
+
+    for member in MEMBERS {
+        cluster.end(member, Signal::KILL).await;
+        cluster.wipe(member);
+    }
+    MEMBERS.iter().for_each(|member| cluster.restart(member, &[]));
+    succeeds(&mut cluster.ledger("restore --from backup --last-id 1"));
+    assert_eq!(cluster.prove(2).await.batch_id, 2);
+    assert_eq!(revoked(&cluster).await, ["worker-0"]);
+
+    cluster.end(&coordinators[0], Signal::KILL).await;
+    cluster.restart(&coordinators[1], &[]);
+    assert_eq!(revoked(&cluster).await, ["worker-0"]);
+}
+
+#[tokio::test]
 async fn workers_halt_a_replicated_ledger_that_has_gone_back_with_all_its_coordinators() {
     let mut cluster = cluster_with_old_copies("").await;
     let batch = cluster.prove(2).await;
