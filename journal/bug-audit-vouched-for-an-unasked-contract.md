@@ -6,7 +6,7 @@
 
 **Fix.** A contract with no endpoint is refused, now [by the settings](bug-settings-skipped-the-rules-between-flags.md).
 
-**Test.** The audits in the first test of `end_to_end/ceremony.rs`.
+**Test.** The audits in `a_ceremony_on_bn254_gives_keys_that_pass_their_audit_and_prove_payments`, in `end_to_end/ceremony.rs`.
 
 **Cost.** None.
 

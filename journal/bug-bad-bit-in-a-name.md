@@ -27,7 +27,7 @@ checksum that covers the key, which mends one member of three. But:
 
 ## Test
 
-`crates/ledger/tests/names.rs`, and the unit tests of `crates/ledger/src/store/etcd.rs`. `harness/bad_bits.py` now flips bits in keys too,
+`no_body_is_swept_while_a_record_is_missing` and the others in `crates/ledger/tests/names.rs`, and the unit tests of `crates/ledger/src/store/etcd.rs`. `harness/bad_bits.py` now flips bits in keys too,
 as `harness/bits.py` does.
 
 ## Cost

@@ -15,7 +15,8 @@ were removed with it. [The branches that remain](../docs/ceremony.md#constant-ti
 
 ## Test
 
-`crates/tutti/tests/end_to_end/constant_time/` runs the program that ships under valgrind, with the secrets marked as undefined.
+`no_branch_or_address_depends_on_a_contributors_secrets_on_bn254`, with its twin for the other curve in
+`crates/tutti/tests/end_to_end/constant_time/`, runs the program that ships under valgrind, with the secrets marked as undefined.
 At first it ran only what `cargo test` builds, in which the tests' dependencies turn on more features of the arithmetic. Now it runs both.
 Valgrind has no AVX-512, so `crates/kernels/tests/same_steps.rs` compares those kernels' steps for two sets of secrets. That
 checks nothing on a processor without them, and neither test has run on Arm.

@@ -16,7 +16,7 @@ The leader counts how often a worker abandons each run, and quarantines and name
 
 ## Test
 
-`crates/scheduler/tests/flapping.rs` has a test for each of the four ways.
+`crates/scheduler/tests/flapping.rs` has a test for each of the four ways, such as `inventories_on_one_link_stop_nothing`.
 
 ## Cost
 

@@ -12,7 +12,7 @@ its last write may have come back old. If only the failing member has that write
 A failed round counts against all who started in it. Five members then took their turns in a fixed order, and for some pairs that cannot start, each round
 had one of the two. So a failure counts four times against a member whose own etcd has ended or could not be started.
 
-A database that reading proves damaged was already passed over.
+A database that reading proves damaged was already passed over: `after_a_stop_of_all_a_damaged_disk_is_not_started`.
 
 **Test.** `disks::a_member_that_cannot_start_is_passed_over_though_its_log_is_the_longest`, with real members.
 `plan::tests::of_five_any_two_that_cannot_start_are_passed_over`,

@@ -14,7 +14,7 @@ Before it reads a step, `pack` refuses a file that holds anything but steps, one
 
 ## Test
 
-`left_over_steps_replace_no_other_kind_of_file`, in `crates/circom/tests/circom/steps.rs`.
+`left_over_steps_replace_only_steps_that_have_come_again`, in `crates/circom/tests/circom/steps.rs`.
 
 ## Cost
 

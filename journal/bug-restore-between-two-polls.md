@@ -20,7 +20,7 @@ never compared. And a coordinator forgot the old ledger only after a read had fa
 - A leader that knows of a later restore than its own confirms no write. The upload is in doubt, and goes to the next leader.
 - Each poll compares the restore in the mark with the one that the workers were told, and the ledger's last outcomes with those that were known before the read.
 
-**Test.** The first four in `crates/ledger/tests/pauses.rs`, and the two named `coordinators_that_miss_a_restore_…` in
+**Test.** `a_leader_that_wakes_after_a_restore_acknowledges_no_batch_that_was_lost` and the next three in `crates/ledger/tests/pauses.rs`, and the two named `coordinators_that_miss_a_restore_…` in
 `crates/tutti/tests/end_to_end/old_ledger.rs`.
 
 **Cost.** One more small hash for each write and each poll.

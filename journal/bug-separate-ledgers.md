@@ -19,7 +19,7 @@ Workers still serve a restored ledger, and a lone coordinator's new disk. The ne
 
 ## Test
 
-`crates/tutti/tests/end_to_end/separate_ledgers.rs`, and the unit tests of `crates/worker/src/ledgers.rs`.
+`workers_serve_one_ledger_whichever_they_reach_first`, in `crates/tutti/tests/end_to_end/separate_ledgers.rs`, and the unit tests of `crates/worker/src/ledgers.rs`.
 
 ## Cost
 
