@@ -188,6 +188,30 @@ async fn a_name_that_is_added_again_keeps_the_last_proof_of_its_previous_keys() 
 }
 
 #[tokio::test]
+async fn keys_that_are_added_again_keep_their_last_proof_before_the_switch() {
+    let ledger = new_ledger();
+    let term = lead(&ledger, "a", "").await;
+    term.accept(NewBatch { link: Some(link(0, 1)), ..batch(1, 10, None) }).await.unwrap();
+    prove(&term, 1, "proof".into()).await.unwrap();
+    for change in [
+        KeyChange::Add(KeySetRecord { chain: [5; 32], ..keys("new") }),
+        KeyChange::Switch("new".into()),
+        KeyChange::Remove("first".into()),
+        KeyChange::Add(keys("first")),
+    ] {
+        term.change_queue(QUEUE, QueueChange::Keys(change)).await.unwrap();
+    }
+    term.accept(NewBatch { key_set: 1, ..batch(2, 10, None) }).await.unwrap();
+    prove(&term, 2, "proof".into()).await.unwrap();
+    term.prune(QUEUE, u64::MAX).await.unwrap();
+    assert_eq!(ledger.outcome(QUEUE, 1).await, Ok(Some("proof".into())));
+
+    term.change_queue(QUEUE, QueueChange::Keys(KeyChange::Remove("first".into()))).await.unwrap();
+    term.prune(QUEUE, u64::MAX).await.unwrap();
+    assert_eq!(ledger.last_pruned(QUEUE).await, Ok(1));
+}
+
+#[tokio::test]
 async fn a_corrected_link_becomes_the_tip_and_undoes_no_cancellation() {
     let ledger = new_ledger();
     let term = lead(&ledger, "a", "").await;

@@ -167,7 +167,7 @@ impl Writer {
         let default = default.ok_or_else(|| self.distrust_memory("its --keep-outcomes does not match its checksum"))?;
         let Some(keep) = record.settings.keep_outcomes.or(default) else { return Ok(0) };
         let mut last = skipped.count_back(standing.progress.last_published, keep.max(1));
-        for set in record.sets.taking_batches() {
+        for set in record.sets.in_service() {
             if let Some(Tip::Proof { id, .. }) = standing.tips.get(&record.sets[set].chain) {
                 last = last.min(id - 1);
             }

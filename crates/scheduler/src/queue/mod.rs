@@ -327,7 +327,7 @@ impl Queue {
     fn prune(&self, out: &mut Outbox) {
         let Some(keep) = self.settings.keep_outcomes else { return };
         let mut last = self.last_published.saturating_sub(keep);
-        for index in self.record.sets.taking_batches() {
+        for index in self.record.sets.in_service() {
             if let Some(Tip::Proof { id, .. }) = self.tips.get(&self.record.sets[index].chain) {
                 last = last.min(id - 1);
             }

@@ -186,7 +186,7 @@ impl World<'_> {
         let Some(record) = self.leading(index).scheduler.queue(queue).cloned() else { return };
         let keep = self.scenario.config.settings(&record.settings).keep_outcomes;
         let chain = |set| self.scenario.keys[model::keys_of(&record.sets[set].manifest)].chain;
-        let chains = Vec::from_iter(record.sets.taking_batches().filter_map(chain));
+        let chains = Vec::from_iter(record.sets.in_service().filter_map(chain));
         self.referee.pruned(queue.parse().expect("a queue's name is its place"), last, keep, &chains);
     }
 
