@@ -5,6 +5,7 @@ mod common;
 use std::ops::{Range, RangeInclusive};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
@@ -328,6 +329,45 @@ async fn a_pack_that_is_damaged_or_missing_is_not_written_over_and_stops_no_prun
         assert!(ledger.backup(&dir.path().join("backup")).await.is_err());
         store.apply(Transaction { puts: good, ..Transaction::default() });
         assert_keys_count(&ledger, 1..=700).await;
+    }
+}
+
+/// A store that takes no write while it is over its quota.
+#[derive(Default)]
+struct WithQuota {
+    store: MemoryStore,
+    is_over: AtomicBool,
+}
+
+#[async_trait]
+impl Store for WithQuota {
+    async fn read(&self, keys: Range<Key>, limit: usize) -> Result<Vec<(Key, Bytes)>, StoreError> {
+        self.store.read(keys, limit).await
+    }
+
+    async fn commit(&self, transaction: Transaction) -> Result<bool, StoreError> {
+        if self.is_over.load(Relaxed) { Err(StoreError::Full) } else { self.store.commit(transaction).await }
+    }
+}
+
+/// A crowded ledger takes no batch, so no outcome comes that would have the leader ask again.
+#[tokio::test(start_paused = true)]
+async fn a_pruning_that_has_failed_is_tried_again_unless_its_queue_is_removed() {
+    const A_WHILE: Duration = Duration::from_secs(100);
+    for (is_removed, last_pruned) in [(false, 3), (true, 0)] {
+        let store = Arc::<WithQuota>::default();
+        let ledger = Ledger::new(store.clone(), Options { takeover_after: None, ..Options::default() });
+        let term = lead(&ledger, "a", "").await;
+        publish(&term, 1..=5).await;
+        store.is_over.store(true, Relaxed);
+        assert_eq!(term.prune(QUEUE, 3).await, Err(Error::Full));
+        tokio::time::sleep(A_WHILE).await;
+        store.is_over.store(false, Relaxed);
+        if is_removed {
+            term.change_queue(QUEUE, QueueChange::Remove).await.unwrap();
+        }
+        tokio::time::sleep(A_WHILE).await;
+        assert_eq!(ledger.last_pruned(QUEUE).await, Ok(last_pruned));
     }
 }
 

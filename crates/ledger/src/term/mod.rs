@@ -151,10 +151,10 @@ impl Term {
     }
 
     /// Deletes the queue's outcomes up to `last`, but never those that its settings keep, nor its latest, nor the last
-    /// proof of a chain that may go on. After an error, some may have gone: call again.
+    /// proof of a chain that may go on. After an error, some may have gone, and the term tries again by itself.
     pub async fn prune(&self, queue: &str, last: BatchId) -> Result<(), Error> {
         let queue = QueueName::from(queue);
-        self.run(|writer| async move { writer.prune(&queue, last).await }).await
+        self.run(|writer| async move { writer.prune(queue, last).await }).await
     }
 
     /// Adds, changes or removes a queue, and returns what it is now. Repeating a change is harmless. A change that

@@ -123,7 +123,26 @@ impl Writer {
         Ok(true)
     }
 
-    pub(super) async fn prune(&self, name: &str, last: BatchId) -> Result<(), Error> {
+    pub(super) async fn prune(&self, name: QueueName, last: BatchId) -> Result<(), Error> {
+        let pruned = self.prune_in_steps(&name, last).await;
+        if pruned.is_err() {
+            self.failed_prunings().entry(name).and_modify(|known| *known = last.max(*known)).or_insert(last);
+        }
+        pruned
+    }
+
+    /// The leader asks for a pruning after each outcome, and a ledger that is full for lack of one gets no more of those.
+    pub(super) async fn retry_failed_prunings(&self) {
+        let failed = std::mem::take(&mut *self.failed_prunings());
+        for (queue, last) in failed {
+            let is_in_service = self.uploads().throttle(&queue).is_some();
+            if is_in_service && let Err(error) = self.prune(queue.clone(), last).await {
+                tracing::warn!(%queue, %error, "still cannot prune old outcomes");
+            }
+        }
+    }
+
+    async fn prune_in_steps(&self, name: &str, last: BatchId) -> Result<(), Error> {
         let mut loose = LooseKeys::of(name);
         let skipped: Skipped = self.ledger.record(&schema::skipped(name)).await?.unwrap_or_default();
         loop {

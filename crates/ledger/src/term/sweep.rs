@@ -11,8 +11,8 @@ use crate::store::{Key, Transaction};
 
 /// The most ranges deleted in one transaction. etcd allows 128 operations.
 const DELETES_MAX: usize = 64;
-/// How often every queue is swept. A failed upload's chunks are deleted at once, but some of its writes may reach the
-/// store after that.
+/// How often every queue is swept, and a failed pruning is tried again. A failed upload's chunks are deleted at once, but
+/// some of its writes may reach the store after that.
 const SWEEP_PERIOD: Duration = Duration::from_secs(30);
 
 impl Writer {
@@ -22,6 +22,7 @@ impl Writer {
             for queue in queues {
                 self.sweep(&queue).await;
             }
+            self.retry_failed_prunings().await;
             sleep(SWEEP_PERIOD).await;
         }
     }

@@ -37,6 +37,8 @@ pub struct Writer {
     pub arriving_bytes: AtomicU64,
     restore: LastRestore,
     uploads: Mutex<Uploads>,
+    /// By queue, the last id that a pruning which has failed was to delete.
+    failed_prunings: Mutex<BTreeMap<QueueName, BatchId>>,
     changes: UnboundedSender<Change>,
 }
 
@@ -74,7 +76,20 @@ impl Writer {
         }
         let over = CancellationToken::new();
         let (head, uploads, bad_memory, arriving_bytes) = (head.into(), uploads.into(), OnceLock::new(), 0.into());
-        Ok(Self { ledger, epoch, seat, head, damaged, over, bad_memory, arriving_bytes, restore, uploads, changes })
+        Ok(Self {
+            ledger,
+            epoch,
+            seat,
+            head,
+            damaged,
+            over,
+            bad_memory,
+            arriving_bytes,
+            restore,
+            uploads,
+            failed_prunings: Mutex::default(),
+            changes,
+        })
     }
 
     /// A copy of a queue, to change and give to [`Writer::advance_queue`].
@@ -195,6 +210,10 @@ impl Writer {
     pub fn intact_uploads(&self) -> Result<MutexGuard<'_, Uploads>, Error> {
         let uploads = Some(self.uploads()).filter(|uploads| uploads.is_intact());
         uploads.ok_or_else(|| self.distrust_memory("its list of saved bodies does not match its checksum"))
+    }
+
+    pub fn failed_prunings(&self) -> MutexGuard<'_, BTreeMap<QueueName, BatchId>> {
+        self.failed_prunings.lock().expect("no holder of the lock panics")
     }
 
     pub fn uploads(&self) -> MutexGuard<'_, Uploads> {
