@@ -15,7 +15,7 @@
 use std::collections::VecDeque;
 use std::fs::File;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use serde::{Deserialize, Serialize};
 use tracing::{info, warn};
 use tutti_client::{Batch, Client, Error};
@@ -59,6 +59,9 @@ struct Progress {
     /// recorded here. `None` if an operator has let it take the queue over.
     #[serde(default)]
     unsure_after_id: Option<u64>,
+    /// Whether the last check in this attempt found another rollup's proof, and told the operator how to take over.
+    #[serde(default)]
+    was_refused: bool,
 }
 
 /// A batch that the cluster has saved. The oldest is that of the block after [`Progress::proven`].
@@ -89,6 +92,7 @@ impl<F: PaymentField> Sequencer<F> {
                 attempt: 0,
                 rewinding_block: None,
                 unsure_after_id: None,
+                was_refused: false,
             };
             write_json(&folder.progress(), &progress)?;
         }
@@ -147,12 +151,14 @@ impl<F: PaymentField> Sequencer<F> {
     }
 
     /// Abandons the blocks after `block`, proven or in flight, so that others can take their places. If that is the last
-    /// proven block, the next run may also take a queue over.
+    /// proven block, the next run may also take a queue over, unless this may only repeat a rewind that is pending.
     pub fn rewind(&mut self, block: u64) -> Result<()> {
         let proven = self.progress.proven;
         ensure!(block <= proven, "only the blocks up to {proven} are proven; rewind to that, and keep those you want");
         if block == proven {
-            return self.begin_attempt(block, self.progress.checkpoint, None);
+            let may_be_repeat = self.is_rewinding() && !self.progress.was_refused;
+            let unsure_after_id = self.progress.unsure_after_id.filter(|_| may_be_repeat);
+            return self.begin_attempt(block, self.progress.checkpoint, unsure_after_id);
         }
         let checkpoint = Receipt::of(&read_json(&self.folder.receipt(block + 1))?)?.start;
         self.begin_attempt(block, checkpoint, Some(self.progress.last_batch_id))
@@ -182,22 +188,31 @@ impl<F: PaymentField> Sequencer<F> {
     }
 
     /// A rewind undoes the queue's last proof, which must not be another rollup's.
-    async fn check_chain_is_ours(&self, client: &Client, unsure_after_id: u64) -> Result<()> {
-        let Progress { proven, checkpoint, last_batch_id, .. } = self.progress;
+    async fn check_chain_is_ours(&mut self, client: &Client, unsure_after_id: u64) -> Result<()> {
+        let foreign_proof = self.foreign_last_proof(client, unsure_after_id).await?;
+        self.progress.was_refused = foreign_proof.is_some();
+        write_json(&self.folder.progress(), &self.progress)?;
+        let Some(batch_id) = foreign_proof else { return Ok(()) };
+        bail!(
+            "the queue's last proof, that of batch {batch_id}, is not this rollup's. Check --url and --queue. To take \
+             this queue over all the same, run `rewind {}`",
+            self.progress.proven
+        )
+    }
+
+    /// The batch id of the queue's last proof, if that is another rollup's.
+    async fn foreign_last_proof(&self, client: &Client, unsure_after_id: u64) -> Result<Option<u64>> {
+        let Progress { checkpoint, last_batch_id, .. } = self.progress;
         // After a restore, the last proof is behind until the batches that waited in the backup are proven again.
         let is_lost = last_batch_id > 0 && turns_out_lost(client, last_batch_id).await?;
         // Pruning spares the last proof, so a queue that shows none has no chain to lose.
-        let Some(last_proof) = client.last_proof().await? else { return Ok(()) };
+        let Some(last_proof) = client.last_proof().await? else { return Ok(None) };
         let Receipt { batch_id, start, end, .. } = Receipt::of(&last_proof)?;
         let log = UndoLog::of(&self.folder.state());
         // A block is recorded only once it has its id, so the end of the last one that was sent may be unknown.
         let is_ours = log.leads(checkpoint, end)? || (batch_id > unsure_after_id && log.leads(checkpoint, start)?);
-        ensure!(
-            is_ours || (batch_id < last_batch_id && is_lost),
-            "the queue's last proof, that of batch {batch_id}, is not this rollup's. Check --url and --queue. To take \
-             this queue over all the same, run `rewind {proven}`"
-        );
-        Ok(())
+        let is_behind = batch_id < last_batch_id && is_lost;
+        Ok((!is_ours && !is_behind).then_some(batch_id))
     }
 
     async fn oldest_outcome(&self, client: &Client) -> Result<Batch> {
@@ -243,6 +258,7 @@ impl<F: PaymentField> Sequencer<F> {
             attempt,
             rewinding_block: Some(block + 1),
             unsure_after_id,
+            was_refused: false,
             ..self.progress
         };
         write_json(&self.folder.progress(), &self.progress)?;

@@ -70,7 +70,11 @@ fn main() -> ExitCode {
         a_pending_rewind_waits_for_a_restored_cluster_to_catch_up();
         Ok(())
     });
-    let trials = vec![test, whole_loop, stale_block, cancelled, in_step, pruned, pending, restored, behind];
+    let repeated = Trial::test("a_repeated_rewind_takes_a_queue_over_only_after_a_refusal", || {
+        a_repeated_rewind_takes_a_queue_over_only_after_a_refusal();
+        Ok(())
+    });
+    let trials = vec![test, whole_loop, stale_block, cancelled, in_step, pruned, pending, restored, behind, repeated];
     libtest_mimic::run(&Arguments::from_args(), trials).exit_code()
 }
 
@@ -171,6 +175,23 @@ fn a_pending_rewind_leaves_another_rollups_chain_alone() {
     succeeds(rollup.run_until(2, KEY));
     assert_eq!(rollup.proven_ids(), [1, 4]);
     assert_eq!(tutti("outcomes --queue theirs").lines().count(), 4);
+}
+
+/// After the first `rewind 1`, block 1 is the last proven one.
+fn a_repeated_rewind_takes_a_queue_over_only_after_a_refusal() {
+    let rollup = Rollup::start("--coordinator-flag=--workers-needed=0");
+    succeeds(rollup.sequencer("make-up --blocks 2 --payments 2"));
+    succeeds(rollup.run_until(2, KEY));
+    succeeds(tutti(rollup.dir.path(), "generate --dir . --seed 1 --out stray"));
+    succeeds(tutti(rollup.dir.path(), &format!("submit stray --rewind --wait --timeout {}", PATIENCE.as_secs())));
+    let rewind_twice = || (0..2).for_each(|_| _ = succeeds(rollup.sequencer("rewind 1")));
+
+    rewind_twice();
+    fails_saying(rollup.run_until(2, KEY), "is not this rollup's");
+    assert_eq!(rollup.status()["last_accepted"], 3);
+    rewind_twice();
+    succeeds(rollup.run_until(2, KEY));
+    assert_eq!(rollup.proven_ids(), [1, 4]);
 }
 
 /// Each of two queues has proven one batch, and the sequencer is then started on the wrong one.
