@@ -83,6 +83,24 @@ async fn a_batch_that_aborts_on_every_slice_waits_for_a_control_and_fails() {
 }
 
 #[tokio::test]
+#[should_panic(expected = "known issue: with no example, a poisoned batch waits")]
+async fn a_batch_that_aborts_on_every_slice_fails_though_no_example_can_be_made() {
+    let cluster = start_without_example(&format!("{TINY} --workers 1")).await;
+    let id = cluster.submit_poisoned(1, Poison::Abort, u8::MAX).await;
+    assert!(fails_with_no_other_batch(&cluster, id).await, "known issue: with no example, a poisoned batch waits");
+}
+
+/// Waits until a batch has failed, or the status asks for a control, and says whether it has failed.
+async fn fails_with_no_other_batch(cluster: &Cluster, id: u64) -> bool {
+    let has_failed = async || matches!(cluster.client.batch(id).await.unwrap().state, State::Failed { .. });
+    eventually("it has failed, or needs a control", async || {
+        has_failed().await || cluster.has_problem("submit a valid batch").await
+    })
+    .await;
+    has_failed().await
+}
+
+#[tokio::test]
 async fn a_batch_that_aborts_on_every_slice_fails_with_none_behind_it() {
     for flags in [format!("{TINY} --workers 1"), format!("{TINY} --workers 3"), "--payments 4 --workers 2".into()] {
         let cluster = Cluster::start_poisoned(&flags).await;
@@ -107,12 +125,7 @@ async fn a_batch_that_aborts_on_every_slice_fails_though_its_circuit_knows_no_va
     let (cluster, batch) = start_circom().await;
     let poisoned = [&batch[..], b"POISON", &[Poison::Abort as u8, u8::MAX]].concat();
     let id = cluster.client.submit(poisoned.into(), "poisoned").await.unwrap().batch_id;
-    let has_failed = async || matches!(cluster.client.batch(id).await.unwrap().state, State::Failed { .. });
-    eventually("it has failed, or needs a control", async || {
-        has_failed().await || cluster.has_problem("submit a valid batch").await
-    })
-    .await;
-    assert!(has_failed().await, "with no control, a poisoned batch waits for an operator");
+    assert!(fails_with_no_other_batch(&cluster, id).await, "with no control, a poisoned batch waits for an operator");
 }
 
 #[tokio::test]
