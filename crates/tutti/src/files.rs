@@ -1,14 +1,18 @@
 //! Whole files in and out, with errors that name them.
 
-use std::fs::{File, Permissions};
-use std::io::{self, Write};
+use std::fs::{File, Metadata, Permissions};
+use std::io::{self, Seek, SeekFrom, Write};
 use std::os::fd::AsFd;
 use std::os::unix::fs::{FileTypeExt, MetadataExt, PermissionsExt};
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
+
+const OWNER_ONLY: u32 = 0o600;
+/// As many as Linux follows.
+const LINKS_MAX: usize = 40;
 
 pub fn read(path: &Path) -> Result<Vec<u8>> {
     std::fs::read(path).with_context(|| format!("cannot read {}", path.display()))
@@ -25,13 +29,13 @@ pub fn replace(path: &Path, bytes: &[u8]) -> Result<()> {
 
 /// The same, for a file that only its owner can read. A batch needs one, since it holds private inputs in the clear.
 pub fn replace_private(path: &Path, bytes: &[u8]) -> Result<()> {
-    replace_with_mode(path, bytes, 0o600)
+    replace_with_mode(path, bytes, OWNER_ONLY)
 }
 
 fn replace_with_mode(path: &Path, bytes: &[u8], mode: u32) -> Result<()> {
     let replace = || {
         if is_stream(path) {
-            return append(path, bytes);
+            return open_stream(path, mode == OWNER_ONLY)?.write_all(bytes);
         }
         let path = path.canonicalize().unwrap_or_else(|_| path.into()); // A link stays a link.
         let mut file =
@@ -44,29 +48,46 @@ fn replace_with_mode(path: &Path, bytes: &[u8], mode: u32) -> Result<()> {
     replace().with_context(|| format!("cannot write {}", path.display()))
 }
 
-/// A stream may be redirected to a file, where the result must neither replace other output nor be written over.
-fn append(stream: &Path, bytes: &[u8]) -> io::Result<()> {
-    tutti_net::private_file::open(stream, File::options().append(true))?.write_all(bytes)?;
-    if receives_standard_output(stream) {
-        let _a_pipe_cannot_seek = rustix::fs::seek(io::stdout(), rustix::fs::SeekFrom::End(0));
+/// Opens a stream for writing. It may be redirected to a file, where a result goes after what is there already.
+pub fn open_stream(path: &Path, is_private: bool) -> io::Result<File> {
+    let mut options = File::options();
+    options.append(true);
+    let stream = if is_private { tutti_net::private_file::open(path, &mut options)? } else { options.open(path)? };
+    // What is printed later must not write over the result, so the two share one position in the file.
+    for mut ours in [duplicate(io::stdout())?, duplicate(io::stderr())?] {
+        if path.is_file() && is_same_file(path, &ours) {
+            ours.seek(SeekFrom::End(0))?;
+            return Ok(ours);
+        }
     }
-    Ok(())
+    Ok(stream)
 }
 
 /// Whether `path` names a pipe, a device or an open file. Those are written to, and never replaced.
 pub fn is_stream(path: &Path) -> bool {
+    let is_descriptor = |name: PathBuf| {
+        folder_of(&name).canonicalize().is_ok_and(|folder| folder.starts_with("/proc") && folder.ends_with("fd"))
+    };
+    let names = std::iter::successors(Some(path.to_owned()), |link| Some(folder_of(link).join(link.read_link().ok()?)));
     ["/dev/stdout", "/dev/stderr", "/dev/fd"].iter().any(|name| path.starts_with(name))
+        || names.take(LINKS_MAX).any(is_descriptor)
         || path.metadata().is_ok_and(|found| !found.is_file())
 }
 
 /// Whether what is printed goes to `path`, which may be an ordinary file.
 pub fn receives_standard_output(path: &Path) -> bool {
-    let is_same = || -> io::Result<bool> {
-        let (named, ours) = (path.metadata()?, File::from(io::stdout().as_fd().try_clone_to_owned()?).metadata()?);
-        // Two outputs may each go to /dev/null.
-        Ok((named.dev(), named.ino()) == (ours.dev(), ours.ino()) && !named.file_type().is_char_device())
-    };
-    is_same().unwrap_or(false)
+    // Two outputs may each go to /dev/null.
+    let is_device = path.metadata().is_ok_and(|found| found.file_type().is_char_device());
+    !is_device && duplicate(io::stdout()).is_ok_and(|ours| is_same_file(path, &ours))
+}
+
+fn is_same_file(path: &Path, open: &File) -> bool {
+    let identity = |found: io::Result<Metadata>| found.ok().map(|found| (found.dev(), found.ino()));
+    identity(path.metadata()).is_some_and(|named| identity(open.metadata()) == Some(named))
+}
+
+fn duplicate(stream: impl AsFd) -> io::Result<File> {
+    stream.as_fd().try_clone_to_owned().map(File::from)
 }
 
 pub fn folder_of(path: &Path) -> &Path {

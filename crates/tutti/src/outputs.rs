@@ -24,20 +24,23 @@ pub fn check(outputs: &[PathBuf], kept: &[PathBuf]) -> Result<()> {
         if let Some(file) = outputs.iter().find(|file| goes_to(stream, file)) {
             bail!("another output goes to {} too, so nothing was changed; name another file", file.display());
         }
+        let stream = if pipes::is_standard_output(stream) { Path::new("/dev/stdout") } else { stream };
+        if stream.is_file() {
+            check_spares(stream, kept.iter())?;
+        }
     }
     for (index, output) in outputs.iter().enumerate() {
-        let (place, name) = (place_of(output), output.display());
-        for other in kept.iter().chain(outputs[..index].iter().copied()) {
-            let is_apart = !place.starts_with(place_of(other));
-            ensure!(
-                is_apart,
-                "writing {name} would destroy {}, so nothing was changed; name another file",
-                other.display()
-            );
-        }
-        if let Some(what) = irreplaceable(&place) {
-            bail!("writing {name} would destroy {what}, so nothing was changed; name another file");
-        }
+        check_spares(output, kept.iter().chain(outputs[..index].iter().copied()))?;
+    }
+    Ok(())
+}
+
+/// Fails if `output` leads to one of `others`, to a file inside one, or to a file that may be the only copy.
+fn check_spares<'a>(output: &Path, mut others: impl Iterator<Item = &'a PathBuf>) -> Result<()> {
+    let place = place_of(output);
+    let other = others.find(|other| place.starts_with(place_of(other))).map(|other| other.display().to_string());
+    if let Some(what) = other.as_deref().or_else(|| irreplaceable(&place)) {
+        bail!("writing {} would destroy {what}, so nothing was changed; name another file", output.display());
     }
     Ok(())
 }
@@ -51,9 +54,12 @@ fn goes_to(stream: &Path, file: &Path) -> bool {
     identity(file).is_some_and(|file| identity(stream) == Some(file))
 }
 
-/// Fails if a packer's batch would replace JSON, or share the standard output with what is left over.
+/// Fails if a packer's batch would replace JSON, or share a file or the standard output with what is left over.
 pub fn check_packed(batch: &Path, left_over: Option<&Path>) -> Result<()> {
     if !pipes::is_standard_output(batch) {
+        if let Some(file) = left_over.filter(|file| file.is_file() && goes_to(batch, file)) {
+            bail!("the batch goes to {} too, so nothing was changed; name another file", file.display());
+        }
         return check_not_json(batch);
     }
     let is_shared = left_over.is_some_and(pipes::is_standard_output);

@@ -21,15 +21,16 @@ pub fn reader(path: &Path) -> Result<Option<Box<dyn Read + Send>>> {
     }
 }
 
-/// The same for writing. Dropping it closes the pipe, so that its reader need not wait for this process to end.
+/// The same for writing a batch, where any stream serves as a pipe. Dropping it closes the pipe, so that its reader
+/// need not wait for this process to end.
 /// If it is the standard output, whatever is printed from now on goes to the standard error.
 pub fn writer(path: &Path) -> Result<Option<Box<dyn Write>>> {
     if is_standard_output(path) {
         let pipe = File::from(io::stdout().as_fd().try_clone_to_owned()?);
         rustix::stdio::dup2_stdout(io::stderr())?;
         Ok(Some(Box::new(pipe)))
-    } else if is_named_pipe(path) {
-        let pipe = File::options().write(true).open(path);
+    } else if files::is_stream(path) {
+        let pipe = files::open_stream(path, true);
         Ok(Some(Box::new(pipe.with_context(|| format!("cannot write {}", path.display()))?)))
     } else {
         Ok(None)

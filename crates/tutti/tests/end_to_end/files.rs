@@ -229,6 +229,52 @@ fn a_redirected_standard_output_loses_nothing_that_was_written_to_it() {
     assert!(fs::read_to_string(&file).unwrap().contains("another output goes to redirected too"));
 }
 
+/// A command with a shell's redirections.
+fn redirected(dir: &Path, line: &str) -> Command {
+    let mut shell = program("bash", dir, "-c");
+    shell.arg(format!(r#"exec "$0" {line}"#)).arg(env!("CARGO_BIN_EXE_tutti"));
+    shell
+}
+
+#[test]
+fn a_redirected_stream_keeps_what_it_had_by_any_of_its_names() {
+    let dir = folder_with_a_state();
+    let (run, file) = (|line: &str| succeeds(&mut redirected(dir.path(), line)), dir.path().join("redirected"));
+    run("setup --curve bn254 --slices 1 --rows-log2 15 --insecure-test-keys");
+    symlink("/dev/fd/3", dir.path().join("link")).unwrap();
+    for command in ["payments pack --state state --unchecked p1", "export-verifier --force"] {
+        run(&format!("{command} --out result"));
+        let result = fs::read(dir.path().join("result")).unwrap();
+        for out in ["/dev/fd/3 3>>", "/proc/self/fd/3 3>>", "link 3>>", "/proc/self/fd/1 >>"] {
+            fs::write(&file, "earlier").unwrap();
+            run(&format!("{command} --out {out}redirected"));
+            assert!(fs::read(&file).unwrap() == [b"earlier", &result[..]].concat(), "{command} --out {out}");
+        }
+        run(&format!("{command} --out /dev/stderr 2>redirected"));
+        assert!(fs::read(&file).unwrap().windows(result.len()).any(|part| part == result), "{command} wrote over it");
+    }
+    fs::set_permissions(&file, fs::Permissions::from_mode(0o644)).unwrap();
+    run("export-verifier --force --out /dev/stdout >redirected");
+    assert_eq!(file.metadata().unwrap().permissions().mode() & 0o777, 0o644, "a contract is no secret");
+}
+
+#[test]
+fn a_redirected_stream_spoils_no_state_and_no_other_output() {
+    let dir = folder_with_a_state();
+    succeeds(&mut tutti(dir.path(), "setup --curve bn254 --slices 1 --rows-log2 15 --insecure-test-keys"));
+    fs::write(dir.path().join("both"), "").unwrap();
+    let before = contents(dir.path());
+    for (line, words) in [
+        ("export-verifier --force --out /dev/stdout >>state", "would destroy"),
+        ("payments pack --state state p1 --out /proc/self/fd/3 3>>state", "would destroy"),
+        ("payments pack --state state p1 --out - >>p1", "would destroy"),
+        ("payments pack --state state p1 --out /dev/fd/3 --left-over /dev/fd/3 3>both", "the batch goes to"),
+    ] {
+        fails_saying(&mut redirected(dir.path(), line), words);
+        assert!(contents(dir.path()) == before, "`{line}` has changed a file");
+    }
+}
+
 #[test]
 fn a_file_named_as_the_standard_output_does_not_stop_a_packer() {
     let dir = folder_with_a_state();
