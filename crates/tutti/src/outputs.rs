@@ -74,9 +74,9 @@ pub fn check_not_json(batch: &Path) -> Result<()> {
     Ok(())
 }
 
-/// A batch's file, and those of its blobs and their openings if it has any.
+/// A batch's file, and those of its blobs and their openings if it has any. A stream has none beside it.
 pub fn of_batch(path: &Path, has_blobs: bool) -> Vec<PathBuf> {
-    let extensions = if has_blobs { &["blobs", "blobs.json"][..] } else { &[] };
+    let extensions = if has_blobs && !files::is_stream(path) { &["blobs", "blobs.json"][..] } else { &[] };
     [path.to_owned()].into_iter().chain(extensions.iter().map(|it| path.with_added_extension(it))).collect()
 }
 

@@ -32,10 +32,15 @@ impl Options {
         }
         keys.generate_and_keep(&state, self.traffic, &mut |batch, blobs| {
             if let Some(blobs) = blobs {
-                let path = self.out.with_added_extension("blobs");
-                blobs.keep(&state)?;
-                blobs.save(&path)?;
-                blobs.save_openings(&path)?;
+                let kept = blobs.keep(&state)?;
+                if files::is_stream(&self.out) {
+                    blobs.save_openings(&kept)?;
+                    eprintln!("The blobs are in {}.", kept.display());
+                } else {
+                    let path = self.out.with_added_extension("blobs");
+                    blobs.save(&path)?;
+                    blobs.save_openings(&path)?;
+                }
             }
             files::replace_private(&self.out, batch)
         })

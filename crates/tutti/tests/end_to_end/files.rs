@@ -276,6 +276,26 @@ fn a_redirected_stream_spoils_no_state_and_no_other_output() {
 }
 
 #[test]
+fn a_batch_that_goes_to_a_device_has_its_blobs_beside_the_state() {
+    let (dir, fixtures) = (Folder::new(), repository().join("crates/payments/tests/fixtures/bls12-381"));
+    let run = |args: &str| succeeds(&mut tutti(dir.path(), args));
+    for name in ["accounts.json", "payments.json"] {
+        fs::copy(fixtures.join(name), dir.path().join(name)).unwrap();
+    }
+    run("setup --curve bls12-381 --blobs --slices 4 --rows-log2 15 --insecure-test-keys");
+    // It stands for a terminal.
+    symlink("/dev/null", dir.path().join("device")).unwrap();
+    for (state, command) in [
+        ("state", "payments pack --state state --genesis accounts.json payments.json"),
+        ("generator.state", "generate --seed 1 --accounts 10"),
+    ] {
+        run(&format!("{command} --out device"));
+        assert!(!dir.path().join("device.blobs").exists(), "`{command}` has written beside a device");
+        assert_eq!(contents(&dir.path().join(format!("{state}.blobs"))).len(), 2, "the blobs and their openings");
+    }
+}
+
+#[test]
 fn a_file_named_as_the_standard_output_does_not_stop_a_packer() {
     let dir = folder_with_a_state();
     for name in ["multiply.r1cs", "multiply.wtns"] {
