@@ -50,6 +50,9 @@ fn replace_with_mode(path: &Path, bytes: &[u8], mode: u32) -> Result<()> {
 
 /// Opens a stream for writing. It may be redirected to a file, where a result goes after what is there already.
 pub fn open_stream(path: &Path, is_private: bool) -> io::Result<File> {
+    if path == Path::new("-") {
+        return duplicate(io::stdout());
+    }
     let mut options = File::options();
     options.append(true);
     let stream = if is_private { tutti_net::private_file::open(path, &mut options)? } else { options.open(path)? };
@@ -63,13 +66,14 @@ pub fn open_stream(path: &Path, is_private: bool) -> io::Result<File> {
     Ok(stream)
 }
 
-/// Whether `path` names a pipe, a device or an open file. Those are written to, and never replaced.
+/// Whether `path` is `-`, or names a pipe, a device or an open file. Those are written to, and never replaced.
 pub fn is_stream(path: &Path) -> bool {
     let is_descriptor = |name: PathBuf| {
         folder_of(&name).canonicalize().is_ok_and(|folder| folder.starts_with("/proc") && folder.ends_with("fd"))
     };
     let names = std::iter::successors(Some(path.to_owned()), |link| Some(folder_of(link).join(link.read_link().ok()?)));
-    ["/dev/stdout", "/dev/stderr", "/dev/fd"].iter().any(|name| path.starts_with(name))
+    path == Path::new("-")
+        || ["/dev/stdout", "/dev/stderr", "/dev/fd"].iter().any(|name| path.starts_with(name))
         || names.take(LINKS_MAX).any(is_descriptor)
         || path.metadata().is_ok_and(|found| !found.is_file())
 }

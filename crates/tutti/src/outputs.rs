@@ -56,6 +56,7 @@ fn goes_to(stream: &Path, file: &Path) -> bool {
 
 /// Fails if a packer's batch would replace JSON, or share a file or the standard output with what is left over.
 pub fn check_packed(batch: &Path, left_over: Option<&Path>) -> Result<()> {
+    ensure!(left_over != Some(Path::new("-")), "what is left over is read again, so --left-over must name a file");
     if !pipes::is_standard_output(batch) {
         if let Some(file) = left_over.filter(|file| file.is_file() && goes_to(batch, file)) {
             bail!("the batch goes to {} too, so nothing was changed; name another file", file.display());

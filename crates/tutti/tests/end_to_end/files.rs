@@ -296,6 +296,23 @@ fn a_batch_that_goes_to_a_device_has_its_blobs_beside_the_state() {
 }
 
 #[test]
+fn a_dash_names_the_standard_output_and_never_a_file() {
+    let dir = folder_with_a_state();
+    let run = |args: &str| tutti(dir.path(), args);
+    for name in ["multiply.r1cs", "multiply.wtns"] {
+        fs::copy(repository().join("crates/circom/tests/multiply").join(name), dir.path().join(name)).unwrap();
+    }
+    succeeds(&mut run("setup --curve bn254 --slices 1 --rows-log2 15 --insecure-test-keys"));
+    succeeds(&mut run("setup --dir circom --circuit multiply.r1cs --insecure-test-keys"));
+    assert!(succeeds(&mut run("export-verifier --force --out -")).contains("contract TuttiVerifier"));
+    assert!(succeeds(&mut run("prove --dir circom multiply.r1cs multiply.wtns --out -")).contains("public_inputs"));
+    let generated = run("generate --seed 1 --accounts 10 --out -").output().unwrap();
+    assert!(generated.status.success() && !generated.stdout.is_empty());
+    fails_saying(&mut run("payments pack --state state p1 --out batch --left-over -"), "must name a file");
+    assert!(!dir.path().join("-").exists());
+}
+
+#[test]
 fn a_file_named_as_the_standard_output_does_not_stop_a_packer() {
     let dir = folder_with_a_state();
     for name in ["multiply.r1cs", "multiply.wtns"] {
