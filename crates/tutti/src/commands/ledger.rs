@@ -9,6 +9,8 @@ use tutti_ledger::{
     Address, BackupError, BatchId, DEFAULT_QUEUE, LastIds, Ledger, QueueName, Restored, check_queue_name,
 };
 
+use crate::files;
+
 #[derive(clap::Args)]
 #[command(subcommand_negates_reqs = true, args_conflicts_with_subcommands = true)]
 pub struct Options {
@@ -116,6 +118,7 @@ impl Command {
                 println!("The ledger works again. If it has lost writes, the coordinators will halt it and say so.");
             }
             Command::Backup { out, ledger } => {
+                ensure!(!files::is_stream(&out), "a backup is read back to check it, so --out must name a file");
                 let last_ids = ledger.open()?.backup(&out).await?;
                 if last_ids.0.is_empty() {
                     println!("{} holds the ledger, which has no queue yet.", out.display());

@@ -377,6 +377,22 @@ async fn no_output_replaces_a_ledger_or_its_backup() {
     }
 }
 
+#[tokio::test]
+async fn a_backup_is_not_put_in_the_place_of_a_stream() {
+    let cluster = Cluster::start(&format!("{TINY} --workers 1")).await;
+    cluster.prove(1).await;
+    cluster.end("coordinator-0", rustix::process::Signal::KILL).await;
+    // It stands for /dev/stdout, which a test must not put at risk.
+    let link = cluster.dir().join("link");
+    symlink("/proc/self/fd/1", &link).unwrap();
+    for out in ["link", "-"] {
+        let mut backup = cluster.tutti(&format!("ledger backup --out {out} --data-dir"));
+        backup.arg(cluster.data_dir("coordinator-0")).stdout(File::create(cluster.dir().join("redirected")).unwrap());
+        fails_saying(&mut backup, "must name a file");
+    }
+    assert!(link.is_symlink());
+}
+
 #[test]
 fn a_link_to_a_state_stays_a_link_and_a_socket_is_not_replaced() {
     let dir = folder_with_a_state();
