@@ -85,6 +85,11 @@ pub fn receives_standard_output(path: &Path) -> bool {
     !is_device && duplicate(io::stdout()).is_ok_and(|ours| is_same_file(path, &ours))
 }
 
+/// Whether what is printed goes nowhere. Rust puts `/dev/null` in the place of a standard output that was closed.
+pub fn is_standard_output_discarded() -> bool {
+    duplicate(io::stdout()).is_ok_and(|ours| is_same_file(Path::new("/dev/null"), &ours))
+}
+
 fn is_same_file(path: &Path, open: &File) -> bool {
     let identity = |found: io::Result<Metadata>| found.ok().map(|found| (found.dev(), found.ino()));
     identity(path.metadata()).is_some_and(|named| identity(open.metadata()) == Some(named))

@@ -8,7 +8,7 @@ use tutti_prover::{Bls12_381, Bn254};
 
 use crate::progress::Steps;
 use crate::work_folder::WorkFolder;
-use crate::{CurveName, secrecy};
+use crate::{CurveName, files, secrecy};
 
 #[derive(clap::Args)]
 pub struct Options {
@@ -231,7 +231,14 @@ impl Contribute {
         if let Some(upload) = self.out.filter(|_| number > ceremony.chain().contributions().len()) {
             println!("It counts once the organiser has run: tutti ceremony accept CEREMONY {upload}");
         }
-        println!("Publish this where people know that it is you:\n\n  fingerprint {}", next.chain().state());
+        let last_words =
+            format!("Publish this where people know that it is you:\n\n  fingerprint {}", next.chain().state());
+        // Once her work is discarded, nothing can tell her the fingerprint again.
+        if files::is_standard_output_discarded() {
+            eprintln!("{last_words}");
+        } else {
+            println!("{last_words}");
+        }
         ceremony.discard_work(self.name, &work.store);
         work.finish();
         Ok(())

@@ -190,6 +190,16 @@ fn a_contributor_gets_her_fingerprint_even_if_the_ceremony_has_her_contribution_
 }
 
 #[test]
+fn a_contributor_whose_standard_output_is_closed_still_gets_her_fingerprint() {
+    let dir = Folder::new();
+    let run = |args: &str| succeeds(&mut tutti(dir.path(), &format!("ceremony {args}")));
+    run("new c --curve bn254 --slices 2 --rows-log2 4");
+    let script = r#"exec "$0" ceremony contribute c --name Ada --allow-swap 2>&1 >&-"#;
+    let said = fingerprint(program("bash", dir.path(), "-c").args([script, env!("CARGO_BIN_EXE_tutti")]));
+    assert!(run("show c").contains(&format!("{said}  Ada")), "her last word was {said}");
+}
+
+#[test]
 fn setup_picks_a_shape_that_the_table_serves() {
     let dir = Folder::new();
     let run = |args: &str| tutti(dir.path(), args);
