@@ -9,7 +9,7 @@ one that lacks its last record is a part of the ceremony's.
 **Fix.** A true repeat has the table of its own last record, so `accept` now demands that.
 
 That missed an upload that was cut in the folder of an earlier one, whose table was still there. So an upload is also refused if it has the table of a later
-contribution than its last record. A web server's folders cannot be listed, so there each upload needs a URL of its own.
+contribution than its last record. A web server's folders cannot be listed, so [there it cannot tell](bug-cut-upload-on-a-web-server.md).
 
 **Test.** `an_upload_that_lacks_its_last_record_gets_an_error` and `an_upload_that_was_cut_short_in_the_folder_of_an_earlier_one_gets_an_error`, in `end_to_end/ceremony.rs`.
 

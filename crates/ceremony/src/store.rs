@@ -134,7 +134,7 @@ impl Store {
     }
 
     /// A web server only gives the files that are asked for by name.
-    pub(crate) fn can_be_listed(&self) -> bool {
+    pub fn can_be_listed(&self) -> bool {
         !["http://", "https://"].iter().any(|scheme| self.location.starts_with(scheme))
     }
 

@@ -122,6 +122,10 @@ pub struct Machines {
 
 const NOT_ACCEPTED: &str = "the upload was not accepted";
 
+/// An upload that was cut short in the folder of an earlier one differs from that one only in files whose names are unknown.
+const MAY_BE_CUT_SHORT: &str = "nothing was added: the ceremony has all the contributions that this URL shows. If you \
+    are repeating an accept, nothing is left to do. If you expected a new contribution, its upload was cut short";
+
 pub const PART_IS_DONE: &str = "This part is done. Once the others are, run the same command without --part.";
 
 impl Machines {
@@ -160,15 +164,23 @@ impl Command {
             Command::Contribute(contribute) => contribute.run::<C>(store),
             Command::Accept(Accept { check, upload }) => {
                 let ceremony = Ceremony::<C>::open(store)?;
-                let upload = Store::open(&upload).and_then(Ceremony::open).context(NOT_ACCEPTED)?;
+                let upload = Store::open(&upload).context(NOT_ACCEPTED)?;
+                let can_be_listed = upload.can_be_listed();
+                let upload = Ceremony::open(upload).context(NOT_ACCEPTED)?;
                 // An earlier run may have been killed just after it had added the record, and others may have followed.
                 if ceremony.chain().as_bytes().starts_with(upload.chain().as_bytes()) {
                     upload.check_is_whole().context(NOT_ACCEPTED)?;
-                    let done = "Nothing was added: the ceremony has all of the upload's contributions already.";
+                    let done = if can_be_listed {
+                        "Nothing was added: the ceremony has all of the upload's contributions already."
+                    } else {
+                        "The ceremony's own table has passed."
+                    };
                     let checked = check.run(done, |work, runner| {
                         ceremony.check_latest(work, runner).inspect(Ceremony::discard_old_tables)
                     });
-                    return checked.context("the upload was accepted before, but the ceremony's table has not passed");
+                    checked.context("the upload was accepted before, but the ceremony's table has not passed")?;
+                    ensure!(can_be_listed || check.machines.part.is_some(), MAY_BE_CUT_SHORT);
+                    return Ok(());
                 }
                 let done = "The upload has passed, and is now the ceremony's last contribution.";
                 check

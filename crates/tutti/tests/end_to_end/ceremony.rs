@@ -2,7 +2,7 @@
 
 use std::fs::{Permissions, set_permissions};
 use std::io::{BufRead, BufReader, Read, Write};
-use std::net::TcpListener;
+use std::net::{TcpListener, TcpStream};
 use std::os::unix::fs::PermissionsExt;
 use std::os::unix::process::ExitStatusExt;
 use std::path::Path;
@@ -12,7 +12,7 @@ use rustix::process::Signal;
 use serde_json::{Value, json};
 use tutti_api::KeyKind;
 
-use crate::keys::S3;
+use crate::keys::{S3, free_port};
 use crate::on_chain::{Chain, SpecId, compile, receipt, unhex};
 use crate::support::*;
 
@@ -310,6 +310,27 @@ fn an_upload_that_lacks_its_last_record_gets_an_error() {
     let accepted = command("accept c upload").output().unwrap();
     assert!(!run("check c").contains("Ben"));
     assert!(!accepted.status.success(), "an upload that was cut short has passed");
+}
+
+#[tokio::test]
+async fn an_upload_that_was_cut_short_gets_an_error_from_a_web_server_too() {
+    let (dir, port) = (Folder::new(), free_port());
+    let command = |args: &str| tutti(dir.path(), &format!("ceremony {args}"));
+    let run = |args: &str| succeeds(&mut command(args));
+    let mut server = program("python3", dir.path(), &format!("-m http.server --bind 127.0.0.1 {port}"));
+    let _server = Running(server.stdout(Stdio::null()).stderr(Stdio::null()).spawn().unwrap());
+    eventually("the web server listens", async || TcpStream::connect(format!("127.0.0.1:{port}")).is_ok()).await;
+    let accept = format!("accept c http://127.0.0.1:{port}/upload");
+    run("new c --curve bn254 --slices 2 --rows-log2 4");
+    run("contribute c --name Ada --out upload --allow-swap");
+    run(&accept);
+    run("contribute c --name Ben --out whole --allow-swap");
+    let table = dir.path().join("whole/tables").read_dir().unwrap().next().unwrap().unwrap();
+    std::fs::rename(table.path(), dir.path().join("upload/tables").join(table.file_name())).unwrap();
+    fails_saying(&mut command(&accept), "cut short");
+
+    std::fs::rename(dir.path().join("whole/chain/00002"), dir.path().join("upload/chain/00002")).unwrap();
+    assert!(run(&accept).contains("Ben"));
 }
 
 #[test]
