@@ -5,6 +5,7 @@ usage: chart.py TUTTI IMAGE
 
 import json
 import pathlib
+import shutil
 import ssl
 import sys
 import time
@@ -49,6 +50,7 @@ def main(tutti, image):
             for pods in sets.values():
                 roll(pods)
         check_metric(rollup.credentials)
+        roll_back_onto_lost_disks(cluster, sets["ledger"])
         for pod in list(cluster.running):
             pod.kill()
 
@@ -143,6 +145,24 @@ def roll(pods):
         eventually(f"{pod.name} is ready", pod.is_ready)
         time.sleep(pod.owner["spec"].get("minReadySeconds", 0))
         say(f"{pod.name} is replaced, at {pod.address}")
+
+
+def roll_back_onto_lost_disks(cluster, members):
+    """`helm rollback` applies the first revision as it was rendered, and leaves the hooks as the last upgrade made them."""
+    for pod in members:
+        pod.kill()
+        shutil.rmtree(pod.dir / "data")
+        (pod.dir / "log").unlink()
+    for pod in members:
+        pod.start()
+    eventually("the members wait", lambda: all("ledger init" in (pod.dir / "log").read_text() for pod in members))
+    hooks = [resource for resource in cluster.resources if "helm.sh/hook" in resource["metadata"].get("annotations", {})]
+    cluster.resources = hooks + list(yaml.safe_load_all(render(SMALL, "--no-hooks")))
+    shutil.rmtree(cluster.work / "proofs-ledger-init")
+    (job,) = cluster.pods_of(*cluster.of_kind("Job"))
+    assert not job.run_to_completion(), "a rollback has made a second ledger"
+    assert "tutti ledger restore" in (job.dir / "log").read_text()
+    say("a rollback makes no second ledger")
 
 
 if __name__ == "__main__":

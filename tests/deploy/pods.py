@@ -102,8 +102,14 @@ class Pod:
         }
         self.env = dict(setting.split("=", 1) for setting in cluster.image.config["Env"])
         for variable in self.container.get("env", []):
-            field = variable.get("valueFrom", {}).get("fieldRef", {}).get("fieldPath")
-            self.env[variable["name"]] = fields[field] if field else variable["value"]
+            match variable.get("valueFrom"):
+                case {"fieldRef": {"fieldPath": field}}:
+                    self.env[variable["name"]] = fields[field]
+                case {"configMapKeyRef": {"name": name, "key": key}}:
+                    (found,) = [found for found in cluster.of_kind("ConfigMap") if found["metadata"]["name"] == name]
+                    self.env[variable["name"]] = found["data"][key]
+                case _:
+                    self.env[variable["name"]] = variable["value"]
 
     def run_to_completion(self):
         """Runs a Job's containers in turn, the init containers first, and says whether all succeeded."""
