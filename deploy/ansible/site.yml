@@ -5,9 +5,11 @@
   become: true
   gather_facts: false
   vars:
+    coordinator_parts: [coordinator, ledger, token, api-ca.pem]
+    worker_parts: [worker]
     credential_parts: >-
-      {{ (['coordinator', 'ledger', 'token', 'api-ca.pem'] if inventory_hostname in groups.coordinators else [])
-         + (['worker'] if inventory_hostname in groups.workers else []) }}
+      {{ (coordinator_parts if inventory_hostname in groups.coordinators else [])
+         + (worker_parts if inventory_hostname in groups.workers else []) }}
   tasks:
     - name: Check the inventory
       run_once: true
@@ -56,6 +58,12 @@
         directory_mode: "700"
       diff: false
       loop: "{{ credential_parts }}"
+
+    - name: Delete the credentials of a role that this machine no longer has
+      ansible.builtin.file:
+        path: /etc/tutti/credentials/{{ item }}
+        state: absent
+      loop: "{{ (coordinator_parts + worker_parts) | reject('in', credential_parts) | list }}"
 
     - name: Give each worker its own certificate
       when: inventory_hostname in groups.workers and certificate is exists

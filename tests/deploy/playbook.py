@@ -42,6 +42,7 @@ def main(tutti, package, next_package):
         eventually("the machines are up", lambda: all(machine.is_up() for machine in machines.values()))
 
         installs(ansible, machines, rollup)
+        takes_back_another_roles_credentials(ansible, machines)
         moves_to_release(ansible, machines, rollup, next_package)
         moves_to_release(ansible, machines, rollup, package)
         keeps_a_rack_that_cannot_be_spared(ansible, machines)
@@ -65,6 +66,18 @@ def installs(ansible, machines, rollup):
     changes = re.findall(r"changed=(\d+)", ansible.succeeds("site.yml"))
     assert changes == ["0"] * len(machines), f"a second run changed something: {changes}"
     say("a second run changes nothing")
+
+
+def takes_back_another_roles_credentials(ansible, machines):
+    hosts, listing = ["coordinator-0", "worker-a1"], "find /etc/tutti/credentials | sort"
+    before = [machines[host].run(listing) for host in hosts]
+    # As if each had once had both roles.
+    one, other = [machines[host].root / "etc/tutti/credentials" for host in hosts]
+    run("cp", "--archive", *one.iterdir(), other)
+    run("cp", "--archive", other / "worker", one)
+    ansible.succeeds("site.yml", f"--limit={','.join(hosts)}")
+    assert [machines[host].run(listing) for host in hosts] == before, "a machine has kept another role's credentials"
+    say("a machine loses the credentials of a role that it no longer has")
 
 
 def moves_to_release(ansible, machines, rollup, package):
