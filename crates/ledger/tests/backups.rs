@@ -396,3 +396,24 @@ async fn only_the_owner_can_read_a_ledger_its_mark_and_its_backup() {
         }
     }
 }
+
+#[tokio::test]
+async fn a_backup_goes_where_a_link_leads() {
+    let dir = tempfile::tempdir().unwrap();
+    let [link, volume] = ["link", "volume"].map(|name| dir.path().join(name));
+    std::os::unix::fs::symlink("volume/backup", &link).unwrap();
+    let ledger = Ledger::new(Arc::new(MemoryStore::default()), Options::default());
+    ledger.bind(KEY).await.unwrap();
+    let term = lead(&ledger, "a", "").await;
+    assert!(ledger.backup(&link).await.is_err(), "the volume is not there");
+
+    fs::create_dir(&volume).unwrap();
+    let mut earlier = Vec::new();
+    for number in [1, 2] {
+        term.accept(batch(number, 10, None)).await.unwrap();
+        ledger.backup(&link).await.unwrap();
+        let kept = fs::read(volume.join("backup")).unwrap();
+        assert!(link.is_symlink() && kept.len() > earlier.len());
+        earlier = kept;
+    }
+}
