@@ -72,6 +72,9 @@ mod upload;
 mod watchdog;
 mod witnesses;
 
+use std::fs;
+use std::io::ErrorKind;
+use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -101,6 +104,7 @@ pub async fn run(options: Options, catalog: Arc<dyn Catalog>) -> anyhow::Result<
     tutti_net::host::restore_process_name();
     let identity = tutti_net::credentials::coordinator(&options.credentials)?;
     let mark_secret = tutti_net::credentials::mark_secret::read(&options.credentials)?;
+    options.mark_file.as_deref().map(check_mark_file).transpose()?;
     let keys = KeySet::open(KeyStore::open(&options.keys)?.with_own_copy(&options.data_dir)?).await?;
     let key = tutti_ledger::digest(&keys.manifest.verifying_key);
     let ledger =
@@ -191,6 +195,24 @@ fn advise(options: &Options, error: anyhow::Error) -> anyhow::Error {
         "{error}. Give both commands `--data-dir {dir}`. Or, to give out old ids again on purpose, run `tutti credentials \
          disown-marks`, and delete that folder and any --mark-file"
     )
+}
+
+/// Fails if no mark could ever be saved in `path`, since the operator counts on it. A full disk may get room again.
+fn check_mark_file(path: &Path) -> anyhow::Result<()> {
+    let name = path.display();
+    // Each mark is renamed into place, so it would replace a link, on the link's own disk.
+    let is_plain = path.symlink_metadata().ok().is_none_or(|found| found.is_file());
+    anyhow::ensure!(is_plain, "--mark-file must name the file itself, and {name} is a link, a folder or a device");
+    let probe = path.with_added_extension("probe");
+    let written = path.parent().map_or(Ok(()), fs::create_dir_all).and_then(|()| fs::write(&probe, ""));
+    let _ = fs::remove_file(probe);
+    match written {
+        Err(error) if !matches!(error.kind(), ErrorKind::StorageFull | ErrorKind::QuotaExceeded) => anyhow::bail!(
+            "cannot write the --mark-file {name}: {error}. Let this user write to its folder. Under systemd, name that \
+             folder in the unit's ReadWritePaths= too"
+        ),
+        _ => Ok(()),
+    }
 }
 
 fn open_ledger(options: &Options) -> anyhow::Result<Ledger> {

@@ -396,3 +396,22 @@ async fn workers_go_over_to_a_ledger_that_was_restored_with_no_backup_while_a_co
     signal(cluster.pid("coordinator-2"), Signal::CONT);
     assert_eq!(cluster.prove(3).await.batch_id, 3);
 }
+
+#[test]
+fn a_coordinator_does_not_start_with_a_mark_file_that_it_can_never_write() {
+    let dir = Folder::new();
+    succeeds(&mut tutti(dir.path(), &format!("setup {TINY} --curve bn254 --insecure-test-keys")));
+    std::os::unix::fs::symlink("other-disk/mark", dir.path().join("link")).unwrap();
+    // It has no keys, so it ends either way.
+    let coordinator = "coordinator --credentials credentials --data-dir data --keys missing --workers 1 --mark-file";
+    let start = |mark: &str| tutti(dir.path(), &format!("{coordinator} {mark}"));
+    // Not even root can make a file in /proc.
+    fails_saying(&mut start("/proc/mark"), "cannot write the --mark-file");
+    for mark in ["link", "credentials"] {
+        fails_saying(&mut start(mark), "must name the file itself");
+    }
+    for mark in ["mark", "other-disk/mark"] {
+        fails_saying(&mut start(mark), "missing");
+    }
+    assert_eq!(dir.path().join("other-disk").read_dir().unwrap().count(), 0);
+}
