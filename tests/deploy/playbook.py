@@ -51,6 +51,7 @@ def main(tutti, package, next_package):
         replaces_and_adds_machines(ansible, machines, rollup, boot("worker-c2"))
         rotates_and_revokes(ansible, machines, rollup)
         removes_the_package(machines["worker-c1"])
+        goes_on_without_a_worker(ansible, machines, rollup, RACKS | {"c": ["worker-c2"]})
 
 
 def installs(ansible, machines, rollup):
@@ -172,6 +173,16 @@ def removes_the_package(worker):
     worker.run("dpkg --remove tutti")
     assert worker.run("systemctl is-active tutti-worker || true") == "inactive"
     say("removing the package stops its service")
+
+
+def goes_on_without_a_worker(ansible, machines, rollup, racks_left):
+    ansible.write_inventory(racks_left)
+    with rollup.load(URLS):
+        ansible.succeeds("site.yml")
+        ansible.succeeds("restart.yml", "--limit=coordinators")
+    workers = json.loads(machines["coordinator-0"].run("tutti status --json --config /etc/tutti/tutti.toml"))["workers"]
+    assert workers["alive"] == workers["expected"] == len(sum(racks_left.values(), [])), workers
+    say("a worker that is gone for good has left the inventory, and is no longer expected")
 
 
 def outages(machines):
