@@ -13,6 +13,7 @@ use crate::connection::{Connection, PATIENTLY};
 use crate::{files, pipes, progress};
 
 const READ_BYTES_MAX: usize = 1 << 20;
+const KEY_BYTES_MAX: usize = 255;
 
 #[derive(clap::Args)]
 pub struct Options {
@@ -75,7 +76,7 @@ impl Options {
     /// The outer error is that the batch could not be read.
     async fn send(&self, client: &Client, key: &str) -> Result<Result<Submitted, Error>> {
         let path = self.file.clone();
-        let Some(pipe) = blocking(move || pipes::reader(&path)).await? else {
+        let Some(mut pipe) = blocking(move || pipes::reader(&path)).await? else {
             let batch = files::read(&self.file)?.into();
             client.prefer_leader().await;
             return Ok(if self.rewind {
@@ -84,6 +85,13 @@ impl Options {
                 client.submit(batch, key).await
             });
         };
+        // The cluster would answer 400, as it does to a batch that is not worth keeping.
+        if !is_valid_key(key) {
+            let mut batch = Vec::new();
+            let read = blocking(move || pipe.read_to_end(&mut batch).map(|_| batch)).await;
+            keep(&read.context("cannot read the batch")?);
+            bail!("an --idempotency-key has 1 to {KEY_BYTES_MAX} printable ASCII characters, so nothing was sent");
+        }
         client.prefer_leader().await;
         let (writer, upload) = client.open_batch(key, self.rewind);
         let sealed = Arc::new(OnceLock::new());
@@ -96,13 +104,15 @@ impl Options {
         // A malformed batch, such as one whose packer has failed, is of no use.
         let is_worth_keeping = !matches!(submitted, Ok(_) | Err(Error::Rejected { status: 400, .. }));
         if is_worth_keeping && let Some(parts) = sealed.get() {
-            match keep(&parts.concat()) {
-                Ok(path) => eprintln!("The batch is kept in {}. Submit that file, or delete it.", path.display()),
-                Err(error) => eprintln!("warning: the batch could not be kept: {error:#}"),
-            }
+            keep(&parts.concat());
         }
         Ok(submitted)
     }
+}
+
+/// Whether a coordinator takes this idempotency key. HTTP drops the blanks around it.
+fn is_valid_key(key: &str) -> bool {
+    (1..=KEY_BYTES_MAX).contains(&key.trim().len()) && key.bytes().all(|byte| matches!(byte, b'\t' | b' '..=b'~'))
 }
 
 /// The end of the pipe seals the batch, and puts its parts in `sealed`.
@@ -126,8 +136,11 @@ fn copy(mut pipe: impl Read, mut writer: BatchWriter, sealed: &OnceLock<Vec<Byte
 }
 
 /// A pipe cannot be read again, so this may be the only copy. It goes in the current folder, or else the temporary one.
-fn keep(batch: &[u8]) -> Result<PathBuf> {
+fn keep(batch: &[u8]) {
     let name = format!("unsent-{:016x}.batch", rand::random::<u64>());
     let write = |path: PathBuf| files::replace_private(&path, batch).map(|()| path);
-    write(name.clone().into()).or_else(|_| write(std::env::temp_dir().join(name)))
+    match write(name.clone().into()).or_else(|_| write(std::env::temp_dir().join(name))) {
+        Ok(path) => eprintln!("The batch is kept in {}. Submit that file, or delete it.", path.display()),
+        Err(error) => eprintln!("warning: the batch could not be kept: {error:#}"),
+    }
 }

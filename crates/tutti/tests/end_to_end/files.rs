@@ -636,6 +636,19 @@ fn a_piped_batch_that_gets_no_id_is_kept_in_a_file() {
 }
 
 #[test]
+fn a_piped_batch_with_a_bad_idempotency_key_is_kept_in_a_file() {
+    let dir = folder_with_a_state();
+    let batch = dir.path().join("batch");
+    for (number, key) in (1..).zip(["", " ", "é", &"k".repeat(256)]) {
+        let mut submit =
+            tutti(dir.path(), "submit - --url http://127.0.0.1:1 --token any --timeout 1 --idempotency-key");
+        fails_saying(submit.arg(key).stdin(File::open(&batch).unwrap()), "so nothing was sent");
+        let copies = contents(dir.path()).into_values().filter(|bytes| *bytes == fs::read(&batch).unwrap());
+        assert_eq!(copies.count(), 1 + number);
+    }
+}
+
+#[test]
 fn made_up_payments_do_not_move_on_without_their_batch() {
     // The second program's circuits know nothing of when their batch is written.
     for path in [env!("CARGO_BIN_EXE_tutti"), env!("CARGO_BIN_EXE_tutti-poisoned")] {
