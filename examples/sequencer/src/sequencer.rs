@@ -112,6 +112,7 @@ impl<F: PaymentField> Sequencer<F> {
             if may_submit && let Some(state) = self.state.take() {
                 filling = Some(Box::pin(self.filling(client, settings, next_block).submit(state)));
             }
+            let mut lost = None;
             // One block fills at a time, so ids come in the order of the blocks. Receipts are kept meanwhile.
             let (failed_id, reason) = tokio::select! {
                 saved = async { filling.as_mut().expect("the branch is enabled").await }, if filling.is_some() => {
@@ -124,10 +125,15 @@ impl<F: PaymentField> Sequencer<F> {
                     }
                     (batch_id, "a restore lost the batch before it, which now has a later id".into())
                 }
-                outcome = self.oldest_outcome(client), if !self.in_flight.is_empty() => match outcome? {
-                    Batch { batch_id, state: tutti_client::State::Failed { reason }, .. } => (batch_id, reason),
+                outcome = self.oldest_outcome(client), if !self.in_flight.is_empty() => match outcome {
+                    Ok(Batch { batch_id, state: tutti_client::State::Failed { reason }, .. }) => (batch_id, reason),
+                    // If the batch waited in the backup, its idempotency key would give this id at every start.
+                    Err(error) if matches!(error.downcast_ref(), Some(Error::OutcomeLost { .. })) => {
+                        lost = Some(error);
+                        (self.in_flight[0].batch_id, "a restore has lost its outcome".into())
+                    }
                     published => {
-                        self.keep_receipt(&published, keys)?;
+                        self.keep_receipt(&published?, keys)?;
                         failures = 0;
                         continue;
                     }
@@ -135,6 +141,11 @@ impl<F: PaymentField> Sequencer<F> {
             };
             filling = None;
             let unsure_after_id = if self.is_rewinding() { self.progress.unsure_after_id } else { Some(failed_id) };
+            if let Some(error) = lost {
+                // The next start checks whose chain it is, before it rewinds.
+                self.begin_attempt(self.progress.proven, self.progress.checkpoint, unsure_after_id)?;
+                return Err(error.context("somebody should look; the next start sends the block again"));
+            }
             if let Some(id) = unsure_after_id {
                 self.check_chain_is_ours(client, id).await.with_context(|| format!("batch {failed_id} has failed"))?;
             }

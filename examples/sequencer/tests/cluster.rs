@@ -70,8 +70,41 @@ fn main() -> ExitCode {
         a_pending_rewind_waits_for_a_restored_cluster_to_catch_up();
         Ok(())
     });
-    let trials = vec![test, whole_loop, stale_block, cancelled, in_step, pruned, pending, restored, behind];
+    let in_doubt = Trial::test("a_block_that_is_cancelled_after_a_restore_is_sent_again", || {
+        a_block_that_is_cancelled_after_a_restore_is_sent_again();
+        Ok(())
+    });
+    let trials = vec![test, whole_loop, stale_block, cancelled, in_step, pruned, pending, restored, behind, in_doubt];
     libtest_mimic::run(&Arguments::from_args(), trials).exit_code()
+}
+
+/// Block 2 waits in the backup, with its idempotency key. It may have been proven since, so its cancel shows as lost.
+fn a_block_that_is_cancelled_after_a_restore_is_sent_again() {
+    let rollup = Rollup::start("--coordinator-flag=--workers-needed=0");
+    let dir = rollup.dir.path();
+    let nodes = rollup.description["processes"].as_array().unwrap();
+    let node = nodes.iter().find(|node| node["role"] == "coordinator").unwrap();
+    let argv: Vec<String> = serde_json::from_value(node["argv"].clone()).unwrap();
+    let ledger =
+        |args: &str| tutti(dir, &format!("ledger {args} --data-dir data/coordinator-0 --credentials credentials"));
+    succeeds(rollup.sequencer("make-up --blocks 2 --payments 2"));
+    succeeds(rollup.run_until(1, KEY));
+
+    rollup.signal_workers(Signal::STOP);
+    let running = Running(rollup.run_until(2, KEY).spawn().unwrap());
+    eventually("block 2 is saved", || rollup.status()["last_accepted"] == 2);
+    drop(running);
+    kill_process(Pid::from_raw(node["pid"].as_i64().unwrap() as i32).unwrap(), Signal::KILL).unwrap();
+    eventually("the coordinator has ended", || ledger("backup --out backup").output().unwrap().status.success());
+    fs::remove_dir_all(dir.join("data/coordinator-0")).unwrap();
+    succeeds(ledger("restore --from backup --last-id 2"));
+    let _coordinator = Running(tutti(dir, "").args(&argv[1..]).spawn().unwrap());
+    fails_saying(tutti(dir, &format!("cancel 2 --timeout {}", PATIENCE.as_secs())), "will get no new proof");
+    rollup.signal_workers(Signal::CONT);
+
+    fails_saying(rollup.run_until(2, KEY), "has lost batch 2");
+    succeeds(rollup.run_until(2, KEY));
+    assert_eq!(rollup.proven_ids(), [1, 3]);
 }
 
 /// Block 2 waits in the backup. Until it is proven again, the last proof is block 1's, and batch 3 does not show as lost.
