@@ -42,6 +42,7 @@ def main(tutti, package, next_package):
         eventually("the machines are up", lambda: all(machine.is_up() for machine in machines.values()))
 
         installs(ansible, machines, rollup)
+        takes_back_another_roles_credentials(ansible, machines)
         moves_to_release(ansible, machines, rollup, next_package)
         moves_to_release(ansible, machines, rollup, package)
         keeps_a_rack_that_cannot_be_spared(ansible, machines)
@@ -50,6 +51,7 @@ def main(tutti, package, next_package):
         replaces_and_adds_machines(ansible, machines, rollup, boot("worker-c2"))
         rotates_and_revokes(ansible, machines, rollup)
         removes_the_package(machines["worker-c1"])
+        goes_on_without_a_worker(ansible, machines, rollup, RACKS | {"c": ["worker-c2"]})
 
 
 def installs(ansible, machines, rollup):
@@ -65,6 +67,18 @@ def installs(ansible, machines, rollup):
     changes = re.findall(r"changed=(\d+)", ansible.succeeds("site.yml"))
     assert changes == ["0"] * len(machines), f"a second run changed something: {changes}"
     say("a second run changes nothing")
+
+
+def takes_back_another_roles_credentials(ansible, machines):
+    hosts, listing = ["coordinator-0", "worker-a1"], "find /etc/tutti/credentials | sort"
+    before = [machines[host].run(listing) for host in hosts]
+    # As if each had once had both roles.
+    one, other = [machines[host].root / "etc/tutti/credentials" for host in hosts]
+    run("cp", "--archive", *one.iterdir(), other)
+    run("cp", "--archive", other / "worker", one)
+    ansible.succeeds("site.yml", f"--limit={','.join(hosts)}")
+    assert [machines[host].run(listing) for host in hosts] == before, "a machine has kept another role's credentials"
+    say("a machine loses the credentials of a role that it no longer has")
 
 
 def moves_to_release(ansible, machines, rollup, package):
@@ -159,6 +173,16 @@ def removes_the_package(worker):
     worker.run("dpkg --remove tutti")
     assert worker.run("systemctl is-active tutti-worker || true") == "inactive"
     say("removing the package stops its service")
+
+
+def goes_on_without_a_worker(ansible, machines, rollup, racks_left):
+    ansible.write_inventory(racks_left)
+    with rollup.load(URLS):
+        ansible.succeeds("site.yml")
+        ansible.succeeds("restart.yml", "--limit=coordinators")
+    workers = json.loads(machines["coordinator-0"].run("tutti status --json --config /etc/tutti/tutti.toml"))["workers"]
+    assert workers["alive"] == workers["expected"] == len(sum(racks_left.values(), [])), workers
+    say("a worker that is gone for good has left the inventory, and is no longer expected")
 
 
 def outages(machines):

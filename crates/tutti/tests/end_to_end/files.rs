@@ -229,6 +229,89 @@ fn a_redirected_standard_output_loses_nothing_that_was_written_to_it() {
     assert!(fs::read_to_string(&file).unwrap().contains("another output goes to redirected too"));
 }
 
+/// A command with a shell's redirections.
+fn redirected(dir: &Path, line: &str) -> Command {
+    let mut shell = program("bash", dir, "-c");
+    shell.arg(format!(r#"exec "$0" {line}"#)).arg(env!("CARGO_BIN_EXE_tutti"));
+    shell
+}
+
+#[test]
+fn a_redirected_stream_keeps_what_it_had_by_any_of_its_names() {
+    let dir = folder_with_a_state();
+    let (run, file) = (|line: &str| succeeds(&mut redirected(dir.path(), line)), dir.path().join("redirected"));
+    run("setup --curve bn254 --slices 1 --rows-log2 15 --insecure-test-keys");
+    symlink("/dev/fd/3", dir.path().join("link")).unwrap();
+    for command in ["payments pack --state state --unchecked p1", "export-verifier --force"] {
+        run(&format!("{command} --out result"));
+        let result = fs::read(dir.path().join("result")).unwrap();
+        for out in ["/dev/fd/3 3>>", "/proc/self/fd/3 3>>", "link 3>>", "/proc/self/fd/1 >>"] {
+            fs::write(&file, "earlier").unwrap();
+            run(&format!("{command} --out {out}redirected"));
+            assert!(fs::read(&file).unwrap() == [b"earlier", &result[..]].concat(), "{command} --out {out}");
+        }
+        run(&format!("{command} --out /dev/stderr 2>redirected"));
+        assert!(fs::read(&file).unwrap().windows(result.len()).any(|part| part == result), "{command} wrote over it");
+    }
+    fs::set_permissions(&file, fs::Permissions::from_mode(0o644)).unwrap();
+    run("export-verifier --force --out /dev/stdout >redirected");
+    assert_eq!(file.metadata().unwrap().permissions().mode() & 0o777, 0o644, "a contract is no secret");
+}
+
+#[test]
+fn a_redirected_stream_spoils_no_state_and_no_other_output() {
+    let dir = folder_with_a_state();
+    succeeds(&mut tutti(dir.path(), "setup --curve bn254 --slices 1 --rows-log2 15 --insecure-test-keys"));
+    fs::write(dir.path().join("both"), "").unwrap();
+    let before = contents(dir.path());
+    for (line, words) in [
+        ("export-verifier --force --out /dev/stdout >>state", "would destroy"),
+        ("payments pack --state state p1 --out /proc/self/fd/3 3>>state", "would destroy"),
+        ("payments pack --state state p1 --out - >>p1", "would destroy"),
+        ("payments pack --state state p1 --out /dev/fd/3 --left-over /dev/fd/3 3>both", "the batch goes to"),
+    ] {
+        fails_saying(&mut redirected(dir.path(), line), words);
+        assert!(contents(dir.path()) == before, "`{line}` has changed a file");
+    }
+}
+
+#[test]
+fn a_batch_that_goes_to_a_device_has_its_blobs_beside_the_state() {
+    let (dir, fixtures) = (Folder::new(), repository().join("crates/payments/tests/fixtures/bls12-381"));
+    let run = |args: &str| succeeds(&mut tutti(dir.path(), args));
+    for name in ["accounts.json", "payments.json"] {
+        fs::copy(fixtures.join(name), dir.path().join(name)).unwrap();
+    }
+    run("setup --curve bls12-381 --blobs --slices 4 --rows-log2 15 --insecure-test-keys");
+    // It stands for a terminal.
+    symlink("/dev/null", dir.path().join("device")).unwrap();
+    for (state, command) in [
+        ("state", "payments pack --state state --genesis accounts.json payments.json"),
+        ("generator.state", "generate --seed 1 --accounts 10"),
+    ] {
+        run(&format!("{command} --out device"));
+        assert!(!dir.path().join("device.blobs").exists(), "`{command}` has written beside a device");
+        assert_eq!(contents(&dir.path().join(format!("{state}.blobs"))).len(), 2, "the blobs and their openings");
+    }
+}
+
+#[test]
+fn a_dash_names_the_standard_output_and_never_a_file() {
+    let dir = folder_with_a_state();
+    let run = |args: &str| tutti(dir.path(), args);
+    for name in ["multiply.r1cs", "multiply.wtns"] {
+        fs::copy(repository().join("crates/circom/tests/multiply").join(name), dir.path().join(name)).unwrap();
+    }
+    succeeds(&mut run("setup --curve bn254 --slices 1 --rows-log2 15 --insecure-test-keys"));
+    succeeds(&mut run("setup --dir circom --circuit multiply.r1cs --insecure-test-keys"));
+    assert!(succeeds(&mut run("export-verifier --force --out -")).contains("contract TuttiVerifier"));
+    assert!(succeeds(&mut run("prove --dir circom multiply.r1cs multiply.wtns --out -")).contains("public_inputs"));
+    let generated = run("generate --seed 1 --accounts 10 --out -").output().unwrap();
+    assert!(generated.status.success() && !generated.stdout.is_empty());
+    fails_saying(&mut run("payments pack --state state p1 --out batch --left-over -"), "must name a file");
+    assert!(!dir.path().join("-").exists());
+}
+
 #[test]
 fn a_file_named_as_the_standard_output_does_not_stop_a_packer() {
     let dir = folder_with_a_state();
@@ -292,6 +375,22 @@ async fn no_output_replaces_a_ledger_or_its_backup() {
         fails_saying(cluster.tutti("generate --seed 2 --out").arg(&file), "would destroy");
         assert!(fs::read(&file).unwrap() == before);
     }
+}
+
+#[tokio::test]
+async fn a_backup_is_not_put_in_the_place_of_a_stream() {
+    let cluster = Cluster::start(&format!("{TINY} --workers 1")).await;
+    cluster.prove(1).await;
+    cluster.end("coordinator-0", rustix::process::Signal::KILL).await;
+    // It stands for /dev/stdout, which a test must not put at risk.
+    let link = cluster.dir().join("link");
+    symlink("/proc/self/fd/1", &link).unwrap();
+    for out in ["link", "-"] {
+        let mut backup = cluster.tutti(&format!("ledger backup --out {out} --data-dir"));
+        backup.arg(cluster.data_dir("coordinator-0")).stdout(File::create(cluster.dir().join("redirected")).unwrap());
+        fails_saying(&mut backup, "must name a file");
+    }
+    assert!(link.is_symlink());
 }
 
 #[test]
@@ -534,6 +633,19 @@ fn a_piped_batch_that_gets_no_id_is_kept_in_a_file() {
     let (path, kept) = new.pop_first().unwrap();
     assert!(kept == before[&dir.path().join("batch")] && new.is_empty());
     assert_eq!(path.metadata().unwrap().permissions().mode() & 0o777, 0o600);
+}
+
+#[test]
+fn a_piped_batch_with_a_bad_idempotency_key_is_kept_in_a_file() {
+    let dir = folder_with_a_state();
+    let batch = dir.path().join("batch");
+    for (number, key) in (1..).zip(["", " ", "é", &"k".repeat(256)]) {
+        let mut submit =
+            tutti(dir.path(), "submit - --url http://127.0.0.1:1 --token any --timeout 1 --idempotency-key");
+        fails_saying(submit.arg(key).stdin(File::open(&batch).unwrap()), "so nothing was sent");
+        let copies = contents(dir.path()).into_values().filter(|bytes| *bytes == fs::read(&batch).unwrap());
+        assert_eq!(copies.count(), 1 + number);
+    }
 }
 
 #[test]
