@@ -36,7 +36,13 @@ pub(crate) struct Keyring {
     options: Options,
     catalog: Arc<dyn Catalog>,
     /// By the name, and the digest of the manifest.
-    sets: Mutex<HashMap<(String, Digest), Opening>>,
+    sets: Mutex<HashMap<(String, Digest), Attempts>>,
+}
+
+/// The latest attempt to open a set, and why the one before it failed, if it did.
+struct Attempts {
+    opening: Opening,
+    last_failure: Option<Unopened>,
 }
 
 /// One attempt to open a set. All who want the set meanwhile wait for the same attempt, so a key store that hangs holds
@@ -87,18 +93,18 @@ impl Keyring {
     /// Starts to open a set, unless it is open and undamaged, or that is under way. The result need not be awaited.
     pub fn open(self: &Arc<Self>, name: &str, manifest: Digest) -> Opening {
         let (mut sets, key) = (self.sets.lock(), (name.to_owned(), manifest));
-        let last = sets.get(&key).and_then(|opening| opening.peek().cloned());
+        let last = sets.get(&key).and_then(|attempts| attempts.opening.peek().cloned());
         let is_damaged = matches!(&last, Some(Ok(keys)) if checksum(&keys.record) != keys.checksum);
         if is_damaged {
             error!(keys = name, "keys are damaged in memory, so they are opened again; test this machine's memory");
         }
         let last_failure = last.and_then(Result::err);
         if is_damaged || last_failure.is_some() || !sets.contains_key(&key) {
-            let opening = self.clone().attempt(name.to_owned(), manifest, last_failure).boxed().shared();
+            let opening = self.clone().attempt(name.to_owned(), manifest, last_failure.clone()).boxed().shared();
             tokio::spawn(opening.clone());
-            sets.insert(key.clone(), opening);
+            sets.insert(key.clone(), Attempts { opening, last_failure });
         }
-        sets[&key].clone()
+        sets[&key].opening.clone()
     }
 
     /// [`Keyring::open`], for a caller that cannot wait long.
@@ -150,7 +156,9 @@ impl Keyring {
 
     /// A set, or why it could not be opened. `None` while the first attempt lasts.
     pub fn get(&self, set: &KeySetRecord) -> Option<Opened> {
-        self.sets.lock().get(&(set.name.clone(), set.manifest))?.peek().cloned()
+        let sets = self.sets.lock();
+        let Attempts { opening, last_failure } = sets.get(&(set.name.clone(), set.manifest))?;
+        opening.peek().cloned().or_else(|| last_failure.clone().map(Err))
     }
 
     /// Starts to open every set that these queues have in service. One set's key store cannot hold up the others.

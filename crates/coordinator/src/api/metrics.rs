@@ -127,7 +127,7 @@ fn add_queues(gauges: &mut Registry, queues: &[QueueHealth]) {
 
 fn health(leader: &Leader) -> Vec<QueueHealth> {
     let describe = |mut queue: Queue| {
-        queue.admitting &= leader.term.has_room(&queue.name);
+        leader.add_own_refusals(&mut queue);
         let (summary, fetching) = leader.view(|it, _| (it.summary(&queue.name), it.fetch_progress(&queue.name)));
         QueueHealth {
             queue,

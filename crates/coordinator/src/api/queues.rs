@@ -57,6 +57,7 @@ impl Wanted {
 pub(super) async fn list(call: Call, leader: Leading) -> Json<Vec<Queue>> {
     let mut queues = leader.view(|scheduler, _| scheduler.queues());
     queues.retain(|queue| call.caller.sees(&queue.name));
+    queues.iter_mut().for_each(|queue| leader.add_own_refusals(queue));
     Json(queues)
 }
 

@@ -24,7 +24,7 @@ pub(super) async fn status(Call { node, caller, queue: name, .. }: Call, leader:
     let (summary, mut queues) = leader.view(|scheduler, _| (scheduler.summary(&name), scheduler.queues()));
     queues.retain(|queue| caller.sees(&queue.name));
     let own = queues.iter().find(|queue| *queue.name == *name).cloned();
-    let (mut summary, own) = summary.zip(own).ok_or(Error::NoSuchQueue(name.clone()))?;
+    let (mut summary, mut own) = summary.zip(own).ok_or(Error::NoSuchQueue(name.clone()))?;
 
     summary.problems.extend(daemon_problems(&node, &leader, &name));
     let mut members = node.ledger_members.lock().clone();
@@ -37,6 +37,7 @@ pub(super) async fn status(Call { node, caller, queue: name, .. }: Call, leader:
             member.detail = if member.works { "works" } else { "does not work" }.into();
         }
     }
+    queues.iter_mut().chain([&mut own]).for_each(|queue| leader.add_own_refusals(queue));
     let current = &record.sets[record.sets.current];
     let manifest = node.keyring.get(current).and_then(Result::ok).map(|keys| keys.manifest.clone());
     Ok(Json(Status {
@@ -44,7 +45,7 @@ pub(super) async fn status(Call { node, caller, queue: name, .. }: Call, leader:
         leader: node.name.clone(),
         epoch: leader.term.epoch(),
         queue: own.name,
-        admitting: own.admitting && leader.term.has_room(&name),
+        admitting: own.admitting,
         deadline_ms: u64::from(own.deadline_s.unwrap_or(0)) * 1000,
         deadlines_missed: own.deadlines_missed,
         ready: summary.ready,
@@ -152,7 +153,8 @@ fn circuit(manifest: &Manifest) -> Circuit {
 }
 
 pub(super) async fn snapshot(call: Call, leader: Leading) -> Json<Snapshot> {
-    let snapshot = leader.view(|scheduler, now| scheduler.snapshot(now, call.caller.scope.as_deref()));
+    let mut snapshot = leader.view(|scheduler, now| scheduler.snapshot(now, call.caller.scope.as_deref()));
+    snapshot.queues.iter_mut().for_each(|queue| leader.add_own_refusals(queue));
     let revoked = call.node.credentials.revoked().borrow().iter().cloned().collect();
     Json(Snapshot { revoked, ..snapshot })
 }

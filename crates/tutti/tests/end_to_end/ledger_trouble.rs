@@ -177,6 +177,11 @@ async fn with_the_ledgers_disk_full_the_status_does_not_say_that_batches_are_adm
     fill(filler);
     let status: Value = cluster.client.get("v1/status").await.unwrap();
     assert_eq!(status["admitting"], false);
+    let snapshot: Value = cluster.client.get("v1/cluster").await.unwrap();
+    let list: Value = cluster.client.get("v1/queues").await.unwrap();
+    for queue in [&status["queues"][0], &snapshot["queues"][0], &list[0]] {
+        assert!(queue["admitting"] == false && queue["problems"].to_string().contains("the ledger is full"), "{queue}");
+    }
     fails_once_answered(&mut cluster.tutti("status"), "the ledger is full");
 
     filler.set_len(0).unwrap();
