@@ -52,6 +52,7 @@
 mod api;
 mod check;
 mod credentials;
+mod handover;
 mod keyring;
 mod leader;
 mod ledger_contact;

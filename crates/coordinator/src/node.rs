@@ -14,6 +14,7 @@ use tutti_net::credentials::Tokens;
 use tutti_protocol::LedgerIdentity;
 
 use crate::credentials::Credentials;
+use crate::handover::{Handovers, STAND_BY_TIME};
 use crate::keyring::Keyring;
 use crate::leader::{Leader, TermContext};
 use crate::ledger_contact::LedgerContact;
@@ -28,6 +29,8 @@ use crate::watchdog::Watchdog;
 
 /// How long a coordinator that could not begin its term waits before it stands again, so that another can win.
 const YIELD_TIME: Duration = Duration::from_millis(500);
+/// After this long without checking in, a coordinator counts as down.
+const SILENCE_MAX: Duration = Duration::from_secs(6);
 
 pub(crate) struct Node {
     context: Arc<TermContext>,
@@ -65,6 +68,12 @@ pub(crate) struct OtherCoordinator {
     pub heard_at: Instant,
     /// Whether this process has seen the record change, so that `heard_at` does not rest on the record's own word.
     pub was_seen_alive: bool,
+}
+
+impl OtherCoordinator {
+    pub fn is_up(&self) -> bool {
+        self.heard_at.elapsed() < SILENCE_MAX
+    }
 }
 
 /// A node has all that it shares with its terms, such as its name and its ledger.
@@ -126,6 +135,7 @@ impl Node {
     /// It returns only after a term in which this process found that it cannot be trusted, and must restart.
     pub async fn campaign(self: Arc<Self>) {
         let address = self.options.advertised();
+        let mut handovers = Handovers::default();
         loop {
             let mut takeover = Takeover::new(self.config.workers_min, self.config.workers_expected);
             let is_due =
@@ -149,12 +159,36 @@ impl Node {
             info!(epoch = leader.term.epoch(), "leading");
             self.metrics.terms.inc();
             self.leadership.send_replace(Some(leader.clone()));
-            leader.run().await;
+            let mut run = std::pin::pin!(leader.run());
+            let gives_way = tokio::select! {
+                biased;
+                () = &mut run => false,
+                () = self.wait_for_handover(&leader, &mut handovers) => true,
+            };
+            if gives_way {
+                warn!("giving the seat up, since it cannot open the keys of a batch that the workers could prove");
+                tokio::spawn(async move { term.resign().await });
+                run.await;
+            }
             self.leadership.send_replace(None);
             warn!(epoch = leader.term.epoch(), "no longer leading");
             if leader.has_stepped_aside() {
                 leader.term.resign().await; // The restart must not cut the write short.
                 return tokio::time::sleep(self.restarts.pause()).await;
+            }
+            if gives_way {
+                tokio::time::sleep(STAND_BY_TIME).await;
+            }
+        }
+    }
+
+    /// Resolves once the leader has refused a batch that a standby might take.
+    async fn wait_for_handover(&self, leader: &Leader, handovers: &mut Handovers) {
+        loop {
+            leader.refused_for_lack_of_keys.notified().await;
+            let has_standby = self.other_coordinators.lock().iter().any(|other| other.was_seen_alive && other.is_up());
+            if has_standby && handovers.try_now(Instant::now()) {
+                return;
             }
         }
     }

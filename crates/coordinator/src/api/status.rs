@@ -13,9 +13,6 @@ use crate::leader::Leader;
 use crate::node::{Node, OtherCoordinator};
 use crate::problem::Problem;
 
-/// After this long without checking in, a coordinator counts as down.
-const SILENCE_MS_MAX: u64 = 6000;
-
 /// One queue, and the fleet as it affects that queue. Only a token for the whole fleet is told of any other problems.
 pub(super) async fn status(Call { node, caller, queue: name, .. }: Call, leader: Leading) -> Answer<Json<Status>> {
     let record = leader.queue(&name)?;
@@ -123,10 +120,11 @@ fn coordinators(node: &Node) -> Vec<Coordinator> {
     let mut all = node.other_coordinators.lock().clone();
     all.push(OtherCoordinator { record: node.own_record(), heard_at: Instant::now(), was_seen_alive: true });
     all.sort_by(|a, b| a.record.name.cmp(&b.record.name));
-    let describe = |OtherCoordinator { record, heard_at, was_seen_alive }| {
+    let describe = |other: OtherCoordinator| {
+        let up = other.is_up();
+        let OtherCoordinator { record, heard_at, was_seen_alive } = other;
         let CoordinatorRecord { name, url, release, workers_linked, .. } = record;
         let silent_ms = heard_at.elapsed().as_millis() as u64;
-        let up = silent_ms < SILENCE_MS_MAX;
         let url = if up && was_seen_alive { url } else { String::new() };
         Coordinator { name, url, release, workers_linked, up, silent_ms }
     };

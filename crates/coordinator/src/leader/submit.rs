@@ -118,6 +118,12 @@ impl Attempt<'_> {
     async fn run(&self) -> Result<Accepted, NotSaved> {
         let Attempt { leader, upload, job, sets, key_set, .. } = *self;
         let keys = leader.context.keyring.open_soon(&sets[key_set]).await;
+        if keys.is_err() {
+            let queues = leader.view(|scheduler, _| scheduler.queues());
+            if queues.iter().any(|queue| *queue.name == *upload.queue && queue.admitting) {
+                leader.refused_for_lack_of_keys.notify_one();
+            }
+        }
         let keys = keys.map_err(|error| NotSaved::Refused(error.into()))?;
         self.open(&keys)?;
         let (seal, body, batch) = tokio::select! {

@@ -210,6 +210,32 @@ async fn a_queue_whose_keys_are_missing_holds_up_no_other() {
     assert_eq!(upload.send().await.unwrap().headers()["location"], "/v1/queues/bare/batches/2");
 }
 
+#[tokio::test]
+async fn a_leader_that_cannot_open_a_queues_keys_says_so_and_gives_way_to_one_that_can() {
+    let mut cluster = Cluster::start(&format!("{TINY} --workers 1 --coordinators 3")).await;
+    let (without_keys, with_keys) = ("coordinator-0", "coordinator-1");
+    for name in [without_keys, "coordinator-2"] {
+        cluster.end(name, Signal::TERM).await;
+    }
+    let ink = Queue::add(&cluster, "ink", "--circuit random --curve bn254 --rows-log2 8 --slices 2", "--force");
+    ink.prove(1).await;
+    let (client, batch) = (ink.client.clone(), ink.generate(2));
+
+    cluster.end(with_keys, Signal::TERM).await;
+    std::fs::rename(cluster.dir().join("keys/ink"), cluster.dir().join("hidden")).unwrap();
+    cluster.restart(without_keys, &[]);
+    eventually("the status says that only the leader is at fault", async || {
+        let status = client.status().await.unwrap();
+        status.ready && !status.admitting && status.problems.iter().any(|it| it.contains("cannot open the keys `ink`"))
+    })
+    .await;
+
+    cluster.restart(with_keys, &[]);
+    let id = client.submit(batch, "second").await.unwrap().batch_id;
+    let outcome = Queue::named(&cluster, "ink").outcome(id).await;
+    assert!(matches!(outcome.state, State::Published { .. }), "{outcome:?}");
+}
+
 /// Restarts the only worker with no memory, to learn the least `--memory` that holds either of these sets of keys.
 async fn memory_for_either(cluster: &mut Cluster, sets: [&str; 2], threads: &str) -> u32 {
     cluster.end("worker-0", Signal::KILL).await;
