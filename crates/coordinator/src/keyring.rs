@@ -13,7 +13,7 @@ use tokio::runtime::Handle;
 use tokio_util::task::AbortOnDropHandle;
 use tracing::{error, warn};
 use tutti_keys::{Catalog, FIRST_KEYS, Hash, INSECURE_WARNING, KeySet, KeyStore, Manifest, SliceFiles, is_test_key};
-use tutti_ledger::{Digest, KeySetRecord, QueueRecord, checksum};
+use tutti_ledger::{Digest, KeySetRecord, Ledger, QueueRecord, checksum};
 use tutti_protocol::KeySetId;
 
 use crate::check::Checker;
@@ -145,13 +145,37 @@ impl Keyring {
 
     /// Starts to open the current keys of every queue in service, and waits until one of those sets is open. It is an
     /// error only if none can be, so one queue's missing keys stop no other.
-    pub async fn open_any(self: &Arc<Self>, queues: &[QueueRecord]) -> anyhow::Result<()> {
-        let current = queues.iter().filter(|queue| !queue.is_removed).map(|queue| &queue.sets[queue.sets.current]);
-        let openings = Vec::from_iter(current.map(|set| self.open(&set.name, set.manifest)));
-        if !openings.is_empty() {
-            select_ok(openings).await?;
+    ///
+    /// A restored ledger may name only sets that have been deleted since its backup. That is no error, since it takes a
+    /// leader to change them.
+    pub async fn open_any(self: &Arc<Self>, queues: &[QueueRecord], ledger: &Ledger) -> anyhow::Result<()> {
+        let in_service = queues.iter().filter(|queue| !queue.is_removed);
+        let current = Vec::from_iter(in_service.map(|queue| &queue.sets[queue.sets.current]));
+        if current.is_empty() {
+            return Ok(());
         }
+        let openings = Vec::from_iter(current.iter().map(|set| self.open(&set.name, set.manifest)));
+        let Err(unopened) = select_ok(openings).await else { return Ok(()) };
+        let was_restored = ledger.identity().await.is_ok_and(|identity| identity.restore_epoch > 0);
+        for set in current {
+            if !was_restored || !self.is_deleted(set).await {
+                return Err(unopened.into());
+            }
+        }
+        warn!(
+            "the restored ledger's keys are not in the key store; if they were changed after its backup, repeat `tutti keys \
+             add` and `switch`, and otherwise check --keys"
+        );
         Ok(())
+    }
+
+    /// Whether every mirror says that it lacks this set's manifest, or its coordinator's key.
+    async fn is_deleted(&self, set: &KeySetRecord) -> bool {
+        let read = match KeySet::open_named(&self.first.store, &set.name, Hash(set.manifest)).await {
+            Ok(keys) => keys.store.object(keys.manifest.coordinator_key).await,
+            Err(error) => Err(error),
+        };
+        matches!(read, Err(tutti_keys::Error::Missing(_) | tutti_keys::Error::Replaced(_)))
     }
 
     /// A set, or why it could not be opened. `None` while the first attempt lasts.

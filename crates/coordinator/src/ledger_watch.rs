@@ -50,7 +50,7 @@ pub(crate) async fn start(node: &Arc<Node>) -> anyhow::Result<()> {
             let was_restored = node.ledger_identity.borrow().is_some_and(|identity| identity.restore_epoch > 0);
             node.keyring.open_for_default(was_restored).await?;
         }
-        node.keyring.open_any(&queues).await?;
+        node.keyring.open_any(&queues, &node.ledger).await?;
     }
     spawn(node, watch_records);
     node.contact.wait_for_rollback_checks().await;

@@ -646,3 +646,36 @@ async fn a_restore_with_no_backup_goes_on_after_the_first_keys_are_deleted() {
     assert_eq!(cluster.client.submit(batch, "after the restore").await.unwrap().batch_id, 3);
     proven_under(&cluster, "v2", 3).await;
 }
+
+#[tokio::test]
+async fn a_backup_from_before_a_change_of_keys_goes_on_after_the_old_keys_are_deleted() {
+    let mut cluster = Cluster::start_in(real_keys(), "--workers 2").await;
+    succeeds(&mut cluster.tutti(&format!("setup --keys keys/v2 --curve bn254 {TINY}")));
+    let old = generate(&cluster, "first", 1);
+    proven_under(&cluster, "first", cluster.client.submit(old, "before the backup").await.unwrap().batch_id).await;
+    let data_dir = cluster.data_dir("coordinator-0");
+    cluster.end("coordinator-0", Signal::KILL).await;
+    succeeds(cluster.tutti("ledger backup --out backup --data-dir").arg(&data_dir));
+    cluster.restart("coordinator-0", &[]);
+    let steps = ["add v2", "switch v2", "remove first"];
+    for step in steps {
+        keys_command(&cluster, step).await;
+    }
+    cluster.end("coordinator-0", Signal::KILL).await;
+    cluster.wipe("coordinator-0");
+    std::fs::remove_dir_all(cluster.dir().join("keys/objects")).unwrap();
+    succeeds(cluster.tutti("ledger restore --from backup --last-id 1 --data-dir").arg(&data_dir));
+
+    cluster.restart("coordinator-0", &[]);
+    eventually("the coordinator says what to do", async || {
+        assert!(!has_ended(cluster.pid("coordinator-0")), "{}", cluster.log("coordinator-0"));
+        cluster.log("coordinator-0").contains("repeat `tutti keys add`")
+    })
+    .await;
+    proven_under(&cluster, "first", 1).await;
+    for step in steps {
+        keys_command(&cluster, step).await;
+    }
+    assert_eq!(cluster.client.submit(generate(&cluster, "v2", 2), "after the restore").await.unwrap().batch_id, 2);
+    proven_under(&cluster, "v2", 2).await;
+}
