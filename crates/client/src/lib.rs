@@ -297,6 +297,12 @@ impl Client {
         self.get(&self.in_queue("keys")).await
     }
 
+    /// The queue's current verifying key, as `0x` and hex. A removed queue keeps its last.
+    pub async fn verifying_key(&self) -> Result<String, Error> {
+        let answer = self.send_hedged(&Request::get(&self.in_queue("key"))).await?;
+        Ok(String::from_utf8_lossy(&answer.body).into())
+    }
+
     /// Has the workers fetch the keys in this folder of the key store, ahead of a switch.
     pub async fn add_keys(&self, name: &str) -> Result<(), Error> {
         self.change_keys(name, "add").await

@@ -179,7 +179,28 @@ impl Location {
             format!("{dir} has several sets of keys, and only its cluster knows which is in service; start it, or give --keys")
         })?;
         let name = self.queue.as_deref().unwrap_or(DEFAULT_QUEUE);
-        Ok(queues.into_iter().find(|queue| queue.name == name).map(|queue| queue.keys))
+        let folder = queues.into_iter().find(|queue| queue.name == name).map(|queue| queue.keys);
+        if folder.is_none() {
+            self.ensure_own_folder_has_last_keys(name).await?;
+        }
+        Ok(folder)
+    }
+
+    /// A queue that is not in service means the folder of its name, unless it had other keys when it was removed.
+    async fn ensure_own_folder_has_last_keys(&self, queue: &str) -> Result<()> {
+        let client = Description::read(&self.dir)?.client()?.with_patience(LOOKUP_TIME_MAX).for_queue(queue);
+        let last = match client.verifying_key().await {
+            Err(tutti_client::Error::Rejected { status: 404, .. }) => return Ok(()), // It is yet to be added.
+            last => last?,
+        };
+        let top = KeyStore::open(&self.dir.join(KEYS).display().to_string())?;
+        let own = top.named(self.other_queue().unwrap_or(FIRST_KEYS))?;
+        ensure!(
+            receipt::to_hex(&own.manifest().await?.verifying_key) == last,
+            "the queue `{queue}` was removed, and last had other keys than those in {}; give the set that you mean as --keys",
+            own.location()
+        );
+        Ok(())
     }
 
     pub fn generator_state(&self) -> PathBuf {

@@ -147,6 +147,22 @@ async fn the_removal_of_a_mistyped_set_fails_and_a_repeated_one_does_not() {
 }
 
 #[tokio::test]
+async fn a_removed_queue_does_not_mean_keys_that_it_had_left() {
+    let cluster = Cluster::start(&format!("{TINY} --workers 1")).await;
+    fill(&cluster, "ink", 9);
+    fill(&cluster, "v2", 10);
+    let export = |queue: &str| cluster.tutti(&format!("export-verifier --dir . --force --queue {queue}"));
+    succeeds(&mut export("ink"));
+    add(&cluster, "ink").await;
+    change_keys(&cluster, "default", &["add v2", "switch v2", "remove first"]);
+    for queue in ["ink", "default"] {
+        succeeds(&mut cluster.tutti(&format!("queue remove {queue}")));
+    }
+    succeeds(&mut export("ink"));
+    fails_saying(&mut export("default"), "last had other keys");
+}
+
+#[tokio::test]
 async fn a_queue_named_first_does_not_get_the_keys_of_default() {
     let cluster = Cluster::start(&format!("{TINY} --workers 1")).await;
     fill(&cluster, "first", 9);
