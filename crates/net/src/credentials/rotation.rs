@@ -87,14 +87,16 @@ fn trust_next(dir: &Path, days: u16) -> Result<(), Error> {
     Ok(())
 }
 
+/// Whether [`begin`] has run to its end, and [`finish`] has not run since.
+pub fn has_begun(dir: &Path) -> bool {
+    let trusts_both = |file: &&str| read(&dir.join(file), Certificate::parse_all).is_ok_and(|all| all.len() > 1);
+    Authority::ALL.into_iter().all(|authority| authority.trust_files().iter().all(trusts_both))
+}
+
 /// Signs with the new authorities from now on, and replaces every certificate in `dir`.
 pub fn switch(dir: &Path) -> Result<(), Error> {
     check_is_whole(dir)?;
-    let has_begun = |authority: Authority| {
-        let is_trusted = |file| read(&dir.join(file), Certificate::parse_all).is_ok_and(|all| all.len() > 1);
-        authority.trust_files().iter().all(is_trusted)
-    };
-    if !Authority::ALL.into_iter().all(has_begun) {
+    if !has_begun(dir) {
         return Err(Error::Refused("no rotation has begun; run `tutti credentials rotate begin` first".into()));
     }
     sign_with_next(dir)?;

@@ -122,7 +122,14 @@ impl Step {
         Tokens::load(dir)?; // A mistyped folder must not become a new set of credentials.
         let next = match self {
             Step::Begin { days } => {
+                let had_begun = rotation::has_begun(dir);
                 rotation::begin(dir, days)?;
+                anyhow::ensure!(
+                    !had_begun,
+                    "a rotation has already begun, and keeps the authorities that were made then; once every machine has \
+                     them, go on with `tutti credentials rotate switch`. If this folder may have leaked since, so have \
+                     they: finish this rotation, and then make another"
+                );
                 "Give clients the new api-ca.pem too. Only then run `tutti credentials rotate switch`."
             }
             Step::Switch => {

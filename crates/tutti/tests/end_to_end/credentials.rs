@@ -266,3 +266,20 @@ async fn until_ready(cluster: &Cluster) {
 async fn status(cluster: &Cluster) -> Status {
     Access::of(cluster).client().status().await.unwrap()
 }
+
+#[test]
+fn a_rotation_that_has_begun_is_not_passed_off_as_a_new_one() {
+    let dir = Folder::new();
+    succeeds(&mut tutti(dir.path(), &format!("setup --dir . --curve bn254 --insecure-test-keys {TINY}")));
+    let rotate = |step: &str| tutti(dir.path(), &format!("credentials rotate {step}"));
+    let api_authorities = dir.path().join("credentials/api-ca.pem");
+    let old = std::fs::read(&api_authorities).unwrap();
+    succeeds(&mut rotate("begin"));
+    fails_saying(&mut rotate("begin"), "finish this rotation, and then make another");
+
+    // As if it had been cut short.
+    std::fs::write(&api_authorities, old).unwrap();
+    for step in ["begin", "switch", "finish", "begin"] {
+        succeeds(&mut rotate(step));
+    }
+}

@@ -1,0 +1,15 @@
+# A rotation after a leak kept the leaked authorities, if one had begun before it
+
+**How it showed.** `rotate begin` had been run, and waited for the clients. The operator's folder then leaked, and she took the three steps. Each succeeded,
+and the thief's copy still made a worker that was admitted.
+
+**Cause.** `begin` keeps the new authorities that it finds, so that it can be run again if it is cut short. Its output was that of a first `begin`.
+
+**Fix.** The command fails if an earlier `begin` has run to its end. It says how to go on, and that after a leak this rotation must be followed by another.
+It does not make fresh authorities instead: an operator who repeated it by mistake, and then switched, would cut off every machine that has the earlier ones.
+
+**Test.** `a_rotation_that_has_begun_is_not_passed_off_as_a_new_one`, end to end.
+
+**Cost.** A script that repeats `begin` gets an error. A `begin` that was cut short still keeps what it had made, and succeeds.
+
+**Found by** a tester of the operator's commands.
