@@ -261,7 +261,10 @@ fn prune<F: PaymentField>(
         return Err(FileError::BehindTheProof { batches });
     }
     let deleted = log.prune(proven, keep)?;
-    log.delete_spent_payments(state)?;
+    // A log that ends sooner may have lost a record, and the batches before that one would pass for abandoned.
+    if log.batches_up_to(proven)? >= keep {
+        log.delete_spent_payments(state)?;
+    }
     Ok(deleted)
 }
 

@@ -106,6 +106,11 @@ impl UndoLog {
         Ok(())
     }
 
+    /// How many recorded batches lead to `end`.
+    pub(crate) fn batches_up_to(&self, end: CheckpointWords) -> Result<usize, FileError> {
+        Ok(self.lineage(end)?.len() - 1)
+    }
+
     /// Whether `end` is `start`, or recorded batches lead from `start` to it. Those that were undone count too.
     pub fn leads(&self, start: CheckpointWords, end: CheckpointWords) -> Result<bool, FileError> {
         Ok(self.lineage(end)?.contains(&start))

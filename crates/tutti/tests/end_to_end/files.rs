@@ -583,3 +583,30 @@ fn a_real_verifying_key_is_not_replaced_when_its_manifest_is_missing() {
         assert!(!dir.path().join("keys/manifest.json").exists(), "`{args}` has made keys");
     }
 }
+
+#[tokio::test]
+async fn a_prune_keeps_recent_payments_behind_a_record_that_is_damaged_or_missing() {
+    let flags = "--circuit payments --slices 2 --rows-log2 15 --workers 1";
+    let cluster = Cluster::start_in(folder_with_a_state(), flags).await;
+    let run = |args: &str| cluster.tutti(&format!("payments {args} --state state"));
+    succeeds(&mut cluster.tutti("submit batch --wait"));
+    let mut packed = String::new();
+    for payments in ["p1", "p2"] {
+        packed = succeeds(run("pack - --out batch").stdin(joined(cluster.dir(), &[payments])));
+        succeeds(&mut cluster.tutti("submit batch --wait"));
+    }
+    let (log, packed) = (cluster.dir().join("state.undo"), serde_json::from_str::<Value>(&packed).unwrap());
+    let kept_after_a_prune = || {
+        succeeds(&mut run(&format!("prune --timeout {}", PATIENCE.as_secs())));
+        fs::read_dir(&log).unwrap().flatten().filter(|file| file.path().extension() == Some("json".as_ref())).count()
+    };
+    assert_eq!(kept_after_a_prune(), 2);
+
+    let last_record = log.join(&packed["public_inputs"][3].as_str().unwrap()[2..]);
+    let mut bytes = fs::read(&last_record).unwrap();
+    bytes[80] ^= 1; // In the checkpoint at which it ends.
+    fs::write(&last_record, bytes).unwrap();
+    assert_eq!(kept_after_a_prune(), 2);
+    fs::remove_file(last_record).unwrap();
+    assert_eq!(kept_after_a_prune(), 2);
+}
