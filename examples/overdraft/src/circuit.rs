@@ -19,6 +19,8 @@ use tutti_circuit::{
 pub const KIND: &str = "overdraft";
 /// An entry is one addition and a range check of 64 bits, with rows to spare.
 const ROWS_PER_ENTRY: usize = 256;
+/// The range check of a slice's first balance takes the spare rows of two entries.
+const ROWS_MIN: usize = 2 * ROWS_PER_ENTRY;
 
 pub struct Overdraft<F> {
     shape: Shape,
@@ -32,14 +34,15 @@ pub struct Overdraft<F> {
 impl<F: PrimeField> Overdraft<F> {
     pub fn new(rows_log2: u32, slices: u32) -> Result<Self, ShapeError> {
         let shape = Shape { rows_log2, slices, active: slices, public_inputs: 2 }.checked()?;
-        if shape.rows() < ROWS_PER_ENTRY {
-            return Err(ShapeError::TooFewRows { needed: ROWS_PER_ENTRY, rows_log2 });
+        if shape.rows() < ROWS_MIN {
+            return Err(ShapeError::TooFewRows { needed: ROWS_MIN, rows_log2 });
         }
 
         // One slice's rows. All slices share them; the public inputs are zero in all but slice 0.
         let mut builder = Builder::new();
         let (opening, closing, entering) = (builder.public_input(), builder.public_input(), builder.input());
         let (mut inputs, mut balance) = (vec![opening, closing, entering], entering);
+        builder.labelled("the account is overdrawn from the start", |builder| builder.to_bits(entering, 64));
         for k in 0..shape.rows() / ROWS_PER_ENTRY {
             let entry = builder.input();
             balance = builder.add(balance, entry);
@@ -133,6 +136,13 @@ mod tests {
     fn an_overdraft_is_named() {
         assert_eq!(check([5, -15, 1, -1], |_| ()), Ok(()));
         assert!(check([5, -15, 1, -2], |_| ()).unwrap_err().contains("entry 1 overdraws"));
+    }
+
+    #[test]
+    fn an_account_cannot_open_below_zero() {
+        let circuit = Overdraft::<ark_bn254::Fr>::new(9, 2).unwrap();
+        let split = circuit.split(&circuit.pack(-5, [10, 1].into_iter())).unwrap();
+        assert!(tutti_circuit::check(&circuit, &split).unwrap_err().to_string().contains("overdrawn from the start"));
     }
 
     #[test]
