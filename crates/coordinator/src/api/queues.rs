@@ -54,11 +54,29 @@ impl Wanted {
     }
 }
 
-pub(super) async fn list(call: Call, leader: Leading) -> Json<Vec<Queue>> {
+pub(super) async fn list(call: Call, leader: Leading) -> Answer<Json<Vec<Queue>>> {
     let mut queues = leader.view(|scheduler, _| scheduler.queues());
     queues.retain(|queue| call.caller.sees(&queue.name));
+    complete(&call.node, &leader, &mut queues).await?;
+    Ok(Json(queues))
+}
+
+/// Adds what the scheduler does not know to its view of these queues.
+pub(super) async fn complete(node: &Node, leader: &Leader, queues: &mut [Queue]) -> Answer<()> {
     queues.iter_mut().for_each(|queue| leader.add_own_refusals(queue));
-    Json(queues)
+    if was_restored(node) {
+        // The ids that a restore skipped may lie behind the batches that wait.
+        let progress = node.ledger.all_progress().await?;
+        for queue in queues {
+            let in_ledger = progress.get(&*queue.name).map_or(0, |progress| progress.last_accepted);
+            queue.last_accepted = queue.last_accepted.max(in_ledger);
+        }
+    }
+    Ok(())
+}
+
+pub(super) fn was_restored(node: &Node) -> bool {
+    node.ledger_identity.borrow().is_some_and(|identity| identity.restore_epoch > 0)
 }
 
 pub(super) async fn add(call: Call, leader: Leading) -> Answer<Json<Fit>> {

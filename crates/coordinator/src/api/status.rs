@@ -9,6 +9,7 @@ use tutti_keys::Manifest;
 use tutti_ledger::{CoordinatorRecord, Error, QueueName};
 
 use super::call::{Answer, Call, Leading};
+use super::queues::{complete, was_restored};
 use crate::leader::Leader;
 use crate::node::{Node, OtherCoordinator};
 use crate::problem::Problem;
@@ -34,7 +35,9 @@ pub(super) async fn status(Call { node, caller, queue: name, .. }: Call, leader:
             member.detail = if member.works { "works" } else { "does not work" }.into();
         }
     }
-    queues.iter_mut().chain([&mut own]).for_each(|queue| leader.add_own_refusals(queue));
+    leader.add_own_refusals(&mut own);
+    complete(&node, &leader, &mut queues).await?;
+    let open_ids = progress.last_accepted - progress.last_published;
     let current = &record.sets[record.sets.current];
     let manifest = node.keyring.get(current).and_then(Result::ok).map(|keys| keys.manifest.clone());
     Ok(Json(Status {
@@ -54,7 +57,8 @@ pub(super) async fn status(Call { node, caller, queue: name, .. }: Call, leader:
             quarantined: summary.quarantined,
         },
         keys_missing: summary.keys_missing,
-        backlog: progress.last_accepted - progress.last_published,
+        // The ids that a restore skipped are no batches.
+        backlog: if was_restored(&node) { open_ids.min(own.backlog) } else { open_ids },
         last_accepted: progress.last_accepted,
         last_published: progress.last_published,
         last_pruned,
@@ -150,11 +154,11 @@ fn circuit(manifest: &Manifest) -> Circuit {
     }
 }
 
-pub(super) async fn snapshot(call: Call, leader: Leading) -> Json<Snapshot> {
+pub(super) async fn snapshot(call: Call, leader: Leading) -> Answer<Json<Snapshot>> {
     let mut snapshot = leader.view(|scheduler, now| scheduler.snapshot(now, call.caller.scope.as_deref()));
-    snapshot.queues.iter_mut().for_each(|queue| leader.add_own_refusals(queue));
+    complete(&call.node, &leader, &mut snapshot.queues).await?;
     let revoked = call.node.credentials.revoked().borrow().iter().cloned().collect();
-    Json(Snapshot { revoked, ..snapshot })
+    Ok(Json(Snapshot { revoked, ..snapshot }))
 }
 
 pub(super) async fn timeline(call: Call, leader: Leading) -> Answer<Json<Timeline>> {

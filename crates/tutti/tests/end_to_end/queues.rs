@@ -406,3 +406,21 @@ async fn a_token_is_held_to_its_queue_on_every_coordinator_and_queues_outlive_th
     assert_eq!((inkwell.submit(1).await, inkwell.prove(2).await), (1, 2));
     assert_eq!(inkwell.client.status().await.unwrap().deadline_ms, 77_000);
 }
+
+#[tokio::test]
+async fn the_ids_that_a_restore_skipped_count_as_given_out_and_not_as_backlog() {
+    let mut cluster = Cluster::start(&format!("{TINY} --workers 1 {ALWAYS_ADMIT}")).await;
+    cluster.hold([cluster.generate(1)]).await;
+    let data_dir = cluster.data_dir("coordinator-0");
+    for name in ["coordinator-0", "worker-0"] {
+        cluster.end(name, Signal::KILL).await;
+    }
+    succeeds(cluster.tutti("ledger backup --out backup --data-dir").arg(&data_dir));
+    cluster.wipe("coordinator-0");
+    succeeds(cluster.tutti("ledger restore --from backup --last-id 30 --data-dir").arg(&data_dir));
+    cluster.restart("coordinator-0", &[]);
+
+    let status = cluster.client.status().await.unwrap();
+    assert_eq!((status.last_accepted, status.backlog, status.queues[0].last_accepted), (30, 1, 30));
+    assert_eq!(cluster.client.queues().await.unwrap()[0].last_accepted, 30);
+}
