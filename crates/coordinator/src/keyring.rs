@@ -13,7 +13,7 @@ use tokio::runtime::Handle;
 use tokio_util::task::AbortOnDropHandle;
 use tracing::{error, warn};
 use tutti_keys::{Catalog, FIRST_KEYS, Hash, INSECURE_WARNING, KeySet, KeyStore, Manifest, SliceFiles, is_test_key};
-use tutti_ledger::{Digest, KeySetRecord, QueueRecord, checksum};
+use tutti_ledger::{Digest, KeySetRecord, Ledger, QueueRecord, checksum};
 use tutti_protocol::KeySetId;
 
 use crate::check::Checker;
@@ -36,7 +36,13 @@ pub(crate) struct Keyring {
     options: Options,
     catalog: Arc<dyn Catalog>,
     /// By the name, and the digest of the manifest.
-    sets: Mutex<HashMap<(String, Digest), Opening>>,
+    sets: Mutex<HashMap<(String, Digest), Attempts>>,
+}
+
+/// The latest attempt to open a set, and why the one before it failed, if it did.
+struct Attempts {
+    opening: Opening,
+    last_failure: Option<Unopened>,
 }
 
 /// One attempt to open a set. All who want the set meanwhile wait for the same attempt, so a key store that hangs holds
@@ -87,18 +93,18 @@ impl Keyring {
     /// Starts to open a set, unless it is open and undamaged, or that is under way. The result need not be awaited.
     pub fn open(self: &Arc<Self>, name: &str, manifest: Digest) -> Opening {
         let (mut sets, key) = (self.sets.lock(), (name.to_owned(), manifest));
-        let last = sets.get(&key).and_then(|opening| opening.peek().cloned());
+        let last = sets.get(&key).and_then(|attempts| attempts.opening.peek().cloned());
         let is_damaged = matches!(&last, Some(Ok(keys)) if checksum(&keys.record) != keys.checksum);
         if is_damaged {
             error!(keys = name, "keys are damaged in memory, so they are opened again; test this machine's memory");
         }
         let last_failure = last.and_then(Result::err);
         if is_damaged || last_failure.is_some() || !sets.contains_key(&key) {
-            let opening = self.clone().attempt(name.to_owned(), manifest, last_failure).boxed().shared();
+            let opening = self.clone().attempt(name.to_owned(), manifest, last_failure.clone()).boxed().shared();
             tokio::spawn(opening.clone());
-            sets.insert(key.clone(), opening);
+            sets.insert(key.clone(), Attempts { opening, last_failure });
         }
-        sets[&key].clone()
+        sets[&key].opening.clone()
     }
 
     /// [`Keyring::open`], for a caller that cannot wait long.
@@ -139,18 +145,44 @@ impl Keyring {
 
     /// Starts to open the current keys of every queue in service, and waits until one of those sets is open. It is an
     /// error only if none can be, so one queue's missing keys stop no other.
-    pub async fn open_any(self: &Arc<Self>, queues: &[QueueRecord]) -> anyhow::Result<()> {
-        let current = queues.iter().filter(|queue| !queue.is_removed).map(|queue| &queue.sets[queue.sets.current]);
-        let openings = Vec::from_iter(current.map(|set| self.open(&set.name, set.manifest)));
-        if !openings.is_empty() {
-            select_ok(openings).await?;
+    ///
+    /// A restored ledger may name only sets that have been deleted since its backup. That is no error, since it takes a
+    /// leader to change them.
+    pub async fn open_any(self: &Arc<Self>, queues: &[QueueRecord], ledger: &Ledger) -> anyhow::Result<()> {
+        let in_service = queues.iter().filter(|queue| !queue.is_removed);
+        let current = Vec::from_iter(in_service.map(|queue| &queue.sets[queue.sets.current]));
+        if current.is_empty() {
+            return Ok(());
         }
+        let openings = Vec::from_iter(current.iter().map(|set| self.open(&set.name, set.manifest)));
+        let Err(unopened) = select_ok(openings).await else { return Ok(()) };
+        let was_restored = ledger.identity().await.is_ok_and(|identity| identity.restore_epoch > 0);
+        for set in current {
+            if !was_restored || !self.is_deleted(set).await {
+                return Err(unopened.into());
+            }
+        }
+        warn!(
+            "the restored ledger's keys are not in the key store; if they were changed after its backup, repeat `tutti keys \
+             add` and `switch`, and otherwise check --keys"
+        );
         Ok(())
+    }
+
+    /// Whether every mirror says that it lacks this set's manifest, or its coordinator's key.
+    async fn is_deleted(&self, set: &KeySetRecord) -> bool {
+        let read = match KeySet::open_named(&self.first.store, &set.name, Hash(set.manifest)).await {
+            Ok(keys) => keys.store.object(keys.manifest.coordinator_key).await,
+            Err(error) => Err(error),
+        };
+        matches!(read, Err(tutti_keys::Error::Missing(_) | tutti_keys::Error::Replaced(_)))
     }
 
     /// A set, or why it could not be opened. `None` while the first attempt lasts.
     pub fn get(&self, set: &KeySetRecord) -> Option<Opened> {
-        self.sets.lock().get(&(set.name.clone(), set.manifest))?.peek().cloned()
+        let sets = self.sets.lock();
+        let Attempts { opening, last_failure } = sets.get(&(set.name.clone(), set.manifest))?;
+        opening.peek().cloned().or_else(|| last_failure.clone().map(Err))
     }
 
     /// Starts to open every set that these queues have in service. One set's key store cannot hold up the others.

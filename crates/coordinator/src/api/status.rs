@@ -9,12 +9,10 @@ use tutti_keys::Manifest;
 use tutti_ledger::{CoordinatorRecord, Error, QueueName};
 
 use super::call::{Answer, Call, Leading};
+use super::queues::{complete, was_restored};
 use crate::leader::Leader;
 use crate::node::{Node, OtherCoordinator};
 use crate::problem::Problem;
-
-/// After this long without checking in, a coordinator counts as down.
-const SILENCE_MS_MAX: u64 = 6000;
 
 /// One queue, and the fleet as it affects that queue. Only a token for the whole fleet is told of any other problems.
 pub(super) async fn status(Call { node, caller, queue: name, .. }: Call, leader: Leading) -> Answer<Json<Status>> {
@@ -24,7 +22,7 @@ pub(super) async fn status(Call { node, caller, queue: name, .. }: Call, leader:
     let (summary, mut queues) = leader.view(|scheduler, _| (scheduler.summary(&name), scheduler.queues()));
     queues.retain(|queue| caller.sees(&queue.name));
     let own = queues.iter().find(|queue| *queue.name == *name).cloned();
-    let (mut summary, own) = summary.zip(own).ok_or(Error::NoSuchQueue(name.clone()))?;
+    let (mut summary, mut own) = summary.zip(own).ok_or(Error::NoSuchQueue(name.clone()))?;
 
     summary.problems.extend(daemon_problems(&node, &leader, &name));
     let mut members = node.ledger_members.lock().clone();
@@ -37,6 +35,9 @@ pub(super) async fn status(Call { node, caller, queue: name, .. }: Call, leader:
             member.detail = if member.works { "works" } else { "does not work" }.into();
         }
     }
+    leader.add_own_refusals(&mut own);
+    complete(&node, &leader, &mut queues).await?;
+    let open_ids = progress.last_accepted - progress.last_published;
     let current = &record.sets[record.sets.current];
     let manifest = node.keyring.get(current).and_then(Result::ok).map(|keys| keys.manifest.clone());
     Ok(Json(Status {
@@ -44,7 +45,7 @@ pub(super) async fn status(Call { node, caller, queue: name, .. }: Call, leader:
         leader: node.name.clone(),
         epoch: leader.term.epoch(),
         queue: own.name,
-        admitting: own.admitting && leader.term.has_room(&name),
+        admitting: own.admitting,
         deadline_ms: u64::from(own.deadline_s.unwrap_or(0)) * 1000,
         deadlines_missed: own.deadlines_missed,
         ready: summary.ready,
@@ -56,7 +57,8 @@ pub(super) async fn status(Call { node, caller, queue: name, .. }: Call, leader:
             quarantined: summary.quarantined,
         },
         keys_missing: summary.keys_missing,
-        backlog: progress.last_accepted - progress.last_published,
+        // The ids that a restore skipped are no batches.
+        backlog: if was_restored(&node) { open_ids.min(own.backlog) } else { open_ids },
         last_accepted: progress.last_accepted,
         last_published: progress.last_published,
         last_pruned,
@@ -122,10 +124,11 @@ fn coordinators(node: &Node) -> Vec<Coordinator> {
     let mut all = node.other_coordinators.lock().clone();
     all.push(OtherCoordinator { record: node.own_record(), heard_at: Instant::now(), was_seen_alive: true });
     all.sort_by(|a, b| a.record.name.cmp(&b.record.name));
-    let describe = |OtherCoordinator { record, heard_at, was_seen_alive }| {
+    let describe = |other: OtherCoordinator| {
+        let up = other.is_up();
+        let OtherCoordinator { record, heard_at, was_seen_alive } = other;
         let CoordinatorRecord { name, url, release, workers_linked, .. } = record;
         let silent_ms = heard_at.elapsed().as_millis() as u64;
-        let up = silent_ms < SILENCE_MS_MAX;
         let url = if up && was_seen_alive { url } else { String::new() };
         Coordinator { name, url, release, workers_linked, up, silent_ms }
     };
@@ -151,10 +154,11 @@ fn circuit(manifest: &Manifest) -> Circuit {
     }
 }
 
-pub(super) async fn snapshot(call: Call, leader: Leading) -> Json<Snapshot> {
-    let snapshot = leader.view(|scheduler, now| scheduler.snapshot(now, call.caller.scope.as_deref()));
+pub(super) async fn snapshot(call: Call, leader: Leading) -> Answer<Json<Snapshot>> {
+    let mut snapshot = leader.view(|scheduler, now| scheduler.snapshot(now, call.caller.scope.as_deref()));
+    complete(&call.node, &leader, &mut snapshot.queues).await?;
     let revoked = call.node.credentials.revoked().borrow().iter().cloned().collect();
-    Json(Snapshot { revoked, ..snapshot })
+    Ok(Json(Snapshot { revoked, ..snapshot }))
 }
 
 pub(super) async fn timeline(call: Call, leader: Leading) -> Answer<Json<Timeline>> {

@@ -210,6 +210,32 @@ async fn a_queue_whose_keys_are_missing_holds_up_no_other() {
     assert_eq!(upload.send().await.unwrap().headers()["location"], "/v1/queues/bare/batches/2");
 }
 
+#[tokio::test]
+async fn a_leader_that_cannot_open_a_queues_keys_says_so_and_gives_way_to_one_that_can() {
+    let mut cluster = Cluster::start(&format!("{TINY} --workers 1 --coordinators 3")).await;
+    let (without_keys, with_keys) = ("coordinator-0", "coordinator-1");
+    for name in [without_keys, "coordinator-2"] {
+        cluster.end(name, Signal::TERM).await;
+    }
+    let ink = Queue::add(&cluster, "ink", "--circuit random --curve bn254 --rows-log2 8 --slices 2", "--force");
+    ink.prove(1).await;
+    let (client, batch) = (ink.client.clone(), ink.generate(2));
+
+    cluster.end(with_keys, Signal::TERM).await;
+    std::fs::rename(cluster.dir().join("keys/ink"), cluster.dir().join("hidden")).unwrap();
+    cluster.restart(without_keys, &[]);
+    eventually("the status says that only the leader is at fault", async || {
+        let status = client.status().await.unwrap();
+        status.ready && !status.admitting && status.problems.iter().any(|it| it.contains("cannot open the keys `ink`"))
+    })
+    .await;
+
+    cluster.restart(with_keys, &[]);
+    let id = client.submit(batch, "second").await.unwrap().batch_id;
+    let outcome = Queue::named(&cluster, "ink").outcome(id).await;
+    assert!(matches!(outcome.state, State::Published { .. }), "{outcome:?}");
+}
+
 /// Restarts the only worker with no memory, to learn the least `--memory` that holds either of these sets of keys.
 async fn memory_for_either(cluster: &mut Cluster, sets: [&str; 2], threads: &str) -> u32 {
     cluster.end("worker-0", Signal::KILL).await;
@@ -379,4 +405,22 @@ async fn a_token_is_held_to_its_queue_on_every_coordinator_and_queues_outlive_th
     inkwell.proof(1).await;
     assert_eq!((inkwell.submit(1).await, inkwell.prove(2).await), (1, 2));
     assert_eq!(inkwell.client.status().await.unwrap().deadline_ms, 77_000);
+}
+
+#[tokio::test]
+async fn the_ids_that_a_restore_skipped_count_as_given_out_and_not_as_backlog() {
+    let mut cluster = Cluster::start(&format!("{TINY} --workers 1 {ALWAYS_ADMIT}")).await;
+    cluster.hold([cluster.generate(1)]).await;
+    let data_dir = cluster.data_dir("coordinator-0");
+    for name in ["coordinator-0", "worker-0"] {
+        cluster.end(name, Signal::KILL).await;
+    }
+    succeeds(cluster.tutti("ledger backup --out backup --data-dir").arg(&data_dir));
+    cluster.wipe("coordinator-0");
+    succeeds(cluster.tutti("ledger restore --from backup --last-id 30 --data-dir").arg(&data_dir));
+    cluster.restart("coordinator-0", &[]);
+
+    let status = cluster.client.status().await.unwrap();
+    assert_eq!((status.last_accepted, status.backlog, status.queues[0].last_accepted), (30, 1, 30));
+    assert_eq!(cluster.client.queues().await.unwrap()[0].last_accepted, 30);
 }
