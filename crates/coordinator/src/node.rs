@@ -143,7 +143,7 @@ impl Node {
             let term = self.ledger.campaign_against(&self.name, &address, self.workers.count.clone(), is_due).await;
             self.contact.wait_for_rollback_checks().await;
             // No worker that was revoked before this term may get an order in it.
-            if let Err(error) = self.read_revocations().await {
+            if let Err(error) = self.reconcile_revocations(&term).await {
                 warn!("cannot begin to lead: {error}");
                 continue;
             }
@@ -156,9 +156,6 @@ impl Node {
                     continue;
                 }
             };
-            if let Err(error) = self.repeat_lost_revocations(&term).await {
-                warn!("cannot repeat the revocations that a restore has lost: {error}");
-            }
             info!(epoch = leader.term.epoch(), "leading");
             self.metrics.terms.inc();
             self.leadership.send_replace(Some(leader.clone()));
@@ -201,16 +198,22 @@ impl Node {
         Ok(())
     }
 
-    /// A coordinator that runs through a restore remembers the names that were revoked after the backup. Its status
-    /// lists them, so they must outlast its next restart.
-    async fn repeat_lost_revocations(&self, term: &Term) -> Result<(), tutti_ledger::Error> {
+    /// Reads the revoked names, and saves any that the ledger lacks. A coordinator that runs through a restore remembers
+    /// those that came after the backup. Its status lists them, so they must outlast its next restart.
+    async fn reconcile_revocations(&self, term: &Term) -> Result<(), tutti_ledger::Error> {
+        let saved = self.ledger.revoked().await?;
+        self.credentials.add_revoked(saved.iter().cloned());
         let remembered = self.credentials.revoked().borrow().clone();
-        if remembered.is_empty() {
-            return Ok(());
-        }
-        for worker in remembered.difference(&self.ledger.revoked().await?) {
-            term.revoke(worker).await?;
-            warn!(worker, "revoked again, since the restored ledger lacked it");
+        for worker in remembered.difference(&saved) {
+            match term.revoke(worker).await {
+                Ok(()) => warn!(worker, "revoked again, since the restored ledger lacked it"),
+                // A ledger that has no room still needs its leader.
+                Err(error @ (tutti_ledger::Error::Full | tutti_ledger::Error::Refused(_))) => {
+                    warn!(worker, "cannot repeat a revocation that a restore has lost: {error}");
+                    break;
+                }
+                Err(error) => return Err(error),
+            }
         }
         Ok(())
     }
