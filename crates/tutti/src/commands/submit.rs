@@ -14,6 +14,8 @@ use crate::{files, pipes, progress};
 
 const READ_BYTES_MAX: usize = 1 << 20;
 const KEY_BYTES_MAX: usize = 255;
+/// How a coordinator's refusal of a malformed batch starts. Its status does not tell, since a gateway may answer 400 too.
+const MALFORMED: &str = "the batch is malformed";
 
 #[derive(clap::Args)]
 pub struct Options {
@@ -85,7 +87,7 @@ impl Options {
                 client.submit(batch, key).await
             });
         };
-        // The cluster would answer 400, as it does to a batch that is not worth keeping.
+        // The cluster may refuse such a key before the seal, when there is no whole batch to keep.
         if !is_valid_key(key) {
             let mut batch = Vec::new();
             let read = blocking(move || pipe.read_to_end(&mut batch).map(|_| batch)).await;
@@ -102,7 +104,10 @@ impl Options {
             copying.await?.context("cannot read the batch, so nothing was saved")?;
         }
         // A malformed batch, such as one whose packer has failed, is of no use.
-        let is_worth_keeping = !matches!(submitted, Ok(_) | Err(Error::Rejected { status: 400, .. }));
+        let is_worth_keeping = match &submitted {
+            Err(Error::Rejected { status: 400, detail, .. }) => !detail.starts_with(MALFORMED),
+            submitted => submitted.is_err(),
+        };
         if is_worth_keeping && let Some(parts) = sealed.get() {
             keep(&parts.concat());
         }

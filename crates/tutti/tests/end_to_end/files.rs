@@ -2,7 +2,8 @@
 
 use std::collections::BTreeMap;
 use std::fs::{self, File};
-use std::io::{Read, Write};
+use std::io::{BufRead, BufReader, Read, Write};
+use std::net::{TcpListener, TcpStream};
 use std::os::unix::fs::{FileTypeExt, PermissionsExt, symlink};
 use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
@@ -633,6 +634,39 @@ fn a_piped_batch_that_gets_no_id_is_kept_in_a_file() {
     let (path, kept) = new.pop_first().unwrap();
     assert!(kept == before[&dir.path().join("batch")] && new.is_empty());
     assert_eq!(path.metadata().unwrap().permissions().mode() & 0o777, 0o600);
+}
+
+/// The URL of a gateway that reads each upload to its seal, and then answers 400. It hangs up on other requests.
+fn gateway_that_refuses(words: &'static str) -> String {
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let url = format!("http://{}", listener.local_addr().unwrap());
+    let answer = move |client: TcpStream| {
+        let mut lines = BufReader::new(&client).lines().map_while(Result::ok);
+        let is_upload = lines.next().is_some_and(|first| first.starts_with("POST"));
+        if is_upload && lines.any(|line| line == "0") && lines.next().is_some() {
+            let _ = write!(&client, "HTTP/1.1 400 Bad Request\r\ncontent-length: {}\r\n\r\n{words}", words.len());
+        }
+    };
+    std::thread::spawn(move || {
+        for client in listener.incoming().map_while(Result::ok) {
+            std::thread::spawn(move || answer(client));
+        }
+    });
+    url
+}
+
+#[tokio::test]
+async fn a_piped_batch_that_gets_a_400_is_kept_unless_a_coordinator_calls_it_malformed() {
+    let cluster = Cluster::start(&format!("{TINY} --workers 1")).await;
+    let (dir, batch) = (Folder::new(), cluster.dir().join("junk"));
+    fs::write(&batch, "junk").unwrap();
+    let submit = |url: &str, words: &str| {
+        let args = format!("submit - --url {url} --token {} --timeout {}", cluster.token(), PATIENCE.as_secs());
+        fails_saying(tutti(dir.path(), &args).stdin(File::open(&batch).unwrap()), words);
+        Vec::from_iter(contents(dir.path()).into_values())
+    };
+    assert!(submit(cluster.url(), "malformed").is_empty());
+    assert_eq!(submit(&gateway_that_refuses("header too large"), "400: header too large"), [b"junk"]);
 }
 
 #[test]
