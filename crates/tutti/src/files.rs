@@ -72,8 +72,8 @@ pub fn is_stream(path: &Path) -> bool {
         folder_of(&name).canonicalize().is_ok_and(|folder| folder.starts_with("/proc") && folder.ends_with("fd"))
     };
     let names = std::iter::successors(Some(path.to_owned()), |link| Some(folder_of(link).join(link.read_link().ok()?)));
-    path == Path::new("-")
-        || ["/dev/stdout", "/dev/stderr", "/dev/fd"].iter().any(|name| path.starts_with(name))
+    ["-", "/dev/stdout", "/dev/stderr"].iter().any(|name| path == Path::new(name))
+        || folder_of(path) == Path::new("/dev/fd")
         || names.take(LINKS_MAX).any(is_descriptor)
         || path.metadata().is_ok_and(|found| !found.is_file())
 }

@@ -260,6 +260,16 @@ fn a_redirected_stream_keeps_what_it_had_by_any_of_its_names() {
 }
 
 #[test]
+fn a_file_in_an_open_folder_is_no_stream() {
+    let dir = folder_with_a_state();
+    for out in ["result", "/dev/fd/3/new", "/dev/fd/3/batch"] {
+        succeeds(&mut redirected(dir.path(), &format!("payments pack --state state --unchecked p1 --out {out} 3<.")));
+    }
+    let [result, new, replaced] = ["result", "new", "batch"].map(|name| fs::read(dir.path().join(name)).unwrap());
+    assert!(new == result && replaced == result);
+}
+
+#[test]
 fn a_redirected_stream_spoils_no_state_and_no_other_output() {
     let dir = folder_with_a_state();
     succeeds(&mut tutti(dir.path(), "setup --curve bn254 --slices 1 --rows-log2 15 --insecure-test-keys"));
