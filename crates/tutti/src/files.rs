@@ -37,7 +37,7 @@ fn replace_with_mode(path: &Path, bytes: &[u8], mode: u32) -> Result<()> {
         if is_stream(path) {
             return open_stream(path, mode == OWNER_ONLY)?.write_all(bytes);
         }
-        let path = path.canonicalize().unwrap_or_else(|_| path.into()); // A link stays a link.
+        let path = follow_links(path); // A link stays a link.
         let mut file =
             tempfile::Builder::new().permissions(Permissions::from_mode(mode)).tempfile_in(folder_of(&path))?;
         file.write_all(bytes)?;
@@ -71,11 +71,21 @@ pub fn is_stream(path: &Path) -> bool {
     let is_descriptor = |name: PathBuf| {
         folder_of(&name).canonicalize().is_ok_and(|folder| folder.starts_with("/proc") && folder.ends_with("fd"))
     };
-    let names = std::iter::successors(Some(path.to_owned()), |link| Some(folder_of(link).join(link.read_link().ok()?)));
     ["-", "/dev/stdout", "/dev/stderr"].iter().any(|name| path == Path::new(name))
         || folder_of(path) == Path::new("/dev/fd")
-        || names.take(LINKS_MAX).any(is_descriptor)
+        || names_of(path).any(is_descriptor)
         || path.metadata().is_ok_and(|found| !found.is_file())
+}
+
+/// Where `path` leads if it is a symbolic link, even if nothing is there yet.
+pub fn follow_links(path: &Path) -> PathBuf {
+    names_of(path).last().expect("the path itself is the first")
+}
+
+/// `path`, and then what each link leads to.
+fn names_of(path: &Path) -> impl Iterator<Item = PathBuf> {
+    let target = |link: &PathBuf| Some(folder_of(link).join(link.read_link().ok()?));
+    std::iter::successors(Some(path.to_owned()), target).take(1 + LINKS_MAX)
 }
 
 /// Whether what is printed goes to `path`, which may be an ordinary file.

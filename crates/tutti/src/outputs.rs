@@ -90,7 +90,8 @@ fn head(path: &Path) -> Vec<u8> {
 
 /// The one name of a file that has several, through links or `..`. The file need not exist.
 fn place_of(path: &Path) -> PathBuf {
-    let in_its_folder = || Some(files::folder_of(path).canonicalize().ok()?.join(path.file_name()?));
+    let target = files::follow_links(path);
+    let in_its_folder = || Some(files::folder_of(&target).canonicalize().ok()?.join(target.file_name()?));
     path.canonicalize().ok().or_else(in_its_folder).unwrap_or_else(|| path.into())
 }
 

@@ -260,6 +260,19 @@ fn a_redirected_stream_keeps_what_it_had_by_any_of_its_names() {
 }
 
 #[test]
+fn a_result_goes_where_a_link_leads_though_nothing_is_there_yet() {
+    let dir = folder_with_a_state();
+    let run = |args: &str| tutti(dir.path(), args);
+    succeeds(&mut run("setup --curve bn254 --slices 1 --rows-log2 15 --insecure-test-keys"));
+    symlink("volume/result", dir.path().join("link")).unwrap();
+    fails_saying(&mut run("export-verifier --force --out link"), "cannot write link");
+    fs::create_dir(dir.path().join("volume")).unwrap();
+    fails_saying(&mut run("payments pack --state volume/result --genesis accounts p0 --out link"), "would destroy");
+    succeeds(&mut run("export-verifier --force --out link"));
+    assert!(dir.path().join("link").is_symlink() && dir.path().join("volume/result").is_file());
+}
+
+#[test]
 fn a_file_in_an_open_folder_is_no_stream() {
     let dir = folder_with_a_state();
     for out in ["result", "/dev/fd/3/new", "/dev/fd/3/batch"] {
