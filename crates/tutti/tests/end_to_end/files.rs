@@ -2,7 +2,8 @@
 
 use std::collections::BTreeMap;
 use std::fs::{self, File};
-use std::io::{Read, Write};
+use std::io::{BufRead, BufReader, Read, Write};
+use std::net::{TcpListener, TcpStream};
 use std::os::unix::fs::{FileTypeExt, PermissionsExt, symlink};
 use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
@@ -256,6 +257,29 @@ fn a_redirected_stream_keeps_what_it_had_by_any_of_its_names() {
     fs::set_permissions(&file, fs::Permissions::from_mode(0o644)).unwrap();
     run("export-verifier --force --out /dev/stdout >redirected");
     assert_eq!(file.metadata().unwrap().permissions().mode() & 0o777, 0o644, "a contract is no secret");
+}
+
+#[test]
+fn a_result_goes_where_a_link_leads_though_nothing_is_there_yet() {
+    let dir = folder_with_a_state();
+    let run = |args: &str| tutti(dir.path(), args);
+    succeeds(&mut run("setup --curve bn254 --slices 1 --rows-log2 15 --insecure-test-keys"));
+    symlink("volume/result", dir.path().join("link")).unwrap();
+    fails_saying(&mut run("export-verifier --force --out link"), "cannot write link");
+    fs::create_dir(dir.path().join("volume")).unwrap();
+    fails_saying(&mut run("payments pack --state volume/result --genesis accounts p0 --out link"), "would destroy");
+    succeeds(&mut run("export-verifier --force --out link"));
+    assert!(dir.path().join("link").is_symlink() && dir.path().join("volume/result").is_file());
+}
+
+#[test]
+fn a_file_in_an_open_folder_is_no_stream() {
+    let dir = folder_with_a_state();
+    for out in ["result", "/dev/fd/3/new", "/dev/fd/3/batch"] {
+        succeeds(&mut redirected(dir.path(), &format!("payments pack --state state --unchecked p1 --out {out} 3<.")));
+    }
+    let [result, new, replaced] = ["result", "new", "batch"].map(|name| fs::read(dir.path().join(name)).unwrap());
+    assert!(new == result && replaced == result);
 }
 
 #[test]
@@ -633,6 +657,39 @@ fn a_piped_batch_that_gets_no_id_is_kept_in_a_file() {
     let (path, kept) = new.pop_first().unwrap();
     assert!(kept == before[&dir.path().join("batch")] && new.is_empty());
     assert_eq!(path.metadata().unwrap().permissions().mode() & 0o777, 0o600);
+}
+
+/// The URL of a gateway that reads each upload to its seal, and then answers 400. It hangs up on other requests.
+fn gateway_that_refuses(words: &'static str) -> String {
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let url = format!("http://{}", listener.local_addr().unwrap());
+    let answer = move |client: TcpStream| {
+        let mut lines = BufReader::new(&client).lines().map_while(Result::ok);
+        let is_upload = lines.next().is_some_and(|first| first.starts_with("POST"));
+        if is_upload && lines.any(|line| line == "0") && lines.next().is_some() {
+            let _ = write!(&client, "HTTP/1.1 400 Bad Request\r\ncontent-length: {}\r\n\r\n{words}", words.len());
+        }
+    };
+    std::thread::spawn(move || {
+        for client in listener.incoming().map_while(Result::ok) {
+            std::thread::spawn(move || answer(client));
+        }
+    });
+    url
+}
+
+#[tokio::test]
+async fn a_piped_batch_that_gets_a_400_is_kept_unless_a_coordinator_calls_it_malformed() {
+    let cluster = Cluster::start(&format!("{TINY} --workers 1")).await;
+    let (dir, batch) = (Folder::new(), cluster.dir().join("junk"));
+    fs::write(&batch, "junk").unwrap();
+    let submit = |url: &str, words: &str| {
+        let args = format!("submit - --url {url} --token {} --timeout {}", cluster.token(), PATIENCE.as_secs());
+        fails_saying(tutti(dir.path(), &args).stdin(File::open(&batch).unwrap()), words);
+        Vec::from_iter(contents(dir.path()).into_values())
+    };
+    assert!(submit(cluster.url(), "malformed").is_empty());
+    assert_eq!(submit(&gateway_that_refuses("header too large"), "400: header too large"), [b"junk"]);
 }
 
 #[test]
