@@ -9,6 +9,6 @@ had its batch proven there, which broke that rollup's chain. After one `rewind 1
 
 **Test.** `a_repeated_rewind_takes_a_queue_over_only_after_a_refusal`, in `examples/sequencer/tests/cluster.rs`.
 
-**Cost.** `progress.json` has a new field, which an older sequencer ignores, and is written once more at each check. With a rewind pending, a queue can be taken over only after a run has been refused.
+**Cost.** `progress.json` has a new field, which an older sequencer ignores, and is written once more at each check. A queue can be taken over only after a run has been refused. [A first rewind](bug-reorg-of-unproven-blocks-took-over-a-chain.md) was fixed later.
 
 **Found by** the developers, by reading.

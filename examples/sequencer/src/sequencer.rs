@@ -59,7 +59,8 @@ struct Progress {
     /// recorded here. `None` if an operator has let it take the queue over.
     #[serde(default)]
     unsure_after_id: Option<u64>,
-    /// Whether the last check in this attempt found another rollup's proof, and told the operator how to take over.
+    /// Whether the last check found another rollup's proof, and told the operator how to take over. A receipt or a new
+    /// attempt clears it.
     #[serde(default)]
     was_refused: bool,
 }
@@ -151,14 +152,14 @@ impl<F: PaymentField> Sequencer<F> {
     }
 
     /// Abandons the blocks after `block`, proven or in flight, so that others can take their places. If that is the last
-    /// proven block, the next run may also take a queue over, unless this may only repeat a rewind that is pending.
+    /// proven block, and a run has just been refused for another rollup's proof, the next may take that queue over.
     pub fn rewind(&mut self, block: u64) -> Result<()> {
         let proven = self.progress.proven;
         ensure!(block <= proven, "only the blocks up to {proven} are proven; rewind to that, and keep those you want");
         if block == proven {
-            let may_be_repeat = self.is_rewinding() && !self.progress.was_refused;
-            let unsure_after_id = self.progress.unsure_after_id.filter(|_| may_be_repeat);
-            return self.begin_attempt(block, self.progress.checkpoint, unsure_after_id);
+            let Progress { checkpoint, last_batch_id, unsure_after_id, was_refused, .. } = self.progress;
+            let unsure_after_id = if self.is_rewinding() { unsure_after_id } else { Some(last_batch_id) };
+            return self.begin_attempt(block, checkpoint, unsure_after_id.filter(|_| !was_refused));
         }
         let checkpoint = Receipt::of(&read_json(&self.folder.receipt(block + 1))?)?.start;
         self.begin_attempt(block, checkpoint, Some(self.progress.last_batch_id))
@@ -239,6 +240,7 @@ impl<F: PaymentField> Sequencer<F> {
         self.progress.proven = block;
         self.progress.checkpoint = end;
         self.progress.last_batch_id = batch_id;
+        self.progress.was_refused = false;
         write_json(&self.folder.progress(), &self.progress)?;
         self.folder.delete_padding(block)?;
         UndoLog::of(&self.folder.state()).prune(end, REWIND_BLOCKS_MAX)?;

@@ -175,6 +175,17 @@ fn a_pending_rewind_leaves_another_rollups_chain_alone() {
     succeeds(rollup.run_until(2, KEY));
     assert_eq!(rollup.proven_ids(), [1, 4]);
     assert_eq!(tutti("outcomes --queue theirs").lines().count(), 4);
+
+    // A reorg replaces no proven block. A refusal from before the last receipt gives no leave to take over.
+    let on_their_queue = |block| rollup.run_until(block, &format!("{KEY} --queue theirs"));
+    succeeds(rollup.sequencer("make-up --blocks 2 --payments 2"));
+    fails_saying(on_their_queue(3), "is not this rollup's");
+    succeeds(rollup.run_until(3, KEY));
+    succeeds(rollup.sequencer("rewind 3"));
+    fails_saying(on_their_queue(4), "is not this rollup's");
+    succeeds(rollup.run_until(4, KEY));
+    assert_eq!(rollup.proven_ids(), [1, 4, 5, 6]);
+    assert_eq!(tutti("outcomes --queue theirs").lines().count(), 5);
 }
 
 /// After the first `rewind 1`, block 1 is the last proven one.
