@@ -312,6 +312,45 @@ fn of_many_refused_slices_only_the_lowest_is_checked() {
     assert_eq!(fleet.outcomes, [Outcome::Failure(Failure::Invalid("it is invalid".into()))]);
 }
 
+/// The slices from 2 on are invalid. Slice 5 crashes, as when its executor is killed, and its check is the first to end.
+#[test]
+fn a_crash_does_not_make_the_reason_name_a_later_slice() {
+    let compute = |_, work: &Work<()>| match work.run.slice {
+        0 | 1 => right(work),
+        5 => TaskResult::Crashed,
+        _ => TaskResult::Refused,
+    };
+    let failed = |slice| Event::Checked { job: JOB, slice: Some(slice), result: Err(format!("slice {slice}")) };
+    let mut fleet = Fleet::new(6, 6, JOB);
+    fleet.run(SECOND, compute);
+    assert!(checks(&fleet).contains(&Some(5)));
+    fleet.handle(failed(5));
+    assert_eq!(fleet.outcomes, []);
+    fleet.run(SECOND, compute);
+    assert!(checks(&fleet).contains(&Some(2)));
+    fleet.handle(failed(2));
+    assert_eq!(fleet.outcomes, [Outcome::Failure(Failure::Invalid("slice 2".into()))]);
+}
+
+/// The invalid slices crash on the workers, and are refused by their checks. No hold may outlast the check of its suspect.
+#[test]
+fn a_batch_that_crashes_on_every_worker_soon_fails_for_its_first_invalid_slice() {
+    for (workers, first_invalid) in [1, 2, 3, 8].into_iter().flat_map(|n| (0..8).map(move |slice| (n, slice))) {
+        let compute =
+            |_, work: &Work<()>| if work.run.slice < first_invalid { right(work) } else { TaskResult::Crashed };
+        let (mut fleet, mut answered) = (Fleet::new(8, workers, JOB), BTreeSet::new());
+        while fleet.outcomes.is_empty() {
+            assert!(fleet.now < 10 * SECOND, "{workers} workers, slice {first_invalid}");
+            fleet.run(SECOND, compute);
+            for slice in checks(&fleet).into_iter().flatten().filter(|&slice| answered.insert(slice)) {
+                let result = if slice < first_invalid { Ok(()) } else { Err(format!("slice {slice}")) };
+                fleet.handle(Event::Checked { job: JOB, slice: Some(slice), result });
+            }
+        }
+        assert_eq!(fleet.outcomes, [Outcome::Failure(Failure::Invalid(format!("slice {first_invalid}")))]);
+    }
+}
+
 #[test]
 fn the_next_refused_slice_is_checked_once_a_lower_one_has_passed() {
     let mut fleet = Fleet::new(4, 2, JOB);

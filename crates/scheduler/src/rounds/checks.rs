@@ -44,6 +44,9 @@ impl ProvingBatch {
     pub fn on_crash(&mut self, slice: SliceId, author: Author, now: Duration) {
         self.add_complaint(Complaint { slice, author, is_crash: true });
         self.doubt(slice, author.worker);
+        if slice >= self.first_invalid_slice() {
+            return; // It no longer matters, and must not hold back the earlier slices, which do.
+        }
         let was_confirmed = self.crashes.is_confirmed(slice);
         let suspect = self.crashes.on_report(slice, author.worker, now);
         if !was_confirmed && self.awaits_second(slice) {
@@ -54,14 +57,26 @@ impl ProvingBatch {
     }
 
     pub fn on_checked(&mut self, slice: Option<SliceId>, result: Result<(), String>, now: Duration) {
-        if let (Some(slice), Ok(())) = (slice, &result) {
-            self.crashes.on_built(slice);
+        match (slice, &result) {
+            (Some(slice), Ok(())) => self.crashes.on_built(slice),
+            (Some(slice), Err(_)) => self.suspect_earlier_slice(slice),
+            (None, _) => {}
         }
         self.checks.insert(slice, result.map_or_else(Check::Failed, |()| Check::Passed));
         self.stop_failing_authors();
         self.apply_check_results();
         if self.phase == Phase::Checking {
             self.on_inconsistent(now);
+        }
+    }
+
+    /// Only the slices before an invalid one matter. So the first of them that is in doubt takes any later suspect's place,
+    /// and its check ends either the batch or the hold.
+    fn suspect_earlier_slice(&mut self, invalid: SliceId) {
+        if let Some(earlier) = (0..invalid).find(|&slice| !self.is_known_valid(slice))
+            && self.crashes.replace_suspect(invalid, earlier)
+        {
+            self.request_check(Some(earlier));
         }
     }
 
@@ -233,19 +248,21 @@ impl ProvingBatch {
 
     /// Why the batch must fail, if it must.
     ///
-    /// One bad payment can make later slices invalid too, and the reason must name the first. So a refused slice fails
-    /// the batch only once each slice before it has a reply, or has passed a check. A slice that crashes does not wait,
-    /// since the others may be held back.
+    /// One bad payment can make later slices invalid too, and the reason must name the first. So an invalid slice fails
+    /// the batch only once each slice before it has a reply, or has passed a check. A slice whose check crashes does not
+    /// wait, since the others are held back.
     fn failure(&self) -> Option<&str> {
-        let is_valid = |slice| self.has_reply(slice) || self.checks.get(&Some(slice)) == Some(&Check::Passed);
-        let has_crashed = |slice| self.complaints.iter().any(|it| it.is_crash && it.slice == slice);
-        let is_decisive = |slice: SliceId| has_crashed(slice) || (0..slice).all(is_valid);
+        let is_decisive = |slice: SliceId| (0..slice).all(|earlier| self.is_known_valid(earlier));
         let is_confirmed = |slice| self.is_crash_confirmed(slice) && self.is_crash_seconded(slice);
         self.checks.iter().find_map(|(slice, check)| match check {
             Check::Failed(reason) if slice.is_none_or(is_decisive) => Some(reason.as_str()),
             Check::Crashed(reason) if slice.is_some_and(is_confirmed) => Some(reason.as_str()),
             _ => None,
         })
+    }
+
+    fn is_known_valid(&self, slice: SliceId) -> bool {
+        self.has_reply(slice) || self.checks.get(&Some(slice)) == Some(&Check::Passed)
     }
 
     fn has_reply(&self, slice: SliceId) -> bool {

@@ -139,6 +139,15 @@ impl Crashes {
         }
     }
 
+    /// Makes `earlier` the suspect, if that is `invalid` or a later slice. Returns whether it was.
+    pub fn replace_suspect(&mut self, invalid: SliceId, earlier: SliceId) -> bool {
+        match &mut self.state {
+            State::Checking { suspect } | State::Holding { suspect, .. } if *suspect >= invalid => *suspect = earlier,
+            _ => return false,
+        }
+        true
+    }
+
     /// Whether no worker may be given this slice for now. If nobody takes up the suspect's next try, the hold lapses.
     pub fn holds_back(&self, slice: SliceId, has_witness: bool, now: Duration) -> bool {
         match self.state {
