@@ -16,7 +16,7 @@ use crate::folder::{Folder, OpenBlock, read_json, write_json};
 
 const POLL_PERIOD: Duration = Duration::from_millis(20);
 
-/// How to pack. Change `packing` only when no batch is in flight, since the bytes depend on it.
+/// How to pack. The bytes depend on `packing`, so change nothing in it but `blobs` while a batch is in flight.
 #[derive(Clone, Copy)]
 pub struct Settings {
     pub packing: Packing,
@@ -59,7 +59,26 @@ pub struct Saved<F> {
 
 impl Filling<'_> {
     /// Packs the block as it comes, and returns once the cluster has saved it.
-    pub async fn submit<F: PaymentField>(self, mut state: State<F>) -> Result<Saved<F>> {
+    pub async fn submit<F: PaymentField>(mut self, state: State<F>) -> Result<Saved<F>> {
+        let start = state.checkpoint_words();
+        let conflict = match self.send(state).await {
+            Err(error) if is_key_taken(&error) => error,
+            saved => return saved,
+        };
+        // The block may have been in flight when `--blobs` changed. Its key is taken, so this can only find that batch.
+        if F::NAME == ark_bls12_381::Fr::NAME {
+            self.settings.packing.blobs = !self.settings.packing.blobs;
+            match self.send(self.folder.state_at(start)?).await {
+                Err(error) if matches!(error.downcast_ref(), Some(Error::Rejected { status: 400 | 422, .. })) => {}
+                Ok(saved) if saved.point.is_none() => return self.folder.delete_blobs(self.block).map(|()| saved),
+                saved => return saved,
+            }
+        }
+        Err(conflict
+            .context("check --url and --queue. If the block is in flight, finish it with the flags that it had"))
+    }
+
+    async fn send<F: PaymentField>(&self, mut state: State<F>) -> Result<Saved<F>> {
         let before = state.snapshot();
         let streamed = match self.folder.wait_for_block(self.block).await? {
             Some(open) => self.pack_open(&mut state, open).await?,
@@ -160,4 +179,9 @@ impl Filling<'_> {
         let (writer, upload) = self.client.open_batch(&idempotency_key, self.rewind);
         (writer, AbortOnDropHandle::new(tokio::spawn(upload)))
     }
+}
+
+/// Whether the cluster has another batch under this upload's idempotency key.
+fn is_key_taken(error: &anyhow::Error) -> bool {
+    matches!(error.downcast_ref(), Some(Error::Rejected { status: 422, detail, .. }) if detail.contains("Idempotency-Key"))
 }

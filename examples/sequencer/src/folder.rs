@@ -9,7 +9,7 @@ use anyhow::{Context, Result};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tracing::warn;
-use tutti_payments::{Payment, PaymentField, parse_payments};
+use tutti_payments::{CheckpointWords, Payment, PaymentField, State, Target, parse_payments, rewind_file};
 
 const BLOCK_POLL_PERIOD: Duration = Duration::from_millis(100);
 
@@ -106,6 +106,17 @@ impl Folder {
             }
         }
         Ok(None)
+    }
+
+    /// The undo log takes the state's file to a checkpoint, from ahead of it or from behind.
+    pub fn state_at<F: PaymentField>(&self, checkpoint: CheckpointWords) -> Result<State<F>> {
+        rewind_file(&self.state(), Target::Checkpoint(checkpoint))?;
+        Ok(State::load(&self.state())?)
+    }
+
+    /// Deletes the blobs of an upload that was refused.
+    pub fn delete_blobs(&self, block: u64) -> Result<()> {
+        Ok(fs::remove_file(self.blobs(block))?)
     }
 
     /// Deletes the padding of the blocks up to this one, of any attempt.

@@ -19,7 +19,7 @@ use anyhow::{Context, Result, bail, ensure};
 use serde::{Deserialize, Serialize};
 use tracing::{info, warn};
 use tutti_client::{Batch, Client, Error};
-use tutti_payments::{CheckpointWords, PaymentField, State, Target, UndoLog, rewind_file};
+use tutti_payments::{CheckpointWords, PaymentField, State, UndoLog};
 
 use crate::filling::{Filling, Saved, Settings};
 use crate::folder::{Folder, read_json, write_json};
@@ -98,7 +98,7 @@ impl<F: PaymentField> Sequencer<F> {
             write_json(&folder.progress(), &progress)?;
         }
         let progress: Progress = read_json(&folder.progress())?;
-        let state = Some(state_at(&folder, progress.checkpoint)?);
+        let state = Some(folder.state_at(progress.checkpoint)?);
         folder.abandon_receipts_after(progress.proven)?;
         Ok(Sequencer { folder, progress, state, in_flight: VecDeque::new(), _lock: lock })
     }
@@ -262,7 +262,7 @@ impl<F: PaymentField> Sequencer<F> {
     /// Forgets the batches in flight, and goes on from the end of `block`, which is at `checkpoint`.
     fn begin_attempt(&mut self, block: u64, checkpoint: CheckpointWords, unsure_after_id: Option<u64>) -> Result<()> {
         // The state goes first: if it cannot be taken back so far, the progress must stay as it is.
-        self.state = Some(state_at(&self.folder, checkpoint)?);
+        self.state = Some(self.folder.state_at(checkpoint)?);
         self.in_flight.clear();
         let attempt = self.progress.attempt + 1;
         self.progress = Progress {
@@ -286,10 +286,4 @@ async fn turns_out_lost(client: &Client, batch_id: u64) -> Result<bool> {
         Ok(_) | Err(Error::Rejected { status: 404 | 410, .. }) => Ok(false),
         Err(error) => Err(error.into()),
     }
-}
-
-/// The undo log takes the state's file to a checkpoint, from ahead of it or from behind.
-fn state_at<F: PaymentField>(folder: &Folder, checkpoint: CheckpointWords) -> Result<State<F>> {
-    rewind_file(&folder.state(), Target::Checkpoint(checkpoint))?;
-    Ok(State::load(&folder.state())?)
 }

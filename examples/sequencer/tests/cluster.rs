@@ -78,9 +78,48 @@ fn main() -> ExitCode {
         a_block_that_is_cancelled_after_a_restore_is_sent_again();
         Ok(())
     });
-    let trials =
-        vec![test, whole_loop, stale_block, cancelled, in_step, pruned, pending, restored, behind, repeated, in_doubt];
+    let blobs = Trial::test("blocks_in_flight_outlast_a_change_to_blobs_and_back", || {
+        blocks_in_flight_outlast_a_change_to_blobs_and_back();
+        Ok(())
+    });
+    let trials = vec![
+        test,
+        whole_loop,
+        stale_block,
+        cancelled,
+        in_step,
+        pruned,
+        pending,
+        restored,
+        behind,
+        repeated,
+        in_doubt,
+        blobs,
+    ];
     libtest_mimic::run(&Arguments::from_args(), trials).exit_code()
+}
+
+/// Both sets of keys are in service. Block 1 is in flight when `--blobs` is added, and block 2 when it is dropped.
+fn blocks_in_flight_outlast_a_change_to_blobs_and_back() {
+    let rollup = Rollup::start("--curve bls12-381 --coordinator-flag=--workers-needed=0");
+    let tutti = |args: &str| succeeds(tutti(rollup.dir.path(), args));
+    tutti("setup --keys keys/v2 --curve bls12-381 --circuit payments --slices 2 --rows-log2 15 --blobs");
+    tutti("keys add v2");
+    tutti("keys switch v2");
+    succeeds(rollup.sequencer("make-up --curve bls12-381 --blocks 2 --payments 1"));
+    let plain = format!("{KEY} --key keys/v2/verifying-key.hex --curve bls12-381");
+    let with_blobs = format!("{plain} --blobs");
+    for (block, before, after) in [(1, &plain, &with_blobs), (2, &with_blobs, &plain)] {
+        rollup.signal_workers(Signal::STOP);
+        let running = Running(rollup.run_until(block, before).spawn().unwrap());
+        eventually("the block is saved", || rollup.status()["last_accepted"] == block);
+        drop(running);
+        rollup.signal_workers(Signal::CONT);
+        succeeds(rollup.run_until(block, after));
+        assert_eq!(read_json(&rollup.receipt(block))["batch_id"], block);
+    }
+    let has = |name: &str| rollup.dir.path().join("rollup/blobs").join(name).exists();
+    assert_eq!(["1.blobs", "2.blobs", "2.blobs.json"].map(has), [false, true, true]);
 }
 
 /// Block 2 waits in the backup, with its idempotency key. It may have been proven since, so its cancel shows as lost.
