@@ -118,7 +118,24 @@ mod tests {
         assert_scrub_walks_few((1..=500_000).map(|id| format!("a/{id:016x}")).collect());
     }
 
-    fn assert_scrub_walks_few(keys: BTreeSet<String>) {
+    /// A member that restarts waits for a whole scrub of the others, and must work within 120 s.
+    #[test]
+    #[should_panic(expected = "known issue: a restarted member waits for a scrub of the whole ledger")]
+    fn a_member_of_a_ledger_that_has_kept_three_years_joins_again_in_time() {
+        // Three entries for each of 350,000 batches a year.
+        const MONTHS: u32 = 36;
+        const ENTRIES_A_MONTH: u32 = 3 * 350_000 / 12;
+        // The processor time of a call, with its share of the rest: journal/bug-old-ledger-member-joins-late.md.
+        const CALL_TIME: Duration = Duration::from_millis(3);
+        let calls = MONTHS * assert_scrub_walks_few((1..=ENTRIES_A_MONTH).map(|id| format!("a/{id:016x}")).collect());
+        assert!(
+            CALL_TIME * calls < Duration::from_secs(120),
+            "known issue: a restarted member waits for a scrub of the whole ledger, in {calls} calls"
+        );
+    }
+
+    /// Returns how many calls the scrub makes.
+    fn assert_scrub_walks_few(keys: BTreeSet<String>) -> u32 {
         let entry = |key: &String| KeyValue {
             key: key.clone().into(),
             value: with_checksum(key, b""),
@@ -127,7 +144,7 @@ mod tests {
         };
         let entries: Vec<_> = keys.iter().map(entry).collect();
 
-        let (mut seen, mut walked) = (Vec::new(), 0);
+        let (mut seen, mut walked, mut calls) = (Vec::new(), 0, 0);
         let mut cursor = Some(Cursor::first());
         while let Some(at) = cursor {
             let Range { key, range_end, limit, .. } = at.range();
@@ -135,10 +152,12 @@ mod tests {
             let end = entries.partition_point(|entry| range_end == Range::NO_BOUND || entry.key < range_end);
             let kvs: Vec<_> = entries[start..end].iter().take(limit as usize).cloned().collect();
             walked += end - start;
+            calls += 1;
             seen.extend(kvs.iter().map(|entry| entry.key.clone()));
             cursor = at.after(&RangeAnswer { more: kvs.len() < end - start, kvs, ..RangeAnswer::default() });
         }
         assert!(seen.iter().eq(keys.iter()));
         assert!(walked < 40 * keys.len(), "{walked}");
+        calls
     }
 }

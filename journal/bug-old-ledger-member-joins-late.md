@@ -1,0 +1,36 @@
+# A restarted member of a ledger with millions of entries takes minutes to join again
+
+This is open. It breaks promise 25. Nothing is lost, and the ledger works meanwhile, but with three members it cannot spare another.
+
+**How it showed.** One member was killed and started, on a host of 32 cores at a load of 200 to 350:
+
+| Entries | It worked again | Processor time of each other member |
+|---|---|---|
+| 10 | after 4 s | up to 1 s |
+| 100,000 | after 32 s | 14 to 16 s |
+| 700,000 | not within 401 s. It was cleared to join after 208 s, and then an election made it begin again | 230 to 245 s |
+
+**Cause.** A new member copies from etcd's leader, so it first waits for a fresh scrub of the others (`guard/src/rejoin.rs`), and before that for the end of any that is under way.
+A scrub reads 64 entries in each call, one call after another. Any failure before the member is enrolled begins the wait again.
+
+**On an idle machine.** We have not run it on one, so this is an estimate. In the last run the members waited 4.5 times as long for a core as they ran. So its 208 s would have
+been about 38 s, or over 3 ms for each of a scrub's 11,000 calls. If two scrubs fell in that time, it is half of that for each.
+
+| With a batch every 90 s | Entries | Calls | The wait, at 3 ms a call |
+|---|---|---|---|
+| pruned to 10,000 outcomes, after three years | about 30,000 | 500 | 2 s |
+| as many as the default `--memory-mib` allows | 790,000 | 12,000 | 37 s |
+| three years, all kept, with `--memory-mib` raised to about 3,400 | 3,150,000 | 49,000 | 150 s |
+
+The member also reads its own database first, and copies the leader's afterwards. So a default ledger should keep the promise on idle machines, and one that keeps three years should not.
+
+**Why it is open.** No fix was built.
+
+| Fix | Trouble |
+|---|---|
+| Trust the last scrub | Damage that is younger would be copied, or would end a member just when the ledger cannot spare it. |
+| Larger pages | A page of a body's chunks is already 8 MiB, so pages would have to be sized by their kind of key. The wait would still grow with the ledger. |
+
+**Test.** `a_member_of_a_ledger_that_has_kept_three_years_joins_again_in_time`, in `guard/src/scrub.rs`, is expected to fail. It counts a scrub's calls, and times nothing.
+
+**Found by** a tester of the promises.
