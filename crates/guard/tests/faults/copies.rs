@@ -48,6 +48,17 @@ async fn with_a_copy_set_aside() -> Rig {
     rig
 }
 
+/// Each copy may take all the disk that a member is promised. The halt keeps the old one in sight: otherwise it goes once
+/// the new one has been scrubbed.
+#[tokio::test]
+#[should_panic(expected = "known issue: a restarted member holds two copies")]
+async fn a_restarted_member_needs_disk_for_only_one_copy() {
+    let rig = with_a_copy_set_aside().await;
+    assert!(database(&rig, 1).exists());
+    let old = rig.data_dir(1).join("set-aside/1/member/snap/db");
+    assert!(!old.exists(), "known issue: a restarted member holds two copies");
+}
+
 /// The ledger goes back and then grows again, with no coordinator that remembers enough to halt it.
 #[tokio::test]
 async fn a_disk_that_holds_more_than_the_running_members_is_kept_and_can_be_gone_on_from() {
