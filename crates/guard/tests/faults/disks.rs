@@ -90,6 +90,22 @@ async fn an_empty_disk_and_a_lagging_one_wait_for_the_write() {
     a_bad_disk_waits_for_the_write(Rig::wipe).await;
 }
 
+/// Member 1 alone has the write, and reading its log fails as its guard starts.
+#[tokio::test]
+async fn a_disk_that_could_not_be_read_is_read_again() {
+    let mut rig = Rig::running().await;
+    write_to_two(&mut rig).await;
+    rig.wipe(0);
+    let (log, aside) = (rig.data_dir(1).join("etcd/member/wal"), rig.dir.path().join("wal"));
+    fs::rename(&log, &aside).unwrap();
+    fs::write(&log, "not a folder").unwrap();
+    rig.start_all();
+    rig.says(1, "has a damaged disk").await;
+    fs::remove_file(&log).unwrap();
+    fs::rename(&aside, &log).unwrap();
+    assert_saved(&rig, 1).await;
+}
+
 #[tokio::test]
 async fn a_member_with_a_ruined_database_is_not_tried_for_ever() {
     let mut rig = Rig::running().await;
