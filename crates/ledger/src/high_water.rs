@@ -46,6 +46,8 @@ struct State {
     moves_saved: u64,
     /// Until when an answer waits for the last move to be saved.
     wait_until: Option<Instant>,
+    /// Why the last write of the file failed, if it did.
+    unsaved: Option<String>,
 }
 
 struct MarkFile {
@@ -64,6 +66,10 @@ impl HighWater {
 
     pub fn mark(&self) -> Mark {
         self.state.borrow().mark(self.file.as_deref())
+    }
+
+    pub fn why_unsaved(&self) -> Option<String> {
+        self.state.borrow().unsaved.clone()
     }
 
     /// The first value that `find` makes of the mark, now or after it has moved.
@@ -166,11 +172,13 @@ impl MarkFile {
                 let state = state.borrow();
                 (state.mark(Some(self)), state.moves)
             };
-            if let Err(error) = self.store(mark) {
+            let stored = self.store(mark);
+            if let Err(error) = &stored {
                 tracing::warn!(path = %self.path.display(), %error, "cannot save the high-water mark; check that disk");
             }
             state.send_modify(|state| {
                 state.moves_saved = moves;
+                state.unsaved = stored.err().map(|error| format!("{}: {error}", self.path.display()));
                 is_behind = moves < state.moves;
             });
         }

@@ -133,6 +133,11 @@ impl Ledger {
         Self { high_water: HighWater::open(path, key), ..self }
     }
 
+    /// The mark's file and what went wrong, if the last write to it failed. The next is when the mark next moves.
+    pub fn why_mark_is_unsaved(&self) -> Option<String> {
+        self.high_water.why_unsaved()
+    }
+
     /// Sets how many outcomes [pruning](crate::Term::prune) must leave in a queue that has no setting of its own. `None`
     /// is all of them. Without this call it is one.
     pub fn keeping_outcomes(self, count: Option<u64>) -> Self {

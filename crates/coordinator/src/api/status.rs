@@ -71,7 +71,7 @@ pub(super) async fn status(Call { node, caller, queue: name, .. }: Call, leader:
     }))
 }
 
-/// What is wrong with the queues other than `shown`, with the credentials, and with the ledger's members.
+/// What is wrong with the queues other than `shown`, with the credentials, the mark, and the ledger's members.
 fn problems_for_operators(node: &Node, leader: &Leader, shown: &str, queues: &[Queue]) -> Vec<String> {
     let mut problems = Vec::new();
     for other in queues.iter().filter(|queue| queue.name != shown) {
@@ -82,6 +82,9 @@ fn problems_for_operators(node: &Node, leader: &Leader, shown: &str, queues: &[Q
         problems.push(format!("queue `{damaged}`: {error}"));
     }
     problems.extend(node.credentials.problem());
+    if let Some(why) = node.ledger.why_mark_is_unsaved() {
+        problems.push(format!("the leader could not save its latest high-water mark in {why}; check that disk"));
+    }
     let members = node.ledger_members.lock();
     let has_slack = tutti_guard::spare_members(&members) > 0;
     let advice = if has_slack { "the ledger can spare only one more member" } else { "stop no other ledger member" };

@@ -415,3 +415,18 @@ fn a_coordinator_does_not_start_with_a_mark_file_that_it_can_never_write() {
     }
     assert_eq!(dir.path().join("other-disk").read_dir().unwrap().count(), 0);
 }
+
+#[tokio::test]
+async fn the_status_names_a_mark_that_could_not_be_saved() {
+    let cluster = Cluster::start(&format!("{TINY} {ALWAYS_ADMIT}")).await;
+    // Each mark is first written under this name.
+    let obstacle = cluster.data_dir("coordinator-0").join("high-water-mark.partial");
+    eventually("no mark is being written", async || std::fs::create_dir(&obstacle).is_ok()).await;
+    let is_named = async || cluster.has_problem("could not save its latest high-water mark").await;
+
+    cluster.prove(1).await;
+    eventually("the status names the mark", is_named).await;
+    std::fs::remove_dir(&obstacle).unwrap();
+    cluster.prove(2).await;
+    eventually("the mark is no problem", async || !is_named().await).await;
+}
