@@ -59,7 +59,15 @@
       diff: false
       loop: "{{ credential_parts }}"
 
+    # Ansible may run on this machine. No playbook copies these parts, so they show that the folder may be the only one.
+    - name: See whether the operator's own credentials are there
+      ansible.builtin.stat:
+        path: /etc/tutti/credentials/{{ item }}
+      loop: [authority, workers]
+      register: operators_parts
+
     - name: Delete the credentials of a role that this machine no longer has
+      when: operators_parts.results | selectattr('stat.exists') | list | length == 0
       ansible.builtin.file:
         path: /etc/tutti/credentials/{{ item }}
         state: absent

@@ -43,6 +43,7 @@ def main(tutti, package, next_package):
 
         installs(ansible, machines, rollup)
         takes_back_another_roles_credentials(ansible, machines)
+        spares_the_operators_credentials(ansible, machines, rollup)
         moves_to_release(ansible, machines, rollup, next_package)
         moves_to_release(ansible, machines, rollup, package)
         keeps_a_rack_that_cannot_be_spared(ansible, machines)
@@ -79,6 +80,19 @@ def takes_back_another_roles_credentials(ansible, machines):
     ansible.succeeds("site.yml", f"--limit={','.join(hosts)}")
     assert [machines[host].run(listing) for host in hosts] == before, "a machine has kept another role's credentials"
     say("a machine loses the credentials of a role that it no longer has")
+
+
+def spares_the_operators_credentials(ansible, machines, rollup):
+    worker, listing = machines["worker-a1"], "find /etc/tutti/credentials | sort"
+    folder = worker.root / "etc/tutti/credentials"
+    # As if Ansible ran on this worker, with that folder as `tutti_credentials`.
+    parts = [part for part in rollup.credentials.iterdir() if part.name != "worker"]
+    run("cp", "--archive", *parts, folder)
+    before = worker.run(listing)
+    ansible.succeeds("site.yml", "--limit=worker-a1")
+    assert worker.run(listing) == before, "some of the operator's own credentials were deleted"
+    run("rm", "--recursive", *(folder / part.name for part in parts))
+    say("the operator's own credentials are spared")
 
 
 def moves_to_release(ansible, machines, rollup, package):
