@@ -49,6 +49,7 @@ def main(tutti, package, next_package):
         keeps_a_rack_that_cannot_be_spared(ansible, machines)
         stops_nothing_while_a_member_is_down(ansible, machines, rollup)
         stops_nothing_while_another_role_is_down(ansible, machines)
+        checks_the_workers_with_no_time_to_wait(ansible, machines)
         replaces_and_adds_machines(ansible, machines, rollup, boot("worker-c2"))
         rotates_and_revokes(ansible, machines, rollup)
         removes_the_package(machines["worker-c1"])
@@ -145,6 +146,20 @@ def stops_nothing_while_another_role_is_down(ansible, machines):
             command = f"tutti {check} --config /etc/tutti/tutti.toml"
             eventually("the cluster is whole", lambda: lab.works(*machines["coordinator-0"].ssh, command))
     say("with a worker or a ledger member down, no other role is restarted")
+
+
+def checks_the_workers_with_no_time_to_wait(ansible, machines):
+    def is_ready():
+        return json.loads(machines["coordinator-0"].run("tutti status --json --config /etc/tutti/tutti.toml"))["ready"]
+
+    machines["worker-c1"].run("systemctl stop tutti-worker")
+    eventually("the worker is missed", lambda: not is_ready())
+    before = outages(machines)
+    assert ansible.run("restart.yml", "--limit=coordinator-0", "-e", "tutti_wait_seconds=1").returncode != 0
+    assert outages(machines) == before, "a coordinator was restarted while a worker was down"
+    machines["worker-c1"].run("systemctl start tutti-worker")
+    eventually("the cluster is whole", is_ready)
+    say("even with no time to wait, nothing is restarted while a worker is down")
 
 
 def replaces_and_adds_machines(ansible, machines, rollup, new_worker):

@@ -7,7 +7,9 @@
     has_all_listed: >-
       {{ seen.workers.expected > workers_listed | int and seen.workers.alive >= workers_listed | int and seen.keys_missing == 0
          and seen.problems | select('search', 'in a long try') | list | length == 0 }}
-    is_whole: "{{ answer.rc == 0 and (seen.ready or has_all_listed | bool) }}"
+    is_whole: "{{ seen.ready or has_all_listed | bool }}"
+    # With no retries, Ansible ignores `until`.
+    retries_max: "{{ [(tutti_wait_seconds | default(600) | int) // 2, 1] | max }}"
   run_once: true
   delegate_to: "{{ groups.coordinators[0] }}"
   block:
@@ -17,8 +19,8 @@
       ansible.builtin.command: tutti status --json --config /etc/tutti/tutti.toml
       changed_when: false
       register: status
-      until: is_whole | bool
-      retries: "{{ (tutti_wait_seconds | default(600) | int) // 2 }}"
+      until: [answer is succeeded, is_whole | bool]
+      retries: "{{ retries_max }}"
       delay: 2
 
     - name: Wait until they hold every queue's keys
@@ -28,6 +30,6 @@
       loop: "{{ (status.stdout | from_json).queues | map(attribute='name') | list }}"
       changed_when: false
       register: queue_statuses
-      until: is_whole | bool
-      retries: "{{ (tutti_wait_seconds | default(600) | int) // 2 }}"
+      until: [answer is succeeded, is_whole | bool]
+      retries: "{{ retries_max }}"
       delay: 2
