@@ -12,6 +12,6 @@ repeat the change. A key store that does not answer, and a program with another 
 **Test.** `a_backup_from_before_a_change_of_keys_goes_on_after_the_old_keys_are_deleted`, end to end.
 
 **Cost.** A ledger counts as restored for ever. So there a new coordinator whose own key store has the manifest and no objects now starts, and may lead. It
-[gives way](bug-leader-without-keys-kept-its-seat.md) at the first upload, or once a saved batch has waited five minutes.
+[gives way](bug-leader-without-keys-kept-its-seat.md) at the first upload that finds the other queues idle, or once a saved batch has waited five minutes.
 
 **Found by** a tester of the operator's commands.

@@ -118,11 +118,8 @@ impl Attempt<'_> {
     async fn run(&self) -> Result<Accepted, NotSaved> {
         let Attempt { leader, upload, job, sets, key_set, .. } = *self;
         let keys = leader.context.keyring.open_soon(&sets[key_set]).await;
-        if keys.is_err() {
-            let queues = leader.view(|scheduler, _| scheduler.queues());
-            if queues.iter().any(|queue| *queue.name == *upload.queue && queue.admitting) {
-                leader.refused_for_lack_of_keys.notify_one();
-            }
+        if keys.is_err() && self.is_worth_a_handover() {
+            leader.refused_for_lack_of_keys.notify_one();
         }
         let keys = keys.map_err(|error| NotSaved::Refused(error.into()))?;
         self.open(&keys)?;
@@ -157,6 +154,16 @@ impl Attempt<'_> {
             leader.catch_up();
         }
         Ok(accepted)
+    }
+
+    /// Whether to try another leader, now that this one cannot open the upload's keys. If the key store has answered, the
+    /// fault is in one queue's folder, and must not interrupt the work of the others.
+    fn is_worth_a_handover(&self) -> bool {
+        let Attempt { leader, upload, sets, key_set, .. } = *self;
+        let is_bad_folder = matches!(leader.context.keyring.get(&sets[key_set]), Some(Err(why)) if !why.may_pass);
+        let queues = leader.view(|scheduler, _| scheduler.queues());
+        let are_others_idle = queues.iter().all(|it| *it.name == *upload.queue || (it.open == 0 && it.backlog == 0));
+        queues.iter().any(|it| *it.name == *upload.queue && it.admitting) && (are_others_idle || !is_bad_folder)
     }
 
     fn open(&self, keys: &OpenKeys) -> Result<(), NotSaved> {

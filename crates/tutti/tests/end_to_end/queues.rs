@@ -236,6 +236,56 @@ async fn a_leader_that_cannot_open_a_queues_keys_says_so_and_gives_way_to_one_th
     assert!(matches!(outcome.state, State::Published { .. }), "{outcome:?}");
 }
 
+/// A leader and a standby that have never had the keys of `ink`, whose folder `spoil` may replace, and a saved batch in
+/// `default`. It also gives a batch for `ink`.
+async fn busy_cluster_without_keys(spoil: impl Fn(&std::path::Path)) -> (Cluster, Bytes) {
+    let mut cluster = Cluster::start(&format!("{TINY} --workers 1 --coordinators 3 {ALWAYS_ADMIT}")).await;
+    for name in WITHOUT_KEYS {
+        cluster.end(name, Signal::TERM).await;
+    }
+    let own = cluster.generate(1);
+    let ink = Queue::add(&cluster, "ink", "--circuit random --curve bn254 --rows-log2 8 --slices 2", "--force");
+    let (client, batch) = (ink.client.clone(), ink.generate(1));
+    cluster.hold([own]).await;
+    cluster.end("coordinator-1", Signal::TERM).await;
+    std::fs::rename(cluster.dir().join("keys/ink"), cluster.dir().join("hidden")).unwrap();
+    spoil(&cluster.dir().join("keys/ink"));
+    for name in WITHOUT_KEYS {
+        cluster.restart(name, &[]);
+    }
+    eventually("the leader knows of its standby", async || {
+        let status = client.status().await.unwrap();
+        let is_known = |name| status.coordinators.iter().any(|it| it.name == name && !it.url.is_empty());
+        !status.admitting && WITHOUT_KEYS.into_iter().all(is_known)
+    })
+    .await;
+    (cluster, batch)
+}
+
+const WITHOUT_KEYS: [&str; 2] = ["coordinator-0", "coordinator-2"];
+
+async fn has_given_way_after_an_upload(cluster: &Cluster, batch: &Bytes) -> bool {
+    let _refused = cluster.request("coordinator-0", "POST", "/v1/queues/ink/batches").body(batch.clone()).send().await;
+    WITHOUT_KEYS.into_iter().any(|name| cluster.log(name).contains("giving the seat up"))
+}
+
+#[tokio::test]
+async fn one_queues_missing_folder_does_not_change_the_leader_of_a_busy_one() {
+    let (cluster, batch) = busy_cluster_without_keys(|_| ()).await;
+    for _ in 0..5 {
+        assert!(!has_given_way_after_an_upload(&cluster, &batch).await);
+    }
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue: the seat goes to a standby that lacks the keys too")]
+async fn one_queues_unreadable_folder_does_not_change_the_leader_of_a_busy_one() {
+    let (cluster, batch) =
+        busy_cluster_without_keys(|folder| std::os::unix::fs::symlink(folder, folder).unwrap()).await;
+    eventually("a leader gives way", async || has_given_way_after_an_upload(&cluster, &batch).await).await;
+    panic!("known issue: the seat goes to a standby that lacks the keys too");
+}
+
 /// Restarts the only worker with no memory, to learn the least `--memory` that holds either of these sets of keys.
 async fn memory_for_either(cluster: &mut Cluster, sets: [&str; 2], threads: &str) -> u32 {
     cluster.end("worker-0", Signal::KILL).await;
