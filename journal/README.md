@@ -147,6 +147,16 @@ Each has a page that says how it showed, its cause, the fix, the test and the co
 - [A contributor who was killed just after her upload never got her fingerprint](bug-contributor-lost-her-fingerprint.md)
 - [A queue whose current keys had moved came back without its previous set](bug-moved-keys-retired-the-previous-set.md)
 - [What had gone to a redirected standard output was erased](bug-redirected-output-was-erased.md)
+- [A backup to the standard output succeeded, and was not there](bug-backup-replaced-a-stream.md)
+- [A backup replaced its link, and not the file that the link led to](bug-backup-replaced-its-link.md)
+- [`submit -` threw a valid batch away if its idempotency key was refused](bug-bad-key-dropped-a-piped-batch.md)
+- [`submit -` threw a valid batch away if a gateway answered 400](bug-gateway-400-dropped-a-piped-batch.md)
+- [Keys that were added again did not keep their chain's last proof until the switch](bug-keys-added-again-lost-their-last-proof.md)
+- [A redirected stream was still erased, under its other names](bug-other-names-of-a-stream-were-erased.md)
+- [After one bad bit in an undo record, `payments prune` deleted recent payments](bug-prune-deleted-payments-behind-a-bad-record.md)
+- [A result replaced a link that led to no file yet](bug-result-replaced-a-link-to-a-new-file.md)
+- [`site.yml` deleted parts of the operator's own credentials](bug-playbook-deleted-the-operators-credentials.md)
+- [A contributor with a closed standard output got no fingerprint](bug-fingerprint-went-to-a-closed-output.md)
 
 ### Forgeries
 
@@ -229,6 +239,18 @@ Each has a page that says how it showed, its cause, the fix, the test and the co
 - [After a restore, a rival whose proof was published read as plainly failed](bug-rival-after-a-restore.md)
 - [An upload of no stated length was overtaken at its own coordinator](bug-chunked-upload-was-overtaken.md)
 - [A contributor's rerun made a second contribution, and never told her the first's fingerprint](bug-rerun-contributed-twice.md)
+- [`ceremony accept` succeeded for a cut upload on a web server](bug-cut-upload-on-a-web-server.md)
+- [A `--mark-file` that could not be written was only a line in the log](bug-mark-file-was-never-written.md)
+- [The example `overdraft` proved an account that opened below zero](bug-overdraft-opened-below-zero.md)
+- [Commands took retired keys for a queue that had been removed](bug-removed-queue-meant-retired-keys.md)
+- [A reorg of blocks that were not proven yet let the sequencer take another rollup's chain over](bug-reorg-of-unproven-blocks-took-over-a-chain.md)
+- [The sequencer's `rewind N`, run twice, let it take another rollup's chain over](bug-repeated-rewind-took-over-a-chain.md)
+- [After a restore, lists of queues showed too low a last id](bug-restored-queue-showed-a-low-last-id.md)
+- [`helm rollback` could make a second ledger](bug-rollback-made-a-second-ledger.md)
+- [After a restore, the status listed a revocation that the ledger had lost](bug-status-listed-a-lost-revocation.md)
+- [Lists of queues said that they admitted batches, while all were refused](bug-lists-of-queues-said-admitting.md)
+- [One killed executor made a batch's outcome name a later payment than the first invalid one](bug-crash-named-a-later-payment.md)
+- [The status did not say that the mark could not be saved](bug-status-hid-an-unsaved-mark.md)
 
 ### Who gets in, and what they can do
 
@@ -251,6 +273,9 @@ Each has a page that says how it showed, its cause, the fix, the test and the co
 - [Workers went on serving a stolen coordinator after a rotation](bug-rotation-left-a-thiefs-links-open.md)
 - [A list of tokens that was cut short gave a token another queue](bug-cut-token-list-opened-another-queue.md)
 - [A client's batch could pass for the header of a member's database](bug-batch-passed-for-a-header.md)
+- [A trial's credentials were committed](bug-credentials-in-the-history.md)
+- [A machine kept the credentials of a role that it no longer had](bug-old-roles-credentials-stayed.md)
+- [A rotation after a leak kept the leaked authorities, if one had begun before it](bug-repeated-begin-kept-leaked-authorities.md)
 
 ### Crashes and hangs
 
@@ -333,6 +358,16 @@ Each has a page that says how it showed, its cause, the fix, the test and the co
 - [`tutti up` waited for ever after the list of tokens was begun again](bug-up-waited-with-an-unlisted-token.md)
 - [One bad bit in a bid stopped elections and backups for good](bug-bad-bit-in-a-bid.md)
 - [A rotation could be made in the copy of a machine with both roles](bug-rotation-began-on-a-machine-with-both-roles.md)
+- [A pruning that had failed waited for an outcome that might never come](bug-failed-pruning-was-not-retried.md)
+- [A leader that lacked one queue's keys kept its seat, and refused all that queue's batches](bug-leader-without-keys-kept-its-seat.md)
+- [No coordinator started from a backup that named only deleted keys](bug-older-backup-needed-deleted-keys.md)
+- [The playbooks waited for a worker that had left the inventory](bug-playbooks-waited-for-a-removed-worker.md)
+- [After a restore and a cancel, the sequencer exited at every start](bug-sequencer-stuck-on-a-lost-cancel.md)
+- [The ledger's guide left the guards' port closed to coordinators](bug-guards-port-was-closed.md)
+- [A restarted member of a ledger with millions of entries takes minutes to join again](bug-old-ledger-member-joins-late.md)
+- [One queue's missing folder sent the seat round, and delayed the others](bug-missing-folder-sent-the-seat-round.md)
+- [One failed read made a guard take its disk for damaged until it was restarted](bug-one-read-error-kept-the-ledger-down.md)
+- [A sequencer that was given `--blobs` with a batch in flight exited at every start](bug-sequencer-stuck-on-gaining-blobs.md)
 
 ### Other broken promises
 
@@ -371,6 +406,13 @@ Each has a page that says how it showed, its cause, the fix, the test and the co
 - [With no queue, `tutti up` started revoked workers again](bug-up-with-no-queue-started-revoked-workers.md)
 - [Harmless uses of the standard output were refused, and one lost its summary](bug-harmless-outputs-were-refused.md)
 - [A long try that was over let hung workers count for admission](bug-long-try-excused-a-later-hang.md)
+- [Blobs were written beside a device](bug-blobs-beside-a-device.md)
+- [`--out -` wrote a file named `-`](bug-dash-was-a-file.md)
+- [A file in an open folder was taken for a stream](bug-file-in-an-open-folder-was-a-stream.md)
+- [The README's block for a lasting cluster failed when it was pasted whole](bug-readme-failed-when-pasted.md)
+- [A worker with a small `--memory` passes it](bug-small-worker-passes-its-memory.md)
+- [A ledger member that restarts needs disk for two copies](bug-restart-needs-disk-for-two-copies.md)
+- [With no time to wait, the playbooks did not check the workers](bug-playbooks-skipped-the-wait-for-workers.md)
 
 ### The tests
 
