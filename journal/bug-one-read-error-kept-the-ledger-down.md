@@ -1,17 +1,18 @@
-# One failed read made a guard take its disk for damaged until it was restarted
+# One failed read makes a guard take its disk for damaged until it is restarted
 
 **How it showed.** All three members stopped, and one came back with an empty disk. As another started, one read of its log failed with EIO. That made two bad disks,
 so the ledger stayed down, and the status advised `tutti ledger recover`.
 
 **Cause.** A guard reads its disk once in each session, and nothing ends the session of one that waits for a round which cannot be planned.
 
-**Fix.** While it waits, a guard whose disk seemed damaged reads it every 10 s. If two readings in a row find the same log, and it has pledged to no round, it begins a new session.
-The other guards see that as they would a restart. One reading is not enough, since an operator may be copying the files in.
+A disk that seemed empty, such as one that is mounted late, is not read again either.
 
-**Not covered.** A disk that seemed empty is not read again. Restart the guard after you put a disk back, or mount it late.
+**Not fixed.** We had a waiting guard read such a disk every 10 s, and start over once two readings found the same log. A tester then lost an acknowledged batch with it, in 3 tries of 3.
+An operator was copying the member's sound files back, and the copy stalled, or was just slow. A log that lacks its end reads as a sound one, so the ledger
+started from a member that lagged. No number of readings shows that a copy has ended, and a stall is better than a lost write. So we undid the change.
 
-**Test.** `disks::a_disk_that_could_not_be_read_is_read_again`, in the guard's fault tests.
+**What to do.** Restart that guard, once its disk is whole.
 
-**Cost.** None for a sound disk. After such an error the ledger waits about 20 s.
+**Test.** `disks::a_disk_that_could_not_be_read_is_read_again`, in the guard's fault tests, is expected to fail. It also checks that the restart loses nothing.
 
 **Found by** a tester of the cluster.

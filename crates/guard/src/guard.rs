@@ -26,8 +26,6 @@ use crate::{Error, Options, admin, quorum, rejoin, upkeep};
 const POLL_PERIOD: Duration = Duration::from_millis(100);
 const PROBE_PERIOD: Duration = Duration::from_millis(400);
 const COMPLAINT_PERIOD: Duration = Duration::from_secs(15);
-/// How often a disk that seemed damaged is read again, while its member has no way in.
-const REREAD_PERIOD: Duration = Duration::from_secs(10);
 /// How long etcd may fail for no known reason before the guard starts over. It grows with each failed start, since
 /// catching up with a large backlog is slow.
 const STALL_MAX: Duration = Duration::from_secs(30);
@@ -175,7 +173,6 @@ impl Guard {
         let way_in = tokio::select! {
             clearance = self.wait_for_others() => WayIn::Rejoin(clearance),
             round = self.wait_for_round() => WayIn::Round(round?),
-            why = self.reread_damaged_disk() => return Err(why),
         };
         self.report.send_modify(|report| report.failures = report.failures.saturating_add(1));
         let delay = match &way_in {
@@ -242,23 +239,6 @@ impl Guard {
                 complained = Instant::now();
             }
             sleep(POLL_PERIOD).await;
-        }
-    }
-
-    /// Returns if a disk that seemed damaged holds a log after all, as after a passing error, and no round is pledged.
-    /// Two readings must agree, so that a log which is still being copied in is not taken for a whole one.
-    async fn reread_damaged_disk(&self) -> Error {
-        if !matches!(self.report.borrow().state, State::Stopped(Disk::Damaged(_))) {
-            return std::future::pending().await;
-        }
-        let mut last = Disk::Blank;
-        loop {
-            sleep(REREAD_PERIOD).await;
-            let (disk, ..) = self.copies.examine().await;
-            if matches!(disk, Disk::Holds(_)) && disk == last && self.report.borrow().pledge.is_none() {
-                return Error::StartOver("the disk that seemed damaged can be read now");
-            }
-            last = disk;
         }
     }
 
