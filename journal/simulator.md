@@ -135,6 +135,15 @@ was full of batches that an earlier leader had given it, which waited for their 
 it never sent those. The worker had no room for the one batch that it had been asked for, finished no task, and so counted as hung for ever. Now a hung worker is asked
 for whatever no other holder can take. We could have let the worker evict the runs that its leader has not mentioned, but every failover would then rebuild witnesses.
 
+## 110,000 more seeds
+
+*At `4a1f9a6b`.* These were 30,000 each of `--mayhem`, `--mayhem --crashing-checks` and `--rollups`, and 20,000 of `--streams`. Four failed.
+None lost a batch or gave a wrong proof.
+
+| `tutti-simulator replay …` | What it said | The cause | What changed |
+|---|---|---|---|
+| `7002146 --mayhem --crashing-checks`, `7517641 --streams` | a worker is in quarantine but never lied | The only worker's link broke nine times in one batch, so the leader took it to [flap](bug-flapping-worker.md), as it should. | The referee was wrong: it knew of no reason but a lie. It now allows this one after nine lost links with no outcome between them, and no longer allows it just for a lie. |
+
 ## Property tests have a fixed seed
 
 proptest draws new cases on each run unless it is told otherwise. That finds more over time, but a test can then fail on a

@@ -143,6 +143,14 @@ fn a_wrong_worker_cannot_hide_by_sharing_slices_with_sound_ones() {
     }
 }
 
+/// The only worker never lies, but its link breaks nine times in one batch, so the leader takes it to flap.
+#[test]
+fn a_worker_whose_link_keeps_breaking_is_rested_and_then_finishes_the_batch() {
+    for scenario in [mayhem_with_crashing_checks(7_002_146), Scenario::streams(7_517_641)] {
+        assert_eq!(run(&scenario).unwrap().quarantined, [0].into(), "seed {}", scenario.seed);
+    }
+}
+
 /// In the first two, a worker refused a slice before its new leader had read the batch, and was never sent the input
 /// again. In the others, a worker that had refused one slice was told to discard its work on the rest.
 #[test]
