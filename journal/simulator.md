@@ -142,7 +142,7 @@ None lost a batch or gave a wrong proof.
 
 | `tutti-simulator replay …` | What it said | The cause | What changed |
 |---|---|---|---|
-| `7002146 --mayhem --crashing-checks`, `7517641 --streams` | a worker is in quarantine but never lied | The only worker's link broke nine times in one batch, so the leader took it to [flap](bug-flapping-worker.md), as it should. | The referee was wrong: it knew of no reason but a lie. It now allows this one after nine lost links with no outcome between them, and no longer allows it just for a lie. |
+| `7002146 --mayhem --crashing-checks`, `7517641 --streams` | a worker is in quarantine but never lied | The only worker's link broke nine times in one batch, so the leader took it to flap. | [Two promises conflict here](bug-flapping-worker.md#what-is-left), and the referee knew only one. It now allows this quarantine after nine lost links with no outcome between them, and no longer just for a lie. The other promise has a test that is expected to fail. |
 
 ## Property tests have a fixed seed
 

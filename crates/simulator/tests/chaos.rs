@@ -151,6 +151,13 @@ fn a_worker_whose_link_keeps_breaking_is_rested_and_then_finishes_the_batch() {
     }
 }
 
+#[test]
+#[should_panic(expected = "known issue: a bad link is taken for a bad worker")]
+fn an_honest_worker_whose_link_keeps_breaking_is_not_quarantined() {
+    let quarantined = run(&Scenario::streams(7_517_641)).unwrap().quarantined;
+    assert!(quarantined.is_empty(), "known issue: a bad link is taken for a bad worker");
+}
+
 /// In the first two, a worker refused a slice before its new leader had read the batch, and was never sent the input
 /// again. In the others, a worker that had refused one slice was told to discard its work on the rest.
 #[test]
