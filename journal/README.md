@@ -248,6 +248,7 @@ Each has a page that says how it showed, its cause, the fix, the test and the co
 - [After a restore, lists of queues showed too low a last id](bug-restored-queue-showed-a-low-last-id.md)
 - [`helm rollback` could make a second ledger](bug-rollback-made-a-second-ledger.md)
 - [After a restore, the status listed a revocation that the ledger had lost](bug-status-listed-a-lost-revocation.md)
+- [A bad bit in a revoked name revoked a sound worker, or left the cluster with no leader](bug-bad-bit-in-a-revoked-name.md)
 - [Lists of queues said that they admitted batches, while all were refused](bug-lists-of-queues-said-admitting.md)
 - [One killed executor made a batch's outcome name a later payment than the first invalid one](bug-crash-named-a-later-payment.md)
 - [The status did not say that the mark could not be saved](bug-status-hid-an-unsaved-mark.md)

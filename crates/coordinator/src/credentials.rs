@@ -1,9 +1,11 @@
 //! What a coordinator knows of the cluster's certificates: when they expire, and whose are revoked.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, HashSet};
 
+use parking_lot::Mutex;
 use time::OffsetDateTime;
 use tokio::sync::watch;
+use tutti_ledger::{Digest, digest};
 use tutti_net::credentials::{Authority, Error};
 
 use crate::linked_workers::LinkedWorkers;
@@ -15,8 +17,10 @@ const WARNING_DAYS: i64 = 90;
 pub(crate) struct Credentials {
     /// When each authority that this coordinator trusts expires. During a rotation the new one is the last.
     expiries: Vec<(Authority, Vec<OffsetDateTime>)>,
-    /// The names that are revoked. The set only grows.
+    /// The names that are revoked. One leaves the set only if it is damaged in memory.
     revoked: watch::Sender<BTreeSet<String>>,
+    /// The digest of each name that was added to it.
+    revoked_digests: Mutex<HashSet<Digest>>,
 }
 
 impl Credentials {
@@ -29,7 +33,7 @@ impl Credentials {
         };
         let with_expiries = |authority: Authority| Ok((authority, authority.expiries(&options.credentials)?));
         let expiries = Authority::ALL.into_iter().filter(is_used).map(with_expiries).collect::<Result<_, Error>>()?;
-        Ok(Credentials { expiries, revoked: watch::Sender::default() })
+        Ok(Credentials { expiries, revoked: watch::Sender::default(), revoked_digests: Mutex::default() })
     }
 
     /// When the first certificate of each authority can expire. An old authority counts until its rotation is finished.
@@ -65,12 +69,15 @@ impl Credentials {
         self.revoked.subscribe()
     }
 
-    /// Closes these workers' links, and refuses them from now on.
+    /// Closes these workers' links, and refuses them from now on. It also forgets any name that has changed in memory,
+    /// which may now be a sound worker's, and which a leader would save for good.
     pub fn add_revoked(&self, names: impl IntoIterator<Item = String>) {
         self.revoked.send_if_modified(|revoked| {
-            let before = revoked.len();
-            revoked.extend(names);
-            revoked.len() > before
+            let mut digests = self.revoked_digests.lock();
+            let mut sound: BTreeSet<String> = names.into_iter().collect();
+            digests.extend(sound.iter().map(|name| digest(name.as_bytes())));
+            sound.extend(revoked.iter().filter(|name| digests.contains(&digest(name.as_bytes()))).cloned());
+            std::mem::replace(revoked, sound) != *revoked
         });
     }
 
@@ -80,5 +87,27 @@ impl Credentials {
 
     fn is_rotating(&self) -> bool {
         self.expiries.iter().any(|(_, dates)| dates.len() > 1)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn names<const N: usize>(names: [&str; N]) -> BTreeSet<String> {
+        names.map(String::from).into()
+    }
+
+    #[test]
+    fn a_bad_bit_in_a_revoked_name_revokes_no_other() {
+        let credentials =
+            Credentials { expiries: Vec::new(), revoked: watch::Sender::default(), revoked_digests: Mutex::default() };
+        credentials.add_revoked(names(["lost-in-a-restore", "worker-1"]));
+        credentials.revoked.send_replace(names(["lost-in-a-restore", "worker-0"]));
+        let watcher = credentials.revoked();
+
+        credentials.add_revoked(names(["worker-1"]));
+        assert_eq!(*watcher.borrow(), names(["lost-in-a-restore", "worker-1"]));
+        assert!(watcher.has_changed().unwrap());
     }
 }

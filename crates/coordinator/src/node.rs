@@ -142,12 +142,7 @@ impl Node {
                 |leader: &LeaderRecord, linked| takeover.is_due(leader, linked, self.workers.counts(leader.epoch));
             let term = self.ledger.campaign_against(&self.name, &address, self.workers.count.clone(), is_due).await;
             self.contact.wait_for_rollback_checks().await;
-            // No worker that was revoked before this term may get an order in it.
-            if let Err(error) = self.reconcile_revocations(&term).await {
-                warn!("cannot begin to lead: {error}");
-                continue;
-            }
-            let leader = match Leader::begin(self.context.clone(), term.clone()).await {
+            let leader = match self.begin_to_lead(&term).await {
                 Ok(leader) => leader,
                 Err(error) => {
                     warn!("cannot begin to lead: {error:#}");
@@ -180,6 +175,12 @@ impl Node {
                 tokio::time::sleep(STAND_BY_TIME).await;
             }
         }
+    }
+
+    async fn begin_to_lead(&self, term: &Term) -> anyhow::Result<Arc<Leader>> {
+        // No worker that was revoked before this term may get an order in it.
+        self.reconcile_revocations(term).await?;
+        Leader::begin(self.context.clone(), term.clone()).await
     }
 
     /// Resolves once the leader has refused a batch that a standby might take.
