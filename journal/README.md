@@ -312,6 +312,7 @@ Each has a page that says how it showed, its cause, the fix, the test and the co
 - [Of five members, two that hang could keep the other three from starting](bug-two-hung-members-of-five.md)
 - [A batch that crashed on every slice waited for ever, under a leader that had proven nothing](bug-poisoned-batch-waited-for-a-control.md)
 - [A valid batch was held back for up to an hour after its workers were mended](bug-hold-outlasted-the-crashes.md)
+- [After a crash, a late report hid a run that the worker had dropped, and the batch never ended](bug-late-report-hid-a-dropped-run.md)
 - [A wrong worker hid by sharing its slices with sound ones](bug-wrong-worker-hid-among-sound-ones.md)
 - [A damaged mark on a worker's disk shut that worker out for good](bug-damaged-mark-shut-a-worker-out.md)
 - [After a restart, a worker with little memory refused the keys that it had been proving with](bug-restarted-worker-refused-the-main-keys.md)
@@ -406,6 +407,7 @@ Each has a page that says how it showed, its cause, the fix, the test and the co
 - [With no queue, `tutti up` started revoked workers again](bug-up-with-no-queue-started-revoked-workers.md)
 - [Harmless uses of the standard output were refused, and one lost its summary](bug-harmless-outputs-were-refused.md)
 - [A long try that was over let hung workers count for admission](bug-long-try-excused-a-later-hang.md)
+- [A queue that was removed and added again during a save passed its backlog's limit](bug-returning-queue-passed-its-backlog.md)
 - [Blobs were written beside a device](bug-blobs-beside-a-device.md)
 - [`--out -` wrote a file named `-`](bug-dash-was-a-file.md)
 - [A file in an open folder was taken for a stream](bug-file-in-an-open-folder-was-a-stream.md)

@@ -22,6 +22,8 @@ pub(crate) struct Run {
     pub was_relieved: bool,
     /// Whether the worker has been sent the slice's input.
     pub has_input: bool,
+    /// Whether the worker may have dropped the input since, so that its next order must carry it again.
+    pub may_lack_input: bool,
     /// Why the worker was given this slice, if it is a stand-in.
     pub cause: Option<Cause>,
     /// The unsealed upload whose work on this slice the worker may still have.
@@ -100,6 +102,15 @@ impl Assignments {
         }
     }
 
+    /// Sends a worker the inputs of its runs of a batch again: now if a run is wanted, or else with its next order.
+    pub fn resend_inputs(&mut self, worker: WorkerId, job: JobId) {
+        for run in self.runs.get_mut(worker.index()).into_iter().flatten().filter(|run| run.id.job == job) {
+            run.may_lack_input = true;
+            run.is_changed |= !run.wanted.is_empty();
+            self.changed.insert(worker);
+        }
+    }
+
     /// Applies `change` to each run of a batch. Where `change` returns true, the run's worker is sent a new order.
     pub fn update_job(&mut self, job: JobId, mut change: impl FnMut(&mut Run) -> bool) {
         for (worker, runs) in (0..).map(WorkerId).zip(&mut self.runs) {
@@ -124,7 +135,7 @@ impl Assignments {
     }
 
     /// The runs that have changed since the last call, each worker's in order. The caller must send their orders, and
-    /// their inputs where `has_input` is false: from now on the table counts both as sent.
+    /// their inputs where a worker may lack them: from now on the table counts both as sent.
     pub fn drain_changes(&mut self) -> Vec<(WorkerId, Run)> {
         let mut changes = Vec::new();
         for worker in std::mem::take(&mut self.changed) {
@@ -135,6 +146,7 @@ impl Assignments {
                 run.is_changed = false;
                 run.has_old_order = false;
                 run.has_input = true;
+                run.may_lack_input = false;
             }
         }
         changes

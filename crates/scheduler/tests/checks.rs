@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
-use tutti_protocol::{JobId, SliceId};
+use tutti_protocol::{Done, JobId, Order, Report, RunId, SliceId, Tag, TaskId};
 use tutti_scheduler::{Action, Config, Event, Failure, LinkId, Outcome, Summary, TaskResult, Work};
 
 use crate::common::fleet::{Fleet, reply_of, right};
@@ -368,4 +368,21 @@ fn workers_that_cannot_build_a_slice_which_has_passed_its_check_are_named() {
     let problems = fleet.summary().problems;
     assert!(problems.iter().any(|problem| problem.starts_with("0, 1: cannot build")), "{problems:?}");
     assert_eq!(fleet.outcomes, []);
+}
+
+#[test]
+fn a_late_report_of_a_witness_does_not_hide_a_run_that_a_crash_dropped() {
+    let mut fleet = Fleet::new(2, 1, JOB);
+    while !fleet.actions.iter().any(|action| matches!(action, Action::Send(_, Order::Assign(_)))) {
+        fleet.run(SECOND / 100, |_, work| right(work));
+    }
+    let tag = Tag::first(RunId { job: JOB, slice: 1 });
+    let late = Done { tag, task: TaskId::WITNESS, busy_us: 1, reply: Default::default(), usage: None };
+    fleet.handle(common::report(LinkId(0), Report::Done(late)));
+    fleet.run(SECOND / 100, |_, work| {
+        assert_eq!(work.run.slice, 0);
+        TaskResult::Crashed
+    });
+    fleet.run(SECOND, |_, work| right(work));
+    assert!(fleet.is_proven());
 }

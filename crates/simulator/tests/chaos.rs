@@ -143,6 +143,18 @@ fn a_wrong_worker_cannot_hide_by_sharing_slices_with_sound_ones() {
     }
 }
 
+/// The only worker repeats an old report of a witness, and then drops that slice as unbuilt when another one crashes.
+#[test]
+fn a_late_report_does_not_hide_a_run_that_a_crash_dropped() {
+    assert_eq!(run(&Scenario::rollups(7_207_880)).err(), None);
+}
+
+/// A queue is removed and added again while one of its batches is being saved, and another batch then comes.
+#[test]
+fn a_queue_that_comes_back_during_a_save_keeps_to_its_backlog() {
+    assert_eq!(run(&Scenario::streams(7_518_290)).err(), None);
+}
+
 /// In the first two, a worker refused a slice before its new leader had read the batch, and was never sent the input
 /// again. In the others, a worker that had refused one slice was told to discard its work on the rest.
 #[test]

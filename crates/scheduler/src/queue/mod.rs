@@ -123,13 +123,18 @@ impl Queue {
         self.batches.iter().find(|batch| !batch.has_ended()).map(|batch| batch.job)
     }
 
-    /// Takes the queue's new settings or keys. An upload for keys that take no more batches will not be saved.
-    fn on_record(&mut self, record: QueueRecord, config: &Config, now: Duration, out: &mut Outbox) {
+    /// Takes the queue's new settings or keys. Forgets the uploads for keys that take no more batches, and returns those
+    /// of them that are being saved.
+    fn on_record(&mut self, record: QueueRecord, config: &Config, now: Duration, out: &mut Outbox) -> Vec<JobId> {
         self.settings = config.settings(&record.settings);
         self.record = record;
         let taking = Vec::from_iter(self.record.sets.taking_batches().map(|index| self.set_id(index)));
         let is_removed = self.record.is_removed;
-        self.withdraw(|_, set| is_removed || !taking.contains(&set), now, out);
+        let is_out_of_service = |set| is_removed || !taking.contains(&set);
+        let being_saved = self.batches.iter().filter(|batch| !batch.is_open() && batch.saved.is_none());
+        let forgotten = being_saved.filter(|batch| is_out_of_service(batch.set)).map(|batch| batch.job).collect();
+        self.withdraw(|_, set| is_out_of_service(set), now, out);
+        forgotten
     }
 
     /// An upload has begun. Returns the earlier open uploads with the same idempotency key, which the caller must

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use tutti_ledger::Change;
+use tutti_ledger::{Change, QueueName};
 use tutti_protocol::{JobId, KeySetId};
 
 use super::Queue;
@@ -18,6 +18,9 @@ pub(crate) struct Queues {
     pub list: Vec<Queue>,
     /// The batches whose runs workers should keep, the most urgent first, each with its queue's place in `list`.
     order: Vec<(usize, JobId)>,
+    /// The batches that were forgotten in the middle of their save, as their queue or their keys left the service. If
+    /// those come back in time the save succeeds, so each keeps its place in the backlog until its save has ended.
+    forgotten_saves: Vec<(QueueName, JobId)>,
 }
 
 impl Queues {
@@ -32,6 +35,16 @@ impl Queues {
     /// The queue that a batch belongs to.
     pub fn of(&self, job: JobId) -> Option<&Queue> {
         self.list.iter().find(|queue| queue.batches.iter().any(|batch| batch.job == job))
+    }
+
+    /// How many places in a queue's backlog are taken.
+    pub fn places_taken(&self, queue: &Queue) -> usize {
+        queue.len() + self.forgotten_saves.iter().filter(|(name, _)| name == queue.name()).count()
+    }
+
+    /// A batch has been saved, or never will be.
+    pub fn on_save_ended(&mut self, job: JobId) {
+        self.forgotten_saves.retain(|&(_, other)| other != job);
     }
 
     pub fn has_open_batch(&self) -> bool {
@@ -83,12 +96,16 @@ impl Queues {
                 queue.last_published = last_published;
                 queue.tips = tips;
                 queue.deadlines_missed = deadlines_missed;
-                queue.on_record(record, config, now, out);
+                let forgotten = queue.on_record(record, config, now, out);
                 queue.prune(out);
+                self.forgotten_saves.extend(forgotten.into_iter().map(|job| (name.clone(), job)));
                 self.list.retain(|queue| !queue.record.is_removed);
                 self.list.sort_by_key(|queue| queue.record.rank);
             }
-            Change::Saved { queue, id, batch } => self.expect(&queue).on_saved(id, &batch, now, out),
+            Change::Saved { queue, id, batch } => {
+                self.on_save_ended(JobId(batch.job));
+                self.expect(&queue).on_saved(id, &batch, now, out);
+            }
             Change::Cancelled { queue, id } => self.expect(&queue).on_cancelled(id, now, out),
             Change::Published { queue, last_published, tips, deadlines_missed } => {
                 let queue = self.expect(&queue);

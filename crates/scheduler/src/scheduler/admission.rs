@@ -54,7 +54,7 @@ impl Scheduler {
         let (alive, slices) = self.workers_and_unserved_slices(set, |_| true);
         let needed = self.workers_needed(queue);
         let slices = if needed == 0 { 0 } else { slices };
-        let batches = queue.len() as u32;
+        let batches = self.queues.places_taken(queue) as u32;
         let are_some_to_come =
             self.workers.len() < self.config.workers_expected as usize || self.workers.is_any_arriving(set);
         let is_new = are_some_to_come && self.now < self.last_newcomer_at.max(self.keys_changed_at) + CONNECTING_TIME;

@@ -208,6 +208,7 @@ impl Scheduler {
     }
 
     fn on_withdrawn(&mut self, job: JobId) {
+        self.queues.on_save_ended(job);
         if let Some(batch) = self.queues.batch(job).filter(|batch| batch.id.is_none()) {
             self.leftovers.keep(job, batch.set, self.now);
             self.assignments.take_all(job);

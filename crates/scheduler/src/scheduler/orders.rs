@@ -156,7 +156,8 @@ impl Scheduler {
                 let limit = batch.crashes.limit(usual_limit);
                 assignment.witness_ms_max = u32::try_from(limit.as_millis()).unwrap_or(u32::MAX);
                 assignment.generation = batch.generation;
-                assignment.input = batch.slices[slice as usize].input.clone().filter(|_| !run.has_input);
+                let needs_input = !run.has_input || run.may_lack_input;
+                assignment.input = batch.slices[slice as usize].input.clone().filter(|_| needs_input);
                 batch.slices[slice as usize].is_handed_out = true;
                 assignment.challenges = batch.challenges_of(slice);
                 batch.slices_served.entry(id).or_default().insert(slice);
@@ -164,6 +165,9 @@ impl Scheduler {
                     let seconds = input.len() as f32 / self.config.tuning.input_bytes_per_second;
                     self.inputs_sent_by = self.inputs_sent_by.max(self.now) + Duration::from_secs_f32(seconds);
                     batch.inputs_sent_by = self.inputs_sent_by;
+                }
+                // An input that is only sent again starts no new try.
+                if assignment.input.is_some() && !run.has_input {
                     if let Some(end) = batch.crashes.end_of_long_try(limit, self.now) {
                         self.workers[id].long_tries_end_by = self.workers[id].long_tries_end_by.max(end);
                     }
@@ -177,7 +181,7 @@ impl Scheduler {
         }
         for (id, run) in changes {
             // The links take turns, so any of these workers may be the last to get its inputs.
-            if !run.has_input {
+            if !run.has_input || run.may_lack_input {
                 self.workers[id].inputs_sent_by = self.inputs_sent_by;
             }
             self.predict_running_task(id);

@@ -203,6 +203,8 @@ impl Scheduler {
         let is_dropped = |run: &&Run| run.id == crashed || (run.id.job == crashed.job && run.done.is_empty());
         let dropped: Vec<_> = self.assignments.of(id).iter().filter(is_dropped).map(|run| run.id).collect();
         self.assignments.remove(id, |run| dropped.contains(&run));
+        // It may have dropped others too: what counts as done may be a late report of an earlier run of the same slice.
+        self.assignments.resend_inputs(id, crashed.job);
         if dropped.contains(&crashed) {
             let (author, now) = (self.workers.author(id), self.now);
             self.with_batch(crashed.job, |batch| batch.on_crash(crashed.slice, author, now));
