@@ -5,12 +5,12 @@ queue's client went on sending. The leader changed nine times in 51 s, and uploa
 
 **Cause.** A leader that cannot open a queue's keys [gives way](bug-leader-without-keys-kept-its-seat.md), without knowing whether a standby has them.
 
-**Fix.** If the key store has answered, the fault is that one queue's. The leader then gives way only while no other queue has an open upload or a saved batch.
-If the store does not answer, it gives way at once, as before.
+**Fix.** If the key store has answered, the fault is that one queue's. The leader then gives way only while no other queue has an open upload or a saved batch,
+or [after a minute](bug-unmounted-store-stopped-a-queue.md). If the store does not answer, it gives way at once, as before.
 
 **Test.** `one_queues_missing_folder_does_not_change_the_leader_of_a_busy_one`, end to end.
 
-**Cost.** While others are busy, a queue whose folder is missing is refused, even if a standby has a copy. An upload that begins just as an idle leader gives way
+**Cost.** While others are busy, a queue whose folder is missing is refused for that minute, even if a standby has a copy. An upload that begins just as an idle leader gives way
 can still be delayed.
 
 **Still open.** A folder that gives a read error looks like a store that is down, so the seat still goes round if no running coordinator has a copy

@@ -10,6 +10,8 @@ pub(crate) const STAND_BY_TIME: Duration = Duration::from_secs(5);
 /// The time between two of one coordinator's handovers doubles from the first of these to the second.
 const GAP_MIN: Duration = Duration::from_secs(15);
 const GAP_MAX: Duration = Duration::from_secs(3600);
+/// How long a leader refuses a queue whose folder is missing or damaged, before it interrupts other queues' work.
+const BUSY_WAIT: Duration = Duration::from_secs(60);
 
 #[derive(Default)]
 pub(crate) struct Handovers {
@@ -28,6 +30,12 @@ impl Handovers {
         self.last = Some((now, gap));
         true
     }
+
+    /// As [`Self::try_now`], though other queues are busy. A key store that is not mounted looks like a missing folder, so
+    /// the standbys are tried in the end, but only once in the longest gap.
+    pub fn try_though_busy(&mut self, first_refusal: Instant, now: Instant) -> bool {
+        now >= first_refusal + BUSY_WAIT && self.last.is_none_or(|(at, _)| now >= at + GAP_MAX) && self.try_now(now)
+    }
 }
 
 #[cfg(test)]
@@ -39,5 +47,12 @@ mod tests {
         let (mut handovers, start) = (Handovers::default(), Instant::now());
         let seconds = (0..12_000).filter(|&second| handovers.try_now(start + Duration::from_secs(second)));
         assert_eq!(Vec::from_iter(seconds), [0, 15, 45, 105, 225, 465, 945, 1905, 3825, 7425, 11_025]);
+    }
+
+    #[test]
+    fn busy_queues_are_interrupted_after_a_minute_and_then_once_an_hour() {
+        let (mut handovers, start) = (Handovers::default(), Instant::now());
+        let seconds = (0..8000).filter(|&second| handovers.try_though_busy(start, start + Duration::from_secs(second)));
+        assert_eq!(Vec::from_iter(seconds), [60, 3660, 7260]);
     }
 }

@@ -185,10 +185,18 @@ impl Node {
 
     /// Resolves once the leader has refused a batch that a standby might take.
     async fn wait_for_handover(&self, leader: &Leader, handovers: &mut Handovers) {
+        let has_standby = || self.other_coordinators.lock().iter().any(|other| other.was_seen_alive && other.is_up());
+        let mut first_refusal = None;
         loop {
-            leader.refused_for_lack_of_keys.notified().await;
-            let has_standby = self.other_coordinators.lock().iter().any(|other| other.was_seen_alive && other.is_up());
-            if has_standby && handovers.try_now(Instant::now()) {
+            let is_due = tokio::select! {
+                () = leader.refused_for_lack_of_keys.notified() => has_standby() && handovers.try_now(Instant::now()),
+                () = leader.refused_beside_busy_queues.notified() => {
+                    let now = Instant::now();
+                    let first_refusal = *first_refusal.get_or_insert(now);
+                    has_standby() && handovers.try_though_busy(first_refusal, now)
+                }
+            };
+            if is_due {
                 return;
             }
         }

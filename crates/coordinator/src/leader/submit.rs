@@ -118,8 +118,8 @@ impl Attempt<'_> {
     async fn run(&self) -> Result<Accepted, NotSaved> {
         let Attempt { leader, upload, job, sets, key_set, .. } = *self;
         let keys = leader.context.keyring.open_soon(&sets[key_set]).await;
-        if keys.is_err() && self.is_worth_a_handover() {
-            leader.refused_for_lack_of_keys.notify_one();
+        if keys.is_err() {
+            self.suggest_handover();
         }
         let keys = keys.map_err(|error| NotSaved::Refused(error.into()))?;
         self.open(&keys)?;
@@ -156,14 +156,21 @@ impl Attempt<'_> {
         Ok(accepted)
     }
 
-    /// Whether to try another leader, now that this one cannot open the upload's keys. If the key store has answered, the
-    /// fault is in one queue's folder, and must not interrupt the work of the others.
-    fn is_worth_a_handover(&self) -> bool {
+    /// Suggests another leader, now that this one cannot open the upload's keys. If the key store has answered, the fault is
+    /// probably in one queue's folder, and should not interrupt the work of the others.
+    fn suggest_handover(&self) {
         let Attempt { leader, upload, sets, key_set, .. } = *self;
         let is_bad_folder = matches!(leader.context.keyring.get(&sets[key_set]), Some(Err(why)) if !why.may_pass);
         let queues = leader.view(|scheduler, _| scheduler.queues());
         let are_others_idle = queues.iter().all(|it| *it.name == *upload.queue || (it.open == 0 && it.backlog == 0));
-        queues.iter().any(|it| *it.name == *upload.queue && it.admitting) && (are_others_idle || !is_bad_folder)
+        if !queues.iter().any(|it| *it.name == *upload.queue && it.admitting) {
+            return;
+        }
+        if is_bad_folder && !are_others_idle {
+            leader.refused_beside_busy_queues.notify_one();
+        } else {
+            leader.refused_for_lack_of_keys.notify_one();
+        }
     }
 
     fn open(&self, keys: &OpenKeys) -> Result<(), NotSaved> {
