@@ -156,10 +156,15 @@ async fn a_new_leader_fails_the_poison_that_the_last_one_left() {
 #[tokio::test]
 async fn unrelated_deaths_during_a_witness_fail_nothing() {
     let mut cluster = Cluster::start_poisoned(TINY).await;
-    let id = cluster.submit_poisoned(1, Poison::Slow, 2).await;
-    // Workers and executors die again and again, always sooner than they could have built the slow witness.
+    let mut id = cluster.submit_poisoned(1, Poison::Slow, 2).await;
+    // Workers and executors die again and again, sooner than they could have built the slow witness.
     let pause = async || tokio::time::sleep(std::time::Duration::from_millis(300)).await;
     eventually("the leader has checked the slice", async || {
+        // If this test was held up, one has built it after all, and that batch needs no check any more.
+        if cluster.client.batch(id).await.unwrap().state.is_final() {
+            cluster.proof(id).await;
+            id = cluster.submit_poisoned(id + 1, Poison::Slow, 2).await;
+        }
         let orphans = executors(&cluster);
         for name in cluster.names("worker") {
             cluster.end(&name, Signal::KILL).await;
