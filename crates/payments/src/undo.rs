@@ -107,7 +107,7 @@ impl UndoLog {
     }
 
     /// How many recorded batches lead to `end`.
-    pub(crate) fn batches_up_to(&self, end: CheckpointWords) -> Result<usize, FileError> {
+    pub fn batches_up_to(&self, end: CheckpointWords) -> Result<usize, FileError> {
         Ok(self.lineage(end)?.len() - 1)
     }
 

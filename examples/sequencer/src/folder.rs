@@ -11,6 +11,8 @@ use serde::de::DeserializeOwned;
 use tracing::warn;
 use tutti_payments::{CheckpointWords, Payment, PaymentField, State, Target, parse_payments, rewind_file};
 
+use crate::receipt::Receipt;
+
 const BLOCK_POLL_PERIOD: Duration = Duration::from_millis(100);
 
 #[derive(Clone)]
@@ -133,6 +135,19 @@ impl Folder {
 
     pub fn has_receipts(&self) -> Result<bool> {
         Ok(fs::read_dir(self.0.join("receipts"))?.next().is_some())
+    }
+
+    /// Abandoned receipts count too. A file that cannot be read as a receipt does not.
+    pub fn has_receipt_ending_at(&self, end: CheckpointWords) -> Result<bool> {
+        for folder in ["receipts", "abandoned"].map(|name| self.0.join(name)).iter().filter(|path| path.exists()) {
+            for entry in fs::read_dir(folder)? {
+                let receipt = read_json(&entry?.path()).and_then(|batch| Receipt::of(&batch));
+                if receipt.is_ok_and(|receipt| receipt.end == end) {
+                    return Ok(true);
+                }
+            }
+        }
+        Ok(false)
     }
 
     /// Moves receipts to `abandoned/`. They may be the only copies, and it may be the progress that is wrong.

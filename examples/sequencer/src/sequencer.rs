@@ -223,7 +223,11 @@ impl<F: PaymentField> Sequencer<F> {
         let log = UndoLog::of(&self.folder.state());
         // A block is recorded only once it has its id, so the end of the last one that was sent may be unknown.
         let is_ours = log.leads(checkpoint, end)? || (batch_id > unsure_after_id && log.leads(checkpoint, start)?);
-        let is_behind = batch_id < last_batch_id && is_lost;
+        // Every id that a restore has skipped shows as lost, on any queue. So this rollup must also have been at `end`.
+        // The log has the blocks that were abandoned in flight, and the receipts have those that are too old for the log.
+        let is_behind = batch_id < last_batch_id
+            && is_lost
+            && (log.batches_up_to(end)? > 0 || self.folder.has_receipt_ending_at(end)?);
         Ok((!is_ours && !is_behind).then_some(batch_id))
     }
 

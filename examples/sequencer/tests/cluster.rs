@@ -82,6 +82,10 @@ fn main() -> ExitCode {
         blocks_in_flight_outlast_a_change_to_blobs_and_back();
         Ok(())
     });
+    let skipped = Trial::test("ids_that_a_restore_skipped_give_no_leave_to_take_a_queue_over", || {
+        ids_that_a_restore_skipped_give_no_leave_to_take_a_queue_over();
+        Ok(())
+    });
     let trials = vec![
         test,
         whole_loop,
@@ -95,8 +99,52 @@ fn main() -> ExitCode {
         repeated,
         in_doubt,
         blobs,
+        skipped,
     ];
     libtest_mimic::run(&Arguments::from_args(), trials).exit_code()
+}
+
+/// The backup has one proof on each queue. After the restore, the id of the last receipt shows as lost on both.
+fn ids_that_a_restore_skipped_give_no_leave_to_take_a_queue_over() {
+    let flags = "--coordinator-flag=--workers-needed=0";
+    let rollup = Rollup::start(flags);
+    let dir = &rollup.dir.path().to_owned();
+    let patiently = |args: &str| succeeds(tutti(dir, &format!("{args} --timeout {}", PATIENCE.as_secs())));
+    let ledger = |args: &str| {
+        succeeds(tutti(dir, &format!("ledger {args} --data-dir data/coordinator-0 --credentials credentials")))
+    };
+    patiently("queue add theirs --keys-folder first --background --force");
+    succeeds(tutti(dir, "generate --dir . --seed 1 --out stray"));
+    patiently("submit stray --queue theirs --wait");
+    succeeds(rollup.sequencer("make-up --blocks 5 --payments 2"));
+    succeeds(rollup.run_until(1, KEY));
+    succeeds(tutti(dir, "down --dir ."));
+    ledger("backup --out backup");
+    let rollup = Rollup::start_in(rollup.dir, flags);
+    succeeds(rollup.run_until(3, KEY));
+    let restore = |rollup: Rollup, last_id: u64| {
+        succeeds(tutti(dir, "down --dir ."));
+        fs::remove_dir_all(dir.join("data")).unwrap();
+        ledger(&format!("restore --from backup --last-id default={last_id} --last-id theirs={last_id}"));
+        Rollup::start_in(rollup.dir, flags)
+    };
+
+    let rollup = restore(rollup, 10);
+    fails_saying(rollup.run_until(4, &format!("{KEY} --queue theirs")), "is not this rollup's");
+    succeeds(tutti(dir, "generate --dir . --seed 1 --out stray"));
+    patiently("submit stray --queue theirs --wait");
+    // Its own queue is behind, at the end of block 1, which at first only the undo log shows.
+    let receipt = fs::read(rollup.receipt(1)).unwrap();
+    fs::remove_file(rollup.receipt(1)).unwrap();
+    succeeds(rollup.run_until(4, KEY));
+
+    // Now only the receipt shows it, as when the backup is older than the undo log.
+    fs::write(rollup.receipt(1), receipt).unwrap();
+    let payments_hash = read_json(&rollup.receipt(1))["public_inputs"][3].as_str().unwrap().replace("0x", "");
+    fs::remove_file(dir.join("rollup/state.undo").join(payments_hash)).unwrap();
+    let rollup = restore(rollup, 20);
+    succeeds(rollup.run_until(5, KEY));
+    assert_eq!(rollup.proven_ids(), [1, 2, 3, 12, 22]);
 }
 
 /// Both sets of keys are in service. Block 1 is in flight when `--blobs` is added, and block 2 when it is dropped.
