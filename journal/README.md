@@ -246,6 +246,7 @@ Each has a page that says how it showed, its cause, the fix, the test and the co
 - [A reorg of blocks that were not proven yet let the sequencer take another rollup's chain over](bug-reorg-of-unproven-blocks-took-over-a-chain.md)
 - [The sequencer's `rewind N`, run twice, let it take another rollup's chain over](bug-repeated-rewind-took-over-a-chain.md)
 - [After a restore, the sequencer took another rollup's chain over](bug-skipped-ids-took-over-a-chain.md)
+- [A refusal on one queue let the sequencer take any other over](bug-refusal-gave-leave-for-any-queue.md)
 - [After a restore, lists of queues showed too low a last id](bug-restored-queue-showed-a-low-last-id.md)
 - [`helm rollback` could make a second ledger](bug-rollback-made-a-second-ledger.md)
 - [After a restore, the status listed a revocation that the ledger had lost](bug-status-listed-a-lost-revocation.md)

@@ -13,8 +13,8 @@ pub struct Receipt {
     pub end: CheckpointWords,
     /// With keys that have blobs, the point that the proof is bound to.
     pub point: Option<[u8; 32]>,
+    pub proof: Vec<u8>,
     public_inputs: Vec<[u8; 32]>,
-    proof: Vec<u8>,
 }
 
 impl Receipt {

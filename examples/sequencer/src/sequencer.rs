@@ -56,13 +56,17 @@ struct Progress {
     /// The block at which it last did so. That block's batch asks the cluster to rewind.
     rewinding_block: Option<u64>,
     /// That rewind may undo only this rollup's proofs, and batches after this id may be of blocks that were never
-    /// recorded here. `None` if an operator has let it take the queue over.
+    /// recorded here. `None` stands for [`Self::last_batch_id`].
     #[serde(default)]
     unsure_after_id: Option<u64>,
-    /// Whether the last check found another rollup's proof, and told the operator how to take over. A receipt or a new
-    /// attempt clears it.
+    /// Another rollup's proof, in hex, if the last check found one and told the operator how to take over. A receipt or
+    /// a new attempt clears it.
     #[serde(default)]
-    was_refused: bool,
+    refused_proof: Option<String>,
+    /// The one such proof that an operator has let the rewind undo. Proofs are blinded, so no other queue or cluster
+    /// has the same, even for the same batch. A receipt or a rewind to an earlier block clears it.
+    #[serde(default)]
+    proof_to_undo: Option<String>,
 }
 
 /// A batch that the cluster has saved. The oldest is that of the block after [`Progress::proven`].
@@ -93,7 +97,8 @@ impl<F: PaymentField> Sequencer<F> {
                 attempt: 0,
                 rewinding_block: None,
                 unsure_after_id: None,
-                was_refused: false,
+                refused_proof: None,
+                proof_to_undo: None,
             };
             write_json(&folder.progress(), &progress)?;
         }
@@ -106,7 +111,7 @@ impl<F: PaymentField> Sequencer<F> {
     /// Gets every block up to `last_block` proven. After an error, or a kill, open the folder and run again.
     pub async fn run(mut self, client: &Client, keys: &PinnedKeys, settings: Settings, last_block: u64) -> Result<()> {
         // The rewind may have been decided on for another queue, or long ago.
-        if let Some(id) = self.progress.unsure_after_id.filter(|_| self.is_rewinding()) {
+        if let Some(id) = self.pending_unsure_after_id() {
             self.check_chain_is_ours(client, id).await?;
         }
         let mut failures = 0;
@@ -145,15 +150,15 @@ impl<F: PaymentField> Sequencer<F> {
                 },
             };
             filling = None;
-            let unsure_after_id = if self.is_rewinding() { self.progress.unsure_after_id } else { Some(failed_id) };
+            let unsure_after_id = self.pending_unsure_after_id().unwrap_or(failed_id);
             if let Some(error) = lost {
                 // The next start checks whose chain it is, before it rewinds.
                 self.begin_attempt(self.progress.proven, self.progress.checkpoint, unsure_after_id)?;
                 return Err(error.context("somebody should look; the next start sends the block again"));
             }
-            if let Some(id) = unsure_after_id {
-                self.check_chain_is_ours(client, id).await.with_context(|| format!("batch {failed_id} has failed"))?;
-            }
+            self.check_chain_is_ours(client, unsure_after_id)
+                .await
+                .with_context(|| format!("batch {failed_id} has failed"))?;
             warn!(block = self.progress.proven + 1, batch_id = failed_id, reason, "failed, and will be sent again");
             self.begin_attempt(self.progress.proven, self.progress.checkpoint, unsure_after_id)?;
             failures += 1;
@@ -163,21 +168,25 @@ impl<F: PaymentField> Sequencer<F> {
     }
 
     /// Abandons the blocks after `block`, proven or in flight, so that others can take their places. If that is the last
-    /// proven block, and a run has just been refused for another rollup's proof, the next may take that queue over.
+    /// proven block, and a run has just been refused for another rollup's proof, the next may undo that proof.
     pub fn rewind(&mut self, block: u64) -> Result<()> {
         let proven = self.progress.proven;
         ensure!(block <= proven, "only the blocks up to {proven} are proven; rewind to that, and keep those you want");
         if block == proven {
-            let Progress { checkpoint, last_batch_id, unsure_after_id, was_refused, .. } = self.progress;
-            let unsure_after_id = if self.is_rewinding() { unsure_after_id } else { Some(last_batch_id) };
-            return self.begin_attempt(block, checkpoint, unsure_after_id.filter(|_| !was_refused));
+            if let Some(proof) = self.progress.refused_proof.take() {
+                self.progress.proof_to_undo = Some(proof);
+            }
+            let unsure_after_id = self.pending_unsure_after_id().unwrap_or(self.progress.last_batch_id);
+            return self.begin_attempt(block, self.progress.checkpoint, unsure_after_id);
         }
         let checkpoint = Receipt::of(&read_json(&self.folder.receipt(block + 1))?)?.start;
-        self.begin_attempt(block, checkpoint, Some(self.progress.last_batch_id))
+        self.begin_attempt(block, checkpoint, self.progress.last_batch_id)
     }
 
-    fn is_rewinding(&self) -> bool {
-        self.progress.rewinding_block == Some(self.progress.proven + 1)
+    /// [`Progress::unsure_after_id`], if a rewind is pending.
+    fn pending_unsure_after_id(&self) -> Option<u64> {
+        let Progress { proven, last_batch_id, rewinding_block, unsure_after_id, .. } = self.progress;
+        (rewinding_block == Some(proven + 1)).then_some(unsure_after_id.unwrap_or(last_batch_id))
     }
 
     fn filling<'a>(&self, client: &'a Client, settings: Settings, block: u64) -> Filling<'a> {
@@ -199,12 +208,13 @@ impl<F: PaymentField> Sequencer<F> {
         Ok(true)
     }
 
-    /// A rewind undoes the queue's last proof, which must not be another rollup's.
+    /// A rewind undoes the queue's last proof, which must not be another rollup's, unless an operator has allowed that one.
     async fn check_chain_is_ours(&mut self, client: &Client, unsure_after_id: u64) -> Result<()> {
         let foreign_proof = self.foreign_last_proof(client, unsure_after_id).await?;
-        self.progress.was_refused = foreign_proof.is_some();
+        let refused = foreign_proof.filter(|(_, proof)| self.progress.proof_to_undo.as_ref() != Some(proof));
+        self.progress.refused_proof = refused.as_ref().map(|(_, proof)| proof.clone());
         write_json(&self.folder.progress(), &self.progress)?;
-        let Some(batch_id) = foreign_proof else { return Ok(()) };
+        let Some((batch_id, _)) = refused else { return Ok(()) };
         bail!(
             "the queue's last proof, that of batch {batch_id}, is not this rollup's. Check --url and --queue. To take \
              this queue over all the same, run `rewind {}`",
@@ -212,14 +222,14 @@ impl<F: PaymentField> Sequencer<F> {
         )
     }
 
-    /// The batch id of the queue's last proof, if that is another rollup's.
-    async fn foreign_last_proof(&self, client: &Client, unsure_after_id: u64) -> Result<Option<u64>> {
+    /// The queue's last proof, in hex and after its batch id, if it is another rollup's.
+    async fn foreign_last_proof(&self, client: &Client, unsure_after_id: u64) -> Result<Option<(u64, String)>> {
         let Progress { checkpoint, last_batch_id, .. } = self.progress;
         // After a restore, the last proof is behind until the batches that waited in the backup are proven again.
         let is_lost = last_batch_id > 0 && turns_out_lost(client, last_batch_id).await?;
         // Pruning spares the last proof, so a queue that shows none has no chain to lose.
         let Some(last_proof) = client.last_proof().await? else { return Ok(None) };
-        let Receipt { batch_id, start, end, .. } = Receipt::of(&last_proof)?;
+        let Receipt { batch_id, start, end, proof, .. } = Receipt::of(&last_proof)?;
         let log = UndoLog::of(&self.folder.state());
         // A block is recorded only once it has its id, so the end of the last one that was sent may be unknown.
         let is_ours = log.leads(checkpoint, end)? || (batch_id > unsure_after_id && log.leads(checkpoint, start)?);
@@ -228,7 +238,7 @@ impl<F: PaymentField> Sequencer<F> {
         let is_behind = batch_id < last_batch_id
             && is_lost
             && (log.batches_up_to(end)? > 0 || self.folder.has_receipt_ending_at(end)?);
-        Ok((!is_ours && !is_behind).then_some(batch_id))
+        Ok((!is_ours && !is_behind).then(|| (batch_id, hex::encode(proof))))
     }
 
     async fn oldest_outcome(&self, client: &Client) -> Result<Batch> {
@@ -255,7 +265,8 @@ impl<F: PaymentField> Sequencer<F> {
         self.progress.proven = block;
         self.progress.checkpoint = end;
         self.progress.last_batch_id = batch_id;
-        self.progress.was_refused = false;
+        self.progress.refused_proof = None;
+        self.progress.proof_to_undo = None;
         write_json(&self.folder.progress(), &self.progress)?;
         self.folder.delete_padding(block)?;
         UndoLog::of(&self.folder.state()).prune(end, REWIND_BLOCKS_MAX)?;
@@ -264,7 +275,7 @@ impl<F: PaymentField> Sequencer<F> {
     }
 
     /// Forgets the batches in flight, and goes on from the end of `block`, which is at `checkpoint`.
-    fn begin_attempt(&mut self, block: u64, checkpoint: CheckpointWords, unsure_after_id: Option<u64>) -> Result<()> {
+    fn begin_attempt(&mut self, block: u64, checkpoint: CheckpointWords, unsure_after_id: u64) -> Result<()> {
         // The state goes first: if it cannot be taken back so far, the progress must stay as it is.
         self.state = Some(self.folder.state_at(checkpoint)?);
         self.in_flight.clear();
@@ -274,8 +285,9 @@ impl<F: PaymentField> Sequencer<F> {
             checkpoint,
             attempt,
             rewinding_block: Some(block + 1),
-            unsure_after_id,
-            was_refused: false,
+            unsure_after_id: Some(unsure_after_id),
+            refused_proof: None,
+            proof_to_undo: self.progress.proof_to_undo.take().filter(|_| block == self.progress.proven),
             ..self.progress
         };
         write_json(&self.folder.progress(), &self.progress)?;

@@ -86,6 +86,10 @@ fn main() -> ExitCode {
         ids_that_a_restore_skipped_give_no_leave_to_take_a_queue_over();
         Ok(())
     });
+    let leave = Trial::test("a_refusal_gives_leave_to_take_over_only_that_queue", || {
+        a_refusal_gives_leave_to_take_over_only_that_queue();
+        Ok(())
+    });
     let trials = vec![
         test,
         whole_loop,
@@ -100,8 +104,43 @@ fn main() -> ExitCode {
         in_doubt,
         blobs,
         skipped,
+        leave,
     ];
     libtest_mimic::run(&Arguments::from_args(), trials).exit_code()
+}
+
+/// Two other queues have proven the very same batch under the same id.
+fn a_refusal_gives_leave_to_take_over_only_that_queue() {
+    let rollup = Rollup::start("--coordinator-flag=--workers-needed=0");
+    let dir = rollup.dir.path();
+    let patiently = |args: &str| succeeds(tutti(dir, &format!("{args} --timeout {}", PATIENCE.as_secs())));
+    succeeds(tutti(dir, "generate --dir . --seed 1 --out stray"));
+    for queue in ["one", "two"] {
+        patiently(&format!("queue add {queue} --keys-folder first --background --force"));
+        patiently(&format!("submit stray --queue {queue} --wait"));
+    }
+    let run_on = |queue: &str| rollup.run_until(2, &format!("{KEY} --queue {queue}"));
+    succeeds(rollup.sequencer("make-up --blocks 2 --payments 2"));
+    succeeds(rollup.run_until(1, KEY));
+
+    fails_saying(run_on("one"), "is not this rollup's");
+    succeeds(rollup.sequencer("rewind 1"));
+    fails_saying(run_on("two"), "is not this rollup's");
+
+    // An older sequencer recorded its leave like this, and did not say for which queue.
+    let path = dir.join("rollup/progress.json");
+    let progress = read_json(&path);
+    let older = json!({
+        "proven": 1, "checkpoint": progress["checkpoint"], "last_batch_id": 1, "attempt": 1, "rewinding_block": 2,
+        "unsure_after_id": null, "was_refused": false,
+    });
+    fs::write(&path, older.to_string()).unwrap();
+    fails_saying(run_on("two"), "is not this rollup's");
+    assert_eq!(patiently("outcomes --queue two").lines().count(), 1);
+
+    fs::write(&path, progress.to_string()).unwrap();
+    succeeds(run_on("one"));
+    assert_eq!(rollup.proven_ids(), [1, 3]);
 }
 
 /// The backup has one proof on each queue. After the restore, the id of the last receipt shows as lost on both.
