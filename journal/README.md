@@ -155,6 +155,7 @@ Each has a page that says how it showed, its cause, the fix, the test and the co
 - [A redirected stream was still erased, under its other names](bug-other-names-of-a-stream-were-erased.md)
 - [After one bad bit in an undo record, `payments prune` deleted recent payments](bug-prune-deleted-payments-behind-a-bad-record.md)
 - [A result replaced a link that led to no file yet](bug-result-replaced-a-link-to-a-new-file.md)
+- [Left-over steps replaced a link that led to no file yet](bug-left-over-steps-replaced-a-link.md)
 - [`site.yml` deleted parts of the operator's own credentials](bug-playbook-deleted-the-operators-credentials.md)
 - [A contributor with a closed standard output got no fingerprint](bug-fingerprint-went-to-a-closed-output.md)
 

@@ -22,6 +22,9 @@ use super::json::StepJson;
 use super::step::STATE_IN_NAMES;
 use crate::PackError;
 
+/// As many as Linux follows.
+const LINKS_MAX: usize = 40;
+
 pub(super) struct LeftOver {
     /// After any symbolic links, so that a link stays a link.
     path: PathBuf,
@@ -52,7 +55,7 @@ struct Origin {
 impl LeftOver {
     /// Fails if the file holds anything but steps, if another packer has it, or if its last packer died at its seal.
     pub fn open(path: &Path) -> Result<Self, PackError> {
-        let path = path.canonicalize().unwrap_or_else(|_| path.into());
+        let path = path.canonicalize().unwrap_or_else(|_| follow_links(path));
         let lock = Lock::take(&path)?;
         let sealing = sealing_path(&path);
         if sealing.exists() {
@@ -229,6 +232,15 @@ fn sealing_path(path: &Path) -> PathBuf {
 
 fn origin_path(path: &Path) -> PathBuf {
     path.with_added_extension("origin")
+}
+
+/// Where `path` leads if it is a symbolic link, even if nothing is there yet.
+fn follow_links(path: &Path) -> PathBuf {
+    let target = |link: &PathBuf| Some(folder_of(link).join(link.read_link().ok()?));
+    std::iter::successors(Some(path.to_owned()), target)
+        .take(1 + LINKS_MAX)
+        .last()
+        .expect("the path itself is the first")
 }
 
 fn folder_of(path: &Path) -> &Path {

@@ -371,6 +371,18 @@ fn left_over_steps_replace_only_steps_that_have_come_again() {
     assert!(replaces(&step));
 }
 
+#[test]
+fn left_over_steps_go_where_a_link_leads_though_nothing_is_there_yet() {
+    let dir = TempDir::new().unwrap();
+    let link = &dir.path().join("link");
+    std::os::unix::fs::symlink("volume/left-over", link).unwrap();
+    assert!(pack_leaving_over(piped(1000, CAPACITY + 1), link).is_err(), "the volume is missing");
+    std::fs::create_dir(dir.path().join("volume")).unwrap();
+    pack_leaving_over(piped(1000, CAPACITY + 1), link).unwrap();
+    assert!(link.is_symlink());
+    assert_eq!(count_lines(&dir.path().join("volume/left-over")), 1);
+}
+
 fn pack_leaving_over(json: impl Read + Send + 'static, left_over: &Path) -> Result<Bytes, PackError> {
     PURSE.stream_steps(json, Vec::new(), Some(Filling { timer: None, left_over }), LIMITS)
 }
