@@ -273,6 +273,7 @@ Each has a page that says how it showed, its cause, the fix, the test and the co
 - [The dashboard sent a new token to an old thief's address](bug-dashboard-sent-token-to-thief.md)
 - [A web page of another origin could POST with a token](bug-web-page-posted-with-token.md)
 - [Anyone on the machine could read the high-water mark](bug-mark-is-readable-by-all.md)
+- [Anyone on the machine could read a batch that was redirected to a file](bug-redirected-batch-was-readable-by-all.md)
 - [Workers went on serving a stolen coordinator after a rotation](bug-rotation-left-a-thiefs-links-open.md)
 - [A list of tokens that was cut short gave a token another queue](bug-cut-token-list-opened-another-queue.md)
 - [A client's batch could pass for the header of a member's database](bug-batch-passed-for-a-header.md)

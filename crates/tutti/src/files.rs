@@ -51,7 +51,7 @@ fn replace_with_mode(path: &Path, bytes: &[u8], mode: u32) -> Result<()> {
 /// Opens a stream for writing. It may be redirected to a file, where a result goes after what is there already.
 pub fn open_stream(path: &Path, is_private: bool) -> io::Result<File> {
     if path == Path::new("-") {
-        return duplicate(io::stdout());
+        return open_standard_output(is_private);
     }
     let mut options = File::options();
     options.append(true);
@@ -62,6 +62,18 @@ pub fn open_stream(path: &Path, is_private: bool) -> io::Result<File> {
             ours.seek(SeekFrom::End(0))?;
             return Ok(ours);
         }
+    }
+    Ok(stream)
+}
+
+/// A second handle on the standard output. If a shell has redirected that to a file, it has made the file for all to read.
+pub fn open_standard_output(is_private: bool) -> io::Result<File> {
+    let stream = duplicate(io::stdout())?;
+    if is_private
+        && stream.metadata()?.is_file()
+        && let Err(error) = stream.set_permissions(Permissions::from_mode(OWNER_ONLY))
+    {
+        tracing::warn!(%error, "other users may be able to read the standard output's file; protect its folder");
     }
     Ok(stream)
 }

@@ -2,7 +2,6 @@
 
 use std::fs::File;
 use std::io::{self, Read, Write};
-use std::os::fd::AsFd;
 use std::os::unix::fs::FileTypeExt;
 use std::path::Path;
 
@@ -26,7 +25,7 @@ pub fn reader(path: &Path) -> Result<Option<Box<dyn Read + Send>>> {
 /// If it is the standard output, whatever is printed from now on goes to the standard error.
 pub fn writer(path: &Path) -> Result<Option<Box<dyn Write>>> {
     if is_standard_output(path) {
-        let pipe = File::from(io::stdout().as_fd().try_clone_to_owned()?);
+        let pipe = files::open_standard_output(true)?;
         rustix::stdio::dup2_stdout(io::stderr())?;
         Ok(Some(Box::new(pipe)))
     } else if files::is_stream(path) {

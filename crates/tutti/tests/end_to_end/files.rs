@@ -260,6 +260,28 @@ fn a_redirected_stream_keeps_what_it_had_by_any_of_its_names() {
 }
 
 #[test]
+fn a_batch_is_private_in_the_file_that_the_standard_output_goes_to() {
+    let dir = folder_with_a_state();
+    let (run, file) = (|line: &str| succeeds(&mut redirected(dir.path(), line)), dir.path().join("redirected"));
+    for name in ["multiply.r1cs", "multiply.wtns"] {
+        fs::copy(repository().join("crates/circom/tests/multiply").join(name), dir.path().join(name)).unwrap();
+    }
+    run("setup --dir circom --circuit multiply.r1cs --insecure-test-keys");
+    run("setup --dir payments --curve bn254 --slices 1 --rows-log2 15 --insecure-test-keys");
+    let mode_after = |command: &str, out: &str| {
+        File::create(&file).unwrap().set_permissions(fs::Permissions::from_mode(0o644)).unwrap();
+        run(&format!("{command} --out {out} >redirected"));
+        file.metadata().unwrap().permissions().mode() & 0o777
+    };
+    for out in ["-", "/dev/stdout"] {
+        for command in ["circom pack --dir circom multiply.wtns", "generate --dir payments --seed 1"] {
+            assert_eq!(mode_after(command, out), 0o600, "{command} --out {out}");
+        }
+        assert_eq!(mode_after("export-verifier --dir payments --force", out), 0o644, "a contract is no secret");
+    }
+}
+
+#[test]
 fn a_result_goes_where_a_link_leads_though_nothing_is_there_yet() {
     let dir = folder_with_a_state();
     let run = |args: &str| tutti(dir.path(), args);
