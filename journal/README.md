@@ -155,6 +155,7 @@ Each has a page that says how it showed, its cause, the fix, the test and the co
 - [A redirected stream was still erased, under its other names](bug-other-names-of-a-stream-were-erased.md)
 - [After one bad bit in an undo record, `payments prune` deleted recent payments](bug-prune-deleted-payments-behind-a-bad-record.md)
 - [A result replaced a link that led to no file yet](bug-result-replaced-a-link-to-a-new-file.md)
+- [Left-over steps replaced a link that led to no file yet](bug-left-over-steps-replaced-a-link.md)
 - [`site.yml` deleted parts of the operator's own credentials](bug-playbook-deleted-the-operators-credentials.md)
 - [A contributor with a closed standard output got no fingerprint](bug-fingerprint-went-to-a-closed-output.md)
 
@@ -245,6 +246,8 @@ Each has a page that says how it showed, its cause, the fix, the test and the co
 - [Commands took retired keys for a queue that had been removed](bug-removed-queue-meant-retired-keys.md)
 - [A reorg of blocks that were not proven yet let the sequencer take another rollup's chain over](bug-reorg-of-unproven-blocks-took-over-a-chain.md)
 - [The sequencer's `rewind N`, run twice, let it take another rollup's chain over](bug-repeated-rewind-took-over-a-chain.md)
+- [After a restore, the sequencer took another rollup's chain over](bug-skipped-ids-took-over-a-chain.md)
+- [A refusal on one queue let the sequencer take any other over](bug-refusal-gave-leave-for-any-queue.md)
 - [After a restore, lists of queues showed too low a last id](bug-restored-queue-showed-a-low-last-id.md)
 - [`helm rollback` could make a second ledger](bug-rollback-made-a-second-ledger.md)
 - [After a restore, the status listed a revocation that the ledger had lost](bug-status-listed-a-lost-revocation.md)
@@ -271,6 +274,7 @@ Each has a page that says how it showed, its cause, the fix, the test and the co
 - [The dashboard sent a new token to an old thief's address](bug-dashboard-sent-token-to-thief.md)
 - [A web page of another origin could POST with a token](bug-web-page-posted-with-token.md)
 - [Anyone on the machine could read the high-water mark](bug-mark-is-readable-by-all.md)
+- [Anyone on the machine could read a batch that was redirected to a file](bug-redirected-batch-was-readable-by-all.md)
 - [Workers went on serving a stolen coordinator after a rotation](bug-rotation-left-a-thiefs-links-open.md)
 - [A list of tokens that was cut short gave a token another queue](bug-cut-token-list-opened-another-queue.md)
 - [A client's batch could pass for the header of a member's database](bug-batch-passed-for-a-header.md)
