@@ -276,6 +276,7 @@ Each has a page that says how it showed, its cause, the fix, the test and the co
 - [A trial's credentials were committed](bug-credentials-in-the-history.md)
 - [A machine kept the credentials of a role that it no longer had](bug-old-roles-credentials-stayed.md)
 - [A rotation after a leak kept the leaked authorities, if one had begun before it](bug-repeated-begin-kept-leaked-authorities.md)
+- [`site.yml` gave one worker's key to all the others](bug-playbook-spread-a-workers-key.md)
 
 ### Crashes and hangs
 

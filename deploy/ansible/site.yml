@@ -49,15 +49,16 @@
         state: directory
         mode: "755"
 
+    # Not all of worker/: if Ansible runs on a worker, that worker's own key may be in it.
     - name: Copy only the credentials that this machine needs
       ansible.builtin.copy:
         src: "{{ tutti_credentials }}/{{ item }}"
-        dest: /etc/tutti/credentials/
+        dest: "{{ ('/etc/tutti/credentials/' ~ item) | dirname }}/"
         owner: tutti
         mode: "600"
         directory_mode: "700"
       diff: false
-      loop: "{{ credential_parts }}"
+      loop: "{{ credential_parts | map('regex_replace', '^worker$', 'worker/ca.pem') | list }}"
 
     # Ansible may run on this machine. No playbook copies these parts, so they show that the folder may be the only one.
     - name: See whether the operator's own credentials are there

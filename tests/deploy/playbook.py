@@ -44,6 +44,7 @@ def main(tutti, package, next_package):
         installs(ansible, machines, rollup)
         takes_back_another_roles_credentials(ansible, machines)
         spares_the_operators_credentials(ansible, machines, rollup)
+        gives_no_worker_anothers_key(ansible, machines, rollup)
         moves_to_release(ansible, machines, rollup, next_package)
         moves_to_release(ansible, machines, rollup, package)
         keeps_a_rack_that_cannot_be_spared(ansible, machines)
@@ -94,6 +95,18 @@ def spares_the_operators_credentials(ansible, machines, rollup):
     assert worker.run(listing) == before, "some of the operator's own credentials were deleted"
     run("rm", "--recursive", *(folder / part.name for part in parts))
     say("the operator's own credentials are spared")
+
+
+def gives_no_worker_anothers_key(ansible, machines, rollup):
+    other, stamp = machines["worker-b1"], "stat --format='%i %y' /etc/tutti/credentials/worker/own.pem"
+    # As if Ansible ran on worker-a1, and had put that worker's key into the operator's folder.
+    planted = rollup.credentials / "worker/own.pem"
+    run("cp", rollup.credentials / "workers/worker-a1.pem", planted)
+    before = other.run(stamp)
+    ansible.succeeds("site.yml", "--limit=worker-b1")
+    assert other.run(stamp) == before, "a worker's certificate was replaced, if only for a while"
+    planted.unlink()
+    say("no worker is given another's key")
 
 
 def moves_to_release(ansible, machines, rollup, package):
