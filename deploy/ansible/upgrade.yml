@@ -36,7 +36,8 @@
     - name: Wait until every node runs the package's release
       ansible.builtin.command: tutti status --json --config /etc/tutti/tutti.toml
       changed_when: false
+      failed_when: false # As in wait-for-workers.yml.
       register: status
-      until: status is succeeded and (status.stdout | from_json).releases | list == [wanted.stdout]
+      until: status.stdout | length > 0 and (status.stdout | from_json).releases | list == [wanted.stdout]
       retries: 10
       delay: 2

@@ -51,6 +51,7 @@ def main(tutti, package, next_package):
         stops_nothing_while_a_member_is_down(ansible, machines, rollup)
         stops_nothing_while_another_role_is_down(ansible, machines)
         checks_the_workers_with_no_time_to_wait(ansible, machines)
+        cures_a_cluster_that_refuses_batches(ansible, machines, rollup)
         replaces_and_adds_machines(ansible, machines, rollup, boot("worker-c2"))
         rotates_and_revokes(ansible, machines, rollup)
         removes_the_package(machines["worker-c1"])
@@ -173,6 +174,21 @@ def checks_the_workers_with_no_time_to_wait(ansible, machines):
     machines["worker-c1"].run("systemctl start tutti-worker")
     eventually("the cluster is whole", is_ready)
     say("even with no time to wait, nothing is restarted while a worker is down")
+
+
+def cures_a_cluster_that_refuses_batches(ansible, machines, rollup):
+    def refuses():
+        status = machines["coordinator-0"].run("tutti status --json --config /etc/tutti/tutti.toml || true")
+        return status and json.loads(status)["ready"] and not json.loads(status)["admitting"]
+
+    # Of the settings that make a whole cluster refuse batches, this takes the least time.
+    for host in COORDINATORS:
+        machines[host].run("sed -i 's/^workers-needed = .*/workers-needed = 9/' /etc/tutti/tutti.toml")
+        machines[host].run("systemctl restart tutti-coordinator")
+    eventually("the cluster is whole, and refuses batches", refuses)
+    ansible.succeeds("upgrade.yml", "--limit=coordinators")
+    rollup.prove(URLS)
+    say("a cluster that refuses batches is given the setting that cures it")
 
 
 def replaces_and_adds_machines(ansible, machines, rollup, new_worker):
