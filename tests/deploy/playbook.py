@@ -56,6 +56,7 @@ def main(tutti, package, next_package):
         rotates_and_revokes(ansible, machines, rollup)
         removes_the_package(machines["worker-c1"])
         goes_on_without_a_worker(ansible, machines, rollup, RACKS | {"c": ["worker-c2"]})
+        adds_a_queue_where_there_is_none(ansible, machines)
 
 
 def installs(ansible, machines, rollup):
@@ -245,6 +246,17 @@ def goes_on_without_a_worker(ansible, machines, rollup, racks_left):
     workers = json.loads(machines["coordinator-0"].run("tutti status --json --config /etc/tutti/tutti.toml"))["workers"]
     assert workers["alive"] == workers["expected"] == len(sum(racks_left.values(), [])), workers
     say("a worker that is gone for good has left the inventory, and is no longer expected")
+
+
+def adds_a_queue_where_there_is_none(ansible, machines):
+    def tutti(command):
+        return machines["coordinator-0"].run(f"tutti {command} --config /etc/tutti/tutti.toml")
+
+    for queue in ["inkwell", "default"]:
+        tutti(f"queue remove {queue}")
+    ansible.succeeds("site.yml", "--limit=coordinator-0")
+    assert [queue["name"] for queue in json.loads(tutti("queue list --json"))] == ["inkwell"]
+    say("a queue is added to a cluster that has none")
 
 
 def outages(machines):
