@@ -281,6 +281,7 @@ Each has a page that says how it showed, its cause, the fix, the test and the co
 - [A trial's credentials were committed](bug-credentials-in-the-history.md)
 - [A machine kept the credentials of a role that it no longer had](bug-old-roles-credentials-stayed.md)
 - [A rotation after a leak kept the leaked authorities, if one had begun before it](bug-repeated-begin-kept-leaked-authorities.md)
+- [`site.yml` gave one worker's key to all the others](bug-playbook-spread-a-workers-key.md)
 
 ### Crashes and hangs
 
@@ -368,6 +369,7 @@ Each has a page that says how it showed, its cause, the fix, the test and the co
 - [A leader that lacked one queue's keys kept its seat, and refused all that queue's batches](bug-leader-without-keys-kept-its-seat.md)
 - [No coordinator started from a backup that named only deleted keys](bug-older-backup-needed-deleted-keys.md)
 - [The playbooks waited for a worker that had left the inventory](bug-playbooks-waited-for-a-removed-worker.md)
+- [The playbooks could not apply the cure for a full ledger](bug-playbooks-could-not-cure-a-full-ledger.md)
 - [After a restore and a cancel, the sequencer exited at every start](bug-sequencer-stuck-on-a-lost-cancel.md)
 - [The ledger's guide left the guards' port closed to coordinators](bug-guards-port-was-closed.md)
 - [A restarted member of a ledger with millions of entries takes minutes to join again](bug-old-ledger-member-joins-late.md)
@@ -421,6 +423,8 @@ Each has a page that says how it showed, its cause, the fix, the test and the co
 - [A worker with a small `--memory` passes it](bug-small-worker-passes-its-memory.md)
 - [A ledger member that restarts needs disk for two copies](bug-restart-needs-disk-for-two-copies.md)
 - [With no time to wait, the playbooks did not check the workers](bug-playbooks-skipped-the-wait-for-workers.md)
+- [`restart.yml` restarted workers while coordinators were down](bug-playbook-restarted-workers-with-coordinators-down.md)
+- [`site.yml` could not add a queue to a cluster that had none](bug-playbook-could-not-add-the-only-queue.md)
 
 ### The tests
 

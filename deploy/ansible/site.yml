@@ -49,15 +49,16 @@
         state: directory
         mode: "755"
 
+    # Not all of worker/: if Ansible runs on a worker, that worker's own key may be in it.
     - name: Copy only the credentials that this machine needs
       ansible.builtin.copy:
         src: "{{ tutti_credentials }}/{{ item }}"
-        dest: /etc/tutti/credentials/
+        dest: "{{ ('/etc/tutti/credentials/' ~ item) | dirname }}/"
         owner: tutti
         mode: "600"
         directory_mode: "700"
       diff: false
-      loop: "{{ credential_parts }}"
+      loop: "{{ credential_parts | map('regex_replace', '^worker$', 'worker/ca.pem') | list }}"
 
     # Ansible may run on this machine. No playbook copies these parts, so they show that the folder may be the only one.
     - name: See whether the operator's own credentials are there
@@ -143,7 +144,13 @@
   hosts: coordinators[0]
   become: true
   gather_facts: false
+  vars:
+    may_have_no_queue: true
   tasks:
     - ansible.builtin.import_tasks: tasks/wait-for-ledger.yml
     - ansible.builtin.import_tasks: tasks/wait-for-workers.yml
     - ansible.builtin.import_tasks: tasks/add-queues.yml
+
+    - name: Wait for the workers now, if there was no queue to ask about before
+      when: listed.stdout | from_json | length == 0
+      ansible.builtin.import_tasks: tasks/wait-for-workers.yml

@@ -44,16 +44,19 @@ def main(tutti, package, next_package):
         installs(ansible, machines, rollup)
         takes_back_another_roles_credentials(ansible, machines)
         spares_the_operators_credentials(ansible, machines, rollup)
+        gives_no_worker_anothers_key(ansible, machines, rollup)
         moves_to_release(ansible, machines, rollup, next_package)
         moves_to_release(ansible, machines, rollup, package)
         keeps_a_rack_that_cannot_be_spared(ansible, machines)
         stops_nothing_while_a_member_is_down(ansible, machines, rollup)
         stops_nothing_while_another_role_is_down(ansible, machines)
         checks_the_workers_with_no_time_to_wait(ansible, machines)
+        cures_a_cluster_that_refuses_batches(ansible, machines, rollup)
         replaces_and_adds_machines(ansible, machines, rollup, boot("worker-c2"))
         rotates_and_revokes(ansible, machines, rollup)
         removes_the_package(machines["worker-c1"])
         goes_on_without_a_worker(ansible, machines, rollup, RACKS | {"c": ["worker-c2"]})
+        adds_a_queue_where_there_is_none(ansible, machines)
 
 
 def installs(ansible, machines, rollup):
@@ -96,6 +99,18 @@ def spares_the_operators_credentials(ansible, machines, rollup):
     say("the operator's own credentials are spared")
 
 
+def gives_no_worker_anothers_key(ansible, machines, rollup):
+    other, stamp = machines["worker-b1"], "stat --format='%i %y' /etc/tutti/credentials/worker/own.pem"
+    # As if Ansible ran on worker-a1, and had put that worker's key into the operator's folder.
+    planted = rollup.credentials / "worker/own.pem"
+    run("cp", rollup.credentials / "workers/worker-a1.pem", planted)
+    before = other.run(stamp)
+    ansible.succeeds("site.yml", "--limit=worker-b1")
+    assert other.run(stamp) == before, "a worker's certificate was replaced, if only for a while"
+    planted.unlink()
+    say("no worker is given another's key")
+
+
 def moves_to_release(ansible, machines, rollup, package):
     before = outages(machines)
     with rollup.load(URLS):
@@ -136,7 +151,11 @@ def stops_nothing_while_a_member_is_down(ansible, machines, rollup):
 
 
 def stops_nothing_while_another_role_is_down(ansible, machines):
-    for host, service, limit in [("worker-c1", "tutti-worker", "coordinators"), ("coordinator-2", "tutti-ledger", "worker-a1")]:
+    for host, service, limit in [
+        ("worker-c1", "tutti-worker", "coordinators"),
+        ("coordinator-2", "tutti-ledger", "worker-a1"),
+        ("coordinator-2", "tutti-coordinator", "worker-a1"),
+    ]:
         machines[host].run(f"systemctl stop {service}")
         before = outages(machines)
         assert ansible.run("restart.yml", f"--limit={limit}", "-e", "tutti_wait_seconds=14").returncode != 0
@@ -145,7 +164,7 @@ def stops_nothing_while_another_role_is_down(ansible, machines):
         for check in ["ledger status", "status --wait-ready"]:
             command = f"tutti {check} --config /etc/tutti/tutti.toml"
             eventually("the cluster is whole", lambda: lab.works(*machines["coordinator-0"].ssh, command))
-    say("with a worker or a ledger member down, no other role is restarted")
+    say("with a worker, a ledger member or a coordinator down, no other role is restarted")
 
 
 def checks_the_workers_with_no_time_to_wait(ansible, machines):
@@ -160,6 +179,21 @@ def checks_the_workers_with_no_time_to_wait(ansible, machines):
     machines["worker-c1"].run("systemctl start tutti-worker")
     eventually("the cluster is whole", is_ready)
     say("even with no time to wait, nothing is restarted while a worker is down")
+
+
+def cures_a_cluster_that_refuses_batches(ansible, machines, rollup):
+    def refuses():
+        status = machines["coordinator-0"].run("tutti status --json --config /etc/tutti/tutti.toml || true")
+        return status and json.loads(status)["ready"] and not json.loads(status)["admitting"]
+
+    # Of the settings that make a whole cluster refuse batches, this takes the least time.
+    for host in COORDINATORS:
+        machines[host].run("sed -i 's/^workers-needed = .*/workers-needed = 9/' /etc/tutti/tutti.toml")
+        machines[host].run("systemctl restart tutti-coordinator")
+    eventually("the cluster is whole, and refuses batches", refuses)
+    ansible.succeeds("upgrade.yml", "--limit=coordinators")
+    rollup.prove(URLS)
+    say("a cluster that refuses batches is given the setting that cures it")
 
 
 def replaces_and_adds_machines(ansible, machines, rollup, new_worker):
@@ -212,6 +246,17 @@ def goes_on_without_a_worker(ansible, machines, rollup, racks_left):
     workers = json.loads(machines["coordinator-0"].run("tutti status --json --config /etc/tutti/tutti.toml"))["workers"]
     assert workers["alive"] == workers["expected"] == len(sum(racks_left.values(), [])), workers
     say("a worker that is gone for good has left the inventory, and is no longer expected")
+
+
+def adds_a_queue_where_there_is_none(ansible, machines):
+    def tutti(command):
+        return machines["coordinator-0"].run(f"tutti {command} --config /etc/tutti/tutti.toml")
+
+    for queue in ["inkwell", "default"]:
+        tutti(f"queue remove {queue}")
+    ansible.succeeds("site.yml", "--limit=coordinator-0")
+    assert [queue["name"] for queue in json.loads(tutti("queue list --json"))] == ["inkwell"]
+    say("a queue is added to a cluster that has none")
 
 
 def outages(machines):
