@@ -363,6 +363,7 @@ Each has a page that says how it showed, its cause, the fix, the test and the co
 - [A leader that lacked one queue's keys kept its seat, and refused all that queue's batches](bug-leader-without-keys-kept-its-seat.md)
 - [No coordinator started from a backup that named only deleted keys](bug-older-backup-needed-deleted-keys.md)
 - [The playbooks waited for a worker that had left the inventory](bug-playbooks-waited-for-a-removed-worker.md)
+- [The playbooks could not apply the cure for a full ledger](bug-playbooks-could-not-cure-a-full-ledger.md)
 - [After a restore and a cancel, the sequencer exited at every start](bug-sequencer-stuck-on-a-lost-cancel.md)
 - [The ledger's guide left the guards' port closed to coordinators](bug-guards-port-was-closed.md)
 - [A restarted member of a ledger with millions of entries takes minutes to join again](bug-old-ledger-member-joins-late.md)

@@ -37,6 +37,7 @@
       ansible.builtin.command: tutti status --json --config /etc/tutti/tutti.toml
       changed_when: false
       register: status
-      until: status is succeeded and (status.stdout | from_json).releases | list == [wanted.stdout]
+      failed_when: status.stdout == '' or (status.stdout | from_json).releases | list != [wanted.stdout]
+      until: status is succeeded
       retries: 10
       delay: 2

@@ -4,11 +4,14 @@ usage: playbook.py TUTTI DEBIAN_PACKAGE NEXT_DEBIAN_PACKAGE
 """
 
 import contextlib
+import http.client
 import json
 import os
 import re
+import ssl
 import subprocess
 import sys
+import time
 
 import lab
 from lab import eventually, run, say
@@ -55,6 +58,7 @@ def main(tutti, package, next_package):
         rotates_and_revokes(ansible, machines, rollup)
         removes_the_package(machines["worker-c1"])
         goes_on_without_a_worker(ansible, machines, rollup, RACKS | {"c": ["worker-c2"]})
+        cures_a_full_ledger(ansible, machines, rollup)
 
 
 def installs(ansible, machines, rollup):
@@ -225,6 +229,32 @@ def goes_on_without_a_worker(ansible, machines, rollup, racks_left):
     workers = json.loads(machines["coordinator-0"].run("tutti status --json --config /etc/tutti/tutti.toml"))["workers"]
     assert workers["alive"] == workers["expected"] == len(sum(racks_left.values(), [])), workers
     say("a worker that is gone for good has left the inventory, and is no longer expected")
+
+
+def cures_a_full_ledger(ansible, machines, rollup):
+    def status():
+        return json.loads(machines["coordinator-0"].run("tutti status --json --config /etc/tutti/tutti.toml || true"))
+
+    def upload():
+        trust = ssl.create_default_context(cafile=rollup.credentials / "api-ca.pem")
+        headers = {"Authorization": "Bearer " + (rollup.credentials / "token").read_text().strip()}
+        with contextlib.closing(http.client.HTTPSConnection("coordinator-0", 7700, context=trust, timeout=lab.WAIT_MAX_S)) as api:
+            api.request("POST", "/v1/batches", (rollup.dir / "batch").read_bytes(), headers)
+            return api.getresponse().read().decode()
+
+    # The least memory that a member may have holds a few hundred batches. The inventory still gives it more.
+    for host in COORDINATORS:
+        machines[host].run(r"sed -i 's/^\[ledger\]$/&\nmemory-mib = 257/' /etc/tutti/tutti.toml && systemctl restart tutti-ledger")
+        eventually("the member is back", lambda: lab.works(*machines[host].ssh, "tutti ledger status --config /etc/tutti/tutti.toml"))
+    deadline = time.monotonic() + PLAYBOOK_MAX_S
+    while "the ledger is full" not in upload():
+        assert time.monotonic() < deadline, "the ledger did not fill"
+        time.sleep(0.05)
+    eventually("the backlog is empty", lambda: status()["backlog"] == 0)
+    assert not status()["admitting"]
+    ansible.succeeds("upgrade.yml", "--limit=coordinators")
+    eventually("batches are admitted", lambda: status()["admitting"])
+    say("a full ledger is given more memory")
 
 
 def outages(machines):

@@ -1,13 +1,17 @@
 # Until the coordinators are restarted, they still expect a worker that has left the inventory, and never call the cluster
 # ready. So the inventory's number of workers will do too.
+#
+# The exit code of `tutti status` is no guide: it also fails while a whole cluster refuses batches, as with a full ledger,
+# and the cure for that may be the very setting that waits to be applied. The condition belongs in `failed_when`: if that
+# is simply false, a task succeeds even when its retries run out.
 - vars:
     seen: "{{ answer.stdout | from_json }}"
     workers_listed: >-
       {{ hostvars[groups.coordinators[0]].tutti_coordinator_settings.workers | default(groups.workers | length) }}
     has_all_listed: >-
       {{ seen.workers.expected > workers_listed | int and seen.workers.alive >= workers_listed | int and seen.keys_missing == 0
-         and seen.problems | select('search', 'in a long try') | list | length == 0 }}
-    is_whole: "{{ seen.ready or has_all_listed | bool }}"
+         and seen.problems | select('search', 'in a long try|still connecting|being fetched') | list | length == 0 }}
+    is_whole: "{{ seen['keys'] is not none and (seen.ready or has_all_listed | bool) }}"
     # With no retries, Ansible ignores `until`.
     retries_max: "{{ [(tutti_wait_seconds | default(600) | int) // 2, 1] | max }}"
   run_once: true
@@ -19,7 +23,8 @@
       ansible.builtin.command: tutti status --json --config /etc/tutti/tutti.toml
       changed_when: false
       register: status
-      until: [answer is succeeded, is_whole | bool]
+      failed_when: answer.stdout == '' or not is_whole | bool
+      until: answer is succeeded
       retries: "{{ retries_max }}"
       delay: 2
 
@@ -30,6 +35,7 @@
       loop: "{{ (status.stdout | from_json).queues | map(attribute='name') | list }}"
       changed_when: false
       register: queue_statuses
-      until: [answer is succeeded, is_whole | bool]
+      failed_when: answer.stdout == '' or not is_whole | bool
+      until: answer is succeeded
       retries: "{{ retries_max }}"
       delay: 2
