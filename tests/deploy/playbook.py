@@ -153,7 +153,11 @@ def stops_nothing_while_a_member_is_down(ansible, machines, rollup):
 
 
 def stops_nothing_while_another_role_is_down(ansible, machines):
-    for host, service, limit in [("worker-c1", "tutti-worker", "coordinators"), ("coordinator-2", "tutti-ledger", "worker-a1")]:
+    for host, service, limit in [
+        ("worker-c1", "tutti-worker", "coordinators"),
+        ("coordinator-2", "tutti-ledger", "worker-a1"),
+        ("coordinator-2", "tutti-coordinator", "worker-a1"),
+    ]:
         machines[host].run(f"systemctl stop {service}")
         before = outages(machines)
         assert ansible.run("restart.yml", f"--limit={limit}", "-e", "tutti_wait_seconds=14").returncode != 0
@@ -162,7 +166,7 @@ def stops_nothing_while_another_role_is_down(ansible, machines):
         for check in ["ledger status", "status --wait-ready"]:
             command = f"tutti {check} --config /etc/tutti/tutti.toml"
             eventually("the cluster is whole", lambda: lab.works(*machines["coordinator-0"].ssh, command))
-    say("with a worker or a ledger member down, no other role is restarted")
+    say("with a worker, a ledger member or a coordinator down, no other role is restarted")
 
 
 def checks_the_workers_with_no_time_to_wait(ansible, machines):

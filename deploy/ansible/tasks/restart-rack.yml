@@ -2,6 +2,19 @@
   run_once: true
   delegate_to: "{{ groups.coordinators[0] }}"
 
+- name: Wait until every coordinator can use the ledger
+  run_once: true
+  delegate_to: "{{ groups.coordinators[0] }}"
+  ansible.builtin.uri:
+    url: https://{{ item }}:7700/readyz
+    ca_path: /etc/tutti/credentials/api-ca.pem
+    use_proxy: false
+  loop: "{{ groups.coordinators }}"
+  register: readiness
+  until: readiness is succeeded
+  retries: "{{ (tutti_wait_seconds | default(600) | int) // 2 }}"
+  delay: 2
+
 - name: Check that every queue still admits batches without rack {{ rack }}
   run_once: true
   vars:
