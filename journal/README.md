@@ -416,6 +416,7 @@ Each has a page that says how it showed, its cause, the fix, the test and the co
 - [A ledger member that restarts needs disk for two copies](bug-restart-needs-disk-for-two-copies.md)
 - [With no time to wait, the playbooks did not check the workers](bug-playbooks-skipped-the-wait-for-workers.md)
 - [`restart.yml` restarted workers while coordinators were down](bug-playbook-restarted-workers-with-coordinators-down.md)
+- [`site.yml` could not add a queue to a cluster that had none](bug-playbook-could-not-add-the-only-queue.md)
 
 ### The tests
 

@@ -59,6 +59,7 @@ def main(tutti, package, next_package):
         removes_the_package(machines["worker-c1"])
         goes_on_without_a_worker(ansible, machines, rollup, RACKS | {"c": ["worker-c2"]})
         cures_a_full_ledger(ansible, machines, rollup)
+        adds_a_queue_where_there_is_none(ansible, machines)
 
 
 def installs(ansible, machines, rollup):
@@ -259,6 +260,17 @@ def cures_a_full_ledger(ansible, machines, rollup):
     ansible.succeeds("upgrade.yml", "--limit=coordinators")
     eventually("batches are admitted", lambda: status()["admitting"])
     say("a full ledger is given more memory")
+
+
+def adds_a_queue_where_there_is_none(ansible, machines):
+    def tutti(command):
+        return machines["coordinator-0"].run(f"tutti {command} --config /etc/tutti/tutti.toml")
+
+    for queue in ["inkwell", "default"]:
+        tutti(f"queue remove {queue}")
+    ansible.succeeds("site.yml", "--limit=coordinator-0")
+    assert [queue["name"] for queue in json.loads(tutti("queue list --json"))] == ["inkwell"]
+    say("a queue is added to a cluster that has none")
 
 
 def outages(machines):

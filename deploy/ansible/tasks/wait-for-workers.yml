@@ -12,6 +12,8 @@
       {{ seen.workers.expected > workers_listed | int and seen.workers.alive >= workers_listed | int and seen.keys_missing == 0
          and seen.problems | select('search', 'in a long try|still connecting|being fetched') | list | length == 0 }}
     is_whole: "{{ seen['keys'] is not none and (seen.ready or has_all_listed | bool) }}"
+    # With no queue there is no status, and the workers have no keys to hold.
+    is_excused: "{{ may_have_no_queue | default(false) and 'has no queue' in answer.stderr }}"
     # With no retries, Ansible ignores `until`.
     retries_max: "{{ [(tutti_wait_seconds | default(600) | int) // 2, 1] | max }}"
   run_once: true
@@ -23,7 +25,7 @@
       ansible.builtin.command: tutti status --json --config /etc/tutti/tutti.toml
       changed_when: false
       register: status
-      failed_when: answer.stdout == '' or not is_whole | bool
+      failed_when: not is_excused | bool and (answer.stdout == '' or not is_whole | bool)
       until: answer is succeeded
       retries: "{{ retries_max }}"
       delay: 2
@@ -32,7 +34,7 @@
       vars:
         answer: "{{ queue_statuses }}"
       ansible.builtin.command: tutti status --json --queue {{ item }} --config /etc/tutti/tutti.toml
-      loop: "{{ (status.stdout | from_json).queues | map(attribute='name') | list }}"
+      loop: "{{ (status.stdout | default('{}', true) | from_json).queues | default([]) | map(attribute='name') | list }}"
       changed_when: false
       register: queue_statuses
       failed_when: answer.stdout == '' or not is_whole | bool
