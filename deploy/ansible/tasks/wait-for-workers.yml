@@ -2,7 +2,8 @@
 # ready. So the inventory's number of workers will do too.
 #
 # The exit code of `tutti status` is no guide: it also fails while a whole cluster refuses batches, as with a full ledger,
-# and the cure for that may be the very setting that waits to be applied.
+# and the cure for that may be the very setting that waits to be applied. The condition belongs in `failed_when`: if that
+# is simply false, a task succeeds even when its retries run out.
 - vars:
     seen: "{{ answer.stdout | from_json }}"
     workers_listed: >-
@@ -23,9 +24,9 @@
         answer: "{{ status }}"
       ansible.builtin.command: tutti status --json --config /etc/tutti/tutti.toml
       changed_when: false
-      failed_when: false
       register: status
-      until: is_excused | bool or (answer.stdout | length > 0 and is_whole | bool)
+      failed_when: not is_excused | bool and (answer.stdout == '' or not is_whole | bool)
+      until: answer is succeeded
       retries: "{{ retries_max }}"
       delay: 2
 
@@ -35,8 +36,8 @@
       ansible.builtin.command: tutti status --json --queue {{ item }} --config /etc/tutti/tutti.toml
       loop: "{{ (status.stdout | default('{}', true) | from_json).queues | default([]) | map(attribute='name') | list }}"
       changed_when: false
-      failed_when: false
       register: queue_statuses
-      until: [answer.stdout | length > 0, is_whole | bool]
+      failed_when: answer.stdout == '' or not is_whole | bool
+      until: answer is succeeded
       retries: "{{ retries_max }}"
       delay: 2
