@@ -344,10 +344,12 @@ def planned_restarts_refuse_nothing(history):
 def is_behind_a_burst(history, post):
     """Whether the clients filled the whole backlog themselves, in less than the time between two batches.
 
-    An older batch does not count, so a backlog that grew because the cluster stalled is no excuse.
+    An older batch does not count, so a backlog that grew because the cluster stalled is no excuse. An upload in chunks
+    is as old as its seal, since it takes no place in the backlog before that.
     """
     [pace], (done, _) = history.events["pace"], history.done.before(post["began"])
-    older = {ack["body"]["batch_id"] for ack in history.acks if ack["began"] < post["began"] - pace["every_s"]}
+    is_older = lambda ack: (ack.get("sealed") or ack["began"]) < post["began"] - pace["every_s"]
+    older = {ack["body"]["batch_id"] for ack in history.acks if is_older(ack)}
     ids = {ack["body"]["batch_id"] for ack in history.acks if ack["began"] < post["at"]} - older
     return sum(batch_id > done for batch_id in ids) >= history.run["backlog_max"]
 

@@ -433,6 +433,7 @@ Each has a page that says how it showed, its cause, the fix, the test and the co
 - [The test of a rolling restart would have passed a handover that is sometimes slow](bug-restart-test-excused-a-slow-handover.md)
 - [A test's cluster could lose its ports while it was stopped](bug-tests-lost-a-stopped-clusters-ports.md)
 - [A test waited for the check of a batch that had been proven](bug-test-of-deaths-lost-its-batch.md)
+- [The harness took a due 429 for a broken promise](bug-harness-dated-a-burst-from-its-uploads-start.md)
 
 ## Reading a page
 
