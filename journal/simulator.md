@@ -142,7 +142,9 @@ None lost a batch or gave a wrong proof.
 
 | `tutti-simulator replay …` | What it said | The cause | What changed |
 |---|---|---|---|
-| `7002146 --mayhem --crashing-checks`, `7517641 --streams` | a worker is in quarantine but never lied | The only worker's link broke nine times in one batch, so the leader took it to flap. | [Two promises conflict here](bug-flapping-worker.md#what-is-left), and the referee knew only one. It now allows this quarantine after nine lost links with no outcome between them, and no longer just for a lie. The other promise has a test that is expected to fail. |
+| `7002146 --mayhem --crashing-checks`, `7517641 --streams` | a worker is in quarantine but never lied | The only worker's link broke nine times in one batch, so the leader took it to flap. | Nothing: [two promises conflict here](bug-flapping-worker.md#what-is-left). We tried a referee that allows it, but that was less strict, so these seeds still fail. |
+| `7207880 --rollups` | a batch is stuck | A late report hid a run that a crash had dropped. | [The inputs are sent again.](bug-late-report-hid-a-dropped-run.md) |
+| `7518290 --streams` | a leader holds too many batches | A queue was removed and added again during a save. | [That save keeps its place.](bug-returning-queue-passed-its-backlog.md) |
 
 ## Property tests have a fixed seed
 

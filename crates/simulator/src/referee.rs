@@ -108,9 +108,6 @@ const SLICE_BYTES_MAX: usize = 4096;
 /// since the second finds that the challenges have changed.
 const REPLAYS_PER_LIAR_MAX: usize = 8;
 
-/// How many links a worker may lose between two outcomes, and not be taken to flap: see docs/scheduling.md.
-const LINKS_LOST_MAX: u32 = 8;
-
 /// The first byte of an outcome in the ledger. A proof or a reason follows it.
 const PROOF: u8 = 0;
 const LATE_PROOF: u8 = 1;
@@ -140,8 +137,6 @@ pub struct Referee {
     early_msms: BTreeSet<u64>,
     /// The workers that have given a wrong answer.
     pub liars: BTreeSet<u32>,
-    /// By worker: how many links it has lost since the last new outcome.
-    links_lost: BTreeMap<u32, u32>,
     /// The batches that a leader was told to cancel.
     pub cancelled: BTreeSet<usize>,
     /// Those of them that it has promised will get no proof.
@@ -258,7 +253,6 @@ impl Referee {
         (record.reason, record.keys, record.wait) = (reason, statement.keys, self.now - record.submitted_at);
         self.record.queues[queue].deadlines_missed += u64::from(outcome[0] == LATE_PROOF);
         self.queues[queue].push(id, &statement, outcome);
-        self.links_lost.clear();
     }
 
     /// Checks that this is the outcome which the batch should have. Returns the reason, if it is a failure.
@@ -321,17 +315,6 @@ impl Referee {
 
     pub fn confirmed(&mut self, job: JobId) {
         self.confirmed.insert(self.statement(job).index);
-    }
-
-    pub fn lost_link(&mut self, worker: u32) {
-        *self.links_lost.entry(worker).or_default() += 1;
-    }
-
-    /// A leader gives a worker no work for a while, since it abandons its tasks again and again.
-    pub fn taken_to_flap(&mut self, worker: u32) {
-        let lost = self.links_lost.get(&worker).copied().unwrap_or(0);
-        self.require(lost > LINKS_LOST_MAX, "P8", || format!("worker {worker} is taken to flap after {lost} links"));
-        self.record.quarantined.insert(worker);
     }
 
     pub fn quarantined(&mut self, worker: u32) {

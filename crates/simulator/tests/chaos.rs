@@ -145,17 +145,12 @@ fn a_wrong_worker_cannot_hide_by_sharing_slices_with_sound_ones() {
 
 /// The only worker never lies, but its link breaks nine times in one batch, so the leader takes it to flap.
 #[test]
-fn a_worker_whose_link_keeps_breaking_is_rested_and_then_finishes_the_batch() {
-    for scenario in [mayhem_with_crashing_checks(7_002_146), Scenario::streams(7_517_641)] {
-        assert_eq!(run(&scenario).unwrap().quarantined, [0].into(), "seed {}", scenario.seed);
-    }
-}
-
-#[test]
 #[should_panic(expected = "known issue: a bad link is taken for a bad worker")]
 fn an_honest_worker_whose_link_keeps_breaking_is_not_quarantined() {
-    let quarantined = run(&Scenario::streams(7_517_641)).unwrap().quarantined;
-    assert!(quarantined.is_empty(), "known issue: a bad link is taken for a bad worker");
+    if let Err(violation) = run(&Scenario::streams(7_517_641)) {
+        assert!(violation.what.contains("in quarantine but never lied"), "{violation}");
+        panic!("known issue: a bad link is taken for a bad worker");
+    }
 }
 
 /// The only worker repeats an old report of a witness, and then drops that slice as unbuilt when another one crashes.

@@ -99,15 +99,7 @@ impl World<'_> {
             Action::Note(note) => {
                 self.trace(|| format!("coordinator {index}: {note:?}"));
                 match note {
-                    Note::Quarantined { worker, reason, .. } => {
-                        let worker = worker.parse().expect("a number");
-                        if reason.contains("abandons its tasks") {
-                            self.referee.taken_to_flap(worker);
-                        } else {
-                            self.check_conviction(index, worker);
-                        }
-                        self.client.quarantined_at = self.now;
-                    }
+                    Note::Quarantined { worker, .. } => self.check_quarantine(index, worker.parse().expect("a number")),
                     Note::SliceDone { job, slice, round, .. } => {
                         _ = self.leading(index).complete.insert((RunId { job, slice }, round))
                     }
@@ -219,13 +211,14 @@ impl World<'_> {
     }
 
     /// Once the leader has met a worker's new process, it may not blame that one for the last one's lies.
-    fn check_conviction(&mut self, index: usize, worker: u32) {
+    fn check_quarantine(&mut self, index: usize, worker: u32) {
         let machine = &self.workers[worker as usize];
         let is_met =
             machine.link.is_some_and(|link| self.links[link].coordinator == index && self.links[link].is_greeted);
         let is_innocent = is_met && machine.process.as_ref().is_some_and(|process| !process.has_lied);
         self.referee.require(!is_innocent, "P8", || format!("worker {worker} is blamed for an earlier process"));
         self.referee.quarantined(worker);
+        self.client.quarantined_at = self.now;
     }
 
     fn loaded(&mut self, index: usize, job: JobId) -> Statement {

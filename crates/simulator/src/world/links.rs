@@ -98,7 +98,6 @@ impl World<'_> {
     pub(super) fn hang_up(&mut self, worker: u32) {
         self.lose_reports(worker);
         if let Some(link) = self.workers[worker as usize].link.take() {
-            self.referee.lost_link(worker);
             self.send_up(link, Event::Left(LinkId(link as u64)));
         }
     }
