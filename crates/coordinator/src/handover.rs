@@ -32,9 +32,9 @@ impl Handovers {
     }
 
     /// As [`Self::try_now`], though other queues are busy. A key store that is not mounted looks like a missing folder, so
-    /// the standbys are tried in the end, but only once in the longest gap.
+    /// the standbys are tried in the end.
     pub fn try_though_busy(&mut self, first_refusal: Instant, now: Instant) -> bool {
-        now >= first_refusal + BUSY_WAIT && self.last.is_none_or(|(at, _)| now >= at + GAP_MAX) && self.try_now(now)
+        now >= first_refusal + BUSY_WAIT && self.try_now(now)
     }
 }
 
@@ -50,9 +50,17 @@ mod tests {
     }
 
     #[test]
-    fn busy_queues_are_interrupted_after_a_minute_and_then_once_an_hour() {
+    fn busy_queues_are_interrupted_a_minute_into_each_term_and_then_ever_more_rarely() {
         let (mut handovers, start) = (Handovers::default(), Instant::now());
-        let seconds = (0..8000).filter(|&second| handovers.try_though_busy(start, start + Duration::from_secs(second)));
-        assert_eq!(Vec::from_iter(seconds), [60, 3660, 7260]);
+        let mut first_refusal = start;
+        let seconds = (0..2500).filter(|&second| {
+            let now = start + Duration::from_secs(second);
+            let gives_way = handovers.try_though_busy(first_refusal, now);
+            if gives_way {
+                first_refusal = now;
+            }
+            gives_way
+        });
+        assert_eq!(Vec::from_iter(seconds), [60, 120, 180, 240, 360, 600, 1080, 2040]);
     }
 }
