@@ -36,6 +36,8 @@ replaying would keep P4 and break P1, which matters more.
 | Count each replay as a new proof | changes the promise, and no byte that is sent |
 
 What is bounded is [the replays for each wrong worker](bug-all-holders-of-a-slice-were-wrong.md), and the bytes for each replay.
+The simulator allows eight for each. In `replay 8310461 --rollups` one wrong worker of three caused nine, over four failed tries, in a run with several
+queues and other faults. We did not trace why it got a fourth try, and tried no fix: `one_wrong_worker_causes_at_most_eight_replays` is expected to fail.
 
 ## Test
 

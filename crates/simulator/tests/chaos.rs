@@ -153,6 +153,16 @@ fn an_honest_worker_whose_link_keeps_breaking_is_not_quarantined() {
     }
 }
 
+/// One worker of three is always wrong, and has a part in four tries of one batch.
+#[test]
+#[should_panic(expected = "known issue: one wrong worker causes a ninth replay")]
+fn one_wrong_worker_causes_at_most_eight_replays() {
+    if let Err(violation) = run(&Scenario::rollups(8_310_461)) {
+        assert!(violation.what.contains("replayed 9 times for 1 liars"), "{violation}");
+        panic!("known issue: one wrong worker causes a ninth replay");
+    }
+}
+
 /// The only worker repeats an old report of a witness, and then drops that slice as unbuilt when another one crashes.
 #[test]
 fn a_late_report_does_not_hide_a_run_that_a_crash_dropped() {
