@@ -254,6 +254,7 @@ Each has a page that says how it showed, its cause, the fix, the test and the co
 - [A bad bit in a revoked name revoked a sound worker, or left the cluster with no leader](bug-bad-bit-in-a-revoked-name.md)
 - [Lists of queues said that they admitted batches, while all were refused](bug-lists-of-queues-said-admitting.md)
 - [One killed executor made a batch's outcome name a later payment than the first invalid one](bug-crash-named-a-later-payment.md)
+- [A slice that crashed the circuit's code hid an earlier invalid payment](bug-crash-hid-an-earlier-invalid-slice.md)
 - [The status did not say that the mark could not be saved](bug-status-hid-an-unsaved-mark.md)
 
 ### Who gets in, and what they can do

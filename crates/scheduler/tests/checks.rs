@@ -332,6 +332,57 @@ fn a_crash_does_not_make_the_reason_name_a_later_slice() {
     assert_eq!(fleet.outcomes, [Outcome::Failure(Failure::Invalid("slice 2".into()))]);
 }
 
+/// Slice 3 has crashed in its check, and on two workers with ample time. No earlier slice has a reply, since the workers
+/// that were given those are paused.
+fn with_a_fatal_crash_after_unanswered_slices() -> Fleet {
+    let mut fleet = Fleet::new(4, 8, JOB);
+    fleet.stalled = vec![0, 1, 2];
+    fleet.run(SECOND, |_, _| TaskResult::Crashed);
+    fleet.handle(Event::CheckCrashed { job: JOB, slice: 3, reason: "slice 3 crashed".into() });
+    fleet.run(5 * SECOND, |_, _| TaskResult::Crashed);
+    fleet
+}
+
+#[test]
+fn a_confirmed_crash_does_not_hide_an_earlier_invalid_slice() {
+    let passed = |slice| Event::Checked { job: JOB, slice: Some(slice), result: Ok(()) };
+    let failed = Event::Checked { job: JOB, slice: Some(1), result: Err("slice 1 is invalid".into()) };
+    let crashed = Event::CheckCrashed { job: JOB, slice: 1, reason: "slice 1 crashed".into() };
+    for (answers, reason) in [
+        (vec![passed(0), failed], "slice 1 is invalid"),
+        (vec![passed(0), passed(1), passed(2)], "slice 3 crashed"),
+        (vec![passed(0), crashed], "slice 3 crashed"),
+    ] {
+        let mut fleet = with_a_fatal_crash_after_unanswered_slices();
+        for (slice, answer) in (0..).zip(answers) {
+            assert_eq!(fleet.outcomes, []);
+            assert_eq!(checks(&fleet).last(), Some(&Some(slice)));
+            fleet.handle(answer);
+        }
+        assert_eq!(fleet.outcomes, [Outcome::Failure(Failure::Invalid(reason.into()))]);
+    }
+}
+
+#[test]
+#[should_panic(expected = "known issue: the reason names a later crash")]
+fn of_two_slices_that_crash_the_reason_names_the_first() {
+    let mut fleet = with_a_fatal_crash_after_unanswered_slices();
+    fleet.stalled.clear();
+    fleet.handle(Event::CheckCrashed { job: JOB, slice: 0, reason: "slice 0 crashed".into() });
+    fleet.run(100 * SECOND, |_, work| if work.run.slice % 3 == 0 { TaskResult::Crashed } else { right(work) });
+    let first = Outcome::Failure(Failure::Invalid("slice 0 crashed".into()));
+    assert_eq!(fleet.outcomes, [first], "known issue: the reason names a later crash");
+}
+
+#[test]
+fn no_worker_is_given_a_slice_while_those_before_a_confirmed_crash_are_checked() {
+    let mut fleet = with_a_fatal_crash_after_unanswered_slices();
+    fleet.actions.clear();
+    fleet.run(300 * SECOND, |_, _| TaskResult::Crashed);
+    assert_eq!(fleet.outcomes, []);
+    assert!(!fleet.actions.iter().any(|action| matches!(action, Action::Send(_, Order::Assign(_)))));
+}
+
 /// The invalid slices crash on the workers, and are refused by their checks. No hold may outlast the check of its suspect.
 #[test]
 fn a_batch_that_crashes_on_every_worker_soon_fails_for_its_first_invalid_slice() {

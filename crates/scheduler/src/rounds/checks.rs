@@ -73,7 +73,7 @@ impl ProvingBatch {
     /// Only the slices before an invalid one matter. So the first of them that is in doubt takes any later suspect's place,
     /// and its check ends either the batch or the hold.
     fn suspect_earlier_slice(&mut self, invalid: SliceId) {
-        if let Some(earlier) = (0..invalid).find(|&slice| !self.is_known_valid(slice))
+        if let Some(earlier) = self.first_in_doubt_before(invalid)
             && self.crashes.replace_suspect(invalid, earlier)
         {
             self.request_check(Some(earlier));
@@ -121,6 +121,12 @@ impl ProvingBatch {
         workers.len() > 1 || self.lone_worker.is_some_and(|worker| workers.contains(&worker))
     }
 
+    /// The lowest slice whose crashes are enough to fail the batch.
+    fn first_fatal_crash(&self) -> Option<SliceId> {
+        let mut checked = self.checks.keys().flatten().copied();
+        checked.find(|&slice| self.is_crash_confirmed(slice) && self.is_crash_seconded(slice))
+    }
+
     /// Fails the batch if a slice has crashed in its check, and on more workers than say that they have built it, unless
     /// one of those may yet deliver it. Otherwise one liar could keep a poisoned batch in its queue for ever.
     pub fn outvote_builders(&mut self, is_alive: impl Fn(WorkerId) -> bool) {
@@ -165,7 +171,11 @@ impl ProvingBatch {
 
     /// The slices that no further worker may be given for now: those from the first invalid one on, those held back after
     /// crashes, the unbuilt ones beside a slice that is on trial, and those of an unsaved batch that may be invalid.
+    /// After a fatal crash it is all of them, since only the reason is still open, and checks settle that.
     pub fn withheld_slices(&self, now: Duration) -> BTreeSet<SliceId> {
+        if self.first_fatal_crash().is_some() {
+            return (0..self.slices.len() as SliceId).collect();
+        }
         let (first_invalid, on_trial) = (self.first_invalid_slice(), self.slices_on_trial());
         let is_withheld = |&slice: &SliceId| {
             let has_witness = self.slices[slice as usize].has_witness();
@@ -193,15 +203,25 @@ impl ProvingBatch {
     }
 
     /// Convicts the workers that refused a slice which has passed its check, and fails the batch if a check has shown
-    /// it invalid. Otherwise it asks for the checks that refusals still call for.
+    /// it invalid. Otherwise it asks for the checks that a fatal crash, or else refusals, still call for.
     pub(super) fn apply_check_results(&mut self) {
         self.convict_false_refusers(false);
         if let Some(reason) = self.failure() {
             let failure = Failure::Invalid(reason.into());
             self.stop_checks(|_| true);
             self.effects.push(Effect::Ended(Outcome::Failure(failure)));
+        } else if let Some(crashed) = self.first_fatal_crash() {
+            self.check_slices_before(crashed);
         } else if !self.complaints.is_empty() {
             self.check_refused_slices();
+        }
+    }
+
+    /// Checks the next slice that may be invalid before one that has crashed. Checks of later ones would only delay that.
+    fn check_slices_before(&mut self, crashed: SliceId) {
+        self.stop_checks(|slice| slice > Some(crashed));
+        if let Some(earlier) = self.first_in_doubt_before(crashed) {
+            self.request_check(Some(earlier));
         }
     }
 
@@ -249,16 +269,24 @@ impl ProvingBatch {
     /// Why the batch must fail, if it must.
     ///
     /// One bad payment can make later slices invalid too, and the reason must name the first. So an invalid slice fails
-    /// the batch only once each slice before it has a reply, or has passed a check. A slice whose check crashes does not
-    /// wait, since the others are held back.
+    /// the batch only once each slice before it has a reply, or has passed a check. So does a fatal crash, but it waits
+    /// for no slice whose check has crashed too: if every slice hangs, each would take the check's whole limit.
     fn failure(&self) -> Option<&str> {
-        let is_decisive = |slice: SliceId| (0..slice).all(|earlier| self.is_known_valid(earlier));
-        let is_confirmed = |slice| self.is_crash_confirmed(slice) && self.is_crash_seconded(slice);
+        let has_crashed = |slice| matches!(self.checks.get(&Some(slice)), Some(Check::Crashed(_)));
+        let is_decisive = |slice| self.first_in_doubt_before(slice).is_none();
+        let is_decisive_crash = |slice| {
+            self.first_fatal_crash() == Some(slice) && self.first_in_doubt_before(slice).is_none_or(has_crashed)
+        };
         self.checks.iter().find_map(|(slice, check)| match check {
             Check::Failed(reason) if slice.is_none_or(is_decisive) => Some(reason.as_str()),
-            Check::Crashed(reason) if slice.is_some_and(is_confirmed) => Some(reason.as_str()),
+            Check::Crashed(reason) if slice.is_some_and(is_decisive_crash) => Some(reason.as_str()),
             _ => None,
         })
+    }
+
+    /// The lowest slice before this one that is not known to be valid.
+    fn first_in_doubt_before(&self, slice: SliceId) -> Option<SliceId> {
+        (0..slice).find(|&earlier| !self.is_known_valid(earlier))
     }
 
     fn is_known_valid(&self, slice: SliceId) -> bool {

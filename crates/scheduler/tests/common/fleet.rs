@@ -21,6 +21,8 @@ pub struct Fleet {
     pub actions: Vec<Action>,
     /// A worker that gets no more orders, though its link stays open.
     pub frozen: Option<LinkId>,
+    /// The slices whose workers never report, as if each were paused at its first task.
+    pub stalled: Vec<SliceId>,
     /// A slice whose witness never ends, so that a worker gives it up only at its limit.
     pub endless: Option<SliceId>,
     /// Whether workers do not even give it up then.
@@ -55,6 +57,7 @@ impl Fleet {
             outcomes: Vec::new(),
             actions: Vec::new(),
             frozen: None,
+            stalled: Vec::new(),
             endless: None,
             ignores_limit: false,
             looping: Vec::new(),
@@ -92,7 +95,7 @@ impl Fleet {
                 let Some(work) = self.agendas[worker].next_work() else { continue };
                 if self.endless == Some(work.run.slice) {
                     self.looping.push((worker, self.now + work.witness_time_max, work));
-                } else {
+                } else if !self.stalled.contains(&work.run.slice) {
                     let result = compute(worker, &work);
                     self.finish(worker, work, result);
                 }
