@@ -44,8 +44,8 @@ A damaged member whose writes still agree goes on voting until the others can do
 ## The trials
 
 [`harness/bits.py`](../harness/README.md#a-thousand-flipped-bits) runs them, on whole clusters with etcd 3.4.23 and the disks in
-memory. The aim was 1,000 in a row with no loss and no halt. The first two runs each found a fault, and **the fifth and the seventh met it.** The fifth had
-ten machines of four cores, with four clusters on each. The others shared one host of 32 cores, at a load of 50 to 250.
+memory. The aim was 1,000 in a row with no loss and no halt. The first two runs each found a fault, and **the fifth, the seventh and the eighth met it.** The fifth had
+ten machines of four cores, with four clusters on each. The others shared one host of 32 cores, at a load of 30 to 250.
 
 | Run | Trials | Result |
 |---|---|---|
@@ -56,7 +56,8 @@ ten machines of four cores, with four clusters on each. The others shared one ho
 | Fourth, with the fix as it is now | 126 | All passed, with 1,021 proofs. |
 | Fifth, at `13b2ed1`, with new seeds | 1,000 | All passed, with 10,689 proofs. |
 | Sixth, at `48d1174`, seeds 20000 to 20545 | 538, and some on clusters that were stopped unjudged | One member [could not rejoin](bug-misfiled-record-was-copied.md) for two minutes, which ended its cluster's trials. The others passed. |
-| Seventh, at `ad3806d`, seeds 40000 to 41007 | 1,008 | All passed, with 8,998 proofs. In 193 the bit was in a key. [The list](../harness/records/bits.tsv) has this run. |
+| Seventh, at `ad3806d`, seeds 40000 to 41007 | 1,008 | All passed, with 8,998 proofs. In 193 the bit was in a key. |
+| Eighth, at `95f93793`, after the ledger's last change, seeds 50000 to 51007 | 1,008 | All passed, with 7,699 proofs. In 217 the bit was in a key. [The list](../harness/records/bits.tsv) has this run. |
 
 No run was seen to lose a batch. The fifth had 67 to 74 trials for each of 14 kinds of record. A guard named the damage in 768 of
 them, and one that was running and awake took 1.2 s at the median and 9.5 s at most. We did not trace the others. In the third
