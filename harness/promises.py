@@ -348,9 +348,8 @@ def is_behind_a_burst(history, post):
     is as old as its seal, since it takes no place in the backlog before that.
     """
     [pace], (done, _) = history.events["pace"], history.done.before(post["began"])
-    is_older = lambda ack: (ack.get("sealed") or ack["began"]) < post["began"] - pace["every_s"]
-    older = {ack["body"]["batch_id"] for ack in history.acks if is_older(ack)}
-    ids = {ack["body"]["batch_id"] for ack in history.acks if ack["began"] < post["at"]} - older
+    sent_by = lambda at: {ack["body"]["batch_id"] for ack in history.acks if (ack.get("sealed") or ack["began"]) < at}
+    ids = sent_by(post["at"]) - sent_by(post["began"] - pace["every_s"])
     return sum(batch_id > done for batch_id in ids) >= history.run["backlog_max"]
 
 
