@@ -376,6 +376,7 @@ Each has a page that says how it showed, its cause, the fix, the test and the co
 - [A restarted member of a ledger with millions of entries takes minutes to join again](bug-old-ledger-member-joins-late.md)
 - [One queue's missing folder sent the seat round, and delayed the others](bug-missing-folder-sent-the-seat-round.md)
 - [A key store that was not mounted stopped a queue, for as long as another was busy](bug-unmounted-store-stopped-a-queue.md)
+- [A leader that was checking slices took that for a standstill, and restarted](bug-checks-were-taken-for-a-standstill.md)
 - [One failed read makes a guard take its disk for damaged until it is restarted](bug-one-read-error-kept-the-ledger-down.md)
 - [A sequencer that was given `--blobs` with a batch in flight exited at every start](bug-sequencer-stuck-on-gaining-blobs.md)
 

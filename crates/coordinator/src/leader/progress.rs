@@ -7,7 +7,7 @@ use std::collections::{HashMap, HashSet};
 use std::time::Duration;
 
 use tutti_ledger::QueueName;
-use tutti_protocol::{JobId, Verdict};
+use tutti_protocol::{JobId, SliceId, Verdict};
 
 pub(super) const POLL_PERIOD: Duration = Duration::from_secs(1);
 /// How often the replies for a batch may be found wrong after the leader's own check has found the batch valid. By then
@@ -52,8 +52,12 @@ impl ProgressWatch {
         self.inherited.is_empty()
     }
 
-    pub fn on_found_valid(&mut self, job: JobId) {
-        self.disputes.insert(job, 0);
+    /// A slice's check, or else the whole batch's, has passed. Before a batch fails for a crash, only checks may move it.
+    pub fn on_check_passed(&mut self, saved_in: Option<&str>, job: JobId, slice: Option<SliceId>) {
+        match slice {
+            Some(_) => self.on_slice_done(saved_in),
+            None => _ = self.disputes.insert(job, 0),
+        }
     }
 
     /// Takes the combiner's verdict, and says why the leader should step aside, if it should.
@@ -134,11 +138,21 @@ mod tests {
     }
 
     #[test]
+    fn a_leader_whose_checks_keep_passing_is_not_at_a_standstill() {
+        let queue = QueueName::from("default");
+        let mut watch = ProgressWatch::new(Duration::ZERO, 0);
+        for slice in 0..512 {
+            assert_eq!(watch.on_poll(true, std::slice::from_ref(&queue)), None, "at slice {slice}");
+            watch.on_check_passed(Some(&queue), JobId(1), Some(slice));
+        }
+    }
+
+    #[test]
     fn disputes_count_only_once_the_batch_is_known_to_be_valid() {
         let dispute = Verdict::Suspect(vec![0]);
         let mut watch = ProgressWatch::new(Duration::ZERO, 1);
         assert!((0..100).all(|_| watch.on_verdict(JobId(1), &dispute).is_none()));
-        watch.on_found_valid(JobId(1));
+        watch.on_check_passed(None, JobId(1), None);
         assert_eq!((1..).find(|_| watch.on_verdict(JobId(1), &dispute).is_some()), Some(6));
     }
 }
