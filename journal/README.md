@@ -397,6 +397,7 @@ Each has a page that says how it showed, its cause, the fix, the test and the co
 - [The first pruning of an old ledger slowed every batch](bug-first-packing-slowed-every-batch.md)
 - [A worker with many queues passed its `--memory`](bug-idle-executors-exceed-the-memory.md)
 - [Wrong replies take sound workers past their byte budget](bug-replays-pass-the-byte-budget.md)
+- [Reports of fetched keys take a worker past its byte budget](bug-key-reports-pass-the-byte-budget.md)
 - [During a long upload, the status counted a frozen worker for minutes](bug-status-counted-a-frozen-worker.md)
 - [A batch was refused in the moment that a new leader's last worker joined](bug-refused-as-the-last-worker-joined.md)
 - [On a disk that another program had filled, the status said only to wait](bug-full-disk-said-to-wait.md)

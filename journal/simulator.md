@@ -146,6 +146,21 @@ None lost a batch or gave a wrong proof.
 | `7207880 --rollups` | a batch is stuck | A late report hid a run that a crash had dropped. | [The inputs are sent again.](bug-late-report-hid-a-dropped-run.md) |
 | `7518290 --streams` | a leader holds too many batches | A queue was removed and added again during a save. | [That save keeps its place.](bug-returning-queue-passed-its-backlog.md) |
 
+## 200,000 new seeds on the last scheduler
+
+*At `d8f8e9c5`.* None lost a batch, gave a wrong proof or got stuck. Two failed, and are not fixed.
+
+| Draw | First seed | Seeds | Failures |
+|---|---|---|---|
+| plain | 9000000 | 50,000 | none |
+| `--mayhem` | 9100000 | 40,000 | none |
+| `--mayhem --crashing-checks` | 9200000 | 30,000 | none |
+| `--rollups` | 9300000 | 40,000 | `9335120`: [reports of keys passed the byte budget](bug-key-reports-pass-the-byte-budget.md) |
+| `--streams` | 9400000 | 40,000 | `9425374`: the same |
+
+As many ran from 8000000 on the scheduler of `a3831346`, with the referee that we then took back. One failed, and still does: `8310461 --rollups`, with
+[a ninth replay](bug-replays-pass-the-byte-budget.md).
+
 ## Property tests have a fixed seed
 
 proptest draws new cases on each run unless it is told otherwise. That finds more over time, but a test can then fail on a
