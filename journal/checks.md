@@ -73,7 +73,7 @@ outcome, so that lying workers or a very slow batch cannot be kept from a proof 
 
 - A bit that flips in a batch's `rewind` or idempotency key, between the upload and the save, is saved: there is no second copy.
 - A witness that passes the check but crashes on every worker, say for want of memory there, counts as machine trouble. It waits.
-- A crash in a check [needs a control](bug-valid-batch-failed-on-a-fresh-leader.md), and [two workers to confirm it](bug-two-faults-failed-a-valid-batch.md).
+- A crash in a check [needs a control](bugs/valid-batch-failed-on-a-fresh-leader.md), and [two workers to confirm it](bugs/two-faults-failed-a-valid-batch.md).
 - While a coordinator cannot run checks at all, an invalid batch waits. The status says why.
 
 ## A batch that crashes or hangs the circuit's code
@@ -145,7 +145,7 @@ tried alone every 30 s or more, for 16 times as long each time, and a worker tha
   covered that, but each set of keys has executors of its own, so many queues would have outgrown it. What the circuit's code
   takes while it builds a witness is held only by its limit, and the peak that a worker reports leaves executors out.
 - `Circuit::layout` still runs in the daemons. It sees no client's bytes. `Circuit::split`
-  has [moved into executors](bug-a-circuits-code-could-kill-every-node.md).
+  has [moved into executors](bugs/a-circuits-code-could-kill-every-node.md).
 
 ## A public input that the circuit leaves free
 

@@ -162,7 +162,7 @@ payments 1.05.
 
 **Beside snarkjs 0.7.6**, on four signed tree updates (177,000 constraints), with all cores, in turns. snarkjs's Plonk
 was too slow to time on a larger circuit. Its proofs hid the witness, and ours did not [yet](hiding.md). Our setup did not yet run in
-[constant time](bug-setup-time.md).
+[constant time](bugs/setup-time.md).
 
 | | Setup | Three proofs, s | Their CPU, s | Memory |
 |---|---|---|---|---|

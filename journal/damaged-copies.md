@@ -37,7 +37,7 @@ agree the three cannot fall, so there is no false alarm.
 | Write the good value again | Kept, as `tutti ledger repair`, for when no member can be spared. It suits only values that never change: "write this if it is still that" fails on just the member that needs it. And it cannot bring back skipped writes. |
 | **Join again** | Chosen. We had rejected it because it copies from etcd's leader, which may be bad too. So the leader is now scrubbed first, and the old copy is kept until the new one has been. |
 
-A scrub [also reads the running member's file](bug-misfiled-record-was-copied.md), since that is what a new member gets.
+A scrub [also reads the running member's file](bugs/misfiled-record-was-copied.md), since that is what a new member gets.
 
 A damaged member whose writes still agree goes on voting until the others can do without it. Its log is sound.
 
@@ -55,7 +55,7 @@ ten machines of four cores, with four clusters on each. The others shared one ho
 | Third, after the first form of that fix | 500 | All passed, with 4,278 proofs. |
 | Fourth, with the fix as it is now | 126 | All passed, with 1,021 proofs. |
 | Fifth, at `13b2ed1`, with new seeds | 1,000 | All passed, with 10,689 proofs. |
-| Sixth, at `48d1174`, seeds 20000 to 20545 | 538, and some on clusters that were stopped unjudged | One member [could not rejoin](bug-misfiled-record-was-copied.md) for two minutes, which ended its cluster's trials. The others passed. |
+| Sixth, at `48d1174`, seeds 20000 to 20545 | 538, and some on clusters that were stopped unjudged | One member [could not rejoin](bugs/misfiled-record-was-copied.md) for two minutes, which ended its cluster's trials. The others passed. |
 | Seventh, at `ad3806d`, seeds 40000 to 41007 | 1,008 | All passed, with 8,998 proofs. In 193 the bit was in a key. |
 | Eighth, at `95f93793`, after the ledger's last change, seeds 50000 to 51007 | 1,008 | All passed, with 7,699 proofs. In 217 the bit was in a key. [The list](../harness/records/bits.tsv) has this run. |
 
@@ -100,9 +100,9 @@ for the others' scrubs before it leaves, and needs room for two copies.
 
 - etcd itself sends its leader's database to a member that lags far behind, and asks no guard. Damage that is younger than the last
   scrub can spread that way. Both copies are then replaced from the third, which a test shows. After a stop of all, a member need
-  not lag far, and its own copy is overwritten. So damage that the check of the file misses [can reach all three](bug-bad-bit-in-a-revision.md).
-- Of etcd's own records, that check reads [only those that were seen to do harm](bug-bad-bit-in-etcds-own-records.md). It [holds the index of
-  the last applied entry against the log](bug-applied-index-skipped-a-write.md), unless etcd has an alarm. The thousand trials flip no bit in those records.
+  not lag far, and its own copy is overwritten. So damage that the check of the file misses [can reach all three](bugs/bad-bit-in-a-revision.md).
+- Of etcd's own records, that check reads [only those that were seen to do harm](bugs/bad-bit-in-etcds-own-records.md). It [holds the index of
+  the last applied entry against the log](bugs/applied-index-skipped-a-write.md), unless etcd has an alarm. The thousand trials flip no bit in those records.
 - If etcd's leader dies of a flip in the moment between a learner's promotion and its commit, and the learner's log is the longer,
   the guards cannot tell that nothing is lost, and wait for `tutti ledger recover`.
 - A bit that flips in etcd's memory, in a transaction's condition, makes that member skip it. The guard stops it within seconds,

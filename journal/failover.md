@@ -58,7 +58,7 @@ added 0.9 to 1.3 s to a proof (6 runs).
   leader's last beat only after etcd's election, and started its 1.2 s then. It now counts from its look before that.
 - **Backing off cost a live leader its seat**, in 1 run of 10 with etcd's leader paused. Copies of a call were sent at
   growing intervals, and my reading is that the standby got five looks in between two of the leader's tries. They were
-  then spaced evenly, and it did not happen in 20 runs. They [back off again](bug-copies-swamped-a-slow-ledger.md), now that a call looks out for elections.
+  then spaced evenly, and it did not happen in 20 runs. They [back off again](bugs/copies-swamped-a-slow-ledger.md), now that a call looks out for elections.
 
 ## A leader whose process has died
 

@@ -56,7 +56,7 @@ membership from the log, both as far as it is committed and to its end. `plan.rs
   runs of 2, since the ruined member had one entry more. Giving up on a member after some failed starts would be unsafe: a
   full disk fails too, and may hold the last good copy of a write. So the guard now calls a disk damaged if both headers of
   its database are gone, which is certain. Damage deeper in that file is now found by reading all of it, and a member that fails for another
-  reason is [passed over if only it has the last heartbeats](bug-full-disk-keeps-the-ledger-down.md).
+  reason is [passed over if only it has the last heartbeats](bugs/full-disk-keeps-the-ledger-down.md).
 
 ## Figures
 

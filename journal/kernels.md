@@ -40,7 +40,7 @@ BLS12-381's. Its constants are worked out at compile time from arkworks' modulus
 
 - `unsafe`, all in this crate. The lazy bounds are argued in comments and tested at their edges, not proved.
 - The time depends on the scalars. That is one of the limits of [hiding](hiding.md). Real keys' scalars are
-  secret, so `tutti setup` [uses the ceremony's kernels for them](bug-setup-time.md).
+  secret, so `tutti setup` [uses the ceremony's kernels for them](bugs/setup-time.md).
 - The kernels are tuned for Zen 5. They run on Intel's processors with IFMA too, at about half the speed on the shared
   Xeon guest that we had.
 

@@ -39,7 +39,7 @@ that also deletes a key that does not exist cannot be. It costs a sync, and work
 this, since they never change and their hash is checked.
 
 **Every transaction is harmless when repeated.** So a call can be sent to a second member after 100 ms of silence
-([later, if the ledger is slow](bug-copies-swamped-a-slow-ledger.md)), and
+([later, if the ledger is slow](bugs/copies-swamped-a-slow-ledger.md)), and
 nobody has to decide whether the first is dead. If a commit stays in doubt for 5 s the term ends: the next one's write
 to `seat` settles it. "Full" needed care too: by our reading of etcd, it can apply a write and then say "no space".
 
@@ -162,7 +162,7 @@ clock. A count needs none. The default keeps everything, since deleting what was
 Most APIs let them expire. That makes a promise depend on how late a retry comes, and needs a second index to find the keys of an
 id. Kept, they cost under 200 bytes each in etcd's file (measured on 20,000), where a batch cost about 3,600 in all. So the
 ledger still grows, but fills its quota in about ninety years. etcd's memory ran out far sooner, so pruning now
-[packs them](bug-idempotency-keys-outgrew-the-memory.md).
+[packs them](bugs/idempotency-keys-outgrew-the-memory.md).
 
 ### Backups
 

@@ -180,7 +180,7 @@ Nine staggered, or five on BLS12-381, would need more than the cadence, and were
 - **Only the leader could not open one queue's keys.** It gave way only when all queues stood still, so that queue waited for ever. It now
   steps aside after five minutes, but only if a saved batch waits and workers have opened its keys. Our first rule asked for no saved
   batch, so one key file that no coordinator could read would have restarted every leader, for ever. For a queue with no saved
-  batch, the leader now [hands its seat over](bug-leader-without-keys-kept-its-seat.md) when it refuses an upload.
+  batch, the leader now [hands its seat over](bugs/leader-without-keys-kept-its-seat.md) when it refuses an upload.
 - **A client that kept abandoning uploads** got early work ahead of other queues' batches. After three, its open batches go last until it
   saves one. We count uploads and not their work, since a witness that hangs reports none.
 - **The work kept from broken uploads had one bound for all queues.** There is now one for each set of keys, since a new leader learns

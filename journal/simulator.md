@@ -142,9 +142,9 @@ None lost a batch or gave a wrong proof.
 
 | `tutti-simulator replay …` | What it said | The cause | What changed |
 |---|---|---|---|
-| `7002146 --mayhem --crashing-checks`, `7517641 --streams` | a worker is in quarantine but never lied | The only worker's link broke nine times in one batch, so the leader took it to flap. | Nothing: [two promises conflict here](bug-flapping-worker.md#what-is-left). We tried a referee that allows it, but that was less strict, so these seeds still fail. |
-| `7207880 --rollups` | a batch is stuck | A late report hid a run that a crash had dropped. | [The inputs are sent again.](bug-late-report-hid-a-dropped-run.md) |
-| `7518290 --streams` | a leader holds too many batches | A queue was removed and added again during a save. | [That save keeps its place.](bug-returning-queue-passed-its-backlog.md) |
+| `7002146 --mayhem --crashing-checks`, `7517641 --streams` | a worker is in quarantine but never lied | The only worker's link broke nine times in one batch, so the leader took it to flap. | Nothing: [two promises conflict here](bugs/flapping-worker.md#what-is-left). We tried a referee that allows it, but that was less strict, so these seeds still fail. |
+| `7207880 --rollups` | a batch is stuck | A late report hid a run that a crash had dropped. | [The inputs are sent again.](bugs/late-report-hid-a-dropped-run.md) |
+| `7518290 --streams` | a leader holds too many batches | A queue was removed and added again during a save. | [That save keeps its place.](bugs/returning-queue-passed-its-backlog.md) |
 
 ## 200,000 new seeds on the last scheduler
 
@@ -155,11 +155,11 @@ None lost a batch or gave a wrong proof.
 | plain | 9000000 | 50,000 | none |
 | `--mayhem` | 9100000 | 40,000 | none |
 | `--mayhem --crashing-checks` | 9200000 | 30,000 | none |
-| `--rollups` | 9300000 | 40,000 | `9335120`: [reports of keys passed the byte budget](bug-key-reports-pass-the-byte-budget.md) |
+| `--rollups` | 9300000 | 40,000 | `9335120`: [reports of keys passed the byte budget](bugs/key-reports-pass-the-byte-budget.md) |
 | `--streams` | 9400000 | 40,000 | `9425374`: the same |
 
 As many ran from 8000000 on the scheduler of `a3831346`, with the referee that we then took back. One failed, and still does: `8310461 --rollups`, with
-[a ninth replay](bug-replays-pass-the-byte-budget.md).
+[a ninth replay](bugs/replays-pass-the-byte-budget.md).
 
 ## Property tests have a fixed seed
 

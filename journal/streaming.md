@@ -106,7 +106,7 @@ simulated coordinator answer a repeat from the ledger, as the real one does. Tha
   same idempotency key, if that began earlier. Without that condition two live copies would replace each other for ever, since
   one that was replaced starts again at its seal.
 - **The probes for a filling batch ran out after about a minute.** Their number is fixed by the byte budget, so their gap now doubles each
-  time, and 14 last for hours. A worker with no task that dies silently was then missed late, so [30 more are spread over the upload](bug-status-counted-a-frozen-worker.md).
+  time, and 14 last for hours. A worker with no task that dies silently was then missed late, so [30 more are spread over the upload](bugs/status-counted-a-frozen-worker.md).
 
 Two more were found afterwards:
 - **A worker that was 8 ms late with a probe lost its early work**, which stand-ins then repeated. A test of a body that comes again failed that

@@ -28,7 +28,7 @@ pub struct QueueSettings {
     /// Only say whether the queue would fit.
     // This and the next two are off for the reasons beside the flags of `tutti queue add`, in
     // crates/tutti/src/commands/queue.rs, which say what each gains and when to use it. See journal/admission.md and
-    // journal/bug-restore-forgets-a-queue.md.
+    // journal/bugs/restore-forgets-a-queue.md.
     pub dry_run: bool,
     /// Make the change even if the queue does not fit.
     pub force: bool,

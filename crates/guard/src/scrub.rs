@@ -125,7 +125,7 @@ mod tests {
         // Three entries for each of 350,000 batches a year.
         const MONTHS: u32 = 36;
         const ENTRIES_A_MONTH: u32 = 3 * 350_000 / 12;
-        // The processor time of a call, with its share of the rest: journal/bug-old-ledger-member-joins-late.md.
+        // The processor time of a call, with its share of the rest: journal/bugs/old-ledger-member-joins-late.md.
         const CALL_TIME: Duration = Duration::from_millis(3);
         let calls = MONTHS * assert_scrub_walks_few((1..=ENTRIES_A_MONTH).map(|id| format!("a/{id:016x}")).collect());
         assert!(

@@ -82,7 +82,7 @@ struct Draw {
     streams: bool,
     /// The leader's checks crash on what crashes workers, so that workers must confirm it.
     // Reaches code that the other draws do not, and found three stalls. Off, since it gives each seed another meaning.
-    // Turn it on after changing how crashes are confirmed: journal/bug-old-orders-held-a-workers-memory.md.
+    // Turn it on after changing how crashes are confirmed: journal/bugs/old-orders-held-a-workers-memory.md.
     #[arg(long)]
     crashing_checks: bool,
 }

@@ -31,7 +31,7 @@ pub struct Scenario {
     pub faults: Vec<(When, Fault)>,
     /// Whether the leader's check crashes on an input that crashes workers, as a real one does, so that workers must confirm it.
     /// Otherwise it finds the slice invalid at once. It is off by default, so that each seed that once failed takes the
-    /// same steps. Turn it on to test how crashes are confirmed: see journal/bug-old-orders-held-a-workers-memory.md.
+    /// same steps. Turn it on to test how crashes are confirmed: see journal/bugs/old-orders-held-a-workers-memory.md.
     pub do_checks_crash: bool,
     /// A safeguard to leave out, to show that its absence is noticed.
     pub defect: Option<Defect>,

@@ -1,4 +1,4 @@
-//! Checks that the README names every test that is expected to fail, so that no open bug is known only to the tests.
+//! Checks that the page of known issues names every test that is expected to fail, so that no open bug is known only to the tests.
 
 use std::path::{Path, PathBuf};
 
@@ -8,12 +8,12 @@ use xshell::Shell;
 const MARK: &str = "#[should_panic(expected = \"known issue: ";
 
 pub fn check(sh: &Shell) -> Result<()> {
-    let readme = sh.read_file("README.md")?;
+    let page = sh.read_file("docs/known-issues.md")?;
     for file in [rust_files(sh, "crates".as_ref())?, rust_files(sh, "examples".as_ref())?].concat() {
         for test in expected_failures(&sh.read_file(&file)?) {
             ensure!(
-                readme.contains(&format!("`{test}`")),
-                "{}: `{test}` is expected to fail, so name it in the README's known issues",
+                page.contains(&format!("`{test}`")),
+                "{}: `{test}` is expected to fail, so name it in docs/known-issues.md",
                 file.display()
             );
         }

@@ -74,7 +74,7 @@ struct Contribute {
     /// If your own earlier run left a finished table in that folder, hand it in, and draw no new secrets
     // Saves computing a finished table again, which can take hours. Off, since a planted record would choose the
     // contributor's secrets. Turn it on only if your own run left that record. The gain was not measured. See
-    // journal/bug-planted-contribution.md.
+    // journal/bugs/planted-contribution.md.
     #[arg(long)]
     resume: bool,
     /// Threads for computing [default: one for each core]

@@ -42,7 +42,7 @@ enum Command {
         all_queues: bool,
         /// Begin a new list with only this token, as when the list is lost. Every other token stops working
         // Lets coordinators start again after the list of tokens is lost. Off, since it ends every other token. Turn
-        // it on only then. There is no gain to measure: journal/bug-removed-token-came-back.md.
+        // it on only then. There is no gain to measure: journal/bugs/removed-token-came-back.md.
         #[arg(long)]
         new_list: bool,
     },

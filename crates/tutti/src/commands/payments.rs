@@ -57,7 +57,7 @@ pub struct Pack {
     genesis: Option<PathBuf>,
     /// Pack invalid payments as they are and leave the state alone, to test what a cluster does with them
     // Makes invalid batches. Off, since a cluster fails them. Turn it on only to test a cluster. There is no gain to
-    // measure. Only journal/bug-pack-destroyed-its-state.md speaks of it.
+    // measure. Only journal/bugs/pack-destroyed-its-state.md speaks of it.
     #[arg(long)]
     unchecked: bool,
     #[command(flatten)]

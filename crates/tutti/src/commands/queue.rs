@@ -28,7 +28,7 @@ pub enum Command {
         /// No queue of this name has given out an id that the ledger lacks. A ledger that was restored cannot tell that by itself
         // Lets a restored ledger add a name that it does not know. Off, since that queue may have given out ids after
         // the backup, and would reuse them. Turn it on when you know that it has not. There is no gain to measure:
-        // journal/bug-restore-forgets-a-queue.md.
+        // journal/bugs/restore-forgets-a-queue.md.
         #[arg(long)]
         new: bool,
         #[command(flatten)]

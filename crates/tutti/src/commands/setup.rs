@@ -31,7 +31,7 @@ pub struct Options {
     credentials: Option<PathBuf>,
     /// Derive the keys from a public seed: quick and small, but anyone can forge proofs
     // Saves nineteen twentieths of setup's CPU, and room in the key store. Off, since anyone can forge proofs under
-    // these. Turn it on only for tests and benchmarks: journal/bug-setup-time.md.
+    // these. Turn it on only for tests and benchmarks: journal/bugs/setup-time.md.
     #[arg(long)]
     insecure_test_keys: bool,
     /// Make the keys from this ceremony's table, with no secret here. If it is killed, run it again to carry on

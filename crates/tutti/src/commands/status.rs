@@ -24,7 +24,7 @@ pub struct Options {
     json: bool,
     /// First wait until every worker is connected and holds its keys, or fail after --timeout if that is given
     // Lets a script go on once the cluster is whole. Off, since the status is needed most when it is not. Turn it on
-    // after starting or restarting nodes. There is no gain to measure: journal/bug-wait-ready-ignored-its-timeout.md.
+    // after starting or restarting nodes. There is no gain to measure: journal/bugs/wait-ready-ignored-its-timeout.md.
     #[arg(long)]
     wait_ready: bool,
     #[command(flatten)]

@@ -1,26 +1,0 @@
-# The guide advised a prime in which circomlib's gadgets are not valid
-
-## How it showed
-
-The guide to circom advised `--prime bls12381` for real funds. A circuit whose witness takes 1.2 s on BN254 then had none after
-ten minutes.
-
-## Cause
-
-The advice weighed only the curves' security. circomlib's signature curve is not valid in that field, and its hashes' constants
-were not made for it.
-
-## Fix
-
-[The guide](../docs/circom.md) says to keep the prime that a circuit was written for. `tutti circom info` warns if it sees those
-constants in a circuit for BLS12-381. It cannot see other assumptions about the field.
-
-## Test
-
-`info_warns_of_constants_that_are_for_another_field`, in `crates/tutti/tests/end_to_end/circom.rs`.
-
-## Cost
-
-None.
-
-**Found by** an outside review of `12fda12`.

@@ -1,37 +1,0 @@
-# Tests failed on a busy machine, with nothing wrong
-
-**How it showed.** Two whole runs of `.ci/run` failed on code that had passed before, and the message was lost among thousands of lines.
-
-**Cause, and fix.** Each of these tests raced a timer, or judged one look at a cluster. Three more causes were the system's:
-[the ports](bug-up-loses-its-ports.md), [a refusal](bug-refused-as-the-last-worker-joined.md), and [a missing note](bug-silent-workers-death-not-noted.md).
-
-| Test | Cause | Now |
-|---|---|---|
-| `payments_follow_on_and_satisfy_the_frozen_verifier` | It allowed a worker six threads. Tokio's blocking pool starts extra ones by a race, and keeps each for 10 s. | It waits until exactly the lasting threads are left, by name. |
-| Each that ran `tutti status` or `tutti ledger status` once | Those give a node 5 s or 3 s, and truly say so when it is starved. | They ask again while a node gave no answer, and judge the first full one, which any other 503 is. `tutti ledger init` no longer fails on a second look. |
-| `a_flood_of_idle_connections_does_not_shut_out_a_slow_caller` | The same. | Each try has a flood of its own, and counts only if that outlasts it. |
-| `every_node_restarts_in_turn_with_no_batch_failed_or_refused` | It counted the 503 that follows a stall of the whole machine. | A 503 is excused only if [the machine was seen to stall](bug-restart-test-excused-a-slow-handover.md), and that restart is then made again: each node, and the leader, must restart with none. Every proof is verified, where only the last was. |
-| `a_leader_with_a_bad_bit_in_its_key_hands_over_once` | A standby deposed the starved leader before it had met its bit. | The standbys sleep until it has. |
-| `a_worker_with_other_keys_is_told_so_and_kept_out` | A starved worker is down for a moment. | It waits for three, and fails at any look that shows four. |
-| `with_too_few_workers_a_change_of_keys_admits_no_batch` | A killed worker was taken to have ended with its first thread, while a starved one kept its link open. | Every test waits for a process's last thread, and this one also until the leader has missed the worker. |
-| `a_published_circuit_is_split_over_workers_that_fail` | It read the greeting of `tutti up` as soon as the cluster was ready, a moment before that is printed. | It and two others wait for the greeting's last line. |
-
-Nine of the guard's fault tests later failed in one run, at a load of over 400 on 32 cores. One cause was the system's:
-[`recover` gave up on a slow guard](bug-recover-gave-up-on-a-slow-guard.md).
-
-| Test | Cause | Now |
-|---|---|---|
-| Each that read a saved batch back once | "No answer in 5s" says nothing of a loss. | They ask until the answer is any other, and judge that one as before. |
-| `empty_disks_make_no_ledger_until_one_is_ordered_and_restored` | The same, in its restore. | It runs that again, as an operator would. Only after a try with no answer may it find the work done. |
-| `a_recovery_starts_its_two_empty_members_in_turn` | The guards waited for an order. `recover` had most likely given up, and the test hid its error while it waited for a member. | It, and one other, fail at once with that error. |
-| `a_restarted_member_does_not_copy_from_a_damaged_leader` | The member joined without waiting, so the sound one must have taken the lead during the 6,000 writes. | The damaged one is made leader just before. A join is excused only by an election, and the restart is then made again. |
-| `the_no_space_alarm_lifts_itself` | It took any error for a full store, even a timeout, and ended the term that sweeps up. The logs do not show which of the two it met. | It uploads until the store has been full, and keeps its term. |
-| `a_recovery_of_five_works_when_three_replacements_have_new_addresses` | Five starved guards took 95 s to agree, and the 120 s of `init` ran out as the members came up. | Unchanged, since a second `init` would only lengthen its limit. At a load of 85, five members are made in 4 to 6 s. |
-
-`.ci/run` ends with the names and messages of what failed.
-
-**Test.** Those above, repeated on a crowded machine.
-
-**Cost.** None.
-
-**Found by** CI, an outside review of `12fda12`, and the developers.

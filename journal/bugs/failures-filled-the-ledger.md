@@ -1,0 +1,18 @@
+# One queue's failed batches filled a pruned ledger for good
+
+**How it showed.** A sequencer replayed its last batch again and again, and each failed. The members came to have as many entries as fit in their memory.
+From then on every queue got 503, whatever its `--keep-outcomes`.
+
+**Cause.** Nothing after a chain's last proof is pruned. Only a new proof lets pruning go on, and no batch was taken. The
+[batches that are taken after a restore](pruning-made-no-room.md) could be used up by failures in the same way.
+
+**Fix.** While its chain holds its pruning up, a queue takes a batch that the chain admits, even if the ledger is crowded. Such a batch may fail too, so each term takes only 1,000.
+
+**Still open.** Until that batch comes, the other queues are refused: `one_queues_failures_crowd_out_no_other_queue`. Pruning the failures would break the promise that all outcomes
+since the last proof are kept. Giving each queue a share of the entries needs a count by queue, which the guards do not report.
+
+**Test.** `a_ledger_that_is_crowded_by_failures_takes_the_batch_that_lets_pruning_pass_them` and the one after it, in `crates/ledger/tests/pruning.rs`.
+
+**Cost.** A member may pass its `--memory-mib` by 1,000 outcomes, for each such queue and term.
+
+**Found by** a tester of the ledger.
