@@ -16,7 +16,8 @@ use tokio::net::{TcpListener, TcpSocket, TcpStream};
 const PENDING_CONNECTIONS_MAX: u32 = 4096;
 /// How long a link may be silent before the kernel probes it.
 const KEEPALIVE_IDLE: Duration = Duration::from_secs(3);
-/// How long the peer's kernel may fail to answer. A paused process's kernel still answers.
+/// How long the peer's kernel may fail to answer, or to take more data. A paused process's kernel still answers, so its
+/// link ends only if its buffer is full for this long. It then dials again.
 #[cfg(target_os = "linux")]
 const UNANSWERED_MAX: Duration = Duration::from_secs(8);
 

@@ -23,17 +23,19 @@ const SLACK_PERCENT: usize = 2;
 /// A small budget holds this many slices before it has any slack, so that its worker can stand in for another.
 const RUNS_BEFORE_SLACK: usize = 2;
 
+const UNKNOWN_MEMORY: &str = "cannot tell how much memory this machine has; give it as a flag";
+
 /// The machine's memory, or the limit of this process's control group if that is lower.
 pub fn machine_mib() -> Result<usize> {
-    let bytes =
-        bytes_under(Path::new("/")).context("cannot tell how much memory this machine has; give it as a flag")?;
+    let bytes = bytes_under(Path::new("/")).context(UNKNOWN_MEMORY)?;
     Ok((bytes >> 20) as usize)
 }
 
 /// The budget of a worker with `threads` threads. If it leaves some cores to others, it leaves them their memory too.
 pub fn default_mib(threads: usize) -> Result<usize> {
     let cores = std::thread::available_parallelism()?.get();
-    Ok(machine_mib()? * BUDGET_PERCENT / 100 * threads.min(cores) / cores)
+    let bytes = share_bytes_under(Path::new("/"), threads, cores).context(UNKNOWN_MEMORY)?;
+    Ok((bytes >> 20) as usize * BUDGET_PERCENT / 100)
 }
 
 /// The least budget in which a worker holds `runs` slices at once, and the most that makes it any faster.
@@ -81,12 +83,26 @@ pub fn fixed_slack_mib(threads: usize) -> usize {
     PROGRAM_MIB + 2 * (Cache::TEST_KEY_TABLE_MIB + threads)
 }
 
+/// The memory that goes with `threads` of the `cores` that this process may use.
+fn share_bytes_under(root: &Path, threads: usize, cores: usize) -> Option<u64> {
+    let limit = bytes_under(root)?;
+    let stat = read_to_string(root.join("proc/stat")).ok()?;
+    let host_cores = stat.lines().filter(|line| line.starts_with("cpu") && !line.starts_with("cpu ")).count();
+    // A container that sees all the host's cores leaves the unused ones to others, and those have no part in its limit.
+    let shared = if cores < host_cores { limit } else { host_bytes_under(root)? };
+    Some(limit.min(shared / cores as u64 * threads as u64))
+}
+
 fn bytes_under(root: &Path) -> Option<u64> {
+    let groups = read_to_string(root.join("proc/self/cgroup")).unwrap_or_default();
+    groups.lines().filter_map(|line| limit_bytes(root, line)).chain([host_bytes_under(root)?]).min()
+}
+
+fn host_bytes_under(root: &Path) -> Option<u64> {
     let meminfo = read_to_string(root.join("proc/meminfo")).ok()?;
     let total = meminfo.lines().find_map(|line| line.strip_prefix("MemTotal:"))?;
     let total_kib: u64 = total.split_whitespace().next()?.parse().ok()?;
-    let groups = read_to_string(root.join("proc/self/cgroup")).unwrap_or_default();
-    groups.lines().filter_map(|line| limit_bytes(root, line)).chain([total_kib << 10]).min()
+    Some(total_kib << 10)
 }
 
 /// The lowest limit on one control group and those above it. `line` is `ID:CONTROLLERS:PATH`.
@@ -137,14 +153,32 @@ mod tests {
         }
     }
 
-    fn mib_with(files: &[(&str, &str)]) -> u64 {
+    /// A host with 8 GiB, and these files.
+    fn root_with(files: &[(&str, &str)]) -> tempfile::TempDir {
         let root = tempfile::tempdir().unwrap();
         for (name, text) in [("proc/meminfo", "MemTotal:  8388608 kB\nMemFree: 1 kB\n")].iter().chain(files) {
             let path = root.path().join(name);
             std::fs::create_dir_all(path.parent().unwrap()).unwrap();
             std::fs::write(path, text).unwrap();
         }
-        bytes_under(root.path()).unwrap() >> 20
+        root
+    }
+
+    fn mib_with(files: &[(&str, &str)]) -> u64 {
+        bytes_under(root_with(files).path()).unwrap() >> 20
+    }
+
+    #[test]
+    fn a_containers_limit_is_divided_only_among_cores_of_its_own() {
+        let stat = ("proc/stat", "cpu  4\ncpu0 1\ncpu1 1\ncpu2 1\ncpu3 1\nintr 9\n");
+        let container =
+            root_with(&[stat, ("proc/self/cgroup", "0::/\n"), ("sys/fs/cgroup/memory.max", "1073741824\n")]);
+        let mib = |root: &Path, threads, cores| share_bytes_under(root, threads, cores).unwrap() >> 20;
+        assert_eq!(
+            [(1, 4), (1, 2), (3, 2)].map(|(threads, cores)| mib(container.path(), threads, cores)),
+            [1024, 512, 1024]
+        );
+        assert_eq!(mib(root_with(&[stat]).path(), 1, 4), 2048);
     }
 
     #[test]
