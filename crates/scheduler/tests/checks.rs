@@ -347,12 +347,9 @@ fn with_a_fatal_crash_after_unanswered_slices() -> Fleet {
 fn a_confirmed_crash_does_not_hide_an_earlier_invalid_slice() {
     let passed = |slice| Event::Checked { job: JOB, slice: Some(slice), result: Ok(()) };
     let failed = Event::Checked { job: JOB, slice: Some(1), result: Err("slice 1 is invalid".into()) };
-    let crashed = Event::CheckCrashed { job: JOB, slice: 1, reason: "slice 1 crashed".into() };
-    for (answers, reason) in [
-        (vec![passed(0), failed], "slice 1 is invalid"),
-        (vec![passed(0), passed(1), passed(2)], "slice 3 crashed"),
-        (vec![passed(0), crashed], "slice 3 crashed"),
-    ] {
+    for (answers, reason) in
+        [(vec![passed(0), failed], "slice 1 is invalid"), (vec![passed(0), passed(1), passed(2)], "slice 3 crashed")]
+    {
         let mut fleet = with_a_fatal_crash_after_unanswered_slices();
         for (slice, answer) in (0..).zip(answers) {
             assert_eq!(fleet.outcomes, []);
@@ -364,14 +361,33 @@ fn a_confirmed_crash_does_not_hide_an_earlier_invalid_slice() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: the reason names a later crash")]
 fn of_two_slices_that_crash_the_reason_names_the_first() {
     let mut fleet = with_a_fatal_crash_after_unanswered_slices();
     fleet.stalled.clear();
     fleet.handle(Event::CheckCrashed { job: JOB, slice: 0, reason: "slice 0 crashed".into() });
     fleet.run(100 * SECOND, |_, work| if work.run.slice % 3 == 0 { TaskResult::Crashed } else { right(work) });
     let first = Outcome::Failure(Failure::Invalid("slice 0 crashed".into()));
-    assert_eq!(fleet.outcomes, [first], "known issue: the reason names a later crash");
+    assert_eq!(fleet.outcomes, [first]);
+}
+
+#[test]
+fn an_earlier_slice_that_crashes_only_in_its_check_hides_no_invalid_slice() {
+    let mut fleet = with_a_fatal_crash_after_unanswered_slices();
+    fleet.stalled.clear();
+    fleet.handle(Event::CheckCrashed { job: JOB, slice: 0, reason: "slice 0 crashed".into() });
+    fleet.run(100 * SECOND, |_, work| if work.run.slice == 0 { right(work) } else { TaskResult::Crashed });
+    assert_eq!((&fleet.outcomes[..], checks(&fleet).last()), (&[][..], Some(&Some(1))));
+    fleet.handle(Event::Checked { job: JOB, slice: Some(1), result: Err("slice 1 is invalid".into()) });
+    assert_eq!(fleet.outcomes, [Outcome::Failure(Failure::Invalid("slice 1 is invalid".into()))]);
+}
+
+#[test]
+fn an_earlier_slice_that_crashes_in_its_check_and_that_workers_refuse_gives_the_reason() {
+    let mut fleet = with_a_fatal_crash_after_unanswered_slices();
+    fleet.stalled.clear();
+    fleet.handle(Event::CheckCrashed { job: JOB, slice: 0, reason: "slice 0 crashed".into() });
+    fleet.run(100 * SECOND, |_, work| if work.run.slice == 0 { TaskResult::Refused } else { TaskResult::Crashed });
+    assert_eq!(fleet.outcomes, [Outcome::Failure(Failure::Invalid("slice 0 crashed".into()))]);
 }
 
 #[test]

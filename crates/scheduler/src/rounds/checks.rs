@@ -127,6 +127,20 @@ impl ProvingBatch {
         checked.find(|&slice| self.is_crash_confirmed(slice) && self.is_crash_seconded(slice))
     }
 
+    /// The first slice in doubt before a fatal crash, if its check has crashed too. A crash on the leader alone shows no
+    /// flaw, so workers must try that slice before it is known which one the reason names.
+    fn earlier_trial(&self) -> Option<SliceId> {
+        let earlier = self.first_in_doubt_before(self.first_fatal_crash()?)?;
+        matches!(self.checks.get(&Some(earlier)), Some(Check::Crashed(_))).then_some(earlier)
+    }
+
+    /// Gives the slice of [`Self::earlier_trial`] its long tries, unless they have begun or a worker has built it.
+    pub fn begin_earlier_trial(&mut self, now: Duration) {
+        if let Some(slice) = self.earlier_trial().filter(|&slice| !self.slices[slice as usize].has_witness()) {
+            self.crashes.make_suspect(slice, now);
+        }
+    }
+
     /// Fails the batch if a slice has crashed in its check, and on more workers than say that they have built it, unless
     /// one of those may yet deliver it. Otherwise one liar could keep a poisoned batch in its queue for ever.
     pub fn outvote_builders(&mut self, is_alive: impl Fn(WorkerId) -> bool) {
@@ -171,10 +185,13 @@ impl ProvingBatch {
 
     /// The slices that no further worker may be given for now: those from the first invalid one on, those held back after
     /// crashes, the unbuilt ones beside a slice that is on trial, and those of an unsaved batch that may be invalid.
-    /// After a fatal crash it is all of them, since only the reason is still open, and checks settle that.
+    /// After a fatal crash only the reason is still open, so it is all of them but an earlier one whose check has crashed.
     pub fn withheld_slices(&self, now: Duration) -> BTreeSet<SliceId> {
         if self.first_fatal_crash().is_some() {
-            return (0..self.slices.len() as SliceId).collect();
+            let is_due =
+                |&slice: &SliceId| !self.crashes.holds_back(slice, self.slices[slice as usize].has_witness(), now);
+            let to_try = self.earlier_trial().filter(is_due);
+            return (0..self.slices.len() as SliceId).filter(|&slice| Some(slice) != to_try).collect();
         }
         let (first_invalid, on_trial) = (self.first_invalid_slice(), self.slices_on_trial());
         let is_withheld = |&slice: &SliceId| {
@@ -269,13 +286,13 @@ impl ProvingBatch {
     /// Why the batch must fail, if it must.
     ///
     /// One bad payment can make later slices invalid too, and the reason must name the first. So an invalid slice fails
-    /// the batch only once each slice before it has a reply, or has passed a check. So does a fatal crash, but it waits
-    /// for no slice whose check has crashed too: if every slice hangs, each would take the check's whole limit.
+    /// the batch only once each slice before it has a reply, or has passed a check. So does a fatal crash. An earlier
+    /// slice that crashes in its check gives the reason in its place, once workers have crashed on it or refused it too.
     fn failure(&self) -> Option<&str> {
-        let has_crashed = |slice| matches!(self.checks.get(&Some(slice)), Some(Check::Crashed(_)));
         let is_decisive = |slice| self.first_in_doubt_before(slice).is_none();
         let is_decisive_crash = |slice| {
-            self.first_fatal_crash() == Some(slice) && self.first_in_doubt_before(slice).is_none_or(has_crashed)
+            (self.first_fatal_crash() == Some(slice) && is_decisive(slice))
+                || (self.earlier_trial() == Some(slice) && self.is_crash_seconded(slice))
         };
         self.checks.iter().find_map(|(slice, check)| match check {
             Check::Failed(reason) if slice.is_none_or(is_decisive) => Some(reason.as_str()),

@@ -101,6 +101,14 @@ impl Crashes {
         }
     }
 
+    /// Makes this slice the suspect, with a long try at once, unless it is the suspect already.
+    pub fn make_suspect(&mut self, slice: SliceId, now: Duration) {
+        if !self.is_suspect(slice) {
+            self.state = State::Checking { suspect: slice };
+            self.retry_now(slice, now);
+        }
+    }
+
     /// A hold allows for the whole limit of the suspect's last try, up to an hour. This shortens it if that try has ended
     /// sooner. The gap doubles with each try, to keep within the byte budget.
     pub fn shorten_hold(&mut self, is_being_tried: impl Fn(SliceId) -> bool, now: Duration) {
