@@ -22,6 +22,9 @@ const HOSTS_TRIED_MAX: usize = 8;
 /// A slice needs a worker and a stand-in. A key with fewer copies than that on live workers is copied at once, even if
 /// its other holders are expected back.
 const LIVE_COPIES_MIN: usize = 2;
+/// A fleet that has all its workers still expects one absent worker back for every this many that are staying. So a
+/// restart moves no key, even where more workers run than `--workers` says.
+const STAYING_PER_ABSENT: usize = 8;
 /// A worker keeps up to this many times its share of the keys, so that small changes in the fleet delete nothing.
 const SURPLUS_FACTOR: f32 = 1.25;
 /// The most keys that a worker is told to drop at once. Each costs it a report.
@@ -93,6 +96,20 @@ impl Placement {
             }
         }
     }
+
+    /// The workers that are not staying, and whose keys count as copies all the same. They were heard from lately, and the
+    /// fleet has places for them: where machines come back under new names, the old names never return.
+    fn expected_back(&self, workers: &Workers, config: &Config, now: Duration) -> BTreeSet<WorkerId> {
+        let (staying, mut absent): (Vec<_>, Vec<_>) = workers.ids().partition(|&id| self.is_staying(id, workers));
+        absent.retain(|&id| {
+            let worker = &workers[id];
+            let is_recent = now < worker.contact.heard_at + config.tuning.absence_max;
+            is_recent && worker.boot.is_some() && !worker.has_no_use_for(self.srs)
+        });
+        absent.sort_by_key(|&id| Reverse(workers[id].contact.heard_at));
+        let missing = (config.workers_expected as usize).saturating_sub(staying.len());
+        absent.into_iter().take(missing.max(staying.len().div_ceil(STAYING_PER_ABSENT))).collect()
+    }
 }
 
 struct Replicator<'a> {
@@ -100,6 +117,8 @@ struct Replicator<'a> {
     workers: &'a Workers,
     config: &'a Config,
     now: Duration,
+    /// See [`Placement::expected_back`].
+    expected_back: BTreeSet<WorkerId>,
     /// By slice: the workers that hold its key or are to fetch it, and that are here or expected back.
     planned_holders: Vec<Vec<WorkerId>>,
     /// The workers that can fetch, the one with the fewest keys for each core first.
@@ -109,8 +128,9 @@ struct Replicator<'a> {
 impl<'a> Replicator<'a> {
     fn new(placement: &'a mut Placement, workers: &'a Workers, config: &'a Config, now: Duration) -> Replicator<'a> {
         let planned_holders = vec![Vec::new(); placement.slices() as usize];
+        let expected_back = placement.expected_back(workers, config, now);
         let mut replicator =
-            Replicator { placement, workers, config, now, planned_holders, emptiest: BinaryHeap::new() };
+            Replicator { placement, workers, config, now, expected_back, planned_holders, emptiest: BinaryHeap::new() };
         for id in workers.ids() {
             let disk = &mut replicator.placement.disks[id.index()];
             disk.waiting_since = (!disk.to_fetch.is_empty()).then(|| disk.waiting_since.unwrap_or(now));
@@ -249,11 +269,8 @@ impl<'a> Replicator<'a> {
         self.placement.disks[id.index()].len() >= keys_per_core_max * self.workers[id].cores as usize
     }
 
-    /// Whether a worker is here to stay, or was heard from so lately that it is expected back.
     fn is_expected(&self, id: WorkerId) -> bool {
-        let worker = &self.workers[id];
-        let is_recent = self.now < worker.contact.heard_at + self.config.tuning.absence_max;
-        !worker.has_no_use_for(self.placement.srs) && (worker.is_staying() || (worker.boot.is_some() && is_recent))
+        self.is_staying(id) || self.expected_back.contains(&id)
     }
 }
 
