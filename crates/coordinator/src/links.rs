@@ -31,6 +31,22 @@ const ORDERS_MAX: usize = 1 << 16;
 /// slice's input before any is sent its last.
 const TURN_BYTES: usize = 4 << 10;
 
+/// The thread that all links share.
+pub(crate) struct LinksThread(Handle);
+
+impl LinksThread {
+    /// Returns once each link has had a turn to write the orders that are queued now, and to read what has arrived.
+    pub async fn catch_up(&self) {
+        // A task that yields runs again only after the sockets have been polled, behind every task that is ready then.
+        // A link that was writing in the first turn reads in the second.
+        let two_turns = async {
+            tokio::task::yield_now().await;
+            tokio::task::yield_now().await;
+        };
+        let _ = self.0.spawn(two_turns).await;
+    }
+}
+
 /// Serves the port until the guard is dropped.
 pub(crate) fn start(node: Arc<Node>, witnesses: Arc<Witnesses>, acceptor: Acceptor) -> anyhow::Result<DropGuard> {
     let address = node.options.listen;
@@ -155,7 +171,10 @@ async fn serve_worker(node: &Node, witnesses: &Witnesses, hello: &Hello, link: L
                     drop(following.take());
                     received.take();
                     let leader = node.leader().filter(|leader| leader.term.epoch() == epoch);
-                    following = leader.map(|leader| Following { link: leader.join(hello, follower.clone()), leader });
+                    following = leader.map(|leader| {
+                        let link = leader.join(hello, follower.clone(), LinksThread(Handle::current()));
+                        Following { link, leader }
+                    });
                 }
             }
         }
@@ -186,5 +205,41 @@ struct Following {
 impl Drop for Following {
     fn drop(&mut self) {
         self.leader.leave(self.link);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::io::Write;
+    use std::os::unix::net::UnixStream;
+    use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
+
+    use tokio::io::AsyncReadExt;
+
+    use super::*;
+
+    /// There are more links than the runtime serves between two looks at its sockets.
+    #[test]
+    fn catching_up_reads_every_report_that_has_arrived() {
+        const LINKS: usize = 200;
+        let runtime = Builder::new_current_thread().enable_all().build().unwrap();
+        let (links_thread, read) = (LinksThread(runtime.handle().clone()), Arc::new(AtomicUsize::new(0)));
+        let mut workers = Vec::new();
+        for _ in 0..LINKS {
+            let ((worker, link), read) = (UnixStream::pair().unwrap(), read.clone());
+            link.set_nonblocking(true).unwrap();
+            workers.push(worker);
+            runtime.spawn(async move {
+                let mut link = tokio::net::UnixStream::from_std(link).unwrap();
+                while link.read_u8().await.is_ok() {
+                    read.fetch_add(1, SeqCst);
+                }
+            });
+        }
+        for round in 1..=3 {
+            workers.iter_mut().for_each(|worker| worker.write_all(&[0; 3]).unwrap());
+            runtime.block_on(links_thread.catch_up());
+            assert_eq!(read.load(SeqCst), round * 3 * LINKS);
+        }
     }
 }

@@ -17,7 +17,8 @@ pub struct LinkId(pub u64);
 #[derive(Clone, Debug)]
 #[allow(missing_docs, reason = "each variant explains its fields")]
 pub enum Event {
-    /// A worker is connected. It replaces any earlier link of that name, and is used once its inventory has come.
+    /// A worker is connected. Once its inventory has come it is used, in place of any earlier link of that name,
+    /// unless it is a second process that has lost the name before.
     Joined { link: LinkId, hello: Hello },
     /// A connection has ended.
     Left(LinkId),
@@ -48,7 +49,8 @@ pub enum Event {
     /// In the check of a slice, the circuit's code has crashed or passed a limit, as it does not on a control. The check
     /// goes on. The batch fails for this `reason` if a worker confirms the crash, and none builds the slice.
     CheckCrashed { job: JobId, slice: SliceId, reason: String },
-    /// The time that [`next_tick`](crate::Scheduler::next_tick) named has come.
+    /// The time that [`next_tick`](crate::Scheduler::next_tick) named has come. The reports that had arrived by then must
+    /// be given first, or their workers look late.
     Tick,
 }
 

@@ -40,8 +40,9 @@ pub struct Tuning {
 
     /// How many workers hold each key. More copies give a late slice more places to go, and take more disk.
     pub key_copies: usize,
-    /// A worker that has been away for less than this is expected back, so its keys are not all copied elsewhere. A
-    /// worker that has fetched none of its keys for this long is assumed to be unable to.
+    /// A worker that has been away for less than this is expected back, unless others have taken its place, so its
+    /// keys are not all copied elsewhere. A worker that has fetched none of its keys for this long is assumed to be
+    /// unable to.
     pub absence_max: Duration,
     /// A slice changes its home only if that looks this many times better, so that noise moves nothing.
     pub home_gain_min: f32,
@@ -60,9 +61,9 @@ pub struct Tuning {
     /// The first quarantine of a worker that was proven wrong. Each later one is twice as long.
     pub quarantine: Duration,
 
-    /// A new leader starts proving when no new worker has come for this long, unless all have come sooner.
+    /// A new leader starts proving when the fleet has not grown for this long, unless all have come sooner.
     pub quiet_before_proving: Duration,
-    /// A new leader tells workers to fetch keys when no new worker has come for this long. Sooner, the first few
+    /// A new leader tells workers to fetch keys when the fleet has not grown for this long. Sooner, the first few
     /// workers to connect would be told to fetch every key.
     pub quiet_before_keys: Duration,
     /// How many batches are proven at once. A worker that has done its part in the first goes on to the next.

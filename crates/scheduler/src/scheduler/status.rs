@@ -208,7 +208,7 @@ impl Scheduler {
             ));
         }
         let are_some_missing = self.workers.alive() < expected;
-        let mut found = Vec::new();
+        let mut found = Vec::from_iter(self.twin_problems());
         for (id, worker) in self.workers.ids().zip(self.workers.iter()) {
             let of_health = match worker.health {
                 Health::Gone if are_some_missing => Some("not connected; restart or replace"),

@@ -2,6 +2,7 @@
 
 #![allow(dead_code, reason = "each test binary uses only some of this")]
 
+pub mod churn;
 pub mod fleet;
 
 use std::sync::Arc;

@@ -1,0 +1,78 @@
+//! A new leader's start: it gives the workers time to connect and report their keys before it assigns anything to them.
+//!
+//! The leader waits only while the fleet *grows*, so a worker that comes again and again, under any name, delays nothing.
+
+use std::time::Duration;
+
+use super::Scheduler;
+
+/// However long the fleet goes on growing, a stage waits at most this many of its quiet times after a worker is ready.
+const QUIET_TIMES_MAX: u32 = 10;
+
+/// How far a new leader's start has come.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Startup {
+    /// The leader only collects inventories.
+    Listening,
+    /// The leader starts batches, with the keys that workers already have.
+    Proving,
+    /// The leader also tells workers to fetch more keys.
+    Complete,
+}
+
+/// How the fleet has grown since it last had no live worker.
+#[derive(Debug, Default)]
+pub(super) struct Growth {
+    /// The most workers that have been alive at once.
+    alive_max: u32,
+    /// The same, of those that had opened a set of keys.
+    ready_max: u32,
+    /// When either number last rose.
+    grew_at: Duration,
+    first_ready_at: Option<Duration>,
+}
+
+impl Growth {
+    fn observe(&mut self, alive: u32, ready: u32, now: Duration) {
+        if alive == 0 {
+            *self = Growth { grew_at: now, ..Growth::default() };
+        }
+        if alive > self.alive_max || ready > self.ready_max {
+            self.grew_at = now;
+        }
+        self.alive_max = self.alive_max.max(alive);
+        self.ready_max = self.ready_max.max(ready);
+        if ready > 0 {
+            self.first_ready_at.get_or_insert(now);
+        }
+    }
+
+    /// Whether the fleet has not grown for the time `quiet`, or has been waited for long enough.
+    fn has_settled(&self, quiet: Duration, now: Duration) -> bool {
+        now >= self.grew_at + quiet || self.first_ready_at.is_some_and(|at| now >= at + quiet * QUIET_TIMES_MAX)
+    }
+}
+
+impl Scheduler {
+    /// Moves on to the next stage of the startup if it is time to, and returns whether it did.
+    pub(super) fn advance_startup(&mut self) -> bool {
+        if self.startup == Startup::Complete {
+            return false;
+        }
+        let ready = self.workers.live().filter(|worker| !worker.is_starting()).count() as u32;
+        self.growth.observe(self.workers.alive(), ready, self.now);
+        let tuning = &self.config.tuning;
+        let has_settled = |quiet| self.growth.has_settled(quiet, self.now);
+        if ready >= self.config.workers_expected || (ready > 0 && has_settled(tuning.quiet_before_keys)) {
+            self.startup = Startup::Complete;
+        } else if self.startup == Startup::Listening
+            && has_settled(tuning.quiet_before_proving)
+            && self.queues.iter().any(|queue| self.slices_with_copies(queue.current_set(), 0) == 0)
+        {
+            self.startup = Startup::Proving;
+        } else {
+            return false;
+        }
+        true
+    }
+}

@@ -1,0 +1,46 @@
+//! Slow ticks leave the leader time to read reports, and are held against no worker.
+
+mod common;
+
+use std::time::Duration;
+
+use tutti_scheduler::{Action, Event, Note};
+
+use crate::common::churn::Churn;
+
+const MILLISECOND: Duration = Duration::from_millis(1);
+
+#[test]
+fn no_event_brings_a_tick_into_the_rest_that_follows_a_slow_one() {
+    for (length, rest) in [(100, 400), (60_000, 1000)] {
+        let mut scheduler = common::scheduler(1, 1);
+        scheduler.handle(Duration::ZERO, Event::Tick, &mut Vec::new());
+        let ended_at = length * MILLISECOND;
+        scheduler.on_tick_ended(ended_at);
+        scheduler.handle(ended_at, common::queue(1, 0, Default::default()), &mut Vec::new());
+        assert_eq!(scheduler.next_tick(), ended_at + rest * MILLISECOND);
+    }
+}
+
+/// A probe leaves only when its tick has ended.
+#[test]
+fn a_slow_tick_does_not_count_towards_the_wait_for_its_probe() {
+    let mut churn = Churn::new(1, 1);
+    churn.start("w");
+    churn.run(1000 * MILLISECOND);
+    let mut scheduler = churn.scheduler;
+    let mut actions = Vec::new();
+    let mut now = churn.now;
+    while actions.is_empty() {
+        now = scheduler.next_tick();
+        scheduler.handle(now, Event::Tick, &mut actions);
+    }
+    assert!(matches!(actions[..], [Action::Send(_, tutti_protocol::Order::Probe(_))]));
+    let sent_at = now + 5000 * MILLISECOND;
+    scheduler.on_tick_ended(sent_at);
+    while !actions.iter().any(|action| matches!(action, Action::Note(Note::Silent { .. }))) {
+        now = scheduler.next_tick();
+        scheduler.handle(now, Event::Tick, &mut actions);
+    }
+    assert!((1500..=1700).contains(&(now - sent_at).as_millis()), "silent after {:?}", now - sent_at);
+}
