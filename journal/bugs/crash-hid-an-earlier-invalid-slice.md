@@ -16,8 +16,9 @@ crash does. Meanwhile no worker is given any more of the batch. A crash needs th
 2^21 rows of payments takes about half a second, so we reckon with four minutes if the last of 512 slices crashes and no other has a reply. An input that
 is made to be slow can stretch each check to `--check-time`. If the leader's machine can no longer run checks, the batch waits, as an invalid one does.
 
-**What is left.** If an earlier slice crashes in its check too, the search ends, and the reason names the crash that workers confirmed. That need not be the
-first flaw. Going on would cost twice `--check-time` for each slice of a batch that hangs them all, and a crash on the leader alone does not show a flaw.
-`of_two_slices_that_crash_the_reason_names_the_first` shows it, and is expected to fail.
+**A second crash.** At first the search ended at an earlier slice that crashed in its check too, and the reason named the later crash. We feared
+that going on would cost twice `--check-time` for each slice of a batch that hangs them all. It does not: workers now try that one slice, and if they crash on it too, it is
+the first flaw and the search is over. If one builds it, the search goes on. To name the slice on the leader's word alone would be quicker, but the leader's machine may be at fault.
+The test is `of_two_slices_that_crash_the_reason_names_the_first`, with the two after it.
 
 **Found by** a tester of the core.

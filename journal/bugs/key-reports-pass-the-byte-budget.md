@@ -2,7 +2,7 @@
 
 **This is not fixed.**
 
-**How it showed.** In `replay 9425374 --streams` and `replay 9335120 --rollups`, a worker that served one slice wrote 4,723 and 4,571 bytes during one proof, of 4,096.
+**How it showed.** In `replay 9335120 --rollups`, a worker that served one slice wrote 4,571 bytes during one proof, of 4,096.
 
 **Cause.** Other workers had hung or left, and it fetched over 110 keys meanwhile. It reports each key in a message of its own, of about 37 bytes.
 

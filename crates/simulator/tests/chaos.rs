@@ -163,12 +163,12 @@ fn one_wrong_worker_causes_at_most_eight_replays() {
     }
 }
 
-/// A worker fetches 124 keys while one batch is stalled, and reports each by itself.
+/// A worker fetches over 110 keys while one batch is stalled, and reports each by itself.
 #[test]
 #[should_panic(expected = "known issue: reports of keys pass the byte budget")]
 fn fetching_many_keys_takes_no_worker_past_its_byte_budget() {
-    if let Err(violation) = run(&Scenario::streams(9_425_374)) {
-        assert!(violation.what.contains("worker 3 wrote"), "{violation}");
+    if let Err(violation) = run(&Scenario::rollups(9_335_120)) {
+        assert!(violation.what.contains("worker 1 wrote"), "{violation}");
         panic!("known issue: reports of keys pass the byte budget");
     }
 }
