@@ -13,5 +13,3 @@ by their endings, and the objects of a key store. `circom pack`, and `generate` 
 **Test.** `no_output_replaces_a_circuit_and_no_batch_replaces_json`, end to end.
 
 **Cost.** To reuse such a name, delete the file first.
-
-**Found by** a tester of the clients.

@@ -22,5 +22,3 @@ it ends, and not only once its outcome is published.
 ## Cost
 
 False refusals of several slices are checked one after another. Other workers try those slices meanwhile, as before.
-
-**Found by** an outside review of `12fda12`.

@@ -48,5 +48,3 @@ three coordinators of either kind in turn. The host's load was 270 to 390 on 32 
 - A split has one thread, and 10 s for each piece unless `--check-time` is given. One that loops takes twice that to be refused.
 - Two `SIGABRT`s from outside that each hit a split of the same upload, and spare the control, give 400. A parent cannot see who sent a signal.
 - An idle executor that alone is stopped from outside holds a large upload up for 40 s, before another is tried.
-
-**Found by** an outside review of `12fda12`.

@@ -15,5 +15,3 @@ folder of that queue's name is refused.
 
 **Cost.** A folder cannot tell another queue's keys from new ones, so a fleet with several queues needs `--keys` too. `--keys` with `--queue` makes
 one more request of the store. A `keys` in the settings that names the top of a store [was fixed later](settings-meant-the-first-keys.md).
-
-**Found by** the developers, while they fixed other bugs and tried to break the fixes.

@@ -15,5 +15,3 @@ cannot be opened does not make it do so, since that would harm the other queues.
 
 **Cost.** A coordinator keeps one more body in memory for each set of keys. Until it has saved or loaded a batch with those keys, the control is
 [the circuit's example](new-circuit-crashed-on-old-batches.md).
-
-**Found by** the developers, while they fixed other bugs and tried to break the fixes.

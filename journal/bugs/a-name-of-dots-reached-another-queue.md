@@ -13,5 +13,3 @@ Commands check a queue's name before they look for its keys, and `add-worker` re
 `a_queues_name_reaches_its_route_whole` pins the escaping.
 
 **Cost.** None. To revoke a certificate that already has such a name, call the route with `curl --path-as-is`.
-
-**Found by** a tester of the clients.

@@ -20,5 +20,3 @@ A worker says in which epoch it is led. A standby counts only those that follow 
 ## Cost
 
 The protocol changes: `Up::Orphaned` is now `Up::LedIn`, and is sent to each coordinator at each change of leader.
-
-**Found by** an outside review of `12fda12`.

@@ -21,5 +21,3 @@ aside if a task that owes its scheduler an answer panics. A panic in the thread 
 ## Cost
 
 None.
-
-**Found by** an outside review of `12fda12`.

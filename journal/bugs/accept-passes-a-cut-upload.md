@@ -14,5 +14,3 @@ contribution than its last record. A web server's folders cannot be listed, so [
 **Test.** `an_upload_that_lacks_its_last_record_gets_an_error` and `an_upload_that_was_cut_short_in_the_folder_of_an_earlier_one_gets_an_error`, in `end_to_end/ceremony.rs`.
 
 **Cost.** A repeat needs the upload's table, and not only its records.
-
-**Found by** a tester of the clients, and one of the operator's tools.

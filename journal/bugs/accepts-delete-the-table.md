@@ -28,5 +28,3 @@ and `an_accept_deletes_nothing_but_tables`.
 
 Saving a table reads it once more. On S3 each file is also copied once inside the bucket. An accept that overlaps one that
 fails may have to be run again.
-
-**Found by** an outside review of `12fda12`.

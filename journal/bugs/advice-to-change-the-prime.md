@@ -22,5 +22,3 @@ constants in a circuit for BLS12-381. It cannot see other assumptions about the 
 ## Cost
 
 None.
-
-**Found by** an outside review of `12fda12`.

@@ -37,5 +37,3 @@ its key restarts some sound workers, and with few workers takes some seconds lon
 
 **One part stays open.** A replay with new challenges needs the later rounds' replies again, from sound workers too, which [takes
 them past P4's budget](replays-pass-the-byte-budget.md). `wrong_replies_take_no_worker_past_its_byte_budget`, in the simulator, is expected to fail.
-
-**Found by** an outside review of `12fda12`.

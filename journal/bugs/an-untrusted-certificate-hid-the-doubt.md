@@ -11,5 +11,3 @@ under which key.
 **Test.** `an_upload_stays_in_doubt_when_its_retry_meets_an_untrusted_certificate`, end to end.
 
 **Cost.** The client's `Error` has one more variant.
-
-**Found by** a tester of the clients.

@@ -17,4 +17,4 @@ checked while etcd has an alarm, or has one in its log, since it then refuses so
 
 **Cost.** etcd 3.4 must be 3.4.21 or later. A disk whose log is shorter than its database, as a copy of a running member's files may be, now counts as damaged, not as old.
 
-**Found by** the developers, by reading.
+**Found by** reading the code.

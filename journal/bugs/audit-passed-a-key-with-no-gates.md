@@ -22,5 +22,3 @@ refused as well. See [the ceremony's page](../ceremony.md#what-we-got-wrong).
 ## Cost
 
 None.
-
-**Found by** an outside review of `12fda12`.

@@ -21,5 +21,3 @@ A path that names a file means that file. The audit takes nothing else, and prin
 ## Cost
 
 The audit needs the file's whole name.
-
-**Found by** an outside review of `12fda12`.

@@ -9,5 +9,3 @@
 **Test.** The audits in `a_ceremony_on_bn254_gives_keys_that_pass_their_audit_and_prove_payments`, in `end_to_end/ceremony.rs`.
 
 **Cost.** None.
-
-**Found by** a tester of the operator's tools.

@@ -11,4 +11,4 @@ link `/dev/stdout`. With `--out -`, it went to a file named `-`.
 
 **Cost.** None.
 
-**Found by** the developers, by reading, and a tester of the operator's tools.
+**Found by** reading the code, and by trying the operator's tools.

@@ -10,5 +10,3 @@ a restore from it showed the later batches as lost.
 **Test.** `a_backup_goes_where_a_link_leads`, in `crates/ledger/tests/backups.rs`.
 
 **Cost.** The folder that the link leads to must be writable.
-
-**Found by** a tester of the operator's tools.

@@ -20,5 +20,3 @@ In `crates/ledger/tests/backups.rs`: `a_backup_replaces_an_earlier_one_but_not_a
 ## Cost
 A backup reads its own file three times and the earlier one twice. Until somebody moves a refused file aside, backups to that name fail.
 The file's items have changed, within format 3.
-
-**Found by** an outside review of `12fda12`.

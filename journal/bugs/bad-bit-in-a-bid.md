@@ -19,4 +19,4 @@ So elections wait for a member that is down.
 
 **Cost.** None while the seat is sound. No format changes.
 
-**Found by** a tester of the fix for a bad bit in a key, on a lead from its author.
+**Found by** testing the fix for a bad bit in a key.

@@ -24,5 +24,3 @@ the backup that leads out of a halt failed on those bodies. Now the backup of a 
 ## Cost
 
 The embedded ledger's format: it is now a file and a folder. A backup has one more kind of item. A bad bit in the file itself still takes a restore.
-
-**Found by** an outside review of `12fda12`.

@@ -31,4 +31,4 @@ The tests in `crates/ledger/src/etcd/requests/tests.rs` flip every bit of five r
 **Cost.** Each request grows by about three times the length of its keys, and so does etcd's log. Values are not sent again, and no stored format changes. A guard from
 before this takes a heartbeat for a write, so it may wait for a failing member that it could have passed over.
 
-**Found by** the developers, by reading.
+**Found by** reading the code.

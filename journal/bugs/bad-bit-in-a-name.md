@@ -34,5 +34,3 @@ as `harness/bits.py` does.
 
 The embedded file's format: four more bytes for each entry. An embedded read looks at up to two more entries, and fails if one
 of those has a damaged key. A backup reads its file back.
-
-**Found by** an outside review of `12fda12`.

@@ -21,4 +21,4 @@ until a restore, which loses what came after the backup. [docs/ledger.md](../../
 
 **Cost.** Each step of packing makes one more read, or two if it splits a pack, while other changes wait.
 
-**Found by** the developers, by reading.
+**Found by** reading the code.

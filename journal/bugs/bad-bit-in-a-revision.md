@@ -29,4 +29,4 @@ pass the check. The disk from that trial passes the old guard, and the new one n
 
 None.
 
-**Found by** the developers, in a trial of `harness/bits.py`.
+**Found by** a trial of `harness/bits.py`.

@@ -12,5 +12,3 @@ cannot save a name gives the seat up and waits, as it does when its term cannot 
 **Test.** `a_bad_bit_in_a_revoked_name_revokes_no_other`, in `coordinator/src/credentials.rs`. The giving up has no test of its own.
 
 **Cost.** Each reading of the list hashes its names twice.
-
-**Found by** a tester of the core.

@@ -18,5 +18,3 @@ An index that fits the log and is still wrong [was dealt with later](applied-ind
 **Test.** `bits::a_bad_bit_in_etcds_own_records_is_found_before_it_starts`, in the guard's fault tests.
 
 **Cost.** The log is read once more at each start.
-
-**Found by** the developers, while they fixed other bugs and tried to break the fixes.

@@ -19,4 +19,4 @@ A bit that flips in a key has [a cure of its own](bad-bit-in-a-key-on-its-way.md
 On one busy host, with three coordinators, saving 30.7 MB took about 0.3 s longer (1.2 s became 1.6 s at the median of three noisy runs), and a small batch
 20 to 30 ms longer. Over a link of 10 Mbit/s to the members, 6.5 MB took 10.8 s and not 7.1. At 8 Mbit/s two uploads of three got 503, where both had been saved before.
 
-**Found by** a tester of the fix for a bad bit in a pack, on a lead from its author.
+**Found by** testing the fix for a bad bit in a pack.

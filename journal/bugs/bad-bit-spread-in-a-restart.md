@@ -27,5 +27,3 @@ case; `crates/ledger/tests/divergence.rs`; and `crates/tutti/tests/end_to_end/fl
 
 The ledger's format, and room for two copies. With a full backlog, a member's restart takes
 [about twice as long](../damaged-copies.md#the-price).
-
-**Found by** an outside review of `12fda12`.

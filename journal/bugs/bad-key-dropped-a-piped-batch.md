@@ -9,5 +9,3 @@
 **Test.** `a_piped_batch_with_a_bad_idempotency_key_is_kept_in_a_file`, in `end_to_end/files.rs`.
 
 **Cost.** That error comes only when the pipe has ended.
-
-**Found by** a tester of the clients.

@@ -37,5 +37,3 @@ A circuit's file or a coordinator's key of over 64 MiB is downloaded twice. A ma
 of a circom circuit. A folder whose name ends in a comma can no longer hold a store.
 A coordinator that is given a new ledger and new keys at the old places, but keeps its disk, keeps to its old keys
 while a mirror is down.
-
-**Found by** an outside review of `12fda12`.

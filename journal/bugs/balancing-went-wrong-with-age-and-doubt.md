@@ -24,5 +24,3 @@ other slices count only beyond the fleet's median, so a few liars are still avoi
 ## Cost
 
 None.
-
-**Found by** an outside review of `12fda12`.

@@ -14,4 +14,4 @@ of all. With pages of 4 KiB, the last two places can hold a batch. [Each scrub](
 
 **Cost.** None.
 
-**Found by** a tester of the fix for a running member's damaged file.
+**Found by** testing the fix for a running member's damaged file.

@@ -23,5 +23,3 @@ The status was [fixed later](status-counted-a-frozen-worker.md).
 ## Cost
 
 Such a seal waits for one round trip, or up to 4 s if needed workers are silent. A quiet worker sends one more answer for each batch that is admitted.
-
-**Found by** the developers, after an outside review of the design had suspected it.

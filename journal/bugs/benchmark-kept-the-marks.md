@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Found by** the developers, by reading.
+**Found by** reading the code.

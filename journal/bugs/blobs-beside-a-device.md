@@ -10,5 +10,3 @@ and tried to write `/dev/null.blobs` for `--out /dev/null`.
 **Test.** `a_batch_that_goes_to_a_device_has_its_blobs_beside_the_state`, in `end_to_end/files.rs`.
 
 **Cost.** None.
-
-**Found by** a tester of the clients.

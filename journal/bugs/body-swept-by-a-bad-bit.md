@@ -25,5 +25,3 @@ A sweep also sees that every batch of the checksummed backlog is on the list.
 ## Cost
 
 One small hash for each waiting batch, at each save and each sweep.
-
-**Found by** the developers, while they fixed other bugs and tried to break the fixes.

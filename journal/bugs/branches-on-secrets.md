@@ -24,5 +24,3 @@ checks nothing on a processor without them, and neither test has run on Arm.
 ## Cost
 
 No time that [could be measured](../ceremony.md#the-compiler-undid-it). The tests need valgrind.
-
-**Found by** an outside review of `12fda12`.

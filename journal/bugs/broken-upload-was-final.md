@@ -10,4 +10,4 @@
 
 **Cost.** Behind a proxy that cuts every upload, the client tries until its patience ends.
 
-**Found by** a tester of the fix for [uploads on a slow link](upload-starved-itself.md).
+**Found by** testing the fix for [uploads on a slow link](upload-starved-itself.md).

@@ -20,5 +20,3 @@ Each field is placed where the witness calculator puts it, which is the order of
 ## Cost
 
 One instance of the calculator for each field, once for each batch, and only if objects are given.
-
-**Found by** an outside review of `12fda12`.

@@ -29,4 +29,4 @@ behind it fails, and [shows as lost](rival-after-a-restore.md). Only to prove no
 **Cost.** The byte of a batch's record that said whether it is cancelled has two more values. Earlier records and backups read as before, but a build from before
 this fix cannot read a record that is in doubt. No release has had this format. After a planned restore, which has lost nothing, such a cancel gets 410 too.
 
-**Found by** a tester, by reading.
+**Found by** reading the code.

@@ -21,5 +21,3 @@ The run that gives the verdict reads every file that it has not checked itself, 
 
 After a kill, or after parts on other machines, the last run reads and hashes the files that the others have checked. A check
 in one run costs what it did.
-
-**Found by** an outside review of `12fda12`.

@@ -9,5 +9,3 @@
 **Test.** `a_check_follows_a_contribution_that_is_accepted_meanwhile`, in `crates/ceremony/tests/ceremony/stores.rs`.
 
 **Cost.** Such a check starts again.
-
-**Found by** a tester of the clients.

@@ -22,5 +22,3 @@ damaged copy is fetched again. The copies go when their keys leave service.
 About 20 bytes of each coordinator's disk for each row of a circom circuit, downloaded once. The disk may hold a ledger, so
 the copies stop where they would leave less than three times their size free. A slice that has no copy yet still needs the
 store.
-
-**Found by** an outside review of `12fda12`.

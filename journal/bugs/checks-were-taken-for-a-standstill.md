@@ -9,6 +9,4 @@ after 60 s, in three runs of three. The batch then failed, rightly.
 
 **Test.** `a_leader_whose_checks_keep_passing_is_not_at_a_standstill`, in `coordinator/src/leader/progress.rs`.
 
-**Cost.** In a real standstill the leader steps aside later, by as long as its checks keep passing. A tester saw 90 s, against 61 s before.
-
-**Found by** a tester of that fix.
+**Cost.** In a real standstill the leader steps aside later, by as long as its checks keep passing. One run took 90 s, against 61 s before.

@@ -12,4 +12,4 @@ One of a stated length waited for neither.
 **Cost.** A chunked repeat takes one of its queue's four places for open uploads while it is read, if one is free. Where `--batch-max` is below the circuit's bound, a chunked
 body still waits unread, since a repeat may pass that flag.
 
-**Found by** a tester of the fix for [the order of ids](ids-out-of-order.md).
+**Found by** testing the fix for [the order of ids](ids-out-of-order.md).

@@ -18,5 +18,3 @@ In `crates/client/tests/retries.rs`: `a_rejection_keeps_the_doubt_of_an_earlier_
 
 ## Cost
 A URL that redirects to a coordinator no longer works. The doubt is also reported after a 503 that in fact saved nothing.
-
-**Found by** an outside review of `12fda12`.

@@ -17,5 +17,3 @@ after each page checks that the outcome it goes on from is still there and the s
 
 ## Cost
 One more request for each page. `tutti outcomes --after ID` fails if that id was never given out.
-
-**Found by** an outside review of `12fda12`.

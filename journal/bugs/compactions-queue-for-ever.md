@@ -15,5 +15,3 @@ again, since a full ledger takes no write that would bring another. No test lose
 **Test.** `upkeep::a_compaction_is_asked_for_only_when_the_last_is_done` and `upkeep::compactions_go_on_without_a_member_that_is_paused_or_down`, in the guard's fault tests.
 
 **Cost.** One more small entry in etcd's log for each member, each second. A body is freed up to two compactions after its deletion.
-
-**Found by** an outside review of `12fda12`.

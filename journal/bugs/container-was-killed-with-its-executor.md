@@ -18,4 +18,4 @@ a real kernel with cgroup v2.**
 still killed whole if its node runs out. The kubelet's `singleProcessOOMKill` covers both. `RLIMIT_DATA` has no race for one executor, but counts pages that are never touched,
 and cannot share what is left between several.
 
-**Found by** the developers, by reading.
+**Found by** reading the code.

@@ -11,5 +11,3 @@ The fingerprint is not read from the upload, since whoever can write there could
 **Test.** `a_contributor_whose_run_ends_after_her_upload_still_gets_her_fingerprint`, in `end_to_end/ceremony.rs`.
 
 **Cost.** A caller of `Ceremony::contribute` must now call `discard_work` once it has succeeded.
-
-**Found by** a tester of the operator's tools.

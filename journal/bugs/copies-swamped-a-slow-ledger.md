@@ -32,4 +32,4 @@ tests, and `copies_reach_every_member_soon_and_then_back_off`, in `store/pacing.
 **Cost.** If a member is paused while the ledger is already slow, a call goes round it after up to 2 s, not 100 ms. Where the status is as slow as a write, as
 in the table, a call hears of an election that much later. While any call is late, each member is asked for its status up to 20 times a second.
 
-**Found by** the developers, in a stall of their own clusters, and by reading.
+**Found by** a stall of test clusters, and by reading the code.

@@ -19,5 +19,3 @@ is made to be slow can stretch each check to `--check-time`. If the leader's mac
 **What is left.** If an earlier slice crashes in its check too, the search ends, and the reason names the crash that workers confirmed. That need not be the
 first flaw. Going on would cost twice `--check-time` for each slice of a batch that hangs them all, and a crash on the leader alone does not show a flaw.
 `of_two_slices_that_crash_the_reason_names_the_first` shows it, and is expected to fail.
-
-**Found by** a tester of the core.

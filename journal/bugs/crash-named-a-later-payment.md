@@ -15,6 +15,4 @@ Ending the hold at once failed in the simulator: a batch that hangs every witnes
 `a_batch_that_crashes_on_every_worker_soon_fails_for_its_first_invalid_slice` checks that no hold makes the batch wait.
 
 **Cost.** Such a batch fails up to a check and a round later. If no worker can build its earlier slices, it waits, as a valid batch would.
-While workers kept crashing on those slices, a tester saw that take 31 s, and once 91 s, against under 1 s and 31 s before.
-
-**Found by** a tester of the cluster.
+While workers kept crashing on those slices, that took 31 s, and once 91 s, against under 1 s and 31 s before.

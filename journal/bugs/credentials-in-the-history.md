@@ -11,5 +11,3 @@ Nothing else trusts the old ones. They are still in the history.
 **Test.** None, since no code was at fault.
 
 **Cost.** None.
-
-**Found by** an outside review of `12fda12`.

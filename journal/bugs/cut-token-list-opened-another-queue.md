@@ -9,5 +9,3 @@
 **Test.** `a_list_that_is_cut_short_anywhere_grants_nothing_else`, in `net/tests/tokens.rs`.
 
 **Cost.** A tool that strips the file's last newline makes the list unreadable, if its last token is for one queue. The error says so.
-
-**Found by** a tester of the operator's tools.

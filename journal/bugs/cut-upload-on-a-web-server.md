@@ -15,5 +15,3 @@ A file that marks an unfinished upload would tell the cases apart, but changes w
 **Test.** `an_upload_that_was_cut_short_gets_an_error_from_a_web_server_too`, in `end_to_end/ceremony.rs`.
 
 **Cost.** An accept from a web server that is repeated after it has added its record exits with 1, though it says that nothing is left to do.
-
-**Found by** a tester of the operator's tools.

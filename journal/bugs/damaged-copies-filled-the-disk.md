@@ -15,4 +15,4 @@ in the guard's fault tests.
 
 **Cost.** While all the members have the same damage, a restart reads the previous copies up to three times.
 
-**Found by** the developers, by reading.
+**Found by** reading the code.

@@ -9,5 +9,3 @@
 **Test.** `a_worker_whose_saved_mark_is_damaged_gets_a_new_one`, end to end.
 
 **Cost.** None.
-
-**Found by** the developers, while they fixed other bugs and tried to break the fixes.

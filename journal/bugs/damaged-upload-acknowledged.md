@@ -22,5 +22,3 @@ its end, so the copy is also checked before any final refusal.
 ## Cost
 
 One more hash of the body on each coordinator that it passes, as it comes, and another if it is refused.
-
-**Found by** the developers, while they fixed other bugs and tried to break the fixes.

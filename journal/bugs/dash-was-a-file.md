@@ -9,5 +9,3 @@
 **Test.** `a_dash_names_the_standard_output_and_never_a_file`, in `end_to_end/files.rs`.
 
 **Cost.** A file of that name must be given as `./-`.
-
-**Found by** a tester of the clients.

@@ -22,5 +22,3 @@ still valid. The record's own date does not count. A page that is given a new to
 ## Cost
 
 `url` is empty for a coordinator that is down, so the page does not move to one that came back after its last status.
-
-**Found by** an outside review of `12fda12`.

@@ -11,5 +11,3 @@ command refuses, and names `--keys`. `up` greets with the keys that are in servi
 **Test.** `a_clusters_folder_means_the_keys_that_are_in_service`.
 
 **Cost.** In such a folder, `generate`, `pack`, `export-verifier` and `audit` need `--keys` while the cluster is down. A folder with one set asks nobody.
-
-**Found by** an outside review of `12fda12`.

@@ -15,5 +15,3 @@ Ledgers have no order, so of several, one must be on a quorum of disks. Two reco
 **Test.** The three tests of `histories`, in the guard's fault tests. `plan::tests::a_disk_of_another_history_or_member_is_a_bad_one_however_long_its_log`, and the walks of `plan::model`.
 
 **Cost.** A new file in a recovered member's folder, and new fields in the guards' messages. Another ledger's disk, beside a member that is in the middle of joining, waits for an operator.
-
-**Found by** an outside review of `12fda12`.

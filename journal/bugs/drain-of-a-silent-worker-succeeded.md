@@ -13,4 +13,4 @@ A drain's ticket names the worker's link. Keeping drains in the ledger would hav
 
 **Cost.** The command fails for a worker that is stuck, though that gets no new work from this leader. If it answers late and leaves, the client's next try gets 404.
 
-**Found by** a tester of the fix for a drain that was forgotten.
+**Found by** testing the fix for a drain that was forgotten.

@@ -10,5 +10,3 @@ The command [waits for that confirmation](drain-of-a-silent-worker-succeeded.md)
 **Test.** `an_operators_drain_outlasts_a_change_of_leader`, in `scheduler/tests/draining.rs`.
 
 **Cost.** Protocol 5, which no release has had, has one more order.
-
-**Found by** a tester of the operator's tools.

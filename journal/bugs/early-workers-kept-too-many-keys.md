@@ -24,5 +24,3 @@ their keys and few workers knew the second, its last usable copies were dropped.
 ## Cost
 
 A fleet that shrinks again fetches the dropped keys again. While workers are missing, the others still take up to four times their share.
-
-**Found by** an outside review of `12fda12`.

@@ -11,5 +11,3 @@ long enough that a standby can take over.
 **Test.** `a_winner_keeps_its_seat_while_it_reads_a_long_backlog` and `a_winner_that_cannot_read_the_backlog_gives_way`, in `ledger/tests/elections.rs`.
 
 **Cost.** A winner that can write and not read holds the seat for about 6 s, where it did for 1.2 s. One that has failed to begin bids again 1.7 s later.
-
-**Found by** a tester of the cluster.

@@ -11,5 +11,3 @@ The simulator's referee had the same rule.
 **Test.** `an_empty_child_of_a_failed_first_batch_does_not_free_the_chain`, in `scheduler/tests/chain.rs`.
 
 **Cost.** If a batch that would have ended at your true first state has failed, empty batches from there now fail each time, where only the first did. Send one with a rewind.
-
-**Found by** a tester of the clients.

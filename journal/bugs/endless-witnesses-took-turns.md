@@ -11,4 +11,4 @@ and began on another. Each such try took the long limit and confirmed nothing, a
 
 **Cost.** A valid batch with a slice that is too slow for the check gets no work on its other unbuilt slices until a worker has built that one.
 
-**Found by** the developers, with the simulator.
+**Found by** the simulator.

@@ -11,5 +11,3 @@ replaced. The second queue's batches got 503, and the status named the missing f
 Changing the folder whenever a worker is unable would have the whole fleet open the set again for one worker's trouble.
 
 **Test.** `a_missing_folder_does_not_stop_a_queue_that_has_the_same_keys_in_its_own`, in `end_to_end/key_folders.rs`, is expected to fail.
-
-**Found by** a tester of the operator's tools.

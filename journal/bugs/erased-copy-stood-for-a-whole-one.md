@@ -13,4 +13,4 @@ those, also where the erasure took its revisions, so restarts in the middle of a
 
 **Cost.** One more copy may be set aside.
 
-**Found by** the developers, by reading.
+**Found by** reading the code.

@@ -9,5 +9,3 @@
 **Test.** `etcd_is_found_in_a_relative_entry_of_the_path`, in the guard's fault tests.
 
 **Cost.** None.
-
-**Found by** a tester of the cluster.

@@ -12,4 +12,4 @@ must keep, so a late one obeys a setting that has been raised since.
 
 **Cost.** The next periodic sweep of unused chunks waits for that pruning.
 
-**Found by** the developers, by reading.
+**Found by** reading the code.

@@ -14,5 +14,3 @@ since the last proof are kept. Giving each queue a share of the entries needs a 
 **Test.** `a_ledger_that_is_crowded_by_failures_takes_the_batch_that_lets_pruning_pass_them` and the one after it, in `crates/ledger/tests/pruning.rs`.
 
 **Cost.** A member may pass its `--memory-mib` by 1,000 outcomes, for each such queue and term.
-
-**Found by** a tester of the ledger.

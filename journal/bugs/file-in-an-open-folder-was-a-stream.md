@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Found by** a tester of the fix for a stream's other names.
+**Found by** testing the fix for a stream's other names.

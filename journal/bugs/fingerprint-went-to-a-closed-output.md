@@ -9,5 +9,3 @@
 **Test.** `a_contributor_whose_standard_output_is_closed_still_gets_her_fingerprint`, in `end_to_end/ceremony.rs`.
 
 **Cost.** None.
-
-**Found by** a tester of the operator's tools.

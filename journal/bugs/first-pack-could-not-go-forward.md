@@ -10,5 +10,3 @@ state has one. Writing the state's own file early would have made a `pack` that 
 **Test.** `a_rewind_takes_the_state_forward_though_its_first_packer_wrote_none`.
 
 **Cost.** The first `pack` writes the state twice.
-
-**Found by** a tester of the clients.

@@ -12,5 +12,3 @@ Both runs were on a crowded machine.
 **Test.** `packing_the_keys_of_an_old_ledger_takes_work_in_proportion_to_them`, in `crates/ledger/tests/backups.rs`.
 
 **Cost.** None.
-
-**Found by** the developers, while they fixed other bugs and tried to break the fixes.

@@ -27,5 +27,3 @@ Each change was made again by hand at `ae34c4a`, where the last three are in `cr
 ## Cost
 
 None.
-
-**Found by** an outside review of `12fda12`.

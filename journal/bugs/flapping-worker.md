@@ -27,5 +27,3 @@ One that flaps can do so nine times again after each quarantine, and under each 
 An honest worker whose link breaks nine times in one batch is quarantined too, for 30 s. That keeps promise 101, and breaks the last words of promise 37.
 Both cannot be kept: a leader sees the very same events when a network ends a link as when a worker does. [The simulator](../simulator.md#110000-more-seeds) found it, and
 `an_honest_worker_whose_link_keeps_breaking_is_not_quarantined` is expected to fail.
-
-**Found by** an outside review of `12fda12`.

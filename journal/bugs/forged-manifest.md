@@ -22,5 +22,3 @@ warning goes by the verifying key itself.
 ## Cost
 
 One more small file on each coordinator.
-
-**Found by** an outside review of `12fda12`.

@@ -20,5 +20,3 @@ logs why. See [the guard's page](../guard.md#a-fourth-guard).
 ## Cost
 
 A replacement machine joins only once nothing listens at the old address.
-
-**Found by** an outside review of `12fda12`.

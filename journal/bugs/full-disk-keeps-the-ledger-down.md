@@ -19,5 +19,3 @@ A database that reading proves damaged was already passed over: `after_a_stop_of
 `plan::tests::whichever_member_cannot_start_is_passed_over_if_only_it_has_the_last_heartbeats`, and the walks of `plan::model`, which have heartbeats and failed starts.
 
 **Cost.** Up to two failed rounds, of a few seconds each, before the member is passed over. The guards' report has two new fields.
-
-**Found by** an outside review of `12fda12`.

@@ -10,5 +10,3 @@ to free space only if there was none. Nothing else was wrong: outcomes could be 
 **Test.** `saved_batches_outlast_a_disk_that_another_program_fills_and_the_status_says_what_frees_them`, end to end.
 
 **Cost.** None.
-
-**Found by** the developers, while they fixed other bugs and tried to break the fixes.

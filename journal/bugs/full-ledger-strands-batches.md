@@ -23,5 +23,3 @@ bodies are files, so deleting one needs no room.
 
 A replicated ledger is full at three quarters of `--quota-mib`, and each waiting batch keeps 256 KiB free. A guard's report has one more
 field. If something else fills the disk, outcomes still wait until space is freed.
-
-**Found by** an outside review of `12fda12`.

@@ -10,4 +10,4 @@
 
 **Cost.** Behind a gateway that rewrites errors, a malformed batch is kept too.
 
-**Found by** a tester of the fix for a bad idempotency key.
+**Found by** testing the fix for a bad idempotency key.

@@ -11,5 +11,3 @@ in that order, as `pack` does. Any other circuit works on a copy of its state.
 **Test.** `made_up_payments_do_not_move_on_without_their_batch`.
 
 **Cost.** None. `Circuits::generate_and_keep` takes the place of the method that returned a batch with its blobs.
-
-**Found by** an outside review of `12fda12`.

@@ -17,5 +17,3 @@ restart would not do either, since nothing halts a ledger while no coordinator r
 **Test.** `copies::a_disk_that_holds_more_than_the_running_members_is_kept_and_can_be_gone_on_from`, in the guard's fault tests.
 
 **Cost.** The previous copy is read once more after a rejoin. Copies in doubt take disk until an operator deletes them. The guards' report has a new field.
-
-**Found by** an outside review of `12fda12`.

@@ -11,4 +11,4 @@ Behind a firewall that followed the guide, they would never learn that the ledge
 
 **Cost.** None.
 
-**Found by** the developers, by reading.
+**Found by** reading the code.

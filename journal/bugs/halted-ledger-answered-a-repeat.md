@@ -11,4 +11,4 @@ where it promises 503. The restore that follows may take that batch away.
 
 **Cost.** One more read for each repeated upload. A first upload has none.
 
-**Found by** a tester, by reading.
+**Found by** reading the code.

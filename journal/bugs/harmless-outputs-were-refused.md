@@ -18,4 +18,4 @@ And a link to a redirected standard output was taken for an ordinary file, which
 
 **Cost.** None.
 
-**Found by** a tester of the fix for a summary that was appended to its batch.
+**Found by** testing the fix for a summary that was appended to its batch.

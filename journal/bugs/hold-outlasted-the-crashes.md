@@ -21,5 +21,3 @@ Once no worker has the slice, the next try is due after 30 s, and twice as long 
 ## Cost
 
 A few more tries in the first hour.
-
-**Found by** the developers, while they fixed other bugs and tried to break the fixes.

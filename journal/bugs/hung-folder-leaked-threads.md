@@ -21,5 +21,3 @@ Only regular files are read. Since a network mount can hang too, each folder has
 ## Cost
 
 At most 16 reads of one folder at a time.
-
-**Found by** an outside review of `12fda12`.

@@ -23,5 +23,3 @@ back with no restart. `a_batch_that_hangs_every_witness_keeps_the_workers_from_t
 
 About 3 MiB for each proving thread, and a new message. A program that runs a worker itself must first ask
 `tutti_executor::is_executor`.
-
-**Found by** an outside review of `12fda12`.

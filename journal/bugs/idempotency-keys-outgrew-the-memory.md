@@ -21,5 +21,3 @@ one has pruned or restored. An upload looks for its key three times, and each no
 of pruning rewrites a pack. The first pruning of an old ledger makes one more change for every 96 keys.
 A pack with no good copy, as on an embedded ledger's one disk, refuses every upload whose key is in its range, old or new, until a restore.
 A damaged entry refused only its own key.
-
-**Found by** the developers, while they fixed other bugs and tried to break the fixes.

@@ -11,4 +11,4 @@ ledger's id with the new one's restore, and would have kept that. Workers rank s
 
 **Cost.** One more read, when a coordinator starts, begins to lead an empty ledger, or regains contact.
 
-**Found by** the developers, by reading.
+**Found by** reading the code.

@@ -18,5 +18,3 @@ Unloading the shared templates would not have done: a circuit holds a part of ea
 
 **Cost.** A worker holds about one run fewer for every two other circuits of the same size. One with little memory may refuse a set
 that it took before.
-
-**Found by** the developers, after an outside review of the design had suspected it.

@@ -11,5 +11,3 @@ without the program's pages.
 **Test.** `a_worker_leaves_room_for_another_queues_idle_executor`, end to end.
 
 **Cost.** A worker with several sets holds fewer runs, by that much memory.
-
-**Found by** the developers, while they fixed other bugs and tried to break the fixes.

@@ -22,5 +22,3 @@ Coordinators count names. A leader that has the workers it needs is replaced onl
 ## Cost
 
 A leader that is cut off from just one worker may stay.
-
-**Found by** an outside review of `12fda12`.

@@ -18,5 +18,3 @@ So a cure must delete the entries. A restore could keep only the runs of skipped
 and it is a new format: today a missing outcome is damage.
 
 **Test.** `the_ids_that_a_restore_skipped_in_an_idle_queue_crowd_out_no_other`, in `crates/ledger/tests/pruning.rs`, is expected to fail.
-
-**Found by** a tester of the cluster.

@@ -25,5 +25,3 @@ and `an_upload_is_read_while_its_key_is_looked_up`. Beside them, `an_upload_that
 **Cost.** A queue's uploads are saved one after another. One that hangs its split holds up that queue's later uploads until it is refused, which takes
 twice `--check-time`: 20 s by default. At a standby those times add up, since it passes on one end at a time. An upload that a standby has held back for 10 s gets 503 if the leader needs its room. A repeat takes
 room while it is read, if there is some to spare.
-
-**Found by** a tester of the cluster.

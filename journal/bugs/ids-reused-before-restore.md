@@ -23,5 +23,3 @@ and `signed_last_ids_halt_a_new_ledger_once_and_no_ledger_that_has_them` in `cra
 ## Cost
 One more key. An `init` that is cut short must be run again before coordinators serve. Each coordinator sends each worker about
 150 bytes for each batch, and starts up to 2 s later on a ledger that has given out no id. To begin again at id 1, run `tutti credentials disown-marks` too.
-
-**Found by** an outside review of `12fda12`.

@@ -10,5 +10,3 @@ guards wait for `init`, which founds the ledger afresh (`Report::is_unused`).
 **Test.** `disks::an_init_that_was_cut_short_can_be_run_again`, in the guard's fault tests.
 
 **Cost.** None.
-
-**Found by** an outside review of `12fda12`.

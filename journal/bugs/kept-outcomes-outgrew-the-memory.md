@@ -22,4 +22,4 @@ At first there were three ways in which it [stayed full however it was pruned](p
 
 **Cost.** A default ledger that is never pruned refuses batches after about 260,000, in all its queues. Room shows only at the next scrub, up to a minute after pruning.
 
-**Found by** the developers, by reading.
+**Found by** reading the code.

@@ -11,4 +11,4 @@ again, while that proof was still there. Three more batches of the other circuit
 
 **Cost.** Such a set holds its queue's pruning up from the moment that it is added, as it did from the switch, until its chain has a new proof or the set is removed.
 
-**Found by** the developers, by reading.
+**Found by** reading the code.

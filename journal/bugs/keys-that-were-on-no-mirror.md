@@ -12,5 +12,3 @@ A queue that has changed its keys still comes back if the folder of its name has
 **Test.** `a_queue_gets_the_keys_that_its_folder_has_now_while_a_mirror_is_down`, in `end_to_end/key_folders.rs`.
 
 **Cost.** While every mirror is down, even a repeat of those commands gets 503. While any is, so does a queue that has no folder of its name, unless it is given `--keys-folder`.
-
-**Found by** a tester of the operator's tools.

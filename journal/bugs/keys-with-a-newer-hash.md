@@ -23,5 +23,3 @@ once. An audit takes that same hash from the bytes whose SHA-256 it prints, and 
 ## Cost
 
 Room for one more copy of the `.r1cs` in `TMPDIR`, and the time to write it, before the lowering begins.
-
-**Found by** an outside review of `12fda12`.

@@ -19,5 +19,3 @@ It is made as `ledger.redb.partial`, under a lock, and renamed once it is whole.
 ## Cost
 
 None.
-
-**Found by** an outside review of `12fda12`.

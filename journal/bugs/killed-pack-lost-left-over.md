@@ -13,5 +13,3 @@ happened, so it refuses, and says what to do in each case. `rewind` also names t
 and `a_rewind_names_the_payments_of_a_packer_that_died_at_its_seal`.
 
 **Cost.** One more sync of a folder, after the seal. A kill between the two needs an operator. **Breaking:** `Rewound` has the field `abandoned`.
-
-**Found by** a tester of the clients.

@@ -10,5 +10,3 @@ and the copy arrived and cancelled it.
 **Test.** `no_cancel_is_sent_for_an_id_that_has_not_been_given_out`, in `client/tests/retries.rs`.
 
 **Cost.** A cancel takes one more round trip, in which its batch may be proven. A client of your own should read first too.
-
-**Found by** a tester of the clients.

@@ -19,5 +19,3 @@ right. So a change is made only with a ticket that a waiting client has fetched,
 **Test.** `a_late_copy_of_a_change_does_not_undo_the_next_change`, in `end_to_end/forwarding.rs`.
 
 **Cost.** Each such command takes one more round trip. A request without the header is carried out whenever it arrives, as before.
-
-**Found by** a tester of the operator's tools.

@@ -11,5 +11,3 @@ Then the old worker returned with its mark. Nothing halted, and the ids 2 and 3 
 `signed_last_ids_halt_a_ledger_in_use_that_has_gone_back_and_no_other` had asked for the opposite. Its other ledger is now the older one.
 
 **Cost.** A worker that moves from an older cluster with the same credentials and keys halts the newer one, unless its marks are disowned or deleted.
-
-**Found by** a tester of the operator's tools.

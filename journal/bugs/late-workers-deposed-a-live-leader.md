@@ -11,5 +11,3 @@ linked workers that have a leader. One early worker made that share whole, and t
 **Test.** `a_leader_is_dead_only_if_it_has_lost_its_workers_and_its_port_refuses`, in `crates/coordinator/src/takeover.rs`.
 
 **Cost.** None.
-
-**Found by** the developers, while they fixed other bugs and tried to break the fixes.

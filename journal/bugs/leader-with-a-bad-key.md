@@ -25,5 +25,3 @@ A resignation is written by a task of its own. A leader that finds itself wrong,
 
 A sound leader may restart for a fault that lies elsewhere. Its limits then double, so that this cannot keep a batch from its
 proof.
-
-**Found by** an outside review of `12fda12`.

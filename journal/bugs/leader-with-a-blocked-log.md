@@ -30,5 +30,3 @@ after 20 s the process restarts, which ends its heartbeat. Only stopping the hea
 
 One more thread in each node, and two in a coordinator. A node that is killed while its log is slow or very busy loses the queued lines.
 While its log is blocked, a node takes 5 s longer to end or to restart.
-
-**Found by** an outside review of `12fda12`.

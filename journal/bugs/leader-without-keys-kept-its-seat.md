@@ -13,5 +13,3 @@ If the folder is missing or damaged, it [waits until the other queues are idle](
 
 **Cost.** Every queue has a change of leader. The ledger does not say which keys a standby has, so if none has them, the seat goes round while uploads come.
 Each coordinator's gap between handovers therefore doubles, from 15 s to an hour. If the standby dies at that very moment, nobody leads for 5 s.
-
-**Found by** a tester of the cluster's core.

@@ -22,5 +22,3 @@ the leader steps aside. See [the options](../checks.md#a-bad-bit-in-the-leader).
 ## Cost
 
 One read of the body, and one split, for each failure.
-
-**Found by** an outside review of `12fda12`.

@@ -11,5 +11,3 @@ deleted, though it held a batch that nothing else had been shown to hold.
 **Test.** `copies::a_database_that_has_just_come_from_the_leader_counts`, in the guard's fault tests.
 
 **Cost.** None.
-
-**Found by** the developers, while they fixed other bugs and tried to break the fixes.

@@ -13,5 +13,3 @@ backup has no binding yet, and would have been tied to the wrong digest for good
 **Test.** `a_coordinator_with_a_bad_bit_in_its_first_key_knows_its_ledger_after_an_outage`, end to end.
 
 **Cost.** A hash of the manifest for each attempt to reach a ledger that has been silent.
-
-**Found by** the developers, while they fixed other bugs and tried to break the fixes.

@@ -27,4 +27,4 @@ end in `grown_past_them`, and the two that begin with `signed_last_ids_halt_no_l
 **Cost.** Up to six reads for each different mark that a coordinator is shown. No format changes. A trial restore that shares the cluster's credentials
 and takes a batch now halts the real ledger if one of its workers moves there, even if the real one has got further. The two cases look the same.
 
-**Found by** the developers, by reading.
+**Found by** reading the code.

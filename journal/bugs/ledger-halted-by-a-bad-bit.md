@@ -22,5 +22,3 @@ notices a ledger that has really gone back. The copy that is held during a read 
 ## Cost
 
 A few hashes of a small value for each read.
-
-**Found by** the developers, while they fixed other bugs and tried to break the fixes.

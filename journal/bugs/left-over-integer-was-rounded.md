@@ -9,5 +9,3 @@
 **Test.** `a_left_over_steps_large_integer_is_not_rounded`, in `crates/circom/tests/circom/steps.rs`.
 
 **Cost.** That batch fails, where the next one did.
-
-**Found by** a tester of the clients.

@@ -13,5 +13,3 @@ be refused or fail after its seal, and `pack` kept no payments. [It now does](pi
 For a file, `a_batch_that_cannot_be_saved_leaves_the_last_ones_left_over_steps_in_their_file`.
 
 **Cost.** None.
-
-**Found by** the developers, while they fixed other bugs and tried to break the fixes.

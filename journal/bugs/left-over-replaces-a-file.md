@@ -19,5 +19,3 @@ Before it reads a step, `pack` refuses a file that holds anything but steps, one
 ## Cost
 
 None.
-
-**Found by** the developers, while they fixed other bugs and tried to break the fixes.

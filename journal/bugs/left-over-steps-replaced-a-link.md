@@ -10,5 +10,3 @@ so a producer that read that volume missed them.
 **Test.** `left_over_steps_go_where_a_link_leads_though_nothing_is_there_yet`, in `crates/circom/tests/circom/steps.rs`.
 
 **Cost.** The command fails, before it reads a step, if the folder that its link leads to is missing.
-
-**Found by** a tester of the clients.

@@ -10,5 +10,3 @@ That worked until the first payment was left over. Then `pack` refused its input
 **Test.** `left_over_payments_can_go_before_a_list`, end to end.
 
 **Cost.** None. After the first object, a bare array of five values used to pass for one payment. No page offered that, and it is now refused.
-
-**Found by** a tester of the clients.

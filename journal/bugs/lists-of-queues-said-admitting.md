@@ -10,5 +10,3 @@
 **Test.** `with_the_ledgers_disk_full_the_status_does_not_say_that_batches_are_admitted`, end to end.
 
 **Cost.** None.
-
-**Found by** a tester of the cluster's core.

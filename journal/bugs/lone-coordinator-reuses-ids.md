@@ -27,5 +27,3 @@ and the two tests of signed marks in `crates/ledger/tests/rollback.rs`.
 ## Cost
 
 Two new messages. A worker sends about 140 bytes on each new link to a lone coordinator. That coordinator starts up to 2 s later, and needs a restore after a new disk.
-
-**Found by** an outside review of `12fda12`.

@@ -12,5 +12,3 @@
 **Test.** `a_lone_coordinator_with_a_new_disk_still_has_its_batches`, in `end_to_end/separate_ledgers.rs`, is expected to fail.
 
 **Cost.** None.
-
-**Found by** an outside review of `12fda12`.

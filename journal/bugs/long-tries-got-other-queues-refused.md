@@ -15,4 +15,4 @@ as hung, so other batches' work and keys move away from it.
 **Cost.** A worker that really hangs in that time is counted until it is over: 46 s for the first long try, and an hour for the
 longest. Meanwhile the status [names it, and counts it as alive](status-admitted-with-too-few-workers.md).
 
-**Found by** the developers, in a run of the harness.
+**Found by** the fault harness.

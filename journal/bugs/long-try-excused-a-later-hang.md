@@ -10,4 +10,4 @@
 
 **Cost.** None that we have seen.
 
-**Found by** a tester of the fix for [the status during long tries](status-admitted-with-too-few-workers.md).
+**Found by** testing the fix for [the status during long tries](status-admitted-with-too-few-workers.md).

@@ -21,5 +21,3 @@ five members. Those who start must be able to elect a leader, and any leader mus
 `disks::a_voter_destroyed_while_another_rejoins_needs_no_command_and_loses_nothing`.
 
 **Cost.** An old disk from the middle of a rejoin, beside a lost one, now starts with no operator. That is two bad disks, and the coordinators' marks halt the ledger.
-
-**Found by** an outside review of `12fda12`.

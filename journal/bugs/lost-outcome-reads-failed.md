@@ -17,5 +17,3 @@ Such an outcome has `"lost": true`. Its state stays `failed`, since the API only
 
 ## Cost
 One more field in the API.
-
-**Found by** an outside review of `12fda12`.

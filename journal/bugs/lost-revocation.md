@@ -24,5 +24,3 @@ is for a lost cancel or change of keys, and the operator is told to repeat every
 ## Cost
 
 The formats of the ledger and the mark, and two small values in each change's transaction. Such a ledger needs a restore.
-
-**Found by** an outside review of `12fda12`.

@@ -11,5 +11,3 @@ what the unit needs. It refuses a link too, which its first mark would replace. 
 **Test.** `a_coordinator_does_not_start_with_a_mark_file_that_it_can_never_write`, in `end_to_end/old_ledger.rs`.
 
 **Cost.** While the mark's disk is broken, that coordinator cannot start until the flag is changed.
-
-**Found by** a tester of the operator's tools.

@@ -14,5 +14,3 @@ It is made with `private_file::create`, like them. An existing mark is replaced 
 
 ## Cost
 None.
-
-**Found by** an outside review of `12fda12`.

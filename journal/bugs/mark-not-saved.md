@@ -24,5 +24,3 @@ One thread writes the file until it has caught up, whoever waits for it. Each an
 ## Cost
 
 None.
-
-**Found by** an outside review of `12fda12`.

@@ -20,5 +20,3 @@ fleet's figures, and `tutti_queues_withheld 1`. An alert fires on that, so that 
 ## Cost
 
 With several queues, Prometheus needs a token.
-
-**Found by** the developers, after an outside review of the design had suspected it.

@@ -34,4 +34,4 @@ In a third run, at a load of up to 200, the restart of one took 72 s. A member t
 
 **Not covered.** etcd still sends its database to a lagging member without asking, so damage that is younger than the last scrub can spread.
 
-**Found by** the developers, in a trial of `harness/bits.py`.
+**Found by** a trial of `harness/bits.py`.

@@ -17,4 +17,4 @@ can still be delayed.
 (`one_queues_unreadable_folder_does_not_change_the_leader_of_a_busy_one`, which is expected to fail). The cure is for each coordinator's record to list its open keys,
 which changes a stored format. Never to give way would be worse: an outage of the store would then stop a queue whose keys the standbys have.
 
-**Found by** a tester of the fix for a leader that lacked one queue's keys.
+**Found by** testing the fix for a leader that lacked one queue's keys.

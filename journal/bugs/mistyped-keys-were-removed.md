@@ -10,5 +10,3 @@ if no set has that name, and a set is still in service beside the current one.
 **Test.** `the_removal_of_a_mistyped_set_fails_and_a_repeated_one_does_not`, in `end_to_end/key_folders.rs`.
 
 **Cost.** The command also fails if it is repeated for a set that was called off, once another has been added.
-
-**Found by** a tester of the operator's tools.

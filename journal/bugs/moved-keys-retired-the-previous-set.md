@@ -11,4 +11,4 @@ which take the place of both sets.
 
 **Cost.** None.
 
-**Found by** a tester of the fix for a queue that came back with keys that had left their folder.
+**Found by** testing the fix for a queue that came back with keys that had left their folder.

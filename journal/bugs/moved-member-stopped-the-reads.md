@@ -10,5 +10,3 @@ though two members worked.
 **Test.** `a_coordinator_that_has_not_heard_of_a_move_works_with_another_member_down`, in the guard's fault tests.
 
 **Cost.** A coordinator may dial an address that it was not given. The member there must have the ledger's certificate.
-
-**Found by** a tester of the operator's tools.

@@ -15,4 +15,4 @@ A circom circuit's example is not a batch, so it has no such control. Its `split
 
 **Cost.** The first such upload waits while the example is made, which for 40,000 payments takes 3 to 5 s. So does each upload, twice, while the example fails too.
 
-**Found by** the developers, by reading.
+**Found by** reading the code.

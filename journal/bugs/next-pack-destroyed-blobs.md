@@ -10,5 +10,3 @@
 **Test.** `a_batchs_blobs_outlast_the_next_batch_of_that_name`, and for the sequencer `a_stranger_rebuilds_the_settled_root`.
 
 **Cost.** One more file is written and synced before the seal: 640 KiB for 40,000 payments. It stays until you delete it.
-
-**Found by** a tester of the clients.

@@ -10,5 +10,3 @@ which a client takes as final.
 **Test.** `a_ledger_that_is_lost_or_being_restored_does_not_say_that_there_is_no_such_queue`, in `crates/ledger/tests/pauses.rs`.
 
 **Cost.** Two more reads before a 404 for a queue.
-
-**Found by** the developers, while they fixed other bugs and tried to break the fixes.

@@ -25,5 +25,3 @@ would walk, and `a_backup_writes_as_it_reads_and_pruning_may_overtake_it`. `page
 
 ## Cost
 A read of more than 256 entries makes up to about 30 more calls for each queue's kind of record, and so does a scrub. The order of a backup's items has changed, within format 3.
-
-**Found by** an outside review of `12fda12`.

@@ -21,5 +21,3 @@ A mark whose revision is no longer kept must lie within its term.
 ## Cost
 
 The formats of a revision and of the mark. One more small write in each change, and one entry for each term that has changed anything.
-
-**Found by** the developers, while they fixed other bugs and tried to break the fixes.

@@ -12,4 +12,4 @@ back. The runs filled the worker's memory, as those of the most urgent batch. Th
 
 **Cost.** One more order for each such run. While the batch is still being proven, those runs can keep a less urgent batch from that worker, as before.
 
-**Found by** the developers, with the simulator.
+**Found by** the simulator.

@@ -10,4 +10,4 @@
 
 **Cost.** A token that was put in `/etc/tutti/credentials` on a worker by hand is deleted too. Keep it elsewhere.
 
-**Found by** the developers, by reading.
+**Found by** reading the code.

@@ -20,5 +20,3 @@ them. With keys that it has had, it is the same queue coming back, with its ids,
 ## Cost
 
 A tenant who comes back with new keys needs new tokens, which are made after the queue is added.
-
-**Found by** the developers, after an outside review of the design had suspected it.

@@ -13,5 +13,3 @@ repeat the change. A key store that does not answer, and a program with another 
 
 **Cost.** A ledger counts as restored for ever. So there a new coordinator whose own key store has the manifest and no objects now starts, and may lead. It
 [gives way](leader-without-keys-kept-its-seat.md) at the first upload that finds the other queues idle, or once a saved batch has waited five minutes.
-
-**Found by** a tester of the operator's commands.

@@ -12,4 +12,4 @@ the batch, which was then saved and proven under `first`.
 **Cost.** Between a switch and the old keys' removal, a batch that fits only those waits for a new executor to open the new circuit and refuse it again.
 If that circuit crashes on it, and does not just refuse it, the leader needs [a control for the new keys](new-circuit-crashed-on-old-batches.md).
 
-**Found by** a tester of the fix for [crashes that were not a batch's own](signals-from-outside-refused-a-batch.md).
+**Found by** testing the fix for [crashes that were not a batch's own](signals-from-outside-refused-a-batch.md).

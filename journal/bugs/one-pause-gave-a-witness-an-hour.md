@@ -16,4 +16,4 @@ It now grows past the first step only for a try that has crashed.
 
 The seed 2384 of streams showed [a third way](endless-witnesses-took-turns.md).
 
-**Found by** the developers, with the simulator.
+**Found by** the simulator.

@@ -7,12 +7,10 @@ so the ledger stayed down, and the status advised `tutti ledger recover`.
 
 A disk that seemed empty, such as one that is mounted late, is not read again either.
 
-**Not fixed.** We had a waiting guard read such a disk every 10 s, and start over once two readings found the same log. A tester then lost an acknowledged batch with it, in 3 tries of 3.
+**Not fixed.** We had a waiting guard read such a disk every 10 s, and start over once two readings found the same log. A test then lost an acknowledged batch with it, in 3 tries of 3.
 An operator was copying the member's sound files back, and the copy stalled, or was just slow. A log that lacks its end reads as a sound one, so the ledger
 started from a member that lagged. No number of readings shows that a copy has ended, and a stall is better than a lost write. So we undid the change.
 
 **What to do.** Restart that guard, once its disk is whole.
 
 **Test.** `disks::a_disk_that_could_not_be_read_is_read_again`, in the guard's fault tests, is expected to fail. It also checks that the restart loses nothing.
-
-**Found by** a tester of the cluster.

@@ -24,5 +24,3 @@ cluster with fewer than `--workers-needed` still refuses all. See
 ## Cost
 
 A fleet that really is too slow saves a trial batch now and then, which is late.
-
-**Found by** an outside review of `12fda12`.

@@ -18,4 +18,4 @@ the same file, the result is written through that. The file behind a stream gets
 
 **Cost.** A packer that fails leaves an unsealed batch in such a stream, and does not sync a file behind it. That is as with the standard output.
 
-**Found by** a tester of the fix for a redirected standard output.
+**Found by** testing the fix for a redirected standard output.

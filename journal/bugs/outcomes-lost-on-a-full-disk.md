@@ -10,5 +10,3 @@ supervisor saw a clean exit. The other commands failed, but with a panic.
 **Test.** `commands_fail_if_their_answer_meets_a_full_disk`, on ten commands.
 
 **Cost.** None.
-
-**Found by** an outside review of `12fda12`.

@@ -23,5 +23,3 @@ checksummed copy of `--keep-outcomes`. A change of settings starts from the ledg
 ## Cost
 
 One more read of the ledger for each change of settings.
-
-**Found by** the developers, while they fixed other bugs and tried to break the fixes.

@@ -9,5 +9,3 @@
 **Test.** `an_account_cannot_open_below_zero`, in the example.
 
 **Cost.** It is another circuit, so the example needs new keys. A slice needs at least 2^9 rows, where 2^8 did.
-
-**Found by** a tester of the clients.

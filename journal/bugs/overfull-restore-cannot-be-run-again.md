@@ -15,5 +15,3 @@ Only an unfinished restore is erased in this way, never a halted ledger. Nor is 
 
 **Cost.** One more key, while a restore is under way. If something else keeps the store full, the second try says so only after the wait. On a busy
 machine the erasure may take longer than the 5 s that a write gets. That try then ends with an error, and one a few seconds later succeeds.
-
-**Found by** a tester of the operator's commands.

@@ -22,5 +22,3 @@ goes on with the others. The status says how much `--memory` is needed.
 ## Cost
 
 The workers' protocol.
-
-**Found by** an outside review of `12fda12`.

@@ -11,5 +11,3 @@ printed goes to the standard error. Two outputs cannot both go there: with `--ou
 **Test.** `the_standard_output_gets_only_the_batch_by_any_of_its_names`, end to end.
 
 **Cost.** None.
-
-**Found by** a tester of the clients.

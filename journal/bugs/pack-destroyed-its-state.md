@@ -18,5 +18,3 @@ change what it undoes.
 `packs_of_one_state_take_turns_and_no_rewind_comes_between`, end to end.
 
 **Cost.** An empty file beside each state, and two syncs for each output. An output's folder must be writable.
-
-**Found by** an outside review of `12fda12`.

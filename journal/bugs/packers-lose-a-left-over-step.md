@@ -24,5 +24,3 @@ A file with no origin, as from an older release, is held only to the order.
 
 **Cost.** Two more files beside it, and two more syncs before a seal that changes the file. **Breaking:** the left-over steps must really be first. After a
 reorg, or to pack their batch again with other steps, an operator must delete the origin or empty the file.
-
-**Found by** a tester of the clients.

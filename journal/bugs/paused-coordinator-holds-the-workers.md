@@ -17,5 +17,3 @@ another ledger, which may be a mistake. With half of the coordinators or more aw
 `a_paused_coordinator_does_not_hold_workers_to_a_ledger_that_was_replaced`, in `crates/worker/src/ledgers.rs`.
 
 **Cost.** None.
-
-**Found by** a tester of the ledger.

@@ -12,4 +12,4 @@ whether an operator had asked to take a queue over.
 
 **Cost.** Two more requests at such a start. `progress.json` has a new field, and a rewind that an older sequencer left pending is not checked.
 
-**Found by** the developers, by reading.
+**Found by** reading the code.

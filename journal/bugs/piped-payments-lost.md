@@ -19,5 +19,3 @@ An undone batch's file stays [until none of its payments can be packed](prune-le
 **Before the seal** nothing has been confirmed: `pack` has printed no summary, and the cluster has given no id. No packer could promise more, since what waits in a
 pipe dies with its reader. So until then the payments are the producer's to keep, and so are circom's steps until they are proven. Earlier left-over payments had
 been confirmed, and [could be lost](killed-pack-lost-left-over.md).
-
-**Found by** the developers, after an outside review of the design had suspected it.

@@ -22,5 +22,3 @@ unit tests of `crates/tutti/src/private_folder.rs`.
 ## Cost
 
 A shared folder cannot be used for the work, and resuming takes a flag.
-
-**Found by** an outside review of `12fda12`.

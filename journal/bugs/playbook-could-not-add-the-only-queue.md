@@ -10,5 +10,3 @@ still need a queue, since they stop nothing unless they can see that the cluster
 **Test.** `adds_a_queue_where_there_is_none`, in `tests/deploy/playbook.py`. It needs root, and runs with `cargo xtask deploy-test playbook`.
 
 **Cost.** With no queue in the cluster or in the inventory, `site.yml` succeeds without having seen the workers connect.
-
-**Found by** a tester of the operator's tools.

@@ -12,4 +12,4 @@ Before the coordinators have been given them, those are the only copies. The doc
 
 **Cost.** A machine that was given the whole folder by hand keeps it.
 
-**Found by** a tester of the fix for [an old role's credentials](old-roles-credentials-stayed.md).
+**Found by** testing the fix for [an old role's credentials](old-roles-credentials-stayed.md).

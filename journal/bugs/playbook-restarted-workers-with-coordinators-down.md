@@ -10,5 +10,3 @@ each rack wait for the ledger and the workers, but not for the coordinators.
 **Test.** `stops_nothing_while_another_role_is_down`, in `tests/deploy/playbook.py`. It needs root, and runs with `cargo xtask deploy-test playbook`.
 
 **Cost.** One more request to each coordinator for each rack.
-
-**Found by** a tester of the operator's tools.

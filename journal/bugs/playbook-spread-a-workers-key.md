@@ -10,5 +10,3 @@ worker's certificate and private key for some seconds. If the run was cut short 
 **Test.** `gives_no_worker_anothers_key`, in `tests/deploy/playbook.py`. It needs root, and runs with `cargo xtask deploy-test playbook`.
 
 **Cost.** None. A key that was spread stays valid until its worker is revoked.
-
-**Found by** a tester of the operator's tools.

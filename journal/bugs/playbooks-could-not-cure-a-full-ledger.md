@@ -10,5 +10,3 @@ nothing was restarted, and uploads still got 503.
 **Test.** `cures_a_full_ledger`, in `tests/deploy/playbook.py`. It needs root, and runs with `cargo xtask deploy-test playbook`.
 
 **Cost.** A playbook that succeeds no longer shows that batches are admitted. `tutti status` does.
-
-**Found by** a tester of the operator's tools.

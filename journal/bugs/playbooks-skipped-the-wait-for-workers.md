@@ -12,4 +12,4 @@ That uses 2.19, so the older release was tried only by hand.
 
 **Cost.** None.
 
-**Found by** a tester of the fix for [a worker that had left the inventory](playbooks-waited-for-a-removed-worker.md).
+**Found by** testing the fix for [a worker that had left the inventory](playbooks-waited-for-a-removed-worker.md).

@@ -10,5 +10,3 @@
 **Test.** `goes_on_without_a_worker`, in `tests/deploy/playbook.py`. It needs root, and runs with `cargo xtask deploy-test playbook`.
 
 **Cost.** The playbooks ask for the status every 2 s, and not four times a second.
-
-**Found by** a tester of the operator's tools.

@@ -43,5 +43,3 @@ For circom, `a_batch_that_aborts_on_every_slice_fails_though_its_circuit_knows_n
 
 The leader makes a whole batch up at each attempt of such a check, at a low priority. For 40,000 payments that took 3 to 5 s on four
 threads of a crowded machine, and under 250 MB. A circuit in Rust has one more method to write.
-
-**Found by** the developers, while they fixed other bugs and tried to break the fixes.

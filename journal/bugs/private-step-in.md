@@ -32,5 +32,3 @@ In `crates/circom/tests/circom/steps.rs`: `a_step_whose_state_is_private_is_refu
 
 Every step must be compiled with `--sym`, and call its output `step_out` or `ivc_output`. Keys that were made from such a
 step stay forgeable: run setup on the circuit again to find out.
-
-**Found by** an outside review of `12fda12`.

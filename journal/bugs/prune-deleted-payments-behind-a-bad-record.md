@@ -11,5 +11,3 @@ payments were all spent. A missing record did the same.
 **Test.** `a_prune_keeps_recent_payments_behind_a_record_that_is_damaged_or_missing`, end to end.
 
 **Cost.** After `--keep` is raised, such files stay until the log has grown to it.
-
-**Found by** a tester of the clients.

@@ -11,4 +11,4 @@ rewind can make those valid again. Any other file may be the only copy of a paym
 
 **Cost.** While there is such a file, `prune` reads it and every record that is left. An undone batch's record still stays.
 
-**Found by** the developers, by reading.
+**Found by** reading the code.

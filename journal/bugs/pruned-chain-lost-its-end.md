@@ -23,5 +23,3 @@ The ledger saves each chain's tip in the write that publishes an outcome, and ne
 ## Cost
 
 The ledger's format: one tip for each chain.
-
-**Found by** an outside review of `12fda12`.

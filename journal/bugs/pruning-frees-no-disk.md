@@ -8,5 +8,3 @@
 meanwhile, so it needs a rule for when it pays, and fault tests of its own.
 
 **Test.** `pruning_gives_the_disk_its_room_back`, in `crates/ledger/tests/embedded.rs`, which is expected to fail.
-
-**Found by** a tester of the ledger.

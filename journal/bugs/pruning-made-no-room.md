@@ -20,4 +20,4 @@ A guard's report keeps its format: the lowest bit of its quota says that it is c
 
 **Cost.** After such a restore a member may pass its `--memory-mib`, by up to N + 1,000 outcomes for each queue. A queue that is not pruned is refused until the others have made room.
 
-**Found by** a tester of the fix for [kept outcomes that outgrew the memory](kept-outcomes-outgrew-the-memory.md).
+**Found by** testing the fix for [kept outcomes that outgrew the memory](kept-outcomes-outgrew-the-memory.md).

@@ -13,4 +13,4 @@ queue's last set from its own copy, without asking the store.
 
 **Cost.** One more case needs the flag.
 
-**Found by** a tester of the fix for a queue that passed over the keys in its folder.
+**Found by** testing the fix for a queue that passed over the keys in its folder.

@@ -11,5 +11,3 @@ queue had ever had for ones that it was switched from, even if its current set w
 **Test.** `a_queue_that_is_added_again_follows_its_folder_back_to_earlier_keys`, in `end_to_end/changing_keys.rs`.
 
 **Cost.** None.
-
-**Found by** a tester of the clients.

@@ -14,5 +14,3 @@ In `crates/ledger/src/term/`, `a_bad_bit_in_a_queues_name_has_it_neither_denied_
 `a_bad_bit_in_whether_a_queue_takes_batches_does_not_deny_it`.
 
 **Cost.** A small hash for each read, and one for each queue before a 404.
-
-**Found by** the developers, while they fixed other bugs and tried to break the fixes.

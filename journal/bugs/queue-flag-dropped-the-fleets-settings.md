@@ -12,4 +12,4 @@
 
 **Cost.** With a fleet's settings, the keys in the current folder need `--dir .`.
 
-**Found by** the developers, by reading.
+**Found by** reading the code.

@@ -9,5 +9,3 @@
 **Test.** `a_queue_named_first_does_not_get_the_keys_of_default`, in `end_to_end/key_folders.rs`.
 
 **Cost.** None.
-
-**Found by** a tester of the operator's tools.

@@ -12,4 +12,4 @@ So if there were several, and the folder has keys that the queue has had, `queue
 
 **Cost.** That one case needs a flag.
 
-**Found by** a tester of the fix for a queue that came back with replaced keys.
+**Found by** testing the fix for a queue that came back with replaced keys.

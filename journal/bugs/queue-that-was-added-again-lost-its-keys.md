@@ -15,4 +15,4 @@ current keys keeps both its sets. Keys that are new to the name, or that `--keys
 
 **Cost.** To come back with the earlier keys takes `--keys-folder`.
 
-**Found by** a tester of the fix for [the queue that was pruned](queue-that-was-added-again-was-pruned.md).
+**Found by** testing the fix for [the queue that was pruned](queue-that-was-added-again-was-pruned.md).

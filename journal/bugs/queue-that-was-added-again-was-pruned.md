@@ -9,5 +9,3 @@
 **Test.** `a_queue_that_is_added_again_keeps_as_many_outcomes_as_before`, in `end_to_end/pruning.rs`.
 
 **Cost.** None.
-
-**Found by** a tester of the operator's tools.

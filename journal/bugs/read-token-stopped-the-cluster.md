@@ -27,5 +27,3 @@ A write that has stalled for 30 s closes its connection, and the kernel holds on
 ## Cost
 
 A page of 1,000 outcomes takes 64 reads of the ledger, where it took 5. A page of large outcomes has fewer than `limit`.
-
-**Found by** an outside review of `12fda12`.

@@ -9,5 +9,3 @@
 **Test.** `every_block_works_when_it_is_pasted`, in `end_to_end/pages.rs`.
 
 **Cost.** One more command, `tutti down`.
-
-**Found by** an outside review of `12fda12`.

@@ -18,5 +18,3 @@ etcd's `--force-new-cluster` would be shorter, but it drops the end of the log, 
 
 **Cost.** Up to 3 s to see that an old address is silent, and 30 s for each empty member if an old name has gone.
 After such a start a guard keeps its proxy, on a loopback port, until its member next stops. A new field in the guards' messages.
-
-**Found by** an outside review of `12fda12`.

@@ -11,4 +11,4 @@ refuses the connection, or has other settings, still ends it at once. `init` alr
 
 **Cost.** A machine that drops all packets is named after two minutes, where it was after seconds.
 
-**Found by** the developers, in a run of the tests on a crowded machine.
+**Found by** running the tests on a busy machine.

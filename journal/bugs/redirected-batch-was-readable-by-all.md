@@ -10,5 +10,3 @@
 
 **Cost.** Another user who is meant to read such a file needs a `chmod`, also after `payments pack --out - > FILE`. If the file is another user's, its mode cannot be changed,
 and the command only warns. A pipe's reader, such as `tee`, must protect its own files.
-
-**Found by** a tester of the clients.

@@ -12,4 +12,4 @@ With `2>&1`, its own message wrote over the contract's start.
 
 **Cost.** None.
 
-**Found by** a tester of the fix for harmless outputs that were refused.
+**Found by** testing the fix for harmless outputs that were refused.

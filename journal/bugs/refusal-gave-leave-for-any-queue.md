@@ -12,5 +12,3 @@ cluster may have the same, and nor would the proof's end. Proofs are blinded, so
 
 **Cost.** If the other rollup gets a new proof meanwhile, the sequencer is refused again. In `progress.json`, `refused_proof` and `proof_to_undo` replace `was_refused`. An older
 file loads, but a refusal or a leave in it no longer counts, so a takeover that was under way takes one more refusal and rewind.
-
-**Found by** a tester of the clients.

@@ -12,4 +12,4 @@ expected, and too few alive. A batch that was already held stayed so, but one th
 
 **Cost.** If that worker has died, a batch in the next 10 s is held for 3 s before it is refused.
 
-**Found by** the developers, in a run of the tests on a busy machine.
+**Found by** running the tests on a busy machine.

@@ -11,5 +11,3 @@ the contract of `first`, which accepts none of that queue's proofs.
 **Test.** `a_removed_queue_does_not_mean_keys_that_it_had_left`, end to end.
 
 **Cost.** New keys in a removed queue's folder need `--keys` until the queue is added again.
-
-**Found by** a tester of the operator's commands.

@@ -20,5 +20,3 @@ list. See [the credentials' page](../credentials.md#tokens).
 ## Cost
 
 A coordinator stays down until it has a list.
-
-**Found by** an outside review of `12fda12`.

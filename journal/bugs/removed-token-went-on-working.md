@@ -28,5 +28,3 @@ A lobby never has more than a quarter.
 
 One token has at most 1,024 connections to a coordinator, or a sixteenth of its limit on open files if that is less. More get 503.
 The same holds for its requests that standbys pass on, all together. Those have one more header, `tutti-token-id`.
-
-**Found by** an outside review of `12fda12`.

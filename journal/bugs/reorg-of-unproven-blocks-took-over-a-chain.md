@@ -11,4 +11,4 @@ proven there, which broke that rollup's chain. After `rewind 1` it refused.
 
 **Cost.** Two more requests at the start after such a rewind. To take a queue over on purpose, the sequencer must be refused there once.
 
-**Found by** a tester of the fix for a repeated rewind.
+**Found by** testing the fix for a repeated rewind.

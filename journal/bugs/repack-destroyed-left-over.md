@@ -11,5 +11,3 @@ by mistake would run twice. So `circom pack` refuses to seal a batch whose input
 **Test.** `left_over_payments_stay_in_their_file_while_an_undone_batch_is_packed_again`, and `left_over_steps_replace_only_steps_that_have_come_again`.
 
 **Cost.** To drop a left-over payment or step, take it out of the file. The summary's `left_over` counts all that the file has.
-
-**Found by** a tester of the clients, and by the developers.

@@ -10,5 +10,3 @@ got 413, which says that nothing was saved.
 **Test.** `a_saved_batch_that_is_sent_again_gets_its_id_though_the_limit_is_now_lower`, end to end.
 
 **Cost.** None.
-
-**Found by** a tester of the cluster.

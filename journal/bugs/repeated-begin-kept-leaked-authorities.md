@@ -11,5 +11,3 @@ It does not make fresh authorities instead: an operator who repeated it by mista
 **Test.** `a_rotation_that_has_begun_is_not_passed_off_as_a_new_one`, end to end.
 
 **Cost.** A script that repeats `begin` gets an error. A `begin` that was cut short still keeps what it had made, and succeeds.
-
-**Found by** a tester of the operator's commands.

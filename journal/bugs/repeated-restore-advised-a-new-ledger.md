@@ -11,5 +11,3 @@ does not record which file it came from, and this run's may be another.
 **Test.** `a_restore_that_has_ended_is_known_by_its_last_ids`, in `crates/ledger/tests/rollback.rs`, and `a_restored_ledger_keeps_its_proofs_and_uses_no_id_twice`, end to end.
 
 **Cost.** None.
-
-**Found by** a tester of the operator's commands.

@@ -11,4 +11,4 @@ had its batch proven there, which broke that rollup's chain. After one `rewind 1
 
 **Cost.** `progress.json` has a new field, which an older sequencer ignores, and is written once more at each check. A queue can be taken over only after a run has been refused. [A first rewind](reorg-of-unproven-blocks-took-over-a-chain.md) was fixed later.
 
-**Found by** the developers, by reading.
+**Found by** reading the code.

@@ -11,5 +11,3 @@ live workers, and did not ask whose word it had.
 **Test.** `the_word_of_a_lone_worker_that_has_been_replaced_confirms_no_crash`, in `scheduler/tests/checks.rs`.
 
 **Cost.** A batch that crashes waits while no worker is alive.
-
-**Found by** the developers, while they fixed other bugs and tried to break the fixes.

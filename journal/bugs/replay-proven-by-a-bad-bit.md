@@ -22,5 +22,3 @@ Otherwise the term ends and the leader restarts. The scheduler and the ledger sh
 ## Cost
 
 None.
-
-**Found by** the developers, while they fixed other bugs and tried to break the fixes.

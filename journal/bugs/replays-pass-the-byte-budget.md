@@ -44,4 +44,4 @@ queues and other faults. We did not trace why it got a fourth try, and tried no 
 In `simulator/tests/recovery.rs`, `wrong_replies_take_no_worker_past_its_byte_budget` is expected to fail.
 `one_wrong_worker_takes_no_other_past_its_byte_budget` and `a_proof_that_stalls_for_a_quarter_of_an_hour_keeps_to_the_byte_budget` pass.
 
-**Found by** the developers, in the simulator, after an outside review had shown that its check was waived.
+**Found by** the simulator, once a check that had been waived was put back.

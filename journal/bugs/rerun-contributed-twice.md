@@ -11,4 +11,4 @@ her upload. Run again, the command drew new secrets and printed another fingerpr
 
 **Cost.** None.
 
-**Found by** a tester of the fix for a contributor who never got her fingerprint.
+**Found by** testing the fix for a contributor who never got her fingerprint.

@@ -13,4 +13,4 @@ The chart gives a member 20 GiB, and [the guide](../../docs/operations.md) asks 
 
 **Test.** `copies::a_restarted_member_needs_disk_for_only_one_copy`, in the guard's fault tests, is expected to fail. It shows the second copy on a small ledger.
 
-**Found by** the developers, by reading.
+**Found by** reading the code.

@@ -13,4 +13,4 @@ A node that is slow by its own doing is asleep or at work, which does not count.
 
 **Cost.** None.
 
-**Found by** the developers, by reading.
+**Found by** reading the code.

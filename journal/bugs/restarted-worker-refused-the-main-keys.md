@@ -12,5 +12,3 @@ gates are built, where they were built again at every try.
 **Test.** `a_worker_with_memory_for_one_queue_serves_the_first_whichever_keys_it_opens_sooner`, end to end.
 
 **Cost.** None.
-
-**Found by** the developers, while they fixed other bugs and tried to break the fixes.

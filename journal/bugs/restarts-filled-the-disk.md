@@ -13,5 +13,3 @@ A cap on the number of copies would have had to delete one in doubt, or keep the
 **Test.** `copies::restarts_under_a_halted_ledger_do_not_fill_the_disk` and `copies::a_kept_copy_that_etcd_could_not_go_on_from_stands_for_no_other`, in the guard's fault tests.
 
 **Cost.** Before a copy is set aside, each one that is already kept may be read once.
-
-**Found by** the developers, while they fixed other bugs and tried to break the fixes.

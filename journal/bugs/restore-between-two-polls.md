@@ -24,5 +24,3 @@ never compared. And a coordinator forgot the old ledger only after a read had fa
 `crates/tutti/tests/end_to_end/old_ledger.rs`.
 
 **Cost.** One more small hash for each write and each poll.
-
-**Found by** the developers, while they fixed other bugs and tried to break the fixes.

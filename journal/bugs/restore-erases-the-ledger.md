@@ -17,5 +17,3 @@ In `crates/ledger/tests/backups.rs`: `a_restore_erases_nothing_that_its_file_lac
 
 ## Cost
 A restore reads the halted ledger once. One that is halted and also too damaged to read is left alone, so its backup goes to a new ledger.
-
-**Found by** an outside review of `12fda12`.

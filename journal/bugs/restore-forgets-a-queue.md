@@ -17,5 +17,3 @@ The end of `a_restored_ledger_keeps_its_proofs_and_uses_no_id_twice`, among the 
 
 ## Cost
 After any restore, each queue that is added, or added again, needs `--new`, or `new=true` in the API.
-
-**Found by** the developers, after an outside review of the design had suspected it.

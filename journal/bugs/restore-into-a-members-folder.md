@@ -11,4 +11,4 @@ member's folder, and said "Restored". `tutti ledger backup` looked there too.
 
 **Cost.** None.
 
-**Found by** a tester, by reading.
+**Found by** reading the code.

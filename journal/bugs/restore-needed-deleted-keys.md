@@ -15,5 +15,3 @@ If `first` is still in the store, `default` starts with it, since nothing is lef
 
 **A cancel got 404 meanwhile,** for an id that the restore had kept, though 404 means that an id was never given out. So it did in any queue that was
 newer than the backup. It now gets the answer for a lost batch (`a_cancel_knows_the_restored_ids_of_a_queue_that_is_not_yet_added`, in the ledger's `rollback.rs`).
-
-**Found by** a tester of the operator's commands, and the cancel by a tester of this fix.

@@ -11,5 +11,3 @@ ledger with no queue, and that did not ask.
 **Test.** `a_restore_that_was_not_told_of_default_does_not_bring_it_back_at_id_1`, end to end.
 
 **Cost.** After such a restore, `default` needs `tutti queue add default --new`, like any other name.
-
-**Found by** a tester of the operator's commands.

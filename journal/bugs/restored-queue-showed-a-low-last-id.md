@@ -10,5 +10,3 @@ operator might give to a second restore. The status gave a backlog of 29.
 **Test.** `the_ids_that_a_restore_skipped_count_as_given_out_and_not_as_backlog`, end to end.
 
 **Cost.** One more read of a restored ledger for each list or status. A skipped id still reads as `accepted` until its turn comes, as outcomes are in order.
-
-**Found by** a tester of the cluster's core.

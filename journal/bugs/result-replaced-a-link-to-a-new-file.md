@@ -12,4 +12,4 @@ and wrote the state over the batch.
 
 **Cost.** A command fails if the folder that its link leads to is missing.
 
-**Found by** a tester of the fix for a backup's link.
+**Found by** testing the fix for a backup's link.

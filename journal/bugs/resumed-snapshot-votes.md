@@ -13,5 +13,3 @@ the other. The harm is limited: the high-water marks halt the ledger, and the se
 **Test.** `a_member_that_is_resumed_from_a_snapshot_does_not_vote_with_its_old_disk`, in the guard's fault tests, is expected to fail.
 
 **Cost.** None.
-
-**Found by** an outside review of `12fda12`.

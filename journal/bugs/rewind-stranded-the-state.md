@@ -15,5 +15,3 @@ between it and the last proof.
 
 **Cost.** `prune` reads the whole state, and waits for a `pack` that is under way. After a restore that has lost ids, `rewind` needs `--receipt`,
 `--to` or `--back` until the next proof.
-
-**Found by** an outside review of `12fda12`.

@@ -21,5 +21,3 @@ The digest that is saved with a key also says whether the request rewinds. A rep
 ## Cost
 
 A client that adds or drops a rewind needs a new key.
-
-**Found by** an outside review of `12fda12`.

@@ -16,4 +16,4 @@ It marks the first such batch as in doubt, which passes that on as before. A bat
 **Cost.** Such a rival shows as lost after a planned restore too, since the restored ledger cannot tell the two cases apart. A build from before there was doubt
 cannot read its record: it serves the outcome, but takes no backup.
 
-**Found by** a tester of the fix for a cancel after a restore.
+**Found by** testing the fix for a cancel after a restore.

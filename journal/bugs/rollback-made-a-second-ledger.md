@@ -14,10 +14,10 @@ A rollback runs neither hook, so its Job only looks at the ledger.
 
 ## What is left
 
-A tester of this fix ran Helm 4 against a stand-in for the API server. Only an upgrade changes the ConfigMap. So after `helm install` and
+A test of this fix ran Helm 4 against a stand-in for the API server. Only an upgrade changes the ConfigMap. So after `helm install` and
 `helm uninstall --keep-history`, `helm rollback` brings back a Job that still runs `init`. So does a rollback to a first revision that an older chart rendered.
 
 We tried a second ConfigMap of the same name, as a `pre-rollback` hook that says `status`. That cured the first case, but kustomize refuses
 a manifest that has one name twice, so it would break installs that work. Under another name, `helm template | kubectl apply` would apply it, and never make a ledger.
 
-**Found by** the developers, by reading.
+**Found by** reading the code.

@@ -10,4 +10,4 @@
 
 **Cost.** Whoever puts a lost folder together from the machines' copies must leave `worker/own.pem` out.
 
-**Found by** a tester of the fix for a rotation that was finished in a machine's copy.
+**Found by** testing the fix for a rotation that was finished in a machine's copy.

@@ -10,5 +10,3 @@ authorities, which had signed nothing yet: not its own certificate, nor any othe
 **Test.** `a_rotation_does_not_go_on_in_a_machines_copy_of_the_credentials`, in `crates/net/tests/links.rs`.
 
 **Cost.** If `authority/` is lost between `begin` and `switch`, the rotation goes on only from a backup of the folder.
-
-**Found by** a tester of the operator's tools.

@@ -13,5 +13,3 @@ coordinator kept, even if its link had closed before, since a restored copy woul
 
 **Cost.** For each link, the network's thread reads a small file and checks a signature every 2 s. Nothing is sent. A coordinator that is two steps behind
 in a rotation now loses its workers at once, and not only when they next dial.
-
-**Found by** a tester of the operator's commands.

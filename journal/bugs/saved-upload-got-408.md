@@ -12,4 +12,4 @@ body that it must compare. A body that broke off got 400 in the same way.
 
 **Cost.** None.
 
-**Found by** a tester of the fix for [a repeat's 413](repeat-was-too-large.md).
+**Found by** testing the fix for [a repeat's 413](repeat-was-too-large.md).

@@ -12,4 +12,4 @@ the upload off, even after the seal, and it began again.
 **Cost.** A coordinator that is paused at the seal is left after the hedge delay, which for 26 MB is 3.4 s, and not after about 1 s. Before the seal, a slow
 link can still make an upload begin again, which loses its head start. After it, a link as slow as this one still carried [a copy for each coordinator](very-slow-upload-got-rivals.md).
 
-**Found by** a tester of the fix for [uploads on a slow link](upload-starved-itself.md).
+**Found by** testing the fix for [uploads on a slow link](upload-starved-itself.md).

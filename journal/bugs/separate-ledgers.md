@@ -24,5 +24,3 @@ Workers still serve a restored ledger, and a lone coordinator's new disk. The ne
 ## Cost
 
 The workers' protocol. A worker that lists several coordinators serves an embedded ledger only once all of them have answered.
-
-**Found by** an outside review of `12fda12`.

@@ -15,5 +15,3 @@ The step `receipts_outlive_the_progress` in `examples/sequencer/tests/cluster.rs
 
 ## Cost
 `abandoned/` grows with each reorg, until you empty it.
-
-**Found by** an outside review of `12fda12`.

@@ -12,4 +12,4 @@ But an id shows as lost only in its turn, and that batch may be among those that
 
 **Cost.** One more request in each check. Such a start sends nothing until that outcome has come.
 
-**Found by** a tester of the fix for pending rewinds.
+**Found by** testing the fix for pending rewinds.

@@ -10,5 +10,3 @@ open file had, and kept that proof as the block's receipt.
 **Test.** `a_closed_block_counts_whatever_was_in_the_open_one`.
 
 **Cost.** The block stays in memory, and is read again before the seal: 13 MB for 40,000 payments.
-
-**Found by** a tester of the clients.

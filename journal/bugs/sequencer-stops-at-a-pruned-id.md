@@ -12,5 +12,3 @@ the error names `rewind`.
 **Test.** `a_cancelled_block_is_sent_again_though_the_last_receipts_id_is_pruned`, in `examples/sequencer/tests/cluster.rs`.
 
 **Cost.** The check needs the leader, for the status. `UndoLog` has the new method `leads`.
-
-**Found by** a tester of the clients.

@@ -9,5 +9,3 @@
 **Test.** `a_block_that_is_cancelled_after_a_restore_is_sent_again`, in `examples/sequencer/tests/cluster.rs`.
 
 **Cost.** None.
-
-**Found by** a tester of the clients.

@@ -12,5 +12,3 @@ refused too. The error then says what to do. Beginning a new attempt would also 
 **Test.** `blocks_in_flight_outlast_a_change_to_blobs_and_back`, in `examples/sequencer/tests/cluster.rs`.
 
 **Cost.** Up to four blocks are packed and sent once more. If that is refused too, as when the key is another rollup's, the block's file of blobs is left behind, even without `--blobs`.
-
-**Found by** a tester of the clients.

@@ -10,5 +10,3 @@ got id 3 again. The sequencer exited, then and at every start.
 **Test.** `a_block_that_was_sent_after_a_lost_one_is_sent_again`, in `examples/sequencer/tests/cluster.rs`.
 
 **Cost.** The blocks that were in flight are proven again.
-
-**Found by** a tester of the clients.

@@ -10,4 +10,4 @@
 
 **Cost.** One more request after a failed batch. It also [stopped at a pruned id](sequencer-stops-at-a-pruned-id.md), so the check now reads the last proof instead.
 
-**Found by** a tester of the fix for that check.
+**Found by** testing the fix for that check.

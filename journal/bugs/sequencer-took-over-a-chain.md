@@ -13,5 +13,3 @@ still takes a queue over.
 that needs no operator.
 
 **Cost.** After a stray client's proof, the sequencer needs an operator.
-
-**Found by** a tester of the clients.

@@ -13,4 +13,4 @@ does not start them again at each try.
 
 **Cost.** A worker with little memory may refuse a set that it took before. It says what `--memory` it needs.
 
-**Found by** the developers, by reading.
+**Found by** reading the code.

@@ -23,5 +23,3 @@ A first fix missed two cases. `export-verifier --queue inkwell` took the fleet's
 `TUTTI_KERNELS` is no flag, and still does. `tutti bench --dir` starts its own cluster even if the settings have a `url`.
 With `--queue`, a queue's keys that are not under `--dir` must be given as `--keys`, or in a source as strong,
 unless [the settings have a `url` to ask](queue-flag-dropped-the-fleets-settings.md).
-
-**Found by** an outside review of `12fda12`.

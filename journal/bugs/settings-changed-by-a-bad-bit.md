@@ -12,5 +12,3 @@ Not changed: `--check-time` and `--check-memory`. A check that passes a limit fa
 **Test.** `a_leader_with_a_bad_bit_in_its_settings_restarts`, end to end.
 
 **Cost.** A small hash each second.
-
-**Found by** the developers, while they fixed other bugs and tried to break the fixes.

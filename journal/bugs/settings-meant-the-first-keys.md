@@ -12,4 +12,4 @@ digest. A `keys` that names one of the queue's later sets is taken as it is. Wit
 
 **Cost.** With such settings, these commands need a token and a cluster that answers within 60 s, or else `--keys`.
 
-**Found by** the developers, by reading.
+**Found by** reading the code.

@@ -14,5 +14,3 @@ the coordinators' 2. Now the variable does not count as a source.
 `the_coordinators_variable_does_not_hide_a_setting_for_queues`, in `end_to_end/settings.rs`.
 
 **Cost.** A script that gave them to `tutti queue` as `TUTTI_` variables must use flags.
-
-**Found by** a tester of the operator's tools, and a tester of the fix for that.

@@ -11,4 +11,4 @@ And `--fill-time` was refused for want of a `--left-over` that the file had.
 
 **Cost.** **Breaking:** a file is refused where the same variables of the environment were, as for `rpc` with no `--contract`, or for `tutti size` with both `workers` and `deadline` at the top.
 
-**Found by** the developers, by reading.
+**Found by** reading the code.

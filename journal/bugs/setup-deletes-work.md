@@ -19,5 +19,3 @@ It deletes its own folder, and `work/` only if that is then empty.
 ## Cost
 
 What a killed setup of another circuit has left in the same store stays there.
-
-**Found by** an outside review of `12fda12`.

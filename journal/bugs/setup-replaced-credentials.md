@@ -15,5 +15,3 @@ and the next run finishes it.
 file missing, each file alone, a stop at each step, and several runs at once.
 
 **Cost.** None. A folder that has only a part of the credentials is no longer filled up; `setup` says so.
-
-**Found by** an outside review of `12fda12`.

@@ -26,5 +26,3 @@ of 2^16 rows took 26 s of CPU in place of 1.2, and 2 slices of 2^21 rows took 28
 is done once.
 On BN254, 8 slices of 2^17 rows took 14 s in place of 0.6. The largest real keys in the tests, 4 slices of 2^15 rows, take a few
 seconds. A constant-time multiplication of a fixed base would win much of that back.
-
-**Found by** an outside review of `12fda12`.

@@ -24,5 +24,3 @@ first one's keys.
 
 A store that setup writes to needs hard links, or S3's conditional writes, as a ceremony's does. After a single-party setup
 is killed between the two files, the next one says which file to delete.
-
-**Found by** an outside review of `12fda12`.

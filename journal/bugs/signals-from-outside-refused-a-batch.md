@@ -16,4 +16,4 @@ so one passes between the two, as in a check.
 A stack overflow in a circuit's code shows as SIGSEGV, without Rust's message. A circuit that handles faults itself, as a WebAssembly
 runtime may, must unblock their signals on its threads. No built-in circuit does.
 
-**Found by** the developers, by reading.
+**Found by** reading the code.

@@ -10,5 +10,3 @@ silent", and never that they were lost.
 **Test.** `the_death_of_a_worker_that_was_already_silent_is_noted`, in `crates/scheduler/tests/status.rs`.
 
 **Cost.** None.
-
-**Found by** the developers, while they fixed other bugs and tried to break the fixes.

@@ -10,5 +10,3 @@ docs/ledger.md advises when in doubt. The proofs were deleted as soon as the wai
 **Test.** `the_ids_that_restores_have_skipped_do_not_count_among_the_outcomes_that_are_kept`, in `crates/ledger/tests/pruning.rs`.
 
 **Cost.** Format 3, which no release has had, has the new entry `skipped/QUEUE`. Each pruning reads it. The outcomes of skipped ids stay until enough real ones follow them.
-
-**Found by** a tester of the cluster.

@@ -11,5 +11,3 @@ was lost. But every id that a restore skips shows as lost, on every queue.
 **Test.** `ids_that_a_restore_skipped_give_no_leave_to_take_a_queue_over`, in `examples/sequencer/tests/cluster.rs`.
 
 **Cost.** After a restore, a check may read every receipt. If the backup's last proof is of a block of which the folder has no record, the sequencer exits, and needs a `rewind N`.
-
-**Found by** a tester of the clients.

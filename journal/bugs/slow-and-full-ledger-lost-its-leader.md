@@ -14,4 +14,4 @@ for a leader that it has not fenced off. etcd 3.4 would take a bid inside a nest
 
 **Cost.** None.
 
-**Found by** the developers, by reading.
+**Found by** reading the code.

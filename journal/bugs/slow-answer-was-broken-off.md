@@ -10,4 +10,4 @@
 
 **Cost.** A command can outlast its `--timeout` while an answer keeps coming. The other coordinators are still asked meanwhile, so their answers share the link.
 
-**Found by** a tester of the fix for [uploads on a slow link](upload-starved-itself.md).
+**Found by** testing the fix for [uploads on a slow link](upload-starved-itself.md).

@@ -23,5 +23,3 @@ If the store does not answer the first, those that wait fail with it. Trying eac
 ## Cost
 
 Several queues together no longer get more of a fast link than one does.
-
-**Found by** an outside review of `12fda12`.

@@ -17,4 +17,4 @@ lets the first two runs take that slack, so that a small worker can work at all,
 **Test.** `every_budget_that_a_worker_accepts_has_room_for_its_program`, in the worker's `memory.rs`, is expected to fail. It goes by the worker's own
 count, and not by a measurement, since kernels differ in how much of a file they map.
 
-**Found by** a tester of the documents.
+**Found by** following the documents.

@@ -12,5 +12,3 @@ in `crates/ledger/tests/rollback.rs`.
 
 **Cost.** A trial that shares the cluster's credentials, takes batches and gets to a higher id halts the real ledger if one of its workers moves there. The two cases look the same.
 docs/ledger.md already says to give a trial credentials of its own.
-
-**Found by** a tester of the operator's tools.

@@ -20,5 +20,3 @@ The client gives up only when every coordinator denies the token. See [the crede
 ## Cost
 
 With a wrong token and one coordinator down, a command tries until its timeout.
-
-**Found by** an outside review of `12fda12`.

@@ -13,4 +13,4 @@ An upload that waits longer still, behind many that hang, gets no answer as befo
 **Cost.** If a leader keeps its seat and its link, and never answers, the standby tries again after 580 s by default, where it did after 60 s.
 That takes something like a proxy that hangs. A leader that is replaced, or a link that is dead, shows within seconds as before.
 
-**Found by** a tester of the fix for [crashes that were not a batch's own](signals-from-outside-refused-a-batch.md).
+**Found by** testing the fix for [crashes that were not a batch's own](signals-from-outside-refused-a-batch.md).

@@ -12,4 +12,4 @@ And an older ledger's mark [now halts](late-worker-let-a-new-ledger-pass.md) one
 
 **Cost.** A coordinator that starts on a halted ledger gives its workers no mark until the restore. They keep the ones that they have.
 
-**Found by** a tester of the fix for workers that come late to a new ledger.
+**Found by** testing the fix for workers that come late to a new ledger.

@@ -23,5 +23,3 @@ in `scheduler/tests/status.rs`.
 
 Up to about 800 bytes from each worker, for an upload that is open for all of its time. That leaves less room for
 [a replay](replays-pass-the-byte-budget.md).
-
-**Found by** the developers, while they fixed other bugs and tried to break the fixes.

@@ -11,4 +11,4 @@ A standby's file is named once it leads. A write that hangs is not named.
 
 **Cost.** None.
 
-**Found by** a tester of the fix for [a mark file that was never written](mark-file-was-never-written.md).
+**Found by** testing the fix for [a mark file that was never written](mark-file-was-never-written.md).

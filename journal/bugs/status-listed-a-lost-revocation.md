@@ -11,5 +11,3 @@ leads all the same, since a full ledger needs its leader. The next term tries ag
 **Test.** `a_revocation_that_is_listed_after_a_restore_outlasts_the_coordinators`, in `end_to_end/old_ledger.rs`.
 
 **Cost.** The first leader after a restore serves only once it has saved those names, one by one. With 2,000 of them that took 119 s, on a crowded host.
-
-**Found by** a tester of the operator's tools.

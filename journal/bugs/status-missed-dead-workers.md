@@ -19,5 +19,3 @@ It also compares the number that it knows with `--workers`, and says how many ha
 ## Cost
 
 A fleet that is made smaller on purpose shows a problem until `--workers` is lowered.
-
-**Found by** an outside review of `12fda12`.

@@ -11,4 +11,4 @@ socket's buffer blocked the parent before that, in two writes of 20 s each. A wo
 
 **Cost.** None.
 
-**Found by** the developers, by reading.
+**Found by** reading the code.

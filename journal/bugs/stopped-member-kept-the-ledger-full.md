@@ -9,5 +9,3 @@
 **Test.** `a_member_that_is_left_behind_does_not_keep_the_ledger_full`, in `guard/src/admin.rs`.
 
 **Cost.** A member with less room than the others does not limit the ledger while it is catching up, or too slow to answer.
-
-**Found by** a tester of the ledger.

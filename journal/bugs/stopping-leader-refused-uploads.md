@@ -21,5 +21,3 @@ and takes no room. It saves batches until it resigns.
 ## Cost
 
 None.
-
-**Found by** an outside review of `12fda12`.

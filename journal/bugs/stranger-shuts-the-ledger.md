@@ -26,5 +26,3 @@ A voter that is started at a new address still listens directly on its old one f
 **Cost.** One more process for each member, through which all its traffic passes. A client's bytes are decrypted and encrypted once more. On a crowded host, in two runs
 each, saving 35 MB took 0.78 and 0.82 s at the median, against 0.56 and 0.64 s, and reading it 0.52 and 0.48 s, against 0.32 and 0.30 s.
 `--data-dir` must be on a file system that can hold a Unix socket. A program that runs a guard must begin with `serve_if_lobby`.
-
-**Found by** an outside review of `12fda12`.

@@ -25,5 +25,3 @@ every queue that was waiting has had an outcome, so a queue that no leader can s
 ## Cost
 
 A queue that is stuck for another reason now causes changes of leader, ever more rarely, even while others are busy.
-
-**Found by** the developers, after an outside review of the design had suspected it.

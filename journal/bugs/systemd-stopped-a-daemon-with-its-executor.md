@@ -11,5 +11,3 @@ Under our systemd units, that kill would have stopped its worker or coordinator 
 
 **Cost.** None. A chart cannot ask the same of Kubernetes, which with cgroup v2 kills a whole container unless its kubelet has `singleProcessOOMKill`.
 There [the executor is given up first](container-was-killed-with-its-executor.md).
-
-**Found by** the developers, while they fixed other bugs and tried to break the fixes.

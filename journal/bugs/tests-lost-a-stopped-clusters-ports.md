@@ -12,4 +12,4 @@ cluster's ports on 127.0.0.2 for as long as it exists.
 
 **Cost.** Five open files in the tests for each coordinator.
 
-**Found by** the developers, by reading.
+**Found by** reading the code.

@@ -34,4 +34,4 @@ Nine of the guard's fault tests later failed in one run, at a load of over 400 o
 
 **Cost.** None.
 
-**Found by** CI, an outside review of `12fda12`, and the developers.
+**Found by** CI, among other runs.

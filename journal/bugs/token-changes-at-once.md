@@ -10,5 +10,3 @@ also keeps `add-worker` from signing with the old authority in the middle of `ro
 **Test.** `changes_to_the_credentials_take_turns_and_none_undoes_another` holds the lock, sees four commands wait, and lets them all go at once.
 
 **Cost.** None.
-
-**Found by** an outside review of `12fda12`.

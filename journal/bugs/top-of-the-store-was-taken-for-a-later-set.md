@@ -10,5 +10,3 @@ the contract of the removed keys, and `generate` made batches for them.
 **Test.** `a_fleets_settings_do_not_mean_removed_keys_that_are_also_at_the_top`, in `end_to_end/key_folders.rs`.
 
 **Cost.** A renamed copy of a set that is not current must be given as `--keys`, and not in the settings.
-
-**Found by** a tester of the operator's tools.

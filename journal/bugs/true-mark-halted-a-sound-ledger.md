@@ -21,5 +21,3 @@ that the message names satisfies that mark for good, and `tutti credentials diso
 `a_queue_with_damaged_progress_does_not_make_its_ledger_look_new`, and `no_mark_of_its_own_past_halts_a_sound_ledger`.
 
 **Cost.** None.
-
-**Found by** the developers, while they fixed other bugs and tried to break the fixes.

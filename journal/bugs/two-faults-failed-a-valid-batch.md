@@ -46,5 +46,3 @@ Meanwhile the batch is saved, and the status names both ways out. A failure cann
 A batch is known to be bad only by what it does to machines. So a valid one still fails if the faults copy that exactly: the leader
 gives the same false reason twice and a worker has complained, or it crashes on that slice twice, passes the control in between, and
 two workers or the only one crash on it too. More runs or more workers would make that rarer, and no number would rule it out.
-
-**Found by** the developers, while they fixed other bugs and tried to break the fixes.

@@ -10,5 +10,3 @@ end. So the five took turns in a fixed order, in which some sets of three never 
 **Test.** `plan::tests::of_five_any_two_that_hang_are_passed_over`.
 
 **Cost.** None. It is still slow: one set of three in ten is the right one, and each round that hangs takes 30 s or more. Restarting the hung machines is quicker.
-
-**Found by** the developers, while they fixed other bugs and tried to break the fixes.

@@ -24,5 +24,3 @@ client can neither aim at a collision nor learn anything from it.
 
 The protocol's messages change. Four more bytes in every report took one of 64 machines past its 64 KiB under faults. So a tag that
 was lately sent on a link is now named by one byte, in a report with no field for usage, and a slice takes slightly fewer bytes than before.
-
-**Found by** an outside review of `12fda12`.

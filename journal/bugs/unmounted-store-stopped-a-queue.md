@@ -7,10 +7,8 @@ to the first, over 126 s, got 503, though both standbys and every worker had its
 A queue that streams its blocks never is.
 
 **Fix.** A minute after its term's first such refusal, the leader gives way all the same, with the usual doubling gap between its handovers.
-At first it did so only once an hour. A tester then got the seat back to that coordinator, and the queue stalled again.
+At first it did so only once an hour. A test then got the seat back to that coordinator, and the queue stalled again.
 
 **Tests.** `a_leader_whose_folder_stays_missing_gives_way_though_another_queue_is_busy`, end to end, and `busy_queues_are_interrupted_a_minute_into_each_term_and_then_ever_more_rarely`.
 
 **Cost.** If no coordinator has the keys, the leader changes once a minute at first, and in the end once an hour for each coordinator, for as long as that queue's client keeps sending. That is in the README's known issues.
-
-**Found by** a tester of the core.

@@ -12,4 +12,4 @@ does not make one either. Once the set opens again, later ones give way to it as
 
 **Cost.** A worker fetches the files of the slices that it holds even for a set that turns out not to fit.
 
-**Found by** the developers, by reading.
+**Found by** reading the code.

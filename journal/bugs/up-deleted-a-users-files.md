@@ -9,5 +9,3 @@
 **Test.** `a_cluster_does_not_start_over_a_users_files`.
 
 **Cost.** None.
-
-**Found by** the developers, while they fixed other bugs and tried to break the fixes.

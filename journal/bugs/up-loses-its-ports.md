@@ -14,5 +14,3 @@ so the kernel passes over it.
 `crates/tutti/src/local/ports.rs`.
 
 **Cost.** Five more open files for each coordinator. If another program really has the port, the error comes after 30 s.
-
-**Found by** an outside review of `12fda12`.

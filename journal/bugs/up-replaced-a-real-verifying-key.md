@@ -11,5 +11,3 @@ ceremony's setup carries on.
 **Test.** `a_real_verifying_key_is_not_replaced_when_its_manifest_is_missing`, end to end.
 
 **Cost.** If a real setup without a ceremony is killed between its last two writes, its verifying key must be deleted by hand. The error says so.
-
-**Found by** an outside review of `12fda12`.

@@ -11,5 +11,3 @@
 A cluster with no queue [still started them](up-with-no-queue-started-revoked-workers.md).
 
 **Cost.** None.
-
-**Found by** a tester of the operator's tools.

@@ -9,5 +9,3 @@
 **Test.** `up_says_that_its_own_token_is_not_on_a_new_list`, in `end_to_end/tokens.rs`.
 
 **Cost.** None.
-
-**Found by** a tester of the operator's tools.

@@ -9,5 +9,3 @@
 **Test.** `a_cluster_with_no_queue_resumes_without_its_revoked_worker`, in `end_to_end/lifecycle.rs`.
 
 **Cost.** A new field in that answer, with a default.
-
-**Found by** a tester of the operator's tools.

@@ -20,5 +20,3 @@ the earlier format pinned. `a_list_from_before_queues_is_read_but_a_line_that_is
 
 ## Cost
 That one restore holds the backup in memory. Sets of keys are not carried over, and no batch may wait in the backup.
-
-**Found by** the developers, after an outside review of the design had suspected it.

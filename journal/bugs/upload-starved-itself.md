@@ -12,5 +12,3 @@ since it may be the coordinator that is slow. It is never broken off.
 
 **Cost.** A coordinator that stalls in the middle of an upload is left one hedge delay after that, and not after the start. One that crawls can hold a batch
 for 40 delays: 30 s, and 4 s for each MB. What waits in the connection's buffers counts as sent, so a very slow link still carried [a copy for each coordinator](very-slow-upload-got-rivals.md).
-
-**Found by** a tester of the clients.

@@ -18,4 +18,4 @@ the seat would risk a body that a live leader is about to acknowledge.
 
 **Cost.** A chunk may count twice for a few seconds, so a ledger that is nearly full refuses a batch a little sooner.
 
-**Found by** a tester of the fix for the guard's fault tests, on their author's lead.
+**Found by** testing the fix for the guard's fault tests.

@@ -11,5 +11,3 @@
 `a_coordinator_with_a_bad_bit_in_its_limits_for_uploads_restarts`, end to end.
 
 **Cost.** A small hash for each queue, each second.
-
-**Found by** the developers, while they fixed other bugs and tried to break the fixes.

@@ -34,5 +34,3 @@ Later, [a second worker and a stricter control](two-faults-failed-a-valid-batch.
 A batch that hangs the circuit's code takes one worker's core for at least 16 s more, which the default `--check-time` hides. One that
 crashes on every slice, under a leader that has proven nothing, [needs another control](poisoned-batch-waited-for-a-control.md).
 One that a liar claims to have built waits until two other workers have crashed on it.
-
-**Found by** an outside review of `12fda12`.

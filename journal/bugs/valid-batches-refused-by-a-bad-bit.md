@@ -22,5 +22,3 @@ client gets 503. A new process would share a bad bit in the leader's recipe for 
 
 Each refused upload starts a process, which opens the circuit. Only a few run at once for each queue, and the others
 wait, holding their room. Uploads that are taken cost nothing more.
-
-**Found by** the developers, while they fixed other bugs and tried to break the fixes.

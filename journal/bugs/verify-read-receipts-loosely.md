@@ -9,5 +9,3 @@
 **Test.** `the_fields_beside_the_statement_are_read_as_the_frozen_verifier_reads_them`.
 
 **Cost.** None. That left `tutti verify` [the stricter on odd JSON](verify-rejected-odd-json.md).
-
-**Found by** an outside review of `12fda12`.

@@ -11,5 +11,3 @@ A key's file may have around it all that Python strips.
 **Test.** `odd_json_is_read_if_the_frozen_verifier_reads_it`.
 
 **Cost.** A parser of our own, of 150 lines. It follows Python with a UTF-8 locale and the default limit on digits. A key's file of over 16 MiB is still refused.
-
-**Found by** the developers, while they fixed other bugs and tried to break the fixes.

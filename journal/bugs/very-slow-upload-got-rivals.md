@@ -16,4 +16,4 @@ others back for half the client's patience, if that is more than 40 delays. That
 for half of `--timeout`, and so can any stall behind a gateway that does not pass `/readyz` on, until the attempt times out. The client still cannot tell a crawling coordinator from its own link,
 so an upload that needs more than half of `--timeout` gets rivals then.
 
-**Found by** a tester of the fix for [uploads on a slow link](upload-starved-itself.md).
+**Found by** testing the fix for [uploads on a slow link](upload-starved-itself.md).

@@ -9,5 +9,3 @@
 **Test.** `a_wait_for_readiness_ends_at_its_timeout`.
 
 **Cost.** None.
-
-**Found by** an outside review of `12fda12`.

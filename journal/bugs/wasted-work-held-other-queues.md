@@ -25,5 +25,3 @@ turn ends that turn.
 ## Cost
 
 After three failed or cancelled batches in a row, a queue's uploads get early work only from idle workers, until its next proof.
-
-**Found by** the developers, after an outside review of the design had suspected it.

@@ -19,5 +19,3 @@ The coordinator refuses any method but `GET` with 403, if the request's `Origin`
 ## Cost
 
 A page that POSTs through a proxy of its own origin needs the proxy to keep `Host`, or to drop `Origin`.
-
-**Found by** an outside review of `12fda12`.

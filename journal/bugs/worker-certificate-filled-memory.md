@@ -23,5 +23,3 @@ itself off for ever. The oldest gives way, so a dead process's link never shuts 
 ## Cost
 
 None.
-
-**Found by** an outside review of `12fda12`.

@@ -27,5 +27,3 @@ stop the cluster. So those ids are reused, and the first such node to return hal
 
 **Cost.** If a worker is missing when a lone coordinator starts, uploads wait until 15 s after that. Each worker syncs a small file a few
 times for each batch, and no order waits for it. After a rotation `coordinator/key.pem` has one more line. The links carry nothing new.
-
-**Found by** the developers, while they fixed other bugs and tried to break the fixes.

@@ -15,5 +15,3 @@ Such a mark does not show a later change that gave out no id. [Every mark is now
 `signed_last_ids_halt_a_ledger_in_use_that_has_gone_back_and_no_other`, in `crates/ledger/tests/rollback.rs`.
 
 **Cost.** A mark is about 50 bytes longer, and after a restore also has that restore's ids. It is sent no more often.
-
-**Found by** the developers, while they fixed other bugs and tried to break the fixes.

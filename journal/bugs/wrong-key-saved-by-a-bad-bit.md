@@ -11,5 +11,3 @@ compared with [their checksums](queue-denied-by-a-bad-bit.md) before each outcom
 **Test.** `a_bad_bit_in_open_keys_is_not_saved_with_a_new_queue` and `a_bad_bit_in_the_leaders_key_is_not_published_with_a_failure`, end to end.
 
 **Cost.** A hash of about 1 KB for each upload, and one for each queue at each outcome. One more read for `GET /v1/keys`.
-
-**Found by** the developers, while they fixed other bugs and tried to break the fixes.

@@ -24,5 +24,3 @@ no keys in it. A mirror whose copy has another digest is
 ## Cost
 
 The workers' protocol. A worker with the wrong store is no longer refused: it joins, and says that it cannot open the keys.
-
-**Found by** an outside review of `12fda12`.

@@ -26,4 +26,4 @@ The mean wait changed by under 1%. Of 15,000 others, three needed eight, and non
 
 The rest of such a batch is less well balanced, if most of its workers are in doubt.
 
-**Found by** the developers, in the simulator.
+**Found by** the simulator.
