@@ -1,18 +1,18 @@
-# The code is read by people who did not write it
+# The code is read as an attacker and a newcomer would read it
 
 *Begun on 2027-01-04, and last changed on 2027-01-05.*
 
-**Readers who had written none of the code attacked it, or tried to follow one batch through it.** They found a key that passed
+**The code was read afresh, apart from the work of writing it, to attack it or to follow one batch through it.** Those readings found a key that passed
 its audit and should not have, a false refusal, and many words that only we understood. None found a false statement that gets a
-proof. These were short internal readings, and **none is an audit**.
+proof. They were short, and internal to the project, and **none is an audit**.
 
 Below, a *stand-in* is a worker that takes over some of a slice; the *seat* is the ledger's record of who leads; a *term* is one
 coordinator's time as leader; and the *combiner* is the leader's part of the prover, which adds up the replies.
 
 ## The first reading: the protocol, the circuits and the daemons
 
-*2027-01-04.* One reader, who had written none of the code, looked for a false statement that gets a proof, and for a way in. It is an
-internal review of under an hour, **not an audit**. [docs/security.md](../docs/security.md) has the trust model.
+*2027-01-04.* This reading looked for a false statement that gets a proof, and for a way in. It took
+under an hour, and is **not an audit**. [docs/security.md](../docs/security.md) has the trust model.
 
 **No false statement was found that gets a proof**, in the protocol, the three verifiers, the payment circuit or the
 circom lowering. No way in was found either. What was found costs time or memory, or gives a client a wrong answer.
@@ -21,10 +21,10 @@ circom lowering. No way in was found either. What was found costs time or memory
 
 | Part | How |
 |---|---|
-| SPEC.md, SOUNDNESS.md, `verify.py`, `verifier`, `contracts/` | By hand: the order of the transcript, each weight against (5) to (8), each range and subgroup check. No forgery was tried beyond the vectors. |
-| `circuit`, and the gadgets and batches of `payments` | By hand against the statement, and by the two checks below, the first on both curves. |
+| SPEC.md, SOUNDNESS.md, `verify.py`, `verifier`, `contracts/` | Read: the order of the transcript, each weight against (5) to (8), each range and subgroup check. No forgery was tried beyond the vectors. |
+| `circuit`, and the gadgets and batches of `payments` | Read against the statement, and by the two checks below, the first on both curves. |
 | `circom` | Each pass against its invariant, the slot, the parser and the sandbox. |
-| `coordinator` with its dashboard, `net`, `worker`, `keys`, `ledger`, `client`, most of `guard` and `scheduler` | By hand, and by the tests below. |
+| `coordinator` with its dashboard, `net`, `worker`, `keys`, `ledger`, `client`, most of `guard` and `scheduler` | Read, and tried by the tests below. |
 
 Not read: the kernels' arithmetic and their `unsafe`, the prover's rounds and blame, `model.py`, placement and the
 choice of stand-ins, the packer, and any library. Poseidon's constants were not derived again.
@@ -77,7 +77,7 @@ the host was at its busiest, and little in these runs, so that pause is a precau
 
 The race for the port showed as a failure of the strangers' test, which was left as it was. The HTTP fuzz test failed once
 through its own fault: it gave even whole requests only 1 s, and needed a 202 among them. It now waits for those, with
-the same seeds. Nobody else has checked that change.
+the same seeds. That change had no second check.
 
 ### Left open then
 
@@ -97,8 +97,8 @@ Four of these have since been dealt with: see [a certificate for each worker](cr
 
 ## The second: the ceremony, split circuits and the kernels
 
-*2027-01-05.* [The first reading](#the-first-reading-the-protocol-the-circuits-and-the-daemons) came before these three were written. One
-reader, who had written none of them, read them at `aca5470` as an attacker would. The aim was a false statement that gets a
+*2027-01-05.* [The first reading](#the-first-reading-the-protocol-the-circuits-and-the-daemons) came before these three were written. They
+were read at `aca5470` as an attacker would read them. The aim was a false statement that gets a
 proof, a key that passes its audit but can be forged for, or a wrong sum. It took about half an hour, and is **not an audit**.
 
 **One key was found that passes an audit and should not.** No false statement got a proof under an honest key, and no
@@ -129,7 +129,7 @@ sum was wrong.
 | Lowering | A fifth power that swallows a squaring which something else uses, or which defines itself | The counts of mentions rule out each such case. |
 | Cutting | A wire that loses its link between runs, slices or steps | Tested by exhaustion, below. |
 | Steps | A step whose public input is not `step_in` | Setup takes it, but `pack` refuses every batch in which the two differ. |
-| Kernels | A limb past 2^53, or an accumulator that changes its exponent | Ranges are asserted at compile time. We worked out by hand those that a caller only vouches for: the quotients, the top limbs, and sums of five products in the curve's formulas. |
+| Kernels | A limb past 2^53, or an accumulator that changes its exponent | Ranges are asserted at compile time. We worked out those that a caller only vouches for: the quotients, the top limbs, and sums of five products in the curve's formulas. |
 | Kernels | A negative zero taken for a sign; a recoded scalar below zero or past its last window | Both places that read a sign bit allow for it. The bias leaves 3% to spare on BLS12-381. |
 
 ### What was tried
@@ -143,7 +143,7 @@ sum was wrong.
   both fields, with every limb checked against its range as it ran: from 5 rounds of the transforms to 206 of the sums. NEON ran
   under emulation, without the transforms or those checks, for 1 to 74 rounds. Nothing differed.
 
-Not read: the IFMA kernels, the MSM's buckets and the FFT on points, which [another reader took later](#the-rest-of-the-kernels-and-what-had-changed),
+Not read: the IFMA kernels, the MSM's buckets and the FFT on points, which [were read later](#the-rest-of-the-kernels-and-what-had-changed),
 and the plans that solve a slice, which cannot change what is provable. Nothing was measured of the contributor's constant-time code.
 
 ### Two tests that had become weaker
@@ -156,8 +156,8 @@ and the plans that solve a slice, which cannot change what is provable. Nothing 
 
 ### The rest of the kernels, and what had changed
 
-Another reader, who had also written none of it, read these at `7ae9357`: the whole IFMA backend, the MSM with its buckets and
-shifted copies, the FFT on points, and a slice's rounds and caches. That reader also read the changes since `aca5470` to the
+A further reading, at `7ae9357`, took the whole IFMA backend, the MSM with its buckets and
+shifted copies, the FFT on points, and a slice's rounds and caches. It also took the changes since `aca5470` to the
 ceremony, the splitting of circuits and the decoding of replies. The floating-point backends had not changed, once
 [the sorted MSM](msm.md#rejected-sorting-by-bucket) was removed, so only their additions and digits were read again.
 This was shorter than the reading above, and is not an audit either.
@@ -188,13 +188,13 @@ These tests were added, and each runs on every backend against plain arithmetic:
 - **Equal last scalars** at each boundary of their batches, over equal, opposite and infinite points.
 - **Scalars** that take the first or the last bucket in every window, and scalars with such limbs in formulas and transforms.
 
-## What stopped a new maintainer
+## What would stop a new maintainer
 
-*2027-01-05.* Someone who had never seen the code read only [ARCHITECTURE.md](../ARCHITECTURE.md) and [the glossary](../docs/glossary.md), and
-then followed one batch from the client to its published proof, at `7ae9357`. They rewrote what stopped them, and changed no
+*2027-01-05.* This reading began with no knowledge of the code but [ARCHITECTURE.md](../ARCHITECTURE.md) and [the glossary](../docs/glossary.md), and
+then followed one batch from the client to its published proof, at `7ae9357`. Whatever stopped it was rewritten, with no change of
 behaviour. The architecture's table was right: each step was in the file that it named. The trouble was in the words.
 
-| What stopped the reader | For example | Now |
+| What stopped the reading | For example | Now |
 |---|---|---|
 | A name that meant something else | `persist` retried a call. `Prover::expect` could not panic. `Workers::on_link` handled no event. `Statement` was a split batch. | `retry`, `set_expected_slices`, `id_of_link`, `SplitBatch` |
 | One name for several things | `Link` was a connection, a cell and a pair of states. `Leader` was a term's state and a record in the ledger. `Seat` was two types. | `StateTransition`, `LeaderRecord` |

@@ -1,6 +1,6 @@
 # A leader's trouble with its splits was blamed on batches, or stopped the cluster
 
-**How it showed.** In a review of [splitting in executors](a-circuits-code-could-kill-every-node.md), and then on real processes. With a `split` that
+**How it showed.** By reading the code for [splitting in executors](a-circuits-code-could-kill-every-node.md), and then on real processes. With a `split` that
 aborts on everything, a valid batch got 400, which a client takes as final. And a leader that could open no more files gave 503 to
 every upload and stayed the leader, though its standbys were sound.
 

@@ -1,0 +1,44 @@
+# A bit flipped in a value that nothing checked
+
+**Check whole paths, since a list of single values to protect has no end.**
+
+Replication does not help when the writer's memory is wrong: every member stores what it is sent. Most fixes here gave one more value a checksum,
+and the next bug was in the value beside it.
+
+## What we learned
+
+- **Prefer a check that covers a whole path:** the body's digest, the verified receipt, and a failure that is confirmed from the ledger's copy.
+- **A second look must not share memory with the first.** The leader's check once used the very inputs that the workers had been sent.
+- **Confirm a deletion against the ledger,** since a deletion cannot be taken back.
+- **A checksum must cover the key as well as the value.**
+- **Checks cost time.** Reading each body back added about 0.3 s to saving 30.7 MB. ECC memory in the coordinators is the general cure.
+
+## The bugs
+
+Lost data:
+
+- [A bad bit in a record's name lost a body, gave a wrong receipt, or spoilt a backup](../bugs/bad-bit-in-a-name.md)
+- [One bad bit in the leader deleted a saved batch's body](../bugs/body-swept-by-a-bad-bit.md)
+- [One bad bit in the leader deleted outcomes that had to be kept](../bugs/outcomes-pruned-by-a-bad-bit.md)
+- [One bad bit in the leader could lose idempotency keys as it packed them](../bugs/bad-bit-in-a-pack.md)
+- [One bad bit in the leader, in a write that was on its way, lost an acknowledged batch](../bugs/bad-bit-on-the-way-to-the-ledger.md)
+- [One bad bit in a key, on its way to etcd, overwrote or deleted another entry](../bugs/bad-bit-in-a-key-on-its-way.md)
+
+Wrong answers:
+
+- [A standby's damaged copy of an upload was saved and acknowledged](../bugs/damaged-upload-acknowledged.md)
+- [One bad bit in the leader had a replay proven and published](../bugs/replay-proven-by-a-bad-bit.md)
+- [One bad bit in the leader's memory failed a valid batch](../bugs/leaders-bad-bit-failed-a-batch.md)
+- [One bad bit in the leader's circuit refused every valid batch of a queue](../bugs/valid-batches-refused-by-a-bad-bit.md)
+- [One bad bit in the leader put a wrong verifying key into the ledger](../bugs/wrong-key-saved-by-a-bad-bit.md)
+- [One bad bit in a queue's name denied the queue, or showed another's outcomes](../bugs/queue-denied-by-a-bad-bit.md)
+- [One bad bit in `--batch-max` refused every batch](../bugs/uploads-refused-by-a-bad-bit.md)
+- [A bad bit in a revoked name revoked a sound worker, or left the cluster with no leader](../bugs/bad-bit-in-a-revoked-name.md)
+
+Crashes and hangs:
+
+- [One bad bit in a standby's memory halted a sound ledger](../bugs/ledger-halted-by-a-bad-bit.md)
+- [A leader with a bad bit in its key led for ever, and proved nothing](../bugs/leader-with-a-bad-key.md)
+- [One bad bit in the first verifying key made a coordinator disown its ledger](../bugs/ledger-disowned-by-a-bad-bit.md)
+- [One bad bit changed the scheduler's settings until the next restart](../bugs/settings-changed-by-a-bad-bit.md)
+- [One bad bit in a bid stopped elections and backups for good](../bugs/bad-bit-in-a-bid.md)

@@ -1,0 +1,34 @@
+# Large bodies shared one store with the ledger's small, urgent writes
+
+**Keep room and time for the writes that end a batch or elect a leader.**
+
+Batches' bodies are nearly all of the ledger's bytes. They went through the same log, quota and file as heartbeats and outcomes, so a full or slow
+store stopped the very writes that would have relieved it.
+
+## What we learned
+
+- **Reserve the outcome's room when a batch is accepted.** Only that write frees the body.
+- **Count all the uploads that are under way,** and not each by itself.
+- **Hedging gets round one slow member, and swamps three.** Copies of a call must back off.
+- **A heartbeat must not wait behind bulk work,** whether that is a body's chunks or the reading of a backlog.
+- **Give each body a file of its own,** so that damage to a body costs only that batch.
+
+## The bugs
+
+Lost data:
+
+- [One bad bit in a waiting body locked the whole embedded ledger](../bugs/bad-bit-in-a-body.md)
+
+Crashes and hangs:
+
+- [A slow link or slow disks saved no batch at all](../bugs/slow-ledger-saves-nothing.md)
+- [A full ledger stranded the batches that it had acknowledged](../bugs/full-ledger-strands-batches.md)
+- [An embedded ledger whose making was cut short could never be opened](../bugs/killed-at-creation.md)
+- [Copies of each call swamped a ledger that was merely slow](../bugs/copies-swamped-a-slow-ledger.md)
+- [Elections never ended if the backlog took long to read](../bugs/elections-never-ended.md)
+- [Uploads that came at once overfilled etcd, and nobody could lead again](../bugs/uploads-at-once-overfilled-etcd.md)
+- [A ledger that was slow, and over its quota, lost its leader](../bugs/slow-and-full-ledger-lost-its-leader.md)
+
+Other broken promises:
+
+- [On a disk that another program had filled, the status said only to wait](../bugs/full-disk-said-to-wait.md)

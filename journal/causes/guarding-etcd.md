@@ -1,0 +1,52 @@
+# The guard judged etcd's disks from outside
+
+**Keep an old copy until the new copy is known to hold all of it.**
+
+etcd trusts its disk. [The guard](../guard.md) keeps an old, empty or [damaged](../damaged-copies.md) disk from voting, and to do so it reads
+etcd's files and changes etcd's membership. Each bug here is a place where the guard's picture of etcd was incomplete.
+
+## What we learned
+
+- **A sound copy may still be an old copy.** Checksums and working members do not show that the others have what this disk has.
+- **Check every byte that etcd reads,** and not only the ledger's entries. One unchecked separator reached all three disks.
+- **A log's term and index mean nothing across two histories.**
+- **A stall is better than a lost write.** A guard that read a bad disk again by itself took a half-copied log for a whole one, so that change was undone.
+- **Every copy that is kept needs a rule for deleting it,** or restarts fill the disk.
+
+## The bugs
+
+Lost data:
+
+- [One bad bit on one member spread to all three, and erased published batches](../bugs/bad-bit-spread-in-a-restart.md)
+- [One bad bit that the guard did not look at reached all three disks, and stopped the ledger](../bugs/bad-bit-in-a-revision.md)
+- [A guard deleted a copy that held more than the running members](../bugs/guard-deletes-the-better-copy.md)
+- [One disk from another history won after a stop of all](../bugs/disk-of-another-history-wins.md)
+- [A fourth guard wiped a healthy member again and again](../bugs/fourth-guard.md)
+- [A member that is resumed from a snapshot votes with its old disk](../bugs/resumed-snapshot-votes.md)
+- [A bad bit in etcd's own records kept the ledger down, or had a sound member replaced](../bugs/bad-bit-in-etcds-own-records.md)
+- [A guard could delete a copy whose database had just come from the leader](../bugs/leaders-database-did-not-count.md)
+- [A copy that a restore had erased stood for a whole one, which was deleted](../bugs/erased-copy-stood-for-a-whole-one.md)
+- [A bad bit in etcd's applied index could skip an acknowledged write](../bugs/applied-index-skipped-a-write.md)
+
+Who gets in, and what they can do:
+
+- [A client's batch could pass for the header of a member's database](../bugs/batch-passed-for-a-header.md)
+
+Crashes and hangs:
+
+- [One lost disk, while another member rejoined, stopped the ledger](../bugs/lost-disk-during-a-rejoin.md)
+- [After a stop of all, one full disk kept two sound members waiting](../bugs/full-disk-keeps-the-ledger-down.md)
+- [`recover` did nothing when both replacements had new addresses](../bugs/recover-at-new-addresses.md)
+- [An `init` that was cut short could not be finished](../bugs/init-cut-short.md)
+- [Restarts under a halted ledger filled a member's disk](../bugs/restarts-filled-the-disk.md)
+- [Of five members, two that hang could keep the other three from starting](../bugs/two-hung-members-of-five.md)
+- [After a member had moved, the restart of another stopped the cluster](../bugs/moved-member-stopped-the-reads.md)
+- [A guard never started an etcd that was in a relative entry of its PATH](../bugs/etcd-on-a-relative-path.md)
+- [Each restart could keep another damaged copy, until the disk was full](../bugs/damaged-copies-filled-the-disk.md)
+- [A running member's damaged file passed its scrubs, and ended each member that copied it](../bugs/misfiled-record-was-copied.md)
+- [`tutti ledger recover` gave up on one slow guard](../bugs/recover-gave-up-on-a-slow-guard.md)
+- [One failed read makes a guard take its disk for damaged until it is restarted](../bugs/one-read-error-kept-the-ledger-down.md)
+
+Other broken promises:
+
+- [A ledger member that restarts needs disk for two copies](../bugs/restart-needs-disk-for-two-copies.md)

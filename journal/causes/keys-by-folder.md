@@ -1,0 +1,50 @@
+# A set of keys was named by its folder
+
+**Name keys by their digest, and treat a folder as a hint of where to find them.**
+
+A folder can be moved, emptied, refilled or unmounted, and two folders can hold the same keys. The top of a key store is also both a set, `first`,
+and the parent of the other sets. Commands and leaders had to guess which keys a name meant, and each fix refined the guess.
+
+## What we learned
+
+- **A name that can come to mean other contents is no identity.** The ledger already has each manifest's digest.
+- **Ask the cluster which keys are in service, and fail if it does not answer.** A guess exported the contract of removed keys.
+- **"Missing", "unreadable" and "down" look alike from one coordinator.** A leader that gives way without knowing whether a standby has the keys only sends the seat round.
+
+## The bugs
+
+Lost data:
+
+- [A queue that was added again did not come back with its keys](../bugs/queue-that-was-added-again-lost-its-keys.md)
+- [A queue whose current keys had moved came back without its previous set](../bugs/moved-keys-retired-the-previous-set.md)
+
+Forgeries:
+
+- [A ledger in use took a forged manifest](../bugs/forged-manifest.md)
+
+Wrong answers:
+
+- [After a change of keys, `--dir` still meant the removed ones](../bugs/dir-meant-the-removed-keys.md)
+- [A fleet's folder, and a fleet's settings, guessed the keys](../bugs/a-fleets-folder-guessed-its-keys.md)
+- [A fleet's settings meant the first keys for ever](../bugs/settings-meant-the-first-keys.md)
+- [With a mirror down, keys that were no longer in their folder were put into service](../bugs/keys-that-were-on-no-mirror.md)
+- [A queue named `first` got the keys of `default`](../bugs/queue-named-first.md)
+- [After a change of keys, a queue again passed over the keys in its folder](../bugs/queue-passed-over-its-folders-keys.md)
+- [`export-verifier` wrote the contract of removed keys, if the top of the store had the same](../bugs/top-of-the-store-was-taken-for-a-later-set.md)
+- [`keys remove` succeeded with a mistyped name, and removed nothing](../bugs/mistyped-keys-were-removed.md)
+- [A queue came back with keys that had left their folder](../bugs/queue-came-back-with-keys-that-had-moved.md)
+- [Commands took retired keys for a queue that had been removed](../bugs/removed-queue-meant-retired-keys.md)
+
+Who gets in, and what they can do:
+
+- [The wrong manifest on one mirror got every worker refused](../bugs/wrong-manifest-on-a-mirror.md)
+
+Crashes and hangs:
+
+- [No coordinator started after a restore with no backup, once the first keys were deleted](../bugs/restore-needed-deleted-keys.md)
+- [A queue came back with keys that were no longer in its folder](../bugs/queue-comes-back-with-replaced-keys.md)
+- [One queue's missing folder stops another queue that has the very same keys in its own](../bugs/equal-keys-in-two-folders.md)
+- [A leader that lacked one queue's keys kept its seat, and refused all that queue's batches](../bugs/leader-without-keys-kept-its-seat.md)
+- [No coordinator started from a backup that named only deleted keys](../bugs/older-backup-needed-deleted-keys.md)
+- [One queue's missing folder sent the seat round, and delayed the others](../bugs/missing-folder-sent-the-seat-round.md)
+- [A key store that was not mounted stopped a queue, for as long as another was busy](../bugs/unmounted-store-stopped-a-queue.md)

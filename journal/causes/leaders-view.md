@@ -1,0 +1,47 @@
+# The leader's picture of the cluster was stale, partial or a worker's word
+
+**Judge nodes by the work that they finish, for each queue, and show the same facts in every view.**
+
+The scheduler, the standbys and the status act on what they have heard. A new leader has heard nothing, probes are rationed, and a worker may lie.
+
+## What we learned
+
+- **An open link or a heartbeat is not progress.** A leader whose log had blocked went on beating, and a paused leader's links stayed open.
+- **Measure progress for each queue.** One busy queue hid a leader that was stuck on another.
+- **Nothing that a worker sends may restart its own timer without limit.**
+- **Work each fact out once.** Only two of five views of a queue knew that the ledger was full.
+- **A verdict needs a way to be corrected.** One slow proof refused all batches, and only another proof could have changed that.
+
+## The bugs
+
+Wrong answers:
+
+- [An empty child of a failed first batch freed the chain](../bugs/empty-child-freed-the-chain.md)
+- [Lists of queues said that they admitted batches, while all were refused](../bugs/lists-of-queues-said-admitting.md)
+
+Who gets in, and what they can do:
+
+- [A worker that kept sending inventories stopped the queue, and was not named](../bugs/flapping-worker.md)
+
+Crashes and hangs:
+
+- [A busy queue hid a leader that got nowhere with another](../bugs/stuck-queue-hidden-by-a-busy-one.md)
+- [A leader whose log blocked kept its seat, and said that it was healthy](../bugs/leader-with-a-blocked-log.md)
+- [A paused old leader hid a successor that no worker could reach](../bugs/a-paused-leader-hid-a-cut-off-one.md)
+- [Workers that linked late made a live leader look dead](../bugs/late-workers-deposed-a-live-leader.md)
+- [While all holders of a slice were wrong, its batch was tried for ever](../bugs/all-holders-of-a-slice-were-wrong.md)
+- [Two slices shared a tag, and a sound worker was blamed](../bugs/two-slices-shared-a-tag.md)
+- [One queue's abandoned and cancelled batches held other queues' saved ones](../bugs/wasted-work-held-other-queues.md)
+- [A worker that was refused one thread never dialled again](../bugs/a-worker-never-dialled-again.md)
+- [One slow batch made an idle cluster refuse all others for 15 minutes](../bugs/one-slow-batch-refused-all.md)
+- [A wrong worker hid by sharing its slices with sound ones](../bugs/wrong-worker-hid-among-sound-ones.md)
+
+Other broken promises:
+
+- [During a long upload, batches were admitted on workers that had died](../bugs/batches-admitted-on-dead-workers.md)
+- [An old leader stopped balancing, and a doubting one overloaded a worker](../bugs/balancing-went-wrong-with-age-and-doubt.md)
+- [The status said that nothing was wrong, with half the workers dead](../bugs/status-missed-dead-workers.md)
+- [The timeline called a dead worker silent](../bugs/silent-workers-death-not-noted.md)
+- [During a long upload, the status counted a frozen worker for minutes](../bugs/status-counted-a-frozen-worker.md)
+- [A batch was refused in the moment that a new leader's last worker joined](../bugs/refused-as-the-last-worker-joined.md)
+- [A queue that was removed and added again during a save passed its backlog's limit](../bugs/returning-queue-passed-its-backlog.md)

@@ -1,0 +1,41 @@
+# A restored ledger answered as if it knew what it had lost
+
+**A backup is always behind, and every answer after a restore must allow for that.**
+
+A backup by hand lacks the changes that followed it. The operator supplied the last id, and nothing supplied the lost outcomes, cancels,
+queues or revocations.
+
+## What we learned
+
+- **"Not known" needs an answer of its own.** A batch that had been proven read as failed, until an outcome could say `lost`.
+- **Doubt spreads along a chain.** One lost cancel changes which of the later batches had a proof.
+- **Read and check the whole backup before erasing anything,** and never replace a copy that holds more.
+- **A restore must be safe to repeat from any point,** since it is run when things are already going wrong.
+
+## The bugs
+
+Lost data:
+
+- [A backup replaced a later one, and two at once spoilt the file](../bugs/backup-replaces-a-later-one.md)
+- [Restoring the wrong file erased a halted ledger](../bugs/restore-erases-the-ledger.md)
+- [The way off a ledger without queues lost its revocations and its chain](../bugs/upgrade-loses-revocations.md)
+
+Wrong answers:
+
+- [Coordinators took a new ledger before its restore, and gave out id 1 again](../bugs/ids-reused-before-restore.md)
+- [A queue that a restore had forgotten began again at id 1](../bugs/restore-forgets-a-queue.md)
+- [After a restore, a batch that had been proven read `failed`](../bugs/lost-outcome-reads-failed.md)
+- [After a restore, a cancel succeeded for a batch whose proof was published](../bugs/cancel-after-a-restore.md)
+- [A restore or a backup took a member's folder for an embedded ledger](../bugs/restore-into-a-members-folder.md)
+- [After a restore with no backup, `default` came back by itself and gave out id 1 again](../bugs/restore-restarts-default.md)
+- [After a restore, a rival whose proof was published read as plainly failed](../bugs/rival-after-a-restore.md)
+- [After a restore, lists of queues showed too low a last id](../bugs/restored-queue-showed-a-low-last-id.md)
+- [After a restore, the status listed a revocation that the ledger had lost](../bugs/status-listed-a-lost-revocation.md)
+
+Crashes and hangs:
+
+- [A restore that has overfilled etcd cannot be run again](../bugs/overfull-restore-cannot-be-run-again.md)
+
+Other broken promises:
+
+- [The repeat of a restore that had ended advised a new ledger](../bugs/repeated-restore-advised-a-new-ledger.md)

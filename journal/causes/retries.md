@@ -1,0 +1,47 @@
+# A retried request has several copies, and several fates
+
+**One attempt's answer says nothing of the others, and a late copy can arrive at any time.**
+
+[Clients hedge](../client.md), standbys forward, and neither can call a request back. Timeouts also assumed a fast link.
+
+## What we learned
+
+- **"Safe to repeat" holds only until the next change.** A late copy of a command undid a later command.
+- **Keep the doubt.** After an attempt with no answer, a refusal of the next attempt does not mean that nothing was saved.
+- **Time the silence, and not the transfer.** Over 1.6 Mbit/s, three copies of one upload shared the link, and none ever ended.
+- **Order cannot rest on arrival.** A leader cannot know of an upload that ended at a paused coordinator.
+
+## The bugs
+
+Lost data:
+
+- [A late copy of an operator's command undid a later one](../bugs/late-copy-undid-a-change.md)
+
+Wrong answers:
+
+- [Clients went on in silence when ids fell](../bugs/clients-follow-falling-ids.md)
+- [A rewind under a used idempotency key returned the failed id](../bugs/rewind-under-a-used-key.md)
+- [`submit` reported a refusal for a saved batch, and `cancel` believed a sign-in page](../bugs/client-believes-the-wrong-answer.md)
+- [The repeat of a saved batch got 413](../bugs/repeat-was-too-large.md)
+- [Uploads got their ids in another order than they ended in](../bugs/ids-out-of-order.md)
+- [An upload that had been saved got 408](../bugs/saved-upload-got-408.md)
+- [An untrusted certificate hid that a batch may be saved](../bugs/an-untrusted-certificate-hid-the-doubt.md)
+- [A late copy of a cancel failed a batch that was sent after it](../bugs/late-cancel-failed-a-later-batch.md)
+- [`tutti drain` succeeded for a worker that never heard of it](../bugs/drain-of-a-silent-worker-succeeded.md)
+- [An upload of no stated length was overtaken at its own coordinator](../bugs/chunked-upload-was-overtaken.md)
+
+Crashes and hangs:
+
+- [A leader that was being stopped refused every batch for 5 s](../bugs/stopping-leader-refused-uploads.md)
+- [On a slow link, a client never saved its batch](../bugs/upload-starved-itself.md)
+- [A standby gave no answer to an upload whose splits took over a minute](../bugs/standby-gave-up-a-slow-split.md)
+- [On a slow link, a client broke off a sealed upload that was moving](../bugs/sealed-upload-was-taken-for-silence.md)
+- [`tutti outcomes` could not read a long page over a slow link](../bugs/slow-answer-was-broken-off.md)
+- [Over a very slow link, a client sent a copy of its batch to each coordinator](../bugs/very-slow-upload-got-rivals.md)
+
+Other broken promises:
+
+- [One coordinator's old list of tokens aborted `submit --wait`](../bugs/stale-tokens-aborted-a-wait.md)
+- [`status --wait-ready` ignored `--timeout`](../bugs/wait-ready-ignored-its-timeout.md)
+- [A new leader forgot that an operator had drained a worker](../bugs/drain-was-forgotten.md)
+- [An upload that a proxy cut short was not sent again](../bugs/broken-upload-was-final.md)

@@ -1,0 +1,51 @@
+# Settings, playbooks and launchers assumed the first, healthy run
+
+**Test the tools on a cluster that has changed or is broken, and run the documents' commands.**
+
+The settings' file, `tutti up`, [the playbooks and the chart](../deployment.md) were first tried on new, whole clusters. Operators use them most when a cluster
+has lost a machine, is full, or is being changed.
+
+## What we learned
+
+- **A setting is not a default.** Values from the file reached clap as defaults, which skip its rules between flags.
+- **Ask whether the whole cluster is sound before a restart,** and not only the role that restarts. "Admits batches" is another question.
+- **A playbook must remove as well as copy, and only what it put there.**
+- **Helm replays a stored manifest on a rollback,** so a step that must run only once cannot be in the chart's manifests.
+- **Commands in a page rot unless a test pastes them.**
+
+## The bugs
+
+Lost data:
+
+- [The settings' file beat `--dir`](../bugs/settings-beat-the-command-line.md)
+- [`tutti queue set` pruned a queue's proofs by the coordinators' setting](../bugs/settings-pruned-another-queue.md)
+- [`site.yml` deleted parts of the operator's own credentials](../bugs/playbook-deleted-the-operators-credentials.md)
+
+Wrong answers:
+
+- [`helm rollback` could make a second ledger](../bugs/rollback-made-a-second-ledger.md)
+
+Who gets in, and what they can do:
+
+- [A machine kept the credentials of a role that it no longer had](../bugs/old-roles-credentials-stayed.md)
+- [`site.yml` gave one worker's key to all the others](../bugs/playbook-spread-a-workers-key.md)
+
+Crashes and hangs:
+
+- [After a worker was revoked, `tutti up` never resumed its cluster](../bugs/up-waited-for-a-revoked-worker.md)
+- [`tutti up` waited for ever after the list of tokens was begun again](../bugs/up-waited-with-an-unlisted-token.md)
+- [The playbooks waited for a worker that had left the inventory](../bugs/playbooks-waited-for-a-removed-worker.md)
+- [The playbooks could not apply the cure for a full ledger](../bugs/playbooks-could-not-cure-a-full-ledger.md)
+- [The ledger's guide left the guards' port closed to coordinators](../bugs/guards-port-was-closed.md)
+
+Other broken promises:
+
+- [`tutti up` did not resume at once, and could lose a stopped node's port](../bugs/up-loses-its-ports.md)
+- [`restart.yml` restarted nodes of a cluster that was not whole](../bugs/playbook-restarted-a-cluster-that-was-not-whole.md)
+- [`--queue` made `pack` forget the fleet in the settings](../bugs/queue-flag-dropped-the-fleets-settings.md)
+- [Flags from the settings' file skipped the rules between flags](../bugs/settings-skipped-the-rules-between-flags.md)
+- [With no queue, `tutti up` started revoked workers again](../bugs/up-with-no-queue-started-revoked-workers.md)
+- [The README's block for a lasting cluster failed when it was pasted whole](../bugs/readme-failed-when-pasted.md)
+- [With no time to wait, the playbooks did not check the workers](../bugs/playbooks-skipped-the-wait-for-workers.md)
+- [`restart.yml` restarted workers while coordinators were down](../bugs/playbook-restarted-workers-with-coordinators-down.md)
+- [`site.yml` could not add a queue to a cluster that had none](../bugs/playbook-could-not-add-the-only-queue.md)

@@ -1,0 +1,295 @@
+# Earlier checks of the promises
+
+**Cases that were aimed at one weakness found more bugs than runs with random faults did.** These are five checks of [the promises](../docs/promises.md),
+oldest first. [The latest](../harness/records/promises.md) has a page of its own. All were internal to the project, and none is an audit.
+*Held* means that nothing broke the promise in the cases named, and not that nothing can.
+
+Every node was a process of its own, on one host of 32 cores that was crowded: its load was between 40 and 350 for the first commit, and
+between 20 and 1,400 for the others. A check of 41bdf4c, with 13 runs, lost nothing and gave no wrong answer, but its record was not kept.
+
+## On e5f946a
+
+The evidence is of five kinds.
+
+- **Runs.** Clients sent batches, cancels, resends and reads, with uploads of up to 65 s, while nodes were killed, paused, cut off, and given
+  old, empty and full disks. A recorder from outside this repository kept all that they sent and got, and judged it, with 4 s of slack on times.
+  Every distinct proof went through the frozen verifier. There was one queue, of payments on BN254, and four workers.
+- **The harness,** as in [its README](../harness/README.md), with `--short --queues --streams`: four queues, both curves, blobs, and four workers.
+- **Cases:** 81 scripts, each of which had shown a bug in 12fda12. Two still showed theirs (46 and 58), and a third a part of its own (24).
+  Twelve had to be adapted to the code or to the load. Five of those were then seen to show their bug in 2e39fbd, four were seen not to, and three were not tried.
+- **Experiments,** on three queues of both curves, with each kind of ledger. Their proofs were compared, but not verified again.
+- **Tests** of the project's own, which are not independent. *Known issue* means that its expected failure is taken at its word.
+
+| Seed | Coordinators | Aimed at | Requests | Batches | Proofs | Faults | Violations |
+|---|---|---|---|---|---|---|---|
+| 8201 | 3 | | 12,669 | 342 | 254 | 93 | none |
+| 8202 | 1 | | 4,277 | 201 | 147 | 102 | none |
+| 8203 | 5 | | 17,400 | 335 | 233 | 85 | none |
+| 8204 | 3 | the ledger | 9,113 | 270 | 187 | 109 | none |
+| 8205 | 1 | its disk and its mark going back together | 3,358 | 5 | 3 | 1 | **it halted, and stayed down** |
+| 8206 | 3 | backups and restores | 9,517 | 245 | 155 | 143 | none |
+| 8207 | 3 | long faults, broken rejoins, and a ledger that goes back | 18,060 | 405 | 282 | 31 | none |
+| 8208 | 3 | 4,126 random bits in coordinators' memory | 16,777 | 911 | 590 | 38 | none; 20 crashes were allowed |
+| 8209 | 3 | restores, keys, tokens and a lost revocation | 7,635 | 139 | 88 | 25 | none |
+| 8210 | 3 | the ledger | 7,235 | 146 | 101 | 45 | none |
+| 8301, the harness | 3 | queues, neighbours, open uploads and the leader | 45,641 | 1,502 | 569 | 56 | none |
+| 8302, the harness | 3 | the ledger, cuts, workers, keys, rotation and strangers | 97,042 | 1,764 | 1,261 | 126 | none |
+
+## On 6a89fa8
+
+Here etcd is behind a lobby, every split runs in an executor, and pruning packs idempotency keys. The recorder and the scripts were the same.
+
+| Seed | Coordinators | Aimed at | Requests | Batches | Proofs | Faults | Violations |
+|---|---|---|---|---|---|---|---|
+| 8401 | 3 | | 7,690 | 214 | 133 | 68 | none |
+| 8402 | 1 | | 3,406 | 157 | 85 | 56 | none |
+| 8403 | 5 | | 16,797 | 247 | 179 | 69 | none |
+| 8404 | 3 | the ledger | 7,716 | 212 | 155 | 37 | none |
+| 8411 | 3 | pruning: the next seed that keeps only 12 outcomes | 12,296 | 218 | 143 | 117 | none |
+| 8501, the harness | 3 | queues and neighbours; it ended before its other faults | 24,132 | 525 | 287 | 7 | **29, all of lateness** |
+| 8502, the harness | 3 | queues, an invalid neighbour, open uploads, poison and strangers | 28,319 | 931 | 288 | 50 | none |
+| 8503, the harness | 3 | the ledger and its members' links, with one queue and no open uploads | 5,181 | 261 | 193 | 24 | none |
+
+- **The stall.** In 8501, while one queue sent invalid batches, all four saved little for five minutes, and there were 28 epochs. No answer was wrong,
+  and no batch was lost. The likely cause is the host: its load was over 500, its disk was saturated, and unrelated clusters stalled at the same time.
+  Each read of a replicated ledger goes through its log, so a slow disk holds up reads too. 8502 passed the same fault at a load of 110, which does not rule a bug out.
+  The first try of 8403 fell in those minutes, and its cluster did not start.
+- **Cases:** 79 of the 81 held. Four of those could not be set up during the stall, and held when they were run again. The example sequencer's two were not run.
+- **Experiments:** those on three queues, with a replicated ledger only; a lone disk; and three new ones, of packed keys, poisoned splits and a frozen worker.
+- **Tests** were not run.
+
+## Each promise, on those two commits
+
+The result is the later one. If the last column is empty, nothing was repeated, and the result is only for e5f946a.
+*Both* means the runs and the harness. *A lone disk* is the old or empty disk of a lone coordinator. *A snapshot* is a ledger member that is resumed with its memory.
+
+| | Result | On e5f946a | On 6a89fa8 |
+|---|---|---|---|
+| 1 | **broken** | A lone disk loses its last batches (8205). After a snapshot they are left on only one disk. Otherwise held in both | Both known issues are open. The case of a snapshot ended as before. Held in both |
+| 2 | **broken** | As 1 and 38. Held in both, and in the cases of a full ledger | As 1 and 38. Held in both, and in the cases of a full ledger |
+| 3, 4, 7 | held | Both | Both |
+| 5 | **broken** | A lone disk gave out id 2 again after 15 s, while its only worker was paused. With workers that answered it reused none (8205). Held in both | The same, after 15 s. Held in both |
+| 6 | held | Both; the experiments' restores. A restore forgets the keys that came after its backup, as docs/ledger.md admits | Both. 825 keys were packed while leaders, members, lobbies and executors were killed, and then restored: all 5,310 resends got their id or 422 |
+| 8 | held | Both, with 12 and 40 outcomes kept | 8411 |
+| 9 | held | Over 20 backups beside other faults, each restored; nine restores under live clients; the experiments; the cases of spoilt, replaced and wrong files | Eight backups in the runs, and two restores under live clients; the experiments; the cases |
+| 10, 11, 12, 15 | held | Both | Both |
+| 13 | held | Both. After a restore from an older backup, a later proof reads as failed, with `lost` | Both |
+| 14 | **broken** | As 5: it answered 404 for a published id. Held in both | The same 404. Held in both |
+| 16 | held | Both. The case of a leader that has proven nothing never failed its batch. It passed its limit of 40 s in two tries of six; in the one that was timed, a calm batch took 38 s | Both; that case, in one try of one |
+| 17, 18, 19 | held | Both; the case of a lost cancel | Both; that case |
+| 20, 71 | held | Batches that waited in a backup got the same bytes before and after its restore. Only one backend ran | The same experiment |
+| 21 | held | Both | Both |
+| 22 | held | Broken. Known issue: a frozen worker during a long upload. Held in the runs | A worker that froze 100 s into an upload was missed after 4 s, in one try. Held in the runs |
+| 23 | held | Both, for kills, pauses and cuts | Both |
+| 24 | **broken** | A snapshot votes, and the ledger goes back and is halted. A lone disk answers, as in 14. Held in both, and for disks of another history | A snapshot still votes, and a lone disk still answers. Held in both, and for disks of another history |
+| 25 | **broken** | As 24; and known issue: a lost disk while a member is promoted. In the other runs, recovery took at most 12 s | Those known issues are open. Held in both, but for the stall |
+| 26 | held | Both; the case of a paused old leader. Two members of five were not timed while down | Both; that case |
+| 27 | held | Both. Repeated work was not counted | Both |
+| 28, 82 | held | Both, with two disks put back; 8209 with only a revocation lost; the case of a lost cancel | 8401 and 8503; that case |
+| 29, 96 | held | Flipped records in both; the cases of a bit in a record's name | Both; those cases |
+| 30 | held | Kills and full disks in both; the cases of a full ledger of each kind. Power loss was not checked | Both; those cases |
+| 31, 34, 35 | held | Both. The size of the cap was not measured | The runs; the harness, but without its timed cuts |
+| 32 | held | Three rolling restarts in the runs; one, and a drain, in the harness | |
+| 33, 100 | held | Broken. Known issue: a circuit's `split`. No node panicked in either, nor died of 30 poisoned batches, or in the cases of mirrors, tokens and certificates | 11 splits that aborted, panicked, looped, hung or ate memory ended no node and deposed no leader. Nor did the harness's poisoned batches end one |
+| 36 | held | The harness's two metered kills | Three metered kills |
+| 37 | held | The harness caught 27 liars of 27, and quarantined no honest worker. The case of two slices with one tag no longer makes a collision, so it shows nothing | Only the runs' seven liars; the harness had none |
+| 38, 73 | **broken** | Known issue: a batch that crashes on every slice. Held for the harness's poisoned batches, and in the cases of invalid ones | Known issues: a circuit with no example, and only one worker left. Held for the harness's poisoned batches, and in those cases |
+| 39 | held | The cases of a corrupt, a hostile and a hung mirror, and of a store that is down | Those cases |
+| 40 | held | The cases of a lost 202, and of a gateway's page. Neither the runs nor the harness uses this client | Those cases |
+| 41 | **broken** | Known issue: replays. With every worker wrong, one sent 43 KB for four slices in 30 s, over several connections. At most 1,417 bytes for a slice in the harness | The known issue is open. In that case one sent 33 KB. At most 1,449 bytes for a slice in the harness |
+| 42, 43, 45 | held | Both. Only the harness checks that the hint is honest | Both |
+| 44 | held | The backlog in both; the harness's open uploads. The 2 GiB was not reached | Both |
+| 46 | **broken** | Known issue: a ledger grows with age. The work of checking one still grew with the square of its age, which has since been fixed. Held in the harness, and in the cases of a backup's memory and of early workers' keys | Known issue: a ledger that is not pruned. Checking 700,000 keys took 105 s. Held in the harness, and in those cases |
+| 47 | not checked | It needs a fleet | |
+| 48, 49 | held | Both | The runs |
+| 50, 52 | not checked | They need a second release, or the deployment tools | |
+| 51 | held | The harness: tokens replaced, and authorities rotated with every node killed | |
+| 53 | held | Only that `tutti verify` and the frozen verifier agree on odd receipts. No forgery was tried | The same |
+| 54 | held | Invalid payments in both; the cases of a private `step_in`, and of a circuit that is compiled again | Both; those cases |
+| 55, 92 | not checked | No contract ran. Both are exported for keys with blobs, and a test key only if forced | |
+| 56, 103 | not checked | No run or case met them | |
+| 57 | held | The cases of overlapping accepts, and of a check's old notes. The audit was not run | Those cases |
+| 58 | held | Broken. A stranger's silent connections to etcd shut a restarted coordinator out. Held in the harness's floods | A batch was proven while a stranger held 3,072 silent connections to the members' client ports; the floods of 8502 |
+| 59, 61 | held | Both; the cases of a removed token | The harness's wrong tokens; those cases. No name was revoked in the harness |
+| 60 | held | The cases of a `read` token, a worker's certificate and a coordinator's. No worker posed as another | Those cases |
+| 62 | held | The cases of a forged manifest, and of `up` beside a real key | Those cases |
+| 63 | not checked | No run or case met it | |
+| 64 | held | The cases of `pack`, `rewind` and `prune` | Those cases |
+| 65 | not checked | Only that it keeps its receipts, and stops when ids fall | |
+| 66, 75 | held | The harness; the experiments | The harness; the experiments |
+| 67, 78 | **in doubt** | The harness's neighbours: a flood, invalid, aborting and looping batches, open uploads and lost keys. A damaged record was not tried | Broken in the stall of 8501. Held in 8502, for invalid batches. The neighbours that abort, loop, hoard or lose keys were not timed |
+| 68, 83, 84 | held | Uploads that were slow, cut off, left open or sent again, in both. The limit on time was not reached | Both |
+| 69, 89 | held | Only that a batch which was sent again with a rewind shared no word with its first proof. The masks' algebra was not checked | The same |
+| 70, 95 | held | The harness, which rebuilt the roots from the blobs. No batch had several blobs | The harness |
+| 72 | held | 8208; flipped records and batches in both; the tests in `bad_memory.rs`. A random bit seldom hits what matters | Flipped records in both; flipped batches in the runs |
+| 74 | held | One slow batch with a cadence of 3 s, in 8203 | Slow batches in 8402, 8403 and 8404 |
+| 76 | held | The experiments: a dry run, a 409, and a repeated `add` | The experiments |
+| 77 | held | The harness; 801 requests for others' routes, by each role, through each coordinator | The harness; the experiments |
+| 79, 80, 85, 86 | not checked | No run or experiment met them | |
+| 81 | held | The experiments, with a queue that was added after the backup | The experiments |
+| 87, 88 | held | The experiments: a packer that was killed, one that met an invalid payment, and one padded batch | The experiments |
+| 90 | held | Only by the test in `hiding.rs` | |
+| 91 | held | The experiments: both ledgers' files, the marks, a backup and a receipt. A circom batch was not looked at | The experiments, with a replicated ledger |
+| 93, 94 | not checked | Only sound blobs were written and read | |
+| 97 | held | The harness's bits in the leader; the tests in `bad_memory.rs` | One bad point in the leader, in 8502 |
+| 98, 99 | not checked | Only by the guard's tests of a fourth guard, and of a ledger from before queues | |
+| 101 | not checked | No run or experiment met it | |
+| 102 | held | The experiments: a list that was missing, empty or garbage; 8209 for a start without one | The experiments |
+
+## On 48d1174
+
+Every promise was checked, with a second checker beside each recorder's. Separate searches for bugs went through the core, the clients and
+connectors, and the operator's tools. The runs had no violation.
+
+| Seed | Coordinators | Aimed at | Requests | Batches | Proofs | Faults |
+|---|---|---|---|---|---|---|
+| 9001 | 3 | four queues, and live backups | 21,290 | 535 | 375 | 96 |
+| 9002 | 5 | the ledger, with one queue | 19,244 | 322 | 216 | 126 |
+| 9003, the harness | 3 | four queues, the ledger, open uploads, liars, keys and tokens | 53,739 | 1,977 | 873 | 104 |
+| 9004 | 1 | four queues, and a restore | 8,332 | 505 | 359 | 69 |
+| 9005 | 5 | four queues, and the ledger | 21,591 | 581 | 387 | 116 |
+| 9006 | 3 | four queues, the ledger, backups and two restores | 18,651 | 369 | 260 | 61 |
+| 9007, the harness | 3, and five members | neighbours, restarts, a rotation, two lost disks and strangers | 61,743 | 986 | 537 | 22 |
+
+The queues spanned both curves, and one had blobs. Thirteen uploads of over 60 s were saved. The frozen verifier took every proof of the five runs and
+every tenth of the harness's, and `tutti verify` took the rest.
+
+**Cases:** 77 of the 81 held. Three could not be set up in time. The check of a ledger of 700,000 keys passed its 120 s twice, at a load of 150 to 590.
+
+| Result | Promises | |
+|---|---|---|
+| **broken,** by a known issue | 1, 5, 14, 24, 25 | A lone disk, and a snapshot, were both shown again |
+| | 2, 38, 73 | A crashing batch waited, with no example, and with one worker left |
+| | 41 | After wrong replies a worker sent 46 KB for four slices |
+| | 46 | The ledger that is not pruned was not reproduced, but was open |
+| **broken,** by a new bug | 2, 4, 5, 6, 8, 9, 13, 14, 23, 25 to 28, 32, 34, 40, 41, 48, 51, 57, 60, 64, 65, 75 to 77, 85, 87, 88, 93, 102 | The searches found 26 cases. Each has [a page](README.md#bugs-by-their-cause) |
+| | 96 | [A trial with a flipped bit](damaged-copies.md#the-trials) |
+| held in part | 30 | No power was lost |
+| | 50 | A later format is refused. Two releases were not run side by side |
+| | 53, 54 | Changed receipts and invalid payments were refused. No real forgery was tried |
+| | 55, 92 | The contract with blobs, on anvil. Not the governor, nor the contract without blobs |
+| | 67, 78 | No record was damaged |
+| | 69, 89 | No two proofs shared a word. The masks' algebra was not checked |
+| | 70, 95 | No batch had several blobs |
+| | 90 | Logs, but not metrics, were searched |
+| | 98, 99 | Not two replicated ledgers in one list, nor an old embedded ledger |
+| not checked | 47, 52, 74 | They need a fleet, the deployment tools, and a fault that no run drew |
+| held | all the others | In the runs and the cases. 20, 49, 56, 63, 71, 79, 80, 84, 86, 94, 101 and 103 had experiments of their own |
+
+## On c532b83
+
+The promises were checked with a second checker beside each recorder's. Separate searches for bugs went through the core, the clients and
+the operator's tools. Every node was a process of its own, on one host of 32 cores whose load was between 40 and 1,400.
+
+| Seed | Coordinators | Aimed at | Requests | Batches | Proofs | Faults | Violations |
+|---|---|---|---|---|---|---|---|
+| 9101 | 3 | four queues, and live backups | 20,714 | 573 | 399 | 83 | none |
+| 9102 | 1 | four queues, with trace logs | 7,027 | 441 | 279 | 77 | none |
+| 9103 | 5 | four queues, and the ledger | 23,348 | 453 | 301 | 73 | none |
+| 9104 | 3 | the ledger and a restore, with one queue | 7,753 | 176 | 119 | 44 | none |
+| 9105 | 3 | four queues, the ledger's disks, and backups | 13,783 | 351 | 224 | 61 | none |
+| 9106 | 3 | four queues, with each node starting as either of two releases | 16,071 | 556 | 367 | 20 | none |
+| 9107, the harness | 3 | four queues, poison, the leader, the ledger, open uploads, keys and tokens | 102,292 | 2,635 | 1,210 | 106 | **309, all of one kind: see 22 and 42** |
+| 9108 | 3 | four queues, and five restores under live clients | 12,131 | 167 | 108 | 5 | none |
+
+The queues spanned both curves, and one had blobs. Sixteen uploads of over 60 s were saved. The second checker judged every record. The recorders'
+own judged 9107, and the queue `default` of 9101 to 9104. The frozen verifier took that queue's proofs in those four, and every tenth id of all the runs.
+`tutti verify` took the rest.
+
+**Cases:** scripts of earlier bugs. Of 36 that ran, 32 passed, though one of those shows 41's issue. The other 4 show known issues. There was no time for the other scripts.
+
+| Result | Promises | |
+|---|---|---|
+| **broken,** by a known issue that was shown again | 1, 5, 14, 24 | A lone coordinator with an old disk gave 404 for id 2, and gave it out again after 15 s |
+| | 2, 38, 73 | A crashing batch still waited after 75 s with one worker left. So did one whose circuit fails to make its example |
+| | 41 | After wrong replies a worker sent 31 KB for four slices. At most 1,445 bytes for a slice in the harness |
+| | 25, 32 | The drain of a silent worker was forgotten, and `up` started a revoked worker |
+| | 65, 88 | The sequencer stopped at a pruned id. Two packers at once kept 11 steps of 15 |
+| **broken,** by a known issue that was not tried | 4, 13, 19, 23, 28, 40, 57, 72, 82 | An upload at a paused coordinator, a cancel after a restore, a ledger that goes back with its coordinators, a very slow link, a repeated accept, and a bit in a key on its way. None of these promises was broken in the runs |
+| **broken,** by a new bug | 22, 42 | While workers tried an endless witness, the status said `admitting` with fewer alive than needed: four spells of up to 11 s in 9107. In a script of its own, an upload then got 202 with one of three alive |
+| | 52 | `restart.yml` restarted a member and a coordinator while a worker was down, and with `--limit` a worker while a member was down, twice each. Otherwise the project's tests of the playbooks and of the chart passed, the second on an image that was put together by hand, and with no Kubernetes |
+| | 5, 8, 9, 14, 16, 18, 19, 22, 25, 26, 30, 39, 45, 48, 57, 65, 66, 75, 76, 78, 88 | The searches' 18 cases, which were not run again here. The runs met none |
+| held | 3, 6, 7, 10, 11, 12, 15, 17, 21, 27, 29, 31, 33, 34, 43, 44, 49, 59, 61, 68, 81, 96 | The runs and the harness. Repeated work was not counted for 27, nor the 2 GiB reached for 44. For 81, no queue was added after a backup |
+| | 35, 36, 37, 67, 77, 83, 84, 97, 100 | The harness: 11 liars of 11 were caught, and 35 poisoned batches killed no worker. The neighbours that were timed aborted or looped. An upload past its time got 408 |
+| | 20, 71 | One saved batch gave the same bytes on four backends |
+| | 50 | In 9106, 24 starts of a made-up next release and 26 of this one, with three rolling restarts. `upgrade.yml` went up and back under 276 batches. A later manifest was refused. No real second release exists |
+| | 51 | The harness replaced tokens, and the playbooks rotated the authorities under 341 batches. Nothing was killed in the middle |
+| | 56, 103 | No secret was in a file, a log, or memory at exit, on either curve. Five folders that were not private were refused, and valgrind found no branch on a secret |
+| | 74 | Four times, two slow batches got uploads refused, and one was admitted within 2.0 s, at a cadence of 4 s: also beside an open upload, and with an invalid or cancelled trial |
+| | 63, 64, 93, 94 | Experiments and cases: hostile wasm, the packer's files, and 16 bad blobs |
+| | 80, 101 | An experiment with shared keys, and a worker that lacked one set. No worker abandoned its tasks |
+| held in part | 46 | In the harness a worker took at most 91 MiB, and a member 75 MiB and 202 MiB of disk. No aged ledger was tried |
+| | 47 | 256 workers proved five batches of 256 tiny slices in under 5 s each, also with 13 killed, 20 paused and the leader killed. 1,000 workers that shared four crowded cores with their coordinators proved nothing in eight minutes, and the leader changed over ten times: that shows nothing either way. The full size needs a fleet |
+| | 53, 54 | Both verifiers that ran refused 20 changed receipts, and no invalid payment was proven. No real forgery was tried |
+| | 58, 60, 62, 102 | Only wrong and lesser tokens, a list that was cut short, a revoked worker's connections, and a key store that changed. No flood of strangers |
+| | 69, 89 | No two proofs shared a word. The masks' algebra was not checked |
+| | 70, 95 | The harness, and one root that was rebuilt. No batch had several blobs |
+| | 90 | The trace logs of 9102 held none of 65 reasons, and no word of a proof. Metrics were not searched |
+| | 98, 99 | Two embedded ledgers, a fourth guard, etcd's data in formats 1 and 2, and one old backup. Not two replicated ledgers, nor an old embedded one |
+| not checked | 55, 92 | No contract ran |
+| | 79, 85, 86, 87, 91 | There was no time for their experiments |
+
+## On a3831346
+
+Beside this check, separate searches for bugs went through the core, the clients and the operator's tools. Every node was a process of its own,
+on one host of 32 cores whose load was between 20 and 650.
+
+| Seed | Coordinators | Aimed at | Requests | Batches | Proofs | Faults | Violations |
+|---|---|---|---|---|---|---|---|
+| 9401 | 1 | three queues | 10,528 | 569 | 401 | 111 | none |
+| 9402, the harness | 3 | four queues, neighbours, open uploads, poison, liars, the leader and the ledger | 65,519 | 2,397 | 1,079 | 74 | none |
+| 9403 | 3 | three queues, and a restore | 21,017 | 92 | 60 | 5 | **of 1, 9 and 25: a restore was refused** |
+| 9404 | 3 | three queues, live backups and two restores | 13,326 | 390 | 263 | 71 | none |
+| 9405 | 5 | three queues, and a restore | 31,482 | 575 | 399 | 50 | none |
+| 9406 | 3 | the ledger, live backups and a restore, with one queue | 10,107 | 178 | 137 | 75 | **one, of 33: a worker exited** |
+| 9407 | 3 | three queues, live backups and two restores | 22,501 | 507 | 352 | 84 | none |
+| 9408, the harness | 3, and five members | restarts, keys, tokens, a rotation and strangers, with one queue | 8,753 | 361 | 254 | 31 | **one, of 32: a 429** |
+| 9409, the harness | 3 | four queues, open uploads, poison, liars, the leader and the ledger | 19,330 | 558 | 284 | 42 | none |
+| 9410 | 1 | three queues, kills and workers' empty disks | 6,608 | 56 | 44 | 25 | none |
+| 9411 | 1 | its disk and its mark going back together | 3,425 | 3 | 2 | 1 | **of 25 and 33: it halted, and stayed down** |
+
+The queues spanned both curves, and one had blobs. Eight uploads of over 60 s were saved. The frozen verifier took every proof. The recorder from outside this
+repository was extended to queues, backups and restores, and then caught 26 of 26 spoilt records. No seed was run twice.
+
+- **9403 was the recorder's mistake.** It restored with the last id that a client had seen, 33, and the backup went up to 34. The restore refused, and said why.
+  The recorder did not try again, so the emptied ledger stayed halted. That backup was then restored elsewhere, and held all that clients had been told. Later runs gave the higher id.
+- **9406 was too.** It started a liar with the name of a task that no longer exists, and the worker refused that flag.
+- **In 9408 the backlog was full.** Three uploads were sealed within 0.3 s, beside a worker's restart, and a fourth got 429. Each of the three was proven within 0.6 s.
+  The harness excuses such a burst, but dated one slow upload from its start, and not from its seal.
+- **9411 is the known issue of a lone disk.** Its workers answered, so no id was given out again.
+
+**Cases:** 79 scripts of earlier bugs. Of those 69 passed, nine could not be set up, and one was stopped after 200 s with no verdict. Of the 69, that of a snapshot
+shows its known issue, and that of wrong replies shows nothing: it counts only the connections that are still open.
+
+| Result | Promises | |
+|---|---|---|
+| **broken,** by a known issue that was shown again | 1, 24, 25 | A lone coordinator's old disk lacked its last changes, and it halted. A member that was resumed from a snapshot voted, and the ledger went back. In the other runs but 9403, the recorder saw recovery take at most 12 s |
+| **broken,** by a known issue that was not tried | 5, 13, 14, 23, 28, 82 | A ledger that goes back while all who remember are away. These held in the runs, also with two old disks |
+| | 4 | An upload at a paused coordinator. Held in the runs |
+| | 2, 38, 73 | A crashing batch with one worker left, or with no example. The harness's poisoned batches all failed |
+| | 41 | Replays after wrong replies. At most 1,538 bytes for a slice in the harness |
+| | 46 | A member's second copy, and a very small worker. In the harness a worker took at most 96 MiB. On a ledger of 200,000 ids, which a restore had skipped, a member took 518 MiB, and joined again within 32 s. Checking 700,000 keys took 48 s |
+| | 30, 66, 67, 78 | A ledger that one queue fills, or that is over its quota, and a missing folder of keys. These held in the runs, for full disks and for all six bad neighbours. No power was lost |
+| **broken,** by a new bug | 17, 18, 22, 26, 39, 51, 52, 60, 65, 72, 88, 91 | The searches' cases, which were not run again here. Some also break 25, 66 and 78, and 52 and 72 have known issues too. The runs met none |
+| held | 3, 6, 7, 8, 10, 11, 12, 15, 16, 19, 21, 27, 29, 31, 33, 34, 42, 43, 44, 45, 48, 49, 59, 61, 68, 96 | The runs and the harness. Repeated work was not counted for 27, nor the 2 GiB reached for 44 |
+| | 9, 81 | Six restores under live clients, two of them after a first try was killed. Sixteen backups were restored elsewhere, and compared with what clients had been told. An older backup, with a queue that was added after it |
+| | 32 | Rolling restarts in 9401 and 9408, and the members of the ledger of 200,000 ids. The only refusal that a checker named is the one above |
+| | 35, 36, 37, 75, 77, 83, 84, 97, 100 | The harness: 10 liars of 10 were caught, and 32 poisoned batches killed no worker. No upload reached its limit on time |
+| | 20, 71 | One saved batch gave the same bytes after a restore, and on four backends |
+| | 40, 86 | The case of a lost 202. `tutti submit -` saved an open batch once, while the leader or a standby was killed or paused. No pipe was full enough to hold a packer up |
+| | 58 | The harness's flood, and the case of silent connections |
+| | 64, 93, 102 | The cases of `pack`, `rewind` and `prune`; openings that were made again; a list of tokens that was empty, garbage or missing |
+| | 79 | A late batch was proven and counted. Beside a full backlog, a background batch with a cadence of 5 s took 5.9 s |
+| | 85 | For four slices, a worker sent at most 2,126 bytes if the batch was open for 1 s, and 2,720 if for 45 s |
+| held in part | 53, 54 | Two verifiers agreed on odd receipts, the contract refused changed ones, and no invalid payment was proven. No real forgery was tried |
+| | 55, 92 | On anvil, the contract with blobs settled three batches. It refused a stranger, a repeat, a skip, another id or count, and wrong or missing blobs. Not the governor, nor the contract without blobs |
+| | 57, 62 | The cases of late and overlapping uploads, of a check's old notes, and of a key store that changed. The audit was not run |
+| | 69, 89 | Two proofs of one statement shared no word. The masks' algebra was not checked |
+| | 70, 95 | The harness, and a root that was rebuilt from the chain's blobs. No batch had several blobs |
+| | 74 | One slow batch in each of 9401 and 9406, but no refusal was timed |
+| | 76 | A dry run, and repeated changes, also as leaders died. Every queue fitted, so none got 409 |
+| | 87 | A packer that was killed, and one that met an invalid payment. None died just after the seal |
+| | 90 | Metrics, and logs at the default level, held neither a failure's reason nor a word of a proof |
+| | 94 | Four files that were not the encoding. No payment lacked funds |
+| not checked | 47, 50 | They need a fleet, and a second release |
+| | 56, 63, 80, 98, 99, 101, 103 | No run, case or experiment was aimed at them |
