@@ -40,7 +40,7 @@ such keys it goes by one small MSM that each worker times as it starts, which ma
 
 ## Refusals at the seal, on real machines
 
-*2027-01-05.* Two runs of batches that fill, at the loads of 92 and 80 machines, [missed the minute](../bench/results/figures.md#from-the-seal).
+*2027-01-05.* Two runs of batches that fill, at the loads of 92 and 80 machines, [missed the minute](fleet-runs.md#from-the-seal).
 
 The refusals and the waits are in [the benchmark's output](../bench/results/32-hosts). The causes come from reading the code, and
 no further run has confirmed them.
@@ -68,6 +68,6 @@ machines of a mixed fleet are lost, it takes two proofs to notice.
 In the simulator, 16 workers that are 95% busy now refuse nothing when one or three are away at a seal, or when a batch is slow and has a
 hung worker. If four or eight stay away, batches are refused, and none that is admitted waits three cadences.
 
-[On 32 machines](../bench/results/figures.md#with-blobs-and-a-faster-prover) no batch has been refused since, with a fault in each, even at the loads of 75 and 80
+[On 32 machines](fleet-runs.md#with-blobs-and-a-faster-prover) no batch has been refused since, with a fault in each, even at the loads of 75 and 80
 machines. Nor was one at the load of 64, where the fleet was a tenth too slow: over five batches the wait from the seal grew from 72 s to 104, with
 two changes of leader, each of which starts the measuring again.

@@ -14,7 +14,7 @@ Below, *the real batch* is 40,000 payments in 2^30 rows.
 With one slice on each machine, as [the first scheduler](#rejected-one-slice-to-a-machine-with-rationed-help) had it, a round
 waits for the slowest machine, and the wait was 1.85 times what perfect balance would give. Eight small slices on each brought
 that to 1.35 with no change to the code. So the slices became small, and the scheduler was written again around them.
-[docs/scheduling.md](../docs/scheduling.md) describes the result, and [figures.md](../bench/results/figures.md#with-work-stealing)
+[docs/scheduling.md](../docs/scheduling.md) describes the result, and [fleet-runs.md](fleet-runs.md#with-work-stealing)
 has its figures on real machines. This page has the choices.
 
 The *balanced time* of a batch is the work that it needs, divided by the fleet's measured speed. It is the wait with no
@@ -166,7 +166,7 @@ later](quotient.md#residues-in-place-of-pieces), for the memory that it saves.
 next one's, so the last worker began about 0.3 s late. A link now yields after each input. And [points are now sent
 compressed](byte-budget.md#points-are-compressed), which let 128 machines have the better shape.
 
-[The runs on quiet hosts](../bench/results/figures.md#on-quiet-hosts) show what all this did on real machines.
+[The runs on quiet hosts](fleet-runs.md#on-quiet-hosts) show what all this did on real machines.
 
 ### Where the idle time still goes
 
@@ -207,7 +207,7 @@ The study did find one error, which cost no time that we could measure. The fore
 ## One large slice to a machine
 
 *2027-01-05.* `setup` no longer picks this shape, but it must keep working. On 64 machines, [a new cluster's first batch took 16.1
-s](../bench/results/figures.md#on-quiet-hosts), where the first scheduler took 11 to 13. We first called the whole shape a
+s](fleet-runs.md#on-quiet-hosts), where the first scheduler took 11 to 13. We first called the whole shape a
 regression. The timelines say something narrower:
 
 - Batches whose fault did little harm took 10.9 and 11.0 s.
@@ -237,7 +237,7 @@ narrower: the later tasks stay only if the taker has work of its own in those ro
 have.
 
 On 64 real machines, a new cluster's first three batches then took 19.9, 17.2 and 20.9 s, and the first scheduler's took 26.0, 22.4 and 18.9.
-That is one turn each, [on crowded hosts](../bench/results/figures.md#the-single-queue-version).
+That is one turn each, [on crowded hosts](fleet-runs.md#the-single-queue-version).
 
 The trials were a few lines each, behind switches, and were not committed.
 

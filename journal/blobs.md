@@ -112,7 +112,7 @@ the node gave the same blobs back. No real proof of more than two blobs has been
 
 ## An attempt to break it
 
-*2027-01-05.* Someone who had written none of this played an operator who controls the witness, the blobs and the transaction.
+*2027-01-05.* A separate reading took the part of an operator who controls the witness, the blobs and the transaction.
 **No proof settled against other data.** There were two faults, both between the chain and the stranger.
 
 - **The contract took seven blobs, which `rebuild` refuses.** It left the limit of six to the key's capacity and to the chain. But the

@@ -183,7 +183,7 @@ a busy machine, in microseconds for each point (`cargo bench -p tutti-kernels --
 ### The compiler undid it
 
 *2027-01-05.* All of that was true of the source, and we had not looked at the machine code. `select_unpredictable` is only
-a hint, and LLVM had made jumps of it, one for each bit of a secret. An outside reviewer recovered both secrets from one trace
+a hint, and LLVM had made jumps of it, one for each bit of a secret. Both secrets could be recovered from one trace
 of the branches. Under valgrind that program shows 21 places in the functions that handle secrets.
 
 | A selection by | |

@@ -12,7 +12,7 @@ promises](../ARCHITECTURE.md#the-promises).
 ## The problem
 
 The simulator runs the scheduler and the ledger's logic, but no sockets, etcd, disks or HTTP, and its authors wrote the
-code that it tests. So someone who had not read the code listed the promises from the documents, and wrote
+code that it tests. So a separate effort, with no sight of the code, listed the promises from the documents, and wrote
 [harness/](../harness/README.md) to check them from outside. They first read the code afterwards, to write the mutants.
 
 ## Choices
@@ -36,7 +36,7 @@ code that it tests. So someone who had not read the code listed the promises fro
 
 ## A full check, before there were queues
 
-*2027-01-05, at `f09d652`.* Someone who wrote neither the system nor the harness made each of these runs once. **Neither has a
+*2027-01-05, at `f09d652`.* Each of these runs was made once, apart from the work on the system and the harness. **Neither has a
 violation**, and the frozen verifier accepts every proof. [Their records](../harness/records) can be judged again. Waits are
 median / p99 / worst in seconds, with refusals and retries, and then the number of batches. Under 100 batches the p99 is just the
 worst.

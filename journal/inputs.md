@@ -36,7 +36,7 @@ its batch holds [only the values that the rows do not determine](circom.md#the-w
   process](checks.md#a-batch-that-crashes-or-hangs-the-circuits-code).
 - Workers see their inputs. [A proof hides the witness](hiding.md), but not from the cluster.
 
-We expected the upload to matter, and designed for 3 s. [On 512 machines](../bench/results/figures.md#the-first-real-batch) it was
+We expected the upload to matter, and designed for 3 s. [On 512 machines](fleet-runs.md#the-first-real-batch) it was
 a twentieth of the wait.
 
 ## Building a witness

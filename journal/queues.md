@@ -130,7 +130,7 @@ held to the budget for its own slices, and those no longer add to the next batch
 ## On 32 machines
 
 Each queue sends 2,500 payments on BN254, with a chain id of its own. That is each machine's load when 512 prove 40,000. [The
-machines are described elsewhere](../bench/results/figures.md#with-queues-and-open-batches). A lone queue waited 11.1 s when calm
+machines are described elsewhere](fleet-runs.md#with-queues-and-open-batches). A lone queue waited 11.1 s when calm
 and 12.4 s under faults, where the single-queue version (`12fda12`) waited 12.0 and 12.6. Half an hour later the same machines
 took a fifth more CPU time for a batch. Every proof was verified.
 
@@ -152,7 +152,7 @@ took a fifth more CPU time for a batch. Every proof was verified.
 
 ### Again, with shared caches and the new admission
 
-*2027-01-05.* The same load, on [other machines](../bench/results/figures.md#with-blobs-and-a-faster-prover). A lone queue waited 10.7 to 11.4 s on BN254, and about
+*2027-01-05.* The same load, on [other machines](fleet-runs.md#with-blobs-and-a-faster-prover). A lone queue waited 10.7 to 11.4 s on BN254, and about
 19 s on BLS12-381. Each cadence of the first two rows and the last three had a fault, and one fault in each row was the leader's death.
 
 | | Target | Found | Batches |

@@ -49,7 +49,7 @@ one set of keys agree on it.
 
 On 128 machines 2^19 would be the better shape but for its 36.5 KiB. In 3,200 MiB, seven slices of 2^20 leave less room for
 caches than fourteen of 2^19 do. On real machines 2^19 took 57 s and 2^20 took 65 s, and the busiest machine sent up to 33 KiB
-and 16 KiB: [figures.md](../bench/results/figures.md#with-work-stealing).
+and 16 KiB: [fleet-runs.md](fleet-runs.md#with-work-stealing).
 
 **Memory seldom decides the shape.** A machine's share has the same rows however it is cut. So a share that does not fit, with a
 quarter more for the slices of lost machines, gets a warning and not another shape. Memory overrules the bytes only when
@@ -169,4 +169,4 @@ for the three fleets, on both curves. Only one rival was timed again: for 128 ma
 30.4, 32.7 and 31.7 s, and 360 in slices of 2^20 took 39.1, 37.9 and 35.9. So the pick is 1.09 times as fast for a payment.
 
 When it is told no speed, a forecast took 7.2 µs a row, from a crowded Emerald Rapids host. It now takes 5.5, and 10.3 on BLS12-381. That is
-between this core and the slowest [rented machines](../bench/results/figures.md), whose batches work out at about 6.2.
+between this core and the slowest [rented machines](fleet-runs.md), whose batches work out at about 6.2.

@@ -118,7 +118,7 @@ Their whole share was 78, 94 and 86% as fast as the mean process's, since each r
 
 ## A second pass
 
-*2027-01-05.* On 128 machines the real batch [missed its target of 60 s by up to 4%](../bench/results/figures.md#with-work-stealing), and the
+*2027-01-05.* On 128 machines the real batch [missed its target of 60 s by up to 4%](fleet-runs.md#with-work-stealing), and the
 gain had to come from the prover. In small slices we wanted 1.2 times the speed of the first prover, and [had 1.01 to
 1.10](#a-machines-share-in-small-slices).
 

@@ -116,7 +116,7 @@ Two more were found afterwards:
 
 ## On separate machines
 
-[figures.md](../bench/results/figures.md#with-blobs-and-a-faster-prover) has the figures. On BN254 at the load of 512 machines, the wait from the
+[fleet-runs.md](fleet-runs.md#with-blobs-and-a-faster-prover) has the figures. On BN254 at the load of 512 machines, the wait from the
 seal is 0.65 times a whole upload's when calm, and 7.7 to 8.6 s with faults, which misses the aim of 7 s. What is left after the seal is five
 MSMs a slice, and the quotient's low part. A stand-in must first redo early work for its opening, and the simulator says that
 sparing it that would save 5%.
