@@ -13,7 +13,7 @@ promises](../ARCHITECTURE.md#the-promises).
 
 The simulator runs the scheduler and the ledger's logic, but no sockets, etcd, disks or HTTP, and its authors wrote the
 code that it tests. So a separate effort, with no sight of the code, listed the promises from the documents, and wrote
-[harness/](../harness/README.md) to check them from outside. They first read the code afterwards, to write the mutants.
+[harness/](../harness/README.md) to check them from outside. The code was read only afterwards, to write the mutants.
 
 ## Choices
 
