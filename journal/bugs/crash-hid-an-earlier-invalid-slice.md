@@ -20,5 +20,3 @@ is made to be slow can stretch each check to `--check-time`. If the leader's mac
 that going on would cost twice `--check-time` for each slice of a batch that hangs them all. It does not: workers now try that one slice, and if they crash on it too, it is
 the first flaw and the search is over. If one builds it, the search goes on. To name the slice on the leader's word alone would be quicker, but the leader's machine may be at fault.
 The test is `of_two_slices_that_crash_the_reason_names_the_first`, with the two after it.
-
-**Found by** a tester of the core.
