@@ -36,6 +36,7 @@ pub(crate) struct LinksThread(Handle);
 
 impl LinksThread {
     /// Returns once each link has had a turn to write the orders that are queued now, and to read what has arrived.
+    /// Call it from another thread: only then does it queue behind the links that other threads have woken.
     pub async fn catch_up(&self) {
         // A task that yields runs again only after the sockets have been polled, behind every task that is ready then.
         // A link that was writing in the first turn reads in the second.
@@ -214,6 +215,7 @@ mod tests {
     use std::os::unix::net::UnixStream;
     use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
 
+    use futures::FutureExt;
     use tokio::io::AsyncReadExt;
 
     use super::*;
@@ -238,7 +240,10 @@ mod tests {
         }
         for round in 1..=3 {
             workers.iter_mut().for_each(|worker| worker.write_all(&[0; 3]).unwrap());
-            runtime.block_on(links_thread.catch_up());
+            // It begins outside the links' runtime, as a leader's call does, and while the reports still wait.
+            let mut catching_up = Box::pin(links_thread.catch_up());
+            assert!(catching_up.as_mut().now_or_never().is_none());
+            runtime.block_on(catching_up);
             assert_eq!(read.load(SeqCst), round * 3 * LINKS);
         }
     }
