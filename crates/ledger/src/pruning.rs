@@ -1,4 +1,4 @@
-//! Deleting old outcomes, with their batches' records.
+//! Deleting old outcomes from the store, with their batches' records. An archive gets them first, and serves them from then on.
 //!
 //! Only the oldest go, so what is left has no gaps. The last id that has gone is written in the same transaction, so a
 //! reader can tell an outcome that was pruned from one that is lost. Idempotency keys stay: a repeated request must
@@ -8,8 +8,9 @@ use std::ops::RangeInclusive;
 
 use serde::{Deserialize, Serialize};
 
+use crate::archive::SEGMENT_IDS;
 use crate::schema::{self, encode};
-use crate::store::Transaction;
+use crate::store::{Transaction, only};
 use crate::{BatchId, Error, Ledger};
 
 /// The most ids that one transaction deletes, so that a first pruning of millions holds up no other write.
@@ -51,18 +52,48 @@ impl Skipped {
 }
 
 impl Ledger {
-    /// The queue's last id whose outcome has been pruned; 0 if none has.
+    /// The queue's last id whose outcome has been pruned from the store; 0 if none has.
     pub async fn last_pruned(&self, queue: &str) -> Result<BatchId, Error> {
         Ok(self.queue_entry(queue, &schema::pruned(queue)).await?.unwrap_or_default())
     }
 
-    /// The next step in pruning the ids up to `last`, which must have their outcomes. It is empty if they are all pruned.
+    /// The queue's last id whose outcome is gone for good, since it was pruned with no archive; 0 if none is.
+    pub async fn last_gone(&self, queue: &str) -> Result<BatchId, Error> {
+        let pruned = self.last_pruned(queue).await?;
+        match self.archive {
+            Some(_) => Ok(self.record(&schema::gone(queue)).await?.unwrap_or(pruned)),
+            None => Ok(pruned),
+        }
+    }
+
+    /// Copies the outcomes that pruning would take next to the archive, up to `last` and in whole segments. Returns the
+    /// last id that the store can now do without.
+    pub(crate) async fn prepare_pruning(&self, queue: &str, last: BatchId) -> Result<BatchId, Error> {
+        let Some(archive) = &self.archive else { return Ok(last) };
+        let pruned = self.last_pruned(queue).await?;
+        let mut copied = pruned;
+        loop {
+            let end = (copied / SEGMENT_IDS + 1) * SEGMENT_IDS;
+            if end > last || end > pruned + STEP_IDS_MAX {
+                return Ok(copied);
+            }
+            self.archive_outcomes(archive, queue, (copied + 1, end)).await?;
+            copied = end;
+        }
+    }
+
+    /// The next step in pruning the ids up to `last`, which must have their outcomes and be
+    /// [prepared](Ledger::prepare_pruning). It is empty if they are all pruned.
     pub(crate) async fn pruning_step(&self, queue: &str, last: BatchId) -> Result<Transaction, Error> {
         let pruned = self.last_pruned(queue).await?;
         let mut step = Transaction::default();
         if pruned < last {
             let next = last.min(pruned.saturating_add(STEP_IDS_MAX));
             step = step.put(schema::pruned(queue), encode(&next));
+            step = match self.archive {
+                Some(_) => step.put(schema::gone(queue), encode(&self.last_gone(queue).await?)),
+                None => step.delete(only(&schema::gone(queue))),
+            };
             // From id 0, since a repair that overlapped an earlier step may have written a value back.
             step.deletes.extend([schema::batch, schema::outcome].map(|key| key(queue, 0)..key(queue, next + 1)));
         }

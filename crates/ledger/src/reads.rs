@@ -8,6 +8,7 @@ use std::ops::Range;
 use bytes::Bytes;
 use serde::de::DeserializeOwned;
 
+use crate::archive::Freshness;
 use crate::census;
 use crate::ledger::PAGE_ENTRIES_MAX;
 use crate::schema::{self, Record, Standing, decode};
@@ -31,20 +32,22 @@ impl Ledger {
             return Ok(record);
         }
         // A ledger that has gone back, or is being restored, may lack any queue. And a restore may have ended just now.
-        self.checked_standings().await?;
+        self.checked_standings(Freshness::Answer).await?;
         self.record(&key).await?.ok_or_else(|| Error::NoSuchQueue(queue.into()))
     }
 
     /// The progress of every queue, from one read. It is an error if the ledger is behind what this coordinator, or any
     /// other, has seen of it. A queue whose progress is damaged is left out.
+    ///
+    /// It does not wait for the archive, so tell no client of an id or an outcome on its word alone.
     pub async fn all_progress(&self) -> Result<BTreeMap<QueueName, Progress>, Error> {
-        let standings = self.checked_standings().await?.into_iter();
+        let standings = self.checked_standings(Freshness::Recent).await?.into_iter();
         Ok(standings.filter_map(|(queue, standing)| Some((queue, standing.ok()?.progress))).collect())
     }
 
     /// The queue's last id given out, and its last with an outcome, with the same check as [`Ledger::all_progress`].
     pub async fn progress(&self, queue: &str) -> Result<Progress, Error> {
-        let standing = self.checked_standings().await?.remove(queue);
+        let standing = self.checked_standings(Freshness::Answer).await?.remove(queue);
         match standing {
             Some(standing) => Ok(standing?.progress),
             None => Ok(self.standing(queue).await?.progress),
@@ -56,9 +59,18 @@ impl Ledger {
         Ok(self.standing(queue).await?.tips)
     }
 
-    /// The batch with this id; `None` if the id was never given out, or if the batch is pruned or a restore lost it.
+    /// The batch with this id; `None` if the id was never given out, or if the batch is gone for good or a restore lost it.
+    /// One that has its outcome may have lost its seed.
     pub async fn batch(&self, queue: &str, id: BatchId) -> Result<Option<Batch>, Error> {
-        Ok(self.queue_entry::<Record>(queue, &schema::batch(queue, id)).await?.map(|record| record.batch))
+        let key = schema::batch(queue, id);
+        let mut record = self.queue_entry::<Record>(queue, &key).await?;
+        if record.is_none() && self.archive.is_some() && (1..=self.last_pruned(queue).await?).contains(&id) {
+            record = match self.pruned_entries(queue, id).await {
+                Err(Error::Pruned(_)) => None,
+                entries => entries?.get(&key).map(|value| decode(&key, value)).transpose()?,
+            };
+        }
+        Ok(record.map(|record| record.batch))
     }
 
     /// The body, checked against its digest; `None` if there is no such batch, or its outcome is published.
@@ -71,34 +83,38 @@ impl Ledger {
         if body.is_some() { Ok(body) } else { self.body_from_replicas(queue, id, record).await }
     }
 
-    /// The outcome of this id, once it is published. Once it is pruned, that is an error.
+    /// The outcome of this id, once it is published. Once it is gone for good, that is an error.
     pub async fn outcome(&self, queue: &str, id: BatchId) -> Result<Option<Bytes>, Error> {
         let Some(before) = id.checked_sub(1) else { return self.progress(queue).await.map(|_| None) };
         Ok(self.outcomes_after(queue, before, 1).await?.pop().map(|(_, outcome)| outcome))
     }
 
     /// The published outcomes after `id`, in order and with no gaps: all of them, or the first `limit`.
-    /// It is an error if the first is pruned.
+    /// It is an error if the first is gone for good.
     pub async fn outcomes_after(&self, queue: &str, id: BatchId, limit: usize) -> Result<Vec<(BatchId, Bytes)>, Error> {
         let last = self.progress(queue).await?.last_published.min(id.saturating_add(limit as u64));
         if last <= id {
             return Ok(Vec::new());
         }
-        let entries = self.read_all(schema::outcome(queue, id + 1)..only(&schema::outcome(queue, last)).end).await?;
-        if entries.len() as u64 != last - id {
-            return Err(match self.last_pruned(queue).await? {
-                pruned if pruned > id => Error::Pruned(pruned),
-                _ => Error::Damaged(format!("an outcome of `{queue}` between {id} and {last} is missing")),
-            });
+        let keys = schema::outcome(queue, id + 1)..only(&schema::outcome(queue, last)).end;
+        let mut entries = BTreeMap::from_iter(self.read_all(keys).await?);
+        let mut outcomes = Vec::new();
+        for next in id + 1..=last {
+            let key = schema::outcome(queue, next);
+            if !entries.contains_key(&key) && next <= self.last_pruned(queue).await? {
+                entries.extend(self.pruned_entries(queue, next).await?);
+            }
+            let missing = || Error::Damaged(format!("an outcome of `{queue}` between {id} and {last} is missing"));
+            outcomes.push((next, schema::unseal(&key, &entries.remove(&key).ok_or_else(missing)?)?));
         }
-        (id + 1..=last).zip(entries).map(|(id, (key, sealed))| Ok((id, schema::unseal(&key, &sealed)?))).collect()
+        Ok(outcomes)
     }
 
     /// The id and the [`crate::request_digest`] of the batch that was saved with this key. A ledger that has gone
     /// back gives none, as in [`Ledger::all_progress`].
     pub async fn find(&self, queue: &str, idempotency_key: &str) -> Result<Option<(BatchId, Digest)>, Error> {
         match self.request(queue, idempotency_key).await? {
-            Some(request) => self.checked_standings().await.map(|_| Some(request)),
+            Some(request) => self.checked_standings(Freshness::Answer).await.map(|_| Some(request)),
             None => self.standing(queue).await.map(|_| None),
         }
     }

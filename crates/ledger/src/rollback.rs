@@ -13,11 +13,12 @@ use std::sync::atomic::Ordering::Relaxed;
 use bytes::Bytes;
 use serde::de::DeserializeOwned;
 
+use crate::archive::Freshness;
 use crate::high_water::Mark;
 use crate::reads::{ByQueue, by_queue};
 use crate::revision::Revision;
 use crate::schema::{
-    self, BINDING, Binding, FORMAT, HALT, LastRestore, OLD_PROGRESS, RESTORE, REVISION, SEAT, Seat, Standing, decode,
+    self, BINDING, Binding, FORMAT, HALT, IMPORTING, LastRestore, OLD_PROGRESS, RESTORE, REVISION, SEAT, Seat, Standing, decode,
     encode,
 };
 use crate::sealed::Sealed;
@@ -25,12 +26,16 @@ use crate::store::{Key, Transaction, only};
 use crate::{Error, Halt, LastIds, Ledger, format};
 
 /// The keys under `progress/`, as one read found them.
-struct ProgressKeys(BTreeMap<Key, Bytes>);
+#[derive(Clone, PartialEq, Eq)]
+pub(crate) struct ProgressKeys(BTreeMap<Key, Bytes>);
 
 impl Ledger {
     /// Every queue's standing, from one read. It is an error if the ledger is behind what this coordinator, or any
     /// other, has seen of it.
-    pub(crate) async fn checked_standings(&self) -> Result<ByQueue<Standing>, Error> {
+    pub(crate) async fn checked_standings(&self, freshness: Freshness) -> Result<ByQueue<Standing>, Error> {
+        if let Some(archive) = &self.archive {
+            return self.archived_standings(archive, freshness).await;
+        }
         // The mark is taken before the read, so a ledger that has not gone back cannot be behind it.
         let mark = self.high_water.mark();
         let (standings, found) = self.check_against(&mark).await?;
@@ -64,32 +69,35 @@ impl Ledger {
         Err(self.halt(&progress_keys, mark, why, known.raised_to(&held).raised_to(&mark.last_ids)).await)
     }
 
-    async fn progress_keys(&self) -> Result<ProgressKeys, Error> {
+    pub(crate) async fn progress_keys(&self) -> Result<ProgressKeys, Error> {
         Ok(ProgressKeys(self.read_all(OLD_PROGRESS.into()..only(REVISION).end).await?.into_iter().collect()))
     }
 
     /// Halts the ledger if it is behind `mark`. Otherwise returns its standings, and the mark that it has reached.
     pub(crate) async fn check_against(&self, mark: &Mark) -> Result<(ByQueue<Standing>, Mark), Error> {
-        // A read may take seconds, and a halt is for good. So the mark must be the same after each as it was before.
         let before = Sealed::new(mark);
-        let check_mark = || match Sealed::new(mark) == before {
+        self.check_keys_against(&self.progress_keys().await?, mark, &before).await
+    }
+
+    /// As [`Ledger::check_against`], with keys that were read after the mark was `before`.
+    pub(crate) async fn check_keys_against(
+        &self,
+        progress_keys: &ProgressKeys,
+        mark: &Mark,
+        before: &Sealed<Mark>,
+    ) -> Result<(ByQueue<Standing>, Mark), Error> {
+        // A read may take seconds, and a halt is for good. So the mark must be the same after each as it was before.
+        let check_mark = || match Sealed::new(mark) == *before {
             true => Ok(()),
             false => Err(Error::Unavailable("a bit has flipped in this coordinator's memory".into())),
         };
-        let progress_keys = self.progress_keys().await?;
         check_mark()?;
-        format::check_entries(&progress_keys.0)?;
-        // A damaged key may be that of a halt.
-        for (key, value) in progress_keys.0.iter().filter(|&(key, _)| !schema::standings().contains(key)) {
-            schema::unseal(key, value)?;
+        progress_keys.check_readable()?;
+        if progress_keys.has(IMPORTING) {
+            return Err(Error::Restoring);
         }
         let is_empty = [FORMAT, REVISION].iter().all(|&key| !progress_keys.0.contains_key(key));
-        let standings = progress_keys.standings();
-        let found = Mark {
-            restore: progress_keys.record(RESTORE)?.unwrap_or_default(),
-            revision: progress_keys.record::<Revision>(REVISION)?.unwrap_or_default(),
-            last_ids: LastIds::of_standings(&standings),
-        };
+        let (standings, found) = (progress_keys.standings(), progress_keys.mark()?);
         let last_ids = found.last_ids.clone().raised_to(&mark.last_ids);
 
         if let Some(halt) = progress_keys.record::<Halt>(HALT)? {
@@ -97,11 +105,11 @@ impl Ledger {
             return Err(if is_enough {
                 Error::WentBack(halt)
             } else {
-                self.halt(&progress_keys, mark, halt.why, last_ids.raised_to(&halt.last_ids)).await
+                self.halt(progress_keys, mark, halt.why, last_ids.raised_to(&halt.last_ids)).await
             });
         }
         if let Some(why) = shortfall(mark, (!is_empty).then_some(&found)) {
-            return Err(self.halt(&progress_keys, mark, why, last_ids).await);
+            return Err(self.halt(progress_keys, mark, why, last_ids).await);
         }
         if is_empty && self.is_bound.load(Relaxed) {
             return Err(Error::Damaged("it has become empty".into()));
@@ -110,13 +118,13 @@ impl Ledger {
         if found.restore == mark.restore && self.has_forked_from(mark.revision, found.revision).await? {
             check_mark()?;
             let why = format!("its change {} is not the one that was saved as such", mark.revision.number);
-            return Err(self.halt(&progress_keys, mark, why, last_ids).await);
+            return Err(self.halt(progress_keys, mark, why, last_ids).await);
         }
         Ok((standings, found))
     }
 
     /// Tries to halt the ledger, and returns the error to give either way. If it fails, the next read tries again.
-    async fn halt(&self, progress_keys: &ProgressKeys, mark: &Mark, why: String, last_ids: LastIds) -> Error {
+    pub(crate) async fn halt(&self, progress_keys: &ProgressKeys, mark: &Mark, why: String, last_ids: LastIds) -> Error {
         let halt = Halt { why, last_ids };
         if let Err(error) = self.write_halt(progress_keys, mark, &halt).await {
             tracing::warn!(%error, "cannot halt the ledger yet");
@@ -163,11 +171,35 @@ fn shortfall(mark: &Mark, found: Option<&Mark>) -> Option<String> {
 }
 
 impl ProgressKeys {
+    /// Checks the format, and every value that is not one queue's. A damaged key may be that of a halt.
+    pub fn check_readable(&self) -> Result<(), Error> {
+        format::check_entries(&self.0)?;
+        let mut shared = self.0.iter().filter(|&(key, _)| !schema::standings().contains(key));
+        shared.try_for_each(|(key, value)| schema::unseal(key, value).map(drop))
+    }
+
+    /// How far the ledger has got.
+    pub fn mark(&self) -> Result<Mark, Error> {
+        Ok(Mark {
+            restore: self.record(RESTORE)?.unwrap_or_default(),
+            revision: self.record::<Revision>(REVISION)?.unwrap_or_default(),
+            last_ids: LastIds::of_standings(&self.standings()),
+        })
+    }
+
+    pub fn get(&self, key: &str) -> Option<&Bytes> {
+        self.0.get(key)
+    }
+
+    pub fn has(&self, key: &str) -> bool {
+        self.0.contains_key(key)
+    }
+
     fn standings(&self) -> ByQueue<Standing> {
         by_queue(self.0.range(schema::standings()).map(|(key, value)| (key.clone(), value.clone())))
     }
 
-    fn record<T: DeserializeOwned>(&self, key: &str) -> Result<Option<T>, Error> {
+    pub fn record<T: DeserializeOwned>(&self, key: &str) -> Result<Option<T>, Error> {
         self.0.get(key).map(|bytes| decode(key, bytes)).transpose()
     }
 }

@@ -1,6 +1,7 @@
 //! A backup is one file, the same for every engine, taken while the ledger runs.
 
 mod before_queues;
+mod bulk;
 mod checked;
 mod cover;
 mod file;
@@ -10,6 +11,7 @@ mod take;
 
 use std::io;
 
+pub(crate) use bulk::{BulkWrites, restore_fence};
 pub use restore::Restored;
 
 use crate::queue::QUEUES_MAX;

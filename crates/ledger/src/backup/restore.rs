@@ -12,11 +12,11 @@ use tokio::time::{Instant, sleep};
 use super::checked::Backup;
 use super::cover::Cover;
 use super::file::{Head, Item, Reader, SavedQueue};
-use super::{BackupError, before_queues, last_ids};
+use super::{BackupError, BulkWrites, restore_fence, before_queues, last_ids};
 use crate::pruning::Skipped;
 use crate::requests::{Pack, hash_in};
 use crate::schema::{
-    self, BINDING, Binding, FORMAT, HALT, LastRestore, RESTORE, RESTORING, REVISION, Record, SEAT, Seat, Upload,
+    self, ARCHIVE_BEHIND, ARCHIVE_SLOT, IMPORTING, RESTORED_FROM, BINDING, Binding, FORMAT, HALT, LastRestore, RESTORE, RESTORING, REVISION, Record, SEAT, Seat, Upload,
     decode, encode,
 };
 use crate::store::{Key, Transaction, only};
@@ -27,9 +27,6 @@ const CLAIMS_MAX: u32 = 10;
 /// How long the guards get to free the room that an earlier try took, and how often a restore looks whether they have.
 const ROOM_WAIT_MAX: Duration = Duration::from_secs(120);
 const ROOM_PAUSE: Duration = Duration::from_millis(500);
-/// etcd takes 128 operations and 1.5 MiB in a transaction.
-const PUTS_MAX: usize = 64;
-const PUTS_BYTES_MAX: usize = 512 << 10;
 
 /// What a restore did to one queue.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -125,7 +122,7 @@ impl Ledger {
     /// A full store takes no put, so this cannot take that restore's seat. It deletes the copy that its writes check.
     async fn erase_unfinished_restore(&self) -> Result<bool, Error> {
         let Some(seat) = self.get(RESTORING).await? else { return Ok(false) };
-        let mut erase = Restore::fence(seat).delete(only(RESTORING));
+        let mut erase = restore_fence(seat).delete(only(RESTORING));
         erase.deletes.extend(schema::contents());
         Ok(self.commit(&erase).await?)
     }
@@ -148,7 +145,7 @@ struct Restore<'a> {
     ledger: &'a Ledger,
     fenced: Transaction,
     epoch: u64,
-    puts: Vec<(Key, Bytes)>,
+    writes: BulkWrites<'a>,
     /// How many chunks each restored body took.
     chunks: BTreeMap<(QueueName, BatchId), u32>,
     /// By queue, the ids that have no outcome, from the newest.
@@ -186,22 +183,18 @@ impl<'a> Restore<'a> {
             let mine = encode(&Seat::Vacant { epoch });
             let mut claim = Transaction::default().check(BINDING, binding).check(SEAT, seat).delete(only(FORMAT));
             claim.deletes.extend(schema::contents());
+            claim.deletes.extend([ARCHIVE_SLOT, ARCHIVE_BEHIND, IMPORTING].map(only));
             let claim = claim.put(BINDING, encode(&Binding::Restoring)).put(SEAT, mine.clone());
             let claim = claim.put(RESTORING, mine.clone());
             // If only the answer was lost, the next claim takes the seat from this one.
             if ledger.commit(&claim).await.map_err(Error::from)? {
-                let fenced = Self::fence(mine);
+                let fenced = restore_fence(mine);
                 let (chunks, waiting, packs, skipped) = Default::default();
-                return Ok(Self { ledger, fenced, epoch, puts: Vec::new(), chunks, waiting, packs, skipped });
+                let writes = BulkWrites::new(ledger, fenced.clone());
+                return Ok(Self { ledger, fenced, epoch, writes, chunks, waiting, packs, skipped });
             }
         }
         Err(BackupError::InUse)
-    }
-
-    /// A transaction that is applied only while the restore that took this seat is under way.
-    fn fence(seat: Bytes) -> Transaction {
-        let fence = Transaction::default().check(SEAT, Some(seat.clone())).check(RESTORING, Some(seat));
-        fence.check(BINDING, Some(encode(&Binding::Restoring)))
     }
 
     async fn add(&mut self, item: Item) -> Result<(), BackupError> {
@@ -270,9 +263,10 @@ impl<'a> Restore<'a> {
 
     /// Opens the ledger to coordinators.
     async fn finish(mut self, backup: &Backup, last_ids: LastIds) -> Result<(), BackupError> {
-        self.flush().await?;
+        self.writes.flush().await.map_err(displaced)?;
         let restore = encode(&LastRestore { epoch: self.epoch, last_ids });
         let open = self.fenced.put(FORMAT, encode(&backup.format)).put(RESTORE, restore.clone());
+        let open = open.put(RESTORED_FROM, encode(&backup.head.age));
         let open = open.delete(only(HALT)).delete(only(REVISION)).delete(only(RESTORING));
         let open = match backup.head.binding {
             Some(binding) => open.put(BINDING, encode(&binding)),
@@ -293,16 +287,11 @@ impl<'a> Restore<'a> {
     }
 
     async fn put(&mut self, key: Key, value: &[u8]) -> Result<(), BackupError> {
-        self.puts.push((key, schema::seal(value)));
-        let bytes: usize = self.puts.iter().map(|(_, value)| value.len()).sum();
-        if self.puts.len() >= PUTS_MAX || bytes >= PUTS_BYTES_MAX {
-            self.flush().await?;
-        }
-        Ok(())
+        self.writes.put(key, schema::seal(value)).await.map_err(displaced)
     }
+}
 
-    async fn flush(&mut self) -> Result<(), BackupError> {
-        let writes = Transaction { puts: std::mem::take(&mut self.puts), ..self.fenced.clone() };
-        self.ledger.commit(&writes).await.map_err(Error::from)?.then_some(()).ok_or(BackupError::InUse)
-    }
+/// A restore loses its fence only to another.
+fn displaced(error: Error) -> BackupError {
+    if error == Error::Deposed { BackupError::InUse } else { error.into() }
 }

@@ -8,6 +8,8 @@ use std::collections::BTreeMap;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
+use super::archiving::Level;
+use crate::archive::Freshness;
 use crate::revision::Revision;
 use crate::schema::{LastRestore, Record, Standing, decode, encode};
 use crate::{BatchId, Change, Error, KeySetIndex, Ledger, QueueName, QueueRecord, Tip};
@@ -18,6 +20,8 @@ const PASSING_SLACK_IDS: u64 = 1000;
 pub struct Head {
     /// The ledger's revision, which every write checks and raises. `None` before its first change.
     pub revision: Option<Revision>,
+    /// `None` if there is no archive, or it is behind.
+    pub archived: Option<Level>,
     queues: BTreeMap<QueueName, SealedQueue>,
 }
 
@@ -39,7 +43,7 @@ pub struct SealedQueue {
 
 impl Head {
     pub fn new(revision: Option<Revision>) -> Self {
-        Self { revision, queues: BTreeMap::new() }
+        Self { revision, archived: None, queues: BTreeMap::new() }
     }
 
     /// The name that a queue is listed under has no checksum. So the answer is `None` only if every name is right.
@@ -71,7 +75,7 @@ impl Queue {
     /// Reads the queues, from the oldest. Those with a damaged or missing record are listed apart, each with its error.
     pub async fn read_all(ledger: &Ledger) -> Result<(Vec<Queue>, BTreeMap<QueueName, Error>), Error> {
         let (mut queues, mut damaged) = (Vec::new(), BTreeMap::new());
-        let mut standings = ledger.checked_standings().await?;
+        let mut standings = ledger.checked_standings(Freshness::Recent).await?;
         for (name, record) in ledger.queue_records().await? {
             let missing = || Err(Error::Damaged(format!("the progress of `{name}` is missing")));
             let standing = standings.remove(&name).unwrap_or_else(missing);

@@ -2,8 +2,12 @@
 //!
 //! [`Term`] is the handle. `writer` makes one durable change at a time, from the copy in `head`, and `accept`, `outcomes` and `queues` each make
 //! one kind of change with it. `uploads` keeps count of the bodies, and `sweep` deletes those that belong to no batch.
+//! `archiving`, `archived_bodies` and `archive_upkeep` keep the archive.
 
 mod accept;
+mod archive_upkeep;
+mod archived_bodies;
+mod archiving;
 mod head;
 mod outcomes;
 mod queues;
@@ -16,6 +20,7 @@ use std::sync::atomic::AtomicU32;
 use std::sync::{Arc, Mutex};
 
 pub use accept::{Accepted, NewBatch};
+pub use archived_bodies::ArrivingBody;
 use bytes::Bytes;
 pub use outcomes::Cancellation;
 use tokio::sync::mpsc::{UnboundedReceiver, unbounded_channel};
@@ -46,15 +51,25 @@ impl Term {
             tokio::time::sleep(BEAT_PERIOD).await;
             ledger.beat(&seat, &workers).await
         };
+        let begin = async {
+            let writer = Writer::begin(ledger.clone(), epoch, seat.clone(), sender).await?;
+            writer.begin_archiving().await.map(|()| writer)
+        };
         let writer = tokio::select! {
             biased;
-            writer = Writer::begin(ledger.clone(), epoch, seat.clone(), sender) => Arc::new(writer?),
+            writer = begin => Arc::new(writer?),
             error = beat_meanwhile => return Err(error),
         };
         let end_on_drop = Arc::new(writer.over.clone().drop_guard());
         let term = Self { writer, changes: Arc::new(Mutex::new(Some(changes))), _end_on_drop: end_on_drop };
         term.spawn(|writer| async move { Err::<(), _>(writer.end(writer.ledger.beat(&writer.seat, &workers).await)) });
         term.spawn(|writer| async move { writer.keep_sweeping().await });
+        if let Some(archive) = &ledger.archive {
+            let [first, second, third] = [archive; 3].map(Arc::clone);
+            term.spawn(|writer| async move { writer.keep_archive_level(first).await });
+            term.spawn(|writer| async move { writer.keep_deleting_bodies(second).await });
+            term.spawn(|writer| async move { writer.keep_auditing(third).await });
+        }
         Ok(term)
     }
 
@@ -110,6 +125,20 @@ impl Term {
             }
         });
         let _ = vacating.await;
+    }
+
+    /// Starts to send a body to the archive while it arrives. `job` is the one that it will be saved with.
+    pub fn arriving_body(&self, queue: &str, job: u64) -> ArrivingBody {
+        self.writer.arriving_body(crate::archive::BodyName { queue: queue.into(), job })
+    }
+
+    /// Records that this term acknowledges changes without the archive that the ledger has had, if it has had one. A
+    /// leader that was given no archive calls this first.
+    pub async fn leave_archive_behind(&self) -> Result<(), Error> {
+        let leave = |writer: Arc<Writer>| async move {
+            if writer.ledger.has_had_archive().await? { writer.record_archive_behind().await } else { Ok(()) }
+        };
+        self.run(leave).await
     }
 
     /// Saves a batch durably and gives it its queue's next id.

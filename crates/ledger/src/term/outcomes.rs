@@ -148,11 +148,19 @@ impl Writer {
         loop {
             let mut head = self.head.lock().await;
             let last = last.min(self.last_prunable(&self.queue(&head, name)?, &skipped)?);
+            let mut prepared = last;
+            if self.ledger.archive.is_some() {
+                // Outcomes stay while the archive is behind. The pruning after the next outcome takes them.
+                let last = if head.archived.is_some() { last } else { 0 };
+                drop(head); // No other change waits for the copy.
+                prepared = self.ledger.prepare_pruning(name, last).await?;
+                head = self.head.lock().await;
+            }
             // Packing needs room, and must not keep pruning from making some.
             let may_pack = last > 0 && !self.ledger.is_full();
             let packing = if may_pack { self.next_packing(name, &mut loose).await? } else { None };
             // This comes last, so that its ranges do not wait without a checksum.
-            let step = self.ledger.pruning_step(name, last).await?;
+            let step = self.ledger.pruning_step(name, prepared).await?;
             match packing {
                 Some(packing) => self.advance_and_pack(&mut head, step, &packing).await?,
                 None if step == Transaction::default() => return Ok(()),

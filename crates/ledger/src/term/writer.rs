@@ -1,15 +1,18 @@
 //! Making one durable change at a time, and learning for certain whether it was made.
 
 use std::collections::BTreeMap;
-use std::sync::atomic::AtomicU64;
+use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::sync::{Mutex, MutexGuard, OnceLock};
 
 use bytes::Bytes;
+use tokio::sync::Notify;
 use tokio::sync::mpsc::UnboundedSender;
 use tokio_util::sync::CancellationToken;
 
+use super::archived_bodies::OwnBodies;
 use super::head::{Head, Queue};
 use super::uploads::Uploads;
+use crate::archive::BodyName;
 use crate::high_water::Mark;
 use crate::revision::Revision;
 use crate::schema::{self, LastRestore, REVISION, SEAT, encode};
@@ -35,6 +38,12 @@ pub struct Writer {
     pub bad_memory: OnceLock<&'static str>,
     /// The size of the bodies that are being written.
     pub arriving_bytes: AtomicU64,
+    /// Whether the head's `archived` is set, for those who do not hold its lock.
+    pub is_archiving: AtomicBool,
+    pub archive_has_moved: Notify,
+    /// How often this term has recorded that the archive is behind.
+    pub times_behind: AtomicU64,
+    pub own_bodies: Mutex<OwnBodies>,
     restore: LastRestore,
     uploads: Mutex<Uploads>,
     /// By queue, the last id that a pruning which has failed was to delete.
@@ -59,7 +68,12 @@ impl Writer {
         for (queue, error) in &damaged {
             tracing::error!(%queue, %error, "this queue is stopped; the others go on");
         }
-        let restore = ledger.high_water.mark().restore; // Reading the queues has compared the ledger with the mark.
+        // Reading the queues has compared the ledger with the mark, but raises that only as far as the archive has got.
+        let restore = match ledger.archive {
+            Some(_) => ledger.id_and_restore().await?.1,
+            None => ledger.high_water.mark().restore,
+        };
+        let mut own_bodies = OwnBodies::new();
         let mut uploads = Uploads::new(epoch, ledger.options);
         for queue in queues {
             let name = &queue.record.name;
@@ -70,6 +84,7 @@ impl Writer {
                 let _ = changes.send(queue.to_change());
             }
             for (&id, record) in &queue.backlog {
+                own_bodies.entry(BodyName::of(name, &record.batch)).or_default();
                 uploads.inherit(name, record.upload, record.batch.bytes);
                 let _ = changes.send(Change::Saved { queue: name.clone(), id, batch: record.batch });
             }
@@ -85,6 +100,10 @@ impl Writer {
             over,
             bad_memory,
             arriving_bytes,
+            is_archiving: false.into(),
+            archive_has_moved: Notify::new(),
+            times_behind: 0.into(),
+            own_bodies: own_bodies.into(),
             restore,
             uploads,
             failed_prunings: Mutex::default(),
@@ -130,16 +149,19 @@ impl Writer {
     }
 
     /// Makes a durable change, and is the only way to make one. A single transaction holds `writes` and raises the
-    /// revision. It learns for certain whether that was applied, or else ends the term.
+    /// revision. It learns for certain whether that was applied and archived, or else ends the term.
     ///
     /// `writes` must have no checks of its own. `last_ids` must have any id that the change gives out.
     pub async fn advance(&self, head: &mut Head, writes: Transaction, last_ids: LastIds) -> Result<(), Error> {
         let unchanged = self.fenced().check(REVISION, head.revision.as_ref().map(encode));
         let change = Transaction { checks: unchanged.checks, ..writes };
         let revision = head.revision.unwrap_or_default().after(&change);
-        let change = revision.record_in(change);
+        let mut change = revision.record_in(change);
+        let mark = Mark { restore: self.restore.clone(), revision, last_ids };
+        let entry = self.next_entry(head, &mut change, &mark)?;
         let meant = Sealed::new(&change.puts);
-        let answer = match self.ledger.commit(&change).await {
+        let (answer, is_next) = tokio::join!(biased; self.ledger.commit(&change), self.is_next(entry.as_ref()));
+        let answer = match answer {
             Err(StoreError::Unavailable(why)) => return Err(self.end(Error::Unavailable(why))),
             answer => answer,
         };
@@ -152,9 +174,13 @@ impl Writer {
         }
         let is_whole = self.mend(revision, &meant).await.map_err(|error| self.end(error))?;
         head.revision = Some(revision);
+        if is_whole {
+            self.archive_change(head, entry, is_next).await?;
+        } else if self.ledger.archive.is_some() {
+            return Err(self.end(Error::Deposed));
+        }
         let was_restored_since = self.ledger.high_water.mark().restore.epoch > self.restore.epoch;
         // The change is marked on this coordinator's own disk before any client hears of it.
-        let mark = Mark { restore: self.restore.clone(), revision, last_ids };
         self.ledger.high_water.raise(mark).await;
         // This process has slept through a restore, which may have taken the change back.
         if was_restored_since || !is_whole { Err(self.end(Error::Deposed)) } else { Ok(()) }

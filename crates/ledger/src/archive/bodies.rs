@@ -1,0 +1,146 @@
+//! A waiting batch's secrets: its body, in parts that are written while it arrives, and a list of them with its seed.
+//!
+//! Each part is named by its own digest, and the list by the body's. So no writer can spoil another's body.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::{Arc, Mutex};
+
+use bytes::Bytes;
+use futures::future::{BoxFuture, Shared};
+use futures::{FutureExt, StreamExt, TryStreamExt, stream};
+use serde::{Deserialize, Serialize};
+use tokio::sync::RwLock;
+
+use super::{Archive, CALLS_IN_FLIGHT, Fault, hex, missing, seal};
+use crate::{Batch, Digest, QueueName, Seed};
+
+const FOLDER: &str = "bodies";
+
+/// What all the objects of one upload are filed under.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct BodyName {
+    pub queue: QueueName,
+    pub job: u64,
+}
+
+#[derive(Serialize, Deserialize)]
+struct List {
+    seed: Seed,
+    parts: Vec<Digest>,
+}
+
+type Writing = Shared<BoxFuture<'static, Result<(), Fault>>>;
+
+/// The parts of one body that are written, or on their way.
+pub struct Parts {
+    archive: Arc<Archive>,
+    name: BodyName,
+    writes: Mutex<BTreeMap<Digest, Writing>>,
+    /// Each write holds it for reading. Whoever deletes this name's objects holds it for writing.
+    pub deleting: Arc<RwLock<()>>,
+}
+
+impl Parts {
+    /// At the seal, up to this much of a body that came slowly is still to be written.
+    pub const BYTES: usize = 1 << 20;
+
+    pub fn new(archive: Arc<Archive>, name: BodyName) -> Arc<Self> {
+        Arc::new(Self { archive, name, writes: Mutex::default(), deleting: Arc::default() })
+    }
+
+    /// Starts to write a part, unless too many are on their way. [`Parts::finish`] writes any that are left out.
+    pub fn offer(self: &Arc<Self>, part: Bytes) {
+        let writes = self.writes.lock().expect("no holder of the lock panics");
+        let on_their_way = writes.values().filter(|&write| write.clone().now_or_never().is_none()).count();
+        drop(writes);
+        if on_their_way < CALLS_IN_FLIGHT {
+            drop(self.write(crate::digest(&part), part));
+        }
+    }
+
+    /// Writes the list, and whatever of `body` has not been written.
+    pub async fn finish(self: &Arc<Self>, batch: &Batch, body: Bytes) -> Result<(), Fault> {
+        let parts = (0..body.len()).step_by(Self::BYTES).map(|at| body.slice(at..body.len().min(at + Self::BYTES)));
+        let mut hashed = Vec::new();
+        for part in parts {
+            hashed.push((crate::digest(&part), part));
+            tokio::task::coop::consume_budget().await;
+        }
+        let list = List { seed: batch.seed, parts: hashed.iter().map(|&(digest, _)| digest).collect() };
+        let path = self.name.list_path(batch.digest);
+        let write_list = async {
+            let _writing = self.deleting.read().await;
+            self.archive.put(&path, seal(&path, &list)).await
+        };
+        let writes = stream::iter(hashed).map(|(digest, part)| self.write(digest, part));
+        tokio::try_join!(write_list, writes.buffer_unordered(CALLS_IN_FLIGHT).try_collect::<()>()).map(drop)
+    }
+
+    /// The write of this part, which is begun unless it is under way or has succeeded.
+    fn write(self: &Arc<Self>, digest: Digest, part: Bytes) -> Writing {
+        let mut writes = self.writes.lock().expect("no holder of the lock panics");
+        if let Some(write) = writes.get(&digest).filter(|&write| !matches!(write.clone().now_or_never(), Some(Err(_)))) {
+            return write.clone();
+        }
+        let parts = self.clone();
+        let task = tokio::spawn(async move {
+            let _writing = parts.deleting.read().await;
+            parts.archive.put(&parts.name.part_path(digest), part).await
+        });
+        let write = task.map(|ended| ended.unwrap_or_else(|stop| Err(Fault::Failing(stop.to_string()))));
+        writes.entry(digest).insert_entry(write.boxed().shared()).get().clone()
+    }
+}
+
+impl BodyName {
+    pub fn of(queue: &str, batch: &Batch) -> Self {
+        Self { queue: queue.into(), job: batch.job }
+    }
+
+    fn prefix(&self) -> String {
+        format!("{}.{}.", self.queue, hex(self.job))
+    }
+
+    fn part_path(&self, digest: Digest) -> String {
+        format!("{FOLDER}/{}{}", self.prefix(), ::hex::encode(digest))
+    }
+
+    fn list_path(&self, digest: Digest) -> String {
+        format!("{}.list", self.part_path(digest))
+    }
+
+    fn parse(object: &str) -> Option<Self> {
+        let mut words = object.split('.');
+        Some(Self { queue: words.next()?.into(), job: u64::from_str_radix(words.next()?, 16).ok()? })
+    }
+}
+
+impl Archive {
+    /// A waiting batch's seed, and its body, checked against its digest.
+    pub(crate) async fn body(&self, queue: &str, batch: &Batch) -> Result<(Seed, Bytes), Fault> {
+        let name = BodyName::of(queue, batch);
+        let path = name.list_path(batch.digest);
+        let List { seed, parts } = self.get(&path).await?.ok_or_else(|| missing(&path))?;
+        let read = |digest| {
+            let path = name.part_path(digest);
+            async move { self.get_bytes(&path).await?.ok_or_else(|| missing(&path)) }
+        };
+        let parts: Vec<Bytes> = stream::iter(parts).map(read).buffered(CALLS_IN_FLIGHT).try_collect().await?;
+        let body = parts.concat();
+        let damaged = || Fault::Damaged(format!("a part of {path} does not match its digest"));
+        (crate::digest(&body) == batch.digest).then(|| (seed, body.into())).ok_or_else(damaged)
+    }
+
+    /// Every name that has an object.
+    pub(crate) async fn body_names(&self) -> Result<BTreeSet<BodyName>, Fault> {
+        Ok(self.list(FOLDER, "").await?.iter().filter_map(|object| BodyName::parse(object)).collect())
+    }
+
+    pub(crate) async fn delete_body(&self, name: &BodyName) -> Result<(), Fault> {
+        let prefix = name.prefix();
+        let objects = self.list(FOLDER, &prefix).await?.into_iter().take_while(|object| object.starts_with(&prefix));
+        let paths = Vec::from_iter(objects.map(|object| format!("{FOLDER}/{object}")));
+        let delete = |path: String| async move { self.delete(&path).await };
+        stream::iter(paths).map(delete).buffer_unordered(CALLS_IN_FLIGHT).try_collect().await
+    }
+}

@@ -1,0 +1,244 @@
+//! Which of the store and the archive is behind.
+//!
+//! The archive is probed first and the store is read second. A change reaches them in the other order, so a store that
+//! has not gone back is never found behind.
+//!
+//! | The store, against the archive's last entry | Verdict | Cure |
+//! |---|---|---|
+//! | at the same revision | `Level` | |
+//! | has passed that revision | `ArchiveBehind` | the leader writes a state |
+//! | has not reached it, is empty, or is from an older backup | `StoreBehind` | any coordinator imports |
+//! | has one other change, of which nobody was told | `StoreBehind` | the same |
+//! | has other changes, which it acknowledged without the archive | | it is halted |
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use tokio::time::{Instant, sleep};
+
+use super::{Archive, Entry, Fault, Tail};
+use crate::high_water::Mark;
+use crate::reads::ByQueue;
+use crate::rollback::ProgressKeys;
+use crate::schema::{
+    ARCHIVE_BEHIND, ARCHIVE_SLOT, BINDING, Binding, IMPORTING, RESTORED_FROM, Standing,
+};
+use crate::sealed::Sealed;
+use crate::store::{Transaction, only};
+use crate::{Error, Ledger};
+
+/// The first pause of a reader that has seen a change on its way to the archive. Each is twice the last.
+const PAUSE_MIN: Duration = Duration::from_millis(1);
+const PAUSE_MAX: Duration = Duration::from_millis(100);
+/// How often the store is brought forward for one read. It takes more than once only if the archive moves meanwhile.
+const IMPORTS_MAX: u32 = 4;
+
+/// How sure a reader must be of the archive.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Freshness {
+    /// For work that tells no client anything. It uses the last probe.
+    Recent,
+    /// For an answer to a client. It probes, unless the archive is failing and the ledger can do without.
+    Answer,
+    /// It probes in any case.
+    Now,
+}
+
+pub enum Verdict {
+    Level { slot: u64, entry: Entry },
+    /// `tail` is `None` if the archive is new.
+    ArchiveBehind { tail: Option<Tail> },
+    Unusable(Fault),
+}
+
+/// A verdict, or that there is none until the store has imported the state at this entry.
+enum Finding {
+    Verdict(Verdict),
+    StoreBehind { slot: u64, entry: Entry },
+}
+
+impl Ledger {
+    /// Gives this ledger an archive. A ledger that has had none fills an empty one in its next term.
+    pub fn with_archive(self, archive: Archive) -> Self {
+        Self { archive: Some(Arc::new(Archive { is_dispensable: !self.is_embedded, ..archive })), ..self }
+    }
+
+    /// Whether this ledger has been archived, so that going on with no archive should be a choice.
+    pub async fn has_had_archive(&self) -> Result<bool, Error> {
+        Ok(self.get(ARCHIVE_SLOT).await?.is_some())
+    }
+
+    /// Replays what the store lacks of the archive. If the archive is empty, it is made and becomes this ledger's own.
+    /// Says whether the archive held a ledger.
+    pub async fn adopt_archive(&self) -> Result<bool, Error> {
+        let archive = self.archive()?;
+        if archive.probe().await.map_err(|fault| archive.error(fault))?.is_some() {
+            return self.replay_archive().await.map(|()| true);
+        }
+        let made = async { archive.make().await.and(archive.test_conditional_writes().await) };
+        made.await.map_err(|fault| archive.error(fault))?;
+        self.commit(&Transaction::default().delete(only(ARCHIVE_SLOT))).await?;
+        Ok(false)
+    }
+
+    /// Replays what the store lacks of the archive. It is an error if the archive holds no ledger, or another.
+    pub async fn replay_archive(&self) -> Result<(), Error> {
+        let archive = self.archive()?;
+        match self.compare(archive, Freshness::Now).await?.0 {
+            Verdict::Unusable(fault) => Err(archive.error(fault)),
+            Verdict::ArchiveBehind { tail: None } => {
+                Err(Error::Unchanged(format!("the archive {} holds no ledger", archive.location)))
+            }
+            _ => Ok(()),
+        }
+    }
+
+    /// What is wrong with the archive, as far as is known without asking it.
+    pub fn archive_problem(&self) -> Option<String> {
+        let archive = self.archive.as_ref()?;
+        let write_fault = archive.watch.known().write_fault.clone();
+        Some(archive.describe(&write_fault.or_else(|| archive.last_probed()?.err())?))
+    }
+
+    pub(super) fn archive(&self) -> Result<&Arc<Archive>, Error> {
+        self.archive.as_ref().ok_or_else(|| Error::Refused("it was given no archive".into()))
+    }
+
+    /// [`Ledger::checked_standings`] for a ledger with an archive. Unless `freshness` is `Recent`, it gives only
+    /// standings that the archive has too, or that a replicated ledger acknowledges without the archive.
+    pub(crate) async fn archived_standings(
+        &self,
+        archive: &Arc<Archive>,
+        freshness: Freshness,
+    ) -> Result<ByQueue<Standing>, Error> {
+        let (deadline, mut pause) = (Instant::now() + archive.patience() * 2, PAUSE_MIN);
+        let mut unarchived: Option<(ByQueue<Standing>, Mark)> = None;
+        loop {
+            let mark = self.high_water.mark();
+            let before = Sealed::new(&mark);
+            let (verdict, keys) = self.compare(archive, freshness).await?;
+            let serves_without = archive.is_dispensable && keys.has(ARCHIVE_BEHIND);
+            let (standings, found) = self.check_keys_against(&keys, &mark, &before).await?;
+            let (standings, found) = match verdict {
+                Verdict::Level { .. } => (standings, found),
+                _ if serves_without => (standings, found),
+                Verdict::Unusable(_) if archive.is_dispensable && archive.watch.known().has_compared => {
+                    (standings, found)
+                }
+                Verdict::Unusable(fault) => return Err(archive.error(fault)),
+                // The mark stays, since a change of which nobody was told may yet be taken back.
+                Verdict::ArchiveBehind { .. } if freshness == Freshness::Recent => return Ok(standings),
+                // While changes follow each other, the two may never be seen level. What was read first then serves.
+                Verdict::ArchiveBehind { tail } => match unarchived.take() {
+                    Some(first) if self.is_archived(&first.1, &found, tail).await? => first,
+                    first => {
+                        let write_fault = archive.watch.known().write_fault.clone().filter(|_| !archive.is_dispensable);
+                        if write_fault.is_some() || Instant::now() >= deadline {
+                            let late = Fault::Failing("it lacks the ledger's last change".into());
+                            return Err(archive.error(write_fault.unwrap_or(late)));
+                        }
+                        unarchived = first.or(Some((standings, found)));
+                        sleep(pause).await;
+                        pause = PAUSE_MAX.min(pause * 2);
+                        continue;
+                    }
+                },
+            };
+            self.high_water.raise(found).await;
+            return Ok(standings);
+        }
+    }
+
+    /// Whether the archive has `earlier`, given that the store has passed the archive's `tail` on its way to `now`.
+    async fn is_archived(&self, earlier: &Mark, now: &Mark, tail: Option<Tail>) -> Result<bool, Error> {
+        let Some(Tail { entry: Ok(Entry { mark, .. }), .. }) = tail else { return Ok(false) };
+        let is_reached = mark.restore == earlier.restore && mark.revision.number >= earlier.revision.number;
+        Ok(is_reached && now.restore == earlier.restore && !self.has_forked_from(earlier.revision, now.revision).await?)
+    }
+
+    /// Compares the two, once the store has imported whatever it lacks. It returns the keys that the verdict is about.
+    pub(crate) async fn compare(
+        &self,
+        archive: &Arc<Archive>,
+        mut freshness: Freshness,
+    ) -> Result<(Verdict, ProgressKeys), Error> {
+        for _ in 0..=IMPORTS_MAX {
+            let has_compared = archive.watch.known().has_compared;
+            let last = archive.last_probed().filter(|last| match freshness {
+                Freshness::Recent => has_compared || last.is_err(),
+                Freshness::Answer => archive.is_dispensable && last.is_err(),
+                Freshness::Now => false,
+            });
+            let is_fresh = last.is_none();
+            let probed = match last {
+                Some(probed) => probed,
+                None => archive.probe().await,
+            };
+            let keys = self.progress_keys().await?;
+            let finding = match probed {
+                Ok(tail) => self.find_verdict(&keys, tail).await?,
+                Err(fault) => Finding::Verdict(Verdict::Unusable(fault)),
+            };
+            match finding {
+                Finding::Verdict(Verdict::Unusable(fault)) if keys.has(IMPORTING) => return Err(archive.error(fault)),
+                Finding::Verdict(verdict @ Verdict::Unusable(_)) => return Ok((verdict, keys)),
+                Finding::Verdict(verdict) => {
+                    archive.watch.known().has_compared = true;
+                    return Ok((verdict, keys));
+                }
+                Finding::StoreBehind { slot, entry } if is_fresh => self.import(archive, &keys, slot, &entry).await?,
+                Finding::StoreBehind { .. } => {}
+            }
+            freshness = Freshness::Now;
+        }
+        Err(archive.error(Fault::Overtaken))
+    }
+
+    async fn find_verdict(&self, keys: &ProgressKeys, tail: Option<Tail>) -> Result<Finding, Error> {
+        keys.check_readable()?;
+        let unusable = |fault| Ok(Finding::Verdict(Verdict::Unusable(fault)));
+        let archive_behind = |tail| Ok(Finding::Verdict(Verdict::ArchiveBehind { tail }));
+        let (store, store_slot) = (keys.mark()?, keys.record::<u64>(ARCHIVE_SLOT)?);
+        let (slot, entry) = match &tail {
+            None if store_slot.is_some() || keys.has(IMPORTING) => return unusable(Fault::Empty),
+            None => return archive_behind(None),
+            Some(Tail { slot, entry: Ok(entry) }) => (*slot, entry.clone()),
+            // Each change notes its slot in the store, so the store can tell that it has the one that is damaged.
+            Some(Tail { slot, entry: Err(Fault::Damaged(_)) }) if store_slot >= Some(*slot) => {
+                return archive_behind(tail);
+            }
+            Some(Tail { entry: Err(fault), .. }) => return unusable(fault.clone()),
+        };
+        let archived = &entry.mark;
+        let is_level = (&store.restore, store.revision) == (&archived.restore, archived.revision);
+        // A revision's digest covers all that led to it, so no other ledger is at the same one.
+        if is_level && store.revision.number > 0 {
+            return Ok(Finding::Verdict(Verdict::Level { slot, entry }));
+        }
+        match self.record(BINDING).await? {
+            Some(Binding::Bound { id, .. }) if id != entry.ledger => return unusable(Fault::OtherLedger),
+            Some(Binding::Bound { .. }) => {}
+            Some(Binding::Restoring) if !keys.has(IMPORTING) => return Err(Error::Restoring),
+            Some(Binding::Restoring) | None => return Ok(Finding::StoreBehind { slot, entry }),
+        }
+        if is_level {
+            return Ok(Finding::Verdict(Verdict::Level { slot, entry }));
+        }
+        if store.restore.epoch > archived.restore.epoch {
+            let backup_age = keys.record::<(u64, u64)>(RESTORED_FROM)?;
+            let has_all = backup_age >= Some((archived.restore.epoch, archived.revision.number))
+                && archived.last_ids.first_beyond(&store.restore.last_ids).is_none();
+            if has_all {
+                return archive_behind(tail);
+            } else if store.revision.number > 0 {
+                return unusable(Fault::Abandoned);
+            }
+        } else if store.restore == archived.restore
+            && store.revision.number > archived.revision.number
+            && !self.has_forked_from(archived.revision, store.revision).await?
+        {
+            return archive_behind(tail);
+        }
+        Ok(Finding::StoreBehind { slot, entry })
+    }
+}

@@ -1,0 +1,240 @@
+//! Bringing a store that has gone back, or is empty, forward to the archive's last entry.
+//!
+//! An import erases the store and writes the archive's state, as a restore does a backup's. But it changes no revision and
+//! skips no id, so to everyone else the ledger is the one that they knew. Coordinators that find an import under way all
+//! join it, and make the same writes under the same fence. So they do not depose each other, and a crash stops nothing.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use tokio::sync::Semaphore;
+
+use super::state::{SINGLE_KEYS, State};
+use super::{Archive, Entry, Fault};
+use crate::backup::{BulkWrites, restore_fence};
+use crate::high_water::Mark;
+use crate::pruning::Skipped;
+use crate::revision::Revision;
+use crate::rollback::ProgressKeys;
+use crate::schema::{
+    self, ARCHIVE_BEHIND, ARCHIVE_SLOT, BINDING, Binding, HALT, IMPORTING, LastRestore, RESTORE, RESTORED_FROM, RESTORING,
+    REVISION, Record, SEAT, Seat, Standing, decode, encode,
+};
+use crate::store::{Key, Transaction, only};
+use crate::{Error, Halt, LastIds, Ledger};
+
+impl Ledger {
+    /// Replays the archive, and then goes on after `last_ids`. Ids that the archive lacks show as lost, as in
+    /// [`Ledger::restore`]. That is needed only if a replicated ledger was lost while its archive was behind.
+    pub async fn replay_archive_and_skip(&self, last_ids: &LastIds) -> Result<(), Error> {
+        self.replay_archive().await?;
+        let archive = self.archive()?;
+        let (super::Verdict::Level { slot, entry }, keys) = self.compare(archive, super::Freshness::Now).await? else {
+            let advice = "back it up, and restore that file with --from";
+            return Err(Error::Unchanged(format!("this ledger holds more than its archive; {advice}")));
+        };
+        if last_ids.first_beyond(&entry.mark.last_ids).is_some() || keys.has(HALT) {
+            let state = archive.state_at(slot).await.map_err(|fault| archive.error(fault))?;
+            let epoch = self.epoch_above(entry.epoch.max(entry.mark.restore.epoch)).await?;
+            self.skip_in_archive(archive, (slot, &entry), state, LastRestore { epoch, last_ids: last_ids.clone() }).await?;
+            self.replay_archive().await?;
+        }
+        Ok(())
+    }
+
+    /// Takes one step towards the state at `slot`, from the store that has `keys`. The caller compares again.
+    pub(super) async fn import(
+        &self,
+        archive: &Arc<Archive>,
+        keys: &ProgressKeys,
+        slot: u64,
+        entry: &Entry,
+    ) -> Result<(), Error> {
+        // A reader that gives up must not leave the work half done, or a crowd of readers would each begin it.
+        let (ledger, archive, keys, entry) = (self.clone(), archive.clone(), keys.clone(), entry.clone());
+        let import = async move {
+            let _importing = archive.watch.importing.lock().await;
+            if ledger.progress_keys().await? != keys {
+                return Ok(());
+            }
+            ledger.import_alone(&archive, &keys, slot, &entry).await
+        };
+        tokio::spawn(import).await.unwrap_or_else(|stop| Err(Error::Unavailable(stop.to_string())))
+    }
+
+    async fn import_alone(&self, archive: &Archive, keys: &ProgressKeys, slot: u64, entry: &Entry) -> Result<(), Error> {
+        let store = keys.mark()?;
+        let state = archive.state_at(slot).await.map_err(|fault| archive.error(fault))?;
+        if store.restore.epoch > entry.mark.restore.epoch {
+            // Whoever restored an older backup has said that these ids may have been given out.
+            if store.restore.last_ids.first_beyond(&entry.mark.last_ids).is_some() {
+                let restore = LastRestore { epoch: store.restore.epoch + 1, ..store.restore };
+                return self.skip_in_archive(archive, (slot, entry), state, restore).await;
+            }
+        } else if self.has_acknowledged_other_changes(keys, &store, &state, &entry.mark).await? {
+            let last_ids = store.last_ids.raised_to(&entry.mark.last_ids);
+            return Err(match keys.record::<Halt>(HALT)? {
+                Some(halt) if last_ids.first_beyond(&halt.last_ids).is_none() => Error::WentBack(halt),
+                _ => self.halt(keys, &entry.mark, "it has other changes than its archive".into(), last_ids).await,
+            });
+        }
+        let Some(fenced) = self.claim_for_import(keys, slot, entry).await? else { return Ok(()) };
+        let (held, archived) = (store.revision.number, entry.mark.revision.number);
+        tracing::warn!(held, archived, "the ledger lacks changes that its archive has; replaying the archive");
+        match self.write_state(archive, &fenced, (slot, entry), state).await {
+            Err(Error::Deposed) => Ok(()), // Another coordinator has ended the import, or has begun a later one.
+            written => written,
+        }
+    }
+
+    /// Whether erasing the store would take back something that a client may have been told.
+    async fn has_acknowledged_other_changes(
+        &self,
+        keys: &ProgressKeys,
+        store: &Mark,
+        state: &State,
+        archived: &Mark,
+    ) -> Result<bool, Error> {
+        if store.restore != archived.restore {
+            // The restore that the archive has had since took changes back on purpose, but it had to skip their ids.
+            return Ok(store.last_ids.first_beyond(&archived.restore.last_ids).is_some());
+        }
+        let archive = state.as_ledger();
+        let is_archived = async |revision: Revision| {
+            let is_reached = revision.number <= archived.revision.number;
+            Ok::<_, Error>(is_reached && !archive.has_forked_from(revision, archived.revision).await?)
+        };
+        if is_archived(store.revision).await? {
+            return Ok(false);
+        }
+        // Only the last change can have been kept from clients, and only if the store was waiting for the archive.
+        let before_last = self.record(&schema::revision(store.revision.number.saturating_sub(1))).await?;
+        Ok(keys.has(ARCHIVE_BEHIND) || !is_archived(before_last.unwrap_or_default()).await?)
+    }
+
+    /// Erases the store and takes its seat, or joins an import of the same entry. `None` if the store has changed.
+    async fn claim_for_import(&self, keys: &ProgressKeys, slot: u64, entry: &Entry) -> Result<Option<Transaction>, Error> {
+        let importing = encode(&(slot, entry.mark.revision));
+        let fence = |seat| restore_fence(seat).check(IMPORTING, Some(importing.clone()));
+        if keys.get(IMPORTING) == Some(&importing) {
+            return Ok(self.get(RESTORING).await?.map(fence));
+        }
+        let mine = encode(&Seat::Vacant { epoch: self.epoch_above(entry.epoch).await? });
+        let mut claim = Transaction::default();
+        for key in [REVISION, RESTORE, IMPORTING, ARCHIVE_BEHIND] {
+            claim = claim.check(key, keys.get(key).cloned());
+        }
+        let binding = self.get(BINDING).await?;
+        if (binding == Some(encode(&Binding::Restoring))) != keys.has(IMPORTING) {
+            return Ok(None);
+        }
+        claim = claim.check(BINDING, binding);
+        claim.deletes.extend(schema::contents());
+        claim.deletes.extend(SINGLE_KEYS.into_iter().filter(|&key| key != BINDING).map(only));
+        claim.deletes.extend([ARCHIVE_SLOT, ARCHIVE_BEHIND].map(only));
+        let claim = claim.put(BINDING, encode(&Binding::Restoring)).put(IMPORTING, importing.clone());
+        let is_claimed = self.commit(&claim.put(SEAT, mine.clone()).put(RESTORING, mine.clone())).await?;
+        Ok(is_claimed.then(|| fence(mine)))
+    }
+
+    /// An epoch above `known`, the seat's, and any that workers may have seen. No ledger goes through a term a
+    /// millisecond, so the clock is above them all.
+    async fn epoch_above(&self, known: u64) -> Result<u64, Error> {
+        let seat = self.get(SEAT).await?.and_then(|seat| decode::<Seat>(SEAT, &seat).ok());
+        Ok((self.options.new_id)().made_ms.max(known).max(seat.map_or(0, |seat| seat.epoch())).saturating_add(1))
+    }
+
+    async fn write_state(
+        &self,
+        archive: &Archive,
+        fenced: &Transaction,
+        (slot, entry): (u64, &Entry),
+        state: State,
+    ) -> Result<(), Error> {
+        let reader = state.as_ledger();
+        for (queue, standing) in reader.standings().await? {
+            for (id, record) in reader.backlog(&queue, standing?.progress).await? {
+                let record = self.write_body(archive, fenced, slot, &queue, record).await?;
+                state.apply(Transaction::default().put(schema::batch(&queue, id), encode(&record)));
+            }
+        }
+        let (singles, rest): (Vec<_>, Vec<_>) =
+            state.entries().into_iter().partition(|(key, _)| SINGLE_KEYS.contains(&key.as_str()));
+        let mut writes = BulkWrites::new(self, fenced.clone());
+        for (key, value) in rest {
+            writes.put(key, value).await?;
+        }
+        writes.flush().await?;
+
+        let mut open = Transaction { puts: singles, ..fenced.clone() }.put(ARCHIVE_SLOT, encode(&slot));
+        open.deletes.extend([RESTORING, IMPORTING].map(only));
+        // A coordinator whose mark is beyond the archive too halts the ledger again.
+        let halt = self.record::<Halt>(HALT).await?;
+        if halt.is_none_or(|halt| halt.last_ids.first_beyond(&entry.mark.last_ids).is_none()) {
+            open = open.delete(only(HALT));
+        }
+        Ok(self.commit(&open).await.map(drop)?)
+    }
+
+    /// Copies a waiting batch's body to the store, and returns the batch's record as the store is to have it.
+    async fn write_body(
+        &self,
+        archive: &Archive,
+        fenced: &Transaction,
+        slot: u64,
+        queue: &str,
+        mut record: Record,
+    ) -> Result<Record, Error> {
+        let is_still_last = async || archive.probe().await.is_ok_and(|tail| tail.is_some_and(|tail| tail.slot == slot));
+        record.chunks = 0;
+        match archive.body(queue, &record.batch).await {
+            Ok((seed, body)) => {
+                let permits = Semaphore::new(self.options.chunks_in_flight);
+                record.chunks = self.put_chunks(fenced, queue, record.upload, &body, &permits).await?;
+                record.batch.seed = seed;
+            }
+            // The batch keeps its id, and has no body: it can get no proof, and waits for a cancel.
+            Err(fault @ Fault::Damaged(_)) if is_still_last().await => tracing::error!("{}", archive.describe(&fault)),
+            Err(fault) => return Err(archive.error(fault)),
+        }
+        Ok(record)
+    }
+
+    /// Appends a state in which the ids up to those of `restore` are taken, and lost if `state` lacks them.
+    async fn skip_in_archive(
+        &self,
+        archive: &Archive,
+        (slot, entry): (u64, &Entry),
+        state: State,
+        restore: LastRestore,
+    ) -> Result<(), Error> {
+        let restore = LastRestore { last_ids: restore.last_ids.raised_to(&entry.mark.last_ids), ..restore };
+        let reader = state.as_ledger();
+        let mut puts: Vec<(Key, Bytes)> = vec![(RESTORE.into(), encode(&restore))];
+        for (queue, &last_id) in &restore.last_ids.0 {
+            let mut standing: Standing = reader.record(&schema::standing(queue)).await?.unwrap_or_default();
+            let lost = standing.progress.last_accepted + 1..=last_id;
+            puts.extend(lost.clone().map(|id| (schema::outcome(queue, id), schema::seal(&(archive.lost_outcome)(id)))));
+            let skipped: Skipped = reader.record(&schema::skipped(queue)).await?.unwrap_or_default();
+            puts.extend(skipped.and(lost).map(|skipped| (schema::skipped(queue), encode(&skipped))));
+            if standing.progress.last_published == standing.progress.last_accepted {
+                standing.progress.last_published = last_id;
+            }
+            standing.progress.last_accepted = last_id;
+            puts.push((schema::standing(queue), encode(&standing)));
+        }
+        let deletes = [only(REVISION), only(RESTORED_FROM)].into_iter().chain(schema::history()).collect();
+        state.apply(Transaction { deletes, puts, ..Transaction::default() });
+
+        let mark = Mark { last_ids: restore.last_ids.clone(), revision: Revision::default(), restore };
+        let append = async {
+            let content = archive.put_state(slot + 1, &state).await?;
+            let entry = Entry { ledger: entry.ledger, epoch: mark.restore.epoch.max(entry.epoch), mark, content };
+            archive.append(slot + 1, entry.sealed(slot + 1)).await
+        };
+        match append.await {
+            Ok(()) | Err(Fault::Overtaken) => Ok(()),
+            Err(fault) => Err(archive.error(fault)),
+        }
+    }
+}

@@ -1,0 +1,112 @@
+//! The log: entries in slots 1, 2, 3…, each written only if its slot is free. The last entry is never deleted.
+
+use std::ops::Range;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use tutti_protocol::LedgerId;
+
+use super::{Archive, Fault, hex, missing, number_in, seal, unseal};
+use crate::high_water::Mark;
+use crate::revision::Revision;
+use crate::store::Key;
+use crate::Digest;
+
+const FOLDER: &str = "log";
+/// The version of all that an archive holds. Every entry begins with it.
+const FORMAT: u32 = 1;
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Entry {
+    pub ledger: LedgerId,
+    /// That of the term which wrote the entry.
+    pub epoch: u64,
+    /// How far the ledger had got with this entry. It has the last id of every queue.
+    pub mark: Mark,
+    pub content: Content,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Content {
+    /// The writes that lead here from the revision `after`, which is that of the slot before. They hold no seed.
+    Change { after: Revision, deletes: Vec<Range<Key>>, puts: Vec<(Key, Bytes)> },
+    /// The digest of a whole state, which takes the place of all before it.
+    State(Digest),
+}
+
+/// The end of a log that is not empty.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Tail {
+    /// The last slot that is taken.
+    pub slot: u64,
+    /// That slot's entry, or why it cannot be read.
+    pub entry: Result<Entry, Fault>,
+}
+
+impl Entry {
+    /// The object for `slot`.
+    pub fn sealed(&self, slot: u64) -> Bytes {
+        seal(&path(slot), &(FORMAT, self))
+    }
+}
+
+impl Archive {
+    /// The end of the log, which was at `known` before. It may have gone back since.
+    pub(super) async fn read_tail(&self, known: u64) -> Result<Option<Tail>, Fault> {
+        let mut last = self.slots_from(known).await?.pop();
+        if last.is_none() && known > 0 {
+            last = self.slots_from(0).await?.pop();
+        }
+        let Some(slot) = last else { return Ok(None) };
+        let object = self.get_bytes(&path(slot)).await?;
+        let object = object.ok_or_else(|| Fault::Failing("its log changed while it was read".into()))?;
+        Ok(Some(Tail { slot, entry: open(slot, &object) }))
+    }
+
+    pub(super) async fn entry(&self, slot: u64) -> Result<Entry, Fault> {
+        open(slot, &self.get_bytes(&path(slot)).await?.ok_or_else(|| missing(&path(slot)))?)
+    }
+
+    /// Writes a [sealed](Entry::sealed) entry. If that succeeds, no other entry has had this slot or a later one.
+    pub(crate) async fn append(&self, slot: u64, entry: Bytes) -> Result<(), Fault> {
+        // A client may send a write twice, and be refused for its own first copy.
+        if !self.write(entry.len(), self.objects.create(&path(slot), entry.clone())).await?
+            && self.get_bytes(&path(slot)).await? != Some(entry)
+        {
+            return Err(Fault::Overtaken);
+        }
+        // The slot may have been free because the log has been trimmed past it, or because the archive has gone back.
+        let slots = self.slots_from(slot - 1).await?;
+        if slots.last().is_some_and(|&last| last > slot) {
+            return Err(Fault::Overtaken);
+        }
+        let expected = Vec::from_iter((slot - 1).max(1)..=slot);
+        (slots == expected).then_some(()).ok_or_else(|| missing(&path(slot - 1)))
+    }
+
+    /// Deletes the entries before `slot`.
+    pub(super) async fn trim_log(&self, slot: u64) -> Result<(), Fault> {
+        for old in self.slots_from(0).await?.into_iter().take_while(|&old| old < slot) {
+            self.delete(&path(old)).await?;
+        }
+        Ok(())
+    }
+
+    /// The slots that are taken, from `first` on.
+    async fn slots_from(&self, first: u64) -> Result<Vec<u64>, Fault> {
+        let after = first.checked_sub(1).map(hex).unwrap_or_default();
+        let names = self.list(FOLDER, &after).await?;
+        Ok(names.iter().filter_map(|name| number_in(name).filter(|&slot| *name == hex(slot))).collect())
+    }
+}
+
+fn open(slot: u64, object: &Bytes) -> Result<Entry, Fault> {
+    match unseal::<u32>(&path(slot), object)? {
+        FORMAT => Ok(unseal::<(u32, Entry)>(&path(slot), object)?.1),
+        _ => Err(Fault::NewerFormat),
+    }
+}
+
+fn path(slot: u64) -> String {
+    format!("{FOLDER}/{}", hex(slot))
+}

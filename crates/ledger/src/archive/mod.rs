@@ -1,0 +1,195 @@
+//! The write-ahead archive: a second memory of the ledger, outside the cluster's machines.
+//!
+//! A change is committed to the store, then written to the archive's next free *slot*, and only then told to anyone.
+//! So the archive has every change that was acknowledged, and a store that has gone back finds its next slot taken.
+//!
+//! ```text
+//! log/SLOT                   one change, or the name of a whole state     `log`
+//! states/SLOT.DIGEST         a whole state, when the log has missed some  `state`
+//! checkpoints/SLOT           the state at that slot, so that the log before it can go
+//! bodies/QUEUE.JOB.DIGEST    a waiting batch's parts, and its seed        `bodies`
+//! outcomes/QUEUE.SEGMENT     outcomes that are pruned from the store      `outcomes`
+//! ```
+//!
+//! `compare` decides which of the store and the archive is behind, at every read. `import` brings the store forward, and
+//! the term's `archiving` brings the archive forward. Every object but a body's part has a checksum that covers its name.
+
+mod bodies;
+mod compare;
+mod import;
+mod log;
+pub mod objects;
+mod outcomes;
+mod state;
+mod watch;
+
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+pub(crate) use bodies::{BodyName, Parts};
+use bytes::Bytes;
+pub(crate) use compare::{Freshness, Verdict};
+use futures::future::try_join_all;
+pub(crate) use log::{Content, Entry, Tail};
+pub(crate) use outcomes::SEGMENT_IDS;
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use tokio::time::timeout;
+
+use self::objects::Objects;
+use crate::schema::{decode, encode};
+use crate::{BatchId, Error};
+
+/// How long a lone coordinator waits for one call. It can do nothing without the archive.
+const PATIENCE_ALONE: Duration = Duration::from_secs(20);
+/// How long a replicated ledger waits before it goes on without the archive.
+const PATIENCE_REPLICATED: Duration = Duration::from_secs(2);
+/// A large write gets more time, at this rate.
+const BYTES_PER_S_MIN: f64 = 1e6;
+/// How long the read of an object of unknown size may take.
+const LARGE_READ_TIME_MAX: Duration = Duration::from_secs(900);
+/// How many calls a bulk read or write has under way.
+const CALLS_IN_FLIGHT: usize = 16;
+/// How many writers race for one name, when the store is tested.
+const RACERS: u8 = 8;
+
+/// Where a ledger is archived. Give it to [`crate::Ledger::with_archive`].
+pub struct Archive {
+    objects: Arc<dyn Objects>,
+    /// As the operator named it.
+    location: String,
+    lost_outcome: fn(BatchId) -> Bytes,
+    /// Whether the ledger has a majority of its own, and so serves on while the archive fails.
+    pub(crate) is_dispensable: bool,
+    pub(crate) watch: watch::Watch,
+}
+
+/// Why the archive cannot be used now. It reads on from the archive's location.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub(crate) enum Fault {
+    #[error("fails: {0}")]
+    Failing(String),
+    #[error("is damaged: {0}")]
+    Damaged(String),
+    #[error(
+        "is empty or missing, and this ledger has had an archive. If its disk is not mounted, mount it. To begin a new \
+         archive there, run `tutti ledger init` with that --archive"
+    )]
+    Empty,
+    #[error("holds another ledger; give this ledger's own --archive, or an empty one")]
+    OtherLedger,
+    #[error(
+        "holds changes that this ledger lost in a restore, and the ledger has changed since without the archive. Give an \
+         empty --archive, and keep this one for what it holds"
+    )]
+    Abandoned,
+    #[error("was written by a later release of tutti; install that release")]
+    NewerFormat,
+    #[error("has let two conditional writes to one name both succeed, so it cannot keep an id from being reused; use another store")]
+    NoConditionalWrites,
+    #[error("has been written by another coordinator meanwhile")]
+    Overtaken,
+}
+
+impl Archive {
+    /// An archive in `objects`, which messages call `location`. `lost_outcome` is as in [`crate::Ledger::restore`].
+    pub fn new(objects: Arc<dyn Objects>, location: &str, lost_outcome: fn(BatchId) -> Bytes) -> Self {
+        Self { objects, location: location.into(), lost_outcome, is_dispensable: false, watch: watch::Watch::default() }
+    }
+
+    pub(crate) fn describe(&self, fault: &Fault) -> String {
+        format!("the archive {} {fault}", self.location)
+    }
+
+    pub(crate) fn error(&self, fault: Fault) -> Error {
+        Error::Unavailable(self.describe(&fault))
+    }
+
+    pub(crate) fn patience(&self) -> Duration {
+        if self.is_dispensable { PATIENCE_REPLICATED } else { PATIENCE_ALONE }
+    }
+
+    /// Checks that of several writers to one name exactly one wins. Some servers that speak S3 let more.
+    pub(crate) async fn test_conditional_writes(&self) -> Result<(), Fault> {
+        let path = format!("tests/{:016x}", rand::random::<u64>());
+        let race = (0..RACERS).map(|racer| self.write(1, self.objects.create(&path, vec![racer].into())));
+        let won = try_join_all(race).await?;
+        let won_late = self.write(1, self.objects.create(&path, vec![RACERS].into())).await?;
+        self.delete(&path).await?;
+        let has_one_winner = won.iter().filter(|&&won| won).count() == 1 && !won_late;
+        has_one_winner.then_some(()).ok_or(Fault::NoConditionalWrites)
+    }
+
+    pub(crate) async fn test_conditional_writes_once(&self) -> Result<(), Fault> {
+        self.watch.is_tested.get_or_try_init(|| self.test_conditional_writes()).await.copied()
+    }
+
+    pub(crate) async fn make(&self) -> Result<(), Fault> {
+        self.write(0, self.objects.make()).await
+    }
+
+    pub(crate) async fn tidy(&self) -> Result<(), Fault> {
+        self.write(0, self.objects.tidy()).await
+    }
+
+    /// An object that [`seal`] has made, if there is one.
+    async fn get<T: DeserializeOwned>(&self, path: &str) -> Result<Option<T>, Fault> {
+        self.get_bytes(path).await?.map(|object| unseal(path, &object)).transpose()
+    }
+
+    async fn get_bytes(&self, path: &str) -> Result<Option<Bytes>, Fault> {
+        within(LARGE_READ_TIME_MAX, async { Ok(self.objects.get(path).await?) }).await
+    }
+
+    async fn put(&self, path: &str, object: Bytes) -> Result<(), Fault> {
+        self.write(object.len(), self.objects.put(path, object)).await
+    }
+
+    async fn delete(&self, path: &str) -> Result<(), Fault> {
+        self.write(0, self.objects.delete(path)).await
+    }
+
+    async fn list(&self, folder: &str, after: &str) -> Result<Vec<String>, Fault> {
+        within(self.patience(), async { Ok(self.objects.list(folder, after).await?) }).await
+    }
+
+    async fn write<T>(&self, bytes: usize, call: impl Future<Output = io::Result<T>>) -> Result<T, Fault> {
+        let time_max = self.patience() + Duration::from_secs_f64(bytes as f64 / BYTES_PER_S_MIN);
+        within(time_max, async { Ok(call.await?) }).await
+    }
+}
+
+impl From<io::Error> for Fault {
+    fn from(error: io::Error) -> Self {
+        Self::Failing(error.to_string())
+    }
+}
+
+pub(crate) async fn within<T>(time_max: Duration, call: impl Future<Output = Result<T, Fault>>) -> Result<T, Fault> {
+    timeout(time_max, call).await.unwrap_or_else(|_| Err(Fault::Failing(format!("no answer in {time_max:.0?}"))))
+}
+
+/// The object to store under `path`.
+fn seal(path: &str, value: &impl Serialize) -> Bytes {
+    encode(&(path, value))
+}
+
+fn unseal<T: DeserializeOwned>(path: &str, object: &Bytes) -> Result<T, Fault> {
+    let value = decode::<(String, T)>(path, object).ok().filter(|(written_as, _)| written_as == path);
+    value.map(|(_, value)| value).ok_or_else(|| Fault::Damaged(format!("{path} does not match its checksum")))
+}
+
+fn missing(path: &str) -> Fault {
+    Fault::Damaged(format!("{path} is missing"))
+}
+
+/// A number in a name. It has a fixed width, so that names sort.
+fn hex(number: u64) -> String {
+    format!("{number:016x}")
+}
+
+/// The number that a name begins with, unless the name is a stranger's.
+fn number_in(name: &str) -> Option<u64> {
+    name.split('.').next().filter(|digits| digits.len() == 16).and_then(|digits| u64::from_str_radix(digits, 16).ok())
+}

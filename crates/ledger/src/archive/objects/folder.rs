@@ -1,0 +1,137 @@
+//! Objects as files, in a folder that only its owner can read. A hard link is the write that needs a free name, on NFS too.
+
+use std::fs::{self, DirBuilder, File};
+use std::io::{self, ErrorKind, Write};
+use std::os::unix::fs::DirBuilderExt;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::Duration;
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use tempfile::NamedTempFile;
+use tokio::sync::Semaphore;
+
+use super::Objects;
+
+/// Where a file is written before it gets its name.
+const PARTIAL: &str = "partial";
+/// A partial file of this age was left by a crash. If it was not, deleting it only fails that write.
+const PARTIAL_AGE_MAX: Duration = Duration::from_secs(300);
+/// A mount that hangs keeps every thread that touches it, so it must not get all of the process's.
+const THREADS_MAX: usize = 64;
+
+/// A folder, which is best on another machine than the ledger.
+pub struct Folder {
+    root: Arc<Path>,
+    threads: Arc<Semaphore>,
+}
+
+impl Folder {
+    /// The objects under `root`. Nothing is read or made yet.
+    pub fn new(root: PathBuf) -> Self {
+        Self { root: root.into(), threads: Arc::new(Semaphore::new(THREADS_MAX)) }
+    }
+
+    /// Runs `job` off the async threads, with the root and with `path` under it.
+    async fn run<T: Send + 'static>(
+        &self,
+        path: &str,
+        job: impl FnOnce(&Path, &Path) -> io::Result<T> + Send + 'static,
+    ) -> io::Result<T> {
+        let thread = self.threads.clone().acquire_owned().await.expect("the semaphore is never closed");
+        let (root, path) = (self.root.clone(), self.root.join(path));
+        let job = move || {
+            let _thread = thread;
+            job(&root, &path)
+        };
+        tokio::task::spawn_blocking(job).await?
+    }
+}
+
+#[async_trait]
+impl Objects for Folder {
+    async fn get(&self, path: &str) -> io::Result<Option<Bytes>> {
+        self.run(path, |_, path| Ok(unless(ErrorKind::NotFound, fs::read(path))?.map(Bytes::from))).await
+    }
+
+    async fn create(&self, path: &str, object: Bytes) -> io::Result<bool> {
+        let link = |partial: NamedTempFile, path: &Path| fs::hard_link(partial, path);
+        let create = move |root: &Path, path: &Path| {
+            write(root, path, &object, |partial| unless(ErrorKind::AlreadyExists, link(partial, path)))
+        };
+        Ok(self.run(path, create).await?.is_some())
+    }
+
+    async fn put(&self, path: &str, object: Bytes) -> io::Result<()> {
+        let put = move |root: &Path, path: &Path| write(root, path, &object, |partial| Ok(partial.persist(path)?));
+        self.run(path, put).await.map(drop)
+    }
+
+    async fn delete(&self, path: &str) -> io::Result<()> {
+        self.run(path, |_, path| unless(ErrorKind::NotFound, fs::remove_file(path)).map(drop)).await
+    }
+
+    async fn list(&self, folder: &str, after: &str) -> io::Result<Vec<String>> {
+        let mut names = self.run(folder, |_, folder| names_in(folder)).await?;
+        names.retain(|name| name.as_str() > after);
+        names.sort();
+        Ok(names)
+    }
+
+    async fn make(&self) -> io::Result<()> {
+        let make = |root: &Path, _: &Path| {
+            let root = std::path::absolute(root)?;
+            let missing = Vec::from_iter(root.ancestors().take_while(|folder| !folder.exists()));
+            missing.into_iter().rev().try_for_each(make_folder)
+        };
+        self.run("", make).await
+    }
+
+    async fn tidy(&self) -> io::Result<()> {
+        let tidy = |_: &Path, folder: &Path| {
+            for file in names_in(folder)?.into_iter().map(|name| folder.join(name)) {
+                let age = file.metadata().and_then(|file| file.modified()).ok().and_then(|at| at.elapsed().ok());
+                if age > Some(PARTIAL_AGE_MAX) {
+                    unless(ErrorKind::NotFound, fs::remove_file(file))?;
+                }
+            }
+            Ok(())
+        };
+        self.run(PARTIAL, tidy).await
+    }
+}
+
+/// Writes and syncs a partial file, has `name` give it its place at `path`, and syncs that name.
+fn write<T>(root: &Path, path: &Path, object: &[u8], name: impl FnOnce(NamedTempFile) -> io::Result<T>) -> io::Result<T> {
+    let folder = path.parent().expect("an object is in a folder");
+    make_folder(folder)?;
+    make_folder(&root.join(PARTIAL))?;
+    let mut partial = NamedTempFile::new_in(root.join(PARTIAL))?;
+    partial.write_all(object)?;
+    partial.as_file().sync_all()?;
+    let named = name(partial)?;
+    File::open(folder)?.sync_all()?;
+    Ok(named)
+}
+
+/// Makes one folder, durably, in a parent that exists.
+fn make_folder(folder: &Path) -> io::Result<()> {
+    match unless(ErrorKind::AlreadyExists, DirBuilder::new().mode(0o700).create(folder))?.and(folder.parent()) {
+        Some(parent) => File::open(parent)?.sync_all(),
+        None => Ok(()),
+    }
+}
+
+fn names_in(folder: &Path) -> io::Result<Vec<String>> {
+    let entries = unless(ErrorKind::NotFound, fs::read_dir(folder))?.into_iter().flatten();
+    entries.map(|entry| Ok(entry?.file_name().to_string_lossy().into_owned())).collect()
+}
+
+/// `None` in place of an error of this kind.
+fn unless<T>(kind: ErrorKind, result: io::Result<T>) -> io::Result<Option<T>> {
+    match result {
+        Err(error) if error.kind() == kind => Ok(None),
+        result => result.map(Some),
+    }
+}

@@ -1,0 +1,83 @@
+//! Outcomes that are pruned from the store, in *segments*. An id says which segment has it, so nothing is ever listed,
+//! and no start or restore reads them.
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use tutti_protocol::LedgerId;
+
+use super::state::without_seeds;
+use super::{Archive, Fault, hex, missing, seal, within};
+use crate::schema;
+use crate::store::{Key, only};
+use crate::{BatchId, Error, Ledger};
+
+/// Segment k has the ids from k times this, plus 1. A usual one has 230 kB, and a read of one old outcome fetches it all.
+pub const SEGMENT_IDS: u64 = 64;
+
+#[derive(Serialize, Deserialize)]
+struct Segment {
+    ledger: LedgerId,
+    /// The outcomes and the batches' records, as the store had them, but with no seeds.
+    entries: BTreeMap<Key, Bytes>,
+}
+
+impl Ledger {
+    /// Copies the segment that has the ids from `first` to `last`, and reads it back. After that the store may lose them.
+    pub(crate) async fn archive_outcomes(
+        &self,
+        archive: &Archive,
+        queue: &str,
+        (first, last): (BatchId, BatchId),
+    ) -> Result<(), Error> {
+        let keys = |key: fn(&str, BatchId) -> Key| key(queue, first)..only(&key(queue, last)).end;
+        let outcomes = self.read_all(keys(schema::outcome)).await?;
+        if outcomes.len() as u64 != last + 1 - first {
+            return Err(Error::Damaged(format!("an outcome of `{queue}` between {first} and {last} is missing")));
+        }
+        let entries = without_seeds([outcomes, self.read_all(keys(schema::batch)).await?].concat())?;
+        let (ledger, path) = (self.id_and_restore().await?.0, path(queue, first));
+        let copy = async {
+            // A ledger that was pruned with no archive may lack the first ids of a segment that the archive has whole.
+            let mut segment = match archive.segment(ledger, &path).await {
+                Ok(Some(segment)) => segment,
+                Ok(None) | Err(Fault::Damaged(_)) => Segment { ledger, entries: BTreeMap::new() },
+                Err(fault) => return Err(fault),
+            };
+            segment.entries.extend(entries);
+            let object = seal(&path, &segment);
+            archive.put(&path, object.clone()).await?;
+            let is_whole = archive.get_bytes(&path).await? == Some(object);
+            is_whole.then_some(()).ok_or_else(|| Fault::Damaged(format!("{path} does not read back")))
+        };
+        copy.await.map_err(|fault| archive.error(fault))
+    }
+
+    /// The entries of the segment that has the pruned id `id`, with that id's outcome among them. It is
+    /// [`Error::Pruned`] if that was deleted for good.
+    pub(crate) async fn pruned_entries(&self, queue: &str, id: BatchId) -> Result<BTreeMap<Key, Bytes>, Error> {
+        let gone = self.last_gone(queue).await?;
+        let Some(archive) = &self.archive else { return Err(Error::Pruned(gone)) };
+        let (ledger, path) = (self.id_and_restore().await?.0, path(queue, id));
+        let segment = within(archive.patience(), archive.segment(ledger, &path)).await;
+        match segment.map_err(|fault| archive.error(fault))? {
+            Some(segment) if segment.entries.contains_key(&schema::outcome(queue, id)) => Ok(segment.entries),
+            _ if id <= gone => Err(Error::Pruned(gone)),
+            _ => Err(archive.error(missing(&path))),
+        }
+    }
+}
+
+impl Archive {
+    async fn segment(&self, ledger: LedgerId, path: &str) -> Result<Option<Segment>, Fault> {
+        match self.get::<Segment>(path).await? {
+            Some(segment) if segment.ledger != ledger => Err(Fault::OtherLedger),
+            segment => Ok(segment),
+        }
+    }
+}
+
+fn path(queue: &str, id: BatchId) -> String {
+    format!("outcomes/{queue}.{}", hex((id - 1) / SEGMENT_IDS))
+}

@@ -1,0 +1,163 @@
+//! A state is all of the store that the archive keeps, at one revision: no seat, no body and no seed.
+//!
+//! The state at any slot follows from the last whole state before it, and the changes since. A checkpoint saves that
+//! work. The two latest are kept, with the log from the older one on, so one damaged checkpoint loses nothing.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use futures::{StreamExt, stream};
+
+use super::{Archive, CALLS_IN_FLIGHT, Content, Entry, Fault, hex, missing, number_in, seal};
+use crate::schema::{self, BINDING, FORMAT, RESTORE, RESTORED_FROM, REVISION, Record, decode, encode};
+use crate::store::{Key, MemoryStore, Transaction, only};
+use crate::{Digest, Error, Ledger, Options, Seed};
+
+const STATES: &str = "states";
+const CHECKPOINTS: &str = "checkpoints";
+/// The single keys of a state. An import writes them last.
+pub const SINGLE_KEYS: [&str; 5] = [BINDING, FORMAT, RESTORE, RESTORED_FROM, REVISION];
+/// What a batch's record has in the archive. The real seed lies with the body, and is deleted with it.
+const NO_SEED: Seed = Seed::insecure([0; 32]);
+
+type Entries = Vec<(Key, Bytes)>;
+
+pub struct State(Arc<MemoryStore>);
+
+impl State {
+    fn new(puts: Entries) -> Self {
+        let state = Self(Arc::default());
+        state.apply(Transaction { puts, ..Transaction::default() });
+        state
+    }
+
+    pub fn apply(&self, writes: Transaction) {
+        self.0.apply(writes);
+    }
+
+    pub fn entries(&self) -> Entries {
+        self.0.scan(String::new()..char::MAX.to_string(), usize::MAX)
+    }
+
+    /// A ledger that reads this state.
+    pub fn as_ledger(&self) -> Ledger {
+        Ledger::new(self.0.clone(), Options::default())
+    }
+}
+
+impl Content {
+    /// The entry's content for a change, whose values must each match their checksum.
+    pub fn of_change(after: crate::revision::Revision, change: &Transaction) -> Result<Self, Error> {
+        Ok(Self::Change { after, deletes: change.deletes.clone(), puts: without_seeds(change.puts.clone())? })
+    }
+}
+
+impl Ledger {
+    /// The store's state. No change may be made meanwhile.
+    pub(crate) async fn read_state(&self) -> Result<State, Error> {
+        let folders = schema::contents().into_iter().filter(|keys| *keys != schema::chunks());
+        let ranges: Vec<Range<Key>> = folders.chain([schema::revocations()]).chain(SINGLE_KEYS.map(only)).collect();
+        let mut entries = BTreeMap::new();
+        for keys in ranges {
+            entries.extend(without_seeds(self.read_all(keys).await?)?);
+        }
+        Ok(State::new(entries.into_iter().collect()))
+    }
+}
+
+impl Archive {
+    /// Writes a state for the entry that is to take `slot`, and returns that entry's content.
+    pub(crate) async fn put_state(&self, slot: u64, state: &State) -> Result<Content, Fault> {
+        let entries = state.entries();
+        let digest = crate::checksum(&entries);
+        let path = state_path(slot, digest);
+        self.put(&path, seal(&path, &entries)).await?;
+        Ok(Content::State(digest))
+    }
+
+    /// The state at `slot`.
+    pub(crate) async fn state_at(&self, slot: u64) -> Result<State, Fault> {
+        let mut changes = Vec::new();
+        let state = self.read_back_from(slot, &mut changes).await?;
+        for (slot, entry) in changes.into_iter().rev() {
+            let Content::Change { after, deletes, puts } = entry.content else { unreachable!("a state ends the list") };
+            if state.as_ledger().record(REVISION).await.map(Option::unwrap_or_default) != Ok(after) {
+                return Err(Fault::Damaged(format!("the entry in slot {slot} does not follow the one before it")));
+            }
+            state.apply(Transaction { deletes, puts, ..Transaction::default() });
+        }
+        Ok(state)
+    }
+
+    /// The last whole state up to `last` that can be read. The changes since go to `changes`, the newest first.
+    async fn read_back_from(&self, last: u64, changes: &mut Vec<(u64, Entry)>) -> Result<State, Fault> {
+        let checkpoints = self.checkpoints().await?;
+        let read = async |slot| (slot, self.entry(slot).await);
+        let mut entries = stream::iter((1..=last).rev()).map(read).buffered(CALLS_IN_FLIGHT);
+        while let Some((slot, entry)) = entries.next().await {
+            if checkpoints.contains(&slot) {
+                match self.get(&checkpoint_path(slot)).await {
+                    Ok(Some(entries)) => return Ok(State::new(entries)),
+                    Ok(None) => {}
+                    Err(fault @ Fault::Damaged(_)) => {
+                        tracing::warn!("{}", self.describe(&fault));
+                        self.watch.known().is_broken = true;
+                    }
+                    Err(fault) => return Err(fault),
+                }
+            }
+            match entry? {
+                Entry { content: Content::State(digest), .. } => {
+                    let path = state_path(slot, digest);
+                    return self.get(&path).await?.map(State::new).ok_or_else(|| missing(&path));
+                }
+                change => changes.push((slot, change)),
+            }
+        }
+        Err(Fault::Damaged("its log does not begin with a state".into()))
+    }
+
+    /// Saves the state at `slot`, and deletes what only the checkpoints before the last one need.
+    pub(crate) async fn put_checkpoint(&self, slot: u64, state: &State) -> Result<(), Fault> {
+        let path = checkpoint_path(slot);
+        self.put(&path, seal(&path, &state.entries())).await?;
+        let Some(kept) = self.checkpoints().await?.into_iter().rfind(|&earlier| earlier < slot) else { return Ok(()) };
+        self.trim_log(kept).await?;
+        for folder in [CHECKPOINTS, STATES] {
+            for name in self.list(folder, "").await? {
+                if number_in(&name).is_some_and(|old| old < kept) {
+                    self.delete(&format!("{folder}/{name}")).await?;
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// The slots that have a checkpoint, in order.
+    pub(crate) async fn checkpoints(&self) -> Result<Vec<u64>, Fault> {
+        Ok(self.list(CHECKPOINTS, "").await?.iter().filter_map(|name| number_in(name)).collect())
+    }
+}
+
+/// The same entries with no seed. It is an error if one is damaged, which must not spread to the archive.
+pub fn without_seeds(mut entries: Entries) -> Result<Entries, Error> {
+    for (key, value) in &mut entries {
+        schema::unseal(key, value)?;
+        if schema::batches().contains(key) {
+            let mut record: Record = decode(key, value)?;
+            record.batch.seed = NO_SEED;
+            *value = encode(&record);
+        }
+    }
+    Ok(entries)
+}
+
+fn state_path(slot: u64, digest: Digest) -> String {
+    format!("{STATES}/{}.{}", hex(slot), ::hex::encode(digest))
+}
+
+fn checkpoint_path(slot: u64) -> String {
+    format!("{CHECKPOINTS}/{}", hex(slot))
+}

@@ -1,0 +1,100 @@
+//! What one process knows of the archive. Every read of the ledger needs the log's end, so readers share their *probes*.
+
+use std::sync::{Arc, Mutex, MutexGuard};
+use std::time::Duration;
+
+use tokio::time::Instant;
+
+use super::{Archive, Fault, Tail, within};
+
+/// A caller that can do with an older probe starts a new one once the last is this old.
+const REFRESH_PERIOD: Duration = Duration::from_secs(1);
+
+/// The end of the log, or `None` if the log is empty.
+pub type Probed = Result<Option<Tail>, Fault>;
+
+#[derive(Default)]
+pub struct Watch {
+    /// Held for the whole of each probe.
+    probing: Arc<tokio::sync::Mutex<()>>,
+    /// Held for the whole of each import.
+    pub importing: tokio::sync::Mutex<()>,
+    /// Set once the store has passed the test of its conditional writes.
+    pub is_tested: tokio::sync::OnceCell<()>,
+    known: Mutex<Known>,
+}
+
+#[derive(Default)]
+pub struct Known {
+    probes_begun: u64,
+    /// The last probe that has ended.
+    last: Option<Probe>,
+    /// The last slot that a probe has found.
+    slot: u64,
+    /// Whether this process has ever found the store to have all that the archive holds.
+    pub has_compared: bool,
+    /// Why this process could not write to the archive, until it has done so.
+    pub write_fault: Option<Fault>,
+    /// Whether the log cannot be replayed, though its end is sound. A new state mends that.
+    pub is_broken: bool,
+}
+
+struct Probe {
+    number: u64,
+    ended_at: Instant,
+    found: Probed,
+}
+
+impl Watch {
+    pub fn known(&self) -> MutexGuard<'_, Known> {
+        self.known.lock().expect("no holder of the lock panics")
+    }
+}
+
+impl Archive {
+    /// The end of the log as of some moment during the call.
+    pub(crate) async fn probe(&self) -> Probed {
+        let (begun_before, ended_before) = {
+            let known = self.watch.known();
+            (known.probes_begun, known.last.as_ref().map_or(0, |last| last.number))
+        };
+        let _probing = self.watch.probing.lock().await;
+        // The failure of the probe that was under way serves too, so that no caller waits for two.
+        let serves = |last: &&Probe| last.number > if last.found.is_err() { ended_before } else { begun_before };
+        let shared = self.watch.known().last.as_ref().filter(serves).map(|last| last.found.clone());
+        match shared {
+            Some(found) => found,
+            None => self.probe_alone().await,
+        }
+    }
+
+    /// What the last probe found, with no wait. It starts another if that one is old.
+    pub(super) fn last_probed(self: &Arc<Self>) -> Option<Probed> {
+        let (ended_at, found) = self.watch.known().last.as_ref().map(|last| (last.ended_at, last.found.clone()))?;
+        if ended_at.elapsed() >= REFRESH_PERIOD
+            && let Ok(probing) = self.watch.probing.clone().try_lock_owned()
+        {
+            let archive = self.clone();
+            tokio::spawn(async move {
+                let _probing = probing;
+                archive.probe_alone().await
+            });
+        }
+        Some(found)
+    }
+
+    async fn probe_alone(&self) -> Probed {
+        let (number, slot) = {
+            let mut known = self.watch.known();
+            known.probes_begun += 1;
+            (known.probes_begun, known.slot)
+        };
+        let found = within(self.patience() / 2, self.read_tail(slot)).await;
+        let mut known = self.watch.known();
+        if let Ok(tail) = &found {
+            known.slot = tail.as_ref().map_or(0, |tail| tail.slot);
+        }
+        known.last = Some(Probe { number, ended_at: Instant::now(), found: found.clone() });
+        found
+    }
+}

@@ -1,0 +1,131 @@
+//! The leader's work on the archive between changes: catching it up, deleting bodies, and checking that it can be replayed.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use tokio::time::{Instant, sleep, timeout};
+
+use super::writer::Writer;
+use crate::Error;
+use crate::archive::{Archive, Fault, Freshness, Verdict};
+use crate::schema::ARCHIVE_BEHIND;
+
+const COMPARE_PERIOD: Duration = Duration::from_secs(1);
+/// Writing a state holds up every change. So an archive that keeps failing is tried ever more rarely, down to this.
+const RETRY_PAUSE_MAX: Duration = Duration::from_secs(30);
+/// How often the whole archive, but for its old outcomes, is read and checked.
+const AUDIT_PERIOD: Duration = Duration::from_secs(600);
+/// A checkpoint is made after this many entries. Every probe of a folder lists up to twice as many.
+const CHECKPOINT_SLOTS: u64 = 256;
+
+impl Writer {
+    /// The first comparison of a term. No id is given out before it.
+    pub(super) async fn begin_archiving(&self) -> Result<(), Error> {
+        let Some(archive) = &self.ledger.archive else { return Ok(()) };
+        let mut head = self.head.lock().await;
+        self.level_archive(&mut head).await?;
+        if head.archived.is_some()
+            && let Err(fault) = archive.test_conditional_writes_once().await
+        {
+            self.go_on_without_archive(&mut head, archive, fault).await?;
+        }
+        Ok(())
+    }
+
+    /// Notices an archive that fails, has gone back or works again, even while no change is made.
+    pub(super) async fn keep_archive_level(&self, archive: Arc<Archive>) -> Result<(), Error> {
+        let (mut pause, mut tried_at) = (COMPARE_PERIOD, Instant::now());
+        loop {
+            sleep(COMPARE_PERIOD).await;
+            // If the store does not answer, the term ends by other means.
+            let Ok((verdict, keys)) = self.ledger.compare(&archive, Freshness::Now).await else { continue };
+            let was_level = self.head.lock().await.archived.is_some();
+            let is_sound = !keys.has(ARCHIVE_BEHIND) && !archive.watch.known().is_broken;
+            let fault = match verdict {
+                Verdict::Level { .. } if was_level && is_sound => continue,
+                Verdict::Unusable(fault) => Some(fault),
+                _ if was_level => None,
+                _ if tried_at.elapsed() < pause => continue,
+                _ => {
+                    let is_repeat = tried_at.elapsed() < pause + RETRY_PAUSE_MAX;
+                    pause = if is_repeat { RETRY_PAUSE_MAX.min(pause * 2) } else { COMPARE_PERIOD };
+                    let fault = self.prepare_to_level(&archive, &verdict).await;
+                    tried_at = Instant::now();
+                    fault
+                }
+            };
+            let mut head = self.head.lock().await;
+            match fault {
+                None => self.level_archive(&mut head).await?,
+                Some(fault) if head.archived.is_some() => self.go_on_without_archive(&mut head, &archive, fault).await?,
+                fault => archive.watch.known().write_fault = fault,
+            }
+        }
+    }
+
+    /// Does the part of catching up that need not hold up changes, and so finds out whether the archive takes writes.
+    async fn prepare_to_level(&self, archive: &Arc<Archive>, verdict: &Verdict) -> Option<Fault> {
+        if matches!(verdict, Verdict::ArchiveBehind { tail: None })
+            && let Err(fault) = archive.make().await
+        {
+            return Some(fault);
+        }
+        if let Err(fault) = archive.test_conditional_writes().await {
+            return Some(fault);
+        }
+        let waiting = self.waiting(&*self.head.lock().await).ok()?;
+        self.export_bodies(archive, waiting).await.ok()?.err()
+    }
+
+    /// Deletes each body soon after its outcome is archived.
+    pub(super) async fn keep_deleting_bodies(&self, archive: Arc<Archive>) -> Result<(), Error> {
+        loop {
+            let _ = timeout(COMPARE_PERIOD, self.archive_has_moved.notified()).await;
+            if let Err(fault) = self.delete_own_bodies(&archive).await? {
+                tracing::debug!("cannot delete a body yet: {}", archive.describe(&fault));
+                sleep(COMPARE_PERIOD).await;
+            }
+        }
+    }
+
+    /// Replays the archive from time to time, as a restore would, and mends whatever would stop one.
+    pub(super) async fn keep_auditing(&self, archive: Arc<Archive>) -> Result<(), Error> {
+        let (mut due_at, mut due_slot) = (Instant::now(), 0);
+        loop {
+            sleep(COMPARE_PERIOD).await;
+            let Some(slot) = self.head.lock().await.archived.as_ref().map(|level| level.slot) else { continue };
+            if Instant::now() < due_at && slot < due_slot {
+                continue;
+            }
+            (due_at, due_slot) = (Instant::now() + AUDIT_PERIOD, slot + CHECKPOINT_SLOTS);
+            match self.audit(&archive, slot).await {
+                Ok(Ok(())) => continue,
+                Ok(Err(fault)) => {
+                    tracing::warn!("{}", archive.describe(&fault));
+                    archive.watch.known().is_broken |= matches!(fault, Fault::Damaged(_));
+                }
+                Err(error) => tracing::warn!(%error, "cannot check the archive yet"),
+            }
+            due_at = Instant::now() + RETRY_PAUSE_MAX;
+        }
+    }
+
+    async fn audit(&self, archive: &Arc<Archive>, slot: u64) -> Result<Result<(), Fault>, Error> {
+        let replay = async {
+            let state = archive.state_at(slot).await?;
+            let last_checkpoint = archive.checkpoints().await?.into_iter().rfind(|&at| at <= slot).unwrap_or(0);
+            if slot - last_checkpoint >= CHECKPOINT_SLOTS {
+                archive.put_checkpoint(slot, &state).await?;
+            }
+            archive.tidy().await
+        };
+        if let Err(fault) = replay.await {
+            return Ok(Err(fault));
+        }
+        let waiting = self.waiting(&*self.head.lock().await)?;
+        match self.export_bodies(archive, waiting).await? {
+            Ok(()) => self.adopt_stray_bodies(archive).await,
+            failed => Ok(failed),
+        }
+    }
+}

@@ -1,0 +1,190 @@
+//! Which bodies a term puts in the archive, and when they leave it.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Arc, MutexGuard, Weak};
+
+use bytes::{Bytes, BytesMut};
+
+use super::head::Head;
+use super::writer::Writer;
+use crate::archive::{Archive, BodyName, Fault, Parts};
+use crate::store::Transaction;
+use crate::{Batch, BatchId, Error, LastIds, QueueName};
+
+/// The names that this term has written under or inherited, each with its parts while an upload holds those.
+pub type OwnBodies = BTreeMap<BodyName, Weak<Parts>>;
+
+/// The batches that wait for an outcome.
+pub type Waiting = Vec<(QueueName, BatchId, Batch)>;
+
+/// A body that goes to the archive while it arrives, so that little is left for [`crate::Term::accept`] to write.
+/// Keep it until that has returned. If no batch is saved with its job, the body is deleted again.
+pub struct ArrivingBody {
+    /// `None` if there is no archive, or it is behind.
+    parts: Option<Arc<Parts>>,
+    next_part: BytesMut,
+}
+
+impl ArrivingBody {
+    /// Takes the body's next bytes. It never waits.
+    pub fn push(&mut self, mut piece: &[u8]) {
+        let Some(parts) = &self.parts else { return };
+        while !piece.is_empty() {
+            let (now, later) = piece.split_at(piece.len().min(Parts::BYTES - self.next_part.len()));
+            self.next_part.extend_from_slice(now);
+            if self.next_part.len() == Parts::BYTES {
+                parts.offer(std::mem::take(&mut self.next_part).freeze());
+            }
+            piece = later;
+        }
+    }
+}
+
+/// What became of the archive's copy of a body that is about to get its id.
+pub struct BodyCopy {
+    /// Keeps the copy from being deleted.
+    _parts: Option<Arc<Parts>>,
+    /// `None` if it was not tried.
+    written: Option<Result<(), Fault>>,
+}
+
+impl Writer {
+    pub(super) fn arriving_body(&self, name: BodyName) -> ArrivingBody {
+        let archive = self.ledger.archive.as_ref().filter(|_| self.is_archiving.load(Relaxed));
+        ArrivingBody { parts: archive.map(|archive| self.parts(archive, name)), next_part: BytesMut::new() }
+    }
+
+    /// Writes what the archive lacks of a new batch's body. A lone coordinator must not save the batch without that.
+    pub(super) async fn archive_body(&self, queue: &str, batch: &Batch, body: &Bytes) -> Result<BodyCopy, Error> {
+        let (Some(archive), Some(parts)) = (&self.ledger.archive, self.arriving_body(BodyName::of(queue, batch)).parts) else {
+            return Ok(BodyCopy { _parts: None, written: None });
+        };
+        match parts.finish(batch, body.clone()).await {
+            Err(fault) if !archive.is_dispensable => Err(archive.error(fault)),
+            written => Ok(BodyCopy { _parts: Some(parts), written: Some(written) }),
+        }
+    }
+
+    /// Call it with the head locked, just before the change that saves the batch. No entry may name a body that the
+    /// archive lacks.
+    pub(super) async fn require_body(
+        &self,
+        head: &mut Head,
+        copy: &BodyCopy,
+        (queue, batch, body): (&str, &Batch, &Bytes),
+    ) -> Result<(), Error> {
+        let Some(archive) = self.ledger.archive.as_ref().filter(|_| head.archived.is_some()) else { return Ok(()) };
+        let written = match copy.written.clone() {
+            Some(written) => written,
+            // The archive has caught up since this upload began.
+            None => self.parts(archive, BodyName::of(queue, batch)).finish(batch, body.clone()).await,
+        };
+        match written {
+            Ok(()) => Ok(()),
+            Err(fault) => self.go_on_without_archive(head, archive, fault).await,
+        }
+    }
+
+    /// The batches that wait, in the queues that can be read.
+    pub(super) fn waiting(&self, head: &Head) -> Result<Waiting, Error> {
+        let mut waiting = Vec::new();
+        let queues = self.uploads().queues();
+        for queue in queues {
+            let backlog = self.queue(head, &queue)?.backlog;
+            waiting.extend(backlog.into_iter().map(|(id, record)| (queue.clone(), id, record.batch)));
+        }
+        Ok(waiting)
+    }
+
+    /// Copies those of these bodies from the store that the archive lacks, or has damaged. The outer error is the store's.
+    pub(super) async fn export_bodies(&self, archive: &Arc<Archive>, waiting: Waiting) -> Result<Result<(), Fault>, Error> {
+        for (queue, id, batch) in waiting {
+            let name = BodyName::of(&queue, &batch);
+            let written = match archive.body(&queue, &batch).await {
+                Err(Fault::Damaged(_)) => match self.ledger.body(&queue, id).await {
+                    Ok(Some(body)) => {
+                        // New parts, since those of its upload may count a lost one as written.
+                        let own = self.parts(archive, name.clone());
+                        let _writing = own.deleting.read().await;
+                        Parts::new(archive.clone(), name).finish(&batch, body).await
+                    }
+                    Ok(None) | Err(Error::BodyLost(..)) => Ok(()),
+                    Err(error) => return Err(error),
+                },
+                found => found.map(drop),
+            };
+            if written.is_err() {
+                return Ok(written);
+            }
+        }
+        Ok(Ok(()))
+    }
+
+    /// Deletes the bodies that this term has published, or has not saved.
+    pub(super) async fn delete_own_bodies(&self, archive: &Arc<Archive>) -> Result<Result<(), Fault>, Error> {
+        let head = self.head.lock().await;
+        // The archive's own state still needs a body until it has the outcome.
+        if head.archived.is_none() {
+            return Ok(Ok(()));
+        }
+        let needed = BTreeSet::from_iter(self.waiting(&head)?.iter().map(|(queue, _, batch)| BodyName::of(queue, batch)));
+        let is_unused = |(name, parts): (&BodyName, &Weak<Parts>)| {
+            (!needed.contains(name) && parts.strong_count() == 0).then(|| name.clone())
+        };
+        let mut unused = Vec::new();
+        {
+            let mut own = self.own_bodies();
+            for name in Vec::from_iter(own.iter().filter_map(is_unused)) {
+                let parts = Parts::new(archive.clone(), name.clone());
+                own.insert(name.clone(), Arc::downgrade(&parts));
+                let deleting = parts.deleting.clone().try_write_owned().expect("nobody else has these parts yet");
+                unused.push((name, parts, deleting));
+            }
+        }
+        drop(head);
+        for (name, parts, _deleting) in unused {
+            if let Err(fault) = archive.delete_body(&name).await {
+                return Ok(Err(fault));
+            }
+            let mut own = self.own_bodies();
+            if Arc::strong_count(&parts) == 1 {
+                own.remove(&name);
+            }
+        }
+        Ok(Ok(()))
+    }
+
+    /// Takes over the bodies that other terms have left, so that [`Writer::delete_own_bodies`] deletes them.
+    ///
+    /// Another process may think that it leads, and be about to save one. But once this term has taken a slot after
+    /// the listing, no term that began before the listing can take another.
+    pub(super) async fn adopt_stray_bodies(&self, archive: &Archive) -> Result<Result<(), Fault>, Error> {
+        let mut strays = match archive.body_names().await {
+            Ok(names) => names,
+            Err(fault) => return Ok(Err(fault)),
+        };
+        strays.retain(|name| !self.own_bodies().contains_key(name) && !self.damaged.contains_key(&name.queue));
+        if !strays.is_empty() {
+            let mut head = self.head.lock().await;
+            self.advance(&mut head, Transaction::default(), LastIds::default()).await?;
+            for name in strays.into_iter().filter(|_| head.archived.is_some()) {
+                self.own_bodies().entry(name).or_default();
+            }
+        }
+        Ok(Ok(()))
+    }
+
+    fn parts(&self, archive: &Arc<Archive>, name: BodyName) -> Arc<Parts> {
+        let mut own = self.own_bodies();
+        own.get(&name).and_then(Weak::upgrade).unwrap_or_else(|| {
+            let parts = Parts::new(archive.clone(), name.clone());
+            own.insert(name, Arc::downgrade(&parts));
+            parts
+        })
+    }
+
+    fn own_bodies(&self) -> MutexGuard<'_, OwnBodies> {
+        self.own_bodies.lock().expect("no holder of the lock panics")
+    }
+}

@@ -1,0 +1,193 @@
+//! A term's writes to the archive's log: each change as it is made, and a whole state if the archive has missed some.
+//!
+//! If the archive fails, a lone coordinator's term ends. A replicated ledger records that the archive is behind, and only
+//! then acknowledges without it.
+//!
+//! ```text
+//!            a write fails: put `archive-behind`
+//!   Level  ─────────────────────────────────────▶  Behind
+//!          ◀─────────────────────────────────────
+//!            a state is appended: delete it
+//! ```
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+
+use bytes::Bytes;
+use tutti_protocol::LedgerId;
+
+use super::head::Head;
+use super::writer::Writer;
+use crate::archive::{Archive, Content, Entry, Fault, Freshness, Tail, Verdict, within};
+use crate::high_water::Mark;
+use crate::schema::{ARCHIVE_BEHIND, ARCHIVE_SLOT, REVISION, encode};
+use crate::store::{Transaction, only};
+use crate::{Error, LastIds};
+
+/// The archive's last entry, while that is of the head's revision.
+#[derive(Clone)]
+pub struct Level {
+    pub slot: u64,
+    ledger: LedgerId,
+    mark: Mark,
+}
+
+/// The entry for a change that is about to be committed.
+pub struct NextEntry {
+    before: Level,
+    after: Level,
+    object: Bytes,
+}
+
+impl Level {
+    fn at(slot: u64, entry: &Entry) -> Self {
+        Self { slot, ledger: entry.ledger, mark: entry.mark.clone() }
+    }
+
+    fn is_end_of(&self, tail: &Tail) -> bool {
+        let is_same = |entry: &Entry| (entry.ledger, &entry.mark) == (self.ledger, &self.mark);
+        tail.slot == self.slot && tail.entry.as_ref().is_ok_and(is_same)
+    }
+}
+
+impl Writer {
+    /// The entry for the change that leads to `mark`, unless there is no archive or it is behind. Its slot is added to
+    /// the change.
+    pub(super) fn next_entry(&self, head: &Head, change: &mut Transaction, mark: &Mark) -> Result<Option<NextEntry>, Error> {
+        let Some(before) = head.archived.clone() else { return Ok(None) };
+        let content = Content::of_change(head.revision.unwrap_or_default(), change)
+            .map_err(|_| self.distrust_memory("a change does not match its checksum"))?;
+        let mark = Mark { last_ids: before.mark.last_ids.clone().raised_to(&mark.last_ids), ..mark.clone() };
+        let (slot, entry) = (before.slot + 1, Entry { ledger: before.ledger, epoch: self.epoch, mark, content });
+        change.puts.push((ARCHIVE_SLOT.into(), encode(&slot)));
+        Ok(Some(NextEntry { before, after: Level::at(slot, &entry), object: entry.sealed(slot) }))
+    }
+
+    /// Whether the log still ends where `next` follows on. Ask while the change is being committed.
+    pub(super) async fn is_next(&self, next: Option<&NextEntry>) -> Result<bool, Fault> {
+        let (Some(archive), Some(next)) = (&self.ledger.archive, next) else { return Ok(true) };
+        Ok(archive.probe().await?.is_some_and(|tail| next.before.is_end_of(&tail)))
+    }
+
+    /// Archives a change that the store has committed. After an error the term is over, and nobody may be told.
+    pub(super) async fn archive_change(
+        &self,
+        head: &mut Head,
+        next: Option<NextEntry>,
+        is_next: Result<bool, Fault>,
+    ) -> Result<(), Error> {
+        let (Some(archive), Some(NextEntry { after, object, .. })) = (&self.ledger.archive, next) else { return Ok(()) };
+        let appended = match is_next {
+            Ok(true) => within(archive.patience(), archive.append(after.slot, object)).await,
+            Ok(false) => Err(Fault::Overtaken),
+            Err(fault) => Err(fault),
+        };
+        match appended {
+            Ok(()) => head.archived = Some(after),
+            Err(fault @ Fault::Failing(_)) => self.go_on_without_archive(head, archive, fault).await?,
+            // The archive has gone back, or is damaged, or is ahead. Only a comparison tells which.
+            Err(fault) => {
+                archive.watch.known().is_broken |= fault != Fault::Overtaken;
+                self.level_archive(head).await?;
+            }
+        }
+        self.archive_has_moved.notify_one();
+        Ok(())
+    }
+
+    /// Gives the archive all that the store has, or else goes on without the archive. After an error the term is over.
+    pub(super) async fn level_archive(&self, head: &mut Head) -> Result<(), Error> {
+        let Some(archive) = &self.ledger.archive else { return Ok(()) };
+        match self.try_to_level(head, archive).await.map_err(|error| self.end(error))? {
+            Ok(level) => {
+                if archive.watch.known().write_fault.take().is_some() {
+                    tracing::info!("the archive has caught up");
+                }
+                head.archived = Some(level);
+                self.is_archiving.store(true, Relaxed);
+                Ok(())
+            }
+            Err(fault) => self.go_on_without_archive(head, archive, fault).await,
+        }
+    }
+
+    /// The outer error is the store's, and the inner one the archive's.
+    async fn try_to_level(&self, head: &Head, archive: &Arc<Archive>) -> Result<Result<Level, Fault>, Error> {
+        let (verdict, keys) = self.ledger.compare(archive, Freshness::Now).await?;
+        // If the store was behind, the comparison has imported the archive, and that has taken the seat.
+        self.confirm_seat().await?;
+        let is_broken = archive.watch.known().is_broken;
+        let level = match verdict {
+            Verdict::Unusable(fault) => Err(fault),
+            Verdict::Level { slot, entry } if !is_broken => Ok(Level::at(slot, &entry)),
+            Verdict::Level { slot, .. } => self.export(head, archive, slot, keys.mark()?).await?,
+            Verdict::ArchiveBehind { tail } => {
+                self.export(head, archive, tail.map_or(0, |tail| tail.slot), keys.mark()?).await?
+            }
+        };
+        match &level {
+            Ok(level) if keys.has(ARCHIVE_BEHIND) || keys.record(ARCHIVE_SLOT)? != Some(level.slot) => {
+                let unchanged = self.fenced().check(REVISION, head.revision.as_ref().map(encode));
+                let unchanged = unchanged.check(ARCHIVE_BEHIND, keys.get(ARCHIVE_BEHIND).cloned());
+                self.ledger.commit(&unchanged.delete(only(ARCHIVE_BEHIND)).put(ARCHIVE_SLOT, encode(&level.slot))).await?;
+            }
+            // Whatever another has written there, this ledger may lack it.
+            Err(Fault::Overtaken) => return Err(archive.error(Fault::Overtaken)),
+            _ => {}
+        }
+        Ok(level)
+    }
+
+    /// Appends the store's whole state, which is at `mark`, after the slot `last`.
+    async fn export(&self, head: &Head, archive: &Arc<Archive>, last: u64, mark: Mark) -> Result<Result<Level, Fault>, Error> {
+        if last == 0
+            && let Err(fault) = archive.make().await
+        {
+            return Ok(Err(fault));
+        }
+        if let Err(fault) = self.export_bodies(archive, self.waiting(head)?).await? {
+            return Ok(Err(fault));
+        }
+        let (ledger, _) = self.ledger.id_and_restore().await?;
+        let state = self.ledger.read_state().await?;
+        self.confirm_seat().await?; // So no other term has written since the comparison.
+        let (slot, last_ids) = (last + 1, LastIds::of_standings(&state.as_ledger().standings().await?));
+        let append = async {
+            let content = archive.put_state(slot, &state).await?;
+            let entry = Entry { ledger, epoch: self.epoch, mark: Mark { last_ids, ..mark }, content };
+            archive.append(slot, entry.sealed(slot)).await?;
+            archive.watch.known().is_broken = false;
+            Ok(Level::at(slot, &entry))
+        };
+        Ok(append.await)
+    }
+
+    /// Ends the term, unless the ledger is replicated and can record that it acknowledges without the archive.
+    pub(super) async fn go_on_without_archive(&self, head: &mut Head, archive: &Archive, fault: Fault) -> Result<(), Error> {
+        head.archived = None;
+        self.is_archiving.store(false, Relaxed);
+        if archive.watch.known().write_fault.replace(fault.clone()).is_none() {
+            tracing::error!("{}", archive.describe(&fault));
+        }
+        if !archive.is_dispensable {
+            return Err(self.end(archive.error(fault)));
+        }
+        self.record_archive_behind().await
+    }
+
+    /// Records that changes are acknowledged which the archive may lack.
+    pub(super) async fn record_archive_behind(&self) -> Result<(), Error> {
+        // Each record differs, so that a late copy of the write that deleted an earlier one does not delete this.
+        let record = encode(&(self.epoch, self.times_behind.fetch_add(1, Relaxed)));
+        match self.ledger.commit(&self.fenced().put(ARCHIVE_BEHIND, record)).await {
+            Ok(true) => Ok(()),
+            Ok(false) => Err(self.end(Error::Deposed)),
+            Err(error) => Err(self.end(error.into())),
+        }
+    }
+
+    async fn confirm_seat(&self) -> Result<(), Error> {
+        let is_held = self.ledger.get(crate::schema::SEAT).await?.as_ref() == Some(&self.seat);
+        is_held.then_some(()).ok_or(Error::Deposed)
+    }
+}
