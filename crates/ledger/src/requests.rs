@@ -199,6 +199,7 @@ mod tests {
                 idempotency_key: Some(id.to_string()),
                 digest: crate::digest(b"body"),
                 rewinds: false,
+                conditions: Default::default(),
                 body: "body".into(),
                 accepted_at_ms: 0,
                 sealed_at_ms: 0,

@@ -4,6 +4,7 @@
 //! one kind of change with it. `uploads` keeps count of the bodies, and `sweep` deletes those that belong to no batch.
 
 mod accept;
+mod conditions;
 mod head;
 mod outcomes;
 mod queues;
@@ -17,6 +18,7 @@ use std::sync::{Arc, Mutex};
 
 pub use accept::{Accepted, NewBatch};
 use bytes::Bytes;
+pub use conditions::{Conditions, GivenId, Unmet};
 pub use outcomes::Cancellation;
 use tokio::sync::mpsc::{UnboundedReceiver, unbounded_channel};
 use tokio::task::JoinHandle;
@@ -112,7 +114,7 @@ impl Term {
         let _ = vacating.await;
     }
 
-    /// Saves a batch durably and gives it its queue's next id.
+    /// Saves a batch durably and gives it its queue's next id, if its [`Conditions`] hold.
     pub async fn accept(&self, batch: NewBatch) -> Result<Accepted, Error> {
         self.run(|writer| async move { writer.accept(batch).await }).await
     }

@@ -74,6 +74,7 @@ mod tests {
             idempotency_key: None,
             digest: crate::digest(&body),
             rewinds: false,
+            conditions: Default::default(),
             body: body.clone(),
             accepted_at_ms: 0,
             sealed_at_ms: 0,

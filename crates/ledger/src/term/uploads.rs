@@ -203,6 +203,7 @@ mod tests {
             idempotency_key: None,
             digest: digest(body.as_bytes()),
             rewinds: false,
+            conditions: Default::default(),
             body: body.into(),
             accepted_at_ms: 0,
             sealed_at_ms: 0,

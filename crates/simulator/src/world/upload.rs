@@ -145,6 +145,7 @@ impl World<'_> {
             idempotency_key: Some(batch.to_string()),
             digest: tutti_ledger::digest(&body),
             rewinds: self.scenario.batches[batch].link.is_some_and(|link| link.rewinds),
+            conditions: Default::default(),
             body,
             accepted_at_ms: self.referee.record.batches[batch].submitted_at.as_millis() as u64,
             sealed_at_ms: self.now.as_millis() as u64,

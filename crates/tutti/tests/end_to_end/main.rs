@@ -36,6 +36,7 @@ mod lifecycle;
 mod load;
 mod mirrors;
 mod monitoring;
+mod named_ids;
 mod old_ledger;
 mod on_chain;
 mod openapi;

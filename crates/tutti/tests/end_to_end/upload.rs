@@ -28,8 +28,13 @@ impl Upload {
 
     /// Sends only a request's head.
     pub async fn with_headers(cluster: &Cluster, coordinator: &str, headers: &str) -> Upload {
+        Upload::with_head(cluster, coordinator, "POST /v1/batches", headers).await
+    }
+
+    /// The same, with any method and path.
+    pub async fn with_head(cluster: &Cluster, coordinator: &str, route: &str, headers: &str) -> Upload {
         let mut upload = Upload(BufReader::new(TcpStream::connect(cluster.flag(coordinator, "--api")).await.unwrap()));
-        upload.write(format!("POST /v1/batches HTTP/1.1\r\n{headers}\r\n\r\n").as_bytes()).await;
+        upload.write(format!("{route} HTTP/1.1\r\n{headers}\r\n\r\n").as_bytes()).await;
         upload
     }
 
