@@ -22,6 +22,8 @@ paths:
       operationId: submitBatch
       summary: Save a batch and give it the next id
       description: |
+        Prefer `PUT /v1/batches/{id}`, with which the order of batches depends on no timing.
+
         202 means that the batch is on disk and will get an outcome. Any other status means that this request saved
         nothing. If a coordinator cannot learn which is the case, it closes the connection without an answer: send the
         batch again, to any coordinator, with the same `Idempotency-Key`.
@@ -31,21 +33,17 @@ paths:
         it an id, and the queue's deadline runs from then. A body that cannot become a batch may be refused before its
         end. If the connection is lost, send the body again from its start: workers keep their work on it for 15 s.
 
-        Where the circuit carries a state, a batch fails in its turn unless it starts where the last proof ended. Ids
-        are given in the order that uploads end, so wait for a batch's id before you send the one that follows it.
+        Where the circuit carries a state, a batch fails in its turn unless it starts where the last proof ended. A
+        batch that is sent after another was acknowledged gets a later id. Uploads that overlap have no promised order.
       parameters: &submitBatchParameters
-        - name: rewind
-          in: query
-          description: Prove the batch wherever it starts, as after a reorg. A repeated key keeps its first request's choice.
-          schema: { type: boolean, default: false }
-        - name: Idempotency-Key
-          in: header
-          description: A name for this batch. A key seen before gets its first id again, even while new batches are refused.
-          schema: { type: string, minLength: 1, maxLength: 255 }
+        - $ref: "#/components/parameters/Rewind"
+        - $ref: "#/components/parameters/RewindFrom"
+        - $ref: "#/components/parameters/IdempotencyKey"
       requestBody: &submitBatchBody
         required: true
         content:
-          application/octet-stream: {}
+          application/octet-stream:
+            schema: { type: string, format: binary }
       responses: &submitBatchResponses
         "202":
           description: Saved. Ids run 1, 2, 3… with no gaps.
@@ -59,13 +57,50 @@ paths:
         "408":
           $ref: "#/components/responses/Problem"
           description: The upload was open for the coordinator's --upload-time-max, or was silent for 10 s and another needed its room.
+        "409": { $ref: "#/components/responses/Problem", description: "The chain does not end at `rewind-from`. The answer has `last_proof`." }
         "413": { $ref: "#/components/responses/Problem", description: "The batch is over the circuit's capacity, or the coordinator's --batch-max." }
         "422":
           $ref: "#/components/responses/Problem"
           description: The batch is for another circuit, or its key was used for another batch or with another value of `rewind`.
-        "429": { $ref: "#/components/responses/Retry", description: "The backlog is full, or too many uploads are under way." }
+        "429": { $ref: "#/components/responses/Retry", description: "The backlog is full, too many uploads are under way, or `rewind-from` must wait for an outcome." }
         "503": { $ref: "#/components/responses/Retry", description: "Too few workers, a key that none of them holds, no leader, or no ledger." }
   /v1/batches/{id}:
+    put:
+      operationId: putBatch
+      summary: Save a batch under this id, or not at all
+      description: |
+        202 means that the batch is on disk under this id, and will get an outcome. The same body again gets 202 again,
+        even while new batches are refused. So after a lost answer, send the batch again, to any coordinator.
+
+        Several batches may be on their way at once, through any coordinators. One whose id is beyond the next waits for up
+        to 5 s after its seal for the batches before it. The body may be streamed, as for `POST /v1/batches`.
+      parameters: &putBatchParameters
+        - $ref: "#/components/parameters/Id"
+        - $ref: "#/components/parameters/Rewind"
+        - $ref: "#/components/parameters/RewindFrom"
+        - $ref: "#/components/parameters/IdempotencyKey"
+      requestBody: *submitBatchBody
+      responses: &putBatchResponses
+        "202":
+          description: Saved under this id, now or earlier.
+          content:
+            application/json:
+              schema: { $ref: "#/components/schemas/Acknowledgement" }
+        "400": { $ref: "#/components/responses/Problem", description: "The id or the batch is malformed, or its upload broke off." }
+        "401": { $ref: "#/components/responses/Problem" }
+        "403": { $ref: "#/components/responses/Forbidden" }
+        "404": { $ref: "#/components/responses/NoSuchQueue" }
+        "408": { $ref: "#/components/responses/Problem", description: "The upload was open or silent for too long." }
+        "409":
+          $ref: "#/components/responses/Problem"
+          description: >-
+            With `last_accepted` at or above the id, the id belongs to another body, or to another choice of rewinding. With
+            `last_accepted` below it, an earlier id is missing. With `last_proof`, the chain does not end at `rewind-from`.
+        "410": { $ref: "#/components/responses/Problem", description: "The id was given out, but the ledger no longer knows to which body. The answer has `last_accepted`." }
+        "413": { $ref: "#/components/responses/Problem", description: "The batch is over the circuit's capacity, or the coordinator's --batch-max." }
+        "422": { $ref: "#/components/responses/Problem", description: "The batch is for another circuit, or its key was used for another request." }
+        "429": { $ref: "#/components/responses/Retry", description: "The backlog is full, too many uploads are under way, or `rewind-from` must wait for an outcome." }
+        "503": { $ref: "#/components/responses/Retry", description: "Too few workers, a key that none of them holds, no leader, or no ledger." }
     get:
       operationId: getBatch
       summary: A batch's state. Once it is published, the answer has its receipt's fields and its statistics
@@ -77,6 +112,7 @@ paths:
             Hold the request until the batch has its outcome, for at most this many seconds (600 at most). The answer is
             503 as soon as this coordinator has not heard from the ledger for 3 s.
           schema: { type: number, minimum: 0 }
+        - $ref: "#/components/parameters/AtLeast"
       responses: &getBatchResponses
         "200":
           description: The batch.
@@ -102,6 +138,7 @@ paths:
           in: query
           description: Hold the request until the batch has its outcome, for at most this many seconds (600 at most).
           schema: { type: number, minimum: 0 }
+        - $ref: "#/components/parameters/AtLeast"
       responses: &getReceiptResponses
         "200":
           description: The receipt.
@@ -145,6 +182,7 @@ paths:
       summary: What happened during one of the present leader's last 64 proofs
       parameters: &getTimelineParameters
         - $ref: "#/components/parameters/Id"
+        - $ref: "#/components/parameters/AtLeast"
       responses: &getTimelineResponses
         "200":
           description: Rounds, slices, stand-ins and workers' troubles, timed from when this leader first heard of the batch.
@@ -166,6 +204,7 @@ paths:
           in: query
           description: At most 1,000 come at once, and fewer once they have 8 MiB. Ask again after the last, until the list is empty.
           schema: { type: integer, minimum: 0 }
+        - $ref: "#/components/parameters/AtLeast"
       responses: &listOutcomesResponses
         "200":
           description: The outcomes, which are batches that are published or failed.
@@ -191,6 +230,7 @@ paths:
           in: header
           description: Takes the place of `after`.
           schema: { type: integer, minimum: 0 }
+        - $ref: "#/components/parameters/AtLeast"
       responses: &followOutcomesResponses
         "200":
           description: The stream.
@@ -211,12 +251,14 @@ paths:
           in: query
           description: An outcome's `key`. The cluster's first key is given even while the ledger is out of reach.
           schema: { type: string, pattern: "^0x[0-9a-f]{64}$" }
+        - $ref: "#/components/parameters/AtLeast"
       responses: &getKeyResponses
         "200":
           description: The key. Test keys come with a `Tutti-Warning` header.
           content:
             text/plain:
               schema: { type: string, pattern: "^0x([0-9a-f]{2})*$" }
+        "400": { $ref: "#/components/responses/Problem" }
         "401": { $ref: "#/components/responses/Problem" }
         "403": { $ref: "#/components/responses/Forbidden" }
         "404": { $ref: "#/components/responses/Problem", description: "No key has this digest, or there is no such queue." }
@@ -225,12 +267,15 @@ paths:
     get:
       operationId: listKeys
       summary: Every set of keys that the queue has had, and how far the workers have got with the next
+      parameters:
+        - $ref: "#/components/parameters/AtLeast"
       responses: &listKeysResponses
         "200":
           description: The sets.
           content:
             application/json:
               schema: { $ref: "#/components/schemas/KeySets" }
+        "400": { $ref: "#/components/responses/Problem" }
         "401": { $ref: "#/components/responses/Problem" }
         "403": { $ref: "#/components/responses/Forbidden" }
         "404": { $ref: "#/components/responses/NoSuchQueue" }
@@ -295,12 +340,15 @@ paths:
     get:
       operationId: getStatus
       summary: The health of the cluster and of the queue, from the leader
+      parameters:
+        - $ref: "#/components/parameters/AtLeast"
       responses: &getStatusResponses
         "200":
           description: The status.
           content:
             application/json:
               schema: { $ref: "#/components/schemas/Status" }
+        "400": { $ref: "#/components/responses/Problem" }
         "401": { $ref: "#/components/responses/Problem" }
         "403": { $ref: "#/components/responses/Forbidden" }
         "404": { $ref: "#/components/responses/NoSuchQueue" }
@@ -309,12 +357,15 @@ paths:
     get:
       operationId: listQueues
       summary: Each queue's settings, its use of the fleet, its backlog and its missed deadlines
+      parameters:
+        - $ref: "#/components/parameters/AtLeast"
       responses:
         "200":
           description: The queues that the token is for, the oldest first.
           content:
             application/json:
               schema: { type: array, items: { $ref: "#/components/schemas/Queue" } }
+        "400": { $ref: "#/components/responses/Problem" }
         "401": { $ref: "#/components/responses/Problem" }
         "503": { $ref: "#/components/responses/Retry" }
   /v1/queues/{queue}:
@@ -409,6 +460,12 @@ paths:
       responses: *submitBatchResponses
   /v1/queues/{queue}/batches/{id}:
     parameters: *inQueue
+    put:
+      operationId: putBatchInQueue
+      summary: As PUT /v1/batches/{id}, for this queue
+      parameters: *putBatchParameters
+      requestBody: *submitBatchBody
+      responses: *putBatchResponses
     get:
       operationId: getBatchInQueue
       summary: As GET /v1/batches/{id}, for this queue
@@ -461,6 +518,8 @@ paths:
     get:
       operationId: listKeysInQueue
       summary: As GET /v1/keys, for this queue
+      parameters:
+        - $ref: "#/components/parameters/AtLeast"
       responses: *listKeysResponses
   /v1/queues/{queue}/keys/{name}/add:
     parameters: *inQueue
@@ -488,17 +547,22 @@ paths:
     get:
       operationId: getStatusInQueue
       summary: As GET /v1/status, for this queue
+      parameters:
+        - $ref: "#/components/parameters/AtLeast"
       responses: *getStatusResponses
   /v1/cluster:
     get:
       operationId: getCluster
       summary: Every worker, and every slice of the batches being proven. For the dashboard; its fields may change
+      parameters:
+        - $ref: "#/components/parameters/AtLeast"
       responses:
         "200":
           description: The leader's view. A token for one queue sees no other queue's name or batches.
           content:
             application/json:
               schema: { $ref: "#/components/schemas/Snapshot" }
+        "400": { $ref: "#/components/responses/Problem" }
         "401": { $ref: "#/components/responses/Problem" }
         "503": { $ref: "#/components/responses/Retry" }
   /v1/workers/{name}/drain:
@@ -547,6 +611,8 @@ paths:
       summary: This coordinator's metrics, for Prometheus
       description: Once there is a queue other than `default`, the series that name a queue need a token for all queues.
       security: [{}, { token: [] }]
+      parameters:
+        - $ref: "#/components/parameters/AtLeast"
       responses:
         "200": { description: The metrics. }
   /healthz:
@@ -589,6 +655,32 @@ components:
         everything. A token may be for just one queue. It can then neither read nor touch another, nor change the fleet or
         any queue's settings. A request beyond its token gets 403. When a token is removed, its open connections are closed.
   parameters:
+    AtLeast:
+      name: at-least
+      in: query
+      description: >-
+        An id that the queue is known to have given out. If this ledger has not, the answer is 503 with `last_accepted`, and
+        never 404 or a short list. A route of the whole fleet counts the ids of the token's queue, or else of `default`.
+      schema: { type: integer, minimum: 0 }
+    Rewind:
+      name: rewind
+      in: query
+      description: Prove the batch wherever it starts, as after a reorg. A repeat must make the same choice.
+      schema: { type: boolean, default: false }
+    RewindFrom:
+      name: rewind-from
+      in: query
+      description: >-
+        As `rewind`, but save the batch only if the last proof ends at this state, or if the chain has no proof. Give the
+        state's words as a receipt spells them, with commas between.
+      schema: { type: string, pattern: "^0x[0-9a-fA-F]{64}(,0x[0-9a-fA-F]{64})*$" }
+    IdempotencyKey:
+      name: Idempotency-Key
+      in: header
+      description: >-
+        A name for this batch, bare or in double quotes. A key seen before gets its first id again, even while new batches
+        are refused. A batch that names its id needs none.
+      schema: { type: string, minLength: 1, maxLength: 255 }
     Queue:
       name: queue
       in: path
@@ -1227,6 +1319,16 @@ components:
         detail:
           description: What is wrong, and what to do.
           type: string
+        last_accepted:
+          description: The queue's last id, if the request named an id that does not fit it.
+          type:
+          - integer
+          - 'null'
+        last_proof:
+          description: The batch of the chain's last proof, if that does not end at the state which `rewind-from` named.
+          type:
+          - integer
+          - 'null'
         status:
           description: The HTTP status.
           type: integer

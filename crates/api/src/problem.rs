@@ -18,4 +18,10 @@ pub struct Problem {
     pub status: u16,
     /// What is wrong, and what to do.
     pub detail: String,
+    /// The queue's last id, if the request named an id that does not fit it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub last_accepted: Option<u64>,
+    /// The batch of the chain's last proof, if that does not end at the state which `rewind-from` named.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub last_proof: Option<u64>,
 }

@@ -16,7 +16,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::error::Error as _;
 use std::sync::atomic::Ordering;
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use bytes::Bytes;
 use futures::{StreamExt, future::join_all, stream::FuturesUnordered};
@@ -56,6 +56,9 @@ pub(crate) struct Request {
     method: Method,
     path: String,
     body: Body,
+    is_batch: bool,
+    /// The id that a batch names.
+    batch_id: Option<u64>,
     idempotency_key: Option<String>,
     /// How long the coordinator may hold the request open before it answers. Zero unless it is a long poll.
     long_poll_time: Duration,
@@ -64,7 +67,7 @@ pub(crate) struct Request {
     has_ticket: bool,
 }
 
-enum Body {
+pub(crate) enum Body {
     Whole(Bytes),
     Open(OpenBody),
 }
@@ -82,8 +85,8 @@ pub(crate) enum AttemptError {
         status: u16,
         detail: String,
     },
-    /// The request cannot be sent to anyone.
-    Unsent(Error),
+    /// No coordinator would do better: the request cannot be sent, or does not fit the queue's ids or its chain.
+    Final(Error),
     /// The coordinator does not accept the token for this request. Another may, since each has its own copy of the list
     /// of tokens, and so may this one once its copy is up to date.
     Denied {
@@ -117,6 +120,8 @@ impl Request {
             method: Method::GET,
             path: path.into(),
             body,
+            is_batch: false,
+            batch_id: None,
             idempotency_key: None,
             long_poll_time,
             has_empty_answer: false,
@@ -124,8 +129,8 @@ impl Request {
         }
     }
 
-    pub fn post_open(path: &str, body: OpenBody) -> Self {
-        Request { method: Method::POST, body: Body::Open(body), ..Request::get(path) }
+    pub fn batch(method: Method, path: &str, body: Body) -> Self {
+        Request { method, body, is_batch: true, ..Request::get(path) }
     }
 
     pub fn post(path: &str, body: Bytes) -> Self {
@@ -135,6 +140,10 @@ impl Request {
     /// A request with no body that changes something, and is safe to repeat until the next change.
     pub fn change(method: Method, path: &str) -> Self {
         Request { method, has_ticket: true, ..Request::get(path) }
+    }
+
+    pub fn with_id(self, batch_id: u64) -> Self {
+        Request { batch_id: Some(batch_id), ..self }
     }
 
     pub fn with_key(self, idempotency_key: &str) -> Self {
@@ -258,7 +267,7 @@ impl Client {
                         Err(AttemptError::Rejected { status, detail }) => {
                             return Err(Error::Rejected { status, detail, may_have_acted });
                         }
-                        Err(AttemptError::Unsent(error)) => return Err(error),
+                        Err(AttemptError::Final(error)) => return Err(error),
                         Err(AttemptError::Untrusted(detail)) => {
                             untrusted += 1;
                             if untrusted == count {
@@ -395,13 +404,19 @@ impl Client {
         request: &Request,
         progress: Progress,
     ) -> Result<Bytes, AttemptError> {
-        let url = format!("{}/{}", self.urls[coordinator].as_str().trim_end_matches('/'), request.path);
+        let mut url = format!("{}/{}", self.urls[coordinator].as_str().trim_end_matches('/'), request.path);
+        if self.at_least > 0 && request.method == Method::GET && self.is_in_queue(&request.path) {
+            url += &format!("{}at-least={}", if request.path.contains('?') { '&' } else { '?' }, self.at_least);
+        }
         let mut http = self.http.request(request.method.clone(), url).bearer_auth(&self.token);
         if let Some(key) = &request.idempotency_key {
-            http = http.header("idempotency-key", key).header(header::CONTENT_TYPE, "application/octet-stream");
+            http = http.header("idempotency-key", key);
+        }
+        if request.is_batch {
+            http = http.header(header::CONTENT_TYPE, "application/octet-stream");
         }
         let (http, _sending) = match &request.body {
-            Body::Whole(_) if request.method != Method::POST => (http, None),
+            Body::Whole(_) if request.method != Method::POST && !request.is_batch => (http, None),
             Body::Whole(body) if body.len() <= CHUNK_BYTES => (http.body(body.clone()), None),
             Body::Whole(body) => {
                 let parts = futures::stream::iter([Ok(body.clone())]);
@@ -413,7 +428,7 @@ impl Client {
             }
         };
         let too_late = async {
-            request.sealed().await.map_err(AttemptError::Unsent)?;
+            request.sealed().await.map_err(AttemptError::Final)?;
             let time_max = request.long_poll_time + request.hedge_delay() * ATTEMPT_HEDGE_DELAYS_MAX;
             sleep(time_max).await;
             while let Some(until) =
@@ -425,7 +440,7 @@ impl Client {
         };
         tokio::select! {
             biased;
-            result = async { read(request, send(request, http).await?, &progress).await } => result,
+            result = async { read(request, self.at_least, send(request, http).await?, &progress).await } => result,
             result = too_late => result,
         }
     }
@@ -445,7 +460,12 @@ async fn send(request: &Request, http: RequestBuilder) -> Result<Response, Attem
     Err(AttemptError::Failed("other changes keep coming first".into()))
 }
 
-async fn read(request: &Request, mut response: Response, progress: &Progress) -> Result<Bytes, AttemptError> {
+async fn read(
+    request: &Request,
+    at_least: u64,
+    mut response: Response,
+    progress: &Progress,
+) -> Result<Bytes, AttemptError> {
     let mut body = Vec::new();
     while let Some(chunk) = response.chunk().await? {
         if body.len() + chunk.len() > ANSWER_BYTES_MAX {
@@ -453,6 +473,9 @@ async fn read(request: &Request, mut response: Response, progress: &Progress) ->
         }
         body.extend_from_slice(&chunk);
         progress.note_received();
+    }
+    if let Some(error) = misfit(request, at_least, response.status(), &body) {
+        return Err(AttemptError::Final(error));
     }
     match response.status() {
         status if status.is_success() && request.has_empty_answer == (status == StatusCode::NO_CONTENT) => {
@@ -478,8 +501,32 @@ async fn read(request: &Request, mut response: Response, progress: &Progress) ->
     }
 }
 
+/// The error, if the answer is that the queue's ids or its chain are not as the request has them.
+fn misfit(request: &Request, at_least: u64, status: StatusCode, body: &[u8]) -> Option<Error> {
+    if status.is_success() {
+        return None;
+    }
+    let Problem { last_accepted, last_proof, .. } = serde_json::from_slice(body).ok()?;
+    match (status, request.batch_id, last_accepted) {
+        (StatusCode::CONFLICT, Some(batch_id), Some(last_accepted)) if batch_id <= last_accepted => {
+            Some(Error::IdIsTaken { batch_id, last_accepted })
+        }
+        (StatusCode::CONFLICT, Some(batch_id), Some(last_accepted)) => {
+            Some(Error::IdIsAhead { batch_id, last_accepted })
+        }
+        (StatusCode::CONFLICT, ..) => last_proof.map(|last_proof| Error::ChainEndsElsewhere { last_proof }),
+        (StatusCode::SERVICE_UNAVAILABLE, _, Some(last)) if last < at_least => {
+            Some(Error::WentBack { batch_id: at_least })
+        }
+        _ => None,
+    }
+}
+
+/// The header is a number of seconds or a date (RFC 9110, section 10.2.3).
 fn retry_after(response: &Response) -> Option<Duration> {
-    response.headers().get(header::RETRY_AFTER)?.to_str().ok()?.parse().ok().map(Duration::from_secs)
+    let value = response.headers().get(header::RETRY_AFTER)?.to_str().ok()?;
+    let until_date = || httpdate::parse_http_date(value).ok()?.duration_since(SystemTime::now()).ok();
+    value.parse().ok().map(Duration::from_secs).or_else(until_date)
 }
 
 /// The explanation in a problem document (RFC 9457), or the start of whatever came instead.
@@ -503,7 +550,7 @@ impl From<reqwest::Error> for AttemptError {
             Some(_) => AttemptError::Untrusted(format!(
                 "{text}; trust this cluster's api-ca.pem with --ca, and check the clock"
             )),
-            None if error.is_builder() => AttemptError::Unsent(Error::Settings(text)),
+            None if error.is_builder() => AttemptError::Final(Error::Settings(text)),
             None if error.is_connect() => AttemptError::Unreachable(text),
             None => AttemptError::Failed(text),
         }

@@ -1,22 +1,22 @@
 //! An HTTP client for a Tutti cluster, which rides out the loss of a coordinator.
 //!
-//! Every request may be sent more than once, to any coordinator: reads change nothing, and a batch carries an
-//! idempotency key. So a coordinator that refuses, fails or just stays silent is never waited for; the next one is
-//! asked too, and the first real answer wins. `Retry-After` is always honoured.
+//! Every request may be sent more than once, to any coordinator: reads change nothing, and a batch names its id, or else
+//! carries an idempotency key. So a coordinator that refuses, fails or just stays silent is never waited for; the next
+//! one is asked too, and the first real answer wins. `Retry-After` is always honoured.
 //!
-//! A batch can be sent while it is still being written, with [`Client::open_batch`]. The cluster then does about two
+//! A batch can be sent while it is still being written, with [`Client::open_batch_as`]. The cluster then does about two
 //! fifths of the work before the batch ends.
 //!
 //! This crate knows nothing of circuits or proofs: a batch is bytes, and checking a receipt is the verifier's job.
 //! examples/sequencer does all three, and survives its own crashes too.
 //!
 //! ```no_run
-//! use tutti_client::{Client, State};
+//! use tutti_client::{Client, Rewind, State};
 //!
 //! # async fn prove(batch: Vec<u8>, token: &str) -> Result<(), Box<dyn std::error::Error>> {
 //! let client = Client::new(vec!["http://a:7700".parse()?, "http://b:7700".parse()?], token, None)?;
-//! let submitted = client.submit(batch.into(), "block-41").await?;
-//! match client.outcome(submitted.batch_id).await?.state {
+//! client.submit_as(41, batch.into(), Rewind::No).await?;
+//! match client.at_least(41).outcome(41).await?.state {
 //!     State::Published { proof, .. } => println!("{proof}"),
 //!     State::Failed { reason } => eprintln!("{reason}"),
 //!     State::Accepted | State::Proving => unreachable!("these are not outcomes"),
@@ -27,6 +27,7 @@
 
 mod follow;
 mod hedge;
+mod named;
 mod open;
 mod progress;
 mod queues;
@@ -38,7 +39,7 @@ use std::time::Duration;
 use bytes::Bytes;
 pub use follow::Follower;
 use futures::{StreamExt, stream::FuturesUnordered};
-use hedge::Request;
+use hedge::{Body, Request};
 pub use open::BatchWriter;
 use percent_encoding::{NON_ALPHANUMERIC, utf8_percent_encode};
 pub use queues::QueueSettings;
@@ -47,7 +48,7 @@ pub use reqwest::Url;
 use serde::de::{self, DeserializeOwned};
 pub use tutti_api as api;
 use tutti_api::{Acknowledgement, Draining, KeySets, Snapshot, Timeline};
-pub use tutti_api::{Batch, State, Status};
+pub use tutti_api::{Batch, Rewind, State, Status};
 
 const CONNECT_TIME_MAX: Duration = Duration::from_secs(5);
 const LIVENESS_TIME_MAX: Duration = Duration::from_secs(2);
@@ -76,6 +77,37 @@ pub enum Error {
         detail: String,
         /// Whether another attempt at this request may have been acted on. A batch may then be saved all the same.
         may_have_acted: bool,
+    },
+    /// The id belongs to another batch, or to the same one with another choice of rewinding.
+    #[error(
+        "the cluster answered 409: id {batch_id} belongs to another batch, or to this one with another choice of rewinding, \
+         so nothing was saved; the last id given out is {last_accepted}"
+    )]
+    IdIsTaken {
+        /// The id that was named.
+        batch_id: u64,
+        /// The queue's last id.
+        last_accepted: u64,
+    },
+    /// An id before the named one has not been given out. A copy that is still on its way may be saved once that changes.
+    #[error(
+        "the cluster answered 409: it cannot save batch {batch_id}, since the last id given out is {last_accepted}; send \
+         the batches between first. If it has acknowledged one of those, its ledger has gone back"
+    )]
+    IdIsAhead {
+        /// The id that was named.
+        batch_id: u64,
+        /// The queue's last id.
+        last_accepted: u64,
+    },
+    /// The chain does not end at the state in [`Rewind::From`].
+    #[error(
+        "the cluster answered 409: the last proof, that of batch {last_proof}, does not end at the state that the rewind \
+         names, so nothing was saved; check that this is the right queue, and read that batch's receipt"
+    )]
+    ChainEndsElsewhere {
+        /// The batch whose proof ends the chain.
+        last_proof: u64,
     },
     /// An attempt got no answer, and no coordinator's certificate can be trusted now. A batch may be saved all the same.
     #[error("{0}; but an earlier attempt at the request may have taken effect")]
@@ -114,6 +146,12 @@ pub enum Error {
     Malformed(#[from] serde_json::Error),
 }
 
+impl Error {
+    fn confirms_another_request() -> Self {
+        Error::Malformed(de::Error::custom("it confirms another request"))
+    }
+}
+
 /// A saved batch's id, and what it took to get it.
 #[derive(Clone, Copy, Debug)]
 pub struct Submitted {
@@ -136,6 +174,9 @@ pub struct Client {
     /// The coordinator to ask first.
     preferred: Arc<AtomicUsize>,
     patience: Duration,
+    /// An id that the queue is known to have given out, or 0.
+    at_least: u64,
+    underway: named::Underway,
 }
 
 impl Client {
@@ -151,6 +192,8 @@ impl Client {
             queue_prefix: "v1".into(),
             preferred: Arc::default(),
             patience: Duration::from_secs(600),
+            at_least: 0,
+            underway: named::Underway::default(),
         })
     }
 
@@ -161,10 +204,17 @@ impl Client {
 
     /// The same client, for the batches, outcomes, keys and status of another queue.
     pub fn for_queue(self, queue: &str) -> Self {
-        Client { queue_prefix: queues::path_of(queue).into(), ..self }
+        Client { queue_prefix: queues::path_of(queue).into(), at_least: 0, ..self }
     }
 
-    /// Sends a batch until it is saved. Sending it again under the same `idempotency_key` gives the same id.
+    /// The same client, for a caller who knows that its queue has given this id out. If the queue has not, every read of it
+    /// is [`Error::WentBack`], and never a 404 or a short list.
+    pub fn at_least(&self, batch_id: u64) -> Self {
+        Client { at_least: batch_id, ..self.clone() }
+    }
+
+    /// Sends a batch until it is saved under the next id. Sending it again under the same `idempotency_key` gives the same
+    /// id. Where order matters, use [`Client::submit_as`], or wait for each id before sending the next batch.
     pub async fn submit(&self, batch: Bytes, idempotency_key: &str) -> Result<Submitted, Error> {
         self.submit_to(&self.in_queue("batches"), batch, idempotency_key).await
     }
@@ -175,7 +225,7 @@ impl Client {
     }
 
     async fn submit_to(&self, path: &str, batch: Bytes, idempotency_key: &str) -> Result<Submitted, Error> {
-        self.send_batch(&Request::post(path, batch).with_key(idempotency_key)).await
+        self.send_batch(&Request::batch(Method::POST, path, Body::Whole(batch)).with_key(idempotency_key)).await
     }
 
     async fn send_batch(&self, request: &Request) -> Result<Submitted, Error> {
@@ -278,11 +328,7 @@ impl Client {
         confirmation: T,
     ) -> Result<(), Error> {
         let answer: T = serde_json::from_slice(&self.send_hedged(request).await?.body)?;
-        if answer == confirmation {
-            Ok(())
-        } else {
-            Err(Error::Malformed(de::Error::custom("it confirms another request")))
-        }
+        if answer == confirmation { Ok(()) } else { Err(Error::confirms_another_request()) }
     }
 
     /// Cuts a worker off, and has every coordinator refuse its name for good.
@@ -327,6 +373,11 @@ impl Client {
     /// The path of one of this client's queue's routes, such as `status`.
     pub fn in_queue(&self, route: &str) -> String {
         format!("{}/{route}", self.queue_prefix)
+    }
+
+    fn is_in_queue(&self, path: &str) -> bool {
+        let route = path.strip_prefix(&self.in_queue(""));
+        route.is_some_and(|route| !route.starts_with("queues") && !route.starts_with("cluster"))
     }
 
     /// Any route that returns JSON, such as `v1/status`, as any type.

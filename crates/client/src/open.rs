@@ -8,10 +8,11 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::channel::oneshot;
 use futures::stream::{self, FuturesUnordered, Stream, StreamExt};
+use reqwest::Method;
 use tokio::sync::watch;
 use tokio::time::sleep;
 
-use crate::hedge::{AttemptError, Request};
+use crate::hedge::{AttemptError, Body, Request};
 use crate::{Client, Error, Submitted};
 
 /// The pause between two questions to the coordinator that has an open batch, to see that it is still there.
@@ -30,6 +31,11 @@ struct Written {
 }
 
 impl BatchWriter {
+    pub(crate) fn new() -> (Self, OpenBody) {
+        let (sender, receiver) = watch::channel(Written::default());
+        (BatchWriter(sender), OpenBody(receiver))
+    }
+
     /// Adds the next bytes. It never waits: if no coordinator takes them now, they are sent once one does.
     pub fn write(&mut self, part: Bytes) {
         if !part.is_empty() {
@@ -71,10 +77,10 @@ impl Client {
         rewind: bool,
     ) -> (BatchWriter, impl Future<Output = Result<Submitted, Error>> + use<>) {
         let path = self.in_queue(if rewind { "batches?rewind=true" } else { "batches" });
-        let (sender, receiver) = watch::channel(Written::default());
-        let request = Request::post_open(&path, OpenBody(receiver)).with_key(idempotency_key);
+        let (writer, body) = BatchWriter::new();
+        let request = Request::batch(Method::POST, &path, Body::Open(body)).with_key(idempotency_key);
         let client = self.clone();
-        (BatchWriter(sender), async move { client.send_batch(&request).await })
+        (writer, async move { client.send_batch(&request).await })
     }
 
     /// Returns once a coordinator has stopped answering and another has not.

@@ -1,13 +1,13 @@
 //! The client against scripted coordinators.
 
 use std::sync::{Arc, Mutex};
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, SystemTime};
 
 use axum::http::{HeaderMap, Method, StatusCode};
 use rand::{Rng, SeedableRng};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpListener;
-use tutti_client::{Client, Error, State, Url};
+use tutti_client::{Client, Error, Rewind, State, Url};
 
 /// When each request came, and its idempotency key.
 type Seen = Arc<Mutex<Vec<(Instant, String)>>>;
@@ -48,6 +48,39 @@ async fn a_refused_batch_is_sent_again_with_its_key_after_the_hinted_time() {
     let seen = seen.lock().unwrap();
     assert!(seen[1].0 - seen[0].0 >= Duration::from_secs(1));
     assert!(seen.iter().all(|(_, key)| key == "key"));
+}
+
+#[tokio::test]
+async fn a_date_in_retry_after_is_honoured() {
+    let date = httpdate::HttpDate::from(SystemTime::now() + Duration::from_secs(3));
+    let answer = async move || {
+        let status =
+            if SystemTime::now() < date.into() { StatusCode::SERVICE_UNAVAILABLE } else { StatusCode::ACCEPTED };
+        (status, [("retry-after", date.to_string())], SAVED.1)
+    };
+    let (url, listener) = silent().await;
+    tokio::spawn(axum::serve(listener, axum::Router::new().fallback(answer)).into_future());
+    let submitted = client(&[&url]).submit("batch".into(), "key").await.unwrap();
+    assert!(submitted.refusals <= 1, "{submitted:?}");
+}
+
+#[tokio::test]
+async fn a_gap_is_final_unless_the_client_is_still_sending_an_earlier_batch() {
+    const GAP: (u16, &str) = (409, r#"{"title": "Conflict", "status": 409, "detail": "", "last_accepted": 5}"#);
+    let (url, seen) = scripted(&[GAP, GAP, SAVED]).await;
+    let client = client(&[&url]);
+    let alone = client.submit_as(7, "batch".into(), Rewind::No).await;
+    assert!(matches!(alone, Err(Error::IdIsAhead { batch_id: 7, last_accepted: 5 })), "{alone:?}");
+
+    let earlier = client.open_batch_as(6, Rewind::No);
+    let later = tokio::spawn(client.submit_as(7, "batch".into(), Rewind::No));
+    while seen.lock().unwrap().len() < 2 {
+        tokio::task::yield_now().await;
+    }
+    drop(earlier);
+    assert_eq!(later.await.unwrap().unwrap().batch_id, 7);
+    // An answer for another id confirms nothing.
+    assert!(matches!(client.submit_as(8, "batch".into(), Rewind::No).await, Err(Error::Malformed(_))));
 }
 
 #[tokio::test]

@@ -10,7 +10,7 @@ use axum::http::{StatusCode, header};
 use axum::response::{IntoResponse, Response};
 use axum::{Extension, Json};
 use tutti_circuit::BatchError;
-use tutti_ledger::Error;
+use tutti_ledger::{BatchId, Error};
 use tutti_scheduler::{Refused, Shortage};
 
 const WITHHELD: &str = "the cluster cannot answer now; if that lasts, its operator can see why with `tutti status`";
@@ -26,16 +26,32 @@ pub(crate) struct Problem {
     retry_after: Option<Duration>,
     /// The ticket to send the request with.
     ticket: Option<String>,
+    batch: Option<NamedBatch>,
     /// Whether any caller may read `detail`.
     is_public: bool,
     /// Whether the cause may be the ledger's state, which `api::gate` knows better.
     pub blames_ledger: bool,
 }
 
+/// An id that a program needs in order to act on a refusal.
+#[derive(Clone, Copy, Debug)]
+enum NamedBatch {
+    LastAccepted(BatchId),
+    LastProof(BatchId),
+}
+
 impl Problem {
     pub fn new(status: StatusCode, detail: impl ToString) -> Self {
         let is_public = status.is_client_error();
-        Problem { status, detail: detail.to_string(), retry_after: None, ticket: None, is_public, blames_ledger: false }
+        Problem {
+            status,
+            detail: detail.to_string(),
+            retry_after: None,
+            ticket: None,
+            batch: None,
+            is_public,
+            blames_ledger: false,
+        }
     }
 
     pub fn bad_request(detail: impl ToString) -> Self {
@@ -73,6 +89,14 @@ impl Problem {
         Problem::bad_request(tutti_api::UPLOAD_BROKE_OFF)
     }
 
+    pub fn with_last_accepted(self, id: BatchId) -> Self {
+        Problem { batch: Some(NamedBatch::LastAccepted(id)), ..self }
+    }
+
+    pub fn with_last_proof(self, id: BatchId) -> Self {
+        Problem { batch: Some(NamedBatch::LastProof(id)), ..self }
+    }
+
     /// Shows the detail to any caller. It must tell of no queue but the one that the request is for.
     pub fn public(self) -> Self {
         Problem { is_public: true, ..self }
@@ -82,11 +106,18 @@ impl Problem {
 /// The response is fit for any caller. It carries the problem, so that `api::gate` can tell an operator more.
 impl IntoResponse for Problem {
     fn into_response(self) -> Response {
+        let (last_accepted, last_proof) = match self.batch {
+            Some(NamedBatch::LastAccepted(id)) => (Some(id), None),
+            Some(NamedBatch::LastProof(id)) => (None, Some(id)),
+            None => (None, None),
+        };
         let body = tutti_api::Problem {
             kind: "about:blank".into(),
             title: self.status.canonical_reason().unwrap_or_default().into(),
             status: self.status.as_u16(),
             detail: if self.is_public { self.detail.clone() } else { WITHHELD.into() },
+            last_accepted,
+            last_proof,
         };
         let retry_after = self.retry_after.map(|wait| [(header::RETRY_AFTER, wait.as_secs())]);
         let challenge = (self.status == StatusCode::UNAUTHORIZED).then_some([(header::WWW_AUTHENTICATE, "Bearer")]);

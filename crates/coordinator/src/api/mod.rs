@@ -1,6 +1,7 @@
 //! The HTTP API, as docs/openapi.yaml describes it.
 
 mod access;
+mod at_least;
 mod call;
 mod cancel;
 mod connection;
@@ -11,6 +12,7 @@ mod keys;
 mod metrics;
 mod outcomes;
 mod queues;
+mod repeat;
 mod shares;
 mod status;
 mod submit;
@@ -50,6 +52,7 @@ pub(crate) fn routes(node: Arc<Node>) -> Router {
         .route("/openapi.yaml", get(([(header::CONTENT_TYPE, "application/yaml")], OPENAPI)))
         .fallback(Problem::not_found("there is no such route; /openapi.yaml lists them"))
         .method_not_allowed_fallback(Problem::new(StatusCode::METHOD_NOT_ALLOWED, "/openapi.yaml lists the methods"))
+        .layer(middleware::from_fn_with_state(node.clone(), at_least::check))
         // A layer covers only what is above it, and this one checks the token.
         .layer(middleware::from_fn_with_state(node.clone(), gate::pass))
         .layer(cross_origin_reads())
@@ -70,7 +73,7 @@ fn routes_of_a_queue(prefix: &str, node: &Arc<Node>) -> Router<Arc<Node>> {
         // Only the leader can answer the routes above this line.
         .route_layer(middleware::from_fn_with_state(node.clone(), forward::to_leader))
         .route(&at("/batches"), post(submit::submit))
-        .route(&at("/batches/{id}"), get(outcomes::batch))
+        .route(&at("/batches/{id}"), get(outcomes::batch).put(submit::submit))
         .route(&at("/batches/{id}/receipt"), get(outcomes::receipt))
         .route(&at("/outcomes"), get(outcomes::list))
         .route(&at("/outcomes/stream"), get(outcomes::stream))

@@ -1,43 +1,42 @@
-//! `POST /v1/batches`.
+//! `PUT /v1/batches/ID` and `POST /v1/batches`.
 //!
 //! The body is passed on as it comes, to the leader, and from its start to the next leader if that one is lost. Nothing
 //! is saved before its end.
 //!
 //! An answer is always true: 202 means saved, and a refusal means that this request saved nothing. If the leader is
 //! lost during the write, the upload is *in doubt*: it may or may not be saved. It is then sent to the next leader
-//! under the same idempotency key, which finds it or saves it. If no leader answers in time, the connection is closed
+//! under the same id or idempotency key, which finds it or saves it. If no leader answers in time, the connection is closed
 //! with no answer.
 
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use axum::Json;
 use axum::body::{Body, HttpBody};
-use axum::http::{self, HeaderMap, StatusCode};
+use axum::http::{self, Method, StatusCode};
 use axum::response::{IntoResponse, Response};
 use futures::TryStreamExt;
 use serde::Deserialize;
 use tokio::sync::watch;
 use tokio::time::sleep;
 use tokio_util::sync::CancellationToken;
-use tutti_api::Acknowledgement;
-use tutti_ledger::{Accepted, BatchId, DEFAULT_QUEUE, Digest, LeaderRecord, request_digest};
+use tutti_api::Rewind;
+use tutti_ledger::{Accepted, BatchId, LeaderRecord, Unmet};
 
 use super::call::{Answer, Call};
 use super::connection::HangUp;
 use super::forward::{self, LEADER_WAIT_MAX, POLL_PERIOD, Route, Unanswered};
+use super::repeat::{self, Earlier};
 use crate::leader::{Leader, NotSaved};
 use crate::node::Node;
 use crate::problem::Problem;
 use crate::splitters;
-use crate::upload::{Received, Upload};
+use crate::upload::{IdempotencyKey, Received, Terms, Upload};
 
 const IDEMPOTENCY_KEY: &str = "idempotency-key";
 /// Names the term for which a standby has forwarded an upload.
 const EPOCH: &str = "tutti-epoch";
 /// For how many milliseconds a standby has had the upload that it forwards.
 const AGE: &str = "tutti-age";
-const KEY_BYTES_MAX: usize = 255;
 /// How long an upload that may or may not have been saved waits for a leader that can tell.
 const DOUBT_TIME_MAX: Duration = Duration::from_secs(15);
 /// How long after its seal is passed on a forwarded upload waits for the leader's answer, beyond the time that its splits may take. A
@@ -45,9 +44,11 @@ const DOUBT_TIME_MAX: Duration = Duration::from_secs(15);
 const FORWARD_TIME_MAX: Duration = Duration::from_secs(60);
 
 #[derive(Deserialize)]
+#[serde(rename_all = "kebab-case")]
 struct Options {
     #[serde(default)]
     rewind: bool,
+    rewind_from: Option<String>,
 }
 
 pub(super) async fn submit(call: Call, body: Body) -> Response {
@@ -64,8 +65,11 @@ async fn receive(call @ Call { node, .. }: &Call, body: Body) -> Answer<Response
     // A coordinator that is shutting down waits for this token. A body of known length ends soon, so it holds one from
     // the start. Any other takes one at its seal, below.
     let _whole = length.map(|_| node.uploads.near_answer.token());
-    let key = idempotency_key(&call.head.headers)?;
-    let Options { rewind } = call.query()?;
+    let mut terms = terms(call)?;
+    let may_be_repeat = terms.id.is_some() || terms.key.is_some();
+    if !may_be_repeat {
+        terms.key = Some(IdempotencyKey::random());
+    }
     // If there is room, the body is read while the ledger is, or a slow ledger would hide the order in which uploads end.
     let known = node.uploads.of(&queue);
     let spare_room = known.as_ref().filter(|_| call.caller.via.is_none()).and_then(|it| it.spare_room_for(length));
@@ -76,24 +80,23 @@ async fn receive(call @ Call { node, .. }: &Call, body: Body) -> Answer<Response
     let uploads = node.uploads.of(&queue).ok_or(tutti_ledger::Error::NoSuchQueue(queue.clone()))?;
     // An upload that repeats a saved one gets its id whatever state the cluster is in. It needs neither the leader nor
     // room in memory.
-    let key_to_find = key.clone().filter(|_| is_read_at_once);
-    if !is_read_at_once
-        && let Some(key) = &key
-        && let Some((id, digest)) = call.read(node.ledger.find(&queue, key)).await?
+    if may_be_repeat
+        && !is_read_at_once
+        && let Some(earlier) = call.read(Earlier::find(&node.ledger, &queue, &terms)).await?
     {
         // A standby may be in doubt about this very upload, and any other refusal would tell it that it was not saved.
         let cut_short = || Problem::unavailable("the batch did not reach the leader whole; send it again").public();
         let sent =
             uploads.digest(body).await.map_err(|why| if call.caller.via.is_some() { cut_short() } else { why })?;
-        return answer_repeat(&queue, id, digest, request_digest(sent, rewind));
+        return earlier.answer(&queue, &terms, sent);
     }
-    let room = Arc::new(match spare_room {
-        Some(room) => room,
-        None => uploads.room_for(length).await?,
+    let room = Arc::new(match (spare_room, terms.id) {
+        (Some(room), _) => room,
+        (None, Some(id)) => uploads.room_for_id(length, until_next(call, id)).await?,
+        (None, None) => uploads.room_for(length).await?,
     });
     let (sender, received) = watch::channel(Received::default());
-    let idempotency_key = key.unwrap_or_else(|| format!("tutti-{:032x}", rand::random::<u128>()));
-    let upload = Upload::new(queue, idempotency_key, rewind, began, length, received, room.clone());
+    let upload = Upload::new(queue, terms, began, length, received, room.clone());
     let bound_updated = (is_read_at_once && length.is_none()).then(CancellationToken::new);
     let body = match &bound_updated {
         Some(updated) => uploads.pause_at_bound(body, updated.clone()),
@@ -101,7 +104,7 @@ async fn receive(call @ Call { node, .. }: &Call, body: Body) -> Answer<Response
     };
     // The body is read while it is passed on. Reading never finishes, so only an answer ends the `select!`.
     let receive = async {
-        uploads.receive(body, &room, &sender).await;
+        uploads.receive(body, &upload.terms, &room, &sender).await;
         let _sealed = node.uploads.near_answer.token();
         std::future::pending().await
     };
@@ -110,10 +113,11 @@ async fn receive(call @ Call { node, .. }: &Call, body: Body) -> Answer<Response
             update_bound(call).await?;
             updated.cancel();
         }
-        if let Some(key) = &key_to_find
-            && let Some((id, digest)) = call.read(node.ledger.find(&upload.queue, key)).await?
+        if may_be_repeat
+            && is_read_at_once
+            && let Some(earlier) = call.read(Earlier::find(&node.ledger, &upload.queue, &upload.terms)).await?
         {
-            return answer_repeat(&upload.queue, id, digest, request_digest(upload.sealed().await?.digest, rewind));
+            return earlier.answer(&upload.queue, &upload.terms, upload.sealed().await?.digest);
         }
         send_to_leader(call, &upload).await
     };
@@ -127,6 +131,13 @@ async fn receive(call @ Call { node, .. }: &Call, body: Body) -> Answer<Response
         upload.check_intact()?;
     }
     Ok(answer)
+}
+
+/// Resolves once every id before this one has been given out.
+async fn until_next(call @ Call { node, queue, .. }: &Call, id: BatchId) {
+    while !call.read(node.ledger.progress(queue)).await.is_ok_and(|progress| id - 1 <= progress.last_accepted) {
+        sleep(POLL_PERIOD).await;
+    }
 }
 
 /// The queue, or keys for larger batches, may be a moment old.
@@ -166,9 +177,15 @@ async fn send_to_leader(call @ Call { node, .. }: &Call, upload: &Upload) -> Ans
 }
 
 async fn pass_on(call: &Call, leader: &LeaderRecord, upload: &Upload) -> Result<Response, Unanswered> {
-    let mut request = http::Request::post(format!("/v1/queues/{}/batches?rewind={}", upload.queue, upload.rewind));
-    request = request.header(IDEMPOTENCY_KEY, &upload.idempotency_key).header(EPOCH, leader.epoch);
-    request = request.header(AGE, upload.began.elapsed().as_millis() as u64);
+    let (queue, query) = (&upload.queue, upload.terms.rewind.to_query());
+    let mut request = match upload.terms.id {
+        Some(id) => http::Request::put(format!("/v1/queues/{queue}/batches/{id}?{query}")),
+        None => http::Request::post(format!("/v1/queues/{queue}/batches?{query}")),
+    };
+    if let Some(key) = &upload.terms.key {
+        request = request.header(IDEMPOTENCY_KEY, &key.spelling);
+    }
+    request = request.header(EPOCH, leader.epoch).header(AGE, upload.began.elapsed().as_millis() as u64);
     if let Some(length) = upload.length {
         request = request.header(http::header::CONTENT_LENGTH, length);
     }
@@ -200,7 +217,7 @@ async fn pass_on(call: &Call, leader: &LeaderRecord, upload: &Upload) -> Result<
 }
 
 /// Whether an answer settles if an earlier attempt saved the upload. A success does. So does a refusal by a later term,
-/// which has looked the idempotency key up, unless it is a 503: that may mean only that the ledger could not be read.
+/// which has looked the id or the key up, unless it is a 503: that may mean only that the ledger could not be read.
 fn ends_doubt(answer: &Response, is_later_epoch: bool) -> bool {
     answer.status().is_success() || (is_later_epoch && answer.status() != StatusCode::SERVICE_UNAVAILABLE)
 }
@@ -217,13 +234,13 @@ async fn save_forwarded(Call { node, head, .. }: &Call, upload: &Upload) -> Answ
 }
 
 async fn save(node: &Node, leader: &Arc<Leader>, upload: &Upload) -> Result<Response, Unanswered> {
-    // The idempotency key is looked up again here, because an earlier term could have saved it until this term began.
+    // The upload is looked up again here, because an earlier term could have saved it until this term began.
     if let Some(answer) = answer_if_saved(node, upload).await.transpose() {
         return Ok(answer.into_response());
     }
     let refusal: Problem = match leader.submit(upload.clone()).await {
-        Ok(Accepted::New(id) | Accepted::Repeat(id)) => return Ok(acknowledge(&upload.queue, id)),
-        Ok(Accepted::Conflict) => return Ok(conflict().into_response()),
+        Ok(accepted) => return Ok(repeat::answer(&upload.queue, accepted).into_response()),
+        Err(NotSaved::OutOfTurn) => return Ok(answer_out_of_turn(node, upload).await.into_response()),
         Err(NotSaved::Unsealed(problem)) => return Ok(problem.into_response()),
         Err(NotSaved::Ledger(tutti_ledger::Error::Deposed)) => return Err(Unanswered::InDoubt),
         Err(NotSaved::Refused(problem)) => problem,
@@ -238,13 +255,24 @@ async fn save(node: &Node, leader: &Arc<Leader>, upload: &Upload) -> Result<Resp
     Ok(answer_if_saved(node, upload).await.and_then(|saved| saved.ok_or(refusal)).into_response())
 }
 
-/// The answer to an upload whose idempotency key has been used.
-async fn answer_if_saved(node: &Node, upload: &Upload) -> Answer<Option<Response>> {
-    let Some((id, saved)) = node.ledger.find(&upload.queue, &upload.idempotency_key).await? else { return Ok(None) };
-    answer_repeat(&upload.queue, id, saved, request_digest(upload.sealed().await?.digest, upload.rewind)).map(Some)
+/// The answer to an upload whose id or idempotency key has been used.
+async fn answer_if_saved(node: &Node, upload @ Upload { queue, terms, .. }: &Upload) -> Answer<Option<Response>> {
+    let Some(earlier) = Earlier::find(&node.ledger, queue, terms).await? else { return Ok(None) };
+    earlier.answer(queue, terms, upload.sealed().await?.digest).map(Some)
 }
 
-/// When the client began its upload. Of two with one idempotency key the later is the live one, in whichever order their
+/// A client may take a gap for a ledger that has gone back. So only the ledger says that there is one, and not a leader,
+/// which may have been deposed.
+async fn answer_out_of_turn(node: &Node, upload: &Upload) -> Answer<Response> {
+    let last_accepted = node.ledger.progress(&upload.queue).await?.last_accepted;
+    if upload.terms.id.is_some_and(|id| id - 1 > last_accepted) {
+        return repeat::answer(&upload.queue, Accepted::Unmet(Unmet::IdIsAhead { last_accepted }));
+    }
+    let too_late = || Problem::unavailable("batch not saved: the batch before it came late; send it again").public();
+    answer_if_saved(node, upload).await?.ok_or_else(too_late)
+}
+
+/// When the client began its upload. Of two with one id or key the later is the live one, in whichever order their
 /// standbys pass them on.
 fn began_at(Call { head, caller, .. }: &Call) -> Instant {
     let now = Instant::now();
@@ -257,25 +285,17 @@ fn began_at(Call { head, caller, .. }: &Call) -> Instant {
     now
 }
 
-fn idempotency_key(headers: &HeaderMap) -> Answer<Option<String>> {
-    let Some(key) = headers.get(IDEMPOTENCY_KEY) else { return Ok(None) };
-    let key = key.to_str().ok().filter(|key| (1..=KEY_BYTES_MAX).contains(&key.len()));
-    let detail = || format!("an Idempotency-Key has 1 to {KEY_BYTES_MAX} printable ASCII characters");
-    key.map(|key| Some(key.to_owned())).ok_or_else(|| Problem::bad_request(detail()))
-}
-
-fn answer_repeat(queue: &str, id: BatchId, saved: Digest, sent: Digest) -> Answer<Response> {
-    if saved == sent { Ok(acknowledge(queue, id)) } else { Err(conflict()) }
-}
-
-fn acknowledge(queue: &str, id: BatchId) -> Response {
-    let prefix = if queue == DEFAULT_QUEUE { String::new() } else { format!("/queues/{queue}") };
-    let location = [(http::header::LOCATION, format!("/v1{prefix}/batches/{id}"))];
-    (StatusCode::ACCEPTED, location, Json(Acknowledgement { batch_id: id })).into_response()
-}
-
-fn conflict() -> Problem {
-    let detail = "this Idempotency-Key was used for another batch, or with another value of rewind; \
-                  give each request a key of its own";
-    Problem::new(StatusCode::UNPROCESSABLE_ENTITY, detail)
+fn terms(call: &Call) -> Answer<Terms> {
+    let id = (call.head.method == Method::PUT).then(|| call.batch_id()).transpose()?;
+    if id == Some(0) {
+        return Err(Problem::bad_request("ids count from 1"));
+    }
+    // A header that is not ASCII is refused as an empty one is.
+    let key = call.head.headers.get(IDEMPOTENCY_KEY).map(|key| key.to_str().unwrap_or_default().parse());
+    let rewind = match call.query()? {
+        Options { rewind_from: Some(words), .. } => Rewind::from_words(&words).map_err(Problem::bad_request)?,
+        Options { rewind: true, .. } => Rewind::Yes,
+        Options { rewind: false, .. } => Rewind::No,
+    };
+    Ok(Terms { id, key: key.transpose().map_err(Problem::bad_request)?, rewind })
 }

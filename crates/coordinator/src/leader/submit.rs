@@ -21,7 +21,7 @@ use crate::keyring::OpenKeys;
 use crate::problem::Problem;
 use crate::proof_system::link;
 use crate::splitters::NotSplit;
-use crate::upload::{Seal, Upload};
+use crate::upload::{EARLIER_IDS_WAIT_MAX, Seal, Upload};
 
 /// How long a sealed upload waits for a new leader's workers before it is refused. They dial about twice a second.
 const CONNECTING_WAIT_MAX: Duration = Duration::from_secs(3);
@@ -35,6 +35,8 @@ pub(crate) enum NotSaved {
     Unsealed(Problem),
     Refused(Problem),
     Invalid(BatchError),
+    /// It names an id that is taken, or one whose turn has not come in time.
+    OutOfTurn,
     /// It was not split, and nothing shows that to be its own fault.
     Trouble,
     /// After [`Error::Deposed`] it may have been saved all the same, if it was sealed.
@@ -128,7 +130,7 @@ impl Attempt<'_> {
             () = leader.term.lost() => return Err(NotSaved::Ledger(Error::Deposed)),
         };
         let (upload_ms, split_ms) = (Some(ms(seal.at - upload.began)), Some(ms(seal.at.elapsed())));
-        let link = link(batch.states(), upload.rewind);
+        let link = link(batch.states(), upload.terms.rewinds());
         self.seal(Loaded::new(keys, batch, body.clone(), seal.digest), Intake { upload_ms, split_ms, save_ms: None })
             .await?;
 
@@ -136,9 +138,10 @@ impl Attempt<'_> {
         let batch = NewBatch {
             queue: upload.queue.clone(),
             job: job.0,
-            idempotency_key: Some(upload.idempotency_key.clone()),
+            idempotency_key: upload.terms.key.as_ref().map(|key| key.name.clone()),
+            conditions: upload.terms.conditions(),
             digest: seal.digest,
-            rewinds: upload.rewind,
+            rewinds: upload.terms.rewinds(),
             body,
             accepted_at_ms: ms(leader.now().saturating_sub(upload.began.elapsed())),
             sealed_at_ms: ms(leader.now().saturating_sub(seal.at.elapsed())),
@@ -152,6 +155,7 @@ impl Attempt<'_> {
             leader.context.metrics.accepted(&upload.queue);
             leader.lock().jobs.entry(job).and_modify(|job| job.intake.save_ms = Some(ms(saving.elapsed())));
             leader.catch_up();
+            upload.saves_in_queue().send_replace(());
         }
         Ok(accepted)
     }
@@ -177,7 +181,7 @@ impl Attempt<'_> {
         let Attempt { leader, upload, job, .. } = *self;
         let mut state = self.lock_if_unchanged()?;
         state.jobs.insert(job, Job::new(keys.record.slices, leader.now()));
-        let (queue, idempotency_key) = (upload.queue.clone(), upload.idempotency_key.clone());
+        let (queue, idempotency_key) = (upload.queue.clone(), upload.terms.name_of_copies());
         let began_at = leader.began.1 + upload.began.saturating_duration_since(leader.began.0);
         leader.apply(&mut state, Event::Opened { job, queue, set: keys.id(), idempotency_key, began_at });
         Ok(())
@@ -220,12 +224,12 @@ impl Attempt<'_> {
         Err(NotSaved::Trouble)
     }
 
-    /// Seals a batch in the scheduler, if that admits one, after the uploads that ended before it. A batch that lacks only
+    /// Seals a batch in the scheduler, if that admits one, after the uploads that go before it. A batch that lacks only
     /// workers that are on their way is held for a short time.
     async fn seal(&self, loaded: Arc<Loaded>, intake: Intake) -> Result<(), NotSaved> {
         let Attempt { leader, upload, job, .. } = *self;
         tokio::select! {
-            () = upload.wait_for_earlier() => {}
+            turn = self.wait_for_turn() => turn?,
             () = leader.term.lost() => return Err(NotSaved::Ledger(Error::Deposed)),
         }
         self.call_roll(loaded.keys.id()).await?;
@@ -267,6 +271,28 @@ impl Attempt<'_> {
                 return Err(NotSaved::Refused(refused.into()));
             }
             tokio::time::sleep(CONNECTING_POLL_PERIOD).await;
+        }
+    }
+
+    /// Waits for the ids before the one that the upload names, or else for the uploads that ended before it.
+    ///
+    /// The upload has no place in the backlog yet, and no turn to be split. So it keeps nothing from those that it waits for.
+    async fn wait_for_turn(&self) -> Result<(), NotSaved> {
+        let Attempt { leader, upload, .. } = *self;
+        let Some(id) = upload.terms.id else {
+            upload.wait_for_earlier().await;
+            return Ok(());
+        };
+        let deadline = tokio::time::Instant::now() + EARLIER_IDS_WAIT_MAX;
+        let mut saves = upload.saves_in_queue().subscribe();
+        loop {
+            let next = leader.term.last_accepted(&upload.queue).await.map_err(NotSaved::Ledger)? + 1;
+            if id == next {
+                return Ok(());
+            }
+            if id < next || tokio::time::timeout_at(deadline, saves.changed()).await.is_err() {
+                return Err(NotSaved::OutOfTurn);
+            }
         }
     }
 

@@ -1,6 +1,8 @@
 //! The order in which one queue's uploads were sealed at this coordinator, which is the order of their ids.
 //!
 //! A leader admits an upload, and a standby passes its seal on, only once every earlier one is saved or refused.
+//!
+//! An upload that names its id takes no place here. Its id says where it goes, and it may wait for one that ends later.
 
 use std::collections::BTreeSet;
 

@@ -7,30 +7,32 @@
 
 mod line;
 mod room;
+mod terms;
 
 use std::sync::Arc;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use futures::future::OptionFuture;
 use futures::{FutureExt, Stream, StreamExt, TryStreamExt, stream};
 use tokio::sync::{SemaphorePermit, watch};
-use tutti_ledger::{Digest, QueueName};
+use tutti_ledger::{Digest, QueueName, checksum};
 
 use self::line::{Line, Place};
 use self::room::Room;
 pub(crate) use self::room::Uploads;
+pub(crate) use self::terms::{IdempotencyKey, Terms};
 use crate::problem::Problem;
 
 /// The most that a reader takes at once, so that it holds the receiving task up only briefly.
 pub(crate) const PIECE_BYTES_MAX: usize = 1 << 20;
+/// How long an upload that names its id waits for the batches before it. A change of leader takes less.
+pub(crate) const EARLIER_IDS_WAIT_MAX: Duration = Duration::from_secs(5);
 
 #[derive(Clone)]
 pub(crate) struct Upload {
     pub queue: QueueName,
-    pub idempotency_key: String,
-    /// Whether the batch may start from any state, and not only from the one where the last proof ended.
-    pub rewind: bool,
+    pub terms: Terms,
     pub began: Instant,
     /// The body's length, if the client has said it.
     pub length: Option<u64>,
@@ -38,7 +40,7 @@ pub(crate) struct Upload {
     /// The upload's share of the memory for uploads. A save goes on after its client hangs up, so this must live as
     /// long as the body does.
     room: Arc<Room>,
-    /// The [`checksum`] of the queue, the key and `rewind`.
+    /// The [`checksum`] of the queue and the terms.
     checksum: Digest,
 }
 
@@ -50,7 +52,7 @@ pub(crate) struct Received {
     pub digest: Option<Digest>,
     /// `None` while the upload is open. An error says why it will never be sealed.
     pub end: Option<Result<Seal, Problem>>,
-    /// Taken at the seal. It lasts as long as the body does, and so until a save whose client has hung up is over.
+    /// Taken at the seal, unless the upload names its id. It lasts as long as the body does, and so until a save whose client has hung up is over.
     place: Option<Place>,
 }
 
@@ -64,15 +66,14 @@ pub(crate) struct Seal {
 impl Upload {
     pub fn new(
         queue: QueueName,
-        idempotency_key: String,
-        rewind: bool,
+        terms: Terms,
         began: Instant,
         length: Option<u64>,
         received: watch::Receiver<Received>,
         room: Arc<Room>,
     ) -> Self {
-        let checksum = checksum(&queue, &idempotency_key, rewind);
-        Upload { queue, idempotency_key, rewind, began, length, received, room, checksum }
+        let checksum = checksum(&(&queue, &terms));
+        Upload { queue, terms, began, length, received, room, checksum }
     }
 
     /// The body from its start, as it comes. If the upload breaks off or is damaged, this ends in an error instead of
@@ -116,9 +117,14 @@ impl Upload {
         OptionFuture::from(earlier).map(drop)
     }
 
+    /// Changes each time that this coordinator, as the leader, saves a batch in the upload's queue.
+    pub fn saves_in_queue(&self) -> &watch::Sender<()> {
+        &self.room.turns.saves
+    }
+
     /// Waits for a turn to be split. An upload whose client has gone does not wait.
     pub async fn turn_to_split(&self) -> Result<SemaphorePermit<'_>, Problem> {
-        let (turns, mut received) = (&self.room.split_turns, self.received.clone());
+        let (turns, mut received) = (&self.room.turns, self.received.clone());
         let turn = tokio::select! {
             biased;
             turn = turns.while_open.acquire() => turn,
@@ -136,7 +142,7 @@ impl Upload {
     }
 
     fn has_intact_head(&self) -> bool {
-        checksum(&self.queue, &self.idempotency_key, self.rewind) == self.checksum
+        checksum(&(&self.queue, &self.terms)) == self.checksum
     }
 
     /// Waits for the end of the body.
@@ -150,10 +156,6 @@ impl Upload {
     pub fn end(&self) -> Option<Result<Seal, Problem>> {
         self.received.borrow().end.clone()
     }
-}
-
-fn checksum(queue: &str, idempotency_key: &str, rewind: bool) -> Digest {
-    tutti_ledger::digest(format!("{queue} {rewind} {idempotency_key}").as_bytes())
 }
 
 fn damaged() -> Problem {

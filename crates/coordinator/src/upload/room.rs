@@ -3,6 +3,9 @@
 //!
 //! An upload may be as slow as it likes, since a sequencer sends a batch while it fills. What is bounded is how many are
 //! open, and for how long. When there is no room for another, those that have long been silent give way.
+//!
+//! Uploads that name their ids keep their room while they wait for the batches before them. So there is room for one more,
+//! which only the upload with the queue's next id may take. That upload waits for no other.
 
 use std::collections::HashMap;
 use std::sync::Arc;
@@ -21,7 +24,7 @@ use tokio_util::task::TaskTracker;
 use tutti_circuit::BatchError;
 use tutti_ledger::{Digest, QueueName, QueueRecord, checksum};
 
-use super::{Line, Received, Seal, damaged};
+use super::{EARLIER_IDS_WAIT_MAX, Line, Received, Seal, Terms, damaged};
 use crate::options::Options;
 use crate::problem::Problem;
 
@@ -55,14 +58,16 @@ pub(crate) struct QueueUploads {
     limits: Limits,
     of_known_length: Arc<Pool>,
     of_unknown_length: Arc<Pool>,
-    split_turns: Arc<SplitTurns>,
+    of_next_id: Arc<Pool>,
+    turns: Arc<Turns>,
     line: Line,
 }
 
-/// Bounds the processes that split one queue's uploads.
-pub(super) struct SplitTurns {
+/// What one queue's uploads wait for at the leader. The semaphores bound the processes that split them.
+pub(super) struct Turns {
     pub while_open: Semaphore,
     pub when_sealed: Semaphore,
+    pub saves: watch::Sender<()>,
 }
 
 /// What the operator has set with `--batch-max` and `--upload-time-max`.
@@ -85,7 +90,7 @@ struct Pool {
 pub(crate) struct Room {
     pool: Arc<Pool>,
     _permit: OwnedSemaphorePermit,
-    pub(super) split_turns: Arc<SplitTurns>,
+    pub(super) turns: Arc<Turns>,
 }
 
 impl Uploads {
@@ -122,12 +127,21 @@ impl Uploads {
 impl QueueUploads {
     fn new(limits: Limits) -> Self {
         let (of_known_length, of_unknown_length) = (Pool::new(room_units(0)), Pool::new(UNKNOWN_LENGTHS_AT_ONCE));
-        let split_turns = Arc::new(SplitTurns {
+        let turns = Arc::new(Turns {
             while_open: Semaphore::new(SPLIT_WHILE_OPEN_MAX),
             when_sealed: Semaphore::new(SPLIT_WHEN_SEALED_MAX),
+            saves: watch::Sender::default(),
         });
         let (circuit_bytes_max, line) = (0.into(), Line::default());
-        QueueUploads { circuit_bytes_max, limits, of_known_length, of_unknown_length, split_turns, line }
+        QueueUploads {
+            circuit_bytes_max,
+            limits,
+            of_known_length,
+            of_unknown_length,
+            of_next_id: Pool::new(1),
+            turns,
+            line,
+        }
     }
 
     /// Whether a body says how long it is, and is within the bounds that are known so far.
@@ -140,7 +154,7 @@ impl QueueUploads {
         self.check_length(length.unwrap_or(self.circuit_bytes_max.load(Relaxed) as u64)).ok()?;
         let (pool, permits) = self.share_for(length).ok()?;
         let permit = pool.permits.clone().try_acquire_many_owned(permits).ok()?;
-        Some(Room { pool: pool.clone(), _permit: permit, split_turns: self.split_turns.clone() })
+        Some(Room { pool: pool.clone(), _permit: permit, turns: self.turns.clone() })
     }
 
     /// Holds back what a body has beyond the present bound, which may yet grow, until `resumed` is cancelled.
@@ -156,13 +170,26 @@ impl QueueUploads {
     /// Waits a moment for room for a body of this length.
     pub async fn room_for(&self, length: Option<u64>) -> Result<Room, Problem> {
         let (pool, permits) = self.share_for(length)?;
+        timeout(WAIT_FOR_ROOM_MAX, self.take(pool, permits)).await.map_err(|_| no_room())
+    }
+
+    /// As [`QueueUploads::room_for`], for an upload that names its id. `is_next` resolves once all earlier ids are given out.
+    pub async fn room_for_id(&self, length: Option<u64>, is_next: impl Future<Output = ()>) -> Result<Room, Problem> {
+        let (pool, permits) = self.share_for(length)?;
+        tokio::select! {
+            biased;
+            room = self.take(pool, permits) => Ok(room),
+            room = is_next.then(|()| self.take(&self.of_next_id, 1)) => Ok(room),
+            () = sleep(EARLIER_IDS_WAIT_MAX) => Err(no_room()),
+        }
+    }
+
+    async fn take(&self, pool: &Arc<Pool>, permits: u32) -> Room {
         if pool.permits.available_permits() < permits as usize {
             pool.is_needed.notify_waiters();
         }
-        match timeout(WAIT_FOR_ROOM_MAX, pool.permits.clone().acquire_many_owned(permits)).await {
-            Ok(Ok(permit)) => Ok(Room { pool: pool.clone(), _permit: permit, split_turns: self.split_turns.clone() }),
-            _ => Err(Problem::transient(StatusCode::TOO_MANY_REQUESTS, "batch not saved: too many uploads at once")),
-        }
+        let permit = pool.permits.clone().acquire_many_owned(permits).await.expect("a pool is never closed");
+        Room { pool: pool.clone(), _permit: permit, turns: self.turns.clone() }
     }
 
     fn share_for(&self, length: Option<u64>) -> Result<(&Arc<Pool>, u32), Problem> {
@@ -173,7 +200,7 @@ impl QueueUploads {
     }
 
     /// Receives a body into `received`, up to its end.
-    pub async fn receive(&self, body: Body, room: &Room, received: &watch::Sender<Received>) {
+    pub async fn receive(&self, body: Body, terms: &Terms, room: &Room, received: &watch::Sender<Received>) {
         let length = body.size_hint().exact().unwrap_or(0);
         received.send_modify(|received| received.bytes.reserve_exact(length as usize));
         let (mut last_chunk, mut digest) = (Vec::new(), None);
@@ -193,7 +220,7 @@ impl QueueUploads {
         received.send_modify(|received| {
             received.bytes.extend(last_chunk);
             received.digest = digest;
-            received.place = end.is_ok().then(|| self.line.join());
+            received.place = (end.is_ok() && terms.id.is_none()).then(|| self.line.join());
             received.end = Some(end);
         });
     }
@@ -286,6 +313,10 @@ impl Pool {
     fn new(permits: u32) -> Arc<Pool> {
         Arc::new(Pool { permits: Semaphore::new(permits as usize).into(), is_needed: Notify::new() })
     }
+}
+
+fn no_room() -> Problem {
+    Problem::transient(StatusCode::TOO_MANY_REQUESTS, "batch not saved: too many uploads at once")
 }
 
 fn over_capacity(bytes_max: usize) -> Problem {

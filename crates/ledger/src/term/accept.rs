@@ -5,6 +5,8 @@ use std::sync::atomic::Ordering::SeqCst;
 
 use bytes::Bytes;
 
+use super::conditions::{Conditions, Unmet};
+use super::head::Queue;
 use super::outcomes::OUTCOME_BYTES_MAX;
 use super::uploads::Throttle;
 use super::writer::Writer;
@@ -26,6 +28,8 @@ pub struct NewBatch {
     pub job: u64,
     /// The client's name for this request, if it gave one. Each queue has its own.
     pub idempotency_key: Option<String>,
+    /// What must hold for it to be saved.
+    pub conditions: Conditions,
     /// The [`crate::digest`] of `body`.
     pub digest: Digest,
     /// Whether the client asked to rewind. A repeat must ask the same, even if the circuit carries no state.
@@ -49,15 +53,23 @@ pub struct NewBatch {
 pub enum Accepted {
     /// It is saved, with this id.
     New(BatchId),
-    /// The same request was saved before with the same idempotency key.
+    /// The same request was saved before, with the same idempotency key or under the id that it names.
     Repeat(BatchId),
     /// Another body, or the same with another choice of rewinding, was saved with this idempotency key.
     Conflict,
+    /// It is not saved, since one of its conditions does not hold.
+    Unmet(Unmet),
 }
 
 impl NewBatch {
     fn request_digest(&self) -> Digest {
         crate::request_digest(self.digest, self.rewinds)
+    }
+
+    /// The same for every copy of this request, if its copies can be told.
+    fn name_of_copies(&self) -> Option<String> {
+        let by_key = self.idempotency_key.as_ref().map(|key| format!("key {key}"));
+        by_key.or_else(|| self.conditions.id.map(|id| format!("id {id}")))
     }
 
     fn to_batch(&self) -> Batch {
@@ -81,8 +93,8 @@ impl Writer {
             return Err(Error::Refused("the digest is not that of the body".into()));
         }
         let throttle = self.throttle(&new.queue).await?;
-        let Some(key) = &new.idempotency_key else { return self.accept_alone(&new, &throttle).await };
-        let mut silence = throttle.wait_for_earlier_copies(key).await;
+        let Some(name) = new.name_of_copies() else { return self.accept_alone(&new, &throttle).await };
+        let mut silence = throttle.wait_for_earlier_copies(&name).await;
         // If each copy that has waited took its own deadline to fail, they would pile up for as long as the store is silent.
         if let Some(error) = &*silence {
             return Err(error.clone());
@@ -108,13 +120,31 @@ impl Writer {
         if let Some(earlier) = self.find_earlier(new).await? {
             return Ok(earlier);
         }
+        // This check only spares the store a body that would be refused. The one that counts is in `give_id`.
+        if new.conditions != Conditions::default() {
+            let queue = self.queue(&*self.head.lock().await, &new.queue)?;
+            if let Err(unmet) = Self::check(new, &queue)? {
+                return self.explain(new, unmet).await;
+            }
+        }
         let upload = self.intact_uploads()?.begin(&new.queue, new.body.len() as u64)?;
         let accepted = self.save(new, upload, throttle).await;
         if !matches!(accepted, Ok(Accepted::New(_)) | Err(Error::Deposed)) {
             self.uploads().release(&new.queue, upload);
             self.sweep(&new.queue).await;
         }
-        accepted
+        match accepted? {
+            Accepted::Unmet(unmet) => self.explain(new, unmet).await,
+            accepted => Ok(accepted),
+        }
+    }
+
+    /// An id that is taken may have been taken by this very batch.
+    async fn explain(&self, new: &NewBatch, unmet: Unmet) -> Result<Accepted, Error> {
+        let (Unmet::IdIsTaken { .. }, Some(id)) = (unmet, new.conditions.id) else { return Ok(Accepted::Unmet(unmet)) };
+        let lacks_id = || self.end(Error::Damaged(format!("the store lacks batch {id} of `{}`", new.queue)));
+        let given = self.ledger.given_id(&new.queue, id).await?.ok_or_else(lacks_id)?;
+        Ok(given.answer(new.digest, new.rewinds))
     }
 
     /// The store's free space, beyond what it keeps for the outcome of every live upload. `None` if it lacks even that,
@@ -157,17 +187,14 @@ impl Writer {
         let _turn = throttle.turn.lock().await;
         spare_bytes().ok_or(Error::Full)?; // Other uploads may have taken the room meanwhile.
         throttle.rescues.fetch_add(is_rescue.into(), SeqCst);
-        self.give_id(new, Record { batch: new.to_batch(), upload, chunks }).await.map(Accepted::New)
+        self.give_id(new, Record { batch: new.to_batch(), upload, chunks }).await
     }
 
-    async fn give_id(&self, new: &NewBatch, record: Record) -> Result<BatchId, Error> {
+    async fn give_id(&self, new: &NewBatch, record: Record) -> Result<Accepted, Error> {
         let mut head = self.head.lock().await;
         let mut queue = self.queue(&head, &new.queue)?;
-        if queue.record.is_removed {
-            return Err(Error::NoSuchQueue(new.queue.clone()));
-        }
-        if !queue.record.sets.taking_batches().any(|set| set == new.key_set) {
-            return Err(Error::KeysChanged);
+        if let Err(unmet) = Self::check(new, &queue)? {
+            return Ok(Accepted::Unmet(unmet));
         }
         queue.standing.progress.last_accepted += 1;
         let id = queue.standing.progress.last_accepted;
@@ -178,16 +205,24 @@ impl Writer {
         }
         self.advance_queue(&mut head, &queue, writes).await?;
         self.report(Change::Saved { queue: new.queue.clone(), id, batch: record.batch });
-        Ok(id)
+        Ok(Accepted::New(id))
+    }
+
+    /// Whether the batch may be this queue's next.
+    fn check(new: &NewBatch, queue: &Queue) -> Result<Result<(), Unmet>, Error> {
+        if queue.record.is_removed {
+            return Err(Error::NoSuchQueue(new.queue.clone()));
+        }
+        if !queue.record.sets.taking_batches().any(|set| set == new.key_set) {
+            return Err(Error::KeysChanged);
+        }
+        Ok(new.conditions.check(queue, new.key_set))
     }
 
     /// The answer to give if a batch was already saved under this idempotency key.
     async fn find_earlier(&self, new: &NewBatch) -> Result<Option<Accepted>, Error> {
         let Some(key) = &new.idempotency_key else { return Ok(None) };
-        Ok(match self.ledger.request(&new.queue, key).await? {
-            Some((id, digest)) if digest == new.request_digest() => Some(Accepted::Repeat(id)),
-            Some(_) => Some(Accepted::Conflict),
-            None => None,
-        })
+        let saved = self.ledger.request(&new.queue, key).await?;
+        Ok(saved.map(|saved| new.conditions.answer_to_key(saved, new.request_digest())))
     }
 }

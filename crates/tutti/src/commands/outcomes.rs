@@ -15,6 +15,9 @@ pub struct Options {
     /// Start after this batch: the last one that you have dealt with. It is an error if the next has been pruned
     #[arg(long, value_name = "ID", default_value_t = 0)]
     after: u64,
+    /// Fail unless the queue has given this id out. Name the last that you were given, to notice a ledger that has gone back
+    #[arg(long, value_name = "ID", default_value_t = 0)]
+    at_least: u64,
     /// Keep printing new outcomes, through any failover
     // Gives each outcome as it is published, with no polling. Off, since the command then never ends. Turn it on to
     // feed another program, or an archive. There is no gain to measure. No journal entry covers the switch; the
@@ -28,7 +31,7 @@ pub struct Options {
 impl Options {
     pub async fn run(self) -> Result<()> {
         let client = self.connection.client(if self.follow { PATIENTLY } else { BRIEFLY })?;
-        let mut follower = client.follow(self.after);
+        let mut follower = client.at_least(self.at_least).follow(self.after);
         loop {
             let outcomes = follower.next_page().await?;
             for outcome in &outcomes {

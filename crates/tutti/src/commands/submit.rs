@@ -6,7 +6,8 @@ use std::sync::{Arc, OnceLock};
 
 use anyhow::{Context, Result, bail};
 use bytes::Bytes;
-use tutti_client::{BatchWriter, Client, Error, State, Submitted};
+use futures::FutureExt;
+use tutti_client::{BatchWriter, Client, Error, Rewind, State, Submitted};
 
 use crate::blocking::blocking;
 use crate::connection::{Connection, PATIENTLY};
@@ -22,6 +23,9 @@ pub struct Options {
     /// The batch. With - it is sent as it comes on the standard input, and the cluster starts on it before it ends.
     /// If it then gets no id, it is kept in a file
     file: PathBuf,
+    /// Save the batch under this id, or not at all. Submitting it again is then safe, and batches keep their order
+    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u64).range(1..), conflicts_with = "idempotency_key")]
+    id: Option<u64>,
     /// Wait for the outcome, and print it: a receipt, unless the batch failed
     // Gets the receipt in one command. Off, so that the next batch can be sent while this one is proven. Turn it on
     // when batches go one at a time. There is no gain to measure. No journal entry covers the switch; the client's is
@@ -33,7 +37,10 @@ pub struct Options {
     // on for the one batch that follows a reorg. There is no gain to measure: journal/chain.md.
     #[arg(long)]
     rewind: bool,
-    /// A name for this batch. Submitting it again under that name gives the same id [default: a random one]
+    /// As --rewind, but only if the last proof ends at this state: its words as in a receipt, with commas between
+    #[arg(long, value_name = "STATE", value_parser = Rewind::from_words, requires = "id", conflicts_with = "rewind")]
+    rewind_from: Option<Rewind>,
+    /// A name for a batch that has no --id. Submitting it again under that name gives the same id [default: a random one]
     #[arg(long, value_name = "KEY")]
     idempotency_key: Option<String>,
     #[command(flatten)]
@@ -52,7 +59,8 @@ impl Options {
                 | Error::Malformed(_)
                 | Error::Rejected { may_have_acted: true, .. }),
             ) => {
-                bail!("{error}. The batch may be saved; to be sure, submit it again with --idempotency-key {key}")
+                let flag = self.id.map_or(format!("--idempotency-key {key}"), |id| format!("--id {id}"));
+                bail!("{error}. The batch may be saved; to be sure, submit it again with {flag}")
             }
             submitted => submitted?.batch_id,
         };
@@ -62,10 +70,10 @@ impl Options {
         }
 
         let spinner = progress::spinner(&format!("Saved as batch {batch_id}; waiting for its proof"));
-        let outcome = client.outcome(batch_id).await;
+        let outcome = client.at_least(batch_id).outcome(batch_id).await;
         drop(spinner);
         let outcome = match outcome {
-            Err(error @ Error::OutcomeLost { .. }) => bail!(error),
+            Err(error @ (Error::OutcomeLost { .. } | Error::WentBack { .. })) => bail!(error),
             outcome => outcome.with_context(|| format!("batch {batch_id} is saved; see `tutti outcomes` later"))?,
         };
         println!("{}", serde_json::to_string(&outcome)?);
@@ -77,14 +85,15 @@ impl Options {
 
     /// The outer error is that the batch could not be read.
     async fn send(&self, client: &Client, key: &str) -> Result<Result<Submitted, Error>> {
+        let rewind = self.rewind_from.clone().unwrap_or(if self.rewind { Rewind::Yes } else { Rewind::No });
         let path = self.file.clone();
         let Some(mut pipe) = blocking(move || pipes::reader(&path)).await? else {
             let batch = files::read(&self.file)?.into();
             client.prefer_leader().await;
-            return Ok(if self.rewind {
-                client.submit_rewinding(batch, key).await
-            } else {
-                client.submit(batch, key).await
+            return Ok(match self.id {
+                Some(id) => client.submit_as(id, batch, rewind).await,
+                None if self.rewind => client.submit_rewinding(batch, key).await,
+                None => client.submit(batch, key).await,
             });
         };
         // The cluster may refuse such a key before the seal, when there is no whole batch to keep.
@@ -95,7 +104,16 @@ impl Options {
             bail!("an --idempotency-key has 1 to {KEY_BYTES_MAX} printable ASCII characters, so nothing was sent");
         }
         client.prefer_leader().await;
-        let (writer, upload) = client.open_batch(key, self.rewind);
+        let (writer, upload) = match self.id {
+            Some(id) => {
+                let (writer, upload) = client.open_batch_as(id, rewind);
+                (writer, upload.left_future())
+            }
+            None => {
+                let (writer, upload) = client.open_batch(key, self.rewind);
+                (writer, upload.right_future())
+            }
+        };
         let sealed = Arc::new(OnceLock::new());
         let for_thread = sealed.clone();
         let copying = tokio::task::spawn_blocking(move || copy(pipe, writer, &for_thread));

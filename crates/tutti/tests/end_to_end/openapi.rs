@@ -30,6 +30,22 @@ fn every_route_is_described() {
     assert_eq!(served, described.filter(|path| path.starts_with("/v1/")).collect());
 }
 
+/// A generator of clients leaves out an operation whose body has no schema.
+#[test]
+fn every_request_body_has_a_schema_and_every_read_takes_at_least() {
+    let description = description();
+    for (path, operations) in description["paths"].as_object().unwrap() {
+        for (method, operation) in operations.as_object().unwrap() {
+            for (_, body) in operation["requestBody"]["content"].as_object().into_iter().flatten() {
+                assert_eq!(body["schema"]["format"], "binary", "{method} {path}");
+            }
+            let mut parameters = operation["parameters"].as_array().into_iter().flatten();
+            let takes_at_least = parameters.any(|it| it["$ref"] == "#/components/parameters/AtLeast");
+            assert_eq!(takes_at_least, method == "get" && path.starts_with("/v1/"), "{method} {path}");
+        }
+    }
+}
+
 #[tokio::test]
 async fn every_operation_answers_as_it_is_described() {
     let cluster = Cluster::start(&format!("{TINY} --workers 2")).await;
@@ -48,6 +64,10 @@ async fn every_operation_answers_as_it_is_described() {
     }
     let submit = cluster.request("coordinator-0", "POST", "/v1/batches").body(cluster.generate(2));
     check(&description, &description["paths"]["/v1/batches"]["post"], submit.send().await.unwrap()).await;
+    for id in [3, 3, 1] {
+        let put = cluster.request("coordinator-0", "PUT", &format!("/v1/batches/{id}")).body(cluster.generate(3));
+        check(&description, &description["paths"]["/v1/batches/{id}"]["put"], put.send().await.unwrap()).await;
+    }
     let remove = cluster.request("coordinator-0", "DELETE", "/v1/queues/default");
     check(&description, &description["paths"]["/v1/queues/{queue}"]["delete"], remove.send().await.unwrap()).await;
 }

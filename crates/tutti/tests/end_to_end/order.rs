@@ -1,4 +1,4 @@
-//! Ids are given in the order in which uploads end.
+//! Batches that name their ids keep their order whatever happens. Others keep it while they end at one coordinator.
 
 use std::time::{Duration, Instant};
 
@@ -7,7 +7,7 @@ use rustix::process::Signal;
 use crate::splitting::kill_executors;
 use crate::stalls::Stalls;
 use crate::support::*;
-use crate::upload::Upload;
+use crate::upload::{Upload, uploads_are_open};
 
 fn flags() -> String {
     format!("{TINY} --workers 1 --coordinators 3 {ALWAYS_ADMIT} --coordinator-flag=--backlog-max=100")
@@ -26,8 +26,12 @@ async fn roles(cluster: &Cluster) -> (String, String) {
 
 /// Sends a whole batch, and does not wait for its answer.
 async fn send(cluster: &Cluster, coordinator: &str, batch: &[u8]) -> Upload {
+    send_to(cluster, coordinator, "POST /v1/batches", batch).await
+}
+
+async fn send_to(cluster: &Cluster, coordinator: &str, route: &str, batch: &[u8]) -> Upload {
     let headers = format!("authorization: Bearer {}\r\ncontent-length: {}", cluster.token(), batch.len());
-    let mut upload = Upload::with_headers(cluster, coordinator, &headers).await;
+    let mut upload = Upload::with_head(cluster, coordinator, route, &headers).await;
     upload.write(batch).await;
     upload
 }
@@ -117,22 +121,22 @@ async fn an_upload_is_read_while_its_key_is_looked_up() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "known issue: an upload that ended later has the lower id")]
 async fn an_upload_that_ended_at_a_paused_coordinator_keeps_its_place() {
     let cluster = start().await;
-    let batch = cluster.generate(1);
-    eventually("both uploads are saved", async || {
-        let (leader, standby) = roles(&cluster).await;
-        signal(cluster.pid(&standby), Signal::STOP);
-        let is_paused =
-            || procfs::process::Process::new(cluster.pid(&standby) as i32).unwrap().stat().unwrap().state == 'T';
-        eventually("the standby is paused", async || is_paused()).await;
-        let mut earlier = send(&cluster, &standby, &batch).await;
-        let later = send(&cluster, &leader, &batch).await.id_if_saved().await;
-        signal(cluster.pid(&standby), Signal::CONT);
-        let Some((earlier, later)) = earlier.id_if_saved().await.zip(later) else { return false };
-        assert!(earlier < later, "known issue: an upload that ended later has the lower id");
-        true
-    })
-    .await;
+    let batches = [cluster.generate(1), cluster.generate(2)];
+    let (leader, standby) = roles(&cluster).await;
+    signal(cluster.pid(&standby), Signal::STOP);
+    let is_paused =
+        || procfs::process::Process::new(cluster.pid(&standby) as i32).unwrap().stat().unwrap().state == 'T';
+    eventually("the standby is paused", async || is_paused()).await;
+    let mut earlier = send_to(&cluster, &standby, "PUT /v1/batches/1", &batches[0]).await;
+
+    // While the earlier batch is held up, the later one can only be refused.
+    let refusal = send_to(&cluster, &leader, "PUT /v1/batches/2", &batches[1]).await.answer().await;
+    assert_eq!((refusal.status, refusal.body["last_accepted"].as_u64()), (409, Some(0)), "{refusal:?}");
+
+    let mut later = send_to(&cluster, &leader, "PUT /v1/batches/2", &batches[1]).await;
+    uploads_are_open(&cluster, 1).await;
+    signal(cluster.pid(&standby), Signal::CONT);
+    assert_eq!([earlier.answer().await.id(), later.answer().await.id()], [1, 2]);
 }

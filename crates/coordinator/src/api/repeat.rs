@@ -1,0 +1,96 @@
+//! Knowing an upload that was saved before, by its id or by its idempotency key, and the answers to an upload.
+
+use axum::Json;
+use axum::http::{StatusCode, header};
+use axum::response::{IntoResponse, Response};
+use tutti_api::Acknowledgement;
+use tutti_ledger::{Accepted, BatchId, DEFAULT_QUEUE, Digest, Error, GivenId, Ledger, Unmet, request_digest};
+
+use super::call::Answer;
+use crate::problem::Problem;
+use crate::upload::Terms;
+
+/// The saved batch that has an upload's id or its idempotency key.
+pub(super) enum Earlier {
+    WithId(GivenId),
+    WithKey { id: BatchId, request_digest: Digest },
+}
+
+impl Earlier {
+    pub async fn find(ledger: &Ledger, queue: &str, terms: &Terms) -> Result<Option<Self>, Error> {
+        if let Some(id) = terms.id
+            && let Some(given) = ledger.given_id(queue, id).await?
+        {
+            return Ok(Some(Earlier::WithId(given)));
+        }
+        let Some(key) = &terms.key else { return Ok(None) };
+        let mut found = ledger.find(queue, &key.spelling).await?;
+        if found.is_none() && key.name != key.spelling {
+            found = ledger.find(queue, &key.name).await?;
+        }
+        Ok(found.map(|(id, request_digest)| Earlier::WithKey { id, request_digest }))
+    }
+
+    /// The answer to an upload whose body has this digest.
+    pub fn answer(self, queue: &str, terms: &Terms, digest: Digest) -> Answer<Response> {
+        let accepted = match self {
+            Earlier::WithId(given) => given.answer(digest, terms.rewinds()),
+            Earlier::WithKey { id, request_digest: saved } => {
+                terms.conditions().answer_to_key((id, saved), request_digest(digest, terms.rewinds()))
+            }
+        };
+        answer(queue, accepted)
+    }
+}
+
+pub(super) fn answer(queue: &str, accepted: Accepted) -> Answer<Response> {
+    match accepted {
+        Accepted::New(id) | Accepted::Repeat(id) => Ok(acknowledge(queue, id)),
+        Accepted::Conflict => {
+            let detail = "this Idempotency-Key was used for another batch, or with another id or value of rewind; \
+                          give each request a key of its own";
+            Err(Problem::new(StatusCode::UNPROCESSABLE_ENTITY, detail))
+        }
+        Accepted::Unmet(unmet) => Err(refusal(unmet)),
+    }
+}
+
+fn acknowledge(queue: &str, id: BatchId) -> Response {
+    let prefix = if queue == DEFAULT_QUEUE { String::new() } else { format!("/queues/{queue}") };
+    let location = [(header::LOCATION, format!("/v1{prefix}/batches/{id}"))];
+    (StatusCode::ACCEPTED, location, Json(Acknowledgement { batch_id: id })).into_response()
+}
+
+fn refusal(unmet: Unmet) -> Problem {
+    match unmet {
+        Unmet::IdIsAhead { last_accepted } => Problem::conflict(format!(
+            "batch not saved: the last id given out is {last_accepted}, and ids have no gaps; send the batches between \
+             first. If the cluster has acknowledged one of those, its ledger has gone back"
+        ))
+        .with_last_accepted(last_accepted),
+        Unmet::IdIsTaken { last_accepted } => Problem::conflict(format!(
+            "batch not saved: its id belongs to another batch, or to this one with another value of rewind; the last id \
+             given out is {last_accepted}"
+        ))
+        .with_last_accepted(last_accepted),
+        Unmet::IdIsForgotten { last_accepted } => {
+            let detail = format!(
+                "this request saved nothing: its id was given out, but that batch has been pruned or lost in a restore, \
+                 so the ledger cannot tell whether it was this one; the last id given out is {last_accepted}"
+            );
+            Problem::new(StatusCode::GONE, detail).with_last_accepted(last_accepted)
+        }
+        Unmet::ChainMayMove { waiting } => {
+            let detail = format!(
+                "batch not saved: rewind-from cannot be checked until batch {waiting} has its outcome; wait for that, \
+                 or cancel it"
+            );
+            Problem::transient(StatusCode::TOO_MANY_REQUESTS, detail)
+        }
+        Unmet::ChainEndsElsewhere { last_proof } => Problem::conflict(format!(
+            "batch not saved: the last proof, that of batch {last_proof}, does not end at the state in rewind-from; \
+             check that this is the right queue, and read that batch's receipt"
+        ))
+        .with_last_proof(last_proof),
+    }
+}
