@@ -611,8 +611,6 @@ paths:
       summary: This coordinator's metrics, for Prometheus
       description: Once there is a queue other than `default`, the series that name a queue need a token for all queues.
       security: [{}, { token: [] }]
-      parameters:
-        - $ref: "#/components/parameters/AtLeast"
       responses:
         "200": { description: The metrics. }
   /healthz:
