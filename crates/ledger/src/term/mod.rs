@@ -8,6 +8,7 @@ mod accept;
 mod archive_upkeep;
 mod archived_bodies;
 mod archiving;
+mod conditions;
 mod head;
 mod outcomes;
 mod queues;
@@ -22,6 +23,7 @@ use std::sync::{Arc, Mutex};
 pub use accept::{Accepted, NewBatch};
 pub use archived_bodies::ArrivingBody;
 use bytes::Bytes;
+pub use conditions::{Conditions, GivenId, Unmet};
 pub use outcomes::Cancellation;
 use tokio::sync::mpsc::{UnboundedReceiver, unbounded_channel};
 use tokio::task::JoinHandle;
@@ -141,7 +143,7 @@ impl Term {
         self.run(leave).await
     }
 
-    /// Saves a batch durably and gives it its queue's next id.
+    /// Saves a batch durably and gives it its queue's next id, if its [`Conditions`] hold.
     pub async fn accept(&self, batch: NewBatch) -> Result<Accepted, Error> {
         self.run(|writer| async move { writer.accept(batch).await }).await
     }
