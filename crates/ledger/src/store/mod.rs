@@ -52,7 +52,7 @@ pub trait Store: Send + Sync + 'static {
         self.read(keys, limit).await
     }
 
-    /// Undoes one bad bit that every replica has in this key's value, if the engine can tell which it is.
+    /// If every replica has the same damage in this key's value, stores the empty value that reads give, so that a check can match it.
     async fn correct(&self, _key: &str) -> Result<(), StoreError> {
         Ok(())
     }
