@@ -3,6 +3,9 @@
 //!
 //! A standby that takes over from a live leader does no harm beyond the change of leader: each of the old leader's
 //! writes checks the seat, and now fails.
+//!
+//! A bid writes its epoch under `seat/epoch` too. So if the seat cannot be read, the epoch is still known, and the seat
+//! counts as vacant.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -12,7 +15,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use tokio::time::{Instant, sleep};
 
-use crate::schema::{BEAT, Beat, SEAT, Seat, decode, encode};
+use crate::schema::{BEAT, Beat, EPOCH, LastRestore, RESTORE, SEAT, Seat, decode, encode};
 use crate::store::{StoreError, Transaction, only};
 use crate::{Error, LeaderRecord, Ledger, Term};
 
@@ -75,19 +78,25 @@ impl Ledger {
         watch: &mut Watch,
         should_replace: &mut impl FnMut(&LeaderRecord, u32) -> bool,
     ) -> Result<Option<Term>, Error> {
-        let mut entries: BTreeMap<_, _> = self.read_all(SEAT.into()..only(BEAT).end).await?.into_iter().collect();
+        let mut entries: BTreeMap<_, _> = self.read_all(SEAT.into()..only(EPOCH).end).await?.into_iter().collect();
         let (seat, beat) = (entries.remove(SEAT), entries.remove(BEAT));
         if (&seat, &beat) != (&watch.seat, &watch.beat) {
             *watch = Watch { seat, beat, since: watch.polled_at, polls: 0, ..*watch };
         }
         watch.polled_at = Instant::now();
         watch.polls = watch.polls.saturating_add(1);
-        let seat = watch.seat.as_ref().map_or(Ok(Seat::Vacant { epoch: 0 }), |bytes| decode(SEAT, bytes));
-        if seat.is_err() {
-            // A bit that flips in a bid, on its way to the store, spoils every copy.
-            self.store.correct(SEAT).await?;
-        }
-        let seat = seat?;
+        let last_epoch = entries.get(EPOCH).and_then(|bytes| decode::<u64>(EPOCH, bytes).ok());
+        // The bid checks only the seat. A replica with a damaged copy of anything else that it checked would skip it, and
+        // go on taking the old leader's writes.
+        let mut bid = Transaction::default().check(SEAT, watch.seat.clone());
+        let seat = match watch.seat.as_ref().map_or(Ok(Seat::Vacant { epoch: 0 }), |bytes| decode(SEAT, bytes)) {
+            Ok(seat) => seat,
+            Err(damage) => {
+                // No leader can write beside a damaged seat. Two such seats can be equal, so the epoch tells them apart.
+                bid = bid.check(EPOCH, entries.remove(EPOCH));
+                self.vacate_damaged_seat(last_epoch.ok_or(damage)?).await?
+            }
+        };
         let beat = watch.beat.as_ref().and_then(|bytes| decode::<Beat>(BEAT, bytes).ok());
         let leader_workers = beat.map_or(0, |beat| beat.workers);
         let mut is_unfit = || matches!(&seat, Seat::Held(leader) if should_replace(leader, leader_workers));
@@ -95,15 +104,13 @@ impl Ledger {
             return Ok(None);
         }
         self.all_progress().await?; // Nobody may lead a ledger that is halted, or waits to be restored.
-        let epoch = seat.epoch().checked_add(1).ok_or_else(|| Error::Damaged("the epochs have run out".into()))?;
+        let epoch = seat.epoch().max(last_epoch.unwrap_or(0)).checked_add(1);
+        let epoch = epoch.ok_or_else(|| Error::Damaged("the epochs have run out".into()))?;
         let mine = encode(&Seat::Held(LeaderRecord { name: name.into(), address: address.into(), epoch }));
-        // The bid checks only the seat. A replica with a damaged copy of anything else that it checked would skip it, and
-        // go on taking the old leader's writes.
-        let bid = Transaction::default().check(SEAT, watch.seat.clone());
         self.last_bid.store(epoch, Relaxed);
         // Only a definite success counts. If the write was applied but its answer lost, the next poll finds this
         // coordinator's name in the seat and bids again.
-        if !self.commit(&bid.put(SEAT, mine.clone())).await? {
+        if !self.commit(&bid.put(SEAT, mine.clone()).put(EPOCH, encode(&epoch))).await? {
             return Ok(None);
         }
         let begun = Term::begin(self.clone(), epoch, mine, workers.clone()).await;
@@ -113,6 +120,14 @@ impl Ledger {
             sleep(self.options.takeover_after.map_or(Duration::ZERO, |wait| wait + POLLS_MIN * POLL_PERIOD)).await;
         }
         begun.map(Some)
+    }
+
+    /// What stands for a seat that cannot be read. A bit that flips in a bid, on its way to the store, spoils every copy.
+    async fn vacate_damaged_seat(&self, last_epoch: u64) -> Result<Seat, Error> {
+        self.store.correct(SEAT).await?;
+        // A restore takes the seat with no bid.
+        let restore: LastRestore = self.record(RESTORE).await?.unwrap_or_default();
+        Ok(Seat::Vacant { epoch: last_epoch.max(restore.epoch) })
     }
 
     fn is_free(&self, seat: &Seat, name: &str, watch: &Watch) -> bool {

@@ -1,4 +1,4 @@
-//! An election ends, however long its winner takes to read what it inherits.
+//! An election ends, however long its winner takes to read what it inherits, and even if the seat is damaged.
 
 mod common;
 
@@ -12,8 +12,8 @@ use common::*;
 use futures::FutureExt;
 use futures::future::select_all;
 use tokio::time::{sleep, timeout};
-use tutti_ledger::store::{Key, MemoryStore, Store, StoreError, Transaction};
-use tutti_ledger::{Ledger, Options, Term};
+use tutti_ledger::store::{Key, MemoryStore, Store, StoreError, Transaction, only};
+use tutti_ledger::{Ledger, Options, Term, digest};
 
 const QUEUES: u64 = 10;
 /// On the simulated clock.
@@ -67,4 +67,43 @@ async fn a_winner_keeps_its_seat_while_it_reads_a_long_backlog() {
 #[tokio::test(start_paused = true)]
 async fn a_winner_that_cannot_read_the_backlog_gives_way() {
     assert_eq!(elect(&[PATIENCE, Duration::ZERO]).await.1, 1);
+}
+
+/// Makes this change after two terms, and returns the next term's epoch, if there is one.
+async fn epoch_after(change: Transaction) -> Option<u64> {
+    let store = Arc::new(MemoryStore::default());
+    let ledger = Ledger::new(store.clone(), Options::default());
+    ledger.bind([1; 32]).await.unwrap();
+    ledger.campaign("a", "").await.resign().await;
+    drop(ledger.campaign("a", "").await);
+    store.apply(change);
+    let next = timeout(PATIENCE, Ledger::new(store, Options::default()).campaign("b", "")).await.ok()?;
+    Some(next.epoch())
+}
+
+#[tokio::test(start_paused = true)]
+async fn no_epoch_is_used_twice_whichever_of_its_two_copies_is_lost() {
+    for key in ["seat", "seat/epoch"] {
+        for value in ["", "not as it was written"] {
+            assert_eq!(epoch_after(Transaction::default().put(key, value.into())).await, Some(3), "{key}");
+        }
+    }
+    assert_eq!(epoch_after(Transaction::default().delete(only("seat"))).await, Some(3));
+    let both = Transaction::default().put("seat", Bytes::new()).put("seat/epoch", Bytes::new());
+    assert_eq!(epoch_after(both).await, None);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_seat_that_was_written_with_no_bid_keeps_its_epoch() {
+    // As an earlier release leaves the ledger.
+    let resigned = Transaction::default().put("seat", sealed(&[0, 7]));
+    assert_eq!(epoch_after(resigned.clone()).await, Some(8));
+    assert_eq!(epoch_after(resigned.delete(only("seat/epoch"))).await, Some(8));
+    // A restore at epoch 9 has skipped no ids, and its seat is damaged.
+    let restored = Transaction::default().put("progress/restore", sealed(&[9, 0])).put("seat", Bytes::new());
+    assert_eq!(epoch_after(restored).await, Some(10));
+}
+
+fn sealed(record: &[u8]) -> Bytes {
+    [record, &digest(record)[..8]].concat().into()
 }

@@ -442,6 +442,17 @@ async fn a_ledger_from_before_queues_is_refused_and_not_taken_for_a_damaged_one(
 /// The bad bit is sent to etcd, as it would be in a bid or a resignation.
 #[tokio::test(flavor = "multi_thread")]
 async fn a_seat_that_is_damaged_on_its_way_does_not_stop_elections() {
+    elects_after(|seat| seat[1] ^= 1).await;
+}
+
+/// A bad bit in the value's tag or length leaves none of it, or only its start.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_seat_that_is_cut_short_on_its_way_does_not_stop_elections() {
+    elects_after(Vec::clear).await;
+    elects_after(|seat| seat.truncate(2)).await;
+}
+
+async fn elects_after(damage: fn(&mut Vec<u8>)) {
     let rig = Rig::running().await;
     let (ledger, store, etcd) = (rig.ledger(), store(&rig), rig.etcd(0));
     let epoch = ledger.campaign("a", "").await.epoch();
@@ -450,7 +461,7 @@ async fn a_seat_that_is_damaged_on_its_way_does_not_stop_elections() {
         if !found[0].1.is_empty() {
             let mut seat = with_checksum("seat", &found[0].1).to_vec();
             let compare = vec![Compare::equal("seat".into(), Some(seat.clone().into()))];
-            seat[1] ^= 1;
+            damage(&mut seat);
             let success = vec![Operation::put("seat".into(), seat.into())];
             etcd.call(Txn { compare, success, ..Txn::default() }, PATIENCE).await.ok();
         }

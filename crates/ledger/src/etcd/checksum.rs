@@ -22,16 +22,6 @@ impl KeyValue {
         self.version > 0 && *stored == checksum(&self.key, value)
     }
 
-    /// This entry as it was written, if one bit of its value has flipped since. Each bit is tried, so it must be short.
-    pub fn corrected(&self) -> Option<Self> {
-        let flip = |bit: usize| {
-            let mut value = self.value.to_vec();
-            value[bit / 8] ^= 1 << (bit % 8);
-            Self { value: value.into(), ..self.clone() }
-        };
-        (0..self.value.len() * 8).map(flip).find(Self::is_intact)
-    }
-
     /// Whether the entry shows that its ledger is from before there were queues. The entries of such a ledger lack this
     /// checksum, but one of them has a key that no later ledger has, and the ledger's own checksum. Damage cannot fake that.
     pub fn is_of_older_ledger(&self) -> bool {

@@ -3,6 +3,8 @@
 use std::ops::Range;
 use std::slice;
 
+use bytes::Bytes;
+
 use super::bounds::bounds;
 use super::messages::{self, Compare, KeyValue, Operation, Txn};
 use super::{barrier, with_checksum};
@@ -36,11 +38,10 @@ pub fn to_commit(Transaction { checks, deletes, puts, .. }: &Transaction) -> Txn
     Txn { compare: compare.collect(), success, failure }
 }
 
-/// The request that undoes the one bad bit in the value of `key`, unless that has changed since it was `found`.
-pub fn to_correct(key: &str, found: &KeyValue) -> Option<Txn> {
-    let write = Transaction::default().put(key, found.corrected()?.value_without_checksum());
+/// The request that makes the value of `key` a sound empty one, unless it has changed since it was `found`.
+pub fn to_empty(key: &str, found: &KeyValue) -> Txn {
     let is_unchanged = Compare::equal(key.into(), Some(found.value.clone()));
-    Some(Txn { compare: vec![is_unchanged; 2], ..to_commit(&write) })
+    Txn { compare: vec![is_unchanged; 2], ..to_commit(&Transaction::default().put(key, Bytes::new())) }
 }
 
 /// What to send if `txn` puts nothing, and is refused for lack of space all the same. Late releases of etcd 3.5 count the

@@ -20,7 +20,7 @@ use super::pacing::Pacing;
 use super::{Key, Store, StoreError, Transaction, only};
 use crate::credentials::{self, Identity};
 use crate::etcd::messages::{self, Call, Header, KeyValue, MemberList, Status, Txn, TxnAnswer};
-use crate::etcd::requests::{range, to_commit, to_correct, to_read, without_bounds};
+use crate::etcd::requests::{range, to_commit, to_empty, to_read, without_bounds};
 use crate::etcd::{Address, CallError, Client, barrier};
 
 const CALL_TIME_MAX: Duration = Duration::from_secs(10);
@@ -353,9 +353,9 @@ impl Store for EtcdStore {
         let copies = Vec::from_iter(copies.iter().flat_map(stored));
         // If a member has another value, the rest may have skipped its writes, and must not come to look sound.
         let is_shared = copies.len() == self.replicas() && copies.iter().all(|copy| copy.value == copies[0].value);
-        if is_shared && let Some(txn) = to_correct(key, copies[0]) {
-            self.send_through_log(&self.small, txn).await?;
-            tracing::warn!(key, "a value was damaged as it was saved, and is corrected; test its writer's memory");
+        if is_shared && !copies[0].is_intact() {
+            self.send_through_log(&self.small, to_empty(key, copies[0])).await?;
+            tracing::warn!(key, "a value was damaged as it was saved, and is emptied; test its writer's memory");
         }
         Ok(())
     }
