@@ -103,7 +103,9 @@ async fn check_history(ledger: &Ledger) {
 // With the clock paused, each write waits for the mark's file, however slow the disk is.
 #[tokio::test(start_paused = true)]
 async fn what_is_written_is_pinned() {
-    let written = write_history().await;
+    let mut written = write_history().await;
+    // No format needs this key: a ledger that lacks it is read, and a release that does not know it leaves it alone.
+    assert_eq!(written.remove("seat/epoch").map(hex::encode), Some(format!("01{}", hex::encode(&digest(&[1])[..8]))));
     let file = file_of(FORMAT_WRITTEN);
     if !file.exists() {
         let lines = written.iter().map(|(key, value)| format!("{key} {}\n", hex::encode(value)));

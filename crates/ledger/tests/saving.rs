@@ -126,9 +126,8 @@ async fn a_bid_that_is_damaged_as_it_waits_is_not_saved() {
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "known issue: nobody is elected")]
 async fn a_seat_that_has_lost_its_value_on_its_way_does_not_stop_elections() {
     let (ledger, _term, store) = with_flip_due("nothing", flip_in_value).await;
     store.store.apply(Transaction::default().put("seat", Bytes::new()));
-    assert!(elects_a_successor(&ledger).await, "known issue: nobody is elected");
+    assert!(elects_a_successor(&ledger).await);
 }
