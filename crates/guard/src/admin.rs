@@ -43,6 +43,9 @@ pub struct MemberStatus {
     pub free_bytes: Option<u64>,
     /// Whether it has as many entries as fit in its memory.
     pub is_crowded: bool,
+    /// How full it is, from 0 to 1: the greater of its entries over those that fit in its memory, and its bytes over three
+    /// quarters of its quota. At 1, batches are refused. `None` if it does not answer.
+    pub fill_ratio: Option<f64>,
     /// What its guard says; `None` if the guard does not answer.
     state: Option<State>,
     /// Whether it votes and can commit.
@@ -198,8 +201,9 @@ async fn survey(peers: &Peers) -> Vec<MemberStatus> {
     let history = History::of(&reports).filter(|_| reports.len() == peers.members.len() && have_all_stopped(&reports));
     let statuses = answers.into_iter().zip(sizes).zip(peers.members.clone());
     let statuses = statuses.map(|(((report, commits), size), address)| {
-        let room = report.as_ref().ok().map(|report| report.quota_bytes / 4 * 3);
-        let free_bytes = room.zip(size.ok()).map(|(room, size)| room.saturating_sub(size.db_size_in_use));
+        let usage = report.as_ref().ok().zip(size.ok().map(|size| size.db_size_in_use));
+        let free_bytes = usage.map(|(report, used_bytes)| report.room_bytes().saturating_sub(used_bytes));
+        let fill_ratio = usage.map(|(report, used_bytes)| report.fill_ratio(used_bytes));
         let is_crowded = report.as_ref().is_ok_and(Report::is_crowded);
         let state = report.as_ref().ok().map(|report| report.state.clone());
         let release = report.as_ref().ok().map(|report| report.release.clone());
@@ -223,7 +227,7 @@ async fn survey(peers: &Peers) -> Vec<MemberStatus> {
             }
             Err(why) => format!("has no guard that answers ({why}); run `tutti ledger` there, or on a replacement"),
         };
-        MemberStatus { address, works, was_mended, detail, release, free_bytes, is_crowded, state, commits }
+        MemberStatus { address, works, was_mended, detail, release, free_bytes, is_crowded, fill_ratio, state, commits }
     });
     statuses.collect()
 }
@@ -326,6 +330,7 @@ mod tests {
             release: None,
             free_bytes: None,
             is_crowded: !commits,
+            fill_ratio: None,
             state: None,
             commits,
         };

@@ -96,6 +96,8 @@ impl Guard {
             members,
             place: me,
             quota_bytes: options.quota_mib << 20,
+            entries: 0,
+            entries_max: options.entries_max(),
             session: 0,
             order: None,
             failures: 0,
@@ -355,8 +357,8 @@ impl Guard {
     }
 
     async fn tend(&self, etcd: &mut Etcd) -> Result<Infallible, Error> {
-        let Self { options, peers, me, copies, ledger, report, scrub_wanted, .. } = self;
-        let inspection = Inspection { options, peers, me: *me, copies, ledger, report, scrub_wanted };
+        let Self { peers, me, copies, ledger, report, scrub_wanted, .. } = self;
+        let inspection = Inspection { peers, me: *me, copies, ledger, report, scrub_wanted };
         tokio::select! {
             why = etcd.ended() => Err(why),
             flaw = inspection.run() => {

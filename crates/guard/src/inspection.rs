@@ -24,7 +24,7 @@ use crate::copies::{Copies, OTHER_WRITES};
 use crate::peers::Peers;
 use crate::plan::Report;
 use crate::scrub::scrub;
-use crate::{Options, disk, rejoin, upkeep};
+use crate::{disk, rejoin, upkeep};
 
 const COMPARE_PERIOD: Duration = Duration::from_secs(1);
 const RETRY_PAUSE: Duration = Duration::from_millis(250);
@@ -35,7 +35,6 @@ const SCRUB_REST_FACTOR: u32 = 19;
 
 /// What a guard needs to inspect its member.
 pub struct Inspection<'a> {
-    pub options: &'a Options,
     pub peers: &'a Peers,
     pub me: usize,
     pub copies: &'a Copies,
@@ -81,7 +80,7 @@ impl Inspection<'_> {
             self.report.send_modify(|report| {
                 report.scrubs.ended = report.scrubs.begun;
                 report.flaw = damage;
-                report.set_crowded(entries >= self.options.entries_max());
+                report.entries = entries;
             });
             let rest = (began.elapsed() * SCRUB_REST_FACTOR).clamp(SCRUB_REST_MIN, SCRUB_REST_MAX);
             timeout(rest, self.scrub_wanted.notified()).await.ok();

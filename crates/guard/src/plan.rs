@@ -30,9 +30,10 @@ pub struct Report {
     pub name: String,
     pub members: Vec<Address>,
     pub place: usize,
-    /// Its quota, which is whole MiB. The lowest bit says whether it [is crowded](Report::is_crowded), so that guards of
-    /// earlier releases can still read the report.
     pub quota_bytes: u64,
+    /// How many entries its last scrub found, and how many fit in its memory.
+    pub entries: u64,
+    pub entries_max: u64,
     /// Random, and new whenever etcd has stopped. The order, the failures, the trouble, and a stopped disk and its flaw
     /// are fixed within it.
     pub session: u64,
@@ -123,11 +124,18 @@ pub enum Start {
 impl Report {
     /// Whether it has as many entries as fit in its memory.
     pub fn is_crowded(&self) -> bool {
-        self.quota_bytes & 1 == 1
+        self.entries >= self.entries_max
     }
 
-    pub fn set_crowded(&mut self, is_crowded: bool) {
-        self.quota_bytes = self.quota_bytes & !1 | u64::from(is_crowded);
+    /// How large its database may grow before batches are refused.
+    pub fn room_bytes(&self) -> u64 {
+        self.quota_bytes / 4 * 3
+    }
+
+    /// How near it is to the first of its two limits, from 0 to 1, if its database has this much in use.
+    pub fn fill_ratio(&self, used_bytes: u64) -> f64 {
+        let ratio = |used: u64, limit: u64| used.min(limit) as f64 / limit.max(1) as f64;
+        ratio(self.entries, self.entries_max).max(ratio(used_bytes, self.room_bytes()))
     }
 
     pub fn sessions(reports: &[Report]) -> Vec<u64> {
@@ -447,6 +455,8 @@ mod tests {
             members: addresses(members),
             place,
             quota_bytes: 0,
+            entries: 0,
+            entries_max: 0,
             session: 0,
             order: None,
             failures: 0,
@@ -709,7 +719,7 @@ mod tests {
         reports[2].replaced = Some(("why".into(), 3));
         let requests = [Request::Report, Request::Order(Order::Create), Request::Scrub];
         let bytes = postcard::to_stdvec(&(reports, states, requests, Start::Founder)).unwrap();
-        assert_eq!(crc32c::crc32c(&bytes), 4091065194);
+        assert_eq!(crc32c::crc32c(&bytes), 2588990947);
     }
 
     #[test]

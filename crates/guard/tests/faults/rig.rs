@@ -46,6 +46,7 @@ pub struct Rig {
     /// Holds the credentials, disks and logs, and comes first in the guards' PATH.
     pub dir: TempDir,
     pub quota_mib: u64,
+    pub memory_mib: u64,
     pub bind: Option<String>,
     /// Whether the guards run in `dir`, and their PATH names it as `.`.
     pub has_relative_path: bool,
@@ -86,6 +87,7 @@ impl Rig {
             cluster,
             dir,
             quota_mib: 8192,
+            memory_mib: 1024,
             bind: None,
             has_relative_path: false,
             has_namespaces,
@@ -116,11 +118,12 @@ impl Rig {
     pub fn start(&mut self, member: usize) {
         let members: Vec<_> = self.cluster.members.iter().map(ToString::to_string).collect();
         let mut flags = format!(
-            "guard\n--member={member}\n--members={}\n--credentials={}\n--data-dir={}\n--quota-mib={}",
+            "guard\n--member={member}\n--members={}\n--credentials={}\n--data-dir={}\n--quota-mib={}\n--memory-mib={}",
             members.join(","),
             self.cluster.credentials.display(),
             self.data_dir(member).display(),
             self.quota_mib,
+            self.memory_mib,
         );
         flags.extend(self.bind.iter().map(|ip| format!("\n--bind={ip}")));
         let mut command = Command::new("setpriv");

@@ -1,11 +1,14 @@
-//! Keeping the database small.
+//! Keeping the database small, and saying how full it is.
 
+use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use tokio::time::Instant;
 use tutti_ledger::etcd::messages::{Operation, Put, Range, Txn};
 use tutti_ledger::etcd::with_checksum;
+use tutti_ledger::store::Transaction;
 
+use crate::bits::{commit, store};
 use crate::rig::{Rig, signal, until};
 
 const CALL_TIME_MAX: Duration = Duration::from_secs(10);
@@ -69,4 +72,33 @@ async fn compactions_go_on_without_a_member_that_is_paused_or_down() {
     write_and_wait_for_a_compaction(&rig).await;
     rig.kill(2);
     write_and_wait_for_a_compaction(&rig).await;
+}
+
+#[tokio::test]
+async fn each_member_says_how_near_it_is_to_the_first_of_its_limits() {
+    let mut rig = Rig::on_loopback();
+    (rig.memory_mib, rig.quota_mib) = (257, 16); // 1,024 entries, and 12 MiB.
+    rig.start_all();
+    tutti_guard::init(&rig.cluster).await.unwrap();
+    let fills_to = async |ratios: RangeInclusive<f64>| {
+        until(&format!("each member's ratio is in {ratios:?}"), async || {
+            let members = tutti_guard::status(&rig.cluster).await.unwrap();
+            members.iter().all(|member| member.fill_ratio.is_some_and(|ratio| ratios.contains(&ratio)))
+        })
+        .await;
+    };
+    let add_entries = async |pages: std::ops::Range<u32>| {
+        for page in pages {
+            write(&rig, (0..128).map(|key| format!("TEST/{page}/{key}"))).await;
+        }
+    };
+    fills_to(0.0..=0.1).await;
+    add_entries(0..2).await;
+    fills_to(0.25..=0.25).await;
+    for index in 0..6 {
+        commit(&store(&rig), Transaction::default().put(format!("TEST/large/{index}"), vec![0; 1 << 20].into())).await;
+    }
+    fills_to(0.5..=0.6).await;
+    add_entries(2..9).await;
+    fills_to(1.0..=1.0).await;
 }
