@@ -12,6 +12,7 @@ use tracing::{error, info, warn};
 use tutti_guard::MemberStatus;
 use tutti_ledger::{CoordinatorRecord, Error};
 
+use crate::archive;
 use crate::node::{Node, OtherCoordinator};
 
 const PROGRESS_PERIOD: Duration = Duration::from_millis(250);
@@ -45,7 +46,13 @@ pub(crate) async fn start(node: &Arc<Node>) -> anyhow::Result<()> {
         sleep(PROGRESS_PERIOD).await;
     }
     spawn(node, watch_progress);
+    if node.ledger.has_had_archive().await == Ok(true) {
+        archive::require_choice(&node.options, "this ledger has had an archive")?;
+    }
     if let Ok(queues) = node.ledger.queues().await {
+        if queues.iter().any(|queue| queue.sets.in_service().any(|set| !queue.sets[set].is_insecure)) {
+            archive::require_choice(&node.options, "a queue has real keys")?;
+        }
         if queues.is_empty() {
             let was_restored = node.ledger_identity.borrow().is_some_and(|identity| identity.restore_epoch > 0);
             node.keyring.open_for_default(was_restored).await?;

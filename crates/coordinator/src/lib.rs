@@ -50,6 +50,7 @@
 //! ```
 
 mod api;
+mod archive;
 mod check;
 mod credentials;
 mod handover;
@@ -85,6 +86,7 @@ use tutti_keys::{Catalog, KeySet, KeyStore};
 use tutti_ledger::Ledger;
 use tutti_net::{Acceptor, Connector};
 
+pub use crate::archive::open_archive;
 use crate::keyring::Keyring;
 use crate::node::Node;
 pub use crate::options::Options;
@@ -108,8 +110,12 @@ pub async fn run(options: Options, catalog: Arc<dyn Catalog>) -> anyhow::Result<
     options.mark_file.as_deref().map(check_mark_file).transpose()?;
     let keys = KeySet::open(KeyStore::open(&options.keys)?.with_own_copy(&options.data_dir)?).await?;
     let key = tutti_ledger::digest(&keys.manifest.verifying_key);
+    if keys.manifest.kind() != tutti_api::KeyKind::Test {
+        archive::require_choice(&options, "these keys are real")?;
+    }
+    archive::check_apart(&options)?;
     let ledger =
-        open_ledger(&options)?.with_mark_file(&options.mark_file(), key).keeping_outcomes(options.keep_outcomes);
+        open_ledger(&options)?.with_mark_file(&options.mark_file(), key).keeping_outcomes(options.outcomes_kept());
     let keyring = Keyring::new(&options, keys, catalog);
     let node = Arc::new(Node::new(options, keyring, ledger, Connector::new(&identity)?)?);
     let mut serve_clients = Box::pin(api::serve(node.clone(), api::routes(node.clone())));
@@ -186,12 +192,14 @@ async fn finish_starting(node: Arc<Node>) {
     info!(name = node.name, api = %node.options.api, listen = %node.options.listen, "serving");
 }
 
-/// Completes the advice for an embedded ledger that has gone back. Any other error stays as it is.
+/// Completes the advice for an embedded ledger that is empty or has gone back. Any other error stays as it is.
 fn advise(options: &Options, error: anyhow::Error) -> anyhow::Error {
-    if !matches!(error.downcast_ref(), Some(tutti_ledger::Error::WentBack(_))) {
-        return error;
-    }
     let dir = options.data_dir.display();
+    match error.downcast_ref() {
+        Some(tutti_ledger::Error::WentBack(_)) => {}
+        Some(tutti_ledger::Error::Undeclared) => return anyhow::anyhow!("{error} with `--data-dir {dir}`"),
+        _ => return error,
+    }
     anyhow::anyhow!(
         "{error}. Give both commands `--data-dir {dir}`. Or, to give out old ids again on purpose, run `tutti credentials \
          disown-marks`, and delete that folder and any --mark-file"
@@ -217,9 +225,12 @@ fn check_mark_file(path: &Path) -> anyhow::Result<()> {
 }
 
 fn open_ledger(options: &Options) -> anyhow::Result<Ledger> {
-    Ok(if options.ledger.is_empty() {
-        Ledger::embedded(&options.data_dir)?
-    } else {
-        Ledger::etcd(&options.ledger, &options.credentials)?.awaiting_declaration()
+    let ledger = match options.ledger.is_empty() {
+        true => Ledger::embedded(&options.data_dir)?,
+        false => Ledger::etcd(&options.ledger, &options.credentials)?,
+    };
+    Ok(match &options.archive {
+        Some(location) => ledger.awaiting_declaration().with_archive(open_archive(location)?),
+        None => ledger.awaiting_declaration(),
     })
 }

@@ -178,6 +178,9 @@ impl Node {
     }
 
     async fn begin_to_lead(&self, term: &Term) -> anyhow::Result<Arc<Leader>> {
+        if self.options.archive.is_none() {
+            term.leave_archive_behind().await?;
+        }
         // No worker that was revoked before this term may get an order in it.
         self.reconcile_revocations(term).await?;
         Leader::begin(self.context.clone(), term.clone()).await
@@ -236,6 +239,13 @@ impl Node {
             workers_linked: self.workers.count.load(std::sync::atomic::Ordering::Relaxed),
             at_ms: SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64,
         }
+    }
+
+    /// How full the replicated ledger's fullest member is, from 0 to 1.
+    pub fn ledger_fill_ratio(&self) -> Option<f64> {
+        tutti_guard::limiting_members(&self.ledger_members.lock())
+            .filter_map(|member| member.fill_ratio)
+            .reduce(f64::max)
     }
 
     /// Why the replicated ledger did not work a moment ago, if it did not.

@@ -7,6 +7,10 @@ use std::time::Duration;
 use tutti_net::host;
 use tutti_scheduler::{Config, Settings, Tuning};
 
+/// What a replicated ledger can still serve while its archive is down: 51 minutes of a batch every 12 s. Each state that
+/// the archive is sent holds them all, which is about 1 MB for each queue.
+const OUTCOMES_KEPT_BESIDE_ARCHIVE: u64 = 256;
+
 /// A coordinator's settings. `cadence`, `deadline`, `backlog_max` and `keep_outcomes` hold for each queue that was not
 /// given its own.
 #[derive(Clone, Debug, clap::Args)]
@@ -52,11 +56,19 @@ pub struct Options {
     /// The ledger's members, as `tutti ledger --members` has them. Without them, this must be the only coordinator
     #[arg(long, value_name = "HOST:PORT", value_delimiter = ',')]
     pub ledger: Vec<tutti_ledger::Address>,
-    /// Delete all but this many of the latest outcomes from the ledger. Give every coordinator the same number
-    /// [default: keep them all]
-    // Bounds the ledger, where a batch takes about 3,600 bytes, and would fill etcd's quota in about five years. Off,
-    // since deleting what was confirmed is the operator's choice. Turn it on for a replicated ledger that will run
-    // for a year, once outcomes are copied elsewhere: journal/ledger.md, "Pruning".
+    /// The ledger's archive, the same for every coordinator: a folder on another machine, or s3://BUCKET/PREFIX. Every
+    /// change is saved there too, so the cluster can lose all its disks. It is as secret as the batches
+    #[arg(long, value_name = "FOLDER|URL")]
+    pub archive: Option<String>,
+    /// Run with no archive, even with real keys. A lost or old disk can then lose batches, and give their ids out again
+    // Saves a few milliseconds for each change, and a second store. Off, since the ledger's own disks are then the only
+    // copy. Turn it on for a trial whose batches do not matter: journal/archive.md.
+    #[arg(long, conflicts_with = "archive")]
+    pub no_archive: bool,
+    /// Keep only this many of each queue's latest outcomes in the ledger. With an archive, older ones are served from
+    /// there. With none, they are deleted. Give every coordinator the same number [default: 256 with an archive, or else all]
+    // Bounds the ledger, whose default memory holds 240,000 outcomes. Off with no archive, since deleting what was
+    // confirmed is the operator's choice. Turn it on there once outcomes are copied elsewhere: journal/ledger.md, "Pruning".
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u64).range(1..))]
     pub keep_outcomes: Option<u64>,
     /// The largest batch to take. A circom circuit's own bound is far above its usual batch, and each queue's uploads may hold four
@@ -98,6 +110,10 @@ impl Options {
         self.name.clone().unwrap_or_else(host::name)
     }
 
+    pub(crate) fn outcomes_kept(&self) -> Option<u64> {
+        self.keep_outcomes.or(self.archive.as_ref().map(|_| OUTCOMES_KEPT_BESIDE_ARCHIVE))
+    }
+
     pub(crate) fn mark_file(&self) -> PathBuf {
         self.mark_file.clone().unwrap_or_else(|| self.data_dir.join("high-water-mark"))
     }
@@ -131,7 +147,7 @@ impl Options {
             cadence: Duration::from_secs(self.cadence.into()),
             deadline: Some(Duration::from_secs(self.deadline.into())),
             backlog_max: self.backlog_max,
-            keep_outcomes: self.keep_outcomes,
+            keep_outcomes: self.outcomes_kept(),
         };
         Ok(Config {
             workers_expected: self.workers,

@@ -42,8 +42,8 @@ pub enum Error {
     OlderFormat,
     /// The store is empty, and nobody has said whether it is a new ledger or takes a lost one's place.
     #[error(
-        "the ledger is empty. If it replaces one that was lost, run `tutti ledger restore`, so that no id is used again. \
-         Only for a new cluster, run `tutti ledger init`"
+        "the ledger is empty, and no archive holds it. If it replaces one that was lost, give its --archive or run `tutti ledger \
+         restore`, so that no id is used again. Only for a new cluster, run `tutti ledger init`"
     )]
     Undeclared,
     /// A restore has begun, and not ended.
@@ -60,8 +60,9 @@ pub enum Error {
     Pruned(BatchId),
     /// Saved bytes are not what was written.
     #[error(
-        "the ledger is damaged: {0}. If it is replicated, `tutti ledger status` finds the bad copy. Restore a backup only \
-         if no good copy is left, since that loses all that came after it"
+        "the ledger is damaged: {0}. If it is replicated, `tutti ledger status` finds the bad copy. If no good copy is left, \
+         restore the ledger from its archive to empty disks. Restore a backup only if there is no archive, since that loses \
+         all that came after it"
     )]
     Damaged(String),
     /// No copy of this batch's body matches its digest.

@@ -18,8 +18,8 @@ use crate::high_water::Mark;
 use crate::reads::{ByQueue, by_queue};
 use crate::revision::Revision;
 use crate::schema::{
-    self, BINDING, Binding, FORMAT, HALT, IMPORTING, LastRestore, OLD_PROGRESS, RESTORE, REVISION, SEAT, Seat, Standing, decode,
-    encode,
+    self, BINDING, Binding, FORMAT, HALT, IMPORTING, LastRestore, OLD_PROGRESS, RESTORE, REVISION, SEAT, Seat,
+    Standing, decode, encode,
 };
 use crate::sealed::Sealed;
 use crate::store::{Key, Transaction, only};
@@ -124,7 +124,13 @@ impl Ledger {
     }
 
     /// Tries to halt the ledger, and returns the error to give either way. If it fails, the next read tries again.
-    pub(crate) async fn halt(&self, progress_keys: &ProgressKeys, mark: &Mark, why: String, last_ids: LastIds) -> Error {
+    pub(crate) async fn halt(
+        &self,
+        progress_keys: &ProgressKeys,
+        mark: &Mark,
+        why: String,
+        last_ids: LastIds,
+    ) -> Error {
         let halt = Halt { why, last_ids };
         if let Err(error) = self.write_halt(progress_keys, mark, &halt).await {
             tracing::warn!(%error, "cannot halt the ledger yet");

@@ -97,7 +97,7 @@ fn alternatives(command: &str, flag: &str) -> &'static [&'static str] {
         ) => &["url"],
         ("export-verifier", "dir") => &["url", "keys", "key"],
         ("export-verifier", "keys" | "queue") => &["key"],
-        ("backup" | "restore", "data-dir") => &["members"],
+        ("init" | "backup" | "restore", "data-dir") => &["members"],
         (_, "dir") => &["url", "keys", "credentials"],
         (_, "token-file") => &["token"],
         _ => &[],

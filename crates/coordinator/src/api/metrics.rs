@@ -84,6 +84,10 @@ fn render(node: &Node) -> String {
     gauges.register("queues_withheld", "1 if the queues' figures need a token for all queues", ConstGauge::new(0));
     let down = node.ledger_members.lock().iter().filter(|member| !member.works).count();
     gauges.register("ledger_members_down", "Members of the ledger that do not work", ConstGauge::new(down as i64));
+    let help = "How full the replicated ledger is; at 1 it refuses batches";
+    gauges.register("ledger_fill_ratio", help, ConstGauge::new(node.ledger_fill_ratio().unwrap_or(0.0)));
+    let help = "1 while the archive lacks changes, or this coordinator cannot reach it";
+    gauges.register("archive_behind", help, ConstGauge::new(i64::from(node.ledger.archive_problem().is_some())));
     let expiries = node.credentials.first_expiries().map(|(it, date)| (it.label(), date.unix_timestamp() as f64));
     let help = "When the oldest trusted certificate of each authority expires, with all that it has signed";
     gauges.register("authority_expiry_timestamp_seconds", help, labelled("authority", expiries));

@@ -14,10 +14,13 @@ use crate::leader::Leader;
 use crate::node::{Node, OtherCoordinator};
 use crate::problem::Problem;
 
+/// From this share of its room on, the status names the ledger as a problem.
+const FILL_RATIO_TO_NAME: f64 = 0.7;
+
 /// One queue, and the fleet as it affects that queue. Only a token for the whole fleet is told of any other problems.
 pub(super) async fn status(Call { node, caller, queue: name, .. }: Call, leader: Leading) -> Answer<Json<Status>> {
     let record = leader.queue(&name)?;
-    let last_pruned = node.ledger.last_pruned(&name).await?;
+    let last_pruned = node.ledger.last_gone(&name).await?;
     let progress = node.ledger.progress(&name).await?;
     let (summary, mut queues) = leader.view(|scheduler, _| (scheduler.summary(&name), scheduler.queues()));
     queues.retain(|queue| caller.sees(&queue.name));
@@ -73,7 +76,7 @@ pub(super) async fn status(Call { node, caller, queue: name, .. }: Call, leader:
     }))
 }
 
-/// What is wrong with the queues other than `shown`, with the credentials, the mark, and the ledger's members.
+/// What is wrong with the queues other than `shown`, with the credentials, the mark, the archive, and the ledger's members.
 fn problems_for_operators(node: &Node, leader: &Leader, shown: &str, queues: &[Queue]) -> Vec<String> {
     let mut problems = Vec::new();
     for other in queues.iter().filter(|queue| queue.name != shown) {
@@ -86,6 +89,15 @@ fn problems_for_operators(node: &Node, leader: &Leader, shown: &str, queues: &[Q
     problems.extend(node.credentials.problem());
     if let Some(why) = node.ledger.why_mark_is_unsaved() {
         problems.push(format!("the leader could not save its latest high-water mark in {why}; check that disk"));
+    }
+    if let Some(problem) = node.ledger.archive_problem() {
+        let risk = "Until the archive has caught up, the ledger's own disks have the only copy of new batches";
+        problems.push(format!("{problem}. {risk}"));
+    }
+    if let Some(ratio) = node.ledger_fill_ratio().filter(|&ratio| ratio >= FILL_RATIO_TO_NAME) {
+        let advice =
+            "prune it into an --archive, lower --keep-outcomes, or raise its members' --memory-mib or --quota-mib";
+        problems.push(format!("the ledger is {:.0}% full, and refuses batches at 100%; {advice}", ratio * 100.0));
     }
     let members = node.ledger_members.lock();
     let has_slack = tutti_guard::spare_members(&members) > 0;

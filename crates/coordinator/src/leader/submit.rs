@@ -11,7 +11,7 @@ use tracing::{info, warn};
 use tutti_api::Intake;
 use tutti_circuit::BatchError;
 use tutti_executor::SplitBatch;
-use tutti_ledger::{Accepted, Error, KeySetIndex, KeySets, NewBatch, Seed};
+use tutti_ledger::{Accepted, ArrivingBody, Error, KeySetIndex, KeySets, NewBatch, Seed};
 use tutti_protocol::{JobId, KeySetId};
 use tutti_scheduler::{Event, Shortage};
 
@@ -125,8 +125,9 @@ impl Attempt<'_> {
         }
         let keys = keys.map_err(|error| NotSaved::Refused(error.into()))?;
         self.open(&keys)?;
+        let mut arriving = leader.term.arriving_body(&upload.queue, job.0);
         let (seal, body, batch) = tokio::select! {
-            split = self.split_as_it_comes(&keys) => split?,
+            split = self.split_as_it_comes(&keys, &mut arriving) => split?,
             () = leader.term.lost() => return Err(NotSaved::Ledger(Error::Deposed)),
         };
         let (upload_ms, split_ms) = (Some(ms(seal.at - upload.began)), Some(ms(seal.at.elapsed())));
@@ -187,8 +188,12 @@ impl Attempt<'_> {
         Ok(())
     }
 
-    /// Gives the scheduler each slice's input as soon as it is whole.
-    async fn split_as_it_comes(&self, keys: &OpenKeys) -> Result<(Seal, Bytes, SplitBatch), NotSaved> {
+    /// Gives the scheduler each slice's input as soon as it is whole, and the archive each piece.
+    async fn split_as_it_comes(
+        &self,
+        keys: &OpenKeys,
+        arriving: &mut ArrivingBody,
+    ) -> Result<(Seal, Bytes, SplitBatch), NotSaved> {
         let Attempt { leader, upload, job, afresh, .. } = *self;
         let _turn = upload.turn_to_split().await.map_err(NotSaved::Unsealed)?;
         let mut splitting = self.judge(keys, keys.splitters.begin(afresh).await).await?;
@@ -196,6 +201,7 @@ impl Attempt<'_> {
         let mut pieces = pin!(upload.pieces());
         while let Some(piece) = pieces.try_next().await.map_err(NotSaved::Unsealed)? {
             body.extend_from_slice(&piece);
+            arriving.push(&piece);
             let inputs = self.judge(keys, splitting.advance(piece).await).await?;
             if !inputs.is_empty() {
                 leader.handle(Event::Inputs { job, inputs });

@@ -79,7 +79,8 @@ impl Parts {
     /// The write of this part, which is begun unless it is under way or has succeeded.
     fn write(self: &Arc<Self>, digest: Digest, part: Bytes) -> Writing {
         let mut writes = self.writes.lock().expect("no holder of the lock panics");
-        if let Some(write) = writes.get(&digest).filter(|&write| !matches!(write.clone().now_or_never(), Some(Err(_)))) {
+        if let Some(write) = writes.get(&digest).filter(|&write| !matches!(write.clone().now_or_never(), Some(Err(_))))
+        {
             return write.clone();
         }
         let parts = self.clone();

@@ -20,9 +20,7 @@ use super::{Archive, Entry, Fault, Tail};
 use crate::high_water::Mark;
 use crate::reads::ByQueue;
 use crate::rollback::ProgressKeys;
-use crate::schema::{
-    ARCHIVE_BEHIND, ARCHIVE_SLOT, BINDING, Binding, IMPORTING, RESTORED_FROM, Standing,
-};
+use crate::schema::{ARCHIVE_BEHIND, ARCHIVE_SLOT, BINDING, Binding, IMPORTING, RESTORED_FROM, Standing};
 use crate::sealed::Sealed;
 use crate::store::{Transaction, only};
 use crate::{Error, Ledger};
@@ -45,9 +43,14 @@ pub enum Freshness {
 }
 
 pub enum Verdict {
-    Level { slot: u64, entry: Entry },
+    Level {
+        slot: u64,
+        entry: Entry,
+    },
     /// `tail` is `None` if the archive is new.
-    ArchiveBehind { tail: Option<Tail> },
+    ArchiveBehind {
+        tail: Option<Tail>,
+    },
     Unusable(Fault),
 }
 
@@ -59,8 +62,9 @@ enum Finding {
 
 impl Ledger {
     /// Gives this ledger an archive. A ledger that has had none fills an empty one in its next term.
-    pub fn with_archive(self, archive: Archive) -> Self {
-        Self { archive: Some(Arc::new(Archive { is_dispensable: !self.is_embedded, ..archive })), ..self }
+    pub fn with_archive(mut self, archive: Archive) -> Self {
+        self.archive = Some(Arc::new(Archive { is_dispensable: !self.is_embedded, ..archive }));
+        self
     }
 
     /// Whether this ledger has been archived, so that going on with no archive should be a choice.
@@ -153,7 +157,9 @@ impl Ledger {
     async fn is_archived(&self, earlier: &Mark, now: &Mark, tail: Option<Tail>) -> Result<bool, Error> {
         let Some(Tail { entry: Ok(Entry { mark, .. }), .. }) = tail else { return Ok(false) };
         let is_reached = mark.restore == earlier.restore && mark.revision.number >= earlier.revision.number;
-        Ok(is_reached && now.restore == earlier.restore && !self.has_forked_from(earlier.revision, now.revision).await?)
+        Ok(is_reached
+            && now.restore == earlier.restore
+            && !self.has_forked_from(earlier.revision, now.revision).await?)
     }
 
     /// Compares the two, once the store has imported whatever it lacks. It returns the keys that the verdict is about.
@@ -162,7 +168,7 @@ impl Ledger {
         archive: &Arc<Archive>,
         mut freshness: Freshness,
     ) -> Result<(Verdict, ProgressKeys), Error> {
-        for _ in 0..=IMPORTS_MAX {
+        for round in 0..=IMPORTS_MAX {
             let has_compared = archive.watch.known().has_compared;
             let last = archive.last_probed().filter(|last| match freshness {
                 Freshness::Recent => has_compared || last.is_err(),
@@ -179,7 +185,12 @@ impl Ledger {
                 Ok(tail) => self.find_verdict(&keys, tail).await?,
                 Err(fault) => Finding::Verdict(Verdict::Unusable(fault)),
             };
+            if matches!(finding, Finding::StoreBehind { .. }) && is_fresh {
+                archive.watch.known().has_compared = false;
+            }
             match finding {
+                // The archive may have got its first entry between the probe and the read.
+                Finding::Verdict(Verdict::Unusable(Fault::Empty)) if round == 0 => {}
                 Finding::Verdict(Verdict::Unusable(fault)) if keys.has(IMPORTING) => return Err(archive.error(fault)),
                 Finding::Verdict(verdict @ Verdict::Unusable(_)) => return Ok((verdict, keys)),
                 Finding::Verdict(verdict) => {

@@ -7,6 +7,8 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
+use futures::FutureExt;
+use futures::future::BoxFuture;
 use tokio::sync::Semaphore;
 
 use super::state::{SINGLE_KEYS, State};
@@ -17,8 +19,8 @@ use crate::pruning::Skipped;
 use crate::revision::Revision;
 use crate::rollback::ProgressKeys;
 use crate::schema::{
-    self, ARCHIVE_BEHIND, ARCHIVE_SLOT, BINDING, Binding, HALT, IMPORTING, LastRestore, RESTORE, RESTORED_FROM, RESTORING,
-    REVISION, Record, SEAT, Seat, Standing, decode, encode,
+    self, ARCHIVE_BEHIND, ARCHIVE_SLOT, BINDING, Binding, EPOCH, HALT, IMPORTING, LastRestore, RESTORE, RESTORED_FROM,
+    RESTORING, REVISION, Record, SEAT, Seat, Standing, decode, encode,
 };
 use crate::store::{Key, Transaction, only};
 use crate::{Error, Halt, LastIds, Ledger};
@@ -36,20 +38,21 @@ impl Ledger {
         if last_ids.first_beyond(&entry.mark.last_ids).is_some() || keys.has(HALT) {
             let state = archive.state_at(slot).await.map_err(|fault| archive.error(fault))?;
             let epoch = self.epoch_above(entry.epoch.max(entry.mark.restore.epoch)).await?;
-            self.skip_in_archive(archive, (slot, &entry), state, LastRestore { epoch, last_ids: last_ids.clone() }).await?;
+            self.skip_in_archive(archive, (slot, &entry), state, LastRestore { epoch, last_ids: last_ids.clone() })
+                .await?;
             self.replay_archive().await?;
         }
         Ok(())
     }
 
     /// Takes one step towards the state at `slot`, from the store that has `keys`. The caller compares again.
-    pub(super) async fn import(
+    pub(super) fn import(
         &self,
         archive: &Arc<Archive>,
         keys: &ProgressKeys,
         slot: u64,
         entry: &Entry,
-    ) -> Result<(), Error> {
+    ) -> BoxFuture<'static, Result<(), Error>> {
         // A reader that gives up must not leave the work half done, or a crowd of readers would each begin it.
         let (ledger, archive, keys, entry) = (self.clone(), archive.clone(), keys.clone(), entry.clone());
         let import = async move {
@@ -59,10 +62,16 @@ impl Ledger {
             }
             ledger.import_alone(&archive, &keys, slot, &entry).await
         };
-        tokio::spawn(import).await.unwrap_or_else(|stop| Err(Error::Unavailable(stop.to_string())))
+        tokio::spawn(import).map(|ended| ended.unwrap_or_else(|stop| Err(Error::Unavailable(stop.to_string())))).boxed()
     }
 
-    async fn import_alone(&self, archive: &Archive, keys: &ProgressKeys, slot: u64, entry: &Entry) -> Result<(), Error> {
+    async fn import_alone(
+        &self,
+        archive: &Archive,
+        keys: &ProgressKeys,
+        slot: u64,
+        entry: &Entry,
+    ) -> Result<(), Error> {
         let store = keys.mark()?;
         let state = archive.state_at(slot).await.map_err(|fault| archive.error(fault))?;
         if store.restore.epoch > entry.mark.restore.epoch {
@@ -113,13 +122,19 @@ impl Ledger {
     }
 
     /// Erases the store and takes its seat, or joins an import of the same entry. `None` if the store has changed.
-    async fn claim_for_import(&self, keys: &ProgressKeys, slot: u64, entry: &Entry) -> Result<Option<Transaction>, Error> {
+    async fn claim_for_import(
+        &self,
+        keys: &ProgressKeys,
+        slot: u64,
+        entry: &Entry,
+    ) -> Result<Option<Transaction>, Error> {
         let importing = encode(&(slot, entry.mark.revision));
         let fence = |seat| restore_fence(seat).check(IMPORTING, Some(importing.clone()));
         if keys.get(IMPORTING) == Some(&importing) {
             return Ok(self.get(RESTORING).await?.map(fence));
         }
-        let mine = encode(&Seat::Vacant { epoch: self.epoch_above(entry.epoch).await? });
+        let epoch = self.epoch_above(entry.epoch).await?;
+        let mine = encode(&Seat::Vacant { epoch });
         let mut claim = Transaction::default();
         for key in [REVISION, RESTORE, IMPORTING, ARCHIVE_BEHIND] {
             claim = claim.check(key, keys.get(key).cloned());
@@ -133,6 +148,7 @@ impl Ledger {
         claim.deletes.extend(SINGLE_KEYS.into_iter().filter(|&key| key != BINDING).map(only));
         claim.deletes.extend([ARCHIVE_SLOT, ARCHIVE_BEHIND].map(only));
         let claim = claim.put(BINDING, encode(&Binding::Restoring)).put(IMPORTING, importing.clone());
+        let claim = claim.put(EPOCH, encode(&epoch));
         let is_claimed = self.commit(&claim.put(SEAT, mine.clone()).put(RESTORING, mine.clone())).await?;
         Ok(is_claimed.then(|| fence(mine)))
     }

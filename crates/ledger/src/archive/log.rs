@@ -7,10 +7,10 @@ use serde::{Deserialize, Serialize};
 use tutti_protocol::LedgerId;
 
 use super::{Archive, Fault, hex, missing, number_in, seal, unseal};
+use crate::Digest;
 use crate::high_water::Mark;
 use crate::revision::Revision;
 use crate::store::Key;
-use crate::Digest;
 
 const FOLDER: &str = "log";
 /// The version of all that an archive holds. Every entry begins with it.

@@ -86,7 +86,9 @@ pub(crate) enum Fault {
     Abandoned,
     #[error("was written by a later release of tutti; install that release")]
     NewerFormat,
-    #[error("has let two conditional writes to one name both succeed, so it cannot keep an id from being reused; use another store")]
+    #[error(
+        "has let two conditional writes to one name both succeed, so it cannot keep an id from being reused; use another store"
+    )]
     NoConditionalWrites,
     #[error("has been written by another coordinator meanwhile")]
     Overtaken,

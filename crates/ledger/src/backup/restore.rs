@@ -12,12 +12,12 @@ use tokio::time::{Instant, sleep};
 use super::checked::Backup;
 use super::cover::Cover;
 use super::file::{Head, Item, Reader, SavedQueue};
-use super::{BackupError, BulkWrites, restore_fence, before_queues, last_ids};
+use super::{BackupError, BulkWrites, before_queues, last_ids, restore_fence};
 use crate::pruning::Skipped;
 use crate::requests::{Pack, hash_in};
 use crate::schema::{
-    self, ARCHIVE_BEHIND, ARCHIVE_SLOT, IMPORTING, RESTORED_FROM, BINDING, Binding, FORMAT, HALT, LastRestore, RESTORE, RESTORING, REVISION, Record, SEAT, Seat, Upload,
-    decode, encode,
+    self, ARCHIVE_BEHIND, ARCHIVE_SLOT, BINDING, Binding, FORMAT, HALT, IMPORTING, LastRestore, RESTORE, RESTORED_FROM,
+    RESTORING, REVISION, Record, SEAT, Seat, Upload, decode, encode,
 };
 use crate::store::{Key, Transaction, only};
 use crate::{BatchId, Cancel, Error, Halt, LastIds, Ledger, Progress, QueueName};

@@ -209,9 +209,10 @@ fn explain(path: &Path, error: redb::Error) -> StoreError {
         redb::Error::DatabaseAlreadyOpen => {
             StoreError::Unavailable(format!("{} is open in another process; stop that one first", path.display()))
         }
-        redb::Error::Corrupted(why) => {
-            StoreError::Unavailable(format!("{} is damaged: {why}; restore it from a backup", path.display()))
-        }
+        redb::Error::Corrupted(why) => StoreError::Unavailable(format!(
+            "{} is damaged: {why}; move the file aside, and restore the ledger from its archive or a backup",
+            path.display()
+        )),
         error => StoreError::Unavailable(format!("{}: {error}", path.display())),
     }
 }

@@ -5,6 +5,7 @@ use std::sync::atomic::Ordering::SeqCst;
 
 use bytes::Bytes;
 
+use super::archived_bodies::BodyCopy;
 use super::conditions::{Conditions, Unmet};
 use super::head::Queue;
 use super::outcomes::OUTCOME_BYTES_MAX;
@@ -141,7 +142,9 @@ impl Writer {
 
     /// An id that is taken may have been taken by this very batch.
     async fn explain(&self, new: &NewBatch, unmet: Unmet) -> Result<Accepted, Error> {
-        let (Unmet::IdIsTaken { .. }, Some(id)) = (unmet, new.conditions.id) else { return Ok(Accepted::Unmet(unmet)) };
+        let (Unmet::IdIsTaken { .. }, Some(id)) = (unmet, new.conditions.id) else {
+            return self.confirm_with_archive().await.map(|()| Accepted::Unmet(unmet));
+        };
         let lacks_id = || self.end(Error::Damaged(format!("the store lacks batch {id} of `{}`", new.queue)));
         let given = self.ledger.given_id(&new.queue, id).await?.ok_or_else(lacks_id)?;
         Ok(given.answer(new.digest, new.rewinds))
@@ -176,9 +179,12 @@ impl Writer {
         let bytes = new.body.len() as u64;
         let with_this = |others: u64| Some(others + bytes).filter(|&all| Some(all) <= spare_bytes());
         self.arriving_bytes.fetch_update(SeqCst, SeqCst, with_this).map_err(|_| Error::Full)?;
-        let chunks = self.ledger.put_chunks(&self.fenced(), &new.queue, upload, &new.body, &throttle.chunks).await;
+        let (fenced, batch) = (self.fenced(), new.to_batch());
+        let put_chunks = self.ledger.put_chunks(&fenced, &new.queue, upload, &new.body, &throttle.chunks);
+        let (chunks, copy) = tokio::join!(biased; put_chunks, self.archive_body(&new.queue, &batch, &new.body));
         self.arriving_bytes.fetch_sub(bytes, SeqCst);
         let chunks = chunks.map_err(|error| if error == Error::Deposed { self.end(error) } else { error })?;
+        let copy = copy?;
         // The chunks were compared with the body, which may itself have changed while it waited.
         if crate::digest(&new.body) != new.digest {
             return Err(damaged_in_saving());
@@ -187,15 +193,16 @@ impl Writer {
         let _turn = throttle.turn.lock().await;
         spare_bytes().ok_or(Error::Full)?; // Other uploads may have taken the room meanwhile.
         throttle.rescues.fetch_add(is_rescue.into(), SeqCst);
-        self.give_id(new, Record { batch: new.to_batch(), upload, chunks }).await
+        self.give_id(new, Record { batch, upload, chunks }, &copy).await
     }
 
-    async fn give_id(&self, new: &NewBatch, record: Record) -> Result<Accepted, Error> {
+    async fn give_id(&self, new: &NewBatch, record: Record, copy: &BodyCopy) -> Result<Accepted, Error> {
         let mut head = self.head.lock().await;
         let mut queue = self.queue(&head, &new.queue)?;
         if let Err(unmet) = Self::check(new, &queue)? {
             return Ok(Accepted::Unmet(unmet));
         }
+        self.require_body(&mut head, copy, (&new.queue, &record.batch, &new.body)).await?;
         queue.standing.progress.last_accepted += 1;
         let id = queue.standing.progress.last_accepted;
         queue.backlog.insert(id, record);
@@ -223,6 +230,9 @@ impl Writer {
     async fn find_earlier(&self, new: &NewBatch) -> Result<Option<Accepted>, Error> {
         let Some(key) = &new.idempotency_key else { return Ok(None) };
         let saved = self.ledger.request(&new.queue, key).await?;
+        if saved.is_some() {
+            self.confirm_with_archive().await?;
+        }
         Ok(saved.map(|saved| new.conditions.answer_to_key(saved, new.request_digest())))
     }
 }

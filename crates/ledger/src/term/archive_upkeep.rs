@@ -57,7 +57,9 @@ impl Writer {
             let mut head = self.head.lock().await;
             match fault {
                 None => self.level_archive(&mut head).await?,
-                Some(fault) if head.archived.is_some() => self.go_on_without_archive(&mut head, &archive, fault).await?,
+                Some(fault) if head.archived.is_some() => {
+                    self.go_on_without_archive(&mut head, &archive, fault).await?
+                }
                 fault => archive.watch.known().write_fault = fault,
             }
         }
@@ -73,8 +75,7 @@ impl Writer {
         if let Err(fault) = archive.test_conditional_writes().await {
             return Some(fault);
         }
-        let waiting = self.waiting(&*self.head.lock().await).ok()?;
-        self.export_bodies(archive, waiting).await.ok()?.err()
+        self.export_bodies(archive).await.ok()?.err()
     }
 
     /// Deletes each body soon after its outcome is archived.
@@ -122,8 +123,7 @@ impl Writer {
         if let Err(fault) = replay.await {
             return Ok(Err(fault));
         }
-        let waiting = self.waiting(&*self.head.lock().await)?;
-        match self.export_bodies(archive, waiting).await? {
+        match self.export_bodies(archive).await? {
             Ok(()) => self.adopt_stray_bodies(archive).await,
             failed => Ok(failed),
         }

@@ -10,13 +10,10 @@ use super::head::Head;
 use super::writer::Writer;
 use crate::archive::{Archive, BodyName, Fault, Parts};
 use crate::store::Transaction;
-use crate::{Batch, BatchId, Error, LastIds, QueueName};
+use crate::{Batch, Error, LastIds};
 
 /// The names that this term has written under or inherited, each with its parts while an upload holds those.
 pub type OwnBodies = BTreeMap<BodyName, Weak<Parts>>;
-
-/// The batches that wait for an outcome.
-pub type Waiting = Vec<(QueueName, BatchId, Batch)>;
 
 /// A body that goes to the archive while it arrives, so that little is left for [`crate::Term::accept`] to write.
 /// Keep it until that has returned. If no batch is saved with its job, the body is deleted again.
@@ -57,11 +54,15 @@ impl Writer {
 
     /// Writes what the archive lacks of a new batch's body. A lone coordinator must not save the batch without that.
     pub(super) async fn archive_body(&self, queue: &str, batch: &Batch, body: &Bytes) -> Result<BodyCopy, Error> {
-        let (Some(archive), Some(parts)) = (&self.ledger.archive, self.arriving_body(BodyName::of(queue, batch)).parts) else {
+        let (Some(archive), Some(parts)) = (&self.ledger.archive, self.arriving_body(BodyName::of(queue, batch)).parts)
+        else {
             return Ok(BodyCopy { _parts: None, written: None });
         };
         match parts.finish(batch, body.clone()).await {
-            Err(fault) if !archive.is_dispensable => Err(archive.error(fault)),
+            Err(fault) if !archive.is_dispensable => {
+                archive.watch.known().write_fault = Some(fault.clone());
+                Err(archive.error(fault))
+            }
             written => Ok(BodyCopy { _parts: Some(parts), written: Some(written) }),
         }
     }
@@ -86,19 +87,15 @@ impl Writer {
         }
     }
 
-    /// The batches that wait, in the queues that can be read.
-    pub(super) fn waiting(&self, head: &Head) -> Result<Waiting, Error> {
+    /// Copies the waiting bodies that the archive lacks, or has damaged, from the store. The outer error is the store's.
+    pub(super) async fn export_bodies(&self, archive: &Arc<Archive>) -> Result<Result<(), Fault>, Error> {
         let mut waiting = Vec::new();
-        let queues = self.uploads().queues();
-        for queue in queues {
-            let backlog = self.queue(head, &queue)?.backlog;
-            waiting.extend(backlog.into_iter().map(|(id, record)| (queue.clone(), id, record.batch)));
+        for (queue, standing) in self.ledger.standings().await? {
+            if !self.damaged.contains_key(&queue) {
+                let backlog = self.ledger.backlog(&queue, standing?.progress).await?;
+                waiting.extend(backlog.into_iter().map(|(id, record)| (queue.clone(), id, record.batch)));
+            }
         }
-        Ok(waiting)
-    }
-
-    /// Copies those of these bodies from the store that the archive lacks, or has damaged. The outer error is the store's.
-    pub(super) async fn export_bodies(&self, archive: &Arc<Archive>, waiting: Waiting) -> Result<Result<(), Fault>, Error> {
         for (queue, id, batch) in waiting {
             let name = BodyName::of(&queue, &batch);
             let written = match archive.body(&queue, &batch).await {
@@ -128,7 +125,11 @@ impl Writer {
         if head.archived.is_none() {
             return Ok(Ok(()));
         }
-        let needed = BTreeSet::from_iter(self.waiting(&head)?.iter().map(|(queue, _, batch)| BodyName::of(queue, batch)));
+        let (queues, mut needed) = (self.uploads().queues(), BTreeSet::new());
+        for queue in queues {
+            needed
+                .extend(self.queue(&head, &queue)?.backlog.values().map(|record| BodyName::of(&queue, &record.batch)));
+        }
         let is_unused = |(name, parts): (&BodyName, &Weak<Parts>)| {
             (!needed.contains(name) && parts.strong_count() == 0).then(|| name.clone())
         };

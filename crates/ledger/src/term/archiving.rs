@@ -18,11 +18,11 @@ use tutti_protocol::LedgerId;
 
 use super::head::Head;
 use super::writer::Writer;
+use crate::Error;
 use crate::archive::{Archive, Content, Entry, Fault, Freshness, Tail, Verdict, within};
 use crate::high_water::Mark;
 use crate::schema::{ARCHIVE_BEHIND, ARCHIVE_SLOT, REVISION, encode};
 use crate::store::{Transaction, only};
-use crate::{Error, LastIds};
 
 /// The archive's last entry, while that is of the head's revision.
 #[derive(Clone)]
@@ -43,17 +43,17 @@ impl Level {
     fn at(slot: u64, entry: &Entry) -> Self {
         Self { slot, ledger: entry.ledger, mark: entry.mark.clone() }
     }
-
-    fn is_end_of(&self, tail: &Tail) -> bool {
-        let is_same = |entry: &Entry| (entry.ledger, &entry.mark) == (self.ledger, &self.mark);
-        tail.slot == self.slot && tail.entry.as_ref().is_ok_and(is_same)
-    }
 }
 
 impl Writer {
     /// The entry for the change that leads to `mark`, unless there is no archive or it is behind. Its slot is added to
     /// the change.
-    pub(super) fn next_entry(&self, head: &Head, change: &mut Transaction, mark: &Mark) -> Result<Option<NextEntry>, Error> {
+    pub(super) fn next_entry(
+        &self,
+        head: &Head,
+        change: &mut Transaction,
+        mark: &Mark,
+    ) -> Result<Option<NextEntry>, Error> {
         let Some(before) = head.archived.clone() else { return Ok(None) };
         let content = Content::of_change(head.revision.unwrap_or_default(), change)
             .map_err(|_| self.distrust_memory("a change does not match its checksum"))?;
@@ -63,10 +63,16 @@ impl Writer {
         Ok(Some(NextEntry { before, after: Level::at(slot, &entry), object: entry.sealed(slot) }))
     }
 
-    /// Whether the log still ends where `next` follows on. Ask while the change is being committed.
+    /// Whether the log still ends where `next` follows on. It is [`Fault::Overtaken`] if the log has gone on. Ask while the change is being committed.
     pub(super) async fn is_next(&self, next: Option<&NextEntry>) -> Result<bool, Fault> {
         let (Some(archive), Some(next)) = (&self.ledger.archive, next) else { return Ok(true) };
-        Ok(archive.probe().await?.is_some_and(|tail| next.before.is_end_of(&tail)))
+        let Level { slot, ledger, mark } = &next.before;
+        match archive.probe().await? {
+            Some(Tail { slot: last, entry: Ok(entry) }) if entry.ledger == *ledger && last >= *slot => {
+                (last == *slot && entry.mark == *mark).then_some(true).ok_or(Fault::Overtaken)
+            }
+            _ => Ok(false),
+        }
     }
 
     /// Archives a change that the store has committed. After an error the term is over, and nobody may be told.
@@ -76,20 +82,21 @@ impl Writer {
         next: Option<NextEntry>,
         is_next: Result<bool, Fault>,
     ) -> Result<(), Error> {
-        let (Some(archive), Some(NextEntry { after, object, .. })) = (&self.ledger.archive, next) else { return Ok(()) };
+        let (Some(archive), Some(NextEntry { after, object, .. })) = (&self.ledger.archive, next) else {
+            return Ok(());
+        };
         let appended = match is_next {
             Ok(true) => within(archive.patience(), archive.append(after.slot, object)).await,
-            Ok(false) => Err(Fault::Overtaken),
+            Ok(false) => return self.level_archive(head).await, // It has gone back, is damaged, or is another.
             Err(fault) => Err(fault),
         };
         match appended {
-            Ok(()) => head.archived = Some(after),
-            Err(fault @ Fault::Failing(_)) => self.go_on_without_archive(head, archive, fault).await?,
-            // The archive has gone back, or is damaged, or is ahead. Only a comparison tells which.
-            Err(fault) => {
-                archive.watch.known().is_broken |= fault != Fault::Overtaken;
+            Ok(()) => (head.archived, archive.watch.known().write_fault) = (Some(after), None),
+            Err(Fault::Damaged(_)) => {
+                archive.watch.known().is_broken = true;
                 self.level_archive(head).await?;
             }
+            Err(fault) => self.go_on_without_archive(head, archive, fault).await?,
         }
         self.archive_has_moved.notify_one();
         Ok(())
@@ -120,41 +127,41 @@ impl Writer {
         let level = match verdict {
             Verdict::Unusable(fault) => Err(fault),
             Verdict::Level { slot, entry } if !is_broken => Ok(Level::at(slot, &entry)),
-            Verdict::Level { slot, .. } => self.export(head, archive, slot, keys.mark()?).await?,
+            Verdict::Level { slot, .. } => self.export(archive, slot, keys.mark()?).await?,
             Verdict::ArchiveBehind { tail } => {
-                self.export(head, archive, tail.map_or(0, |tail| tail.slot), keys.mark()?).await?
+                self.export(archive, tail.map_or(0, |tail| tail.slot), keys.mark()?).await?
             }
         };
         match &level {
             Ok(level) if keys.has(ARCHIVE_BEHIND) || keys.record(ARCHIVE_SLOT)? != Some(level.slot) => {
                 let unchanged = self.fenced().check(REVISION, head.revision.as_ref().map(encode));
                 let unchanged = unchanged.check(ARCHIVE_BEHIND, keys.get(ARCHIVE_BEHIND).cloned());
-                self.ledger.commit(&unchanged.delete(only(ARCHIVE_BEHIND)).put(ARCHIVE_SLOT, encode(&level.slot))).await?;
+                self.ledger
+                    .commit(&unchanged.delete(only(ARCHIVE_BEHIND)).put(ARCHIVE_SLOT, encode(&level.slot)))
+                    .await?;
             }
-            // Whatever another has written there, this ledger may lack it.
-            Err(Fault::Overtaken) => return Err(archive.error(Fault::Overtaken)),
             _ => {}
         }
         Ok(level)
     }
 
     /// Appends the store's whole state, which is at `mark`, after the slot `last`.
-    async fn export(&self, head: &Head, archive: &Arc<Archive>, last: u64, mark: Mark) -> Result<Result<Level, Fault>, Error> {
+    async fn export(&self, archive: &Arc<Archive>, last: u64, mark: Mark) -> Result<Result<Level, Fault>, Error> {
         if last == 0
             && let Err(fault) = archive.make().await
         {
             return Ok(Err(fault));
         }
-        if let Err(fault) = self.export_bodies(archive, self.waiting(head)?).await? {
+        if let Err(fault) = self.export_bodies(archive).await? {
             return Ok(Err(fault));
         }
         let (ledger, _) = self.ledger.id_and_restore().await?;
         let state = self.ledger.read_state().await?;
         self.confirm_seat().await?; // So no other term has written since the comparison.
-        let (slot, last_ids) = (last + 1, LastIds::of_standings(&state.as_ledger().standings().await?));
+        let slot = last + 1;
         let append = async {
             let content = archive.put_state(slot, &state).await?;
-            let entry = Entry { ledger, epoch: self.epoch, mark: Mark { last_ids, ..mark }, content };
+            let entry = Entry { ledger, epoch: self.epoch, mark, content };
             archive.append(slot, entry.sealed(slot)).await?;
             archive.watch.known().is_broken = false;
             Ok(Level::at(slot, &entry))
@@ -163,9 +170,19 @@ impl Writer {
     }
 
     /// Ends the term, unless the ledger is replicated and can record that it acknowledges without the archive.
-    pub(super) async fn go_on_without_archive(&self, head: &mut Head, archive: &Archive, fault: Fault) -> Result<(), Error> {
+    pub(super) async fn go_on_without_archive(
+        &self,
+        head: &mut Head,
+        archive: &Archive,
+        fault: Fault,
+    ) -> Result<(), Error> {
         head.archived = None;
         self.is_archiving.store(false, Relaxed);
+        // Whatever another has written there, the store may lack it. So it gives no answer until it has been compared.
+        if fault == Fault::Overtaken {
+            archive.watch.known().has_compared = false;
+            return Err(self.end(archive.error(fault)));
+        }
         if archive.watch.known().write_fault.replace(fault.clone()).is_none() {
             tracing::error!("{}", archive.describe(&fault));
         }
@@ -184,6 +201,16 @@ impl Writer {
             Ok(false) => Err(self.end(Error::Deposed)),
             Err(error) => Err(self.end(error.into())),
         }
+    }
+
+    /// Call it before a client gets an answer from the head, with no write. This process may have been resumed from a
+    /// snapshot together with its store, and only the archive can tell.
+    pub(super) async fn confirm_with_archive(&self) -> Result<(), Error> {
+        if self.ledger.archive.is_some() {
+            self.ledger.checked_standings(Freshness::Answer).await?;
+            self.confirm_seat().await.map_err(|error| if error == Error::Deposed { self.end(error) } else { error })?;
+        }
+        Ok(())
     }
 
     async fn confirm_seat(&self) -> Result<(), Error> {

@@ -1,12 +1,12 @@
 //! `tutti ledger`: a member of the replicated ledger, and an operator's commands for either kind of ledger.
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
-use tutti_coordinator::lost_in_restore;
+use tutti_coordinator::{lost_in_restore, open_archive};
 use tutti_guard::Cluster;
 use tutti_ledger::{
-    Address, BackupError, BatchId, DEFAULT_QUEUE, LastIds, Ledger, QueueName, Restored, check_queue_name,
+    Address, Archive, BackupError, BatchId, DEFAULT_QUEUE, LastIds, Ledger, QueueName, Restored, check_queue_name,
 };
 
 use crate::files;
@@ -25,9 +25,14 @@ struct Member(Result<tutti_guard::Options, clap::Error>);
 
 #[derive(clap::Subcommand)]
 enum Command {
-    /// Create a new cluster's ledger, after starting all its members. It does no harm to one that exists. For one that
-    /// was lost, run `restore` instead
-    Init(Cluster),
+    /// Create a new cluster's ledger: a lone coordinator's before it starts, or a replicated one once all its members run.
+    /// It does no harm to a ledger that exists. If the archive holds a ledger, that one is replayed instead
+    Init {
+        #[command(flatten)]
+        ledger: Location,
+        #[command(flatten)]
+        archive: ArchiveFlag,
+    },
     /// Say how each member is, and check its copy of the ledger. While all is well, any one member may be stopped
     Status {
         /// Do not check the copies, which reads the whole ledger from each member
@@ -41,8 +46,13 @@ enum Command {
     },
     /// Write again, from a good copy, each body or outcome that is damaged on some member. The cluster may run
     Repair(Cluster),
-    /// Bring back a ledger that has lost most of its disks. Its last writes may be lost
-    Recover(Cluster),
+    /// Bring back a ledger that has lost most of its disks. Its last writes come back from the archive, or are lost
+    Recover {
+        #[command(flatten)]
+        cluster: Cluster,
+        #[command(flatten)]
+        archive: ArchiveFlag,
+    },
     /// Write the whole ledger to a file. An embedded ledger's coordinator must be stopped; etcd need not be
     Backup {
         /// Where to write it
@@ -51,18 +61,27 @@ enum Command {
         #[command(flatten)]
         ledger: Location,
     },
-    /// Make a ledger from a backup, on empty disks, or fill one that is halted because it has gone back
+    /// Make a ledger from its archive or a backup, on empty disks, or fill one that has gone back
     Restore {
-        /// The backup. Without one, only the ids carry on
-        #[arg(long, value_name = "FILE")]
+        /// The backup. With neither this nor an archive, only the ids carry on
+        #[arg(long, value_name = "FILE", requires = "last_id")]
         from: Option<PathBuf>,
         /// The last id that any client was given, once for each queue. A bare ID is for `default`. No id up to it is used
-        /// again, so if in doubt, go higher
-        #[arg(long, value_name = "[QUEUE=]ID", required = true, value_parser = parse_last_id)]
+        /// again, so if in doubt, go higher. An archive needs none, unless it was behind
+        #[arg(long, value_name = "[QUEUE=]ID", required_unless_present = "archive", value_parser = parse_last_id)]
         last_id: Vec<(QueueName, BatchId)>,
         #[command(flatten)]
         ledger: Location,
+        #[command(flatten)]
+        archive: ArchiveFlag,
     },
+}
+
+#[derive(clap::Args)]
+struct ArchiveFlag {
+    /// The ledger's archive, as its coordinators have it
+    #[arg(long, value_name = "FOLDER|URL")]
+    archive: Option<String>,
 }
 
 #[derive(clap::Args)]
@@ -90,12 +109,7 @@ impl Options {
 impl Command {
     async fn run(self) -> Result<()> {
         match self {
-            Command::Init(cluster) => {
-                // Every member has been seen to work, so one that is slow to answer now is no failure.
-                tutti_guard::init(&cluster).await?;
-                Ledger::etcd(&cluster.members, &cluster.credentials)?.declare_new().await?;
-                tutti_guard::status(&cluster).await?.iter().for_each(|member| println!("{member}"));
-            }
+            Command::Init { ledger, archive } => init(&ledger, archive.open()?).await?,
             Command::Status { quick, cluster } => {
                 status(&cluster).await?;
                 let ledger = Ledger::etcd(&cluster.members, &cluster.credentials)?;
@@ -113,9 +127,20 @@ impl Command {
                 }
                 check_copies(&ledger).await?;
             }
-            Command::Recover(cluster) => {
+            Command::Recover { cluster, archive } => {
+                let archive = archive.open()?;
                 tutti_guard::recover(&cluster).await?;
-                println!("The ledger works again. If it has lost writes, the coordinators will halt it and say so.");
+                match archive {
+                    Some(archive) => {
+                        let ledger = Ledger::etcd(&cluster.members, &cluster.credentials)?.with_archive(archive);
+                        ledger.replay_archive().await?;
+                        print_replayed(&ledger).await?;
+                    }
+                    None => println!(
+                        "The ledger works again. If it has lost writes, the coordinators replay those from the archive. \
+                         With no archive, they will halt it and say so."
+                    ),
+                }
             }
             Command::Backup { out, ledger } => {
                 ensure!(!files::is_stream(&out), "a backup is read back to check it, so --out must name a file");
@@ -127,34 +152,81 @@ impl Command {
                     println!("{} holds the ledger up to batch {last_id}{}.", out.display(), of_queue(&queue));
                 }
             }
-            Command::Restore { from, last_id, ledger } => {
+            Command::Restore { from, last_id, ledger, archive } => {
                 let mut last_ids = LastIds::default();
                 for (queue, id) in last_id {
                     ensure!(last_ids.0.insert(queue.clone(), id).is_none(), "give only one --last-id for `{queue}`");
                 }
-                ledger.start_empty_members().await?;
-                let ledger = ledger.open()?;
-                let restored = ledger.restore(from.as_deref(), &last_ids, lost_in_restore).await;
-                if matches!(restored, Err(BackupError::InUse)) && ledger.was_restored_with(&last_ids).await? {
-                    bail!(
-                        "this ledger is in use, and is left as it is: a restore with {last_ids} has filled it, and has \
-                         ended. If you are repeating that restore, nothing is left to do. Go on with this ledger"
-                    );
-                }
-                for (queue, restored) in restored? {
-                    print_restored(&queue, restored);
-                }
-                if from.is_none() {
-                    println!(
-                        "With no backup, `default` has the keys `first` again, if it was given a last id and they are \
-                         still in the store. Before clients return, repeat every revocation, and every change of a \
-                         queue or its keys."
-                    );
-                }
+                restore(&ledger, from.as_deref(), &last_ids, archive.open()?).await?;
             }
         }
         Ok(())
     }
+}
+
+async fn init(location: &Location, archive: Option<Archive>) -> Result<()> {
+    let cluster = location.cluster()?;
+    if let Some(cluster) = &cluster {
+        // Every member has been seen to work, so one that is slow to answer now is no failure.
+        tutti_guard::init(cluster).await?;
+    }
+    let ledger = location.open()?;
+    match archive.map(|archive| ledger.clone().with_archive(archive)) {
+        Some(archived) if archived.adopt_archive().await? => print_replayed(&archived).await?,
+        _ => ledger.declare_new().await?,
+    }
+    match &cluster {
+        Some(cluster) => tutti_guard::status(cluster).await?.iter().for_each(|member| println!("{member}")),
+        None => println!("The ledger is ready for its coordinator."),
+    }
+    Ok(())
+}
+
+async fn restore(location: &Location, from: Option<&Path>, last_ids: &LastIds, archive: Option<Archive>) -> Result<()> {
+    location.start_empty_members().await?;
+    let ledger = location.open()?;
+    if let Some(archived) = archive.map(|archive| ledger.clone().with_archive(archive)) {
+        // An archive that holds the ledger has all that a backup has, unless the archive was behind.
+        if from.is_some() {
+            restore_backup(&ledger, from, last_ids).await?;
+            return if archived.adopt_archive().await? { print_replayed(&archived).await } else { Ok(()) };
+        }
+        match last_ids.0.is_empty() {
+            true => archived.replay_archive().await?,
+            false => archived.replay_archive_and_skip(last_ids).await?,
+        }
+        return print_replayed(&archived).await;
+    }
+    restore_backup(&ledger, from, last_ids).await
+}
+
+async fn restore_backup(ledger: &Ledger, from: Option<&Path>, last_ids: &LastIds) -> Result<()> {
+    let restored = ledger.restore(from, last_ids, lost_in_restore).await;
+    if matches!(restored, Err(BackupError::InUse)) && ledger.was_restored_with(last_ids).await? {
+        bail!(
+            "this ledger is in use, and is left as it is: a restore with {last_ids} has filled it, and has ended. If you \
+             are repeating that restore, nothing is left to do. Go on with this ledger"
+        );
+    }
+    for (queue, restored) in restored? {
+        print_restored(&queue, restored);
+    }
+    if from.is_none() {
+        println!(
+            "With no backup, `default` has the keys `first` again, if it was given a last id and they are still in the \
+             store. Before clients return, repeat every revocation, and every change of a queue or its keys."
+        );
+    }
+    Ok(())
+}
+
+async fn print_replayed(ledger: &Ledger) -> Result<()> {
+    let queues = ledger.all_progress().await?; // An error if the ledger is still halted.
+    println!("The ledger has all that its archive holds.");
+    for (queue, progress) in queues {
+        println!("The next id{} is {}.", of_queue(&queue), progress.last_accepted + 1);
+    }
+    Ok(())
 }
 
 fn parse_last_id(text: &str) -> Result<(QueueName, BatchId), String> {
@@ -198,20 +270,33 @@ async fn check_copies(ledger: &Ledger) -> Result<()> {
 impl Location {
     /// Has members with empty disks start their store. No coordinator uses it before it is restored, or declared new.
     async fn start_empty_members(&self) -> Result<()> {
-        let Some(credentials) = self.credentials.clone().filter(|_| !self.members.is_empty()) else { return Ok(()) };
-        let cluster = Cluster { members: self.members.clone(), credentials };
+        let Some(cluster) = self.cluster()? else { return Ok(()) };
         if tutti_guard::outage(&tutti_guard::status(&cluster).await?).is_some() {
             tutti_guard::init(&cluster).await?;
         }
         Ok(())
     }
 
+    /// `None` for an embedded ledger.
+    fn cluster(&self) -> Result<Option<Cluster>> {
+        if self.members.is_empty() {
+            return Ok(None);
+        }
+        let credentials = self.credentials.clone().context("--members needs --credentials")?;
+        Ok(Some(Cluster { members: self.members.clone(), credentials }))
+    }
+
     fn open(&self) -> Result<Ledger> {
-        Ok(if self.members.is_empty() {
-            Ledger::embedded(self.data_dir.as_ref().context("give --members, or --data-dir")?)?
-        } else {
-            Ledger::etcd(&self.members, self.credentials.as_ref().context("--members needs --credentials")?)?
+        Ok(match self.cluster()? {
+            Some(cluster) => Ledger::etcd(&cluster.members, &cluster.credentials)?,
+            None => Ledger::embedded(self.data_dir.as_ref().context("give --members, or --data-dir")?)?,
         })
+    }
+}
+
+impl ArchiveFlag {
+    fn open(&self) -> Result<Option<Archive>> {
+        self.archive.as_deref().map(open_archive).transpose()
     }
 }
 

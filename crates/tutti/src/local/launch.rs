@@ -24,7 +24,7 @@ pub struct Launch {
     #[serde(skip)]
     has_circuit_flags: bool,
     pub workers: Option<u32>,
-    /// Whether etcd's cluster was made. It is made just once: empty disks may be a loss, and ids must not start again.
+    /// Whether the ledger was made. It is made just once: empty disks may be a loss, and ids must not start again.
     pub ledger_made: bool,
     /// One set for each coordinator.
     pub ports: Vec<[u16; PORTS_PER_COORDINATOR]>,

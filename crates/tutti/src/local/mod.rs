@@ -2,6 +2,7 @@
 //!
 //! ```text
 //! DIR/keys/  DIR/credentials/    made once, and shared by the nodes
+//! DIR/archive/                   the ledger's archive, from which lost disks get it back
 //! DIR/data/NAME/                 one node's disk, which may be deleted
 //! DIR/shared/                    what a crowd of workers shares, which may be deleted too
 //! DIR/logs/NAME.log
@@ -96,6 +97,15 @@ impl Cluster {
             _lock: lock,
         };
         let spinner = progress::spinner("Starting the nodes, and waiting until the workers hold their keys");
+        if cluster.ledger.is_none() && !launch.ledger_made {
+            let (_, coordinator) = cluster.nodes(Role::Coordinator).next().expect("a cluster has a coordinator");
+            // Earlier releases did not note that they had made an embedded ledger, and its folder may be lost.
+            if !coordinator.log.exists() {
+                tutti_ledger::Ledger::embedded(&coordinator.data_dir)?.declare_new().await?;
+            }
+            launch.ledger_made = true;
+            launch.save(&cluster.dir)?;
+        }
         for node in &mut cluster.description.processes {
             cluster.processes.push(Process::start(node, &[])?);
         }

@@ -86,6 +86,9 @@ impl<'a> Plan<'a> {
             format!("--workers={}", self.fleet.workers),
         ];
         flags.extend((self.launch.ports.len() > 1).then(|| format!("--ledger={}", self.members())));
+        if !self.options.coordinator_flag.iter().any(|flag| flag == "--no-archive") {
+            flags.push(format!("--archive={}", self.dir.join("archive").display()));
+        }
         flags.extend(self.options.api_tls.then(|| "--api-tls".to_owned()));
         self.node(Role::Coordinator, k, overridden(flags, &self.options.coordinator_flag))
     }

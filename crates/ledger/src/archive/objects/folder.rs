@@ -103,7 +103,12 @@ impl Objects for Folder {
 }
 
 /// Writes and syncs a partial file, has `name` give it its place at `path`, and syncs that name.
-fn write<T>(root: &Path, path: &Path, object: &[u8], name: impl FnOnce(NamedTempFile) -> io::Result<T>) -> io::Result<T> {
+fn write<T>(
+    root: &Path,
+    path: &Path,
+    object: &[u8],
+    name: impl FnOnce(NamedTempFile) -> io::Result<T>,
+) -> io::Result<T> {
     let folder = path.parent().expect("an object is in a folder");
     make_folder(folder)?;
     make_folder(&root.join(PARTIAL))?;

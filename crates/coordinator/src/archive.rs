@@ -1,0 +1,47 @@
+//! From `--archive` to the ledger's archive, and when a coordinator may do without one.
+
+use std::sync::Arc;
+
+use anyhow::ensure;
+use tutti_ledger::Archive;
+use tutti_ledger::objects::{Bucket, Folder, Objects};
+
+use crate::options::Options;
+use crate::outcome::lost_in_restore;
+
+/// The archive in a folder, or under an `s3://` URL. Nothing is read or made yet.
+pub fn open_archive(location: &str) -> anyhow::Result<Archive> {
+    ensure!(!location.is_empty(), "--archive is empty; give a folder, or s3://BUCKET/PREFIX");
+    let objects: Arc<dyn Objects> = match location.split_once("://") {
+        None => Arc::new(Folder::new(location.into())),
+        Some((scheme, _)) => {
+            ensure!(
+                scheme == "s3",
+                "an archive is a folder or s3://BUCKET/PREFIX; give a server's address as AWS_ENDPOINT"
+            );
+            let (store, prefix) = tutti_keys::open_object_store(location)?;
+            Arc::new(Bucket::new(store, prefix))
+        }
+    };
+    Ok(Archive::new(objects, location, lost_in_restore))
+}
+
+/// Fails unless the operator has named an archive, or has declined one. `why` says what needs one.
+pub(crate) fn require_choice(options: &Options, why: &str) -> anyhow::Result<()> {
+    ensure!(
+        options.archive.is_some() || options.no_archive,
+        "{why}, so give every coordinator --archive FOLDER or --archive s3://BUCKET/PREFIX, outside this cluster's machines. \
+         With --no-archive instead, a lost or old disk can lose saved batches and give their ids out again (see docs/archive.md)"
+    );
+    Ok(())
+}
+
+/// Fails if the archive would be lost together with the ledger's own folder.
+pub(crate) fn check_apart(options: &Options) -> anyhow::Result<()> {
+    let Some(archive) = options.archive.as_ref().filter(|archive| !archive.contains("://")) else { return Ok(()) };
+    ensure!(
+        !std::path::absolute(archive)?.starts_with(std::path::absolute(&options.data_dir)?),
+        "the --archive is inside the --data-dir, and would be lost with it; give a folder on another machine"
+    );
+    Ok(())
+}

@@ -1,0 +1,208 @@
+//! The archive fails, and the store is sound.
+
+use tokio::time::timeout;
+use tutti_ledger::*;
+
+use crate::common::*;
+use crate::rig::*;
+
+async fn caught_up(site: &Site, ledger: &Ledger) {
+    until("the archive has caught up", async || ledger.archive_problem().is_none()).await;
+    assert_eq!(site.restored().await, view(ledger).await);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_replicated_ledger_serves_on_without_its_archive_says_so_and_catches_it_up() {
+    for health in [Health::Down, Health::Hung, Health::Full] {
+        let site = Site::new(Kind::Replicated);
+        let (ledger, term) = site.start().await;
+        save_and_prove(&term, [1]).await;
+        site.set(health);
+        save_and_prove(&term, [2]).await;
+        assert!(ledger.archive_problem().unwrap().contains("the archive ARCHIVE fails"));
+        drop(term);
+
+        let (ledger, term) = site.start().await;
+        save(&term, 3).await;
+        assert_eq!(view(&site.process().0).await.outcomes, [(1, proof(1)), (2, proof(2))]);
+        site.set(Health::Sound);
+        caught_up(&site, &ledger).await;
+        save(&term, 4).await;
+        assert_eq!(site.restored().await, view(&ledger).await);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_lone_coordinator_acknowledges_nothing_without_its_archive() {
+    for health in [Health::Down, Health::Hung, Health::Full] {
+        let site = Site::new(Kind::Lone);
+        let (ledger, term) = site.start().await;
+        save(&term, 1).await;
+        site.set(health);
+        assert!(matches!(term.accept(numbered(2)).await, Err(Error::Unavailable(_) | Error::Deposed)));
+        assert_eq!(prove(&term, 1, proof(1)).await, Err(Error::Deposed));
+        assert!(matches!(ledger.outcome(QUEUE, 1).await, Err(Error::Unavailable(why)) if why.contains("ARCHIVE")));
+        site.set(Health::Sound);
+        let term = begin(&ledger).await;
+        prove(&term, 1, proof(1)).await.unwrap();
+        save(&term, 2).await;
+        caught_up(&site, &ledger).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_ledger_that_has_not_been_compared_with_its_archive_gives_no_answer() {
+    for kind in KINDS {
+        let site = Site::new(kind);
+        let (_, term) = site.start().await;
+        let old = site.disks();
+        save(&term, 1).await;
+        drop(term);
+        site.put_disks_back(old);
+        site.set(Health::Down);
+        let (ledger, _) = site.process();
+        assert!(matches!(ledger.progress(QUEUE).await, Err(Error::Unavailable(_))));
+        assert!(timeout(LONG, ledger.campaign("a", "")).await.is_err());
+        site.set(Health::Sound);
+        save(&begin(&ledger).await, 2).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_archive_that_has_gone_back_is_caught_up() {
+    for (kind, restarts) in KINDS.into_iter().flat_map(|kind| [(kind, true), (kind, false)]) {
+        let site = Site::new(kind);
+        let (mut ledger, mut term) = site.start().await;
+        let old = site.archived();
+        save_and_prove(&term, [1]).await;
+        save(&term, 2).await;
+        *site.objects.all() = old;
+        if restarts {
+            drop(term);
+            (ledger, term) = site.start().await;
+        }
+        save(&term, 3).await;
+        assert_eq!(site.restored().await, view(&ledger).await);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn any_damaged_or_missing_object_is_mended_and_never_gives_a_wrong_answer() {
+    for (kind, is_deleted) in KINDS.into_iter().flat_map(|kind| [(kind, true), (kind, false)]) {
+        let whole = Site::new(kind);
+        let (ledger, term) = whole.start().await;
+        save_and_prove(&term, [1]).await;
+        save(&term, 2).await;
+        until("the first body has left", async || whole.paths_in("bodies/").len() == 2).await;
+        let (before, last_entry) = (view(&ledger).await, whole.paths_in("log/").pop().unwrap());
+        drop(term);
+        for (path, object) in whole.archived() {
+            let damaged = || {
+                let site = Site::new(kind);
+                *site.objects.all() = whole.archived();
+                let mut flipped = object.to_vec();
+                flipped[object.len() / 2] ^= 4;
+                site.objects.all().insert(path.clone(), flipped.into());
+                site.objects.all().retain(|other, _| !is_deleted || *other != path);
+                site
+            };
+            // Nothing shows that the last entry ever was, once both it and the disks are gone.
+            if !(is_deleted && path == last_entry) {
+                let (ledger, _) = damaged().process();
+                if ledger.bind(KEY).await.is_ok() {
+                    assert_eq!(ledger.progress(QUEUE).await, Ok(before.progress));
+                    assert_eq!(ledger.body(QUEUE, 2).await, Err(Error::BodyLost(QUEUE.into(), 2)), "{path}");
+                }
+            }
+            let site = damaged();
+            site.put_disks_back(whole.disks());
+            let (ledger, _term) = site.start().await;
+            assert_eq!(view(&ledger).await, before);
+            let is_mended = async || {
+                let copy = Site::new(kind);
+                *copy.objects.all() = site.archived();
+                let (copy, _) = copy.process();
+                copy.bind(KEY).await.is_ok() && copy.body(QUEUE, 2).await.is_ok_and(|body| body.is_some())
+            };
+            until(&format!("{path} is mended"), is_mended).await;
+            assert_eq!(site.restored().await, before);
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_empty_archive_or_another_ledgers_is_left_as_it_is() {
+    for (kind, is_empty) in KINDS.into_iter().flat_map(|kind| [(kind, true), (kind, false)]) {
+        let (site, stranger) = (Site::new(kind), Site::new(kind));
+        let (ledger, term) = site.start().await;
+        if !is_empty {
+            drop(stranger.start().await); // Its log is as long.
+        }
+        let own = std::mem::replace(&mut *site.objects.all(), stranger.archived());
+        let revoked = term.revoke("thief").await;
+        assert_eq!(revoked, if kind == Kind::Lone { Err(Error::Deposed) } else { Ok(()) });
+        let expected = if is_empty { "is empty or missing" } else { "holds another ledger" };
+        assert!(ledger.archive_problem().unwrap().contains(expected));
+        assert_eq!(site.archived(), stranger.archived());
+        drop(term);
+        *site.objects.all() = own;
+        let _term = begin(&ledger).await;
+        caught_up(&site, &ledger).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_lost_archive_is_begun_again_when_the_operator_asks() {
+    for kind in KINDS {
+        let site = Site::new(kind);
+        let (ledger, term) = site.start().await;
+        save(&term, 1).await;
+        drop(term);
+        site.objects.all().clear();
+        assert_eq!(site.process().0.adopt_archive().await, Ok(false));
+        let _term = begin(&ledger).await;
+        caught_up(&site, &ledger).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_store_that_lets_two_conditional_writes_win_is_refused() {
+    let site = Site::new(Kind::Lone);
+    site.set(Health::Lax);
+    let (ledger, _) = site.process();
+    ledger.bind(KEY).await.unwrap();
+    assert!(timeout(LONG, ledger.campaign("a", "")).await.is_err());
+    assert!(ledger.archive_problem().unwrap().contains("two conditional writes"));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_ledger_that_went_back_and_then_served_without_its_archive_is_halted_and_not_erased() {
+    let site = Site::new(Kind::Replicated);
+    let (_, term) = site.start().await;
+    let twin = Site { health: Default::default(), ..site.twin() };
+    let (ledger, rival) = twin.start().await;
+    twin.set(Health::Down);
+    save(&term, 1).await;
+    drop(term);
+    assert_eq!(rival.accept(batch(77, 9, None)).await, Ok(Accepted::New(1)));
+    twin.set(Health::Sound);
+    rival.lost().await;
+    assert!(matches!(ledger.progress(QUEUE).await, Err(Error::WentBack(halt)) if halt.last_ids == last_id(1)));
+    assert_eq!(ledger.batch(QUEUE, 1).await.unwrap().unwrap().job, 77);
+}
+
+#[tokio::test(start_paused = true)]
+async fn ids_that_were_lost_with_the_disks_while_the_archive_was_behind_are_skipped() {
+    let site = Site::new(Kind::Replicated);
+    let (ledger, term) = site.start().await;
+    save_and_prove(&term, [1]).await;
+    site.set(Health::Down);
+    save_and_prove(&term, [2]).await;
+    drop(term);
+    site.put_disks_back(Vec::new());
+    site.set(Health::Sound);
+    until("it is halted", async || matches!(ledger.progress(QUEUE).await, Err(Error::WentBack(_)))).await;
+    site.process().0.replay_archive_and_skip(&last_id(2)).await.unwrap();
+    save(&begin(&ledger).await, 3).await;
+    assert_eq!(view(&ledger).await.outcomes, [(1, proof(1)), (2, lost(2))]);
+}

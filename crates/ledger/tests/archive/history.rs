@@ -1,0 +1,101 @@
+//! What the archive keeps, and for how long.
+
+use std::sync::atomic::Ordering::SeqCst;
+use std::time::Duration;
+
+use tokio::time::sleep;
+use tutti_ledger::*;
+
+use crate::common::*;
+use crate::rig::*;
+
+/// Saves, proves and prunes batches that have no idempotency key.
+async fn run(term: &Term, ids: impl Iterator<Item = BatchId>) {
+    for id in ids {
+        assert_eq!(term.accept(batch(id, 10, None)).await, Ok(Accepted::New(id)));
+        prove(term, id, proof(id)).await.unwrap();
+        term.prune(QUEUE, id).await.unwrap();
+        sleep(Duration::from_millis(100)).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn pruned_outcomes_are_served_from_the_archive_even_after_the_disks_are_lost() {
+    let site = Site::new(Kind::Replicated);
+    let (ledger, term) = site.start().await;
+    run(&term, 1..=200).await;
+    assert_eq!((ledger.last_pruned(QUEUE).await, ledger.last_gone(QUEUE).await), (Ok(192), Ok(0)));
+    assert_eq!(site.restored().await.outcomes, Vec::from_iter((1..=200).map(|id| (id, proof(id)))));
+    let named = |job| NewBatch { conditions: Conditions { id: Some(5), chain_end: None }, ..batch(job, 10, None) };
+    assert_eq!(term.accept(named(5)).await, Ok(Accepted::Repeat(5)));
+    assert_eq!(term.accept(named(6)).await, Ok(Accepted::Unmet(Unmet::IdIsTaken { last_accepted: 200 })));
+
+    // Outcomes stay in the store while the archive is down, and the old ones are not called gone.
+    site.set(Health::Down);
+    run(&term, 201..=300).await;
+    assert_eq!(ledger.last_pruned(QUEUE).await, Ok(192));
+    assert!(matches!(ledger.outcome(QUEUE, 5).await, Err(Error::Unavailable(_))));
+}
+
+#[tokio::test(start_paused = true)]
+async fn outcomes_that_were_pruned_before_there_was_an_archive_stay_gone() {
+    let site = Site::new(Kind::Lone);
+    run(&begin(&site.without_archive()).await, 1..=11).await;
+    let (ledger, term) = site.start().await;
+    run(&term, 12..=70).await;
+    assert_eq!((ledger.last_pruned(QUEUE).await, ledger.last_gone(QUEUE).await), (Ok(64), Ok(10)));
+    assert_eq!(ledger.outcome(QUEUE, 10).await, Err(Error::Pruned(10)));
+    assert_eq!(ledger.outcomes_after(QUEUE, 10, 99).await, Ok(Vec::from_iter((11..=70).map(|id| (id, proof(id))))));
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_log_is_trimmed_and_a_restore_reads_no_old_outcome() {
+    let site = Site::new(Kind::Lone);
+    let (ledger, term) = site.start().await;
+    run(&term, 1..=1500).await;
+    assert!(site.paths_in("log/").len() < 600 && site.paths_in("checkpoints/").len() == 2);
+    let progress = ledger.progress(QUEUE).await;
+    drop(term);
+    // One damaged checkpoint loses nothing.
+    let last_checkpoint = site.paths_in("checkpoints/").pop().unwrap();
+    site.objects.all().insert(last_checkpoint, "damaged".into());
+    site.objects.all().retain(|path, _| !path.starts_with("outcomes/"));
+    site.put_disks_back(Vec::new());
+    let (ledger, _term) = site.start().await;
+    assert_eq!(ledger.progress(QUEUE).await, progress);
+    assert!(matches!(ledger.outcome(QUEUE, 1).await, Err(Error::Unavailable(why)) if why.contains("is missing")));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_body_and_its_seed_leave_the_archive_with_the_outcome() {
+    let site = Site::new(Kind::Lone);
+    let (_, term) = site.start().await;
+    let secret = NewBatch { seed: Seed::random(), ..numbered(1) };
+    let holds = |bytes: &[u8]| site.archived().values().any(|object| object.windows(bytes.len()).any(|it| it == bytes));
+    term.accept(secret.clone()).await.unwrap();
+    assert!(holds(secret.seed.expose()) && holds(&secret.body));
+    prove(&term, 1, proof(1)).await.unwrap();
+    run(&term, 2..=200).await;
+    assert!(!holds(secret.seed.expose()) && !holds(&secret.body));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_body_is_archived_while_it_arrives_and_deleted_if_it_is_never_saved() {
+    let site = Site::new(Kind::Lone);
+    let (ledger, term) = site.start().await;
+    let large = batch(1, (5 << 20) + 1000, Some("key 1"));
+    let [mut saved, mut dropped] = [1, 2].map(|job| term.arriving_body(QUEUE, job));
+    for piece in large.body.chunks(300_000) {
+        saved.push(piece);
+        dropped.push(piece);
+        sleep(Duration::from_secs(1)).await;
+    }
+    let written = site.written_bytes.load(SeqCst);
+    term.accept(large).await.unwrap();
+    assert!(site.written_bytes.load(SeqCst) - written < 4000);
+    let both = site.paths_in("bodies/").len();
+    drop((saved, dropped));
+    until("the body that was dropped has left", async || site.paths_in("bodies/").len() < both).await;
+    assert!(site.paths_in("bodies/").iter().all(|path| path.contains(".0000000000000001.")));
+    assert_eq!(site.restored().await, view(&ledger).await);
+}

@@ -1,0 +1,9 @@
+//! The archive, over a store and objects in memory that can be lost, rolled back, slowed, damaged or cut off at any step.
+
+#[path = "../common/mod.rs"]
+mod common;
+mod faults;
+mod history;
+mod losses;
+mod objects;
+mod rig;

@@ -1,0 +1,45 @@
+//! Every kind of store keeps the same rules.
+
+use std::os::unix::fs::PermissionsExt;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use futures::future::try_join_all;
+use tutti_ledger::objects::{Bucket, Folder, MemoryObjects, Objects};
+
+async fn keeps_the_rules(objects: &dyn Objects) {
+    assert!(objects.list("log", "").await.unwrap().is_empty());
+    objects.make().await.unwrap();
+    let won = try_join_all((0..16).map(|racer| objects.create("log/2", vec![racer].into()))).await.unwrap();
+    let winners = Vec::from_iter((0..16).filter(|&racer| won[racer as usize]));
+    assert_eq!(objects.get("log/2").await.unwrap(), Some(Bytes::from(winners)));
+    for (path, object) in [("log/3", "old"), ("log/3", "new"), ("log/1", ""), ("logs/0", "")] {
+        objects.put(path, object.into()).await.unwrap();
+    }
+    assert_eq!(objects.get("log/3").await.unwrap(), Some("new".into()));
+    assert_eq!(objects.list("log", "").await.unwrap(), ["1", "2", "3"]);
+    assert_eq!(objects.list("log", "1").await.unwrap(), ["2", "3"]);
+    for _ in 0..2 {
+        objects.delete("log/3").await.unwrap();
+    }
+    assert_eq!(objects.get("log/3").await.unwrap(), None);
+}
+
+#[tokio::test]
+async fn memory_and_a_bucket_keep_the_rules() {
+    keeps_the_rules(&MemoryObjects::default()).await;
+    keeps_the_rules(&Bucket::new(Arc::new(object_store::memory::InMemory::new()), "some/prefix".into())).await;
+}
+
+#[tokio::test]
+async fn a_folder_keeps_the_rules_is_private_and_is_not_made_by_a_write() {
+    let mount = tempfile::tempdir().unwrap();
+    let root = mount.path().join("nested/archive");
+    let folder = Folder::new(root.clone());
+    assert!(folder.put("log/1", "".into()).await.is_err() && !root.exists());
+    keeps_the_rules(&folder).await;
+    for path in ["", "log", "log/1", "log/2"] {
+        assert_eq!(root.join(path).metadata().unwrap().permissions().mode() & 0o077, 0, "{path}");
+    }
+    assert_eq!(root.join("partial").read_dir().unwrap().count(), 0);
+}
