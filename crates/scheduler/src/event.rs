@@ -143,6 +143,8 @@ pub struct Publication {
     pub outcome: Outcome,
     /// Whether it is a proof that has missed the queue's deadline.
     pub is_late: bool,
+    /// That deadline. A background queue has none.
+    pub deadline: Option<Duration>,
     /// What the workers spent on it.
     pub stats: Stats,
 }

@@ -322,6 +322,7 @@ impl Queue {
             set: *set,
             // A batch that fails has no proof to be late with.
             is_late: is_late && matches!(outcome, Outcome::Proof(_)),
+            deadline: self.settings.deadline,
             outcome: outcome.clone(),
             stats: Stats::clone(stats),
         })));
