@@ -1,4 +1,4 @@
-"""Lints and validates the Helm chart, then runs its pods in the image and replaces each of them under load.
+"""Runs the Helm chart's pods in the image, replaces each of them under load, and restores their ledger from the archive.
 
 usage: chart.py TUTTI IMAGE
 """
@@ -11,34 +11,24 @@ import sys
 import time
 import urllib.request
 
-import yaml
-
 import lab
+import manifests
 from lab import eventually, run, say, works
+from manifests import render
 from pods import Cluster, Image
 
-CHART = lab.REPOSITORY / "deploy/helm/tutti"
-REQUIRED = f"image.name=tutti,keys={lab.KEYS_URL}"
-VARIANTS = [
-    "networkPolicy.enabled=true",
-    "queues[0].name=inkwell,queues[0].deadline=60,queues[1].name=archive,queues[1].background=true",
-    "workers.autoscaling.enabled=true,keysSecret=s3,ledger.disk.storageClass=fast,coordinators.apiNames={a.example}",
-    "networkPolicy.enabled=false,ledger.init=false,ledger.members=5,workers.extraArgs={--nice=1},workers.maxUnavailable=2",
-]
-KUBERNETES_RELEASES = ["1.28", "1.35"]
-SMALL = "workers.replicas=4,workers.memory=256,workers.minReadySeconds=3"
+SMALL = f"keys={lab.KEYS_URL},workers.replicas=4,workers.memory=256,workers.minReadySeconds=3"
 API = "https://proofs-api.rollup.svc:7700"
 
 
 def main(tutti, image):
     lab.isolate()
     with lab.folder() as work:
-        validate(work)
+        manifests.check_all()
         network = lab.Network(work)
         rollup = lab.Rollup(tutti, work)
         run(tutti, "credentials", "add-worker", *(f"proofs-worker-{k}" for k in range(8)), "--credentials", rollup.credentials)
-        resources = list(yaml.safe_load_all(render(SMALL)))
-        cluster = Cluster(resources, Image(image, work), secrets(rollup.credentials), network, work)
+        cluster = Cluster(render(SMALL), Image(image, work), secrets(rollup.credentials), network, work)
 
         sets = install(cluster)
         rollup.prove([API])
@@ -50,23 +40,9 @@ def main(tutti, image):
             for pods in sets.values():
                 roll(pods)
         check_metric(rollup.credentials)
-        roll_back_onto_lost_disks(cluster, sets["ledger"])
+        restore_after_losing_every_disk(sets, rollup)
         for pod in list(cluster.running):
             pod.kill()
-
-
-def render(settings, *flags):
-    return run("helm", "template", "proofs", CHART, "--namespace=rollup", "--set", f"{REQUIRED},{settings}", *flags)
-
-
-def validate(work):
-    for settings in VARIANTS:
-        run("helm", "lint", "--strict", CHART, "--set", f"{REQUIRED},{settings}")
-        (work / "rendered.yaml").write_text(render(settings))
-        for release in KUBERNETES_RELEASES:
-            run("kubernetes-validate", "--strict", "--kubernetes-version", release, work / "rendered.yaml")
-    assert "kind: Job" not in render(SMALL, "--is-upgrade"), "an upgrade must never create a ledger"
-    say("the chart is valid")
 
 
 def secrets(credentials):
@@ -82,15 +58,21 @@ def install(cluster):
     sets = {}
     for owner in cluster.of_kind("StatefulSet"):
         sets[owner["metadata"]["labels"]["app.kubernetes.io/component"]] = cluster.pods_of(owner)
-    (job,) = cluster.pods_of(*cluster.of_kind("Job"))
-    for pod in sum(sets.values(), []):
+    start_with_no_ledger(sets, "init")
+    return sets
+
+
+def start_with_no_ledger(sets, command):
+    """Starts the pods, and runs `tutti ledger COMMAND` in a coordinator, as the chart's notes say to."""
+    pods = sum(sets.values(), [])
+    for pod in pods:
         pod.start()
     eventually("the members wait", lambda: all("ledger init" in (pod.dir / "log").read_text() for pod in sets["ledger"]))
-    assert not any(pod.is_ready() for pod in sets["coordinator"] + sets["ledger"]), "ready with no ledger"
-    eventually("the ledger is created", job.run_to_completion)
-    eventually("every pod is ready", lambda: all(pod.is_ready() for pod in cluster.running))
+    eventually("the coordinators listen", lambda: all(pod.passes("startupProbe") for pod in sets["coordinator"]))
+    assert not any(pod.passes("readinessProbe") for pod in sets["coordinator"] + sets["ledger"]), "ready with no ledger"
+    run(*sets["coordinator"][0].exec_argv("tutti", "ledger", command))
+    eventually("every pod is ready", lambda: all(pod.is_ready() for pod in pods))
     run(*sets["coordinator"][0].exec_argv("tutti", "status", "--wait-ready"))
-    return sets
 
 
 def add_queue(cluster, rollup):
@@ -100,7 +82,7 @@ def add_queue(cluster, rollup):
     access = ["--url", API, "--token-file", rollup.credentials / "token", "--ca", rollup.credentials / "api-ca.pem"]
     for deadline in [70, 80]:
         settings = f"{SMALL},queues[0].name=inkwell,queues[0].deadline={deadline}"
-        cluster.resources = list(yaml.safe_load_all(render(settings, "--is-upgrade")))
+        cluster.resources = render(settings, "--is-upgrade")
         (job,) = cluster.pods_of(*cluster.of_kind("Job"))
         eventually("the queues' Job succeeds", job.run_to_completion)
         status = json.loads(run(rollup.tutti, "status", "--json", "--queue=inkwell", *access))
@@ -127,7 +109,7 @@ def check_own_certificate(worker, credentials):
 
 def check_metric(credentials):
     """The autoscaler's metric must be one that coordinators serve. With several queues, that takes a token."""
-    resources = yaml.safe_load_all(render("workers.autoscaling.enabled=true"))
+    resources = render("workers.autoscaling.enabled=true")
     (autoscaler,) = [resource for resource in resources if resource["kind"] == "HorizontalPodAutoscaler"]
     name = autoscaler["spec"]["metrics"][0]["external"]["metric"]["name"]
     token = (credentials / "token").read_text().strip()
@@ -137,32 +119,25 @@ def check_metric(credentials):
 
 
 def roll(pods):
-    """Replaces the pods as a StatefulSet's rolling update does."""
+    """Replaces the pods as a StatefulSet's rolling update does, in a Kubernetes that ignores minReadySeconds."""
     for pod in reversed(pods):
         pod.stop()
         pod.start()
         time.sleep(1)
         eventually(f"{pod.name} is ready", pod.is_ready)
-        time.sleep(pod.owner["spec"].get("minReadySeconds", 0))
         say(f"{pod.name} is replaced, at {pod.address}")
 
 
-def roll_back_onto_lost_disks(cluster, members):
-    """`helm rollback` applies the first revision as it was rendered, and leaves the hooks as the last upgrade made them."""
-    for pod in members:
+def restore_after_losing_every_disk(sets, rollup):
+    """No pod makes a ledger by itself, and the archive gives the lost one back."""
+    pods = sum(sets.values(), [])
+    for pod in pods:
         pod.kill()
         shutil.rmtree(pod.dir / "data")
         (pod.dir / "log").unlink()
-    for pod in members:
-        pod.start()
-    eventually("the members wait", lambda: all("ledger init" in (pod.dir / "log").read_text() for pod in members))
-    hooks = [resource for resource in cluster.resources if "helm.sh/hook" in resource["metadata"].get("annotations", {})]
-    cluster.resources = hooks + list(yaml.safe_load_all(render(SMALL, "--no-hooks")))
-    shutil.rmtree(cluster.work / "proofs-ledger-init")
-    (job,) = cluster.pods_of(*cluster.of_kind("Job"))
-    assert not job.run_to_completion(), "a rollback has made a second ledger"
-    assert "tutti ledger restore" in (job.dir / "log").read_text()
-    say("a rollback makes no second ledger")
+    start_with_no_ledger(sets, "restore")
+    rollup.prove([API])
+    say("with every disk lost, the ids go on from the archive")
 
 
 if __name__ == "__main__":

@@ -12,6 +12,7 @@ import shlex
 import signal
 import ssl
 import subprocess
+import time
 import urllib.request
 
 from lab import WAIT_MAX_S, run, works
@@ -105,9 +106,6 @@ class Pod:
             match variable.get("valueFrom"):
                 case {"fieldRef": {"fieldPath": field}}:
                     self.env[variable["name"]] = fields[field]
-                case {"configMapKeyRef": {"name": name, "key": key}}:
-                    (found,) = [found for found in cluster.of_kind("ConfigMap") if found["metadata"]["name"] == name]
-                    self.env[variable["name"]] = found["data"][key]
                 case _:
                     self.env[variable["name"]] = variable["value"]
 
@@ -153,6 +151,7 @@ class Pod:
         namespaces = ["ip", "netns", "exec", self.name, "unshare", "--mount", "--uts", "--pid", "--fork"]
         with (self.dir / "log").open("a") as log:
             self.process = subprocess.Popen([*namespaces, "sh", "-c", script], stdout=log, stderr=log, env=self.env_outside())
+        self.started_at = time.monotonic()
 
     def expand(self, text):
         return re.sub(r"\$\((\w+)\)", lambda name: self.env[name[1]], text)
@@ -168,15 +167,16 @@ class Pod:
 
     def volume(self, name):
         """Volumes belong to root, and to the pod's fsGroup."""
-        path = self.dir / name
+        claims = [claim["metadata"]["name"] for claim in self.owner["spec"].get("volumeClaimTemplates", [])]
+        volume = {} if name in claims else {volume["name"]: volume for volume in self.spec["volumes"]}[name]
+        shared = volume.get("persistentVolumeClaim")
+        path = self.cluster.work / shared["claimName"] if shared else self.dir / name
         if path.exists():
             return path
         path.mkdir()
-        claims = [claim["metadata"]["name"] for claim in self.owner["spec"].get("volumeClaimTemplates", [])]
-        if name in claims:
+        if name in claims or shared:
             path.chmod(0o2775)
         else:
-            (volume,) = [volume for volume in self.spec["volumes"] if volume["name"] == name]
             # A Secret by itself is the same as a projection of all of it.
             if secret := volume.get("secret"):
                 volume = {"projected": secret | {"sources": [{"secret": {"name": secret["secretName"]}}]}}
@@ -215,7 +215,9 @@ class Pod:
             return False
 
     def is_ready(self):
-        return all(self.passes(probe) for probe in ["startupProbe", "livenessProbe", "readinessProbe"])
+        probes = ["startupProbe", "livenessProbe", "readinessProbe"]
+        delay = max(self.container.get(probe, {}).get("initialDelaySeconds", 0) for probe in probes)
+        return time.monotonic() >= self.started_at + delay and all(self.passes(probe) for probe in probes)
 
     def finish(self, timeout):
         """Waits for the pod to end, and says whether it succeeded."""

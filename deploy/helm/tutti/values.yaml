@@ -10,6 +10,19 @@ keys: ""
 # A Secret whose entries become environment variables of coordinators and workers, such as AWS_ACCESS_KEY_ID.
 keysSecret: ""
 
+# The ledger's archive, from which a ledger that has lost its disks is restored. Set one of url, claim and none.
+archive:
+  # s3://BUCKET/PREFIX. The archive is as secret as the batches, so keep it out of the key store's bucket.
+  url: ""
+  # Or the name of a ReadWriteMany PersistentVolumeClaim. Make it yourself, so that it outlasts the release.
+  claim: ""
+  # Or go without. That saves a bucket and a write for each change, but a ledger that loses most of its disks then loses
+  # batches. Turn it on only for a trial. See docs/ledger.md.
+  none: false
+  # A Secret whose entries become environment variables of the coordinators alone. They override those of keysSecret,
+  # so they must give access to the key store too.
+  secret: ""
+
 # The Secrets with the credentials are named PREFIX-api, PREFIX-coordinator, PREFIX-ledger and PREFIX-worker.
 # The last needs a certificate for every worker pod that may ever run: see docs/kubernetes.md.
 credentialsPrefix: tutti
@@ -27,11 +40,11 @@ workers:
   resources:
     requests: { cpu: 1, memory: 4Gi }
     limits: { memory: 4Gi }
-  # The key cache. It is safe to lose.
+  # The key cache. It is safe to lose. To change any disk of a running release, see docs/kubernetes.md.
   disk: { size: 10Gi, storageClass: "" }
   # How many may be evicted at once. Keep it below the number of spare workers.
   maxUnavailable: 5%
-  # A worker listens on nothing, so it has no probe. A rollout gives each this long to load its keys.
+  # A worker listens on nothing, so it counts as ready once it has had this long to load its keys.
   minReadySeconds: 30
   autoscaling:
     # Needs the external metric tutti_workers_for_cadence: see docs/kubernetes.md.
@@ -43,6 +56,8 @@ workers:
     maxReplicas: 1024
     # The share of the workers that the cadence should take. The rest are spares.
     targetPercent: 85
+  # An account of your own, for web identity in place of keysSecret. It must not give access to the archive.
+  serviceAccountName: ""
   extraArgs: []
   nodeSelector: {}
   tolerations: []
@@ -58,6 +73,8 @@ coordinators:
     requests: { cpu: 4, memory: 8Gi }
   # For the high-water mark, by which a ledger that has gone back is noticed.
   disk: { size: 1Gi, storageClass: "" }
+  # An account of your own, for web identity in place of keysSecret and archive.secret.
+  serviceAccountName: ""
   extraArgs: []
   nodeSelector: {}
   tolerations: []
@@ -66,10 +83,7 @@ ledger:
   # 3 or 5, each on a node of its own. Five go on working if one is dead and another restarts. Never change it on a
   # ledger that exists: see docs/ledger.md.
   members: 3
-  # Create the ledger on `helm install`, and never on an upgrade. If your tool renders the chart afresh each time, as
-  # Argo CD does, set this to false once the ledger exists. Set it to false too if a lost ledger is to be restored.
-  init: true
-  # A member keeps to 1 GiB. To keep more outcomes than fit in that, put --memory-mib in extraArgs: see docs/ledger.md.
+  # A member keeps to 1 GiB, unless --memory-mib is in extraArgs: see docs/ledger.md.
   resources:
     requests: { cpu: 1, memory: 2Gi }
   # It must sync quickly.

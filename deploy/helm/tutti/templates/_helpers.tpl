@@ -15,6 +15,13 @@ labels:
   app.kubernetes.io/managed-by: {{ $root.Release.Service }}
 {{- end }}
 
+{{/* A StatefulSet's metadata. The list goes on with the component's values. */}}
+{{- define "tutti.setMetadata" -}}
+{{ include "tutti.metadata" . }}
+# For refusals.yaml. Kubernetes respells a claim's size, as 1024Mi to 1Gi, and a template cannot compare the two.
+annotations: { tutti/disk-size: {{ (index . 2).disk.size | quote }} }
+{{- end }}
+
 {{/* The domain in which each of a component's pods has its own name. */}}
 {{- define "tutti.domain" -}}
 {{ (index . 0).Release.Name }}-{{ index . 1 }}.{{ (index . 0).Release.Namespace }}.svc
@@ -37,6 +44,9 @@ labels:
 {{/* What all pods share. The list's second item is the component's values. */}}
 {{- define "tutti.pod" -}}
 automountServiceAccountToken: false
+{{- with (index . 1).serviceAccountName }}
+serviceAccountName: {{ . | quote }}
+{{- end }}
 # Service links are variables such as TUTTI_API_PORT, and Tutti takes its flags from TUTTI_*.
 enableServiceLinks: false
 securityContext:

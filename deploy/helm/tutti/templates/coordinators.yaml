@@ -3,14 +3,23 @@
 {{- $ownName := printf "$(POD_NAME).%s" (include "tutti.domain" $coordinator) -}}
 {{- $api := printf "%s-api" .Release.Name -}}
 {{- $apiNames := list $ownName $api (printf "%s.%s" $api .Release.Namespace) (printf "%s.%s.svc" $api .Release.Namespace) -}}
+{{- $archive := .Values.archive | default dict -}}
+{{- if ne 1 (len (compact (list $archive.url $archive.claim $archive.none))) -}}
+{{- fail "set one of archive.url and archive.claim, or archive.none=true to go without an archive" -}}
+{{- end -}}
+{{- if and $archive.url (not (hasPrefix "s3://" $archive.url)) -}}
+{{- fail "archive.url must begin with s3://; for a folder, set archive.claim" -}}
+{{- end -}}
+{{- $archiveFolder := "/mnt/tutti-archive" -}}
 apiVersion: apps/v1
 kind: StatefulSet
-metadata: {{- include "tutti.metadata" $coordinator | nindent 2 }}
+metadata: {{- include "tutti.setMetadata" (append $coordinator $values) | nindent 2 }}
 spec:
   replicas: {{ $values.replicas }}
   serviceName: {{ .Release.Name }}-coordinator
   podManagementPolicy: Parallel
-  # Time for the workers to find a restarted coordinator before the next one goes.
+  # Time for the workers to find a restarted coordinator before the next one goes. Older Kubernetes ignores this in a
+  # Parallel set, so the readiness probe waits too.
   minReadySeconds: 10
   selector:
     matchLabels: {{- include "tutti.selector" $coordinator | nindent 6 }}
@@ -33,6 +42,9 @@ spec:
             - --api-name={{ concat $apiNames $values.apiNames | join "," }}
             - --workers={{ int .Values.workers.replicas }}
             - --cadence={{ int $values.cadence }}
+            {{- if $archive.none }}
+            - --no-archive
+            {{- end }}
             {{- range $values.extraArgs }}
             - {{ . | quote }}
             {{- end }}
@@ -44,8 +56,16 @@ spec:
               value: {{ include "tutti.addresses" (list . "coordinator" $values.replicas "https://%s:7700") | quote }}
             - { name: TUTTI_TOKEN_FILE, value: /etc/tutti/credentials/token }
             - { name: TUTTI_CA, value: /etc/tutti/credentials/api-ca.pem }
-          {{- with .Values.keysSecret }}
-          envFrom: [{ secretRef: { name: {{ . | quote }} } }]
+            # For `kubectl exec … tutti ledger init` and `restore`, which so get the coordinator's own archive.
+            - { name: TUTTI_MEMBERS, value: {{ include "tutti.members" . | quote }} }
+            {{- if not $archive.none }}
+            - { name: TUTTI_ARCHIVE, value: {{ $archive.url | default $archiveFolder | quote }} }
+            {{- end }}
+          {{- with compact (list .Values.keysSecret $archive.secret) }}
+          envFrom:
+            {{- range . }}
+            - secretRef: { name: {{ . | quote }} }
+            {{- end }}
           {{- end }}
           ports:
             - { name: api, containerPort: 7700 }
@@ -62,11 +82,18 @@ spec:
             failureThreshold: 6
           readinessProbe:
             httpGet: { scheme: HTTPS, port: api, path: /readyz }
+            initialDelaySeconds: 10
             periodSeconds: 2
             timeoutSeconds: 2
             failureThreshold: 2
           volumeMounts: {{- include "tutti.mounts" . | nindent 12 }}
+            {{- if $archive.claim }}
+            - { name: archive, mountPath: {{ $archiveFolder }} }
+            {{- end }}
       volumes:
+        {{- with $archive.claim }}
+        - { name: archive, persistentVolumeClaim: { claimName: {{ . | quote }} } }
+        {{- end }}
         - name: credentials
           projected:
             defaultMode: 0440

@@ -2,7 +2,7 @@
 {{- if not (has (int .Values.ledger.members) (list 3 5)) }}{{ fail "ledger.members must be 3 or 5" }}{{ end -}}
 apiVersion: apps/v1
 kind: StatefulSet
-metadata: {{- include "tutti.metadata" $ledger | nindent 2 }}
+metadata: {{- include "tutti.setMetadata" (append $ledger .Values.ledger) | nindent 2 }}
 spec:
   replicas: {{ .Values.ledger.members }}
   serviceName: {{ .Release.Name }}-ledger

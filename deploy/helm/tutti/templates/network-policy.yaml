@@ -44,8 +44,6 @@ spec:
       from:
         - podSelector:
             matchLabels: {{- include "tutti.selector" $coordinator | nindent 14 }}
-        - podSelector:
-            matchLabels: {{- include "tutti.selector" (list . "ledger-init") | nindent 14 }}
 ---
 apiVersion: networking.k8s.io/v1
 kind: NetworkPolicy

@@ -11,13 +11,13 @@ kind: Job
 # A Job cannot be changed, so other settings give it another name.
 metadata: {{ set $metadata "name" (printf "%s-%.8s" $metadata.name (toJson $settings | sha256sum)) | toJson }}
 spec:
-  # It fails until enough workers have connected for the queues to fit.
+  # It fails until the ledger exists, and enough workers have connected for the queues to fit.
   backoffLimit: 20
   template:
     metadata:
       labels: {{- include "tutti.selector" $queues | nindent 8 }}
     spec:
-      {{- include "tutti.pod" (list . .Values.coordinators) | nindent 6 }}
+      {{- include "tutti.pod" (list . (omit .Values.coordinators "serviceAccountName")) | nindent 6 }}
       restartPolicy: OnFailure
       initContainers:
         {{- range $place, $queue := .Values.queues }}

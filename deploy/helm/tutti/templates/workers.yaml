@@ -1,16 +1,19 @@
 {{- $worker := list . "worker" -}}
 {{- $values := .Values.workers -}}
+{{- $replicas := $values.replicas -}}
+{{- if $values.autoscaling.enabled -}}
+{{- $running := lookup "apps/v1" "StatefulSet" .Release.Namespace (printf "%s-worker" .Release.Name) -}}
+{{- $replicas = dig "spec" "replicas" 0 $running | default $replicas -}}
+{{- end -}}
 # A StatefulSet, so that a worker comes back under its name and with its keys.
 apiVersion: apps/v1
 kind: StatefulSet
-metadata: {{- include "tutti.metadata" $worker | nindent 2 }}
+metadata: {{- include "tutti.setMetadata" (append $worker $values) | nindent 2 }}
 spec:
-  {{- if not $values.autoscaling.enabled }}
-  replicas: {{ int $values.replicas }}
-  {{- end }}
+  # Under an autoscaler this is the count that runs now. Kubernetes takes a count that leaves the manifest for 1.
+  replicas: {{ int $replicas }}
   serviceName: {{ .Release.Name }}-worker
   podManagementPolicy: Parallel
-  minReadySeconds: {{ int $values.minReadySeconds }}
   selector:
     matchLabels: {{- include "tutti.selector" $worker | nindent 6 }}
   volumeClaimTemplates: {{- include "tutti.disk" $values.disk | nindent 4 }}
@@ -42,6 +45,14 @@ spec:
           {{- with .Values.keysSecret }}
           envFrom: [{ secretRef: { name: {{ . | quote }} } }]
           {{- end }}
+          # Only a wait, in which the worker loads its keys. Older Kubernetes ignores minReadySeconds in a Parallel set, and
+          # no eviction heeds it.
+          startupProbe:
+            exec: { command: [tutti, --version] }
+            initialDelaySeconds: {{ int $values.minReadySeconds }}
+            periodSeconds: 2
+            timeoutSeconds: 10
+            failureThreshold: 30
           # The container sees its own certificate and no other. Files mounted this way change only when it starts.
           volumeMounts:
             - { name: credentials, subPath: ca.pem, mountPath: /etc/tutti/credentials/worker/ca.pem, readOnly: true }
