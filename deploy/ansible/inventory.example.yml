@@ -6,6 +6,12 @@ all:
     tutti_credentials: /srv/tutti/quillmark/credentials
     tutti_keys: http://keys.internal:8000
 
+    # The ledger's archive: in S3, or a folder that all the coordinators have mounted. It is as secret as the batches.
+    tutti_archive: s3://quillmark-ledger/archive
+    # Variables for S3, unless the machines have roles. Keep secrets in ansible-vault. A worker's must not open the archive.
+    tutti_coordinator_environment: { AWS_REGION: us-east-1 }
+    # tutti_worker_environment: { AWS_REGION: us-east-1 }
+
     # Any other flags, which can also differ by group or by host.
     tutti_coordinator_settings: { deadline: 60 }
     tutti_worker_settings: { memory: 3200 }

@@ -18,6 +18,13 @@
         fail_msg: The group `coordinators` must have three or five hosts.
         quiet: true
 
+    - name: Check that there is an archive
+      run_once: true
+      ansible.builtin.assert:
+        that: tutti_archive is defined and (tutti_archive is false or tutti_archive is match('/|s3://'))
+        fail_msg: Set `tutti_archive` to s3://BUCKET/PREFIX or to a shared folder's path, or to false to go without an archive.
+        quiet: true
+
     - name: Find each worker's name
       ansible.builtin.set_fact:
         worker_name: "{{ tutti_worker_name | default(inventory_hostname) }}"
@@ -85,6 +92,24 @@
         mode: "600"
       diff: false
 
+    - name: Write the environment of each role that this machine has
+      when: inventory_hostname in groups[item ~ 's']
+      vars:
+        variables: "{{ lookup('ansible.builtin.vars', 'tutti_' ~ item ~ '_environment', default={}) }}"
+      ansible.builtin.template:
+        src: environment.j2
+        dest: /etc/tutti/{{ item }}.env
+        mode: "600"
+      diff: false
+      loop: [coordinator, worker]
+
+    - name: Delete that of a role that it no longer has
+      when: inventory_hostname not in groups[item ~ 's']
+      ansible.builtin.file:
+        path: /etc/tutti/{{ item }}.env
+        state: absent
+      loop: [coordinator, worker]
+
     - name: Write the settings
       ansible.builtin.template:
         src: tutti.toml.j2
@@ -110,20 +135,50 @@
         install_recommends: false
         update_cache: true
 
+    - name: Make room for a large fleet among the kernel's neighbours
+      ansible.builtin.copy:
+        src: ../sysctl.conf
+        dest: /etc/sysctl.d/30-tutti.conf
+        mode: "644"
+      register: neighbours
+
+    - name: Apply that
+      when: neighbours is changed
+      ansible.builtin.command: /lib/systemd/systemd-sysctl --prefix=/net/ipv4/neigh/default --prefix=/net/ipv6/neigh/default
+
+    - name: Make the folder for the coordinator's overrides
+      ansible.builtin.file:
+        path: /etc/systemd/system/tutti-coordinator.service.d
+        state: directory
+        mode: "755"
+
+    - name: Let the coordinator write to an archive that is a folder
+      ansible.builtin.template:
+        src: archive.conf.j2
+        dest: /etc/systemd/system/tutti-coordinator.service.d/archive.conf
+        mode: "644"
+      register: override
+
     - name: Start the services
       ansible.builtin.systemd_service:
         name: "{{ item }}"
         enabled: true
         state: started
+        daemon_reload: "{{ override is changed }}"
       loop: [tutti-ledger, tutti-coordinator]
 
-    # Only when asked: three empty disks may also mean that a ledger was lost, and should be restored.
-    # So tutti_new_cluster is off. It saves running `tutti ledger init` by hand: turn it on for a cluster's first run
-    # alone. There is no gain to measure: journal/deployment.md, "Who creates the ledger".
-    - name: Create the ledger
-      when: tutti_new_cluster | default(false) | bool
+    # Only when asked: three empty disks may mean a new cluster or a lost ledger, and only the operator knows which.
+    # So tutti_new_cluster and tutti_restore are off. Each saves a command by hand: turn the first on for a cluster's first
+    # run, and the second after losing the ledger. There is no gain to measure: journal/deployment.md, "Who creates the ledger".
+    - name: Create or restore the ledger
+      when: is_restore | bool or tutti_new_cluster | default(false) | bool
+      vars:
+        is_restore: "{{ tutti_restore | default(false) }}"
       run_once: true
-      ansible.builtin.command: tutti ledger init --config /etc/tutti/tutti.toml
+      # As the coordinator's user and with its environment, since this writes to the archive.
+      ansible.builtin.command: >-
+        systemd-run --wait --pipe --quiet --collect --uid=tutti --property=EnvironmentFile=/etc/tutti/coordinator.env
+        tutti ledger {{ 'restore' if is_restore | bool else 'init' }} --config /etc/tutti/tutti.toml
       register: init
       until: init is succeeded
       retries: 10

@@ -10,6 +10,8 @@ from lab import REPOSITORY, run, say, works
 
 SYSTEM = REPOSITORY / "target/deploy-test/bookworm"
 PACKAGES = "systemd,systemd-sysv,dbus,openssh-server,python3,python3-apt,ca-certificates,adduser"
+# Where every machine has the test's folder `shared`, as it would have one from NFS.
+SHARED = "/srv/shared"
 # The machines have no way out, so their only source of packages is a folder that holds Debian's etcd.
 LOCAL_SOURCE = r"""
 set -e
@@ -73,7 +75,7 @@ class Machine:
 
         argv = ["systemd-nspawn", "--boot", f"--directory={self.root}", f"--machine={self.name}", "--register=no", "--keep-unit"]
         argv += [f"--network-namespace-path=/run/netns/{self.name}", f"--bind-ro={self.hosts_file}:/etc/hosts"]
-        argv += ["--link-journal=no", "--console=pipe"]
+        argv += ["--link-journal=no", "--console=pipe", f"--bind={self.dir.parent}/shared:{SHARED}"]
         with (self.dir / "console").open("a") as console:
             self.process = subprocess.Popen(argv, stdin=subprocess.DEVNULL, stdout=console, stderr=console, preexec_fn=enter_cgroups)
 

@@ -14,8 +14,9 @@ import sys
 import time
 
 import lab
+import templates
 from lab import eventually, run, say
-from machines import Machine, build_system
+from machines import SHARED, Machine, build_system
 
 COORDINATORS = ["coordinator-0", "coordinator-1", "coordinator-2"]
 RACKS = {"a": ["worker-a1", "worker-a2"], "b": ["worker-b1", "worker-b2"], "c": ["worker-c1"]}
@@ -27,11 +28,14 @@ PLAYBOOK_MAX_S = 900
 
 
 def main(tutti, package, next_package):
+    templates.check_all()
     build_system()
     lab.isolate()
     with lab.folder() as work, contextlib.ExitStack() as cleanup:
         network = lab.Network(work)
         run("ssh-keygen", "-q", "-t", "ed25519", "-N", "", "-f", work / "key")
+        (work / "shared/archive").mkdir(parents=True)
+        (work / "shared/archive").chmod(0o777)  # The user `tutti` does not exist yet.
 
         def boot(name):
             machine = Machine(name, network, work, work / "key")
@@ -56,6 +60,7 @@ def main(tutti, package, next_package):
         checks_the_workers_with_no_time_to_wait(ansible, machines)
         replaces_and_adds_machines(ansible, machines, rollup, boot("worker-c2"))
         rotates_and_revokes(ansible, machines, rollup)
+        restores_from_the_archive(ansible, machines, rollup)
         removes_the_package(machines["worker-c1"])
         goes_on_without_a_worker(ansible, machines, rollup, RACKS | {"c": ["worker-c2"]})
         cures_a_full_ledger(ansible, machines, rollup)
@@ -68,6 +73,11 @@ def installs(ansible, machines, rollup):
     assert machines["worker-a1"].run("cd /etc/tutti/credentials && ls */*").split() == ["worker/ca.pem", "worker/own.pem"]
     assert machines["coordinator-0"].run("ls /etc/tutti/credentials").split() == ["api-ca.pem", "coordinator", "ledger", "token"]
     assert machines["coordinator-0"].run("systemctl is-active etcd || true") == "inactive"
+    assert any((ansible.work / "shared/archive").iterdir()), "nothing is archived"
+    assert "gc_thresh3" in machines["coordinator-0"].run("cat /etc/sysctl.d/30-tutti.conf")
+    for host, role in [("coordinator-0", "coordinator"), ("worker-a1", "worker")]:
+        environment = machines[host].run(f"cat /proc/$(systemctl show --value --property MainPID tutti-{role})/environ")
+        assert f"AWS_REGION={role}s-region" in environment.split("\0"), f"{host} lacks its environment"
     queues = json.loads(machines["coordinator-0"].run("tutti queue list --json --config /etc/tutti/tutti.toml"))
     assert [(queue["name"], queue["deadline_s"]) for queue in queues] == [("default", 60), ("inkwell", None)], queues
     say("a batch is proven on the new cluster")
@@ -220,6 +230,19 @@ def rotates_and_revokes(ansible, machines, rollup):
     say("the authorities are rotated, and a revoked worker's machine is back under a new name")
 
 
+def restores_from_the_archive(ansible, machines, rollup):
+    lost = [machines[host] for host in COORDINATORS]
+    for machine in lost:
+        machine.cut_power()
+    for machine in lost:
+        machine.wipe()
+        machine.boot()
+    eventually("the new machines are up", lambda: all(machine.is_up() for machine in lost))
+    ansible.succeeds("site.yml", "-e", "tutti_restore=true")
+    rollup.prove(URLS)
+    say("with every coordinator's disk lost, the ids go on from the archive")
+
+
 def removes_the_package(worker):
     worker.run("dpkg --remove tutti")
     assert worker.run("systemctl is-active tutti-worker || true") == "inactive"
@@ -294,6 +317,9 @@ class Ansible:
             "tutti_program": str(rollup.tutti),
             "tutti_credentials": str(rollup.credentials),
             "tutti_keys": lab.KEYS_URL,
+            "tutti_archive": f"{SHARED}/archive",
+            "tutti_coordinator_environment": {"AWS_REGION": "coordinators-region"},
+            "tutti_worker_environment": {"AWS_REGION": "workers-region"},
             "tutti_coordinator_settings": {"workers-needed": 3},
             "tutti_worker_settings": {"memory": 256, "threads": 1},
             "tutti_queues": {"inkwell": {"keys-folder": "first", "background": True, "backlog-max": 4}},
