@@ -54,24 +54,48 @@ tests:
           - { labels: '{alertname="TuttiDeadlineMissed", queue="quick"}', value: 1 }
           - { labels: '{alertname="TuttiRefusingBatches", queue="slow"}', value: 1 }
 
-  - name: the deadline runs from the seal, however long a batch took to fill
+  # Every wait is 91 s under a deadline of 180 s in `roomy`, and 299 s under 300 s in `tight`.
+  - name: a wait is judged by its deadline, and not by its bucket
     interval: 1m
     input_series:
-      - { series: 'tutti_deadline_seconds{job="tutti", queue="filling"}', values: "60x30" }
-      - { series: 'tutti_deadline_seconds{job="tutti", queue="slow"}', values: "60x30" }
-      - { series: 'tutti_batch_wait_seconds_bucket{job="tutti", queue="filling", le="50"}', values: "0+0x30" }
-      - { series: 'tutti_batch_wait_seconds_bucket{job="tutti", queue="filling", le="100"}', values: "0+1x30" }
-      - { series: 'tutti_batch_wait_seconds_bucket{job="tutti", queue="filling", le="+Inf"}', values: "0+1x30" }
-      - { series: 'tutti_batch_wait_from_seal_seconds_bucket{job="tutti", queue="filling", le="50"}', values: "0+1x30" }
-      - { series: 'tutti_batch_wait_from_seal_seconds_bucket{job="tutti", queue="filling", le="100"}', values: "0+1x30" }
-      - { series: 'tutti_batch_wait_from_seal_seconds_bucket{job="tutti", queue="filling", le="+Inf"}', values: "0+1x30" }
-      - { series: 'tutti_batch_wait_from_seal_seconds_bucket{job="tutti", queue="slow", le="50"}', values: "0+0x30" }
-      - { series: 'tutti_batch_wait_from_seal_seconds_bucket{job="tutti", queue="slow", le="100"}', values: "0+1x30" }
-      - { series: 'tutti_batch_wait_from_seal_seconds_bucket{job="tutti", queue="slow", le="+Inf"}', values: "0+1x30" }
+      - { series: 'tutti_deadline_seconds{job="tutti", queue="roomy"}', values: "180x30" }
+      - { series: 'tutti_batch_wait_from_seal_seconds_bucket{job="tutti", queue="roomy", le="90"}', values: "0x30" }
+      - { series: 'tutti_batch_wait_from_seal_seconds_bucket{job="tutti", queue="roomy", le="180"}', values: "0+1x30" }
+      - { series: 'tutti_batch_wait_from_seal_seconds_bucket{job="tutti", queue="roomy", le="+Inf"}', values: "0+1x30" }
+      - { series: 'tutti_outcomes_total{job="tutti", queue="roomy", state="published"}', values: "0+1x30" }
+      - { series: 'tutti_proofs_near_deadline_total{job="tutti", queue="roomy"}', values: "0x30" }
+      - { series: 'tutti_deadline_seconds{job="tutti", queue="tight"}', values: "300x30" }
+      - { series: 'tutti_batch_wait_from_seal_seconds_bucket{job="tutti", queue="tight", le="180"}', values: "0x30" }
+      - { series: 'tutti_batch_wait_from_seal_seconds_bucket{job="tutti", queue="tight", le="+Inf"}', values: "0+1x30" }
+      - { series: 'tutti_outcomes_total{job="tutti", queue="tight", state="published"}', values: "0+1x30" }
+      - { series: 'tutti_proofs_near_deadline_total{job="tutti", queue="tight"}', values: "0+1x30" }
     promql_expr_test:
       - expr: count by (queue) (ALERTS{alertname="TuttiWaitNearDeadline", alertstate="firing"})
         eval_time: 20m
-        exp_samples: [{ labels: '{queue="slow"}', value: 1 }]
+        exp_samples: [{ labels: '{queue="tight"}', value: 1 }]
+
+  - name: more than one proof in a hundred must be near the deadline
+    interval: 1m
+    input_series:
+      - { series: 'tutti_outcomes_total{job="tutti", queue="rarely", state="published"}', values: "0+110x30" }
+      - { series: 'tutti_proofs_near_deadline_total{job="tutti", queue="rarely"}', values: "0+1x30" }
+      - { series: 'tutti_outcomes_total{job="tutti", queue="often", state="published"}', values: "0+90x30" }
+      - { series: 'tutti_proofs_near_deadline_total{job="tutti", queue="often"}', values: "0+1x30" }
+    promql_expr_test:
+      - expr: count by (queue) (ALERTS{alertname="TuttiWaitNearDeadline", alertstate="firing"})
+        eval_time: 20m
+        exp_samples: [{ labels: '{queue="often"}', value: 1 }]
+
+  - name: a lone coordinator that keeps restarting is noticed, though it is in its first term at every scrape
+    interval: 1m
+    input_series:
+      - { series: 'tutti_terms_total{job="tutti", instance="looping"}', values: "1x30" }
+      - { series: 'tutti_start_timestamp_seconds{job="tutti", instance="looping"}', values: "0+60x30" }
+      - { series: 'tutti_start_timestamp_seconds{job="tutti", instance="upgraded"}', values: "0x10 600x20" }
+    promql_expr_test:
+      - expr: count by (alertname, instance) (ALERTS{alertstate="firing"})
+        eval_time: 20m
+        exp_samples: [{ labels: '{alertname="TuttiCoordinatorRestarting", instance="looping"}', value: 1 }]
 
   - name: with every coordinator down there are no metrics, and still an alert
     interval: 1m

@@ -1,6 +1,7 @@
 # A standby reports zeros or nothing for the cluster's figures, so the rules take each one's maximum over the coordinators.
 # An alert about one queue has its name in the label `queue`, by which it can be routed to that queue's owner.
 # `page` means that batches are late or refused now; `ticket`, that the next fault could make them so.
+# Each `runbook_url` is a path in Tutti's repository. docs/production.md says how to point them at your copy.
 groups:
   - name: tutti
     rules:
@@ -10,6 +11,7 @@ groups:
         labels: { severity: page }
         annotations:
           summary: No coordinator leads. Check that one runs, then run `tutti ledger status`.
+          runbook_url: docs/runbook.md#tuttinoleader
 
       - alert: TuttiQueuesUnwatched
         expr: max by (job) (tutti_queues_withheld) == 1
@@ -17,18 +19,21 @@ groups:
         labels: { severity: page }
         annotations:
           summary: No alert about a queue can fire. Give Prometheus a token made with `--role read --all-queues`.
+          runbook_url: docs/runbook.md#tuttiqueuesunwatched
 
       - alert: TuttiBatchLate
         expr: max by (job, queue) (tutti_oldest_batch_age_seconds) > max by (job, queue) (tutti_deadline_seconds)
         labels: { severity: page }
         annotations:
           summary: A batch of {{ $labels.queue }} has waited past the deadline. The dashboard shows what holds it up.
+          runbook_url: docs/runbook.md#tuttibatchlate
 
       - alert: TuttiDeadlineMissed
         expr: sum by (job, queue) (increase(tutti_deadlines_missed_total[15m])) > 0
         labels: { severity: ticket }
         annotations:
           summary: A proof of {{ $labels.queue }} came after its deadline. `tutti queue list` shows who uses the fleet.
+          runbook_url: docs/runbook.md#tuttideadlinemissed
 
       - alert: TuttiRefusingBatches
         expr: max by (job, queue) (tutti_admitting) == 0
@@ -36,12 +41,14 @@ groups:
         labels: { severity: page }
         annotations:
           summary: New batches are refused. `tutti status --queue {{ $labels.queue }}` says why.
+          runbook_url: docs/runbook.md#tuttirefusingbatches
 
       - alert: TuttiInsecureKeys
         expr: max by (job, queue) (tutti_insecure_keys) == 1
         labels: { severity: page }
         annotations:
           summary: The queue {{ $labels.queue }} runs on test keys, so anyone can forge its proofs. Make real ones with `tutti setup`.
+          runbook_url: docs/runbook.md#tuttiinsecurekeys
 
       - alert: TuttiKeysUnopened
         expr: tutti_key_sets_unopened > 0
@@ -49,21 +56,24 @@ groups:
         labels: { severity: ticket }
         annotations:
           summary: A coordinator cannot open a set of keys of {{ $labels.queue }}, so as the leader it could not prove with them. See its log.
+          runbook_url: docs/runbook.md#tuttikeysunopened
 
       - alert: TuttiWaitNearDeadline
         expr: >
-          histogram_quantile(0.99, sum by (job, queue, le) (rate(tutti_batch_wait_from_seal_seconds_bucket[3h])))
-          > 0.85 * max by (job, queue) (tutti_deadline_seconds)
+          sum by (job, queue) (increase(tutti_proofs_near_deadline_total[3h]))
+          > 0.01 * sum by (job, queue) (increase(tutti_outcomes_total{state="published"}[3h]))
         for: 10m
         labels: { severity: ticket }
         annotations:
-          summary: The slowest 1% of the batches of {{ $labels.queue }} are close to the deadline. Look for slow workers, or start more.
+          summary: Over 1% of the proofs of {{ $labels.queue }} took most of the deadline. Look for slow workers, or start more.
+          runbook_url: docs/runbook.md#tuttiwaitneardeadline
 
       - alert: TuttiBatchFailed
         expr: sum by (job, queue) (increase(tutti_outcomes_total{state="failed"}[15m])) > 0
         labels: { severity: ticket }
         annotations:
           summary: A batch was invalid, broke the chain or was cancelled. `tutti outcomes --queue {{ $labels.queue }}` gives the reason.
+          runbook_url: docs/runbook.md#tuttibatchfailed
 
       - alert: TuttiWorkersMissing
         expr: max by (job) (tutti_workers{state="alive"}) < max by (job) (tutti_workers{state="expected"})
@@ -71,12 +81,14 @@ groups:
         labels: { severity: ticket }
         annotations:
           summary: Some workers have been gone for a while. The dashboard names them; restart or replace them.
+          runbook_url: docs/runbook.md#tuttiworkersmissing
 
       - alert: TuttiWorkerQuarantined
         expr: max by (job) (tutti_workers{state="quarantined"}) > 0
         labels: { severity: ticket }
         annotations:
           summary: A worker gave a wrong reply, or keeps abandoning its tasks. The status says which. Check the machine, or replace it.
+          runbook_url: docs/runbook.md#tuttiworkerquarantined
 
       - alert: TuttiSlicesWithoutStandIn
         expr: max by (job, queue) (tutti_slices_without_stand_in) > 0
@@ -84,6 +96,7 @@ groups:
         labels: { severity: ticket }
         annotations:
           summary: Only one worker holds the key of some slice of {{ $labels.queue }}. Check that workers can reach the key store.
+          runbook_url: docs/runbook.md#tuttisliceswithoutstandin
 
       - alert: TuttiCoordinatorDown
         expr: up{job=~"tutti.*"} == 0
@@ -91,6 +104,14 @@ groups:
         labels: { severity: ticket }
         annotations:
           summary: "{{ $labels.instance }} is down. Restart or replace it."
+          runbook_url: docs/runbook.md#tutticoordinatordown
+
+      - alert: TuttiCoordinatorRestarting
+        expr: changes(tutti_start_timestamp_seconds[30m]) > 5
+        labels: { severity: ticket }
+        annotations:
+          summary: "{{ $labels.instance }} keeps restarting. Its log says why."
+          runbook_url: docs/runbook.md#tutticoordinatorrestarting
 
       - alert: TuttiLedgerMemberDown
         expr: max by (job) (tutti_ledger_members_down) > 0
@@ -98,15 +119,18 @@ groups:
         labels: { severity: ticket }
         annotations:
           summary: A ledger member is down, and a ledger of three cannot spare another. Run `tutti ledger status`.
+          runbook_url: docs/runbook.md#tuttiledgermemberdown
 
       - alert: TuttiLeaderUnsteady
         expr: sum by (job) (increase(tutti_terms_total[30m])) > 5
         labels: { severity: ticket }
         annotations:
           summary: The leader keeps changing. Check the coordinators' load and network, and the ledger's disks.
+          runbook_url: docs/runbook.md#tuttileaderunsteady
 
       - alert: TuttiCertificatesExpiring
         expr: min by (job) (tutti_authority_expiry_timestamp_seconds) - time() < 90 * 86400
         labels: { severity: ticket }
         annotations:
           summary: The certificates expire in {{ $value | humanizeDuration }}. Rotate the authorities, or finish doing so.
+          runbook_url: docs/runbook.md#tutticertificatesexpiring

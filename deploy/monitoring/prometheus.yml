@@ -9,8 +9,8 @@ scrape_configs:
   - job_name: tutti
     static_configs:
       - targets: ["coordinator-0:7700", "coordinator-1:7700", "coordinator-2:7700"]
+    # A copy of api-ca.pem from the credentials. Take both lines out if the coordinators run without `api-tls`.
+    scheme: https
+    tls_config: { ca_file: /etc/prometheus/tutti-api-ca.pem }
     # With any queue other than `default`, a token made with `--role read --all-queues`:
     # authorization: { credentials_file: /etc/prometheus/tutti.token }
-    # With --api-tls:
-    # scheme: https
-    # tls_config: { ca_file: /etc/prometheus/tutti-api-ca.pem }

@@ -15,8 +15,43 @@ fn metric_names(text: &str) -> BTreeSet<&str> {
 
 #[test]
 fn the_alerts_fire_when_they_should() {
-    for args in ["check config prometheus.yml", "check rules alerts.yml", "test rules alerts.test.yml"] {
+    for args in ["check config --syntax-only prometheus.yml", "check rules alerts.yml", "test rules alerts.test.yml"] {
         succeeds(Command::new("promtool").args(args.split(' ')).current_dir(repository().join("deploy/monitoring")));
+    }
+}
+
+/// The rest of each line that begins with `key`.
+fn values<'a>(text: &'a str, key: &str) -> Vec<&'a str> {
+    text.lines().filter_map(|line| line.trim_start().strip_prefix(key)).collect()
+}
+
+#[test]
+fn every_alert_links_to_its_own_section_of_the_runbook() {
+    let (rules, page) = (deployed("monitoring/alerts.yml"), "docs/runbook.md");
+    let alerts = values(&rules, "- alert: ");
+    let links = Vec::from_iter(alerts.iter().map(|alert| format!("{page}#{}", alert.to_lowercase())));
+    assert_eq!(values(&rules, "runbook_url: "), links);
+
+    let runbook = std::fs::read_to_string(repository().join(page)).unwrap();
+    assert_eq!(BTreeSet::from_iter(values(&runbook, "### ")), BTreeSet::from_iter(alerts));
+}
+
+#[test]
+fn prometheus_scrapes_over_tls_as_the_example_settings_serve() {
+    assert_eq!(values(&deployed("tutti.toml"), "api-tls = "), ["true"]);
+    assert_eq!(values(&deployed("monitoring/prometheus.yml"), "scheme: "), ["https"]);
+}
+
+#[tokio::test]
+async fn a_proof_counts_as_near_its_deadline_only_if_it_is() {
+    for (deadline_s, count) in [(0, 1), (86_400, 0)] {
+        let cluster = Cluster::start(&format!("{TINY} --coordinator-flag=--deadline={deadline_s}")).await;
+        cluster.prove(1).await;
+        let metrics = async || reqwest::get(format!("{}/metrics", cluster.url())).await.unwrap().text().await.unwrap();
+        // The leader counts a proof just after it has published it, and times the rounds last.
+        eventually("the proof is counted", async || metrics().await.contains("tutti_round_seconds_count")).await;
+        let series = "tutti_proofs_near_deadline_total{queue=\"default\"} ";
+        assert_eq!(values(&metrics().await, series), [count.to_string()]);
     }
 }
 
@@ -49,6 +84,14 @@ fn the_example_settings_are_all_that_each_daemon_needs() {
 fn the_services_outlast_an_executor_that_runs_out_of_memory() {
     for daemon in ["coordinator", "worker"] {
         assert!(deployed(&format!("systemd/tutti-{daemon}.service")).contains("\nOOMPolicy=continue\n"), "{daemon}");
+    }
+}
+
+#[test]
+fn each_service_that_reads_s3_has_an_environment_of_its_own() {
+    for daemon in ["coordinator", "worker"] {
+        let unit = deployed(&format!("systemd/tutti-{daemon}.service"));
+        assert_eq!(values(&unit, "EnvironmentFile="), [format!("-/etc/tutti/{daemon}.env")]);
     }
 }
 
