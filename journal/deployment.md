@@ -1,9 +1,9 @@
 # Deploying a fleet
 
-*Begun on 2027-01-04, and last changed on 2027-01-05.*
+*Begun on 2027-01-04, and last changed on 2027-01-08.*
 
 **We ship an Ansible playbook and a Helm chart, and the daemons have no code for either.** Operators already run those tools. The
-price is that the chart has been tested only against our own stand-in for Kubernetes, and that it replaces workers one at a time.
+price is that the chart's pods are tested only against our own stand-in for a kubelet, and that it replaces workers one at a time.
 An upgrade is a rolling restart, since [two releases can share a cluster](#two-releases-can-share-a-cluster).
 
 ## The problem
@@ -15,9 +15,51 @@ so we wrote for those.
 ## Who creates the ledger
 
 The guard never infers a new cluster from empty disks, since they may mean a lost ledger. A tool that runs `tutti ledger init`
-whenever it finds none would undo that rule. So the playbook does it only when told to, and the chart only on install.
-A Helm hook was the obvious place, and cannot work: `--wait` runs hooks after the pods are ready, and no member is ready
-before the ledger exists. It is a plain Job.
+whenever it finds none would undo that rule. So the playbook does it only when told to, and the chart never does.
+
+| In the chart | What happened |
+|---|---|
+| A hook after the install | It cannot work: `--wait` runs hooks after the pods are ready, and no member is ready before the ledger exists. |
+| A Job, rendered only on install | A rollback applies the stored manifest, Job and all. Argo CD renders every sync as an install. |
+| That Job, with its command in a ConfigMap that each upgrade's hook disarms | A release that was never upgraded stayed armed. On a real API server, a rollback of an uninstall made a new ledger, and id 149 was followed by id 1. |
+| **No Job. The operator runs `init` in a coordinator's pod** | Chosen. No stored manifest can do it again. That pod already has the members, the credentials and the archive, so `restore` is the same one line. |
+
+The price is one more command, and that `helm install --wait` waits for it. With an archive, `init` replays a lost ledger, so the Job would have been safe again, but
+only for those who have an archive. Dropping the Job also dropped the hook that disarmed an earlier revision's ConfigMap, so the chart refuses to run while that ConfigMap exists.
+
+## What only an API server shows
+
+Schemas and rendering passed a chart with the two faults below. `tests/deploy/releases.py` shows both in 15 s, on an API server with no nodes.
+
+**Turning the autoscaler on stopped all workers but one, and deleted their disks.** The chart followed the usual advice, and left `replicas` out under an autoscaler.
+A field that leaves a manifest is reset, and this one to 1.
+
+| | |
+|---|---|
+| Always render `workers.replicas` | Each upgrade would stop the workers that the autoscaler had added. |
+| **Render the count that runs, from `lookup`** | Chosen. Where `lookup` finds nothing, as under `helm template`, the count is `workers.replicas`, and never 1. |
+
+**A larger disk failed half-way.** A StatefulSet's claims cannot change, and Helm had by then applied the other resources.
+
+| | |
+|---|---|
+| Render the running set's claims again | The upgrade succeeds, and the new size is silently ignored. |
+| A hook that deletes the set and grows the claims | It needs `kubectl` in the image, and rights to delete the ledger's set. |
+| **Refuse while rendering, and name the steps** | Chosen. Nothing has changed when it fails. |
+
+## Waiting between pods
+
+Older Kubernetes ignores `minReadySeconds` in the rollout of a `Parallel` set (its issues 119234 and 112307), and a worker had no probe, so the next worker went as soon as a container ran.
+`OrderedReady` would start 512 workers one by one, and cannot be set on a set that exists. So the wait is now a startup probe's delay, which is part of becoming ready on every release, and
+which evictions heed too. We read this in those issues, and did not run an old controller.
+
+## Alerts that misfired
+
+| Alert | Fault | Now |
+|---|---|---|
+| `TuttiWaitNearDeadline` | It took a quantile of a histogram, which interpolates, and stops at the last bucket. It fired for 91 s under a deadline of 180 s, and was silent for 299 s under 300 s. | The leader counts the proofs past 85% of their own deadline. Buckets a tenth apart would have taken over 100 series for each queue, and still erred by a tenth. |
+| `TuttiLeaderUnsteady` | A lone coordinator that restarts is in its first term at every scrape, and `increase` sees no reset from 1 to 1. | A new alert counts the changes of each coordinator's start time. |
+| `TuttiNoLeader` | The example settings served TLS, and the example scraper spoke plain HTTP. | Both use TLS, and a test compares them. |
 
 ## When a ledger member is ready
 
