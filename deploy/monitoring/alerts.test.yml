@@ -124,6 +124,28 @@ tests:
       - { expr: 'count(ALERTS{alertname="TuttiBatchFailed"})', eval_time: 25m, exp_samples: [{ labels: "{}", value: 1 }] }
       - { expr: 'count(ALERTS{alertname="TuttiBatchFailed"})', eval_time: 55m, exp_samples: [] }
 
+  - name: an archive that stays behind is noticed, and one that soon catches up is not
+    interval: 1m
+    input_series:
+      - { series: 'tutti_archive_behind{job="tutti", instance="leader"}', values: "0 1x2 0x5 1x10" }
+      - { series: 'tutti_archive_behind{job="tutti", instance="standby"}', values: "0x20" }
+    promql_expr_test:
+      - { expr: 'count_over_time(ALERTS{alertstate="firing"}[1h])', eval_time: 10m, exp_samples: [] }
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 17m
+        exp_samples: [{ labels: '{alertname="TuttiArchiveBehind"}', value: 1 }]
+
+  - name: a ledger is noticed from 70% full
+    interval: 1m
+    input_series:
+      - { series: 'tutti_ledger_fill_ratio{job="tutti", instance="leader"}', values: "0.69x10 0.7x10" }
+      - { series: 'tutti_ledger_fill_ratio{job="tutti", instance="standby"}', values: "0x21" }
+    promql_expr_test:
+      - { expr: "count(ALERTS)", eval_time: 10m, exp_samples: [] }
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 18m
+        exp_samples: [{ labels: '{alertname="TuttiLedgerFilling"}', value: 1 }]
+
   - name: certificates are noticed 90 days before they expire
     interval: 1m
     input_series:

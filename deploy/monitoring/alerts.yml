@@ -121,6 +121,22 @@ groups:
           summary: A ledger member is down, and a ledger of three cannot spare another. Run `tutti ledger status`.
           runbook_url: docs/runbook.md#tuttiledgermemberdown
 
+      - alert: TuttiArchiveBehind
+        expr: max by (job) (tutti_archive_behind) == 1
+        for: 5m
+        labels: { severity: ticket }
+        annotations:
+          summary: The archive lacks the ledger's latest changes, or cannot be reached. `tutti status` says why.
+          runbook_url: docs/runbook.md#tuttiarchivebehind
+
+      - alert: TuttiLedgerFilling
+        expr: max by (job) (tutti_ledger_fill_ratio) >= 0.7
+        for: 5m
+        labels: { severity: ticket }
+        annotations:
+          summary: The ledger is {{ $value | humanizePercentage }} full, and a full ledger refuses every batch. Prune it, or give it room.
+          runbook_url: docs/runbook.md#tuttiledgerfilling
+
       - alert: TuttiLeaderUnsteady
         expr: sum by (job) (increase(tutti_terms_total[30m])) > 5
         labels: { severity: ticket }

@@ -72,7 +72,8 @@ async fn every_metric_that_is_watched_is_served() {
 #[test]
 fn the_example_settings_are_all_that_each_daemon_needs() {
     let dir = Folder::new();
-    let settings = deployed("tutti.toml").replace("/etc/tutti", "nowhere").replace("/var/lib", ".");
+    let settings =
+        deployed("tutti.toml").replace("/etc/tutti", "nowhere").replace("/var/lib", ".").replace("/mnt", ".");
     std::fs::write(dir.path().join("tutti.toml"), settings).unwrap();
     for daemon in ["worker", "coordinator", "ledger", "ledger status"] {
         fails_saying(&mut tutti(dir.path(), &format!("{daemon} --config tutti.toml")), "nowhere/credentials");
@@ -93,6 +94,14 @@ fn each_service_that_reads_s3_has_an_environment_of_its_own() {
         let unit = deployed(&format!("systemd/tutti-{daemon}.service"));
         assert_eq!(values(&unit, "EnvironmentFile="), [format!("-/etc/tutti/{daemon}.env")]);
     }
+}
+
+/// The unit makes every other folder read-only.
+#[test]
+fn the_coordinators_service_may_write_to_the_example_archive() {
+    let (settings, unit) = (deployed("tutti.toml"), deployed("systemd/tutti-coordinator.service"));
+    let archive = values(&settings, "archive = ")[0].trim_matches('"');
+    assert_eq!(values(&unit, "ReadWritePaths=-"), [archive]);
 }
 
 #[tokio::test]
