@@ -1,6 +1,6 @@
 # A leader's trouble with its splits was blamed on batches, or stopped the cluster
 
-**How it showed.** In a review of [splitting in executors](a-circuits-code-could-kill-every-node.md), and then on real processes. With a `split` that
+**How it showed.** By reading the code for [splitting in executors](a-circuits-code-could-kill-every-node.md), and then on real processes. With a `split` that
 aborts on everything, a valid batch got 400, which a client takes as final. And a leader that could open no more files gave 503 to
 every upload and stayed the leader, though its standbys were sound.
 
@@ -15,5 +15,3 @@ cannot be opened does not make it do so, since that would harm the other queues.
 
 **Cost.** A coordinator keeps one more body in memory for each set of keys. Until it has saved or loaded a batch with those keys, the control is
 [the circuit's example](new-circuit-crashed-on-old-batches.md).
-
-**Found by** the developers, while they fixed other bugs and tried to break the fixes.
