@@ -93,14 +93,23 @@ def coordinators_alone_get_the_archive():
 
     settings = f"{S3_ARCHIVE},keysSecret=keys,archive.secret=archive"
     assert variables("coordinator", settings)["TUTTI_ARCHIVE"] == "s3://ledger/archive"
-    assert [source["secretRef"]["name"] for source in container("coordinator", settings)["envFrom"]] == ["keys", "archive"]
+    assert [source["secretRef"]["name"] for source in container("coordinator", settings)["envFrom"]] == [
+        "keys",
+        "archive",
+    ]
     for component in ["worker", "ledger"]:
         assert "archive" not in str([pod(component, settings), pod(component, "")]), component
 
 
 def an_archive_is_declined_only_by_name():
-    for settings in ["archive.claim=", "archive=null", "archive.none=true", "archive.url=s3://a", "archive.claim=,archive.url=/a"]:
-        done = subprocess.run(template(settings), capture_output=True, text=True)
+    for settings in [
+        "archive.claim=",
+        "archive=null",
+        "archive.none=true",
+        "archive.url=s3://a",
+        "archive.claim=,archive.url=/a",
+    ]:
+        done = subprocess.run(template(settings), check=False, capture_output=True, text=True)
         assert done.returncode != 0 and "archive.claim" in done.stderr, (settings, done.stderr)
     assert "--no-archive" not in container("coordinator", "")["args"]
     assert "--no-archive" in container("coordinator", "archive.claim=,archive.none=true")["args"]

@@ -76,7 +76,9 @@ class Release:
 
     def upgrade(self, settings):
         argv = ["helm", "upgrade", "--install", "proofs", CHART, self.namespace, "--create-namespace"]
-        return subprocess.run([*argv, "--set", f"{self.settings},{settings}"], capture_output=True, text=True)
+        return subprocess.run(
+            [*argv, "--set", f"{self.settings},{settings}"], check=False, capture_output=True, text=True
+        )
 
     def succeeds(self, settings):
         done = self.upgrade(settings)
@@ -104,7 +106,11 @@ def api_server(work):
     run("openssl", "genrsa", "-out", key, "2048")
     etcd = ["etcd", f"--listen-client-urls={store}", f"--advertise-client-urls={store}", f"--listen-peer-urls={peer}"]
     server = ["kube-apiserver", f"--etcd-servers={store}", "--bind-address=127.0.0.1", f"--secure-port={port}"]
-    server += ["--advertise-address=127.0.0.1", "--endpoint-reconciler-type=none", "--service-cluster-ip-range=10.96.0.0/16"]
+    server += [
+        "--advertise-address=127.0.0.1",
+        "--endpoint-reconciler-type=none",
+        "--service-cluster-ip-range=10.96.0.0/16",
+    ]
     server += ["--cert-dir=certs", "--token-auth-file=tokens.csv", "--service-account-issuer=https://issuer.example"]
     server += [f"--service-account-key-file={key}", f"--service-account-signing-key-file={key}"]
 

@@ -8,8 +8,8 @@ import os
 import pathlib
 import subprocess
 import tempfile
-
 import tomllib
+
 from lab import REPOSITORY, run, say
 
 PLAYBOOKS = REPOSITORY / "deploy/ansible"
@@ -18,7 +18,12 @@ OPTIONS = {"stdin": subprocess.DEVNULL, "env": os.environ | {"LC_ALL": "C.UTF-8"
 
 
 def check_all():
-    for check in [the_syntax_is_right, coordinators_alone_get_the_archive, an_archive_is_declined_only_by_name, a_secret_is_quoted]:
+    for check in [
+        the_syntax_is_right,
+        coordinators_alone_get_the_archive,
+        an_archive_is_declined_only_by_name,
+        a_secret_is_quoted,
+    ]:
         check()
         say(check.__name__.replace("_", " "))
 
@@ -39,7 +44,9 @@ def the_syntax_is_right():
 
 def coordinators_alone_get_the_archive():
     settings = tomllib.loads(render("tutti.toml", "coordinator-1"))
-    assert settings["archive"] == "s3://quillmark-ledger/archive" and "no-archive" not in settings["coordinator"], settings
+    assert settings["archive"] == "s3://quillmark-ledger/archive" and "no-archive" not in settings["coordinator"], (
+        settings
+    )
     assert "archive" not in render("tutti.toml", "worker-a01")
     assert "ReadWritePaths" not in render("archive.conf", "coordinator-1")
     assert '\nReadWritePaths="-/srv/archive"\n' in render("archive.conf", "coordinator-1", tutti_archive="/srv/archive")
@@ -51,7 +58,9 @@ def an_archive_is_declined_only_by_name():
     assert "ReadWritePaths" not in render("archive.conf", "coordinator-1", tutti_archive=False)
 
     check = ["ansible-playbook", INVENTORY, "site.yml", "--check", "--connection=local", "--limit=coordinator-1"]
-    done = subprocess.run([*check, "--extra-vars=tutti_archive="], capture_output=True, text=True, **OPTIONS)
+    done = subprocess.run(
+        [*check, "--extra-vars=tutti_archive="], check=False, capture_output=True, text=True, **OPTIONS
+    )
     assert done.returncode != 0 and "Set `tutti_archive`" in done.stdout, done.stdout
 
 
