@@ -5,19 +5,12 @@ its disks had been lost, it made a new one, where the members should have waited
 
 **Cause.** The Job is rendered only on install, but Helm does not render a rollback: it applies the revision's stored manifest, Job and all.
 
-**Fix.** The Job takes its command from a ConfigMap, which is a hook of installs and upgrades. An install sets it to `init`, and an upgrade to `status`.
-A rollback runs neither hook, so its Job only looks at the ledger.
+**Fix.** No manifest of the chart runs `init`. The operator runs it once, in a coordinator's pod. A first fix, which disarmed the Job on each upgrade,
+left a release that was never upgraded armed: [deployment.md](../deployment.md#who-creates-the-ledger) has each option. A `pre-rollback` hook that disarmed it too
+needed a second ConfigMap of the same name, which kustomize refuses.
 
-**Test.** `roll_back_onto_lost_disks`, in `tests/deploy/chart.py`. It needs root, and runs with `cargo xtask deploy-test chart`.
+**Test.** `no_manifest_makes_a_ledger` in `tests/deploy/manifests.py`, and `a_rollback_brings_back_nothing_that_makes_a_ledger` in `tests/deploy/releases.py`, on a real API server.
 
-**Cost.** With `helm install --no-hooks` the Job cannot start. `helm uninstall` leaves the ConfigMap, which the next install replaces.
+**Cost.** An install takes one more command.
 
-## What is left
-
-A test of this fix ran Helm 4 against a stand-in for the API server. Only an upgrade changes the ConfigMap. So after `helm install` and
-`helm uninstall --keep-history`, `helm rollback` brings back a Job that still runs `init`. So does a rollback to a first revision that an older chart rendered.
-
-We tried a second ConfigMap of the same name, as a `pre-rollback` hook that says `status`. That cured the first case, but kustomize refuses
-a manifest that has one name twice, so it would break installs that work. Under another name, `helm template | kubectl apply` would apply it, and never make a ledger.
-
-**Found by** reading the code.
+**Found by** reading the chart.
