@@ -2,6 +2,7 @@
 //!
 //! `cargo xtask test` installs the other programs that these tests run.
 
+mod archive;
 mod bad_input;
 mod bad_memory;
 mod binding;
