@@ -11,7 +11,7 @@ use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
 use tokio::sync::RwLock;
 
-use super::{Archive, CALLS_IN_FLIGHT, Fault, hex, missing, seal};
+use super::{CALLS_IN_FLIGHT, Fault, Shelf, hex, missing, seal};
 use crate::{Batch, Digest, QueueName, Seed};
 
 const FOLDER: &str = "bodies";
@@ -33,7 +33,7 @@ type Writing = Shared<BoxFuture<'static, Result<(), Fault>>>;
 
 /// The parts of one body that are written, or on their way.
 pub struct Parts {
-    archive: Arc<Archive>,
+    archive: Shelf,
     name: BodyName,
     writes: Mutex<BTreeMap<Digest, Writing>>,
     /// Each write holds it for reading. Whoever deletes this name's objects holds it for writing.
@@ -44,7 +44,7 @@ impl Parts {
     /// At the seal, up to this much of a body that came slowly is still to be written.
     pub const BYTES: usize = 1 << 20;
 
-    pub fn new(archive: Arc<Archive>, name: BodyName) -> Arc<Self> {
+    pub fn new(archive: Shelf, name: BodyName) -> Arc<Self> {
         Arc::new(Self { archive, name, writes: Mutex::default(), deleting: Arc::default() })
     }
 
@@ -64,7 +64,7 @@ impl Parts {
         let mut hashed = Vec::new();
         for part in parts {
             hashed.push((crate::digest(&part), part));
-            tokio::task::coop::consume_budget().await;
+            tokio::task::yield_now().await; // The store's copy is being written by the same task.
         }
         let list = List { seed: batch.seed, parts: hashed.iter().map(|&(digest, _)| digest).collect() };
         let path = self.name.list_path(batch.digest);
@@ -116,7 +116,7 @@ impl BodyName {
     }
 }
 
-impl Archive {
+impl Shelf {
     /// A waiting batch's seed, and its body, checked against its digest.
     pub(crate) async fn body(&self, queue: &str, batch: &Batch) -> Result<(Seed, Bytes), Fault> {
         let name = BodyName::of(queue, batch);

@@ -72,15 +72,13 @@ impl Ledger {
         Ok(self.get(ARCHIVE_SLOT).await?.is_some())
     }
 
-    /// Replays what the store lacks of the archive. If the archive is empty, it is made and becomes this ledger's own.
+    /// Replays what the store lacks of the archive. If the archive is empty, the next leader makes it this ledger's own.
     /// Says whether the archive held a ledger.
     pub async fn adopt_archive(&self) -> Result<bool, Error> {
         let archive = self.archive()?;
         if archive.probe().await.map_err(|fault| archive.error(fault))?.is_some() {
             return self.replay_archive().await.map(|()| true);
         }
-        let made = async { archive.make().await.and(archive.test_conditional_writes().await) };
-        made.await.map_err(|fault| archive.error(fault))?;
         self.commit(&Transaction::default().delete(only(ARCHIVE_SLOT))).await?;
         Ok(false)
     }
@@ -120,7 +118,11 @@ impl Ledger {
         loop {
             let mark = self.high_water.mark();
             let before = Sealed::new(&mark);
-            let (verdict, keys) = self.compare(archive, freshness).await?;
+            let (mut verdict, mut keys) = self.compare(archive, freshness).await?;
+            // An old probe may not show what the store lacks, and the mark would then halt a ledger that can be mended.
+            if keys.mark()?.revision.number < mark.revision.number {
+                (verdict, keys) = self.compare(archive, Freshness::Now).await?;
+            }
             let serves_without = archive.is_dispensable && keys.has(ARCHIVE_BEHIND);
             let (standings, found) = self.check_keys_against(&keys, &mark, &before).await?;
             let (standings, found) = match verdict {
@@ -182,7 +184,7 @@ impl Ledger {
             };
             let keys = self.progress_keys().await?;
             let finding = match probed {
-                Ok(tail) => self.find_verdict(&keys, tail).await?,
+                Ok(tail) => self.find_verdict(archive, &keys, tail).await?,
                 Err(fault) => Finding::Verdict(Verdict::Unusable(fault)),
             };
             if matches!(finding, Finding::StoreBehind { .. }) && is_fresh {
@@ -205,7 +207,12 @@ impl Ledger {
         Err(archive.error(Fault::Overtaken))
     }
 
-    async fn find_verdict(&self, keys: &ProgressKeys, tail: Option<Tail>) -> Result<Finding, Error> {
+    async fn find_verdict(
+        &self,
+        archive: &Arc<Archive>,
+        keys: &ProgressKeys,
+        tail: Option<Tail>,
+    ) -> Result<Finding, Error> {
         keys.check_readable()?;
         let unusable = |fault| Ok(Finding::Verdict(Verdict::Unusable(fault)));
         let archive_behind = |tail| Ok(Finding::Verdict(Verdict::ArchiveBehind { tail }));
@@ -213,10 +220,11 @@ impl Ledger {
         let (slot, entry) = match &tail {
             None if store_slot.is_some() || keys.has(IMPORTING) => return unusable(Fault::Empty),
             None => return archive_behind(None),
-            Some(Tail { slot, entry: Ok(entry) }) => (*slot, entry.clone()),
+            Some(Tail { slot, entry: Ok(entry), .. }) => (*slot, entry.clone()),
             // Each change notes its slot in the store, so the store can tell that it has the one that is damaged.
-            Some(Tail { slot, entry: Err(Fault::Damaged(_)) }) if store_slot >= Some(*slot) => {
-                return archive_behind(tail);
+            Some(Tail { top, slot, entry: Err(Fault::Damaged(_)) }) if store_slot >= Some(*slot) => {
+                let is_own = archive.shelf(self.id_and_restore().await?.0).top == *top;
+                return if is_own { archive_behind(tail) } else { unusable(Fault::OtherLedger) };
             }
             Some(Tail { entry: Err(fault), .. }) => return unusable(fault.clone()),
         };

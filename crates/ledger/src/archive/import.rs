@@ -12,7 +12,7 @@ use futures::future::BoxFuture;
 use tokio::sync::Semaphore;
 
 use super::state::{SINGLE_KEYS, State};
-use super::{Archive, Entry, Fault};
+use super::{Archive, Entry, Fault, Shelf};
 use crate::backup::{BulkWrites, restore_fence};
 use crate::high_water::Mark;
 use crate::pruning::Skipped;
@@ -36,6 +36,7 @@ impl Ledger {
             return Err(Error::Unchanged(format!("this ledger holds more than its archive; {advice}")));
         };
         if last_ids.first_beyond(&entry.mark.last_ids).is_some() || keys.has(HALT) {
+            let archive = &archive.shelf(entry.ledger);
             let state = archive.state_at(slot).await.map_err(|fault| archive.error(fault))?;
             let epoch = self.epoch_above(entry.epoch.max(entry.mark.restore.epoch)).await?;
             self.skip_in_archive(archive, (slot, &entry), state, LastRestore { epoch, last_ids: last_ids.clone() })
@@ -54,7 +55,7 @@ impl Ledger {
         entry: &Entry,
     ) -> BoxFuture<'static, Result<(), Error>> {
         // A reader that gives up must not leave the work half done, or a crowd of readers would each begin it.
-        let (ledger, archive, keys, entry) = (self.clone(), archive.clone(), keys.clone(), entry.clone());
+        let (ledger, archive, keys, entry) = (self.clone(), archive.shelf(entry.ledger), keys.clone(), entry.clone());
         let import = async move {
             let _importing = archive.watch.importing.lock().await;
             if ledger.progress_keys().await? != keys {
@@ -65,13 +66,7 @@ impl Ledger {
         tokio::spawn(import).map(|ended| ended.unwrap_or_else(|stop| Err(Error::Unavailable(stop.to_string())))).boxed()
     }
 
-    async fn import_alone(
-        &self,
-        archive: &Archive,
-        keys: &ProgressKeys,
-        slot: u64,
-        entry: &Entry,
-    ) -> Result<(), Error> {
+    async fn import_alone(&self, archive: &Shelf, keys: &ProgressKeys, slot: u64, entry: &Entry) -> Result<(), Error> {
         let store = keys.mark()?;
         let state = archive.state_at(slot).await.map_err(|fault| archive.error(fault))?;
         if store.restore.epoch > entry.mark.restore.epoch {
@@ -162,7 +157,7 @@ impl Ledger {
 
     async fn write_state(
         &self,
-        archive: &Archive,
+        archive: &Shelf,
         fenced: &Transaction,
         (slot, entry): (u64, &Entry),
         state: State,
@@ -195,13 +190,14 @@ impl Ledger {
     /// Copies a waiting batch's body to the store, and returns the batch's record as the store is to have it.
     async fn write_body(
         &self,
-        archive: &Archive,
+        archive: &Shelf,
         fenced: &Transaction,
         slot: u64,
         queue: &str,
         mut record: Record,
     ) -> Result<Record, Error> {
-        let is_still_last = async || archive.probe().await.is_ok_and(|tail| tail.is_some_and(|tail| tail.slot == slot));
+        let is_still_last =
+            async || archive.archive.probe().await.is_ok_and(|tail| tail.is_some_and(|tail| tail.slot == slot));
         record.chunks = 0;
         match archive.body(queue, &record.batch).await {
             Ok((seed, body)) => {
@@ -219,7 +215,7 @@ impl Ledger {
     /// Appends a state in which the ids up to those of `restore` are taken, and lost if `state` lacks them.
     async fn skip_in_archive(
         &self,
-        archive: &Archive,
+        archive: &Shelf,
         (slot, entry): (u64, &Entry),
         state: State,
         restore: LastRestore,

@@ -1,12 +1,13 @@
 //! The log: entries in slots 1, 2, 3…, each written only if its slot is free. The last entry is never deleted.
 
 use std::ops::Range;
+use std::sync::Arc;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tutti_protocol::LedgerId;
 
-use super::{Archive, Fault, hex, missing, number_in, seal, unseal};
+use super::{Fault, Shelf, hex, missing, number_in, seal, unseal};
 use crate::Digest;
 use crate::high_water::Mark;
 use crate::revision::Revision;
@@ -37,6 +38,8 @@ pub enum Content {
 /// The end of a log that is not empty.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Tail {
+    /// The top folder that the log is in.
+    pub top: Arc<str>,
     /// The last slot that is taken.
     pub slot: u64,
     /// That slot's entry, or why it cannot be read.
@@ -50,17 +53,13 @@ impl Entry {
     }
 }
 
-impl Archive {
-    /// The end of the log, which was at `known` before. It may have gone back since.
-    pub(super) async fn read_tail(&self, known: u64) -> Result<Option<Tail>, Fault> {
-        let mut last = self.slots_from(known).await?.pop();
-        if last.is_none() && known > 0 {
-            last = self.slots_from(0).await?.pop();
-        }
-        let Some(slot) = last else { return Ok(None) };
+impl Shelf {
+    /// The end of the log, unless that is before the slot `first`.
+    pub(super) async fn read_tail(&self, first: u64) -> Result<Option<Tail>, Fault> {
+        let Some(slot) = self.slots_from(first).await?.pop() else { return Ok(None) };
         let object = self.get_bytes(&path(slot)).await?;
         let object = object.ok_or_else(|| Fault::Failing("its log changed while it was read".into()))?;
-        Ok(Some(Tail { slot, entry: open(slot, &object) }))
+        Ok(Some(Tail { top: self.top.clone(), slot, entry: open(slot, &object) }))
     }
 
     pub(super) async fn entry(&self, slot: u64) -> Result<Entry, Fault> {
@@ -70,15 +69,18 @@ impl Archive {
     /// Writes a [sealed](Entry::sealed) entry. If that succeeds, no other entry has had this slot or a later one.
     pub(crate) async fn append(&self, slot: u64, entry: Bytes) -> Result<(), Fault> {
         // A client may send a write twice, and be refused for its own first copy.
-        if !self.write(entry.len(), self.objects.create(&path(slot), entry.clone())).await?
-            && self.get_bytes(&path(slot)).await? != Some(entry)
-        {
+        if !self.create(&path(slot), entry.clone()).await? && self.get_bytes(&path(slot)).await? != Some(entry) {
             return Err(Fault::Overtaken);
         }
         // The slot may have been free because the log has been trimmed past it, or because the archive has gone back.
         let slots = self.slots_from(slot - 1).await?;
         if slots.last().is_some_and(|&last| last > slot) {
             return Err(Fault::Overtaken);
+        }
+        // This ledger's log is not here at all. A bucket takes any path, so the entry would begin one.
+        if slot > 1 && slots == [slot] && self.slots_from(0).await? == [slot] {
+            self.delete(&path(slot)).await?;
+            return Err(Fault::Empty);
         }
         let expected = Vec::from_iter((slot - 1).max(1)..=slot);
         (slots == expected).then_some(()).ok_or_else(|| missing(&path(slot - 1)))

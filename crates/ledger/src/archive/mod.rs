@@ -3,6 +3,8 @@
 //! A change is committed to the store, then written to the archive's next free *slot*, and only then told to anyone.
 //! So the archive has every change that was acknowledged, and a store that has gone back finds its next slot taken.
 //!
+//! Every object is in a top folder that is named by its ledger's id, a `shelf`:
+//!
 //! ```text
 //! log/SLOT                   one change, or the name of a whole state     `log`
 //! states/SLOT.DIGEST         a whole state, when the log has missed some  `state`
@@ -20,6 +22,7 @@ mod import;
 mod log;
 pub mod objects;
 mod outcomes;
+mod shelf;
 mod state;
 mod watch;
 
@@ -30,11 +33,11 @@ use std::time::Duration;
 pub(crate) use bodies::{BodyName, Parts};
 use bytes::Bytes;
 pub(crate) use compare::{Freshness, Verdict};
-use futures::future::try_join_all;
 pub(crate) use log::{Content, Entry, Tail};
 pub(crate) use outcomes::SEGMENT_IDS;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
+pub(crate) use shelf::Shelf;
 use tokio::time::timeout;
 
 use self::objects::Objects;
@@ -45,14 +48,8 @@ use crate::{BatchId, Error};
 const PATIENCE_ALONE: Duration = Duration::from_secs(20);
 /// How long a replicated ledger waits before it goes on without the archive.
 const PATIENCE_REPLICATED: Duration = Duration::from_secs(2);
-/// A large write gets more time, at this rate.
-const BYTES_PER_S_MIN: f64 = 1e6;
-/// How long the read of an object of unknown size may take.
-const LARGE_READ_TIME_MAX: Duration = Duration::from_secs(900);
 /// How many calls a bulk read or write has under way.
 const CALLS_IN_FLIGHT: usize = 16;
-/// How many writers race for one name, when the store is tested.
-const RACERS: u8 = 8;
 
 /// Where a ledger is archived. Give it to [`crate::Ledger::with_archive`].
 pub struct Archive {
@@ -84,6 +81,8 @@ pub(crate) enum Fault {
          empty --archive, and keep this one for what it holds"
     )]
     Abandoned,
+    #[error("holds several ledgers; move every `ledger-` folder but this ledger's out of it")]
+    SeveralLedgers,
     #[error("was written by a later release of tutti; install that release")]
     NewerFormat,
     #[error(
@@ -110,55 +109,6 @@ impl Archive {
 
     pub(crate) fn patience(&self) -> Duration {
         if self.is_dispensable { PATIENCE_REPLICATED } else { PATIENCE_ALONE }
-    }
-
-    /// Checks that of several writers to one name exactly one wins. Some servers that speak S3 let more.
-    pub(crate) async fn test_conditional_writes(&self) -> Result<(), Fault> {
-        let path = format!("tests/{:016x}", rand::random::<u64>());
-        let race = (0..RACERS).map(|racer| self.write(1, self.objects.create(&path, vec![racer].into())));
-        let won = try_join_all(race).await?;
-        let won_late = self.write(1, self.objects.create(&path, vec![RACERS].into())).await?;
-        self.delete(&path).await?;
-        let has_one_winner = won.iter().filter(|&&won| won).count() == 1 && !won_late;
-        has_one_winner.then_some(()).ok_or(Fault::NoConditionalWrites)
-    }
-
-    pub(crate) async fn test_conditional_writes_once(&self) -> Result<(), Fault> {
-        self.watch.is_tested.get_or_try_init(|| self.test_conditional_writes()).await.copied()
-    }
-
-    pub(crate) async fn make(&self) -> Result<(), Fault> {
-        self.write(0, self.objects.make()).await
-    }
-
-    pub(crate) async fn tidy(&self) -> Result<(), Fault> {
-        self.write(0, self.objects.tidy()).await
-    }
-
-    /// An object that [`seal`] has made, if there is one.
-    async fn get<T: DeserializeOwned>(&self, path: &str) -> Result<Option<T>, Fault> {
-        self.get_bytes(path).await?.map(|object| unseal(path, &object)).transpose()
-    }
-
-    async fn get_bytes(&self, path: &str) -> Result<Option<Bytes>, Fault> {
-        within(LARGE_READ_TIME_MAX, async { Ok(self.objects.get(path).await?) }).await
-    }
-
-    async fn put(&self, path: &str, object: Bytes) -> Result<(), Fault> {
-        self.write(object.len(), self.objects.put(path, object)).await
-    }
-
-    async fn delete(&self, path: &str) -> Result<(), Fault> {
-        self.write(0, self.objects.delete(path)).await
-    }
-
-    async fn list(&self, folder: &str, after: &str) -> Result<Vec<String>, Fault> {
-        within(self.patience(), async { Ok(self.objects.list(folder, after).await?) }).await
-    }
-
-    async fn write<T>(&self, bytes: usize, call: impl Future<Output = io::Result<T>>) -> Result<T, Fault> {
-        let time_max = self.patience() + Duration::from_secs_f64(bytes as f64 / BYTES_PER_S_MIN);
-        within(time_max, async { Ok(call.await?) }).await
     }
 }
 

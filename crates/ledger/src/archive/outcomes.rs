@@ -2,10 +2,9 @@
 //! and no start or restore reads them.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use bytes::Bytes;
-use serde::{Deserialize, Serialize};
-use tutti_protocol::LedgerId;
 
 use super::state::without_seeds;
 use super::{Archive, Fault, hex, missing, seal, within};
@@ -16,18 +15,14 @@ use crate::{BatchId, Error, Ledger};
 /// Segment k has the ids from k times this, plus 1. A usual one has 230 kB, and a read of one old outcome fetches it all.
 pub const SEGMENT_IDS: u64 = 64;
 
-#[derive(Serialize, Deserialize)]
-struct Segment {
-    ledger: LedgerId,
-    /// The outcomes and the batches' records, as the store had them, but with no seeds.
-    entries: BTreeMap<Key, Bytes>,
-}
+/// The outcomes and the batches' records, as the store had them, but with no seeds.
+type Segment = BTreeMap<Key, Bytes>;
 
 impl Ledger {
     /// Copies the segment that has the ids from `first` to `last`, and reads it back. After that the store may lose them.
     pub(crate) async fn archive_outcomes(
         &self,
-        archive: &Archive,
+        archive: &Arc<Archive>,
         queue: &str,
         (first, last): (BatchId, BatchId),
     ) -> Result<(), Error> {
@@ -37,15 +32,15 @@ impl Ledger {
             return Err(Error::Damaged(format!("an outcome of `{queue}` between {first} and {last} is missing")));
         }
         let entries = without_seeds([outcomes, self.read_all(keys(schema::batch)).await?].concat())?;
-        let (ledger, path) = (self.id_and_restore().await?.0, path(queue, first));
+        let (archive, path) = (archive.shelf(self.id_and_restore().await?.0), path(queue, first));
         let copy = async {
             // A ledger that was pruned with no archive may lack the first ids of a segment that the archive has whole.
-            let mut segment = match archive.segment(ledger, &path).await {
+            let mut segment = match archive.get::<Segment>(&path).await {
                 Ok(Some(segment)) => segment,
-                Ok(None) | Err(Fault::Damaged(_)) => Segment { ledger, entries: BTreeMap::new() },
+                Ok(None) | Err(Fault::Damaged(_)) => Segment::new(),
                 Err(fault) => return Err(fault),
             };
-            segment.entries.extend(entries);
+            segment.extend(entries);
             let object = seal(&path, &segment);
             archive.put(&path, object.clone()).await?;
             let is_whole = archive.get_bytes(&path).await? == Some(object);
@@ -59,21 +54,12 @@ impl Ledger {
     pub(crate) async fn pruned_entries(&self, queue: &str, id: BatchId) -> Result<BTreeMap<Key, Bytes>, Error> {
         let gone = self.last_gone(queue).await?;
         let Some(archive) = &self.archive else { return Err(Error::Pruned(gone)) };
-        let (ledger, path) = (self.id_and_restore().await?.0, path(queue, id));
-        let segment = within(archive.patience(), archive.segment(ledger, &path)).await;
+        let (archive, path) = (archive.shelf(self.id_and_restore().await?.0), path(queue, id));
+        let segment = within(archive.patience(), archive.get::<Segment>(&path)).await;
         match segment.map_err(|fault| archive.error(fault))? {
-            Some(segment) if segment.entries.contains_key(&schema::outcome(queue, id)) => Ok(segment.entries),
+            Some(segment) if segment.contains_key(&schema::outcome(queue, id)) => Ok(segment),
             _ if id <= gone => Err(Error::Pruned(gone)),
             _ => Err(archive.error(missing(&path))),
-        }
-    }
-}
-
-impl Archive {
-    async fn segment(&self, ledger: LedgerId, path: &str) -> Result<Option<Segment>, Fault> {
-        match self.get::<Segment>(path).await? {
-            Some(segment) if segment.ledger != ledger => Err(Fault::OtherLedger),
-            segment => Ok(segment),
         }
     }
 }

@@ -10,7 +10,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use futures::{StreamExt, stream};
 
-use super::{Archive, CALLS_IN_FLIGHT, Content, Entry, Fault, hex, missing, number_in, seal};
+use super::{CALLS_IN_FLIGHT, Content, Entry, Fault, Shelf, hex, missing, number_in, seal};
 use crate::schema::{self, BINDING, FORMAT, RESTORE, RESTORED_FROM, REVISION, Record, decode, encode};
 use crate::store::{Key, MemoryStore, Transaction, only};
 use crate::{Digest, Error, Ledger, Options, Seed};
@@ -67,7 +67,7 @@ impl Ledger {
     }
 }
 
-impl Archive {
+impl Shelf {
     /// Writes a state for the entry that is to take `slot`, and returns that entry's content.
     pub(crate) async fn put_state(&self, slot: u64, state: &State) -> Result<Content, Fault> {
         let entries = state.entries();

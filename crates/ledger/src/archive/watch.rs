@@ -29,8 +29,8 @@ pub struct Known {
     probes_begun: u64,
     /// The last probe that has ended.
     last: Option<Probe>,
-    /// The last slot that a probe has found.
-    slot: u64,
+    /// The top folder and the slot at which the last probe that found a log found its end.
+    end: Option<(Arc<str>, u64)>,
     /// Whether this process has ever found the store to have all that the archive holds.
     pub has_compared: bool,
     /// Why this process could not write to the archive, until it has done so.
@@ -53,7 +53,7 @@ impl Watch {
 
 impl Archive {
     /// The end of the log as of some moment during the call.
-    pub(crate) async fn probe(&self) -> Probed {
+    pub(crate) async fn probe(self: &Arc<Self>) -> Probed {
         let (begun_before, ended_before) = {
             let known = self.watch.known();
             (known.probes_begun, known.last.as_ref().map_or(0, |last| last.number))
@@ -83,18 +83,32 @@ impl Archive {
         Some(found)
     }
 
-    async fn probe_alone(&self) -> Probed {
-        let (number, slot) = {
+    async fn probe_alone(self: &Arc<Self>) -> Probed {
+        let (number, end) = {
             let mut known = self.watch.known();
             known.probes_begun += 1;
-            (known.probes_begun, known.slot)
+            (known.probes_begun, known.end.clone())
         };
-        let found = within(self.patience() / 2, self.read_tail(slot)).await;
+        let found = within(self.patience() / 2, self.find_tail(end)).await;
         let mut known = self.watch.known();
-        if let Ok(tail) = &found {
-            known.slot = tail.as_ref().map_or(0, |tail| tail.slot);
+        if let Ok(Some(tail)) = &found {
+            known.end = Some((tail.top.clone(), tail.slot));
         }
         known.last = Some(Probe { number, ended_at: Instant::now(), found: found.clone() });
         found
+    }
+
+    /// The one log that the archive has. It is looked for at `end` first.
+    async fn find_tail(self: &Arc<Self>, end: Option<(Arc<str>, u64)>) -> Probed {
+        if let Some((top, slot)) = end
+            && let Some(tail) = self.shelf_in(top).read_tail(slot).await?
+        {
+            return Ok(Some(tail));
+        }
+        let mut logs = Vec::new();
+        for top in self.tops().await? {
+            logs.extend(self.shelf_in(top).read_tail(0).await?);
+        }
+        if logs.len() > 1 { Err(Fault::SeveralLedgers) } else { Ok(logs.pop()) }
     }
 }

@@ -1,13 +1,12 @@
 //! The leader's work on the archive between changes: catching it up, deleting bodies, and checking that it can be replayed.
 
-use std::sync::Arc;
 use std::time::Duration;
 
 use tokio::time::{Instant, sleep, timeout};
 
 use super::writer::Writer;
 use crate::Error;
-use crate::archive::{Archive, Fault, Freshness, Verdict};
+use crate::archive::{Fault, Freshness, Shelf, Verdict};
 use crate::schema::ARCHIVE_BEHIND;
 
 const COMPARE_PERIOD: Duration = Duration::from_secs(1);
@@ -21,7 +20,7 @@ const CHECKPOINT_SLOTS: u64 = 256;
 impl Writer {
     /// The first comparison of a term. No id is given out before it.
     pub(super) async fn begin_archiving(&self) -> Result<(), Error> {
-        let Some(archive) = &self.ledger.archive else { return Ok(()) };
+        let Some(archive) = &self.shelf else { return Ok(()) };
         let mut head = self.head.lock().await;
         self.level_archive(&mut head).await?;
         if head.archived.is_some()
@@ -33,12 +32,12 @@ impl Writer {
     }
 
     /// Notices an archive that fails, has gone back or works again, even while no change is made.
-    pub(super) async fn keep_archive_level(&self, archive: Arc<Archive>) -> Result<(), Error> {
+    pub(super) async fn keep_archive_level(&self, archive: Shelf) -> Result<(), Error> {
         let (mut pause, mut tried_at) = (COMPARE_PERIOD, Instant::now());
         loop {
             sleep(COMPARE_PERIOD).await;
             // If the store does not answer, the term ends by other means.
-            let Ok((verdict, keys)) = self.ledger.compare(&archive, Freshness::Now).await else { continue };
+            let Ok((verdict, keys)) = self.ledger.compare(&archive.archive, Freshness::Now).await else { continue };
             let was_level = self.head.lock().await.archived.is_some();
             let is_sound = !keys.has(ARCHIVE_BEHIND) && !archive.watch.known().is_broken;
             let fault = match verdict {
@@ -66,7 +65,7 @@ impl Writer {
     }
 
     /// Does the part of catching up that need not hold up changes, and so finds out whether the archive takes writes.
-    async fn prepare_to_level(&self, archive: &Arc<Archive>, verdict: &Verdict) -> Option<Fault> {
+    async fn prepare_to_level(&self, archive: &Shelf, verdict: &Verdict) -> Option<Fault> {
         if matches!(verdict, Verdict::ArchiveBehind { tail: None })
             && let Err(fault) = archive.make().await
         {
@@ -79,7 +78,7 @@ impl Writer {
     }
 
     /// Deletes each body soon after its outcome is archived.
-    pub(super) async fn keep_deleting_bodies(&self, archive: Arc<Archive>) -> Result<(), Error> {
+    pub(super) async fn keep_deleting_bodies(&self, archive: Shelf) -> Result<(), Error> {
         loop {
             let _ = timeout(COMPARE_PERIOD, self.archive_has_moved.notified()).await;
             if let Err(fault) = self.delete_own_bodies(&archive).await? {
@@ -90,7 +89,7 @@ impl Writer {
     }
 
     /// Replays the archive from time to time, as a restore would, and mends whatever would stop one.
-    pub(super) async fn keep_auditing(&self, archive: Arc<Archive>) -> Result<(), Error> {
+    pub(super) async fn keep_auditing(&self, archive: Shelf) -> Result<(), Error> {
         let (mut due_at, mut due_slot) = (Instant::now(), 0);
         loop {
             sleep(COMPARE_PERIOD).await;
@@ -111,7 +110,7 @@ impl Writer {
         }
     }
 
-    async fn audit(&self, archive: &Arc<Archive>, slot: u64) -> Result<Result<(), Fault>, Error> {
+    async fn audit(&self, archive: &Shelf, slot: u64) -> Result<Result<(), Fault>, Error> {
         let replay = async {
             let state = archive.state_at(slot).await?;
             let last_checkpoint = archive.checkpoints().await?.into_iter().rfind(|&at| at <= slot).unwrap_or(0);

@@ -8,7 +8,7 @@ use bytes::{Bytes, BytesMut};
 
 use super::head::Head;
 use super::writer::Writer;
-use crate::archive::{Archive, BodyName, Fault, Parts};
+use crate::archive::{BodyName, Fault, Parts, Shelf};
 use crate::store::Transaction;
 use crate::{Batch, Error, LastIds};
 
@@ -48,14 +48,13 @@ pub struct BodyCopy {
 
 impl Writer {
     pub(super) fn arriving_body(&self, name: BodyName) -> ArrivingBody {
-        let archive = self.ledger.archive.as_ref().filter(|_| self.is_archiving.load(Relaxed));
+        let archive = self.shelf.as_ref().filter(|_| self.is_archiving.load(Relaxed));
         ArrivingBody { parts: archive.map(|archive| self.parts(archive, name)), next_part: BytesMut::new() }
     }
 
     /// Writes what the archive lacks of a new batch's body. A lone coordinator must not save the batch without that.
     pub(super) async fn archive_body(&self, queue: &str, batch: &Batch, body: &Bytes) -> Result<BodyCopy, Error> {
-        let (Some(archive), Some(parts)) = (&self.ledger.archive, self.arriving_body(BodyName::of(queue, batch)).parts)
-        else {
+        let (Some(archive), Some(parts)) = (&self.shelf, self.arriving_body(BodyName::of(queue, batch)).parts) else {
             return Ok(BodyCopy { _parts: None, written: None });
         };
         match parts.finish(batch, body.clone()).await {
@@ -75,7 +74,7 @@ impl Writer {
         copy: &BodyCopy,
         (queue, batch, body): (&str, &Batch, &Bytes),
     ) -> Result<(), Error> {
-        let Some(archive) = self.ledger.archive.as_ref().filter(|_| head.archived.is_some()) else { return Ok(()) };
+        let Some(archive) = self.shelf.as_ref().filter(|_| head.archived.is_some()) else { return Ok(()) };
         let written = match copy.written.clone() {
             Some(written) => written,
             // The archive has caught up since this upload began.
@@ -88,7 +87,7 @@ impl Writer {
     }
 
     /// Copies the waiting bodies that the archive lacks, or has damaged, from the store. The outer error is the store's.
-    pub(super) async fn export_bodies(&self, archive: &Arc<Archive>) -> Result<Result<(), Fault>, Error> {
+    pub(super) async fn export_bodies(&self, archive: &Shelf) -> Result<Result<(), Fault>, Error> {
         let mut waiting = Vec::new();
         for (queue, standing) in self.ledger.standings().await? {
             if !self.damaged.contains_key(&queue) {
@@ -119,7 +118,7 @@ impl Writer {
     }
 
     /// Deletes the bodies that this term has published, or has not saved.
-    pub(super) async fn delete_own_bodies(&self, archive: &Arc<Archive>) -> Result<Result<(), Fault>, Error> {
+    pub(super) async fn delete_own_bodies(&self, archive: &Shelf) -> Result<Result<(), Fault>, Error> {
         let head = self.head.lock().await;
         // The archive's own state still needs a body until it has the outcome.
         if head.archived.is_none() {
@@ -160,7 +159,7 @@ impl Writer {
     ///
     /// Another process may think that it leads, and be about to save one. But once this term has taken a slot after
     /// the listing, no term that began before the listing can take another.
-    pub(super) async fn adopt_stray_bodies(&self, archive: &Archive) -> Result<Result<(), Fault>, Error> {
+    pub(super) async fn adopt_stray_bodies(&self, archive: &Shelf) -> Result<Result<(), Fault>, Error> {
         let mut strays = match archive.body_names().await {
             Ok(names) => names,
             Err(fault) => return Ok(Err(fault)),
@@ -176,7 +175,7 @@ impl Writer {
         Ok(Ok(()))
     }
 
-    fn parts(&self, archive: &Arc<Archive>, name: BodyName) -> Arc<Parts> {
+    fn parts(&self, archive: &Shelf, name: BodyName) -> Arc<Parts> {
         let mut own = self.own_bodies();
         own.get(&name).and_then(Weak::upgrade).unwrap_or_else(|| {
             let parts = Parts::new(archive.clone(), name.clone());

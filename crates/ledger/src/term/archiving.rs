@@ -10,7 +10,6 @@
 //!            a state is appended: delete it
 //! ```
 
-use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
 use bytes::Bytes;
@@ -19,7 +18,7 @@ use tutti_protocol::LedgerId;
 use super::head::Head;
 use super::writer::Writer;
 use crate::Error;
-use crate::archive::{Archive, Content, Entry, Fault, Freshness, Tail, Verdict, within};
+use crate::archive::{Content, Entry, Fault, Freshness, Shelf, Tail, Verdict, within};
 use crate::high_water::Mark;
 use crate::schema::{ARCHIVE_BEHIND, ARCHIVE_SLOT, REVISION, encode};
 use crate::store::{Transaction, only};
@@ -65,10 +64,10 @@ impl Writer {
 
     /// Whether the log still ends where `next` follows on. It is [`Fault::Overtaken`] if the log has gone on. Ask while the change is being committed.
     pub(super) async fn is_next(&self, next: Option<&NextEntry>) -> Result<bool, Fault> {
-        let (Some(archive), Some(next)) = (&self.ledger.archive, next) else { return Ok(true) };
+        let (Some(archive), Some(next)) = (&self.shelf, next) else { return Ok(true) };
         let Level { slot, ledger, mark } = &next.before;
-        match archive.probe().await? {
-            Some(Tail { slot: last, entry: Ok(entry) }) if entry.ledger == *ledger && last >= *slot => {
+        match archive.archive.probe().await? {
+            Some(Tail { slot: last, entry: Ok(entry), .. }) if entry.ledger == *ledger && last >= *slot => {
                 (last == *slot && entry.mark == *mark).then_some(true).ok_or(Fault::Overtaken)
             }
             _ => Ok(false),
@@ -82,7 +81,7 @@ impl Writer {
         next: Option<NextEntry>,
         is_next: Result<bool, Fault>,
     ) -> Result<(), Error> {
-        let (Some(archive), Some(NextEntry { after, object, .. })) = (&self.ledger.archive, next) else {
+        let (Some(archive), Some(NextEntry { after, object, .. })) = (&self.shelf, next) else {
             return Ok(());
         };
         let appended = match is_next {
@@ -104,7 +103,7 @@ impl Writer {
 
     /// Gives the archive all that the store has, or else goes on without the archive. After an error the term is over.
     pub(super) async fn level_archive(&self, head: &mut Head) -> Result<(), Error> {
-        let Some(archive) = &self.ledger.archive else { return Ok(()) };
+        let Some(archive) = &self.shelf else { return Ok(()) };
         match self.try_to_level(head, archive).await.map_err(|error| self.end(error))? {
             Ok(level) => {
                 if archive.watch.known().write_fault.take().is_some() {
@@ -119,8 +118,8 @@ impl Writer {
     }
 
     /// The outer error is the store's, and the inner one the archive's.
-    async fn try_to_level(&self, head: &Head, archive: &Arc<Archive>) -> Result<Result<Level, Fault>, Error> {
-        let (verdict, keys) = self.ledger.compare(archive, Freshness::Now).await?;
+    async fn try_to_level(&self, head: &Head, archive: &Shelf) -> Result<Result<Level, Fault>, Error> {
+        let (verdict, keys) = self.ledger.compare(&archive.archive, Freshness::Now).await?;
         // If the store was behind, the comparison has imported the archive, and that has taken the seat.
         self.confirm_seat().await?;
         let is_broken = archive.watch.known().is_broken;
@@ -146,7 +145,7 @@ impl Writer {
     }
 
     /// Appends the store's whole state, which is at `mark`, after the slot `last`.
-    async fn export(&self, archive: &Arc<Archive>, last: u64, mark: Mark) -> Result<Result<Level, Fault>, Error> {
+    async fn export(&self, archive: &Shelf, last: u64, mark: Mark) -> Result<Result<Level, Fault>, Error> {
         if last == 0
             && let Err(fault) = archive.make().await
         {
@@ -173,7 +172,7 @@ impl Writer {
     pub(super) async fn go_on_without_archive(
         &self,
         head: &mut Head,
-        archive: &Archive,
+        archive: &Shelf,
         fault: Fault,
     ) -> Result<(), Error> {
         head.archived = None;
@@ -206,7 +205,7 @@ impl Writer {
     /// Call it before a client gets an answer from the head, with no write. This process may have been resumed from a
     /// snapshot together with its store, and only the archive can tell.
     pub(super) async fn confirm_with_archive(&self) -> Result<(), Error> {
-        if self.ledger.archive.is_some() {
+        if self.shelf.is_some() {
             self.ledger.checked_standings(Freshness::Answer).await?;
             self.confirm_seat().await.map_err(|error| if error == Error::Deposed { self.end(error) } else { error })?;
         }

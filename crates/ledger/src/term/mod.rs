@@ -66,8 +66,8 @@ impl Term {
         let term = Self { writer, changes: Arc::new(Mutex::new(Some(changes))), _end_on_drop: end_on_drop };
         term.spawn(|writer| async move { Err::<(), _>(writer.end(writer.ledger.beat(&writer.seat, &workers).await)) });
         term.spawn(|writer| async move { writer.keep_sweeping().await });
-        if let Some(archive) = &ledger.archive {
-            let [first, second, third] = [archive; 3].map(Arc::clone);
+        if let Some(archive) = &term.writer.shelf {
+            let [first, second, third] = [archive; 3].map(Clone::clone);
             term.spawn(|writer| async move { writer.keep_archive_level(first).await });
             term.spawn(|writer| async move { writer.keep_deleting_bodies(second).await });
             term.spawn(|writer| async move { writer.keep_auditing(third).await });

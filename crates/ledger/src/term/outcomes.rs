@@ -95,6 +95,7 @@ impl Writer {
             queue => queue?,
         };
         let Some(record) = queue.backlog.get_mut(&id) else {
+            drop(head);
             self.confirm_with_archive().await?;
             let was_given_out = (1..=queue.standing.progress.last_accepted).contains(&id);
             return Ok(if was_given_out { Cancellation::HasOutcome } else { Cancellation::NoSuchBatch });

@@ -12,7 +12,7 @@ use tokio_util::sync::CancellationToken;
 use super::archived_bodies::OwnBodies;
 use super::head::{Head, Queue};
 use super::uploads::Uploads;
-use crate::archive::BodyName;
+use crate::archive::{BodyName, Shelf};
 use crate::high_water::Mark;
 use crate::revision::Revision;
 use crate::schema::{self, LastRestore, REVISION, SEAT, encode};
@@ -38,6 +38,8 @@ pub struct Writer {
     pub bad_memory: OnceLock<&'static str>,
     /// The size of the bodies that are being written.
     pub arriving_bytes: AtomicU64,
+    /// This ledger's part of its archive, if it has one.
+    pub shelf: Option<Shelf>,
     /// Whether the head's `archived` is set, for those who do not hold its lock.
     pub is_archiving: AtomicBool,
     pub archive_has_moved: Notify,
@@ -69,9 +71,9 @@ impl Writer {
             tracing::error!(%queue, %error, "this queue is stopped; the others go on");
         }
         // Reading the queues has compared the ledger with the mark, but raises that only as far as the archive has got.
-        let restore = match ledger.archive {
-            Some(_) => ledger.id_and_restore().await?.1,
-            None => ledger.high_water.mark().restore,
+        let (shelf, restore) = match &ledger.archive {
+            Some(archive) => ledger.id_and_restore().await.map(|(id, restore)| (Some(archive.shelf(id)), restore))?,
+            None => (None, ledger.high_water.mark().restore),
         };
         let mut own_bodies = OwnBodies::new();
         let mut uploads = Uploads::new(epoch, ledger.options);
@@ -100,6 +102,7 @@ impl Writer {
             over,
             bad_memory,
             arriving_bytes,
+            shelf,
             is_archiving: false.into(),
             archive_has_moved: Notify::new(),
             times_behind: 0.into(),

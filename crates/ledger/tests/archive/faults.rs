@@ -206,3 +206,18 @@ async fn ids_that_were_lost_with_the_disks_while_the_archive_was_behind_are_skip
     save(&begin(&ledger).await, 3).await;
     assert_eq!(view(&ledger).await.outcomes, [(1, proof(1)), (2, lost(2))]);
 }
+
+#[tokio::test(start_paused = true)]
+async fn an_archive_that_is_swapped_in_the_middle_of_a_write_stays_its_own_ledgers() {
+    for kind in KINDS {
+        let (site, stranger) = (Site::new(kind), Site::new(kind));
+        drop(stranger.start().await);
+        let (ledger, process) = site.process();
+        let term = begin(&ledger).await;
+        *process.swap_at_create.lock().unwrap() = Some(stranger.archived());
+        let revoked = term.revoke("thief").await;
+        assert_eq!(revoked, if kind == Kind::Lone { Err(Error::Deposed) } else { Ok(()) });
+        assert!(ledger.archive_problem().is_some());
+        assert_eq!(site.archived(), stranger.archived());
+    }
+}

@@ -59,7 +59,7 @@ async fn the_log_is_trimmed_and_a_restore_reads_no_old_outcome() {
     // One damaged checkpoint loses nothing.
     let last_checkpoint = site.paths_in("checkpoints/").pop().unwrap();
     site.objects.all().insert(last_checkpoint, "damaged".into());
-    site.objects.all().retain(|path, _| !path.starts_with("outcomes/"));
+    site.objects.all().retain(|path, _| !path.contains("/outcomes/"));
     site.put_disks_back(Vec::new());
     let (ledger, _term) = site.start().await;
     assert_eq!(ledger.progress(QUEUE).await, progress);

@@ -8,21 +8,22 @@ use futures::future::try_join_all;
 use tutti_ledger::objects::{Bucket, Folder, MemoryObjects, Objects};
 
 async fn keeps_the_rules(objects: &dyn Objects) {
-    assert!(objects.list("log", "").await.unwrap().is_empty());
-    objects.make().await.unwrap();
-    let won = try_join_all((0..16).map(|racer| objects.create("log/2", vec![racer].into()))).await.unwrap();
+    assert!(objects.list("top/log", "").await.unwrap().is_empty());
+    objects.make("top").await.unwrap();
+    let won = try_join_all((0..16).map(|racer| objects.create("top/log/2", vec![racer].into()))).await.unwrap();
     let winners = Vec::from_iter((0..16).filter(|&racer| won[racer as usize]));
-    assert_eq!(objects.get("log/2").await.unwrap(), Some(Bytes::from(winners)));
-    for (path, object) in [("log/3", "old"), ("log/3", "new"), ("log/1", ""), ("logs/0", "")] {
+    assert_eq!(objects.get("top/log/2").await.unwrap(), Some(Bytes::from(winners)));
+    for (path, object) in [("top/log/3", "old"), ("top/log/3", "new"), ("top/log/1", ""), ("top/logs/0", "")] {
         objects.put(path, object.into()).await.unwrap();
     }
-    assert_eq!(objects.get("log/3").await.unwrap(), Some("new".into()));
-    assert_eq!(objects.list("log", "").await.unwrap(), ["1", "2", "3"]);
-    assert_eq!(objects.list("log", "1").await.unwrap(), ["2", "3"]);
+    assert_eq!(objects.get("top/log/3").await.unwrap(), Some("new".into()));
+    assert_eq!(objects.list("top/log", "").await.unwrap(), ["1", "2", "3"]);
+    assert_eq!(objects.list("top/log", "1").await.unwrap(), ["2", "3"]);
+    assert_eq!(objects.tops().await.unwrap(), ["top"]);
     for _ in 0..2 {
-        objects.delete("log/3").await.unwrap();
+        objects.delete("top/log/3").await.unwrap();
     }
-    assert_eq!(objects.get("log/3").await.unwrap(), None);
+    assert_eq!(objects.get("top/log/3").await.unwrap(), None);
 }
 
 #[tokio::test]
@@ -36,10 +37,11 @@ async fn a_folder_keeps_the_rules_is_private_and_is_not_made_by_a_write() {
     let mount = tempfile::tempdir().unwrap();
     let root = mount.path().join("nested/archive");
     let folder = Folder::new(root.clone());
-    assert!(folder.put("log/1", "".into()).await.is_err() && !root.exists());
+    assert!(folder.put("top/log/1", "".into()).await.is_err() && !root.exists());
     keeps_the_rules(&folder).await;
-    for path in ["", "log", "log/1", "log/2"] {
+    assert!(folder.put("other/log/1", "".into()).await.is_err() && !root.join("other").exists());
+    for path in ["", "top", "top/log", "top/log/1", "top/log/2"] {
         assert_eq!(root.join(path).metadata().unwrap().permissions().mode() & 0o077, 0, "{path}");
     }
-    assert_eq!(root.join("partial").read_dir().unwrap().count(), 0);
+    assert_eq!(root.join("top/partial").read_dir().unwrap().count(), 0);
 }

@@ -44,8 +44,7 @@ pub struct Site {
     pub store: Arc<MemoryStore>,
     pub objects: Arc<MemoryObjects>,
     pub health: Arc<Mutex<Health>>,
-    /// The bytes that have been read from the archive, and written to it.
-    pub read_bytes: Arc<AtomicU64>,
+    /// The bytes that have been written to the archive.
     pub written_bytes: Arc<AtomicU64>,
 }
 
@@ -54,12 +53,14 @@ pub struct Process {
     site: Site,
     /// How many more writes it makes before it dies.
     pub writes_left: AtomicU64,
+    /// What the archive is swapped for, just before this process's next conditional write.
+    pub swap_at_create: Mutex<Option<BTreeMap<String, Bytes>>>,
 }
 
 impl Site {
     pub fn new(kind: Kind) -> Self {
-        let (store, objects, health, read_bytes, written_bytes) = Default::default();
-        Site { kind, store, objects, health, read_bytes, written_bytes }
+        let (store, objects, health, written_bytes) = Default::default();
+        Site { kind, store, objects, health, written_bytes }
     }
 
     /// Another cluster's disks, which are a copy of these, with the same archive.
@@ -70,7 +71,8 @@ impl Site {
     }
 
     pub fn process(&self) -> (Ledger, Arc<Process>) {
-        let process = Arc::new(Process { site: self.clone(), writes_left: u64::MAX.into() });
+        let process =
+            Arc::new(Process { site: self.clone(), writes_left: u64::MAX.into(), swap_at_create: Mutex::default() });
         let archive = Archive::new(process.clone(), "ARCHIVE", lost);
         (self.without_archive_in(process.clone()).with_archive(archive), process)
     }
@@ -111,7 +113,7 @@ impl Site {
     }
 
     pub fn paths_in(&self, folder: &str) -> Vec<String> {
-        self.archived().into_keys().filter(|path| path.starts_with(folder)).collect()
+        self.archived().into_keys().filter(|path| path.contains(&format!("/{folder}"))).collect()
     }
 
     /// What a cluster that has lost every disk gets back from a copy of the archive as it is now.
@@ -244,12 +246,13 @@ impl Store for Process {
 #[async_trait]
 impl Objects for Process {
     async fn get(&self, path: &str) -> io::Result<Option<Bytes>> {
-        let object = self.reach(None).await?.get(path).await?;
-        self.site.read_bytes.fetch_add(object.as_ref().map_or(0, |object| object.len() as u64), SeqCst);
-        Ok(object)
+        self.reach(None).await?.get(path).await
     }
 
     async fn create(&self, path: &str, object: Bytes) -> io::Result<bool> {
+        if let Some(other) = self.swap_at_create.lock().unwrap().take() {
+            *self.site.objects.all() = other;
+        }
         let objects = self.reach(Some(&object)).await?;
         let is_lax = *self.site.health.lock().unwrap() == Health::Lax;
         Ok(objects.create(path, object).await? || is_lax)
@@ -263,9 +266,11 @@ impl Objects for Process {
         self.reach(None).await?.delete(path).await
     }
 
+    async fn tops(&self) -> io::Result<Vec<String>> {
+        self.reach(None).await?.tops().await
+    }
+
     async fn list(&self, folder: &str, after: &str) -> io::Result<Vec<String>> {
-        let names = self.reach(None).await?.list(folder, after).await?;
-        self.site.read_bytes.fetch_add(names.concat().len() as u64, SeqCst);
-        Ok(names)
+        self.reach(None).await?.list(folder, after).await
     }
 }

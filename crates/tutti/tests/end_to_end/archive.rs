@@ -30,10 +30,11 @@ impl Seaweed {
         server.envs(Self::CREDENTIALS).current_dir(dir.path()).stdout(Stdio::null()).stderr(Stdio::null());
         let mut server = Running(server.spawn().expect("`weed` starts; run `cargo xtask test`"));
         let endpoint = format!("http://127.0.0.1:{port}");
+        // Its first conditional write takes about 20 s.
         let script = format!(
-            "import boto3; s3 = boto3.client('s3', endpoint_url='{endpoint}', region_name='us-east-1')\n\
+            "import boto3, uuid; s3 = boto3.client('s3', endpoint_url='{endpoint}', region_name='us-east-1')\n\
              if not s3.list_buckets()['Buckets']: s3.create_bucket(Bucket='bucket')\n\
-             s3.put_object(Bucket='bucket', Key='ready', Body=b'x' * 9999)"
+             s3.put_object(Bucket='bucket', Key=uuid.uuid4().hex, Body=b'x' * 9999, IfNoneMatch='*')"
         );
         eventually("the bucket takes objects", async || {
             assert!(server.0.try_wait().unwrap().is_none(), "SeaweedFS has ended");
@@ -56,7 +57,7 @@ async fn use_fully(cluster: &Cluster) -> Batch {
     cluster.pause_workers();
     assert_eq!((cluster.submit(2).await, cluster.submit(3).await), (2, 3));
     succeeds(&mut cluster.tutti("cancel --dir . 2"));
-    succeeds(&mut cluster.tutti("credentials revoke --dir . thief"));
+    succeeds(&mut cluster.tutti("revoke --dir . thief"));
     first
 }
 
@@ -122,7 +123,7 @@ async fn a_lone_coordinator_answers_503_without_its_archive_and_a_replicated_led
             }
         } else {
             cluster.prove(2).await;
-            assert!(cluster.has_problem("is empty or missing").await);
+            eventually("the status says so", async || cluster.has_problem("is empty or missing").await).await;
         }
         fs::rename(&away, &archive).unwrap();
         assert_eq!(cluster.prove(2).await.batch_id, 2);
@@ -150,7 +151,9 @@ async fn an_empty_folder_is_no_new_ledger_unless_the_operator_asks() {
     fails_saying(&mut start(&Vec::from_iter(&argv)), "run `tutti ledger init`");
     fails_saying(&mut cluster.tutti("ledger restore --data-dir other --archive archive"), "holds no ledger");
     succeeds(&mut cluster.tutti("ledger init --data-dir data/coordinator-0 --archive archive"));
-    cluster.restart("coordinator-0", &[]);
+    cluster.end("worker-0", Signal::KILL).await;
+    cluster.wipe("worker-0");
+    cluster.names("").iter().for_each(|name| cluster.restart(name, &[]));
     assert_eq!(cluster.prove(2).await.batch_id, 1);
 }
 
@@ -172,7 +175,8 @@ async fn old_outcomes_leave_the_ledger_and_are_still_served() {
         cluster.client.submit(body.clone(), &format!("again-{id}")).await.unwrap();
         cluster.client.outcome(id).await.unwrap();
     }
-    let count = |folder| fs::read_dir(cluster.dir().join("archive").join(folder)).map_or(0, Iterator::count);
+    let top = fs::read_dir(cluster.dir().join("archive")).unwrap().next().unwrap().unwrap().path();
+    let count = |folder| fs::read_dir(top.join(folder)).map_or(0, Iterator::count);
     eventually("the archive has old outcomes, and no body", async || (count("outcomes"), count("bodies")) == (1, 0))
         .await;
     cluster.end("coordinator-0", Signal::KILL).await;

@@ -66,4 +66,9 @@ impl Objects for Bucket {
         names.sort();
         Ok(names)
     }
+
+    async fn tops(&self) -> io::Result<Vec<String>> {
+        let found = self.store.list_with_delimiter(Some(&self.prefix)).await?;
+        Ok(found.common_prefixes.iter().filter_map(|top| top.filename().map(String::from)).collect())
+    }
 }

@@ -14,7 +14,7 @@ use tokio::sync::Semaphore;
 
 use super::Objects;
 
-/// Where a file is written before it gets its name.
+/// The folder, in each top folder, where a file is written before it gets its name.
 const PARTIAL: &str = "partial";
 /// A partial file of this age was left by a crash. If it was not, deleting it only fails that write.
 const PARTIAL_AGE_MAX: Duration = Duration::from_secs(300);
@@ -23,27 +23,27 @@ const THREADS_MAX: usize = 64;
 
 /// A folder, which is best on another machine than the ledger.
 pub struct Folder {
-    root: Arc<Path>,
+    root: PathBuf,
     threads: Arc<Semaphore>,
 }
 
 impl Folder {
     /// The objects under `root`. Nothing is read or made yet.
     pub fn new(root: PathBuf) -> Self {
-        Self { root: root.into(), threads: Arc::new(Semaphore::new(THREADS_MAX)) }
+        Self { root, threads: Arc::new(Semaphore::new(THREADS_MAX)) }
     }
 
-    /// Runs `job` off the async threads, with the root and with `path` under it.
+    /// Runs `job` off the async threads, with `path` under the root.
     async fn run<T: Send + 'static>(
         &self,
         path: &str,
-        job: impl FnOnce(&Path, &Path) -> io::Result<T> + Send + 'static,
+        job: impl FnOnce(&Path) -> io::Result<T> + Send + 'static,
     ) -> io::Result<T> {
         let thread = self.threads.clone().acquire_owned().await.expect("the semaphore is never closed");
-        let (root, path) = (self.root.clone(), self.root.join(path));
+        let path = self.root.join(path);
         let job = move || {
             let _thread = thread;
-            job(&root, &path)
+            job(&path)
         };
         tokio::task::spawn_blocking(job).await?
     }
@@ -52,44 +52,47 @@ impl Folder {
 #[async_trait]
 impl Objects for Folder {
     async fn get(&self, path: &str) -> io::Result<Option<Bytes>> {
-        self.run(path, |_, path| Ok(unless(ErrorKind::NotFound, fs::read(path))?.map(Bytes::from))).await
+        self.run(path, |path| Ok(unless(ErrorKind::NotFound, fs::read(path))?.map(Bytes::from))).await
     }
 
     async fn create(&self, path: &str, object: Bytes) -> io::Result<bool> {
         let link = |partial: NamedTempFile, path: &Path| fs::hard_link(partial, path);
-        let create = move |root: &Path, path: &Path| {
-            write(root, path, &object, |partial| unless(ErrorKind::AlreadyExists, link(partial, path)))
-        };
+        let create =
+            move |path: &Path| write(path, &object, |partial| unless(ErrorKind::AlreadyExists, link(partial, path)));
         Ok(self.run(path, create).await?.is_some())
     }
 
     async fn put(&self, path: &str, object: Bytes) -> io::Result<()> {
-        let put = move |root: &Path, path: &Path| write(root, path, &object, |partial| Ok(partial.persist(path)?));
+        let put = move |path: &Path| write(path, &object, |partial| Ok(partial.persist(path)?));
         self.run(path, put).await.map(drop)
     }
 
     async fn delete(&self, path: &str) -> io::Result<()> {
-        self.run(path, |_, path| unless(ErrorKind::NotFound, fs::remove_file(path)).map(drop)).await
+        self.run(path, |path| unless(ErrorKind::NotFound, fs::remove_file(path)).map(drop)).await
     }
 
     async fn list(&self, folder: &str, after: &str) -> io::Result<Vec<String>> {
-        let mut names = self.run(folder, |_, folder| names_in(folder)).await?;
+        let mut names = self.run(folder, names_in).await?;
         names.retain(|name| name.as_str() > after);
         names.sort();
         Ok(names)
     }
 
-    async fn make(&self) -> io::Result<()> {
-        let make = |root: &Path, _: &Path| {
-            let root = std::path::absolute(root)?;
-            let missing = Vec::from_iter(root.ancestors().take_while(|folder| !folder.exists()));
-            missing.into_iter().rev().try_for_each(make_folder)
-        };
-        self.run("", make).await
+    async fn tops(&self) -> io::Result<Vec<String>> {
+        self.run("", names_in).await
     }
 
-    async fn tidy(&self) -> io::Result<()> {
-        let tidy = |_: &Path, folder: &Path| {
+    async fn make(&self, top: &str) -> io::Result<()> {
+        let make = |top: &Path| {
+            let top = std::path::absolute(top)?;
+            let missing = Vec::from_iter(top.ancestors().take_while(|folder| !folder.exists()));
+            missing.into_iter().rev().try_for_each(make_folder)
+        };
+        self.run(top, make).await
+    }
+
+    async fn tidy(&self, top: &str) -> io::Result<()> {
+        let tidy = |folder: &Path| {
             for file in names_in(folder)?.into_iter().map(|name| folder.join(name)) {
                 let age = file.metadata().and_then(|file| file.modified()).ok().and_then(|at| at.elapsed().ok());
                 if age > Some(PARTIAL_AGE_MAX) {
@@ -98,21 +101,16 @@ impl Objects for Folder {
             }
             Ok(())
         };
-        self.run(PARTIAL, tidy).await
+        self.run(&format!("{top}/{PARTIAL}"), tidy).await
     }
 }
 
 /// Writes and syncs a partial file, has `name` give it its place at `path`, and syncs that name.
-fn write<T>(
-    root: &Path,
-    path: &Path,
-    object: &[u8],
-    name: impl FnOnce(NamedTempFile) -> io::Result<T>,
-) -> io::Result<T> {
+fn write<T>(path: &Path, object: &[u8], name: impl FnOnce(NamedTempFile) -> io::Result<T>) -> io::Result<T> {
     let folder = path.parent().expect("an object is in a folder");
     make_folder(folder)?;
-    make_folder(&root.join(PARTIAL))?;
-    let mut partial = NamedTempFile::new_in(root.join(PARTIAL))?;
+    make_folder(&folder.with_file_name(PARTIAL))?;
+    let mut partial = NamedTempFile::new_in(folder.with_file_name(PARTIAL))?;
     partial.write_all(object)?;
     partial.as_file().sync_all()?;
     let named = name(partial)?;

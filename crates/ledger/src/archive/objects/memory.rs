@@ -48,4 +48,10 @@ impl Objects for MemoryObjects {
         let names = all.range(format!("{prefix}{after}\0")..).map_while(|(path, _)| path.strip_prefix(&prefix));
         Ok(names.map(String::from).collect())
     }
+
+    async fn tops(&self) -> io::Result<Vec<String>> {
+        let mut tops = Vec::from_iter(self.all().keys().filter_map(|path| Some(path.split_once('/')?.0.to_owned())));
+        tops.dedup();
+        Ok(tops)
+    }
 }

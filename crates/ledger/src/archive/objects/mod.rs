@@ -12,7 +12,7 @@ use bytes::Bytes;
 pub use folder::Folder;
 pub use memory::MemoryObjects;
 
-/// A durable store of objects, each named `FOLDER/NAME`. An object appears whole or not at all. After an error, a write
+/// A durable store of objects, each named `TOP/FOLDER/NAME`. An object appears whole or not at all. After an error, a write
 /// may have been applied, or may be yet.
 #[async_trait]
 pub trait Objects: Send + Sync + 'static {
@@ -28,16 +28,20 @@ pub trait Objects: Send + Sync + 'static {
     /// Deletes the object, if there is one.
     async fn delete(&self, path: &str) -> io::Result<()>;
 
-    /// The names in `folder` that sort after `after`, in order. A store that does not exist has none.
+    /// The names in `TOP/FOLDER` that sort after `after`, in order. A store that does not exist has none.
     async fn list(&self, folder: &str, after: &str) -> io::Result<Vec<String>>;
 
-    /// Makes the store itself, if it does not exist. No write does that: a missing folder may be a disk that is not mounted.
-    async fn make(&self) -> io::Result<()> {
+    /// The top folders, in any order.
+    async fn tops(&self) -> io::Result<Vec<String>>;
+
+    /// Makes a top folder, and the store itself if need be. No write does that: where a top folder is missing, the store
+    /// may be another's, or a disk that is not mounted.
+    async fn make(&self, _top: &str) -> io::Result<()> {
         Ok(())
     }
 
-    /// Deletes what writes that were cut short have left behind.
-    async fn tidy(&self) -> io::Result<()> {
+    /// Deletes what writes under `top` that were cut short have left behind.
+    async fn tidy(&self, _top: &str) -> io::Result<()> {
         Ok(())
     }
 }

@@ -1,0 +1,113 @@
+//! One ledger's part of an archive, and the calls to it, each with its deadline.
+//!
+//! An archive should hold one ledger. But a disk can be unmounted or swapped between any check and the write that
+//! follows it. Since every path begins with the ledger's id, such a write can neither spoil another ledger's log, nor
+//! begin an archive under the empty mount point.
+
+use std::io;
+use std::ops::Deref;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::future::try_join_all;
+use serde::de::DeserializeOwned;
+use tutti_protocol::LedgerId;
+
+use super::{Archive, Fault, unseal, within};
+
+const TOP_PREFIX: &str = "ledger-";
+/// A large write gets more time, at this rate.
+const BYTES_PER_S_MIN: f64 = 1e6;
+/// How long the read of an object of unknown size may take.
+const LARGE_READ_TIME_MAX: Duration = Duration::from_secs(900);
+/// How many writers race for one name, when the store is tested.
+const RACERS: u8 = 8;
+
+#[derive(Clone)]
+pub struct Shelf {
+    pub archive: Arc<Archive>,
+    pub(super) top: Arc<str>,
+}
+
+impl Deref for Shelf {
+    type Target = Archive;
+
+    fn deref(&self) -> &Archive {
+        &self.archive
+    }
+}
+
+impl Archive {
+    pub(crate) fn shelf(self: &Arc<Self>, LedgerId { made_ms, random }: LedgerId) -> Shelf {
+        self.shelf_in(format!("{TOP_PREFIX}{made_ms:x}-{random:x}").into())
+    }
+
+    pub(super) fn shelf_in(self: &Arc<Self>, top: Arc<str>) -> Shelf {
+        Shelf { archive: self.clone(), top }
+    }
+
+    /// The top folders that are some ledger's.
+    pub(super) async fn tops(&self) -> Result<Vec<Arc<str>>, Fault> {
+        Ok(self.objects.tops().await?.into_iter().filter(|top| top.starts_with(TOP_PREFIX)).map(Arc::from).collect())
+    }
+}
+
+impl Shelf {
+    /// Checks that of several writers to one name exactly one wins. Some servers that speak S3 let more.
+    pub(crate) async fn test_conditional_writes(&self) -> Result<(), Fault> {
+        let path = format!("tests/{:016x}", rand::random::<u64>());
+        let race = (0..RACERS).map(|racer| self.create(&path, vec![racer].into()));
+        let won = try_join_all(race).await?;
+        let won_late = self.create(&path, vec![RACERS].into()).await?;
+        self.delete(&path).await?;
+        let has_one_winner = won.iter().filter(|&&won| won).count() == 1 && !won_late;
+        has_one_winner.then_some(()).ok_or(Fault::NoConditionalWrites)
+    }
+
+    pub(crate) async fn test_conditional_writes_once(&self) -> Result<(), Fault> {
+        self.watch.is_tested.get_or_try_init(|| self.test_conditional_writes()).await.copied()
+    }
+
+    pub(crate) async fn make(&self) -> Result<(), Fault> {
+        self.write(0, self.objects.make(&self.top)).await
+    }
+
+    pub(crate) async fn tidy(&self) -> Result<(), Fault> {
+        self.write(0, self.objects.tidy(&self.top)).await
+    }
+
+    /// An object that [`super::seal`] has made, if there is one.
+    pub(super) async fn get<T: DeserializeOwned>(&self, path: &str) -> Result<Option<T>, Fault> {
+        self.get_bytes(path).await?.map(|object| unseal(path, &object)).transpose()
+    }
+
+    pub(super) async fn get_bytes(&self, path: &str) -> Result<Option<Bytes>, Fault> {
+        within(LARGE_READ_TIME_MAX, async { Ok(self.objects.get(&self.path(path)).await?) }).await
+    }
+
+    pub(super) async fn put(&self, path: &str, object: Bytes) -> Result<(), Fault> {
+        self.write(object.len(), self.objects.put(&self.path(path), object)).await
+    }
+
+    pub(super) async fn create(&self, path: &str, object: Bytes) -> Result<bool, Fault> {
+        self.write(object.len(), self.objects.create(&self.path(path), object)).await
+    }
+
+    pub(super) async fn delete(&self, path: &str) -> Result<(), Fault> {
+        self.write(0, self.objects.delete(&self.path(path))).await
+    }
+
+    pub(super) async fn list(&self, folder: &str, after: &str) -> Result<Vec<String>, Fault> {
+        within(self.patience(), async { Ok(self.objects.list(&self.path(folder), after).await?) }).await
+    }
+
+    fn path(&self, path: &str) -> String {
+        format!("{}/{path}", self.top)
+    }
+
+    async fn write<T>(&self, bytes: usize, call: impl Future<Output = io::Result<T>>) -> Result<T, Fault> {
+        let time_max = self.patience() + Duration::from_secs_f64(bytes as f64 / BYTES_PER_S_MIN);
+        within(time_max, async { Ok(call.await?) }).await
+    }
+}
