@@ -29,6 +29,10 @@ const circuits = {
     for (let k = 0n; k < 40n; k++) await step({ value: 3n ** (3n * k) - 2n });
   },
 
+  async quintic() {
+    await circuits.poseidon();
+  },
+
   async sha256() {
     start([1, 2]);
     for (let k = 0; k < 3; k++) await step({ data: [...Buffer.from(`step ${k}..`)] });

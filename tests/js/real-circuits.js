@@ -151,7 +151,7 @@ function element(seed, name) {
 function compile(path, source) {
   writeFileSync(`${path}.circom`, `pragma circom 2.1.6;\n${source}\n`);
   const libraries = ["", "/circomlib/circuits", "/@zk-kit/circuits/circom"].flatMap((l) => ["-l", `${here}node_modules${l}`]);
-  const options = ["--r1cs", "--wasm", "--sym", "--O1", "-o", resolve(path, ".."), ...libraries];
+  const options = ["--r1cs", "--wasm", "--sym", "--O1", "--prime", "bn128", "-o", resolve(path, ".."), ...libraries];
   // The compiler runs in a sandbox, which sees only what is below its working folder.
   const compiler = `${here}node_modules/circom2/cli.js`;
   execFileSync("node", [compiler, `${path}.circom`, ...options], { cwd: "/", stdio: ["ignore", 2, 2] });

@@ -4,41 +4,89 @@
 //! signatures and Pedersen hashes mean nothing, and a witness may never be found. The hashes compute, but with constants
 //! that nobody chose or studied for that field.
 
-use ark_ff::PrimeField;
+use std::collections::BTreeSet;
+use std::ops::RangeInclusive;
 
-/// Each gadget, with the lowest 64 bits of constants that it leaves among a circuit's coefficients.
-const GADGETS: [(&str, &[u64]); 3] = [
-    // The curve's a and d in Edwards form, and A and 2A in Montgomery form.
-    ("Baby Jubjub (EdDSA, Pedersen)", &[168_700, 168_696, 168_698, 337_396]),
-    // The first entry of the mixing matrix, for each width from 2 to 17.
-    (
-        "Poseidon",
-        &[
-            0xbcec_a70b_d2af_7ad5,
-            0xfedb_6859_2ba8_118b,
-            0x8794_7223_ae51_08ad,
-            0x4fc6_fdbc_f38d_7da1,
-            0x0c87_b917_692a_4d18,
-            0x1bca_45f3_9d33_7e9d,
-            0x6ad8_47d4_430f_3f27,
-            0xaa24_925d_158c_ac56,
-            0x570d_e886_cf56_9098,
-            0xb0f9_8fb7_99fe_fa2e,
-            0x5fca_8653_9b27_2dc6,
-            0x39ad_de25_5959_2592,
-            0x33f1_bb20_30fe_ff68,
-            0xb620_1c18_e1b5_6dfe,
-            0x1839_3373_7a8b_8099,
-            0xac1e_a3fc_ce1f_e938,
-        ],
-    ),
-    // The first round constants of MiMC7 and of MiMCSponge.
-    ("MiMC", &[0x2eb8_6cb7_e70a_98e5, 0x27b6_88d1_2488_c5d4]),
+use ark_ff::{BigInteger, PrimeField};
+
+use crate::SetupError;
+
+/// The lowest 64 bits of the order of BN254's field.
+const BN254_ORDER: u64 = 0x43e1_f593_f000_0001;
+
+/// Baby Jubjub's a and d in Edwards form, and its A in Montgomery form.
+const EDWARDS: [u64; 2] = [168_700, 168_696];
+const MONTGOMERY: u64 = 168_698;
+/// A circuit that has other coefficients in this range is counting, and may have the curve's by chance.
+const AROUND_THE_CURVES: RangeInclusive<u64> = 168_690..=168_710;
+
+/// The lowest 64 bits of the first entry of Poseidon's mixing matrix, for each width from 2 to 17.
+const POSEIDON: [u64; 16] = [
+    0xbcec_a70b_d2af_7ad5,
+    0xfedb_6859_2ba8_118b,
+    0x8794_7223_ae51_08ad,
+    0x4fc6_fdbc_f38d_7da1,
+    0x0c87_b917_692a_4d18,
+    0x1bca_45f3_9d33_7e9d,
+    0x6ad8_47d4_430f_3f27,
+    0xaa24_925d_158c_ac56,
+    0x570d_e886_cf56_9098,
+    0xb0f9_8fb7_99fe_fa2e,
+    0x5fca_8653_9b27_2dc6,
+    0x39ad_de25_5959_2592,
+    0x33f1_bb20_30fe_ff68,
+    0xb620_1c18_e1b5_6dfe,
+    0x1839_3373_7a8b_8099,
+    0xac1e_a3fc_ce1f_e938,
 ];
+/// The same of the first round constants of MiMC7 and of MiMCSponge.
+const MIMC: [u64; 2] = [0x2eb8_6cb7_e70a_98e5, 0x27b6_88d1_2488_c5d4];
 
-/// The gadget that this coefficient comes from, if it is one of those listed or its negative.
-pub(crate) fn gadget_with<F: PrimeField>(coefficient: F) -> Option<&'static str> {
-    let lowest_words = [coefficient, -coefficient].map(|value| value.into_bigint().as_ref()[0]);
-    let found = GADGETS.iter().find(|(_, constants)| lowest_words.iter().any(|word| constants.contains(word)));
-    found.map(|&(name, _)| name)
+/// The lowest 64 bits of those coefficients, or of their negatives, that [`check`] looks at.
+pub(crate) fn clues<F: PrimeField>(coefficients: impl Iterator<Item = F>) -> BTreeSet<u64> {
+    if F::MODULUS.as_ref()[0] == BN254_ORDER {
+        return BTreeSet::new();
+    }
+    let clue = |value: F| {
+        let number = value.into_bigint();
+        let lowest = number.as_ref()[0];
+        // A circuit that emulates BN254's field has the hashes' constants in pieces, and is sound.
+        let is_clue = match number.num_bits() {
+            ..=u64::BITS => AROUND_THE_CURVES.contains(&lowest),
+            _ => POSEIDON.contains(&lowest) || MIMC.contains(&lowest),
+        };
+        is_clue.then_some(lowest)
+    };
+    coefficients.flat_map(|value| [value, -value]).filter_map(clue).collect()
+}
+
+/// Fails if the clues of a whole circuit show a gadget.
+pub(crate) fn check(clues: &BTreeSet<u64>) -> Result<(), SetupError> {
+    let has = |constant: &u64| clues.contains(constant);
+    let is_counting = clues.range(AROUND_THE_CURVES).any(|clue| !EDWARDS.contains(clue) && *clue != MONTGOMERY);
+    let gadgets = [
+        ("Baby Jubjub (EdDSA, Pedersen)", !is_counting && (EDWARDS.iter().all(has) || has(&MONTGOMERY))),
+        ("MiMC", MIMC.iter().any(has)),
+        ("Poseidon", POSEIDON.iter().any(has)),
+    ];
+    let found = Vec::from_iter(gadgets.into_iter().filter_map(|(name, is_there)| is_there.then_some(name)));
+    if found.is_empty() { Ok(()) } else { Err(SetupError::Bn254Gadgets(found.join(" and "))) }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn is_refused(coefficients: impl IntoIterator<Item = u64>) -> bool {
+        check(&clues(coefficients.into_iter().map(ark_bls12_381::Fr::from))).is_err()
+    }
+
+    #[test]
+    fn a_circuit_that_has_a_gadgets_constant_by_chance_is_not_refused() {
+        assert!(is_refused(EDWARDS) && is_refused([MONTGOMERY]));
+        for step in [1, 2, 4, 100] {
+            assert!(!is_refused((0..200_000).step_by(step)), "a table in steps of {step}");
+        }
+        assert!(!is_refused(POSEIDON), "one word of each constant");
+    }
 }

@@ -21,6 +21,12 @@ pub enum SetupError {
         "the circuit was compiled for another curve; compile with `--prime bn128` for bn254, or `--prime bls12381`"
     )]
     OtherField,
+    #[error(
+        "the circuit has the constants of circomlib's {0}, which are valid only for BN254, but it was compiled for \
+         another field, where they are insecure or have no witness; compile it again with `--prime bn128`. \
+         Without --prime, circom 2.3 and later choose BLS12-381"
+    )]
+    Bn254Gadgets(String),
     #[error("the circuit has custom gates, which its R1CS does not constrain; use plain templates")]
     CustomGates,
     #[error("the .r1cs and the .wasm are of different circuits; compile both in one run")]

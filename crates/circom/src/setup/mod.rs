@@ -7,7 +7,6 @@ mod scratch;
 #[cfg(test)]
 mod tests;
 
-use std::collections::BTreeSet;
 use std::marker::PhantomData;
 use std::sync::atomic::{AtomicU8, Ordering::Relaxed};
 
@@ -18,7 +17,6 @@ use tutti_circuit::{Footprint, Recipe, Shape, SliceId, slice_asset};
 use self::assemble::{Assembled, Piece};
 use self::link::Crossing;
 use self::scratch::Scratch;
-use crate::bn254_gadgets::gadget_with;
 use crate::circuit::FORMAT;
 use crate::encoding::encode;
 use crate::files::r1cs::R1cs;
@@ -29,7 +27,7 @@ use crate::slice::Slice;
 use crate::slice::plan::Plan;
 use crate::steps::{self, Step};
 use crate::sum::Wire;
-use crate::{Files, HintCounts, KIND, Limits, Params, SetupError, Steps, pack};
+use crate::{Files, HintCounts, KIND, Limits, Params, SetupError, Steps, bn254_gadgets, pack};
 
 /// Shorter runs share more wires, which costs rows. Longer ones take more memory, and keep fewer cores busy.
 const RUN_CONSTRAINTS_MAX: usize = 1 << 17;
@@ -57,6 +55,7 @@ struct LoweredRun {
 
 impl<F: PrimeField> Lowered<F> {
     /// Lowers a circuit. With `steps`, it is a step, and a batch has room for that many.
+    /// A circuit with gadgets of circomlib's that are valid only for BN254 is refused in any other field.
     pub fn new(files: &Files, steps: Option<u32>) -> Result<Self, SetupError> {
         let mut source = source_hasher();
         let r1cs = R1cs::open::<F>(&files.r1cs)?.into_copy::<F>(&mut source)?;
@@ -104,10 +103,12 @@ impl<F: PrimeField> Lowered<F> {
             for &wire in &run.wires {
                 let _already_two = users[wire as usize].try_update(Relaxed, Relaxed, |n| (n < 2).then_some(n + 1));
             }
-            self.scratch.keep(run::asset(number), &encode(&run))
+            Ok((self.scratch.keep(run::asset(number), &encode(&run))?, bn254_gadgets::clues(run.coefficients())))
         };
-        let runs = (0..index.runs.len()).into_par_iter().map(read).collect::<Result<Vec<_>, _>>()?;
+        let (runs, clues): (Vec<_>, Vec<_>) =
+            (0..index.runs.len()).into_par_iter().map(read).collect::<Result<_, SetupError>>()?;
         drop(index);
+        bn254_gadgets::check(&clues.into_iter().flatten().collect())?;
         if let Some(steps) = self.steps {
             steps.check_that_state_changes(runs.iter().map(|&extent| self.scratch.load::<Run<F>>(extent)))?;
         }
@@ -126,18 +127,6 @@ impl<F: PrimeField> Lowered<F> {
 
     fn put(&self, rows: &Rows<F>) -> Result<LoweredRun, SetupError> {
         Ok(LoweredRun { extent: self.scratch.put(&encode(rows))?, rows: rows.rows.len() as u32 })
-    }
-
-    /// The gadgets of circomlib in this circuit that are valid only in BN254's field, as far as their constants show.
-    /// This reads the `.r1cs` again.
-    pub fn bn254_gadgets(&self) -> Result<BTreeSet<&'static str>, SetupError> {
-        let index = self.r1cs.index(RUN_CONSTRAINTS_MAX)?;
-        let of_run = |number: usize| -> Result<BTreeSet<_>, SetupError> {
-            let run = self.r1cs.read(&index, number)?.finish::<F>()?;
-            Ok(run.coefficients().filter_map(gadget_with).collect())
-        };
-        let by_run = (0..index.runs.len()).into_par_iter().map(of_run).collect::<Result<Vec<_>, _>>()?;
-        Ok(by_run.into_iter().flatten().collect())
     }
 
     /// How many constraints the `.r1cs` has.

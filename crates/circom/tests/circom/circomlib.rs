@@ -1,4 +1,4 @@
-//! Circuits made of circomlib's templates, on both curves: as they are, and as steps.
+//! Circuits made of circomlib's templates, as they are and as steps, on each curve for which they are valid.
 
 use ark_ff::PrimeField;
 use serde::Deserialize;
@@ -6,7 +6,7 @@ use serde_json::Value;
 use tutti_circom::{Circom, Files, Limits, Lowered};
 use tutti_circuit::{Circuit, Example, check, dry_run};
 
-use crate::{compiler, number, setup};
+use crate::{assert_says, compiler, number, setup};
 
 type Bn254 = ark_bn254::Fr;
 type Bls12_381 = ark_bls12_381::Fr;
@@ -17,13 +17,34 @@ type Bls12_381 = ark_bls12_381::Fr;
 fn poseidon() {
     assert_eq!(run::<Bn254>("poseidon", "bn128", "--O1", 11), 165);
     assert_eq!(run::<Bn254>("poseidon", "bn128", "--O2", 6), 165);
-    assert_eq!(run::<Bls12_381>("poseidon", "bls12381", "--O1", 11), 165);
+}
+
+#[test]
+fn fifth_powers_on_bls12_381() {
+    assert_eq!(run::<Bls12_381>("quintic", "bls12381", "--O1", 11), 165);
+}
+
+#[test]
+fn gadgets_that_are_made_for_bn254_are_refused_on_bls12_381() {
+    let dir = tempfile::tempdir().unwrap();
+    for (name, gadgets) in [
+        ("poseidon", "Poseidon"),
+        ("smt", "Poseidon"),
+        ("eddsa", "Baby Jubjub (EdDSA, Pedersen) and Poseidon"),
+        ("bn254_gadgets", "Baby Jubjub (EdDSA, Pedersen) and MiMC and Poseidon"),
+    ] {
+        for optimisation in ["--O1", "--O2"] {
+            let r1cs = compiler::compile(name, "bls12381", optimisation, dir.path());
+            assert_says(setup::<Bls12_381>(&r1cs, None, 12), &format!("circomlib's {gadgets}, which"));
+            assert_says(setup::<Bls12_381>(&r1cs, None, 12), "`--prime bn128`");
+        }
+    }
 }
 
 #[test]
 fn eddsa() {
     assert_eq!(run::<Bn254>("eddsa", "bn128", "--O1", 16), 10_120);
-    assert_eq!(run::<Bls12_381>("eddsa", "bls12381", "--O1", 12), 10_120);
+    assert_eq!(run::<Bn254>("eddsa", "bn128", "--O1", 12), 10_120);
 }
 
 #[test]
@@ -35,7 +56,7 @@ fn sha256() {
 #[test]
 fn sparse_merkle_tree() {
     assert_eq!(run::<Bn254>("smt", "bn128", "--O1", 14), 6_093);
-    assert_eq!(run::<Bls12_381>("smt", "bls12381", "--O1", 10), 6_093);
+    assert_eq!(run::<Bn254>("smt", "bn128", "--O1", 10), 6_093);
 }
 
 #[derive(Deserialize)]

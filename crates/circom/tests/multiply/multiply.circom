@@ -1,4 +1,4 @@
-// The example at the top of src/lib.rs. multiply.r1cs is `circom multiply.circom --r1cs`, and multiply.wtns is its
+// The example at the top of src/lib.rs. multiply.r1cs is `circom multiply.circom --prime bn128 --r1cs`, and multiply.wtns is its
 // witness for {"a": 6, "b": 7}.
 pragma circom 2.1.0;
 

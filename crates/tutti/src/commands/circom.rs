@@ -161,17 +161,5 @@ fn info<F: PrimeField>(curve: CurveName, files: &Files, steps: Option<u32>) -> R
     }
     println!("A proof has {} public inputs. {}.\n", lowered.public_inputs(), circom::PRIVACY_NOTE);
     println!("`tutti size` says which shape, machines and memory it needs.");
-
-    if curve != CurveName::Bn254 {
-        let gadgets = Vec::from_iter(lowered.bn254_gadgets()?);
-        if !gadgets.is_empty() {
-            println!(
-                "\nWarning: this circuit is compiled for {curve}, but has the constants of circomlib's {}. Those are \
-                 valid only for BN254: here they may be insecure, or have no witness. Compile it without --prime, or \
-                 replace those gadgets.",
-                gadgets.join(" and ")
-            );
-        }
-    }
     Ok(())
 }

@@ -61,9 +61,9 @@ async fn a_published_circuit_is_split_over_workers_that_fail() {
 #[tokio::test]
 async fn stand_ins_hold_their_slices_and_a_missing_file_fails_no_batch() {
     let dir = Folder::new();
-    let r1cs = compiler::compile("poseidon", "bls12381", "--O1", dir.path());
+    let r1cs = compiler::compile("quintic", "bls12381", "--O1", dir.path());
     compiler::witness(&r1cs, r#"{"step_in": [1, 2], "value": 3}"#, "witness.wtns");
-    let cluster = Cluster::start_in(dir, "--circuit poseidon.r1cs --rows-log2 6 --workers 4").await;
+    let cluster = Cluster::start_in(dir, "--circuit quintic.r1cs --rows-log2 6 --workers 4").await;
     succeeds(&mut cluster.tutti("circom pack witness.wtns --out batch"));
     let [objects, hidden] = ["keys/objects", "hidden"].map(|name| cluster.dir().join(name));
     std::fs::rename(&objects, &hidden).unwrap();
@@ -106,9 +106,9 @@ async fn an_invalid_batch_fails_while_the_key_store_is_down() {
 #[tokio::test]
 async fn a_running_cluster_goes_over_to_a_circom_circuit_with_its_files_fetched_ahead() {
     let cluster = Cluster::start(&format!("{TINY} --workers 2 --worker-memory 256")).await;
-    let r1cs = compiler::compile("poseidon", "bls12381", "--O1", cluster.dir());
+    let r1cs = compiler::compile("quintic", "bls12381", "--O1", cluster.dir());
     compiler::witness(&r1cs, r#"{"step_in": [1, 2], "value": 3}"#, "witness.wtns");
-    succeeds(&mut cluster.tutti("setup --keys keys/v2 --circuit poseidon.r1cs --rows-log2 6"));
+    succeeds(&mut cluster.tutti("setup --keys keys/v2 --circuit quintic.r1cs --rows-log2 6"));
     cluster.prove(1).await;
     succeeds(&mut cluster.tutti("circom pack --keys keys/v2 witness.wtns --out batch"));
     succeeds(&mut cluster.tutti("keys add v2"));
@@ -183,16 +183,23 @@ fn first_proofs_at_once_all_succeed_with_the_keys_that_are_kept() {
 }
 
 #[test]
-fn info_warns_of_constants_that_are_for_another_field() {
+fn gadgets_for_another_field_get_no_keys_and_no_proof() {
     let dir = Folder::new();
-    let info = |name: &str, prime: &str| {
-        compiler::compile(name, prime, "--O1", dir.path());
-        succeeds(&mut tutti(dir.path(), &format!("circom info {name}.r1cs")))
-    };
-    let said = info("bn254_gadgets", "bls12381");
-    assert!(said.contains("circomlib's Baby Jubjub (EdDSA, Pedersen) and MiMC and Poseidon."), "{said}");
-    assert!(!info("bn254_gadgets", "bn128").contains("circomlib"));
-    assert!(!info("factors", "bls12381").contains("circomlib"));
+    let run = |args: &str| tutti(dir.path(), args);
+    let r1cs = compiler::compile("poseidon", "bls12381", "--O1", dir.path());
+    compiler::witness(&r1cs, r#"{"step_in": [1, 2], "value": 3}"#, "witness.wtns");
+    for args in [
+        "circom info poseidon.r1cs",
+        "prove poseidon.r1cs witness.wtns --dir a",
+        "setup --dir b --circuit poseidon.r1cs",
+        "setup --dir c --circuit poseidon.r1cs --steps 2 --insecure-test-keys",
+        "up --dir d --circuit poseidon.r1cs --detach",
+    ] {
+        fails_saying(&mut run(args), "compile it again with `--prime bn128`");
+    }
+    assert!(files_under(dir.path(), "manifest.json").is_empty());
+    compiler::compile("poseidon", "bn128", "--O1", dir.path());
+    succeeds(&mut run("circom info poseidon.r1cs"));
 }
 
 /// Keys for one circuit's gates, in a store that names another circuit as their source.
@@ -282,21 +289,21 @@ fn a_batch_that_cannot_be_saved_leaves_the_last_ones_left_over_steps_in_their_fi
 
 #[tokio::test]
 async fn a_step_circuit_is_proven_on_bn254() {
-    prove_steps("bn254", "bn128", 9).await;
+    prove_steps("poseidon", "bn254", "bn128", 9).await;
 }
 
 /// Here a step spans slices.
 #[tokio::test]
 async fn a_step_circuit_is_proven_on_bls12_381() {
-    prove_steps("bls12-381", "bls12381", 7).await;
+    prove_steps("quintic", "bls12-381", "bls12381", 7).await;
 }
 
-async fn prove_steps(curve: &str, prime: &str, rows_log2: u32) {
+async fn prove_steps(name: &str, curve: &str, prime: &str, rows_log2: u32) {
     let dir = Folder::new();
-    let r1cs = compiler::compile("poseidon", prime, "--O1", dir.path());
-    let info = succeeds(&mut tutti(dir.path(), "circom info poseidon.r1cs --steps 9"));
+    let r1cs = compiler::compile(name, prime, "--O1", dir.path());
+    let info = succeeds(&mut tutti(dir.path(), &format!("circom info {name}.r1cs --steps 9")));
     assert!(info.contains(&format!("A step on {curve} takes 165 rows")), "{info}");
-    let flags = format!("--circuit poseidon.r1cs --steps 9 --rows-log2 {rows_log2} --workers 3");
+    let flags = format!("--circuit {name}.r1cs --steps 9 --rows-log2 {rows_log2} --workers 3");
     let cluster = Cluster::start_in(dir, &flags).await;
 
     let mut inputs = json!({"step_in": [7, 0], "steps": [{"value": 1}, {"value": 2}, {"value": 3}, {"value": 4}]});
@@ -314,7 +321,7 @@ async fn prove_steps(curve: &str, prime: &str, rows_log2: u32) {
     let dir = Cluster::start_in(cluster.stop(Signal::TERM).await, &flags).await.stop(Signal::TERM).await;
     fails_saying(&mut tutti(dir.path(), "up --dir . --steps 10"), "not what the flags ask for");
     std::fs::remove_file(r1cs).unwrap();
-    std::fs::remove_dir_all(dir.path().join("poseidon_js")).unwrap();
+    std::fs::remove_dir_all(dir.path().join(format!("{name}_js"))).unwrap();
     let cluster = Cluster::start_in(dir, "--coordinator-flag=--batch-max=0").await;
     fails_saying(&mut cluster.tutti("submit batch"), "raise the coordinators' --batch-max");
     let cluster = Cluster::start_in(cluster.stop(Signal::TERM).await, "").await;
