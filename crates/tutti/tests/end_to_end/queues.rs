@@ -85,10 +85,10 @@ fn key_folders(cluster: &Cluster, worker: &str) -> BTreeSet<String> {
 #[tokio::test]
 async fn one_fleet_proves_on_two_curves_and_for_a_circom_circuit_and_no_node_restarts() {
     let cluster = Cluster::start(&format!("{TINY} --workers 3")).await;
-    let r1cs = compiler::compile("poseidon", "bls12381", "--O1", cluster.dir());
+    let r1cs = compiler::compile("quintic", "bls12381", "--O1", cluster.dir());
     compiler::witness(&r1cs, r#"{"step_in": [1, 2], "value": 3}"#, "witness.wtns");
     let strong = Queue::add(&cluster, "strong", &format!("{TINY} --curve bls12-381"), "--background");
-    let hashes = Queue::add(&cluster, "hashes", "--circuit poseidon.r1cs --rows-log2 6", "--cadence 300");
+    let hashes = Queue::add(&cluster, "hashes", "--circuit quintic.r1cs --rows-log2 6", "--cadence 300");
 
     let ids = (cluster.submit(1).await, strong.submit(1).await);
     succeeds(&mut hashes.tutti("circom pack witness.wtns --out batch"));
@@ -349,9 +349,9 @@ async fn two_sets_of_keys_fit_only_with_their_idle_executors() {
 #[tokio::test]
 async fn a_set_of_keys_that_a_worker_cannot_open_keeps_no_memory_from_the_next() {
     let dir = Folder::new();
-    let r1cs = compiler::compile("poseidon", "bls12381", "--O1", dir.path());
+    let r1cs = compiler::compile("quintic", "bls12381", "--O1", dir.path());
     compiler::witness(&r1cs, r#"{"step_in": [1, 2], "value": 3}"#, "witness.wtns");
-    let mut cluster = Cluster::start_in(dir, "--circuit poseidon.r1cs --rows-log2 15 --workers 1").await;
+    let mut cluster = Cluster::start_in(dir, "--circuit quintic.r1cs --rows-log2 15 --workers 1").await;
     succeeds(&mut cluster.tutti("circom pack witness.wtns --out waiting"));
     let circuit = "--circuit random --curve bn254 --rows-log2 14 --slices 1";
     Queue::add(&cluster, "side", circuit, "--background --force");
