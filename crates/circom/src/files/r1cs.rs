@@ -1,5 +1,7 @@
 //! circom's `.r1cs` file, read in runs of constraints that belong together.
 
+use std::cmp::Ordering;
+use std::collections::BTreeMap;
 use std::fs::File;
 use std::io::{self, BufReader, Read, Seek, SeekFrom, Write};
 use std::path::{Path, PathBuf};
@@ -15,6 +17,10 @@ use crate::sum::Wire;
 const HEADER: u32 = 1;
 const CONSTRAINTS: u32 = 2;
 const WIRE_LABELS: u32 = 3;
+/// Each is a count, and then that many custom gates, or uses of them.
+const CUSTOM_GATES: [u32; 2] = [4, 5];
+/// Without labels, nothing in a file vouches for its wires. It may have one for each of its bytes, and this many more.
+const UNLABELLED_WIRES_MAX: u64 = 1 << 20;
 /// Three counts of terms.
 const CONSTRAINT_BYTES_MIN: u64 = 12;
 const CUT_SHORT: SetupError = SetupError::R1cs("it is cut short");
@@ -64,7 +70,7 @@ impl R1cs {
 
     fn in_file<F: PrimeField>(file: File, path: &Path) -> Result<Self, SetupError> {
         let length = file.metadata().map_err(unreadable(path))?.len();
-        let [header, body, labels] = three_sections(&file, length)?;
+        let [header, body, labels] = main_sections(&file, length)?;
         let header = Extent { bytes: header.bytes.min(HEADER_BYTES_MAX), ..header };
         let header = header.read(&file).map_err(unreadable(path))?;
         let mut header = Reader(&header);
@@ -77,7 +83,11 @@ impl R1cs {
         let Some(&[wires, outputs, public_inputs, private_inputs, _, _, constraints]) = counts.as_deref() else {
             return Err(CUT_SHORT);
         };
-        if labels.bytes != 8 * u64::from(wires) || outputs.saturating_add(public_inputs) >= wires {
+        let are_wires_there = match labels.bytes {
+            0 => u64::from(wires) <= length + UNLABELLED_WIRES_MAX,
+            bytes => bytes == 8 * u64::from(wires),
+        };
+        if !are_wires_there || outputs.saturating_add(public_inputs) >= wires {
             return Err(SetupError::R1cs("its counts of wires disagree"));
         }
         if u64::from(constraints) * CONSTRAINT_BYTES_MIN > body.bytes {
@@ -143,21 +153,31 @@ impl R1cs {
     }
 }
 
-/// The header, the constraints and the wires' labels, which a file may hold in any order.
-fn three_sections(file: &File, length: u64) -> Result<[Extent; 3], SetupError> {
+/// The header, the constraints and the wires' labels, which a file may hold in any order. The labels may be empty or
+/// missing, as tools other than circom leave them.
+fn main_sections(file: &File, length: u64) -> Result<[Extent; 3], SetupError> {
     let all =
         sections(file, b"r1cs", 1).ok_or(SetupError::R1cs("it is cut short, or not in version 1 of the format"))?;
-    // To skip any other section would be to prove less than the circuit's author wrote.
-    if all.iter().any(|&(kind, _)| !matches!(kind, HEADER | CONSTRAINTS | WIRE_LABELS)) {
-        return Err(SetupError::CustomGates);
+    match all.last().map_or(length, |(_, last)| last.end()).cmp(&length) {
+        Ordering::Greater => return Err(CUT_SHORT),
+        Ordering::Less => return Err(SetupError::R1cs("it has bytes after its last section")),
+        Ordering::Equal => {}
     }
-    let find = |wanted| all.iter().find(|&&(kind, _)| kind == wanted).map(|&(_, extent)| extent);
-    match ([HEADER, CONSTRAINTS, WIRE_LABELS].map(find), &all[..]) {
-        (_, [.., (_, last)]) if last.end() > length => Err(CUT_SHORT),
-        ([Some(header), Some(body), Some(labels)], [_, _, (_, last)]) if last.end() == length => {
-            Ok([header, body, labels])
+    // circom 2.0.8 writes the sections of custom gates for every circuit, and later releases do for a pragma.
+    let is_empty = |extent: Extent| extent.bytes == 4 && extent.read(file).is_ok_and(|count| count == [0; 4]);
+    let mut found = BTreeMap::new();
+    for (kind, extent) in all {
+        // To skip any other section would be to prove less than the circuit's author wrote.
+        if !(matches!(kind, HEADER | CONSTRAINTS | WIRE_LABELS) || CUSTOM_GATES.contains(&kind) && is_empty(extent)) {
+            return Err(SetupError::CustomGates);
         }
-        _ => Err(SetupError::R1cs("it has not exactly three sections")),
+        if found.insert(kind, extent).is_some() {
+            return Err(SetupError::R1cs("it has a section twice"));
+        }
+    }
+    match [HEADER, CONSTRAINTS, WIRE_LABELS].map(|kind| found.remove(&kind)) {
+        [Some(header), Some(body), labels] => Ok([header, body, labels.unwrap_or_default()]),
+        _ => Err(SetupError::R1cs("it lacks its header or its constraints")),
     }
 }
 

@@ -118,6 +118,33 @@ fn a_circuit_that_cannot_serve_is_told_why() {
 }
 
 #[test]
+fn sections_that_say_nothing_may_be_there_or_not() {
+    let dir = TempDir::new().unwrap();
+    let compile = |changes: &[(&str, &str)]| std::fs::read(compiler::compile_changed("factors", changes, dir.path()));
+    let pragma = ("2.1.0;", "2.1.0; pragma custom_templates;");
+    let (plain, with_pragma) = (compile(&[]).unwrap(), compile(&[pragma]).unwrap());
+    assert_eq!([plain[8], with_pragma[8]], [3, 5], "the counts of sections");
+
+    // circom writes the labels last.
+    let labels_at = plain.len() - 8 * FACTORS.circuit.params().wires as usize;
+    let empty_labels = [&plain[..labels_at - 8], &[0; 8]].concat();
+    let mut no_labels = plain[..labels_at - 12].to_vec();
+    no_labels[8] -= 1;
+    for r1cs in [with_pragma, empty_labels, no_labels] {
+        let circuit = setup_bytes(&r1cs).unwrap();
+        let split = circuit.split(&pack_for(&circuit, &FACTORS.witnesses[0]).unwrap()).unwrap();
+        assert_eq!(split.public_inputs, [0, 35].map(Fr::from));
+        check(&circuit, &split).unwrap();
+    }
+}
+
+#[test]
+fn a_custom_gate_is_refused() {
+    let dir = TempDir::new().unwrap();
+    assert_says(setup::<Fr>(&compiler::compile("custom_gate", "bn128", "--O1", dir.path()), None, 6), "custom gates");
+}
+
+#[test]
 fn a_name_with_a_dot_finds_its_own_files() {
     let dir = TempDir::new().unwrap();
     let [old, new] = ["rollup.r1cs", "rollup.v2.r1cs"].map(|name| dir.path().join(name));

@@ -1,13 +1,13 @@
 pragma circom 2.1.0;
 
-// A chain of fifth powers that counts its links. It has the signals of poseidon.circom and about as many rows, but
+// A chain of fifth powers that counts its links. It has the signals of poseidon.circom and as many rows, but
 // suits any field.
 template Step() {
     signal input step_in[2];
     signal input value;
     signal output step_out[2];
 
-    var rounds = 80;
+    var rounds = 156;
     signal state[rounds + 1], base[rounds], square[rounds], fourth[rounds];
     state[0] <== step_in[0];
     for (var k = 0; k < rounds; k++) {
