@@ -1,0 +1,44 @@
+//! A user's files: every command writes them through this crate. journal/files.md says why.
+//!
+//! | To | Use |
+//! |---|---|
+//! | write to a name that the user gave, which may be a file, a pipe or the standard output | [`Output`] |
+//! | refuse names that lead to one file, before anything is changed | [`check_apart`] |
+//! | write a batch together with the inputs that did not fit in it | [`Transaction`] |
+//! | write a file that the program named | [`replace`] |
+//! | read JSON that a person or another program wrote | [`json`] |
+//!
+//! After a crash, a power cut or a full disk, a file holds its old contents or the new, whole. A symbolic link stays a
+//! link, and a pipe or a device is never replaced.
+//!
+//! This crate knows no file's format, and nothing of circuits or clusters.
+//!
+//! # Example
+//!
+//! ```
+//! use tutti_files::{Access, Output, check_apart};
+//!
+//! let folder = tempfile::tempdir()?;
+//! let [input, result] = ["input", "result"].map(|name| folder.path().join(name));
+//! let output = Output::new(&result);
+//! check_apart(&[output.clone()], &[input])?;
+//! output.write(b"42", Access::Usual)?;
+//! assert_eq!(std::fs::read(result)?, b"42");
+//! # Ok::<(), Box<dyn std::error::Error>>(())
+//! ```
+
+mod apart;
+mod durable;
+mod error;
+pub mod json;
+mod names;
+mod output;
+pub mod private;
+mod transaction;
+
+pub use apart::check_apart;
+pub use durable::{Access, create_folder, rename, replace, sync_folder};
+pub use error::Error;
+pub use names::{folder_of, follow_links, place_of};
+pub use output::{Output, is_standard_output_discarded};
+pub use transaction::{LeftOverFiles, Sink, Transaction};

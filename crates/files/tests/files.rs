@@ -1,0 +1,147 @@
+//! No name, and no failure, loses a file's contents.
+
+use std::fs::{self, Permissions};
+use std::os::unix::fs::{PermissionsExt, symlink};
+use std::path::{Path, PathBuf};
+
+use serde_json::json;
+use tempfile::TempDir;
+use tutti_files::json::{Exact, integer, piped_text, text};
+use tutti_files::{Access, Error, Output, Sink, Transaction, check_apart, place_of, replace};
+
+fn folder() -> (TempDir, PathBuf) {
+    let folder = TempDir::new().unwrap();
+    let path = folder.path().canonicalize().unwrap();
+    (folder, path)
+}
+
+fn names_in(dir: &Path) -> Vec<String> {
+    let mut names = Vec::from_iter(dir.read_dir().unwrap().map(|it| it.unwrap().file_name().into_string().unwrap()));
+    names.sort();
+    names
+}
+
+fn begin<'a>(out: &'a Path, left_over: &Path) -> Result<Transaction<'a>, Error> {
+    Transaction::begin(Sink::File(out), Some(left_over), &[], Access::Usual)
+}
+
+#[test]
+fn a_replaced_file_keeps_its_links_and_its_mode_unless_it_must_be_private() {
+    let (_folder, dir) = folder();
+    let [file, link] = ["file", "link"].map(|name| dir.join(name));
+    symlink("file", &link).unwrap();
+    replace(&link, b"first", Access::Usual).unwrap();
+    for (access, mode) in [(Access::Usual, 0o640), (Access::Private, 0o600)] {
+        fs::set_permissions(&file, Permissions::from_mode(0o640)).unwrap();
+        replace(&link, b"next", access).unwrap();
+        assert_eq!(file.metadata().unwrap().permissions().mode() & 0o777, mode);
+    }
+    assert!(link.is_symlink());
+    assert_eq!(fs::read(&file).unwrap(), b"next");
+    assert_eq!(names_in(&dir), ["file", "link"]);
+}
+
+#[test]
+fn neither_a_socket_nor_a_loop_of_links_is_replaced() {
+    let (_folder, dir) = folder();
+    let _listener = std::os::unix::net::UnixListener::bind(dir.join("socket")).unwrap();
+    symlink("loop", dir.join("loop")).unwrap();
+    for name in ["socket", "loop"] {
+        assert!(replace(&dir.join(name), b"", Access::Usual).is_err(), "{name}");
+        assert!(!dir.join(name).is_file());
+    }
+    assert_eq!(place_of(&dir.join("loop")), dir.join("loop"));
+}
+
+#[test]
+fn a_folder_that_is_not_made_yet_is_kept_by_any_of_its_names() {
+    let (_folder, dir) = folder();
+    symlink(".", dir.join("here")).unwrap();
+    symlink("here/undo", dir.join("link")).unwrap();
+    let check = |name: &str| check_apart(&[Output::new(&dir.join(name))], &[dir.join("here/undo")]);
+    for name in ["undo", "undo/record", "link/record", "here/here/undo/a/../record"] {
+        assert!(matches!(check(name), Err(Error::WouldDestroy { .. })), "{name}");
+    }
+    for name in ["undo.batch", "link/../batch"] {
+        check(name).unwrap();
+    }
+}
+
+#[test]
+fn a_batch_never_goes_to_a_working_file_by_any_name() {
+    let (_folder, dir) = folder();
+    let [left, link] = ["left", "link"].map(|name| dir.join(name));
+    fs::write(&left, "earlier").unwrap();
+    for name in ["left", "left.sealing", "left.origin", "left.lock"] {
+        symlink(name, &link).unwrap();
+        for out in [&dir.join(name), &link] {
+            assert!(matches!(begin(out, &left), Err(Error::WouldDestroy { .. })), "{out:?}, for {name}");
+        }
+        fs::remove_file(&link).unwrap();
+    }
+    assert_eq!(names_in(&dir), ["left"]);
+}
+
+#[test]
+fn what_is_left_over_changes_only_with_a_batch_that_is_written() {
+    let (_folder, dir) = folder();
+    let [out, nowhere, left] = ["batch", "missing/batch", "left"].map(|name| dir.join(name));
+    let mut first = begin(&out, &left).unwrap();
+    first.write(b"start, ").unwrap();
+    assert!(matches!(begin(&out, &left), Err(Error::LeftOverInUse(_))));
+    assert!(!out.exists());
+    assert_eq!(first.seal(b"end", b"one", Some(b"first")).unwrap(), fs::read(&out).unwrap());
+    assert_eq!(fs::read(&out).unwrap(), b"start, end");
+
+    begin(&nowhere, &left).unwrap().seal(b"end", b"two", Some(b"second")).unwrap_err();
+    assert_eq!(names_in(&dir), ["batch", "left", "left.origin"]);
+    let last = begin(&out, &left).unwrap();
+    assert_eq!((last.earlier(), last.origin()), (&b"one"[..], Some(&b"first"[..])));
+
+    last.seal(b"end", b"", Some(b"third")).unwrap();
+    assert_eq!(fs::read(&left).unwrap(), b"");
+    assert_eq!(names_in(&dir), ["batch", "left"]);
+}
+
+#[test]
+fn a_users_files_with_the_names_of_working_files_stay() {
+    let (_folder, dir) = folder();
+    let theirs = ["left.lock", "left.origin"].map(|name| dir.join(name));
+    theirs.iter().for_each(|path| fs::write(path, "theirs").unwrap());
+    for left_over in [&b"one"[..], b"", b""] {
+        begin(&dir.join("batch"), &dir.join("left")).unwrap().seal(b"end", left_over, None).unwrap();
+    }
+    assert_eq!(theirs.map(|path| fs::read_to_string(path).unwrap()), ["theirs"; 2]);
+}
+
+#[test]
+fn an_integer_has_one_sign_and_only_digits() {
+    for text in ["255", "+255", "0255", "0xff", "0XFF", "0o377", "0b11111111"] {
+        assert_eq!(integer(text), Some(255.into()), "{text}");
+    }
+    assert_eq!(integer("-0x5"), Some((-5).into()));
+    for text in ["", "-", "0x", "-+5", "+-5", "--5", "0x+5", "0x-5", "1_0", "1,000", "1.0", "1e3", " 5", "0b2", "é5"] {
+        assert_eq!(integer(text), None, "{text}");
+    }
+}
+
+#[test]
+fn a_value_is_read_exactly_or_refused() {
+    let read = |json: &str| serde_json::from_str::<Exact>(json).map(|it| it.0).map_err(|error| error.to_string());
+    let large = r#"{"a": [18446744073709551615, 18446744073709551617, -9223372036854775809, -0, 0.5, "x", null]}"#;
+    let expected = json!({"a": [u64::MAX, "18446744073709551617", "-9223372036854775809", 0, 0.5, "x", null]});
+    assert_eq!(read(large), Ok(expected));
+    assert!(read(r#"[{"a": {"b": 1, "\u0062": 1}}]"#).unwrap_err().starts_with("the key `b` is repeated"));
+    assert!(read(&("[".repeat(10_000) + &"]".repeat(10_000))).unwrap_err().contains("nest too deeply"));
+}
+
+#[test]
+fn a_byte_order_mark_is_no_part_of_the_text() {
+    use std::io::Read;
+    for file in ["\u{feff}[]", "[]"].map(str::as_bytes) {
+        assert_eq!(text(file), b"[]");
+        // The pipe gives its first byte alone.
+        let piped = piped_text(file[..1].chain(&file[1..])).unwrap();
+        assert_eq!(std::io::read_to_string(piped).unwrap(), "[]");
+    }
+}
