@@ -4,10 +4,10 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
-use tutti_circom::{Files, Limits};
+use tutti_circom::{Files, Limits, Sink};
 use tutti_keys::{KeyKind, Secrecy};
 
-use super::circom::{Out, pack};
+use super::circom::pack;
 use crate::circom::PRIVACY_NOTE;
 use crate::keys::{KEYS, Keys};
 use crate::receipt::to_hex;
@@ -52,7 +52,7 @@ impl Options {
         let keys = self.keys(&r1cs, &dir, circuits).await?;
 
         let spinner = progress::spinner("Proving");
-        let batch = pack(&keys, &self.witness, Out::Pipe(Box::new(std::io::sink())), None, Limits::default())?;
+        let batch = pack(&keys, &self.witness, Sink::Pipe(Box::new(std::io::sink())), None, Limits::default())?;
         let receipt = keys.prove(self.batch_id, &batch).await?;
         drop(spinner);
         let json = serde_json::to_string(&receipt)?;
