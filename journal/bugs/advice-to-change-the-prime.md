@@ -13,11 +13,12 @@ were not made for it.
 ## Fix
 
 [The guide](../../docs/circom.md) says to keep the prime that a circuit was written for. `tutti circom info` warns if it sees those
-constants in a circuit for BLS12-381. It cannot see other assumptions about the field.
+constants in a circuit for BLS12-381. It cannot see other assumptions about the field. The warning has since
+[become a refusal](circom-changed-its-default-field.md).
 
 ## Test
 
-`info_warns_of_constants_that_are_for_another_field`, in `crates/tutti/tests/end_to_end/circom.rs`.
+`gadgets_for_another_field_get_no_keys_and_no_proof`, in `crates/tutti/tests/end_to_end/circom.rs`.
 
 ## Cost
 

@@ -73,6 +73,10 @@ pub enum StepError {
     UnknownSignal(String),
     #[error("`{name}` takes {expected} values, not {actual}")]
     SignalLength { name: String, expected: usize, actual: usize },
+    #[error("`{0}` is a ragged array; give every item of an array the same shape")]
+    Ragged(String),
+    #[error("`{0}` is given twice, under two spellings")]
+    Repeated(String),
     #[error("`{0}` is no field of that bus, or is given twice")]
     UnknownField(String),
     #[error("the circuit takes {expected} private input values, not {actual}; give every input signal")]
@@ -109,12 +113,8 @@ pub enum PackError {
     Steps,
     #[error(r#"the inputs are not {{"step_in": [...], "steps": [{{"signal": value, ...}}, ...]}}: {0}"#)]
     Json(#[from] serde_json::Error),
-    #[error("cannot write the batch: {0}")]
-    Write(io::Error),
-    #[error("cannot write the steps that do not fit to {}: {error}", .path.display())]
-    LeftOver { path: PathBuf, error: io::Error },
-    #[error("the batch was written, but {} could not be replaced with the steps that do not fit: {error}", .path.display())]
-    LeftOverBehind { path: PathBuf, error: io::Error },
+    #[error("cannot keep the steps that do not fit in {}: it holds something else; name another file", .0.display())]
+    NotLeftOver(PathBuf),
     #[error(
         "{} has {steps} steps that were not among this batch's, so it was not sealed; put them first, or empty that file",
         .path.display()
@@ -131,16 +131,9 @@ pub enum PackError {
         .path.display(), .origin.display()
     )]
     LeftByAnother { path: PathBuf, origin: PathBuf },
-    #[error("another packer is using {}; let it end, and then put the steps that it leaves over first", .path.display())]
-    LeftOverInUse { path: PathBuf },
-    #[error(
-        "a packer died at its seal. If its batch was saved, move {} over {}. Otherwise delete it, and pack its input again",
-        .sealing.display(), .left_over.display()
-    )]
-    DiedSealing { left_over: PathBuf, sealing: PathBuf },
     #[error("a batch holds 1 to {capacity} steps, not {steps}; send several batches, or make keys with more --steps")]
     StepCount { steps: usize, capacity: u32 },
-    #[error("{place} is {value}; give an integer below the field's order, as a string if it is above 2^63")]
+    #[error("{place} is {value}; give an integer below the field's order, with no fraction or exponent")]
     Number { place: String, value: String },
     #[error("step {step} has other signals than step 0; give each step the same ones")]
     OtherSignals { step: usize },
@@ -148,6 +141,8 @@ pub enum PackError {
     Step { step: usize, error: StepError },
     #[error(transparent)]
     Setup(#[from] SetupError),
+    #[error(transparent)]
+    Output(#[from] tutti_files::Error),
     #[error(transparent)]
     Unavailable(#[from] Unavailable),
 }

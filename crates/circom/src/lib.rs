@@ -61,3 +61,4 @@ pub use files::Files;
 pub use setup::Lowered;
 pub use slice::HintCounts;
 pub use steps::{BatchStart, Filling, Limits, StepPacker, Steps};
+pub use tutti_files::Sink;

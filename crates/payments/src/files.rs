@@ -1,13 +1,14 @@
 //! The packer's files: payments and a state in, a batch and the next state out.
 
 use std::collections::HashSet;
-use std::fs::{self, File};
-use std::io::{self, Read, Write};
+use std::fs;
+use std::io::{self, Read};
 use std::path::{Path, PathBuf};
 use std::time::Instant;
 
 use bytes::Bytes;
 use tutti_circuit::batch::{Word, to_word};
+use tutti_files::{Access, Sink, Transaction};
 
 use crate::json::{self, Settings};
 use crate::pipe::Arrivals;
@@ -15,9 +16,6 @@ use crate::{
     BlobError, Blobs, CheckpointWords, Invalid, PackError, Packing, Payment, PaymentField, Sealed, Snapshot, State,
     StateFile, Target, Timer, UndoLog, batch,
 };
-
-/// As many as Linux follows.
-const LINKS_MAX: usize = 40;
 
 type Bn254 = ark_bn254::Fr;
 type Bls12_381 = ark_bls12_381::Fr;
@@ -45,14 +43,6 @@ pub enum Source<'a> {
     File(&'a Path),
     /// They are packed as they come, and the batch ends when the pipe does.
     Pipe(Box<dyn Read + Send>),
-}
-
-/// Where a batch goes.
-pub enum Sink<'a> {
-    /// A file, which gets the whole batch or is left alone.
-    File(&'a Path),
-    /// Each slice is written as it fills, and the pipe is dropped at the end. After an error, it has had no end marker.
-    Pipe(Box<dyn Write>),
 }
 
 /// What was packed.
@@ -97,8 +87,6 @@ pub enum FileError {
     Json { path: PathBuf, error: serde_json::Error },
     #[error("the payments from the pipe: {0}; docs/payments.md gives the format")]
     PipedJson(serde_json::Error),
-    #[error("cannot write the batch to the pipe: {0}")]
-    Pipe(io::Error),
     #[error("{error}. The batch was written; once it is proven, `tutti payments rewind` takes the state to its end")]
     StateBehind { error: Box<FileError> },
     #[error("{} is damaged, or is not a payments state on {curve}; restore it from a copy", .path.display())]
@@ -111,11 +99,6 @@ pub enum FileError {
     InUse(PathBuf),
     #[error("writing {} would destroy something other than left-over payments; name another file", .0.display())]
     NotLeftOver(PathBuf),
-    #[error(
-        "a packer died at its seal. If its batch was saved, move {} over {}. Otherwise delete it, and pack its input again",
-        .sealing.display(), .left_over.display()
-    )]
-    DiedSealing { left_over: PathBuf, sealing: PathBuf },
     #[error("there is no curve `{0}`; choose bn254 or bls12-381")]
     Curve(String),
     #[error("{} has accounts on {found}, and this program is built for {expected}", .path.display())]
@@ -161,6 +144,8 @@ pub enum FileError {
     NoOpenings { error: Box<FileError> },
     #[error(transparent)]
     Pack(#[from] PackError),
+    #[error(transparent)]
+    Output(#[from] tutti_files::Error),
 }
 
 /// Packs a file of payments. The curve and the chain id are those of the state, or of the genesis. If another command is
@@ -286,8 +271,12 @@ fn pack<F: PaymentField>(
     packing: Packing,
     admit: impl FnOnce(&Bytes) -> Result<(), String>,
 ) -> Result<Packed, FileError> {
-    let PackFiles { payments, mut out, left_over: left_over_file, timer, .. } = files;
-    let earlier = left_over_file.map(read_left_over::<F>).transpose()?.unwrap_or_default();
+    let inputs = files.kept();
+    let PackFiles { payments, out, left_over: left_over_file, timer, .. } = files;
+    let batch_file = if let Sink::File(path) = out { Some(path) } else { None };
+    let mut out = Transaction::begin(out, left_over_file, &inputs, Access::Usual)?;
+    let earlier = |path: &Path| json::parse_payments(out.earlier()).map_err(|_| FileError::NotLeftOver(path.into()));
+    let earlier: Vec<Payment<F>> = left_over_file.map(earlier).transpose()?.unwrap_or_default();
     let keeps_payments = matches!(payments, Source::Pipe(_)) && !packing.unchecked;
     let (arrivals, packing): (Box<dyn Iterator<Item = _>>, _) = match payments {
         Source::File(path) => {
@@ -311,7 +300,7 @@ fn pack<F: PaymentField>(
 
     let opened = Instant::now();
     let mut packer = state.packer(packing);
-    let (mut batch, mut packed_json, mut left_over) = (Vec::new(), String::new(), Vec::new());
+    let (mut packed_json, mut left_over) = (String::new(), Vec::new());
     for payments in arrivals {
         let mut payments = payments.map_err(FileError::PipedJson)?;
         if left_over_file.is_some() {
@@ -322,7 +311,7 @@ fn pack<F: PaymentField>(
         if let Some(timer) = timer {
             packer.pad_on_timer(timer, opened.elapsed());
         }
-        out.write(&mut batch, &packer.take())?;
+        out.write(&packer.take())?;
         if keeps_payments {
             packed_json.extend(payments.iter().map(Payment::to_json_line));
         }
@@ -333,18 +322,18 @@ fn pack<F: PaymentField>(
 
     // Payments from a pipe cannot be read again. So before the batch is sealed, they are saved, in it or not, and
     // so are its blobs, and the record that can take the state to its end. The state and the openings would hold the seal up.
-    let blobs = blobs.map(|blobs| out.save_blobs(files.state, &blobs).map(|path| (path, blobs))).transpose()?;
+    let blobs = blobs.map(|blobs| save_blobs(&blobs, files.state, batch_file).map(|path| (path, blobs))).transpose()?;
     let kept = (!packed_json.is_empty())
         .then(|| log.keep_payments(&before, state.checkpoint_words(), &packed_json))
         .transpose()?;
     log.record(&before, &state)?;
-    let seal = || out.write(&mut batch, &end).and_then(|()| out.close(&batch));
-    match left_over_file {
-        Some(path) => {
-            seal_and_replace(path, String::from_iter(left_over.iter().map(Payment::to_json_line)).as_bytes(), seal)?
+    let left_over_json = String::from_iter(left_over.iter().map(Payment::to_json_line));
+    let batch = out.seal(&end, left_over_json.as_bytes(), None).map_err(|error| match error {
+        tutti_files::Error::LeftOverBehind { path, error } => {
+            FileError::StateBehind { error: FileError::Write { path, error }.into() }
         }
-        None => seal()?,
-    }
+        error => error.into(),
+    })?;
     if !packing.unchecked {
         replace(files.state, &state.to_bytes()).map_err(|error| FileError::StateBehind { error: error.into() })?;
         log.forget_genesis();
@@ -358,35 +347,21 @@ fn pack<F: PaymentField>(
     Ok(Packed { payments, padding, left_over: left_over.len(), bytes: batch.len(), public_inputs, blobs, kept })
 }
 
-/// Seals the batch, and then replaces the file of left-over payments. Until then the new ones wait beside it, so a
-/// packer that fails or is killed at any moment loses neither those nor the earlier ones.
-fn seal_and_replace(path: &Path, bytes: &[u8], seal: impl FnOnce() -> Result<(), FileError>) -> Result<(), FileError> {
-    let old = path.metadata().ok();
-    if old.as_ref().is_some_and(|old| !old.is_file() || (old.len() == 0 && bytes.is_empty())) {
-        return replace(path, bytes).and_then(|()| seal());
+impl PackFiles<'_> {
+    /// The files and folders that no output may replace.
+    fn kept(&self) -> Vec<PathBuf> {
+        let payments = if let Source::File(path) = self.payments { Some(path) } else { None };
+        let inputs = self.genesis.into_iter().chain(payments).map(PathBuf::from);
+        StateFile::paths(self.state).into_iter().chain(inputs).collect()
     }
-    let (path, sealing) = (follow_links(path), sealing_path(path));
-    replace(&sealing, bytes)?;
-    if let Some(old) = old {
-        let _ = fs::set_permissions(&sealing, old.permissions()); // Some file systems have no modes.
-    }
-    seal().inspect_err(|_| _ = fs::remove_file(&sealing))?;
-    let moved = fs::rename(&sealing, &path).and_then(|()| File::open(folder_of(&path))?.sync_all());
-    moved.map_err(|error| FileError::StateBehind { error: FileError::Write { path, error }.into() })
 }
 
-fn sealing_path(left_over: &Path) -> PathBuf {
-    follow_links(left_over).with_added_extension("sealing")
-}
-
-/// The payments that earlier batches have left over.
-fn read_left_over<F: PaymentField>(path: &Path) -> Result<Vec<Payment<F>>, FileError> {
-    let sealing = sealing_path(path);
-    if sealing.exists() {
-        return Err(FileError::DiedSealing { left_over: follow_links(path), sealing });
-    }
-    let json = if path.is_file() { read(path)? } else { Vec::new() };
-    json::parse_payments(&json).map_err(|_| FileError::NotLeftOver(path.into()))
+/// Keeps the blobs beside the state, and copies them beside the batch if that is a file. Returns the last of those.
+fn save_blobs(blobs: &Blobs, state: &Path, batch_file: Option<&Path>) -> Result<PathBuf, FileError> {
+    let kept = blobs.keep(state)?;
+    let Some(batch_file) = batch_file else { return Ok(kept) };
+    let path = batch_file.with_added_extension("blobs");
+    blobs.save(&path).map(|()| path)
 }
 
 fn explain(error: PackError) -> FileError {
@@ -395,32 +370,6 @@ fn explain(error: PackError) -> FileError {
             FileError::NonceUsed(error)
         }
         error => error.into(),
-    }
-}
-
-impl Sink<'_> {
-    /// Adds a part to `batch`, and sends it if this is a pipe.
-    fn write(&mut self, batch: &mut Vec<u8>, part: &[u8]) -> Result<(), FileError> {
-        batch.extend(part);
-        match self {
-            Sink::File(_) => Ok(()),
-            Sink::Pipe(pipe) => pipe.write_all(part).and_then(|()| pipe.flush()).map_err(FileError::Pipe),
-        }
-    }
-
-    /// Keeps the blobs beside the state, and copies them beside the batch if that is a file. Returns the last of those.
-    fn save_blobs(&self, state: &Path, blobs: &Blobs) -> Result<PathBuf, FileError> {
-        let kept = blobs.keep(state)?;
-        let Sink::File(batch) = self else { return Ok(kept) };
-        let path = batch.with_added_extension("blobs");
-        blobs.save(&path).map(|()| path)
-    }
-
-    fn close(self, batch: &[u8]) -> Result<(), FileError> {
-        match self {
-            Sink::File(path) => replace(path, batch),
-            Sink::Pipe(_) => Ok(()),
-        }
     }
 }
 
@@ -456,44 +405,12 @@ pub(crate) fn read(path: &Path) -> Result<Vec<u8>, FileError> {
     fs::read(path).map_err(|error| FileError::Read { path: path.into(), error })
 }
 
-/// Replaces a file in one step, durably, and keeps its mode. A link to it stays a link, and a device is only written to.
 pub(crate) fn replace(path: &Path, bytes: &[u8]) -> Result<(), FileError> {
-    let replace = || {
-        let old = path.metadata().ok();
-        if old.as_ref().is_some_and(|old| !old.is_file()) {
-            return fs::write(path, bytes);
-        }
-        let path = follow_links(path);
-        let mut file = tempfile::Builder::new().make_in(folder_of(&path), |path| File::create_new(path))?;
-        if let Some(old) = old {
-            let _ = file.as_file().set_permissions(old.permissions()); // Some file systems have no modes.
-        }
-        file.write_all(bytes)?;
-        file.as_file().sync_all()?;
-        file.persist(&path)?;
-        File::open(folder_of(&path))?.sync_all()
-    };
-    replace().map_err(|error| FileError::Write { path: path.into(), error })
+    tutti_files::replace(path, bytes, Access::Usual).map_err(|error| FileError::Write { path: path.into(), error })
 }
 
-/// Makes a folder if it is missing, durably.
 pub(crate) fn create_folder(path: &Path) -> Result<(), FileError> {
-    if path.is_dir() {
-        return Ok(());
-    }
-    let made = fs::create_dir_all(path).and_then(|()| File::open(folder_of(path))?.sync_all());
-    made.map_err(|error| FileError::Write { path: path.into(), error })
-}
-
-/// Where `path` leads if it is a symbolic link, even if nothing is there yet.
-pub(crate) fn follow_links(path: &Path) -> PathBuf {
-    let targets =
-        std::iter::successors(Some(path.to_owned()), |link| Some(folder_of(link).join(link.read_link().ok()?)));
-    targets.take(1 + LINKS_MAX).last().expect("the path itself is the first")
-}
-
-fn folder_of(path: &Path) -> &Path {
-    path.parent().filter(|folder| !folder.as_os_str().is_empty()).unwrap_or(Path::new("."))
+    tutti_files::create_folder(path).map_err(|error| FileError::Write { path: path.into(), error })
 }
 
 fn json_error(path: &Path) -> impl FnOnce(serde_json::Error) -> FileError {

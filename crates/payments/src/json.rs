@@ -1,18 +1,18 @@
 //! The JSON that wallets and operators write: docs/payments.md.
 
 use std::fmt;
-use std::io::BufRead;
+use std::io::Read;
 use std::marker::PhantomData;
 
 use num_bigint::BigUint;
 use serde::de::{self, Visitor};
 use serde::{Deserialize, Deserializer};
-use serde_json::{from_slice, json};
+use serde_json::{Value, from_slice, json};
+use tutti_files::json::{Exact, Object, integer, piped_text, text};
 
 use crate::{Account, CHAIN_ID_DEFAULT, Funds, Payment, PaymentField, Signature};
 
-/// A field element has at most 78 digits. The bound keeps parsing cheap.
-const NUMBER_CHARACTERS_MAX: usize = 100;
+const NUMBER_CHARS_SHOWN: usize = 100;
 
 /// What a genesis file says beside its accounts. A bare list of accounts says nothing, and gets the defaults.
 #[derive(Default, Deserialize)]
@@ -26,6 +26,7 @@ pub(crate) struct Settings {
 
 impl Settings {
     pub fn read(genesis: &[u8]) -> serde_json::Result<Self> {
+        let genesis = text(genesis);
         if is_list(genesis) { Ok(Settings::default()) } else { from_slice(genesis) }
     }
 
@@ -48,6 +49,7 @@ pub(crate) fn accounts<F: PaymentField>(genesis: &[u8]) -> serde_json::Result<Ve
     struct Genesis<T> {
         accounts: T,
     }
+    let genesis = text(genesis);
     let accounts: Vec<Json<F>> =
         if is_list(genesis) { from_slice(genesis)? } else { from_slice::<Genesis<_>>(genesis)?.accounts };
     let account = |Json { public_key, balance, nonce }: Json<F>| Account {
@@ -60,7 +62,7 @@ pub(crate) fn accounts<F: PaymentField>(genesis: &[u8]) -> serde_json::Result<Ve
 /// Reads signed payments: any number of objects and lists of them, one after another. It does not check them.
 pub fn parse_payments<F: PaymentField>(json: &[u8]) -> serde_json::Result<Vec<Payment<F>>> {
     let mut payments = Vec::new();
-    for group in serde_json::Deserializer::from_slice(json).into_iter::<Group<F>>() {
+    for group in serde_json::Deserializer::from_slice(text(json)).into_iter::<Group<F>>() {
         payments.extend(group?.0);
     }
     Ok(payments)
@@ -68,10 +70,10 @@ pub fn parse_payments<F: PaymentField>(json: &[u8]) -> serde_json::Result<Vec<Pa
 
 /// [`parse_payments`] for a pipe. It hands each payment over as soon as it has been read, and fails if `take` says no.
 pub(crate) fn each_payment<F: PaymentField>(
-    json: impl BufRead,
+    json: impl Read,
     mut take: impl FnMut(Payment<F>) -> bool,
 ) -> serde_json::Result<()> {
-    let mut json = serde_json::Deserializer::from_reader(json);
+    let mut json = serde_json::Deserializer::from_reader(piped_text(json).map_err(serde_json::Error::io)?);
     loop {
         match json.end() {
             // More follows, and none of it has been consumed.
@@ -132,6 +134,9 @@ struct PaymentJson<F> {
     amount: Number<u64>,
     nonce: Number<u32>,
     signature: SignatureJson<F>,
+    /// A wallet may add fields of its own.
+    #[serde(flatten)]
+    _others: Object<de::IgnoredAny>,
 }
 
 #[derive(Deserialize)]
@@ -139,10 +144,12 @@ struct PaymentJson<F> {
 struct SignatureJson<F> {
     r8: [Element<F>; 2],
     s: Element<F>,
+    #[serde(flatten)]
+    _others: Object<de::IgnoredAny>,
 }
 
 impl<F: PaymentField> From<PaymentJson<F>> for Payment<F> {
-    fn from(PaymentJson { from, to, amount, nonce, signature }: PaymentJson<F>) -> Self {
+    fn from(PaymentJson { from, to, amount, nonce, signature, .. }: PaymentJson<F>) -> Self {
         let signature = Signature { r8: signature.r8.map(|element| element.0), s: signature.s.0 };
         Payment { from: from.0, to: to.0, amount: amount.0, nonce: nonce.0, signature }
     }
@@ -163,39 +170,21 @@ fn is_list(json: &[u8]) -> bool {
     json.trim_ascii_start().starts_with(b"[")
 }
 
-/// A whole number that fits in `T`: a JSON number, or a string in decimal or with `0x` in hex.
+/// A whole number that fits in `T`: a JSON number, or a [string of one](integer).
 #[derive(Default)]
 struct Number<T>(T);
 
 impl<'de, T: TryFrom<BigUint>> Deserialize<'de> for Number<T> {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-        deserializer.deserialize_any(NumberVisitor(PhantomData))
-    }
-}
-
-struct NumberVisitor<T>(PhantomData<T>);
-
-impl<T: TryFrom<BigUint>> Visitor<'_> for NumberVisitor<T> {
-    type Value = Number<T>;
-
-    fn expecting(&self, f: &mut fmt::Formatter) -> fmt::Result {
-        f.write_str("a whole number that is not negative, in a string if it is large")
-    }
-
-    fn visit_u64<E: de::Error>(self, number: u64) -> Result<Self::Value, E> {
-        self.visit_str(&number.to_string())
-    }
-
-    fn visit_str<E: de::Error>(self, text: &str) -> Result<Self::Value, E> {
-        if text.len() > NUMBER_CHARACTERS_MAX {
-            return Err(E::custom(format!("a number has more than {NUMBER_CHARACTERS_MAX} digits")));
-        }
-        let (digits, radix) = text.strip_prefix("0x").map_or((text, 10), |digits| (digits, 16));
-        let number = BigUint::parse_bytes(digits.as_bytes(), radix);
-        let number = number.ok_or_else(|| E::invalid_value(de::Unexpected::Str(text), &self))?;
-        T::try_from(number)
-            .map(Number)
-            .map_err(|_| E::custom(format!("{text} has more than {} bits", 8 * size_of::<T>())))
+        let Exact(value) = Exact::deserialize(deserializer)?;
+        let number = match &value {
+            Value::String(text) => integer(text).and_then(|number| number.to_biguint()),
+            _ => value.as_u64().map(BigUint::from),
+        };
+        let error = |fault: &str| de::Error::custom(format!("{:.NUMBER_CHARS_SHOWN$} {fault}", value.to_string()));
+        let number = number
+            .ok_or_else(|| error("must be a whole number that is not negative, with no fraction or exponent,"))?;
+        T::try_from(number).map(Number).map_err(|_| error(&format!("has more than {} bits", 8 * size_of::<T>())))
     }
 }
 

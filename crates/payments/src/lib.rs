@@ -57,7 +57,7 @@ pub use arrangement::Arrangement;
 pub use blobs::{BLOB_BYTES, BlobError, Blobs, decode_blobs, encode_blobs, rebuild_files};
 pub use circuit::{Params, ParamsError, Payments};
 pub use field::PaymentField;
-pub use files::{FileError, PackFiles, Packed, Rewound, Sink, Source, pack_files, read_payments, rewind_file};
+pub use files::{FileError, PackFiles, Packed, Rewound, Source, pack_files, read_payments, rewind_file};
 pub use json::parse_payments;
 pub use pack::{PackError, Packer, Packing, Sealed};
 pub use payment::{Account, Checkpoint, Funds, Invalid, Payment};
@@ -67,6 +67,7 @@ pub use state::{STATE_MAGIC, State};
 pub use state_file::StateFile;
 pub use traffic::{Filled, Flaw, Traffic, generate, generate_over_time, generate_sealed};
 pub use tutti_circuit::Timer;
+pub use tutti_files::Sink;
 pub use undo::{CheckpointWords, Snapshot, Target, UndoLog};
 
 /// The circuit's name in recipes and in batches.

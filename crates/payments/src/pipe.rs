@@ -1,6 +1,6 @@
 //! Packing payments as they come down a pipe.
 
-use std::io::{BufReader, Read};
+use std::io::Read;
 use std::sync::mpsc::{Receiver, RecvTimeoutError, sync_channel};
 use std::time::Duration;
 
@@ -18,7 +18,7 @@ impl<F: PaymentField> Arrivals<F> {
     pub fn new(pipe: Box<dyn Read + Send>) -> Self {
         let (sender, receiver) = sync_channel(PAYMENTS_WAITING_MAX);
         std::thread::spawn(move || {
-            let read = json::each_payment(BufReader::new(pipe), |payment| sender.send(Ok(payment)).is_ok());
+            let read = json::each_payment(pipe, |payment| sender.send(Ok(payment)).is_ok());
             if let Err(error) = read {
                 let _ = sender.send(Err(error));
             }

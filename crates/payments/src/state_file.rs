@@ -3,8 +3,9 @@
 use std::fs::{File, TryLockError};
 use std::path::{Path, PathBuf};
 
+use tutti_files::follow_links;
+
 use crate::FileError;
-use crate::files::follow_links;
 
 /// The right to change a state and its undo log, until this is dropped. The state need not exist yet.
 ///

@@ -19,9 +19,10 @@ use std::path::{Path, PathBuf};
 use bytes::BufMut;
 use rayon::prelude::*;
 use tutti_circuit::batch::{Reader, Word, to_word};
+use tutti_files::follow_links;
 
 use crate::field::hash_all;
-use crate::files::{create_folder, follow_links, read, read_payments, replace};
+use crate::files::{create_folder, read, read_payments, replace};
 use crate::tree::{History, Write};
 use crate::{FileError, Funds, PaymentField, Rewound, State};
 

@@ -135,13 +135,40 @@ fn numbers_take_three_forms_and_bad_ones_are_explained() {
     let outside = format!(r#""public_key": [1, "0x{}"], "balance": 1"#, "f".repeat(64));
     for (account, complaint) in [
         (r#""public_key": [1, 2], "balance": "18446744073709551616""#, "more than 64 bits at line 1"),
-        (r#""public_key": [1, 2], "balance": 18446744073709551616"#, "in a string if it is large"),
+        (r#""public_key": [1, 2], "balance": 18446744073709551616"#, "more than 64 bits at line 1"),
+        (r#""public_key": [1, 2], "balance": 1e3"#, "no fraction or exponent"),
+        (r#""public_key": [1, 2], "balance": "0x+5""#, "must be a whole number"),
+        (r#""public_key": [1, 2], "balance": "1_0""#, "must be a whole number"),
+        (r#""public_key": [1, 2], "balance": 1, "balance": 2"#, "duplicate field `balance`"),
+        (r#""public_key": [1, 2], "publicKey": [1, 2], "balance": 1"#, "duplicate field `public_key`"),
+        (r#""public_key": [1, [2]], "balance": 1"#, "must be a whole number"),
         (r#""public_key": [1, 2], "balance": "-1""#, "not negative"),
         (r#""public_key": [1, 2], "balance": 1, "nounce": 1"#, "unknown field `nounce`"),
         (&outside, "outside the scalar field of bn254"),
     ] {
         let error = pack(account).unwrap_err();
         assert!(error.contains(complaint), "{error}");
+    }
+}
+
+#[test]
+fn files_from_python_and_from_windows_are_read_exactly_and_repeat_no_key() {
+    let [genesis, payments] = ["accounts.json", "payments.json"].map(|name| fixture("bn254", name));
+    let pack = |genesis: &str, payments: &str| Folder::new().pack(Some(genesis), payments, CHECKED);
+    // Python writes an integer of any size with no quotes.
+    let is_number = |part: &str| part.bytes().all(|byte| byte.is_ascii_digit());
+    let unquoted = |json: &str| {
+        let quoted =
+            |(k, part): (usize, &str)| if k % 2 == 0 || is_number(part) { part.into() } else { format!("{part:?}") };
+        format!("\u{feff}{}", String::from_iter(json.split('"').enumerate().map(quoted)))
+    };
+    assert_eq!(pack(&unquoted(&genesis), &unquoted(&payments)).unwrap(), pack(&genesis, &payments).unwrap());
+
+    let with = |field: &str, more: &str| pack(&genesis, &payments.replacen(field, &format!("{more}, {field}"), 1));
+    with(r#""from""#, r#""memo": 1"#).unwrap();
+    assert!(with(r#""from""#, r#""amount": 1"#).unwrap_err().contains("duplicate field `amount`"));
+    for field in [r#""from""#, r#""R8""#] {
+        assert!(with(field, r#""memo": 1, "memo": 2"#).unwrap_err().contains("the key `memo` is repeated"));
     }
 }
 

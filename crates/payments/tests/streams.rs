@@ -248,7 +248,7 @@ fn a_batch_that_cannot_be_sealed_leaves_the_last_ones_left_over_payments_in_thei
         assert_eq!(std::fs::read_to_string(&left_over).unwrap(), lines[0]);
         assert_eq!(State::load(&state).unwrap(), genesis());
     };
-    assert!(matches!(pack(false), Err(FileError::Pipe(_))));
+    assert!(matches!(pack(false), Err(FileError::Output(tutti_files::Error::Pipe(_)))));
     assert_nothing_changed();
     assert!(std::panic::catch_unwind(|| pack(true)).is_err());
     assert_nothing_changed();

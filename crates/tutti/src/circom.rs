@@ -29,10 +29,7 @@ pub fn recipe(files: &Files, request: &Request) -> Result<Recipe> {
 fn cut<F: PrimeField>(files: &Files, request: &Request) -> Result<Recipe> {
     let lowered = Lowered::<F>::new(files, request.steps)?;
     let public_inputs = lowered.public_inputs();
-    ensure!(
-        public_inputs <= PUBLIC_INPUTS_MAX,
-        "the circuit has {public_inputs} public signals, and a receipt holds {PUBLIC_INPUTS_MAX}; publish a hash of them"
-    );
+    check_public_inputs(public_inputs)?;
     let rows_log2 = match (request.rows_log2, request.slices) {
         (Some(rows_log2), _) => rows_log2,
         (None, Some(slices)) => smallest_rows_log2(&lowered, slices),
@@ -44,6 +41,15 @@ fn cut<F: PrimeField>(files: &Files, request: &Request) -> Result<Recipe> {
         }
     };
     Ok(lowered.cut(rows_log2, request.slices)?)
+}
+
+/// Fails if no receipt can hold this many.
+pub fn check_public_inputs(count: u32) -> Result<()> {
+    ensure!(
+        count <= PUBLIC_INPUTS_MAX,
+        "the circuit has {count} public inputs, and a receipt holds at most {PUBLIC_INPUTS_MAX}; publish a hash of them"
+    );
+    Ok(())
 }
 
 /// The smallest slices of which `slices` hold the circuit.

@@ -2,13 +2,11 @@
 
 use std::fs::File;
 use std::io::Read;
-use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Result, bail, ensure};
+use tutti_files::{Error, LeftOverFiles, Output, check_apart, folder_of, json};
 use tutti_payments::STATE_MAGIC;
-
-use crate::{files, pipes};
 
 /// How much of a file is read to tell what it is. A certificate and its key fit.
 const HEAD_BYTES: u64 = 4096;
@@ -18,67 +16,49 @@ const CIRCOM_MAGICS: [&str; 5] = ["r1cs", "\0asm", "wtns", "ptau", "zkey"];
 /// Fails if writing `outputs` would replace another of them, any of `kept` or a file inside one, or a file that no
 /// command's output may replace. Call it before anything is changed.
 pub fn check(outputs: &[PathBuf], kept: &[PathBuf]) -> Result<()> {
-    let (streams, outputs): (Vec<_>, Vec<_>) =
-        outputs.iter().partition(|path| pipes::is_standard_output(path) || files::is_stream(path));
-    for stream in streams {
-        if let Some(file) = outputs.iter().find(|file| goes_to(stream, file)) {
-            bail!("another output goes to {} too, so nothing was changed; name another file", file.display());
-        }
-        let stream = if pipes::is_standard_output(stream) { Path::new("/dev/stdout") } else { stream };
-        if stream.is_file() {
-            check_spares(stream, kept.iter())?;
-        }
-    }
-    for (index, output) in outputs.iter().enumerate() {
-        check_spares(output, kept.iter().chain(outputs[..index].iter().copied()))?;
-    }
-    Ok(())
+    check_all(&Vec::from_iter(outputs.iter().map(|path| Output::new(path))), kept)
 }
 
-/// Fails if `output` leads to one of `others`, to a file inside one, or to a file that may be the only copy.
-fn check_spares<'a>(output: &Path, mut others: impl Iterator<Item = &'a PathBuf>) -> Result<()> {
-    let place = place_of(output);
-    let other = others.find(|other| place.starts_with(place_of(other))).map(|other| other.display().to_string());
-    if let Some(what) = other.as_deref().or_else(|| irreplaceable(&place)) {
-        bail!("writing {} would destroy {what}, so nothing was changed; name another file", output.display());
-    }
-    Ok(())
-}
-
-/// Whether a stream is redirected to this file.
-fn goes_to(stream: &Path, file: &Path) -> bool {
-    if pipes::is_standard_output(stream) {
-        return files::receives_standard_output(file);
-    }
-    let identity = |path: &Path| path.metadata().ok().map(|found| (found.dev(), found.ino()));
-    identity(file).is_some_and(|file| identity(stream) == Some(file))
-}
-
-/// Fails if a packer's batch would replace JSON, or share a file or the standard output with what is left over.
-pub fn check_packed(batch: &Path, left_over: Option<&Path>) -> Result<()> {
+/// [`check`], for all that a packer writes: the batch, any blobs, and what is left over, with its working files.
+pub fn check_packed(batch: &Output, has_blobs: bool, left_over: Option<&Path>, kept: &[PathBuf]) -> Result<()> {
     ensure!(left_over != Some(Path::new("-")), "what is left over is read again, so --left-over must name a file");
-    if !pipes::is_standard_output(batch) {
-        if let Some(file) = left_over.filter(|file| file.is_file() && goes_to(batch, file)) {
-            bail!("the batch goes to {} too, so nothing was changed; name another file", file.display());
+    let mut outputs = left_over.map(LeftOverFiles::outputs).unwrap_or_default();
+    outputs.extend(of_batch(batch, has_blobs));
+    check_all(&outputs, kept)?;
+    if let Some(left_over) = left_over {
+        let is_shared = batch.is_standard_output() && Output::new(left_over).is_standard_output();
+        ensure!(!is_shared, "only one output can go to the standard output, so nothing was changed; name a file");
+        if batch.is_redirected_to(left_over) {
+            bail!("the batch goes to {} too, so nothing was changed; name another file", left_over.display());
         }
-        return check_not_json(batch);
     }
-    let is_shared = left_over.is_some_and(pipes::is_standard_output);
-    ensure!(!is_shared, "only one output can go to the standard output, so nothing was changed; name a file");
+    check_not_json(batch)
+}
+
+/// [`check`], for outputs that have been looked at already.
+pub fn check_all(outputs: &[Output], kept: &[PathBuf]) -> Result<()> {
+    check_apart(outputs, kept)?;
+    for output in outputs {
+        if let Some(what) = output.place().as_deref().and_then(irreplaceable) {
+            bail!(Error::WouldDestroy { output: output.name().into(), what: what.into() });
+        }
+    }
     Ok(())
 }
 
 /// Fails if the file for a batch holds JSON. That may be a genesis, or another batch's payments or steps.
-pub fn check_not_json(batch: &Path) -> Result<()> {
-    let is_json = !files::is_stream(batch) && matches!(head(batch).trim_ascii_start(), [b'[' | b'{', ..]);
-    ensure!(!is_json, "writing {} would destroy JSON, which is no batch; name another file", batch.display());
+pub fn check_not_json(batch: &Output) -> Result<()> {
+    let name = batch.name();
+    let is_json = !batch.is_stream() && matches!(json::text(&head(name)).trim_ascii_start(), [b'[' | b'{', ..]);
+    ensure!(!is_json, "writing {} would destroy JSON, which is no batch; name another file", name.display());
     Ok(())
 }
 
 /// A batch's file, and those of its blobs and their openings if it has any. A stream has none beside it.
-pub fn of_batch(path: &Path, has_blobs: bool) -> Vec<PathBuf> {
-    let extensions = if has_blobs && !files::is_stream(path) { &["blobs", "blobs.json"][..] } else { &[] };
-    [path.to_owned()].into_iter().chain(extensions.iter().map(|it| path.with_added_extension(it))).collect()
+pub fn of_batch(batch: &Output, has_blobs: bool) -> Vec<Output> {
+    let endings = if has_blobs && !batch.is_stream() { &["blobs", "blobs.json"][..] } else { &[] };
+    let beside = endings.iter().map(|ending| Output::new(&batch.name().with_added_extension(ending)));
+    [batch.clone()].into_iter().chain(beside).collect()
 }
 
 /// The start of a file, or nothing if it cannot be read.
@@ -86,13 +66,6 @@ fn head(path: &Path) -> Vec<u8> {
     let mut head = Vec::new();
     let _ = File::open(path).and_then(|file| file.take(HEAD_BYTES).read_to_end(&mut head));
     head
-}
-
-/// The one name of a file that has several, through links or `..`. The file need not exist.
-fn place_of(path: &Path) -> PathBuf {
-    let target = files::follow_links(path);
-    let in_its_folder = || Some(files::folder_of(&target).canonicalize().ok()?.join(target.file_name()?));
-    path.canonicalize().ok().or_else(in_its_folder).unwrap_or_else(|| path.into())
 }
 
 /// What a file is, if it is of a kind that may be the only copy.
@@ -124,6 +97,6 @@ fn irreplaceable(path: &Path) -> Option<&'static str> {
 }
 
 fn is_in_key_store(path: &Path) -> bool {
-    let folder = files::folder_of(path);
+    let folder = folder_of(path);
     folder.ends_with("objects") && folder.with_file_name("manifest.json").exists()
 }

@@ -191,6 +191,7 @@ fn exception(caller: Caller<'_, Host>, code: u32) -> wasmtime::Result<()> {
         3 => "an input was set twice",
         4 => "an assertion failed",
         7 => "an index is out of bounds",
+        8 => "a division by zero",
         _ => &format!("the witness calculator failed with code {code}"),
     };
     let trace = String::from_utf8_lossy(&caller.data().message);

@@ -4,9 +4,10 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 
 use ark_ff::PrimeField;
-use num_bigint::BigUint;
+use num_bigint::Sign;
 use rayon::prelude::*;
 use serde_json::{Map, Value};
+use tutti_files::json;
 
 use super::pack::at;
 use super::step::{ACCUMULATORS_OUT, NAME_CHARS_SHOWN, STATE_OUT_NAMES, Signals, Step};
@@ -75,7 +76,11 @@ fn given_out<F: PrimeField>(
     step: &Map<String, Value>,
     circuit: &Step<F>,
 ) -> Result<Option<Vec<F>>, PackError> {
-    let state_name = STATE_OUT_NAMES.into_iter().find(|&name| step.contains_key(name));
+    let mut state_names = STATE_OUT_NAMES.into_iter().filter(|&name| step.contains_key(name));
+    let state_name = state_names.next();
+    if let Some(other_name) = state_names.next() {
+        return Err(at(index)(StepError::Repeated(other_name.into())));
+    }
     if state_name.is_none() && !step.contains_key(ACCUMULATORS_OUT) {
         return Ok(None);
     }
@@ -144,41 +149,63 @@ fn named<F: PrimeField>(index: usize, step: &Map<String, Value>) -> Result<Named
 
 /// Arrays of numbers are one signal. The fields of a bus are signals of their own, such as `points[0].x`.
 fn flatten<F: PrimeField>(step: usize, name: &str, value: &Value, named: &mut Named<F>) -> Result<(), PackError> {
-    match value {
-        Value::Object(fields) => {
+    let shown = || name.chars().take(NAME_CHARS_SHOWN).collect();
+    match (value, shape(value).ok_or_else(|| at(step)(StepError::Ragged(shown())))?) {
+        (Value::Object(fields), _) => {
             fields.iter().try_for_each(|(key, v)| flatten(step, &format!("{name}.{key}"), v, named))
         }
-        Value::Array(items) if holds_buses(value) => {
+        (Value::Array(items), Shape { holds_buses: true, .. }) => {
             items.iter().enumerate().try_for_each(|(k, item)| flatten(step, &format!("{name}[{k}]"), item, named))
         }
-        Value::Array(items) => items.iter().try_for_each(|item| flatten(step, name, item, named)),
         _ => {
-            let number = number(value).ok_or_else(|| PackError::Number {
+            let mut numbers = Vec::new();
+            push_numbers(value, &mut numbers).map_err(|value| PackError::Number {
                 place: format!("step {step}: a value of `{name}`"),
                 value: value.to_string().chars().take(VALUE_CHARS_SHOWN).collect(),
             })?;
-            named.entry(name.to_owned()).or_default().push(number);
-            Ok(())
+            // A signal of length zero is none. `"p.x"` and `"p": {"x": …}` name one signal.
+            let is_repeated = !numbers.is_empty() && named.insert(name.to_owned(), numbers).is_some();
+            if is_repeated { Err(at(step)(StepError::Repeated(shown()))) } else { Ok(()) }
         }
     }
 }
 
-fn holds_buses(value: &Value) -> bool {
-    value.is_object() || value.get(0).is_some_and(holds_buses)
+/// What every item of an array must have in common with the others.
+#[derive(PartialEq)]
+struct Shape {
+    /// Of the arrays that nest, from the innermost.
+    lengths: Vec<usize>,
+    holds_buses: bool,
 }
 
-/// An integer, or a string of one in decimal or in hex. It may be negative, but is never reduced: a value above the
+/// `None` if the value is a ragged array. No signal is ragged, so flattening one would put values in the wrong places.
+fn shape(value: &Value) -> Option<Shape> {
+    let Some([first, rest @ ..]) = value.as_array().map(Vec::as_slice) else {
+        let lengths = if value.is_array() { vec![0] } else { vec![] };
+        return Some(Shape { lengths, holds_buses: value.is_object() });
+    };
+    let mut common = shape(first).filter(|common| rest.iter().all(|item| shape(item).as_ref() == Some(common)))?;
+    common.lengths.push(1 + rest.len());
+    Some(common)
+}
+
+/// The error is the first value that is no number.
+fn push_numbers<'a, F: PrimeField>(value: &'a Value, numbers: &mut Vec<F>) -> Result<(), &'a Value> {
+    match value {
+        Value::Array(items) => items.iter().try_for_each(|item| push_numbers(item, numbers)),
+        _ => number(value).map(|number| numbers.push(number)).ok_or(value),
+    }
+}
+
+/// An integer, or a [string of one](json::integer). It may be negative, but is never reduced: a value above the
 /// field's order was most likely meant for another curve.
 fn number<F: PrimeField>(value: &Value) -> Option<F> {
-    let text = match value {
+    let (sign, bytes) = match value {
         Value::Bool(bit) => return Some((*bit).into()),
         Value::Number(number) => return number.as_i128().map(F::from),
-        _ => value.as_str()?,
+        _ => json::integer(value.as_str()?)?.to_bytes_le(),
     };
-    let (sign, text) = text.strip_prefix('-').map_or((F::ONE, text), |text| (-F::ONE, text));
-    let (radix, digits) = text.strip_prefix("0x").map_or((10, text), |digits| (16, digits));
-    let magnitude: F = element(&BigUint::parse_bytes(digits.as_bytes(), radix)?.to_bytes_le())?;
-    Some(sign * magnitude)
+    element::<F>(&bytes).map(|magnitude| if sign == Sign::Minus { -magnitude } else { magnitude })
 }
 
 fn check_length<F>(name: &str, expected: usize, values: &[F]) -> Result<(), StepError> {

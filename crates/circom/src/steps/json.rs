@@ -1,6 +1,6 @@
 //! The steps as JSON: in one file, or one after another from a pipe.
 
-use std::io::{BufReader, Read, Write};
+use std::io::{Read, Write};
 use std::path::Path;
 use std::sync::mpsc::{RecvTimeoutError, SyncSender, sync_channel};
 use std::time::{Duration, Instant};
@@ -10,6 +10,8 @@ use bytes::Bytes;
 use serde::Deserialize;
 use serde_json::{Deserializer, Map, Value};
 use tutti_circuit::Timer;
+use tutti_files::json::{self, Exact, Object};
+use tutti_files::{Access, Sink, Transaction};
 
 use super::left_over::LeftOver;
 use crate::{BatchStart, Circom, Limits, PackError};
@@ -21,15 +23,33 @@ const TICK: Duration = Duration::from_millis(20);
 
 pub(super) type StepJson = Map<String, Value>;
 
+/// A step as a user wrote it.
+#[derive(Deserialize)]
+#[serde(from = "Object<Exact>")]
+pub(super) struct TypedStep(pub StepJson);
+
+impl From<Object<Exact>> for TypedStep {
+    fn from(Object(signals): Object<Exact>) -> Self {
+        TypedStep(signals.into_iter().map(|(name, Exact(value))| (name, value)).collect())
+    }
+}
+
 /// The start of the inputs. More steps may follow it, each an object of its own.
 #[derive(Deserialize)]
-#[serde(deny_unknown_fields)]
+#[serde(deny_unknown_fields, expecting = "an object with a step_in")]
 struct Opening {
     #[serde(alias = "ivc_input")]
-    step_in: Value,
-    batch_constants: Option<Value>,
+    step_in: Exact,
+    batch_constants: Option<Exact>,
     #[serde(default)]
-    steps: Vec<StepJson>,
+    steps: Vec<TypedStep>,
+}
+
+impl Opening {
+    fn into_parts(self) -> (BatchStart, Vec<StepJson>) {
+        let start = BatchStart { step_in: self.step_in.0, batch_constants: self.batch_constants.map(|it| it.0) };
+        (start, self.steps.into_iter().map(|step| step.0).collect())
+    }
 }
 
 /// What to do about a batch that may not fill, or may overflow.
@@ -48,12 +68,12 @@ impl<F: PrimeField> Circom<F> {
     /// steps may follow that object instead. See [`StepPacker`](crate::StepPacker).
     pub fn pack_steps(&self, json: &[u8], limits: Limits) -> Result<Bytes, PackError> {
         self.params.steps.ok_or(PackError::NotSteps)?;
-        let mut json = Deserializer::from_slice(json);
-        let Opening { step_in, batch_constants, mut steps } = Opening::deserialize(&mut json)?;
-        for step in json.into_iter() {
-            steps.push(step?);
+        let mut json = Deserializer::from_slice(json::text(json));
+        let (start, mut steps) = Opening::deserialize(&mut json)?.into_parts();
+        for step in json.into_iter::<TypedStep>() {
+            steps.push(step?.0);
         }
-        let mut packer = self.step_packer(&BatchStart { step_in, batch_constants }, limits)?;
+        let mut packer = self.step_packer(&start, limits)?;
         packer.extend(&steps)?;
         packer.finish()
     }
@@ -69,36 +89,32 @@ impl<F: PrimeField> Circom<F> {
         filling: Option<Filling>,
         limits: Limits,
     ) -> Result<Bytes, PackError> {
-        self.stream_steps_and_keep(json, out, |_| Ok(()), filling, limits)
+        self.stream_steps_to(json, Sink::Pipe(Box::new(out)), filling, limits)
     }
 
-    /// [`Circom::stream_steps`], for a batch that is sealed only once `keep` has taken all of it.
-    pub fn stream_steps_and_keep(
+    /// [`Circom::stream_steps`], to a pipe or to a file.
+    pub fn stream_steps_to(
         &self,
         json: impl Read + Send + 'static,
-        mut out: impl Write,
-        keep: impl FnOnce(&[u8]) -> std::io::Result<()>,
+        out: Sink,
         filling: Option<Filling>,
         limits: Limits,
     ) -> Result<Bytes, PackError> {
         self.params.steps.ok_or(PackError::NotSteps)?;
-        let mut left_over = filling.map(|filling| LeftOver::open(filling.left_over)).transpose()?;
+        let left_over = filling.map(|filling| filling.left_over);
+        // Steps have private inputs.
+        let mut out = Transaction::begin(out, left_over, &[], Access::Private)?;
+        let mut left_over = left_over.map(|path| LeftOver::read(path, &out)).transpose()?;
         let opened = Instant::now();
-        let mut json = BufReader::new(json);
-        let Opening { step_in, batch_constants, mut steps } =
-            Opening::deserialize(&mut Deserializer::from_reader(&mut json))?;
+        let mut json = json::piped_text(json).map_err(serde_json::Error::io)?;
+        let (start, mut steps) = Opening::deserialize(&mut Deserializer::from_reader(&mut json))?.into_parts();
         let (sender, arrivals) = sync_channel(STEPS_WAITING_MAX);
         std::thread::spawn(move || read_steps(json, &sender));
 
-        let mut batch = Vec::new();
-        let mut write = |batch: &mut Vec<u8>, part: Bytes| {
-            batch.extend(&part);
-            out.write_all(&part).and_then(|()| out.flush()).map_err(PackError::Write)
-        };
-        let mut packer = self.step_packer(&BatchStart { step_in, batch_constants }, limits)?;
+        let mut packer = self.step_packer(&start, limits)?;
         loop {
             if let Some(left_over) = &mut left_over {
-                left_over.take_excess(&mut steps, packer.room())?;
+                left_over.take_excess(&mut steps, packer.room());
             }
             packer.extend(&steps)?;
             // The timer must not take the room of steps that have come, and only wait for their turn.
@@ -106,7 +122,7 @@ impl<F: PrimeField> Circom<F> {
             if let Some(timer) = filling.and_then(|filling| filling.timer).filter(|_| waiting.is_empty()) {
                 packer.pad_on_timer(timer, opened.elapsed())?;
             }
-            write(&mut batch, packer.take()?)?;
+            out.write(&packer.take()?)?;
 
             // All that have come are run together, on all cores.
             steps = waiting.into_iter().collect::<Result<_, _>>()?;
@@ -120,19 +136,18 @@ impl<F: PrimeField> Circom<F> {
         }
         let states = packer.states();
         let end = packer.finish()?;
-        let seal = || write(&mut batch, end).and_then(|()| keep(&batch).map_err(PackError::Write));
-        match left_over {
-            Some(left_over) => left_over.seal_and_save(&states, seal)?,
-            None => seal()?,
-        }
+        let batch = match left_over {
+            Some(left_over) => left_over.seal(out, &end, &states)?,
+            None => out.seal(&end, &[], None)?,
+        };
         Ok(batch.into())
     }
 }
 
 fn read_steps(json: impl Read, sender: &SyncSender<serde_json::Result<StepJson>>) {
-    for step in Deserializer::from_reader(json).into_iter() {
+    for step in Deserializer::from_reader(json).into_iter::<TypedStep>() {
         let is_last = step.is_err();
-        if sender.send(step).is_err() || is_last {
+        if sender.send(step.map(|step| step.0)).is_err() || is_last {
             return;
         }
     }

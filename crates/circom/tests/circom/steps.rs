@@ -12,7 +12,7 @@ use proptest::prelude::*;
 use rayon::prelude::*;
 use serde_json::{Value, json};
 use tempfile::TempDir;
-use tutti_circom::{BatchStart, Circom, Files, Filling, Limits, Lowered, PackError, SetupError};
+use tutti_circom::{BatchStart, Circom, Files, Filling, Limits, Lowered, PackError, SetupError, Sink};
 use tutti_circuit::{Broken, Circuit, Split, Timer, check, split_in_pieces};
 use tutti_testing::damaged;
 
@@ -449,8 +449,8 @@ fn left_over_steps_come_again_only_in_their_own_input_or_first_in_the_next() {
     assert_says(pack(changed(inputs(910, 2), |v| v["steps"][0]["spin"] = json!(2))), "put them first");
 
     // A batch that is not sealed does not become their origin.
-    let (filling, full) = (Some(Filling { timer: None, left_over }), |_: &[u8]| Err(std::io::Error::other("full")));
-    assert_says(PURSE.stream_steps_and_keep(piped(910, 1), Vec::new(), full, filling, LIMITS), "full");
+    let (filling, nowhere) = (Some(Filling { timer: None, left_over }), dir.path().join("missing/batch"));
+    assert_says(PURSE.stream_steps_to(piped(910, 1), Sink::File(&nowhere), filling, LIMITS), "missing/batch");
     assert_says(pack(inputs(900, 1)), "left-over.origin");
     pack(inputs(910, CAPACITY as usize + 2)).unwrap();
     assert_eq!(count_lines(left_over), 2);
@@ -468,8 +468,8 @@ fn a_left_over_steps_large_integer_is_not_rounded() {
     let left_over = &dir.path().join("left-over");
     let full = inputs(1000, CAPACITY as usize);
     let json = format!(r#"{full} {{"spends": [{{"amount": 100000000000000000001}}]}}"#);
-    assert_says(pack_leaving_over(Cursor::new(json), left_over), "as a string");
-    assert!(!left_over.exists());
+    pack_leaving_over(Cursor::new(json), left_over).unwrap();
+    assert_eq!(std::fs::read_to_string(left_over).unwrap(), "{\"spends\":[{\"amount\":\"100000000000000000001\"}]}\n");
 }
 
 #[test]
@@ -538,6 +538,62 @@ fn a_wrong_input_is_named() {
     assert_says(with(|v| v["steps"][4]["spin"] = json!(1e30)), "step 4: a value of `spin` is 1e+30");
     assert_says(with(|v| v["steps"][4]["spin"] = json!("9".repeat(77))), "below the field's order");
     assert_says(PURSE.pack_witness("any.wtns".as_ref()), "these keys are for steps");
+}
+
+/// A batch of one step, in a file and in a pipe, with some of its text changed.
+fn pack_edited(from: &str, to: &str) -> [Result<Bytes, PackError>; 3] {
+    let step = r#"{"spends": [{"amount": 4, "fee": 1}, {"amount": 6, "fee": -1}], "spin": 3}"#;
+    let [listed, lines] =
+        [format!(r#"{{"step_in": [100], "steps": [{step}]}}"#), format!(r#"{{"step_in": [100]}} {step}"#)].map(
+            |json| {
+                assert!(json.contains(from));
+                json.replacen(from, to, 1)
+            },
+        );
+    let piped = PURSE.stream_steps(Cursor::new(lines.clone()), Vec::new(), None, LIMITS);
+    [PURSE.pack_steps(listed.as_bytes(), LIMITS), PURSE.pack_steps(lines.as_bytes(), LIMITS), piped]
+}
+
+#[test]
+fn an_input_that_could_mean_two_things_is_refused() {
+    for (from, to, words) in [
+        (r#""spin": 3"#, r#""spin": 2, "spin": 3"#, "the key `spin` is repeated at line 1"),
+        (r#""fee": 1"#, r#""fee": 1, "fee": 1"#, "the key `fee` is repeated at line 1"),
+        ("[100]", r#"[100], "step_in": [200]"#, "duplicate field `step_in`"),
+        (r#""spin": 3"#, r#""spin": 3, "spends[0].fee": 1"#, "`spends[0].fee` is given twice"),
+        (r#""spin": 3"#, r#""spin": 3, "step_out": [90], "ivc_output": [1]"#, "`ivc_output` is given twice"),
+        ("-1", r#""-+1""#, r#"`spends[1].fee` is "-+1""#),
+        ("-1", r#""0x+1""#, r#"`spends[1].fee` is "0x+1""#),
+        ("[100]", "[[100], []]", "`step_in` is a ragged array"),
+        (r#""spin": 3"#, r#""spin": [3, []]"#, "`spin` is a ragged array"),
+        ("}],", "}, []],", "`spends` is a ragged array"),
+    ] {
+        pack_edited(from, to).into_iter().for_each(|packed| assert_says(packed, words));
+    }
+}
+
+#[test]
+fn an_input_is_the_same_however_it_is_spelled() {
+    let minus_one = (-Fr::from(1)).to_string();
+    for (from, to) in [("-1", &*minus_one), ("100", r#""0X64""#), ("100", r#""0b1100100""#), ("{", "\u{feff}{")] {
+        for packed in pack_edited(from, to) {
+            assert_eq!(packed.unwrap(), pack(&inputs(100, 1)).unwrap(), "{to}");
+        }
+    }
+}
+
+/// Only circom 2.3 and later raise this exception, so the test makes each failed assertion of the purse raise it.
+#[test]
+fn a_division_by_zero_is_named() {
+    // `i32.const CODE`, and then a call of the first import, which is `exceptionHandler`.
+    let [assertion, division] = [4, 8].map(|code| [0x41, code, 0x10, 0]);
+    let original = std::fs::read(&FILES.wasm).unwrap();
+    let mut wasm = original.clone();
+    for (at, _) in original.windows(4).enumerate().filter(|&(_, bytes)| bytes == assertion) {
+        wasm[at..at + 4].copy_from_slice(&division);
+    }
+    let circuit = setup_with(&wasm, |files| &mut files.wasm).unwrap();
+    assert_says(circuit.pack_steps(inputs(5, 1).to_string().as_bytes(), LIMITS), "step 0: a division by zero");
 }
 
 #[test]

@@ -17,11 +17,12 @@ use serde_json::{Value, json};
 use sha2::{Digest as _, Sha256};
 use sha3::{Digest as _, Keccak256};
 use tutti_circuit::batch::{Word, to_word};
+use tutti_files::{Access, Output, follow_links};
 
 pub use self::encoding::{BLOB_BYTES, BlobError, decode_blobs, encode_blobs};
 pub use self::rebuild::rebuild_files;
 use crate::FileError;
-use crate::files::{create_folder, follow_links, replace};
+use crate::files::create_folder;
 
 /// The first byte of a blob's versioned hash.
 const KZG_VERSION: u8 = 1;
@@ -113,12 +114,13 @@ impl Blobs {
 
     /// Writes the blobs to `path`, durably. If that name may be used again, [keep](Blobs::keep) them first.
     pub fn save(&self, path: &Path) -> Result<(), FileError> {
-        replace(path, &self.bytes)
+        Ok(Output::new(path).write(&self.bytes, Access::Usual)?)
     }
 
     /// Works out the [openings](Blobs::openings), and writes them beside the blobs, to `path` with `.json` added.
     pub fn save_openings(&self, path: &Path) -> Result<(), FileError> {
-        replace(&path.with_added_extension("json"), self.openings().to_string().as_bytes())
+        let openings = self.openings().to_string();
+        Ok(Output::new(&path.with_added_extension("json")).write(openings.as_bytes(), Access::Usual)?)
     }
 }
 

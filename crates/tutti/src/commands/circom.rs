@@ -1,15 +1,15 @@
 //! `tutti circom`: what a circuit needs of a cluster, and its batches.
 
-use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Result, ensure};
 use ark_ff::PrimeField;
 use bytes::Bytes;
 use tutti_circom::{Circom, Files, Filling, Limits, Lowered};
 use tutti_circuit::{Recipe, Timer};
+use tutti_files::{Access, Output, Sink, Transaction};
 
 use crate::blocking::blocking;
 use crate::circuits::curve_compiled_for;
@@ -76,9 +76,8 @@ impl Command {
                     left_over.is_none() || witness == Path::new("-"),
                     "--left-over is for steps from a pipe; give - as the input"
                 );
-                let written = Vec::from_iter([out.clone()].into_iter().chain(left_over.clone()));
-                outputs::check(&written, std::slice::from_ref(&witness))?;
-                outputs::check_packed(&out, left_over.as_deref())?;
+                let out = Output::new(&out);
+                outputs::check_packed(&out, false, left_over.as_deref(), std::slice::from_ref(&witness))?;
                 let keys = keys.open(circuits).await?;
                 let limits = Limits { fuel_max: step_fuel, memory_mib_max: step_memory };
                 let timer = fill_time.map(|fill_time| Timer::new(fill_time, pad_over));
@@ -92,24 +91,16 @@ impl Command {
     }
 }
 
-/// Where a batch goes.
-pub enum Out<'a> {
-    /// As it is made.
-    Pipe(Box<dyn Write>),
-    /// Once it is whole.
-    File(&'a Path),
-}
-
 /// Writes the batch, and prints what it claims.
-fn pack_to(keys: &Keys, witness: &Path, out: &Path, filling: Option<Filling>, limits: Limits) -> Result<()> {
-    let batch = pack(keys, witness, pipes::writer(out)?.map_or(Out::File(out), Out::Pipe), filling, limits)?;
+fn pack_to(keys: &Keys, witness: &Path, out: &Output, filling: Option<Filling>, limits: Limits) -> Result<()> {
+    let batch = pack(keys, witness, out.open_for_batch()?, filling, limits)?;
     let public_inputs = keys.public_inputs(&batch)?;
     println!("{}", serde_json::json!({ "bytes": batch.len(), "public_inputs": public_inputs }));
     Ok(())
 }
 
 /// A batch from a `.wtns` file, or from steps in JSON if the keys are for those. It goes to `out` too.
-pub fn pack(keys: &Keys, witness: &Path, out: Out, filling: Option<Filling>, limits: Limits) -> Result<Bytes> {
+pub fn pack(keys: &Keys, witness: &Path, out: Sink, filling: Option<Filling>, limits: Limits) -> Result<Bytes> {
     ensure!(keys.recipe().kind == tutti_circom::KIND, "these keys are for {keys}, not a circom circuit");
     match keys.curve() {
         CurveName::Bn254 => pack_over::<ark_bn254::Fr>(keys.recipe(), witness, out, filling, limits),
@@ -120,7 +111,7 @@ pub fn pack(keys: &Keys, witness: &Path, out: Out, filling: Option<Filling>, lim
 fn pack_over<F: PrimeField>(
     recipe: &Recipe,
     witness: &Path,
-    out: Out,
+    out: Sink,
     filling: Option<Filling>,
     limits: Limits,
 ) -> Result<Bytes> {
@@ -130,21 +121,11 @@ fn pack_over<F: PrimeField>(
         ensure!(witness != Path::new("-"), "only steps can come from a pipe; give a .wtns file");
         circuit.pack_witness(witness)?
     } else if let Some(pipe) = pipes::reader(witness)? {
-        return Ok(match out {
-            Out::Pipe(out) => circuit.stream_steps(pipe, out, filling, limits)?,
-            Out::File(path) => {
-                let keep =
-                    |batch: &[u8]| files::replace_private(path, batch).map_err(|e| io::Error::other(format!("{e:#}")));
-                circuit.stream_steps_and_keep(pipe, io::sink(), keep, filling, limits)?
-            }
-        });
+        return Ok(circuit.stream_steps_to(pipe, out, filling, limits)?);
     } else {
         circuit.pack_steps(&files::read(witness)?, limits)?
     };
-    match out {
-        Out::Pipe(mut out) => out.write_all(&batch).context("cannot write the batch")?,
-        Out::File(path) => files::replace_private(path, &batch)?,
-    }
+    Transaction::begin(out, None, &[], Access::Private)?.seal(&batch, &[], None)?;
     Ok(batch)
 }
 
@@ -159,6 +140,7 @@ fn info<F: PrimeField>(curve: CurveName, files: &Files, steps: Option<u32>) -> R
             println!("Room for {steps} steps takes {rows} rows.");
         }
     }
+    circom::check_public_inputs(lowered.public_inputs())?;
     println!("A proof has {} public inputs. {}.\n", lowered.public_inputs(), circom::PRIVACY_NOTE);
     println!("`tutti size` says which shape, machines and memory it needs.");
     Ok(())

@@ -4,10 +4,11 @@ use std::path::PathBuf;
 use std::sync::Arc;
 
 use anyhow::Result;
+use tutti_files::{Access, Output};
 use tutti_payments::StateFile;
 
 use crate::keys;
-use crate::{Circuits, Traffic, files, outputs};
+use crate::{Circuits, Traffic, outputs};
 
 #[derive(clap::Args)]
 pub struct Options {
@@ -25,15 +26,16 @@ impl Options {
         let keys = self.keys.open(circuits).await?;
         let state = self.keys.generator_state();
         let has_blobs = keys.payments_params().is_ok_and(|params| params.blobs);
-        outputs::check(&outputs::of_batch(&self.out, has_blobs), &StateFile::paths(&state))?;
+        let out = Output::new(&self.out);
+        outputs::check_all(&outputs::of_batch(&out, has_blobs), &StateFile::paths(&state))?;
         // Another circuit's own batches may be JSON.
         if keys.payments_params().is_ok() {
-            outputs::check_not_json(&self.out)?;
+            outputs::check_not_json(&out)?;
         }
         keys.generate_and_keep(&state, self.traffic, &mut |batch, blobs| {
             if let Some(blobs) = blobs {
                 let kept = blobs.keep(&state)?;
-                if files::is_stream(&self.out) {
+                if out.is_stream() {
                     blobs.save_openings(&kept)?;
                     eprintln!("The blobs are in {}.", kept.display());
                 } else {
@@ -42,7 +44,7 @@ impl Options {
                     blobs.save_openings(&path)?;
                 }
             }
-            files::replace_private(&self.out, batch)
+            Ok(out.write(batch, Access::Private)?)
         })
     }
 }

@@ -9,8 +9,9 @@ use anyhow::{Context, Result, bail, ensure};
 use bytes::Bytes;
 use serde_json::json;
 use tutti_client::{Batch, Client, State};
+use tutti_files::Output;
 use tutti_payments::{
-    Blobs, CheckpointWords, KIND, PackFiles, Packed, Packing, Rewound, Sink, Source, StateFile, Target, Timer, UndoLog,
+    Blobs, CheckpointWords, KIND, PackFiles, Packed, Packing, Rewound, Source, StateFile, Target, Timer, UndoLog,
     pack_files, rebuild_files,
 };
 
@@ -110,21 +111,15 @@ impl Pack {
             keys.is_some() || self.left_over.is_none(),
             "--left-over needs the key's capacity: give --dir or --keys"
         );
-        self.check_outputs()?;
-        blocking(move || self.pack(keys)).await
-    }
-
-    fn check_outputs(&self) -> Result<()> {
-        let mut written = outputs::of_batch(&self.out, self.blobs);
-        written.extend(self.left_over.clone());
+        let out = Output::new(&self.out);
         let mut kept = StateFile::paths(&self.state);
         kept.extend(self.genesis.clone());
         kept.push(self.payments.clone());
-        outputs::check(&written, &kept)?;
-        outputs::check_packed(&self.out, self.left_over.as_deref())
+        outputs::check_packed(&out, self.blobs, self.left_over.as_deref(), &kept)?;
+        blocking(move || self.pack(keys, &out)).await
     }
 
-    fn pack(self, keys: Option<Keys>) -> Result<()> {
+    fn pack(self, keys: Option<Keys>, out: &Output) -> Result<()> {
         let params = keys.as_ref().map(Keys::payments_params).transpose()?;
         let packing = Packing {
             unchecked: self.unchecked,
@@ -136,7 +131,7 @@ impl Pack {
             state: &self.state,
             genesis: self.genesis.as_deref(),
             payments: pipes::reader(&self.payments)?.map_or(Source::File(&self.payments), Source::Pipe),
-            out: pipes::writer(&self.out)?.map_or(Sink::File(&self.out), Sink::Pipe),
+            out: out.open_for_batch()?,
             left_over: self.left_over.as_deref(),
             timer: self.fill_time.map(|fill_time| Timer::new(fill_time, self.pad_over)),
         };
@@ -301,6 +296,7 @@ pub struct Open {
 
 impl Open {
     fn run(self) -> Result<()> {
+        outputs::check(&[self.blobs.with_added_extension("json")], &[self.blobs.clone(), self.receipt.clone()])?;
         let [_, old_hash, _, new_hash, point, _, _] = Receipt::read(&self.receipt)?.input_words()?[..] else {
             bail!("{} is not the receipt of a batch with blobs", self.receipt.display())
         };

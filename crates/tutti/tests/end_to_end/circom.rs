@@ -202,6 +202,14 @@ fn gadgets_for_another_field_get_no_keys_and_no_proof() {
     succeeds(&mut run("circom info poseidon.r1cs"));
 }
 
+#[test]
+fn info_says_if_no_receipt_can_hold_the_public_inputs() {
+    let dir = Folder::new();
+    let changes = [("signal input product;", "signal input product, many[3000];"), ("[product]", "[product, many]")];
+    compiler::compile_changed("factors", &changes, dir.path());
+    fails_saying(&mut tutti(dir.path(), "circom info factors.r1cs"), "a receipt holds at most 3000");
+}
+
 /// Keys for one circuit's gates, in a store that names another circuit as their source.
 #[test]
 fn an_audit_does_not_take_the_stores_word_for_a_circuits_source() {

@@ -98,6 +98,7 @@ fn no_output_replaces_an_input_a_state_or_a_key() {
     succeeds(&mut run("setup --curve bn254 --slices 2 --rows-log2 15 --insecure-test-keys"));
     succeeds(&mut run("generate --seed 1 --accounts 10 --out batch"));
     symlink("state", dir.path().join("link")).unwrap();
+    fs::write(dir.path().join("marked"), "\u{feff}[]").unwrap();
     let before = contents(dir.path());
     for args in [
         "payments pack --state state --unchecked p1 --out state",
@@ -114,6 +115,10 @@ fn no_output_replaces_an_input_a_state_or_a_key() {
         "payments pack --state state p1 --out batch --left-over p1",
         "payments pack --state new --genesis accounts p0 --out ./new",
         "payments pack --state new --genesis accounts p0 --out accounts",
+        "payments pack --state new --genesis accounts p0 --out new.undo/genesis",
+        "payments pack --state left.sealing --genesis accounts p0 --out batch --left-over left",
+        "payments pack --state state p1 --out marked",
+        "payments open batch batch.json",
         "generate --seed 2 --out generator.state",
         "generate --seed 2 --out state",
         "generate --seed 2 --out keys/manifest.json",
@@ -128,6 +133,34 @@ fn no_output_replaces_an_input_a_state_or_a_key() {
     ] {
         fails_saying(&mut run(args), "would destroy");
         assert!(contents(dir.path()) == before, "`{args}` has changed a file");
+    }
+}
+
+#[test]
+fn no_packer_writes_its_batch_to_one_of_its_own_working_files() {
+    let dir = folder_with_a_state();
+    let path = |name: &str| dir.path().join(name);
+    crate::circom::compiler::compile("fees", "bn128", "--O1", dir.path());
+    succeeds(&mut tutti(dir.path(), "setup --curve bn254 --slices 1 --rows-log2 15 --insecure-test-keys"));
+    succeeds(&mut tutti(dir.path(), "setup --dir circom --circuit fees.r1cs --steps 1 --insecure-test-keys"));
+    fs::write(path("steps"), r#"{"step_in": [50], "batch_constants": [3, 10]} {"amount": 1} {"amount": 2}"#).unwrap();
+    joined(dir.path(), &["p1", "p2"]);
+    for (packer, input) in [("payments pack --state state", "joined"), ("circom pack --dir circom", "steps")] {
+        let pack = |out: &str| redirected(dir.path(), &format!("{packer} - --left-over left --out {out} <{input}"));
+        fs::write(path("left"), "").unwrap();
+        let before = contents(dir.path());
+        for name in ["left", "left.sealing", "left.origin", "left.lock"] {
+            symlink(name, path("link")).unwrap();
+            for out in [name, "link"] {
+                fails_saying(&mut pack(out), "would destroy");
+            }
+            fs::remove_file(path("link")).unwrap();
+            assert!(contents(dir.path()) == before, "`{packer} --out {name}` has changed a file");
+        }
+        fails_saying(&mut pack("- >left.origin"), "another output goes to");
+        fs::remove_file(path("left.origin")).unwrap();
+        succeeds(&mut pack("batch"));
+        assert_eq!(fs::read_to_string(path("left")).unwrap().lines().count(), 1);
     }
 }
 
