@@ -34,7 +34,17 @@ pub(crate) fn write_successor(path: &Path, old: &Path, bytes: &[u8], access: Acc
         Err(error) if error.kind() == io::ErrorKind::NotFound => None,
         Err(error) => return Err(error),
     };
-    let kept = old.filter(|_| access == Access::Usual);
+    write_in_one_step(path, bytes, access, old.filter(|_| access == Access::Usual))
+}
+
+/// Writes a private file that belongs to the program, in one step, durably, and makes its folder if need be. Unlike
+/// [`replace`], it takes the place of whatever has that name, so a secret follows no link, and a damaged copy is mended.
+pub fn replace_own(path: &Path, bytes: &[u8]) -> io::Result<()> {
+    create_folder(folder_of(path))?;
+    write_in_one_step(path, bytes, Access::Private, None)
+}
+
+fn write_in_one_step(path: &Path, bytes: &[u8], access: Access, kept: Option<Permissions>) -> io::Result<()> {
     let mode = if access == Access::Private || kept.is_some() { OWNER_ONLY } else { READ_AND_WRITE };
     let mut file = tempfile::Builder::new().permissions(Permissions::from_mode(mode)).tempfile_in(folder_of(path))?;
     if let Some(kept) = kept {

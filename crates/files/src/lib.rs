@@ -5,11 +5,11 @@
 //! | write to a name that the user gave, which may be a file, a pipe or the standard output | [`Output`] |
 //! | refuse names that lead to one file, before anything is changed | [`check_apart`] |
 //! | write a batch together with the inputs that did not fit in it | [`Transaction`] |
-//! | write a file that the program named | [`replace`] |
+//! | write a file that the program named | [`replace`], or [`replace_own`] for a secret or a cached copy |
 //! | read JSON that a person or another program wrote | [`json`] |
 //!
-//! After a crash, a power cut or a full disk, a file holds its old contents or the new, whole. A symbolic link stays a
-//! link, and a pipe or a device is never replaced.
+//! After a crash, a power cut or a full disk, a file holds its old contents or the new, whole. A user's symbolic link
+//! stays a link, and a user's pipe or device is never replaced.
 //!
 //! This crate knows no file's format, and nothing of circuits or clusters.
 //!
@@ -37,7 +37,7 @@ pub mod private;
 mod transaction;
 
 pub use apart::check_apart;
-pub use durable::{Access, create_folder, rename, replace, sync_folder};
+pub use durable::{Access, create_folder, rename, replace, replace_own, sync_folder};
 pub use error::Error;
 pub use names::{folder_of, follow_links, place_of};
 pub use output::{Output, is_standard_output_discarded};

@@ -7,7 +7,7 @@ use std::path::{Path, PathBuf};
 use serde_json::json;
 use tempfile::TempDir;
 use tutti_files::json::{Exact, integer, piped_text, text};
-use tutti_files::{Access, Error, Output, Sink, Transaction, check_apart, place_of, replace};
+use tutti_files::{Access, Error, Output, Sink, Transaction, check_apart, place_of, replace, replace_own};
 
 fn folder() -> (TempDir, PathBuf) {
     let folder = TempDir::new().unwrap();
@@ -39,6 +39,15 @@ fn a_replaced_file_keeps_its_links_and_its_mode_unless_it_must_be_private() {
     assert!(link.is_symlink());
     assert_eq!(fs::read(&file).unwrap(), b"next");
     assert_eq!(names_in(&dir), ["file", "link"]);
+}
+
+#[test]
+fn a_secret_follows_no_link() {
+    let (_folder, dir) = folder();
+    symlink("elsewhere", dir.join("secret")).unwrap();
+    replace_own(&dir.join("secret"), b"key").unwrap();
+    assert_eq!(names_in(&dir), ["secret"]);
+    assert_eq!(dir.join("secret").symlink_metadata().unwrap().permissions().mode() & 0o777, 0o600);
 }
 
 #[test]
