@@ -18,6 +18,9 @@ A refusal needs better evidence than a warning. The warning fired on any coeffic
 has. Baby Jubjub now counts only with both of its Edwards constants or its Montgomery one, and with no other coefficient near them.
 A hash's constant counts only at full size, since a circuit that emulates BN254's field has it in 64-bit pieces.
 
+Thirteen circuits of circomlib's templates were each compiled with `--O0`, `--O1` and `--O2`. The matrix's entry missed one of the 39:
+`poseidon_old.circom` with `--O2`. So Poseidon is now known by a round constant too.
+
 ## Test
 
 `gadgets_that_are_made_for_bn254_are_refused_on_bls12_381`, in `crates/circom/tests/circom/circomlib.rs`, and

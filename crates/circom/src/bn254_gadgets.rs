@@ -39,6 +39,25 @@ const POSEIDON: [u64; 16] = [
     0x1839_3373_7a8b_8099,
     0xac1e_a3fc_ce1f_e938,
 ];
+/// The same of the constant that is added to the first input. `--O2` can fold the matrix away, and leave only this.
+const POSEIDON_ROUNDS: [u64; 16] = [
+    0x3c1d_83ff_a604_cb81,
+    0x5696_fff4_0956_e864,
+    0xad47_f80c_8dcf_34d6,
+    0xba73_3f28_4751_28cb,
+    0x3b8a_7b40_c1df_f7c3,
+    0xaca2_fd3e_fe51_2f79,
+    0x19a3_959c_7f62_3703,
+    0x742a_58e0_ec35_6be1,
+    0x2d79_b847_b355_cf51,
+    0x18a4_c1ac_e1d1_5418,
+    0x482e_d3f9_b66e_1198,
+    0xa95e_5b9d_b387_533a,
+    0x6fdd_1c7c_87d4_c40c,
+    0x5cbc_0593_4669_1a88,
+    0x0c53_f036_a306_5b65,
+    0x3d1d_001d_a58b_85a5,
+];
 /// The same of the first round constants of MiMC7 and of MiMCSponge.
 const MIMC: [u64; 2] = [0x2eb8_6cb7_e70a_98e5, 0x27b6_88d1_2488_c5d4];
 
@@ -53,7 +72,7 @@ pub(crate) fn clues<F: PrimeField>(coefficients: impl Iterator<Item = F>) -> BTr
         // A circuit that emulates BN254's field has the hashes' constants in pieces, and is sound.
         let is_clue = match number.num_bits() {
             ..=u64::BITS => AROUND_THE_CURVES.contains(&lowest),
-            _ => POSEIDON.contains(&lowest) || MIMC.contains(&lowest),
+            _ => POSEIDON.contains(&lowest) || POSEIDON_ROUNDS.contains(&lowest) || MIMC.contains(&lowest),
         };
         is_clue.then_some(lowest)
     };
@@ -67,7 +86,7 @@ pub(crate) fn check(clues: &BTreeSet<u64>) -> Result<(), SetupError> {
     let gadgets = [
         ("Baby Jubjub (EdDSA, Pedersen)", !is_counting && (EDWARDS.iter().all(has) || has(&MONTGOMERY))),
         ("MiMC", MIMC.iter().any(has)),
-        ("Poseidon", POSEIDON.iter().any(has)),
+        ("Poseidon", POSEIDON.iter().chain(&POSEIDON_ROUNDS).any(has)),
     ];
     let found = Vec::from_iter(gadgets.into_iter().filter_map(|(name, is_there)| is_there.then_some(name)));
     if found.is_empty() { Ok(()) } else { Err(SetupError::Bn254Gadgets(found.join(" and "))) }

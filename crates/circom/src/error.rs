@@ -112,7 +112,7 @@ pub enum PackError {
     #[error("these keys are for steps; give their inputs as JSON, or make keys without --steps")]
     Steps,
     #[error(r#"the inputs are not {{"step_in": [...], "steps": [{{"signal": value, ...}}, ...]}}: {0}"#)]
-    Json(#[from] serde_json::Error),
+    Json(serde_json::Error),
     #[error("cannot keep the steps that do not fit in {}: it holds something else; name another file", .0.display())]
     NotLeftOver(PathBuf),
     #[error(
@@ -145,4 +145,11 @@ pub enum PackError {
     Output(#[from] tutti_files::Error),
     #[error(transparent)]
     Unavailable(#[from] Unavailable),
+}
+
+/// `#[from]` would make the error a source too, and the command line would then print it twice.
+impl From<serde_json::Error> for PackError {
+    fn from(error: serde_json::Error) -> Self {
+        PackError::Json(error)
+    }
 }

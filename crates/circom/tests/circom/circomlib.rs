@@ -29,6 +29,7 @@ fn gadgets_that_are_made_for_bn254_are_refused_on_bls12_381() {
     let dir = tempfile::tempdir().unwrap();
     for (name, gadgets) in [
         ("poseidon", "Poseidon"),
+        ("old_poseidon", "Poseidon"),
         ("smt", "Poseidon"),
         ("eddsa", "Baby Jubjub (EdDSA, Pedersen) and Poseidon"),
         ("bn254_gadgets", "Baby Jubjub (EdDSA, Pedersen) and MiMC and Poseidon"),

@@ -585,12 +585,12 @@ fn an_input_is_the_same_however_it_is_spelled() {
 /// Only circom 2.3 and later raise this exception, so the test makes each failed assertion of the purse raise it.
 #[test]
 fn a_division_by_zero_is_named() {
-    // `i32.const CODE`, and then a call of the first import, which is `exceptionHandler`.
-    let [assertion, division] = [4, 8].map(|code| [0x41, code, 0x10, 0]);
+    // `i32.const CODE`, and then `return`.
+    let [assertion, division] = [4, 8].map(|code| [0x41, code, 0x0f]);
     let original = std::fs::read(&FILES.wasm).unwrap();
     let mut wasm = original.clone();
-    for (at, _) in original.windows(4).enumerate().filter(|&(_, bytes)| bytes == assertion) {
-        wasm[at..at + 4].copy_from_slice(&division);
+    for (at, _) in original.windows(3).enumerate().filter(|&(_, bytes)| bytes == assertion) {
+        wasm[at..at + 3].copy_from_slice(&division);
     }
     let circuit = setup_with(&wasm, |files| &mut files.wasm).unwrap();
     assert_says(circuit.pack_steps(inputs(5, 1).to_string().as_bytes(), LIMITS), "step 0: a division by zero");
