@@ -36,7 +36,6 @@ mod frame;
 pub mod host;
 mod link;
 mod lobby;
-pub mod private_file;
 mod socket;
 mod tls;
 mod vital;
@@ -46,6 +45,7 @@ pub use frame::{Receiver, Sender};
 pub use link::{Acceptor, Caller, Connector, Link, Stream, dial, is_name};
 pub use lobby::{Lobby, Ticket};
 pub use socket::{ByteCount, Socket, listen};
+pub use tutti_files::private as private_file;
 pub use vital::keep_running;
 
 /// Why a link could not be made, or has ended.

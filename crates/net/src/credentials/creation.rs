@@ -3,7 +3,7 @@
 //! They are made whole in a folder of their own, and only then moved into place. So an attempt that is cut short
 //! leaves nothing that could be taken for a part of somebody's credentials, or else all that it takes to finish.
 
-use std::fs::{self, File};
+use std::fs;
 use std::io::{self, ErrorKind};
 use std::path::Path;
 
@@ -44,7 +44,7 @@ pub fn create(dir: &Path) -> Result<Created, Error> {
         }
         rotation::found(&unfinished)?;
         tokens::create(&unfinished)?;
-        fs::rename(&unfinished, &finished).and_then(|()| sync(dir)).map_err(cannot_write)?;
+        tutti_files::rename(&unfinished, &finished).map_err(cannot_write)?;
     }
     move_into_place(&finished, dir).map_err(cannot_write)?;
     Ok(Created::New)
@@ -59,9 +59,9 @@ fn move_into_place(finished: &Path, dir: &Path) -> io::Result<()> {
         }
     }
     parts.iter().try_for_each(|part| fs::rename(finished.join(part), dir.join(part)))?;
-    sync(dir)?;
+    tutti_files::sync_folder(dir)?;
     fs::remove_dir(finished)?;
-    sync(dir)
+    tutti_files::sync_folder(dir)
 }
 
 /// A link counts even if it leads nowhere, since its volume may not be mounted yet.
@@ -72,10 +72,6 @@ fn holds_anything(path: &Path) -> io::Result<bool> {
         Err(error) if error.kind() == ErrorKind::NotFound => Ok(false),
         Err(error) => Err(error),
     }
-}
-
-fn sync(folder: &Path) -> io::Result<()> {
-    File::open(folder)?.sync_all()
 }
 
 #[cfg(test)]

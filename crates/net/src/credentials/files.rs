@@ -1,11 +1,10 @@
 //! Reading and writing the files of the credentials.
 
 use std::fs::{self, File, TryLockError};
-use std::io::{self, Write};
+use std::io;
 use std::path::Path;
 
 use super::error::Error;
-use crate::private_file;
 
 /// Waits until no other command is changing the credentials in `dir`. None can until the result is dropped.
 pub fn lock(dir: &Path) -> Result<File, Error> {
@@ -23,17 +22,7 @@ pub fn lock(dir: &Path) -> Result<File, Error> {
 /// Writes a file that only its owner can read, and makes its folder if need be. Whoever reads the file meanwhile, or
 /// after a crash, finds the old text or the new.
 pub fn write_private(path: &Path, text: &str) -> Result<(), Error> {
-    let write = || {
-        let folder = path.parent().expect("the file is in a folder");
-        fs::create_dir_all(folder)?;
-        let partial = path.with_added_extension("partial");
-        let mut file = private_file::create(&partial)?;
-        file.write_all(text.as_bytes())?;
-        file.sync_all()?;
-        fs::rename(partial, path)?;
-        File::open(folder)?.sync_all()
-    };
-    write().map_err(|source| Error::Write { path: path.into(), source })
+    tutti_files::replace_own(path, text.as_bytes()).map_err(|source| Error::Write { path: path.into(), source })
 }
 
 /// Removes a file, if it is there.
