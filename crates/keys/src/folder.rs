@@ -4,7 +4,7 @@
 //! given up on would leave one more thread behind. So a mirror has only a few, and further reads wait for one of them.
 
 use std::fs::{self, File};
-use std::io::{self, Read, Write};
+use std::io::{self, Read};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
@@ -62,13 +62,7 @@ pub(crate) async fn on_own_thread<T: Send + 'static>(
 
 /// Writes one of a node's own copies. It appears whole, and survives a power cut.
 pub(crate) fn write(path: &Path, bytes: &[u8]) -> io::Result<()> {
-    let folder = path.parent().expect("a copy is in a folder");
-    fs::create_dir_all(folder)?;
-    let mut file = tempfile::NamedTempFile::new_in(folder)?;
-    file.write_all(bytes)?;
-    file.as_file().sync_all()?;
-    file.persist(path)?;
-    File::open(folder)?.sync_all()
+    tutti_files::replace_own(path, bytes)
 }
 
 fn open(path: PathBuf) -> io::Result<File> {
