@@ -4,7 +4,6 @@
 //! is lost, damaged or cannot be written causes a warning and stops nothing. A bad bit in the copy in memory
 //! would halt a sound ledger, so that copy has a checksum, and the file takes its place if it is damaged.
 
-use std::fs::File;
 use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -186,15 +185,12 @@ impl MarkFile {
 
     /// Replaces the file in one step, so that a crash leaves the old mark or the new.
     fn store(&self, mark: Mark) -> io::Result<()> {
-        let path = std::path::absolute(&self.path)?;
-        let folder = path.parent().ok_or(io::ErrorKind::IsADirectory)?;
-        std::fs::create_dir_all(folder)?;
-        let partial = path.with_added_extension("partial");
+        tutti_files::create_folder(tutti_files::folder_of(&self.path))?;
+        let partial = self.path.with_added_extension("partial");
         let mut file = tutti_net::private_file::create(&partial)?;
         file.write_all(&encode(&(self.key, mark)))?;
         file.sync_all()?;
-        std::fs::rename(partial, &path)?;
-        File::open(folder)?.sync_all()
+        tutti_files::rename(&partial, &self.path)
     }
 }
 

@@ -164,7 +164,7 @@ impl Draft {
     pub fn install(mut self) -> io::Result<()> {
         fs::rename(&self.partial, &self.path)?;
         self.is_installed = true;
-        File::open(self.path.canonicalize()?.parent().expect("a file is in a folder"))?.sync_all()
+        tutti_files::sync_folder(tutti_files::folder_of(&self.path))
     }
 }
 

@@ -8,7 +8,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::io::ErrorKind;
 use std::ops::RangeInclusive;
-use std::path::{Path, PathBuf};
+use std::path::Path;
 
 use bytes::Bytes;
 
@@ -58,7 +58,7 @@ impl Ledger {
         self.check_format().await?;
         let head = self.head().await?;
         let format = self.record(FORMAT).await?.unwrap_or(FORMAT_WRITTEN);
-        let path = &follow_links(path);
+        let path = &tutti_files::follow_links(path);
         let mut draft = Draft::create(path, format)?;
         self.list_items(head, |item| Ok(draft.item(&item)?)).await?;
         if self.record(FORMAT).await?.unwrap_or(FORMAT_WRITTEN) != format {
@@ -249,13 +249,4 @@ fn check_replaceable(path: &Path, backup: &mut Backup) -> Result<(), BackupError
         }
     }
     Ok(())
-}
-
-/// Where `path` leads if it is a symbolic link, even if nothing is there yet. It may lead to another disk.
-fn follow_links(path: &Path) -> PathBuf {
-    /// As many as Linux follows.
-    const LINKS_MAX: usize = 40;
-    let targets =
-        std::iter::successors(Some(path.to_owned()), |link| Some(link.with_file_name(link.read_link().ok()?)));
-    targets.take(1 + LINKS_MAX).last().expect("the path itself is the first")
 }
