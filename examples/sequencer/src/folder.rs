@@ -1,7 +1,7 @@
 //! The sequencer's files. A rollup that keeps its blocks in a database replaces this module.
 
 use std::fs::{self, File};
-use std::io::{ErrorKind, Read, Write};
+use std::io::{ErrorKind, Read};
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
@@ -130,7 +130,7 @@ impl Folder {
                 fs::remove_file(path)?;
             }
         }
-        Ok(File::open(self.0.join("padding"))?.sync_all()?)
+        Ok(tutti_files::sync_folder(&self.0.join("padding"))?)
     }
 
     pub fn has_receipts(&self) -> Result<bool> {
@@ -157,15 +157,13 @@ impl Folder {
         let blocks: Vec<_> = (block + 1..).take_while(|&block| self.receipt(block).exists()).collect();
         let abandoned = self.0.join("abandoned");
         for &block in blocks.iter().rev() {
-            fs::create_dir_all(&abandoned)?;
+            tutti_files::create_folder(&abandoned)?;
             let mut names = (1..u64::MAX).map(|copy| abandoned.join(format!("{block}.{copy}.json")));
             let name = names.find(|name| !name.exists()).expect("some name is free");
-            fs::rename(self.receipt(block), &name)?;
-            File::open(&abandoned)?.sync_all()?;
+            tutti_files::rename(&self.receipt(block), &name)?;
             warn!(block, "its receipt is now {}", name.display());
         }
-        File::open(&self.0)?.sync_all()?;
-        Ok(File::open(self.0.join("receipts"))?.sync_all()?)
+        Ok(tutti_files::sync_folder(&self.0.join("receipts"))?)
     }
 }
 
@@ -176,13 +174,6 @@ pub fn read_json<T: DeserializeOwned>(path: &Path) -> Result<T> {
 
 /// After a crash or a loss of power, the file has its old contents or the new, whole.
 pub fn write_json(path: &Path, value: &impl Serialize) -> Result<()> {
-    let write = || {
-        let draft = path.with_extension("draft");
-        let mut file = File::create(&draft)?;
-        file.write_all(&serde_json::to_vec(value)?)?;
-        file.sync_all()?;
-        fs::rename(draft, path)?;
-        File::open(path.parent().expect("the file is in the folder"))?.sync_all()
-    };
+    let write = || tutti_files::replace(path, &serde_json::to_vec(value)?, tutti_files::Access::Usual);
     write().with_context(|| format!("cannot write {}", path.display()))
 }

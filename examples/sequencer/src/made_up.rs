@@ -1,6 +1,6 @@
 //! Made-up accounts and blocks. In a real rollup, wallets sign the payments and a mempool puts them in blocks.
 
-use std::fs::{self, File};
+use std::fs::File;
 use std::io::Write;
 use std::time::Duration;
 
@@ -59,6 +59,5 @@ fn fill<F: PaymentField>(folder: &Folder, block: u64, payments: &[Payment<F>], f
     }
     std::thread::sleep(pause);
     file.sync_all()?;
-    fs::rename(&path, folder.block(block))?;
-    Ok(File::open(path.parent().expect("the block is in a folder"))?.sync_all()?)
+    Ok(tutti_files::rename(&path, &folder.block(block))?)
 }
