@@ -61,7 +61,7 @@ pub trait Circuits: Catalog {
         let scratch = tempfile::tempdir()?;
         let next = scratch.path().join("state");
         if state.exists() {
-            files::write(&next, &files::read(state)?)?;
+            files::replace(&next, &files::read(state)?)?;
         }
         keep(&self.generate(curve, recipe, &next, traffic)?, None)?;
         if next.exists() { files::replace(state, &files::read(&next)?) } else { Ok(()) }

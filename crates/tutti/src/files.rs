@@ -12,10 +12,6 @@ pub fn read(path: &Path) -> Result<Vec<u8>> {
     std::fs::read(path).with_context(|| format!("cannot read {}", path.display()))
 }
 
-pub fn write(path: &Path, bytes: &[u8]) -> Result<()> {
-    std::fs::write(path, bytes).with_context(|| format!("cannot write {}", path.display()))
-}
-
 /// Writes a command's result, durably. After a crash or a full disk, the file is as it was.
 pub fn replace(path: &Path, bytes: &[u8]) -> Result<()> {
     Ok(Output::new(path).write(bytes, Access::Usual)?)

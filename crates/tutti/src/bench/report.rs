@@ -98,7 +98,7 @@ impl<'a> Report<'a> {
             let is_key_store = dir.join("manifest.json").exists();
             anyhow::ensure!(!is_key_store, "{} holds keys; give --out another folder", dir.display());
             ["receipts", "timelines"].iter().try_for_each(|name| files::create_dir(&dir.join(name)))?;
-            files::write(&dir.join("verifying-key.hex"), (to_hex(keys.verifying_key()) + "\n").as_ref())?;
+            files::replace(&dir.join("verifying-key.hex"), (to_hex(keys.verifying_key()) + "\n").as_ref())?;
             let lines = File::create(dir.join("batches.jsonl"))?;
             Ok((dir, lines))
         };
@@ -119,10 +119,10 @@ impl<'a> Report<'a> {
         if let Some((dir, lines)) = &mut self.out {
             let id = record.batch_id;
             writeln!(lines, "{}", serde_json::to_string(&record)?)?;
-            files::write(&dir.join(format!("receipts/{id}.json")), &serde_json::to_vec(&record.receipt)?)?;
+            files::replace(&dir.join(format!("receipts/{id}.json")), &serde_json::to_vec(&record.receipt)?)?;
             // A timeline lives in its leader's memory, and may have gone with it.
             if let Ok(timeline) = self.client.timeline(id).await {
-                files::write(&dir.join(format!("timelines/{id}.json")), &serde_json::to_vec(&timeline)?)?;
+                files::replace(&dir.join(format!("timelines/{id}.json")), &serde_json::to_vec(&timeline)?)?;
             }
         }
         self.records.push(record);
@@ -153,7 +153,7 @@ impl<'a> Report<'a> {
             "usage": self.usage,
             "proofs_per_hour": proofs_per_hour(self.records.iter()), "cores": self.cores, "wait_over_balanced": median(&mut self.imbalances()),
         });
-        files::write(&dir.join("summary.json"), &serde_json::to_vec_pretty(&summary)?)
+        files::replace(&dir.join("summary.json"), &serde_json::to_vec_pretty(&summary)?)
     }
 
     fn imbalances(&self) -> Vec<f64> {
@@ -239,7 +239,7 @@ pub fn finish_several(reports: &[Report], out: Option<&Path>) -> Result<()> {
     let Some(dir) = out else { return Ok(()) };
     let summary =
         json!({ "upload": upload, "waits": all, "waits_by_queue": by_queue, "proofs_per_hour": proofs_per_hour });
-    files::write(&dir.join("summary.json"), &serde_json::to_vec_pretty(&summary)?)
+    files::replace(&dir.join("summary.json"), &serde_json::to_vec_pretty(&summary)?)
 }
 
 fn proofs_per_hour<'a>(records: impl Iterator<Item = &'a Record> + Clone) -> f64 {
