@@ -2,7 +2,7 @@
 
 ## The problem
 
-35 of the first 322 [bug pages](bugs/) are about a command that wrote a user's files. Fourteen source files renamed or
+[Dozens of bugs](causes/writing-files.md) came of commands that wrote a user's files. Fourteen source files renamed or
 persisted a file by hand. Four followed symbolic links, each with its own loop. The packers of payments and of circom's steps
 each had their own protocol for the inputs that did not fit, and the same bugs were found and fixed in each:
 [a link was replaced](bugs/left-over-steps-replaced-a-link.md), [a kill lost the file](bugs/killed-pack-lost-left-over.md).
@@ -42,3 +42,8 @@ leaves at most one draft, and use only the crate's last step, `rename`. `tutti b
 serde_json's feature `arbitrary_precision` would read large integers. It was not used, since Cargo turns a feature on for every crate
 in a build, and it changes how all of them see numbers. `Exact` looks at each value's own text instead, so it parses a value once for
 each array or object around it.
+
+## Cost
+
+Reading 200,000 payments took 0.56 to 0.58 s of CPU before, and takes 0.77 to 0.90 s (three runs each, in turn, on a busy machine).
+That is about 50 ms more for a batch of 40,000. From a pipe, a thread of its own reads them as they come, before the seal.
