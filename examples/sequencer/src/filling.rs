@@ -1,6 +1,6 @@
 //! From one block to a saved batch. The batch is sent while the mempool is still writing the block.
 //!
-//! A block that is sent again under the same idempotency key must give the same bytes. Padding on a timer depends on
+//! A block that is sent again under the same id must give the same bytes. Padding on a timer depends on
 //! when the payments came. So where it went is saved before the seal, and is put in the same places after a crash.
 
 use std::time::{Duration, Instant};
@@ -9,14 +9,14 @@ use anyhow::{Result, bail};
 use serde::{Deserialize, Serialize};
 use tokio_util::task::AbortOnDropHandle;
 use tracing::{info, warn};
-use tutti_client::{BatchWriter, Client, Error, Submitted};
+use tutti_client::{BatchWriter, Client, Error, Rewind, Submitted};
 use tutti_payments::{Blobs, Packer, Packing, PaymentField, State, Timer, read_payments};
 
 use crate::folder::{Folder, OpenBlock, read_json, write_json};
 
 const POLL_PERIOD: Duration = Duration::from_millis(20);
 
-/// How to pack. The bytes depend on `packing`, so change nothing in it but `blobs` while a batch is in flight.
+/// How to pack. The bytes depend on `packing`, so a block that is in flight when that changes is proven again.
 #[derive(Clone, Copy)]
 pub struct Settings {
     pub packing: Packing,
@@ -24,13 +24,13 @@ pub struct Settings {
 }
 
 /// One block, and how its batch is to be submitted.
-pub struct Filling<'a> {
-    pub client: &'a Client,
+pub struct Filling {
+    pub client: Client,
     pub folder: Folder,
     pub settings: Settings,
     pub block: u64,
-    pub attempt: u64,
-    pub rewind: bool,
+    pub batch_id: u64,
+    pub rewind: Rewind,
 }
 
 /// After this many payments, the batch was padded until it filled this many slots.
@@ -57,28 +57,9 @@ pub struct Saved<F> {
     pub point: Option<[u8; 32]>,
 }
 
-impl Filling<'_> {
+impl Filling {
     /// Packs the block as it comes, and returns once the cluster has saved it.
-    pub async fn submit<F: PaymentField>(mut self, state: State<F>) -> Result<Saved<F>> {
-        let start = state.checkpoint_words();
-        let conflict = match self.send(state).await {
-            Err(error) if is_key_taken(&error) => error,
-            saved => return saved,
-        };
-        // The block may have been in flight when `--blobs` changed. Its key is taken, so this can only find that batch.
-        if F::NAME == ark_bls12_381::Fr::NAME {
-            self.settings.packing.blobs = !self.settings.packing.blobs;
-            match self.send(self.folder.state_at(start)?).await {
-                Err(error) if matches!(error.downcast_ref(), Some(Error::Rejected { status: 400 | 422, .. })) => {}
-                Ok(saved) if saved.point.is_none() => return self.folder.delete_blobs(self.block).map(|()| saved),
-                saved => return saved,
-            }
-        }
-        Err(conflict
-            .context("check --url and --queue. If the block is in flight, finish it with the flags that it had"))
-    }
-
-    async fn send<F: PaymentField>(&self, mut state: State<F>) -> Result<Saved<F>> {
+    pub async fn submit<F: PaymentField>(self, mut state: State<F>) -> Result<Saved<F>> {
         let before = state.snapshot();
         let streamed = match self.folder.wait_for_block(self.block).await? {
             Some(open) => self.pack_open(&mut state, open).await?,
@@ -136,7 +117,7 @@ impl Filling<'_> {
             tokio::time::sleep(POLL_PERIOD).await;
         }
         if !padding.is_empty() {
-            write_json(&self.folder.padding(self.block, self.attempt), &padding)?;
+            write_json(&self.folder.padding(self.block, self.batch_id), &padding)?;
         }
         let blobs = self.seal(packer, writer)?;
         Ok(Some(Sent { upload, blobs }))
@@ -148,7 +129,7 @@ impl Filling<'_> {
             tokio::time::sleep(POLL_PERIOD).await;
         }
         let payments = read_payments(&self.folder.block(self.block))?;
-        let padding_file = self.folder.padding(self.block, self.attempt);
+        let padding_file = self.folder.padding(self.block, self.batch_id);
         let padding: Vec<Padding> = if padding_file.exists() { read_json(&padding_file)? } else { Vec::new() };
         let mut packer = state.packer(self.settings.packing);
         for Padding { payments: count, slots } in padding {
@@ -167,6 +148,8 @@ impl Filling<'_> {
         if let Some(blobs) = &sealed.blobs {
             blobs.keep(&self.folder.state())?; // After a reorg, another block takes this number.
             blobs.save(&self.folder.blobs(self.block))?;
+        } else {
+            self.folder.delete_blobs(self.block)?;
         }
         writer.write(sealed.bytes);
         writer.seal();
@@ -175,13 +158,7 @@ impl Filling<'_> {
 
     /// The upload runs in a task of its own, so that packing does not hold it up.
     fn open_batch(&self) -> (BatchWriter, Upload) {
-        let idempotency_key = format!("attempt-{}-block-{}", self.attempt, self.block);
-        let (writer, upload) = self.client.open_batch(&idempotency_key, self.rewind);
+        let (writer, upload) = self.client.open_batch_as(self.batch_id, self.rewind.clone());
         (writer, AbortOnDropHandle::new(tokio::spawn(upload)))
     }
-}
-
-/// Whether the cluster has another batch under this upload's idempotency key.
-fn is_key_taken(error: &anyhow::Error) -> bool {
-    matches!(error.downcast_ref(), Some(Error::Rejected { status: 422, detail, .. }) if detail.contains("Idempotency-Key"))
 }

@@ -11,8 +11,6 @@ use serde::de::DeserializeOwned;
 use tracing::warn;
 use tutti_payments::{CheckpointWords, Payment, PaymentField, State, Target, parse_payments, rewind_file};
 
-use crate::receipt::Receipt;
-
 const BLOCK_POLL_PERIOD: Duration = Duration::from_millis(100);
 
 #[derive(Clone)]
@@ -69,8 +67,8 @@ impl Folder {
         self.0.join(format!("blocks/{block}.open"))
     }
 
-    pub fn padding(&self, block: u64, attempt: u64) -> PathBuf {
-        self.0.join(format!("padding/{block}.{attempt}.json"))
+    pub fn padding(&self, block: u64, batch_id: u64) -> PathBuf {
+        self.0.join(format!("padding/{block}.{batch_id}.json"))
     }
 
     pub fn blobs(&self, block: u64) -> PathBuf {
@@ -116,9 +114,15 @@ impl Folder {
         Ok(State::load(&self.state())?)
     }
 
-    /// Deletes the blobs of an upload that was refused.
+    /// Deletes the blobs and the openings of an earlier batch of this block, if there are any.
     pub fn delete_blobs(&self, block: u64) -> Result<()> {
-        Ok(fs::remove_file(self.blobs(block))?)
+        for path in [self.blobs(block).with_added_extension("json"), self.blobs(block)] {
+            if path.try_exists()? {
+                fs::remove_file(path)?;
+                File::open(self.0.join("blobs"))?.sync_all()?;
+            }
+        }
+        Ok(())
     }
 
     /// Deletes the padding of the blocks up to this one, of any attempt.
@@ -135,19 +139,6 @@ impl Folder {
 
     pub fn has_receipts(&self) -> Result<bool> {
         Ok(fs::read_dir(self.0.join("receipts"))?.next().is_some())
-    }
-
-    /// Abandoned receipts count too. A file that cannot be read as a receipt does not.
-    pub fn has_receipt_ending_at(&self, end: CheckpointWords) -> Result<bool> {
-        for folder in ["receipts", "abandoned"].map(|name| self.0.join(name)).iter().filter(|path| path.exists()) {
-            for entry in fs::read_dir(folder)? {
-                let receipt = read_json(&entry?.path()).and_then(|batch| Receipt::of(&batch));
-                if receipt.is_ok_and(|receipt| receipt.end == end) {
-                    return Ok(true);
-                }
-            }
-        }
-        Ok(false)
     }
 
     /// Moves receipts to `abandoned/`. They may be the only copies, and it may be the progress that is wrong.

@@ -13,8 +13,9 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use clap::{Parser, Subcommand, ValueEnum};
+use tutti_client::api::parse_state;
 use tutti_client::{Client, Url};
-use tutti_payments::{Blobs, Packing, PaymentField, Timer};
+use tutti_payments::{Blobs, CheckpointWords, Packing, PaymentField, Timer};
 
 use crate::filling::Settings;
 use crate::folder::Folder;
@@ -84,6 +85,9 @@ enum Command {
     Rewind {
         /// The last block to keep, or 0 for none
         block: u64,
+        /// Take over a queue whose last proof is not this rollup's last, if that proof ends at this state
+        #[arg(long, value_name = "ROOT,HASH", value_parser = checkpoint)]
+        chain_end: Option<CheckpointWords>,
     },
     /// Add blocks of made-up payments, to try the sequencer out. Anyone can derive their accounts' secret keys
     MakeUp {
@@ -104,6 +108,10 @@ enum Command {
 
 fn seconds(text: &str) -> Result<Duration> {
     Ok(Duration::try_from_secs_f64(text.parse()?)?)
+}
+
+fn checkpoint(text: &str) -> Result<CheckpointWords, &'static str> {
+    parse_state(text)?.try_into().map_err(|_| "a state of payments has two words: the root and the payments hash")
 }
 
 #[tokio::main]
@@ -147,7 +155,7 @@ async fn execute<F: PaymentField>(folder: Folder, command: Command) -> Result<()
             let keys = PinnedKeys::read(&key)?;
             Sequencer::<F>::open(folder)?.run(&client, &keys, settings, until.unwrap_or(u64::MAX)).await
         }
-        Command::Rewind { block } => Sequencer::<F>::open(folder)?.rewind(block),
+        Command::Rewind { block, chain_end } => Sequencer::<F>::open(folder)?.rewind(block, chain_end),
         Command::MakeUp { blocks, payments, seed, fill_time } => {
             made_up::add_blocks::<F>(&folder, blocks, payments, seed, fill_time)
         }

@@ -30,7 +30,7 @@ fn main() -> ExitCode {
         let rollup = Rollup::start("--coordinators 3");
         crashes_prove_nothing_twice(&rollup);
         the_leader_is_lost(&rollup);
-        a_batch_fails(&rollup);
+        another_client_moves_the_chain(&rollup);
         blocks_are_replaced(&rollup);
         the_keys_change(&rollup);
         open_blocks_are_padded_and_survive_a_crash(&rollup);
@@ -90,7 +90,12 @@ fn main() -> ExitCode {
         a_refusal_gives_leave_to_take_over_only_that_queue();
         Ok(())
     });
+    let older = Trial::test("a_block_that_an_older_sequencer_left_in_flight_is_not_proven_twice", || {
+        a_block_that_an_older_sequencer_left_in_flight_is_not_proven_twice();
+        Ok(())
+    });
     let trials = vec![
+        older,
         test,
         whole_loop,
         stale_block,
@@ -109,13 +114,35 @@ fn main() -> ExitCode {
     libtest_mimic::run(&Arguments::from_args(), trials).exit_code()
 }
 
-/// Two other queues have proven the very same batch under the same id.
+/// That sequencer sent its blocks with `POST`, and its progress named no id for the next.
+fn a_block_that_an_older_sequencer_left_in_flight_is_not_proven_twice() {
+    let rollup = Rollup::start("");
+    let dir = rollup.dir.path();
+    succeeds(rollup.sequencer("make-up --blocks 3 --payments 2"));
+    succeeds(rollup.run_until(1, KEY));
+    fs::create_dir(dir.join("older")).unwrap();
+    for (block, genesis) in [(1, "--genesis ../rollup/genesis.json"), (2, "")] {
+        let pack = format!("payments pack --state state {genesis} ../rollup/blocks/{block}.json --out batch");
+        succeeds(tutti(&dir.join("older"), &pack));
+    }
+    succeeds(tutti(dir, "submit older/batch --idempotency-key attempt-0-block-2"));
+    let path = dir.join("rollup/progress.json");
+    let older = json!({
+        "proven": 1, "checkpoint": read_json(&path)["checkpoint"], "last_batch_id": 1, "attempt": 0,
+        "rewinding_block": null, "unsure_after_id": null, "refused_proof": null, "proof_to_undo": null,
+    });
+    fs::write(path, older.to_string()).unwrap();
+    succeeds(rollup.run_until(3, KEY));
+    assert_eq!(rollup.proven_ids(), [1, 2, 3]);
+}
+
+/// Two other queues have each proven a batch under the same id.
 fn a_refusal_gives_leave_to_take_over_only_that_queue() {
     let rollup = Rollup::start("--coordinator-flag=--workers-needed=0");
     let dir = rollup.dir.path();
     let patiently = |args: &str| succeeds(tutti(dir, &format!("{args} --timeout {}", PATIENCE.as_secs())));
-    succeeds(tutti(dir, "generate --dir . --seed 1 --out stray"));
     for queue in ["one", "two"] {
+        succeeds(tutti(dir, "generate --dir . --seed 1 --out stray"));
         patiently(&format!("queue add {queue} --keys-folder first --background --force"));
         patiently(&format!("submit stray --queue {queue} --wait"));
     }
@@ -123,8 +150,8 @@ fn a_refusal_gives_leave_to_take_over_only_that_queue() {
     succeeds(rollup.sequencer("make-up --blocks 2 --payments 2"));
     succeeds(rollup.run_until(1, KEY));
 
-    fails_saying(run_on("one"), "is not this rollup's");
-    succeeds(rollup.sequencer("rewind 1"));
+    let take_over = advice_to_take_over(run_on("one"));
+    succeeds(rollup.sequencer(&take_over));
     fails_saying(run_on("two"), "is not this rollup's");
 
     // An older sequencer recorded its leave like this, and did not say for which queue.
@@ -136,7 +163,7 @@ fn a_refusal_gives_leave_to_take_over_only_that_queue() {
     });
     fs::write(&path, older.to_string()).unwrap();
     fails_saying(run_on("two"), "is not this rollup's");
-    assert_eq!(patiently("outcomes --queue two").lines().count(), 1);
+    assert_eq!(patiently("outcomes --queue two").matches("published").count(), 1);
 
     fs::write(&path, progress.to_string()).unwrap();
     succeeds(run_on("one"));
@@ -172,18 +199,10 @@ fn ids_that_a_restore_skipped_give_no_leave_to_take_a_queue_over() {
     fails_saying(rollup.run_until(4, &format!("{KEY} --queue theirs")), "is not this rollup's");
     succeeds(tutti(dir, "generate --dir . --seed 1 --out stray"));
     patiently("submit stray --queue theirs --wait");
-    // Its own queue is behind, at the end of block 1, which at first only the undo log shows.
-    let receipt = fs::read(rollup.receipt(1)).unwrap();
-    fs::remove_file(rollup.receipt(1)).unwrap();
-    succeeds(rollup.run_until(4, KEY));
-
-    // Now only the receipt shows it, as when the backup is older than the undo log.
-    fs::write(rollup.receipt(1), receipt).unwrap();
-    let payments_hash = read_json(&rollup.receipt(1))["public_inputs"][3].as_str().unwrap().replace("0x", "");
-    fs::remove_file(dir.join("rollup/state.undo").join(payments_hash)).unwrap();
-    let rollup = restore(rollup, 20);
+    // Its own queue is behind, at the end of block 1. Only an operator can tell that from another rollup's chain.
+    succeeds(rollup.sequencer(&advice_to_take_over(rollup.run_until(4, KEY))));
     succeeds(rollup.run_until(5, KEY));
-    assert_eq!(rollup.proven_ids(), [1, 2, 3, 12, 22]);
+    assert_eq!(rollup.proven_ids(), [1, 2, 3, 11, 12]);
 }
 
 /// Both sets of keys are in service. Block 1 is in flight when `--blobs` is added, and block 2 when it is dropped.
@@ -199,14 +218,14 @@ fn blocks_in_flight_outlast_a_change_to_blobs_and_back() {
     for (block, before, after) in [(1, &plain, &with_blobs), (2, &with_blobs, &plain)] {
         rollup.signal_workers(Signal::STOP);
         let running = Running(rollup.run_until(block, before).spawn().unwrap());
-        eventually("the block is saved", || rollup.status()["last_accepted"] == block);
+        eventually("the block is saved", || rollup.status()["last_accepted"] == 2 * block - 1);
         drop(running);
         rollup.signal_workers(Signal::CONT);
         succeeds(rollup.run_until(block, after));
-        assert_eq!(read_json(&rollup.receipt(block))["batch_id"], block);
+        assert_eq!(read_json(&rollup.receipt(block))["batch_id"], 2 * block, "it is proven again, with the new flags");
     }
     let has = |name: &str| rollup.dir.path().join("rollup/blobs").join(name).exists();
-    assert_eq!(["1.blobs", "2.blobs", "2.blobs.json"].map(has), [false, true, true]);
+    assert_eq!(["1.blobs", "1.blobs.json", "2.blobs", "2.blobs.json"].map(has), [true, true, false, false]);
 }
 
 /// Block 2 waits in the backup, with its idempotency key. It may have been proven since, so its cancel shows as lost.
@@ -238,7 +257,7 @@ fn a_block_that_is_cancelled_after_a_restore_is_sent_again() {
     assert_eq!(rollup.proven_ids(), [1, 3]);
 }
 
-/// Block 2 waits in the backup. Until it is proven again, the last proof is block 1's, and batch 3 does not show as lost.
+/// Block 2 waits in the backup. Until it is proven again, nobody knows where the chain ends. The proof of block 3 is lost.
 fn a_pending_rewind_waits_for_a_restored_cluster_to_catch_up() {
     let rollup = Rollup::start("--coordinator-flag=--workers-needed=0");
     let dir = rollup.dir.path();
@@ -268,9 +287,13 @@ fn a_pending_rewind_waits_for_a_restored_cluster_to_catch_up() {
     succeeds(ledger("restore --from backup --last-id 3"));
     let _coordinator = start_coordinator();
     assert_eq!(rollup.status()["last_published"], 1);
-    let mut running = Running(rollup.run_until(3, KEY).spawn().unwrap());
+    let run = rollup.run_until(3, KEY);
+    let refused = std::thread::spawn(move || advice_to_take_over(run));
     rollup.signal_workers(Signal::CONT);
-    assert!(running.0.wait().unwrap().success());
+    let take_over = refused.join().unwrap();
+    assert!(take_over.contains(read_json(&rollup.receipt(2))["public_inputs"][2].as_str().unwrap()), "{take_over}");
+    succeeds(rollup.sequencer(&take_over));
+    succeeds(rollup.run_until(3, KEY));
     assert_eq!(rollup.proven_ids(), [1, 2, 4]);
 }
 
@@ -302,7 +325,7 @@ fn a_block_that_was_sent_after_a_lost_one_is_sent_again() {
     rollup.signal_workers(Signal::CONT);
     fs::write(progress, before).unwrap();
 
-    // Block 2 gets id 4, and then block 3 gets id 3 again.
+    // The ledger no longer knows what batch 2 was, so block 2 gets id 4.
     succeeds(rollup.run_until(3, KEY));
     assert_eq!(rollup.proven_ids().len(), 3);
 }
@@ -359,7 +382,10 @@ fn a_repeated_rewind_takes_a_queue_over_only_after_a_refusal() {
 
     rewind_twice();
     fails_saying(rollup.run_until(2, KEY), "is not this rollup's");
+    rewind_twice();
+    let take_over = advice_to_take_over(rollup.run_until(2, KEY));
     assert_eq!(rollup.status()["last_accepted"], 3);
+    succeeds(rollup.sequencer(&take_over));
     rewind_twice();
     succeeds(rollup.run_until(2, KEY));
     assert_eq!(rollup.proven_ids(), [1, 4]);
@@ -464,19 +490,16 @@ fn the_leader_is_lost(rollup: &Rollup) {
     assert_eq!(rollup.proven_ids(), [1, 2, 3, 4, 5, 6, 7, 8]);
 }
 
-/// Blocks 9 to 11. Another client has moved the cluster's chain, so the batch of block 9 is sure to fail.
-fn a_batch_fails(rollup: &Rollup) {
+/// Blocks 9 to 11. Another client has taken the id of block 9, and has moved the cluster's chain.
+fn another_client_moves_the_chain(rollup: &Rollup) {
     succeeds(tutti(rollup.dir.path(), "generate --dir . --seed 1 --out stray"));
     succeeds(tutti(rollup.dir.path(), "submit stray --rewind --wait"));
     succeeds(rollup.sequencer("make-up --blocks 1 --payments 2"));
     succeeds(rollup.sequencer("make-up --blocks 1 --payments 0"));
     succeeds(rollup.sequencer("make-up --blocks 1 --payments 1"));
-    fails_saying(rollup.run_until(11, KEY), "is not this rollup's");
-    succeeds(rollup.sequencer("rewind 8"));
+    succeeds(rollup.sequencer(&advice_to_take_over(rollup.run_until(11, KEY))));
     succeeds(rollup.run_until(11, KEY));
-    let outcomes = succeeds(tutti(rollup.dir.path(), &format!("outcomes --after 9 --timeout {}", PATIENCE.as_secs())));
-    assert!(outcomes.lines().next().unwrap().contains("does not start where the last proof"), "{outcomes}");
-    assert_eq!(rollup.proven_ids().len(), 11);
+    assert_eq!(rollup.proven_ids()[8..], [10, 11, 12]);
 }
 
 /// A reorg replaces blocks 8 to 11, which are proven, and block 12, which the cluster has saved.
@@ -547,15 +570,17 @@ fn open_blocks_are_padded_and_survive_a_crash(rollup: &Rollup) {
     assert_eq!(read_json(&rollup.receipt(12))["batch_id"], id + 1);
 }
 
-/// Block 13 goes to a stand-in for such a cluster. First it gives out the id of block 12 again, and then a higher one.
+/// Block 13 goes to a stand-in for such a cluster. First it lacks the id of block 12, and then it has lost an outcome.
 fn a_cluster_that_has_lost_its_ledger_stops_it(rollup: &Rollup) {
     // The last run may have been killed between the receipt of block 12 and the progress.
     succeeds(rollup.run_until(12, "keys/v2/verifying-key.hex --capacity 2 --payments-per-slice 1"));
     succeeds(rollup.sequencer("make-up --blocks 1 --payments 1"));
     let last_id = read_json(&rollup.receipt(12))["batch_id"].as_u64().unwrap();
     let runtime = tokio::runtime::Runtime::new().unwrap();
-    for (id, words) in [(last_id, "ids have fallen"), (last_id + 1, "may have been proven")] {
-        let answer = json!({ "batch_id": id, "state": "failed", "reason": "", "lost": true }).to_string();
+    let gap = json!({ "title": "Conflict", "status": 409, "detail": "", "last_accepted": last_id - 1 });
+    let lost = json!({ "batch_id": last_id + 1, "state": "failed", "reason": "", "lost": true });
+    for (status, body, words) in [(409, gap, "has gone back"), (200, lost, "may have been proven")] {
+        let answer = (axum::http::StatusCode::from_u16(status).unwrap(), body.to_string());
         let routes = axum::Router::new().fallback(async move |_: axum::body::Bytes| answer);
         let listener = runtime.block_on(tokio::net::TcpListener::bind("127.0.0.1:0")).unwrap();
         let run = format!("run --url http://{} --token-file token --key {KEY}", listener.local_addr().unwrap());
@@ -700,6 +725,15 @@ fn fails_saying(mut command: Command, words: &str) {
     let output = command.output().unwrap();
     let said = String::from_utf8_lossy(&output.stderr);
     assert!(output.status.code() == Some(1) && said.contains(words), "{command:?}: {said}");
+}
+
+/// Runs a sequencer on a queue that is not its own, and gives the arguments that it advises for taking the queue over.
+#[track_caller]
+fn advice_to_take_over(mut run: Command) -> String {
+    let output = run.output().unwrap();
+    let said = String::from_utf8_lossy(&output.stderr);
+    let (_, advice) = said.split_once("is not this rollup's").filter(|_| output.status.code() == Some(1)).expect(&said);
+    advice.split('`').nth(1).expect(&said).into()
 }
 
 #[track_caller]
