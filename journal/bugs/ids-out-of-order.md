@@ -12,7 +12,7 @@ read while its key is looked up, if there is room to spare.
 
 A first fix ordered only the uploads that were sent to a leader again, and a fresh one passed them. A second left [bodies of no stated length](chunked-upload-was-overtaken.md) unread.
 
-**Still open.** An upload can overtake one that ended at *another* coordinator, and that has no fix. Say that one ends at a standby, which is then paused or cut off.
+**What only [named ids](../named-ids.md) cure.** With `POST`, an upload can overtake one that ended at *another* coordinator. Say that one ends at a standby, which is then paused or cut off.
 The leader cannot tell that from a standby that has no upload, and it must work with one paused. So it gives the next id to a later upload.
 To refuse the earlier one afterwards would keep the promise's words, given a true time for its end. But its client would send it again, for a later id
 all the same, and an upload may be refused only for want of workers or room.
@@ -20,7 +20,7 @@ all the same, and an upload may be refused only for want of workers or room.
 An upload ends when its coordinator has read it. So those that wait unread end in no certain order: at a paused coordinator, or for room.
 
 **Test.** In `end_to_end/order.rs`, `uploads_that_wait_at_one_coordinator_for_a_leader_keep_their_order`, `an_upload_that_is_quick_to_split_does_not_overtake_a_slow_one`
-and `an_upload_is_read_while_its_key_is_looked_up`. Beside them, `an_upload_that_ended_at_a_paused_coordinator_keeps_its_place` is expected to fail.
+and `an_upload_is_read_while_its_key_is_looked_up`. Beside them, `an_upload_that_ended_at_a_paused_coordinator_keeps_its_place` shows that named ids keep their order.
 
 **Cost.** A queue's uploads are saved one after another. One that hangs its split holds up that queue's later uploads until it is refused, which takes
 twice `--check-time`: 20 s by default. At a standby those times add up, since it passes on one end at a time. An upload that a standby has held back for 10 s gets 503 if the leader needs its room. A repeat takes
