@@ -94,3 +94,45 @@ fn refusal(unmet: Unmet) -> Problem {
         .with_last_proof(last_proof),
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use tutti_api::Rewind;
+    use tutti_ledger::store::MemoryStore;
+    use tutti_ledger::{KeySetRecord, NewBatch, Options, QueueChange, Seed, digest};
+
+    use super::*;
+
+    #[tokio::test]
+    async fn a_key_that_an_earlier_release_saved_with_its_quotes_still_finds_its_batch() {
+        let ledger = Ledger::new(Arc::new(MemoryStore::default()), Options::default());
+        let term = ledger.campaign("a", "").await;
+        let add = QueueChange::Add { settings: Default::default(), keys: KeySetRecord::default() };
+        term.change_queue("q", add).await.unwrap();
+        let keys = [r#""abc""#, "abc"];
+        for key in keys {
+            let batch = NewBatch {
+                queue: "q".into(),
+                job: 1,
+                idempotency_key: Some(key.into()),
+                conditions: Default::default(),
+                digest: digest(b"body"),
+                rewinds: false,
+                body: "body".into(),
+                accepted_at_ms: 0,
+                sealed_at_ms: 0,
+                link: None,
+                key_set: 0,
+                seed: Seed::random(),
+            };
+            term.accept(batch).await.unwrap();
+        }
+        for (saved, key) in (1..).zip(keys) {
+            let terms = Terms { id: None, key: Some(key.parse().unwrap()), rewind: Rewind::No };
+            let found = Earlier::find(&ledger, "q", &terms).await.unwrap();
+            assert!(matches!(found, Some(Earlier::WithKey { id, .. }) if id == saved), "{key}");
+        }
+    }
+}
