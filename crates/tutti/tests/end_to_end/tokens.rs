@@ -16,6 +16,7 @@ async fn a_token_can_do_what_its_role_allows_on_every_coordinator_until_it_is_re
     let requests = [
         ("GET", "/v1/batches/9", [404, 404, 404]),
         ("POST", "/v1/batches", [403, 400, 400]),
+        ("PUT", "/v1/batches/2", [403, 400, 400]),
         ("POST", "/v1/batches/1/cancel", [403, 409, 409]),
         ("POST", "/v1/workers/nobody/drain", [403, 403, 404]),
         ("POST", "/v1/a-route-to-come", [403, 403, 404]),
