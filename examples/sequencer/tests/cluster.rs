@@ -94,7 +94,12 @@ fn main() -> ExitCode {
         a_block_that_an_older_sequencer_left_in_flight_is_not_proven_twice();
         Ok(())
     });
+    let archived = Trial::test("a_cluster_that_has_an_archive_loses_its_disks_unnoticed", || {
+        a_cluster_that_has_an_archive_loses_its_disks_unnoticed();
+        Ok(())
+    });
     let trials = vec![
+        archived,
         older,
         test,
         whole_loop,
@@ -112,6 +117,23 @@ fn main() -> ExitCode {
         leave,
     ];
     libtest_mimic::run(&Arguments::from_args(), trials).exit_code()
+}
+
+/// Block 2 is in flight. The tests in which a restore loses something run with no archive.
+fn a_cluster_that_has_an_archive_loses_its_disks_unnoticed() {
+    let rollup = Rollup::start("");
+    succeeds(rollup.sequencer("make-up --blocks 3 --payments 2"));
+    succeeds(rollup.run_until(1, KEY));
+    let progress = rollup.dir.path().join("rollup/progress.json");
+    let before = fs::read(&progress).unwrap();
+    succeeds(rollup.run_until(2, KEY));
+    fs::write(progress, before).unwrap();
+    succeeds(tutti(rollup.dir.path(), "down --dir ."));
+    fs::remove_dir_all(rollup.dir.path().join("data")).unwrap();
+
+    let rollup = Rollup::start_in(rollup.dir, "");
+    succeeds(rollup.run_until(3, KEY));
+    assert_eq!(rollup.proven_ids(), [1, 2, 3]);
 }
 
 /// That sequencer sent its blocks with `POST`, and its progress named no id for the next.
@@ -172,7 +194,7 @@ fn a_refusal_gives_leave_to_take_over_only_that_queue() {
 
 /// The backup has one proof on each queue. After the restore, the id of the last receipt shows as lost on both.
 fn ids_that_a_restore_skipped_give_no_leave_to_take_a_queue_over() {
-    let flags = "--coordinator-flag=--workers-needed=0";
+    let flags = "--coordinator-flag=--no-archive --coordinator-flag=--workers-needed=0";
     let rollup = Rollup::start(flags);
     let dir = &rollup.dir.path().to_owned();
     let patiently = |args: &str| succeeds(tutti(dir, &format!("{args} --timeout {}", PATIENCE.as_secs())));
@@ -230,7 +252,7 @@ fn blocks_in_flight_outlast_a_change_to_blobs_and_back() {
 
 /// Block 2 waits in the backup, with its idempotency key. It may have been proven since, so its cancel shows as lost.
 fn a_block_that_is_cancelled_after_a_restore_is_sent_again() {
-    let rollup = Rollup::start("--coordinator-flag=--workers-needed=0");
+    let rollup = Rollup::start("--coordinator-flag=--no-archive --coordinator-flag=--workers-needed=0");
     let dir = rollup.dir.path();
     let nodes = rollup.description["processes"].as_array().unwrap();
     let node = nodes.iter().find(|node| node["role"] == "coordinator").unwrap();
@@ -259,7 +281,7 @@ fn a_block_that_is_cancelled_after_a_restore_is_sent_again() {
 
 /// Block 2 waits in the backup. Until it is proven again, nobody knows where the chain ends. The proof of block 3 is lost.
 fn a_pending_rewind_waits_for_a_restored_cluster_to_catch_up() {
-    let rollup = Rollup::start("--coordinator-flag=--workers-needed=0");
+    let rollup = Rollup::start("--coordinator-flag=--no-archive --coordinator-flag=--workers-needed=0");
     let dir = rollup.dir.path();
     let nodes = rollup.description["processes"].as_array().unwrap();
     let node = nodes.iter().find(|node| node["role"] == "coordinator").unwrap();
@@ -299,7 +321,8 @@ fn a_pending_rewind_waits_for_a_restored_cluster_to_catch_up() {
 
 /// A restore with no backup has lost the proof of block 1, so nothing keeps its id from being pruned.
 fn a_cancelled_block_is_sent_again_though_the_last_receipts_id_is_pruned() {
-    let flags = "--coordinator-flag=--workers-needed=0 --coordinator-flag=--keep-outcomes=1";
+    let flags =
+        "--coordinator-flag=--no-archive --coordinator-flag=--workers-needed=0 --coordinator-flag=--keep-outcomes=1";
     let rollup = Rollup::start(flags);
     succeeds(rollup.sequencer("make-up --blocks 2 --payments 2"));
     succeeds(rollup.run_until(1, KEY));
@@ -313,7 +336,7 @@ fn a_cancelled_block_is_sent_again_though_the_last_receipts_id_is_pruned() {
 
 /// A restore loses the batch of block 2 before the sequencer has its receipt, and block 3 is saved after the restore.
 fn a_block_that_was_sent_after_a_lost_one_is_sent_again() {
-    let flags = "--coordinator-flag=--workers-needed=0";
+    let flags = "--coordinator-flag=--no-archive --coordinator-flag=--workers-needed=0";
     let rollup = Rollup::start(flags);
     let progress = rollup.dir.path().join("rollup/progress.json");
     succeeds(rollup.sequencer("make-up --blocks 3 --payments 2"));
