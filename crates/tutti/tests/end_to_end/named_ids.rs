@@ -70,6 +70,22 @@ async fn a_batch_is_saved_under_its_id_or_not_at_all_on_every_coordinator() {
 }
 
 #[tokio::test]
+async fn an_id_that_is_pruned_into_the_archive_still_knows_its_batch() {
+    let flags = format!("{TINY} --workers 1 {LONG_BACKLOG} --coordinator-flag=--keep-outcomes=1");
+    let cluster = Cluster::start(&flags).await;
+    let [first, later] = [1, 2].map(|seed| cluster.generate(seed));
+    cluster.client.submit_as(1, first.clone(), Rewind::No).await.unwrap();
+    // Outcomes go to the archive 64 at a time.
+    for id in 2..=130 {
+        cluster.client.submit_as(id, later.clone(), Rewind::No).await.unwrap();
+    }
+    let second_segment = cluster.dir().join("archive/outcomes/default.0000000000000001");
+    eventually("the first 64 are pruned, and the next are copied", async || second_segment.exists()).await;
+    assert_eq!(put(&cluster, "coordinator-0", "/v1/batches/1", &first).await.id(), 1);
+    assert_refused(put(&cluster, "coordinator-0", "/v1/batches/1", &later).await, 409, 130);
+}
+
+#[tokio::test]
 async fn of_several_batches_that_race_for_an_id_one_is_saved() {
     let cluster = Cluster::start(&format!("{TINY} --workers 1 --coordinators 3 {ALWAYS_ADMIT} {LONG_BACKLOG}")).await;
     let coordinators = cluster.names("coordinator");
