@@ -62,6 +62,9 @@ is down. So a start and a restore do grow with the number of keys, by 80 bytes e
 - **One log at the archive's top.** The fault harness swapped the folder between a leader's probe and its write, in 6 of 24 trials. The leader wrote its entry into another ledger's log, found the slot before missing, took that for damage,
   and mended it with a whole state: the other ledger's archive was destroyed. In an empty mount point it began a new archive in silence. Nine more trials left a body there. No check before a write can close that gap, so every path now begins with the ledger's id, in a folder that only the first write makes.
 - **Halting on an old probe.** Background reads use the last probe, up to a second old. With a store that had just gone back, the coordinator's mark halted the ledger before the next probe mended it. A store that is behind the mark now forces a probe.
+- **Trusting a store not to go back between two calls.** The simulator rolled the store back at any instant, under a leader that ran on. The leader read its change back, took the gap for a flipped bit, and wrote the change again: the store was then at the right
+  revision with a hole before it, and no comparison could see that. A replay had the same fault between its bulk writes. Now a rewrite checks the revision before it, and each bulk write checks the last. A body whose chunks were lost in that way is read from the archive.
+- **Taking one timeout for a failing archive.** A leader that is frozen for a snapshot wakes to find its call timed out. It went on without a sound archive, and acknowledged in a used place. A replicated ledger now tries each call twice.
 - SeaweedFS 4.18 takes about 20 s for its first conditional write after a start, and 10 ms for later ones. The first test looked like a stall of ours.
 
 ## What no archive can do

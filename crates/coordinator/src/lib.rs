@@ -61,6 +61,7 @@ mod ledger_watch;
 mod limits;
 mod linked_workers;
 mod links;
+mod links_thread;
 mod metrics;
 mod node;
 mod options;

@@ -21,6 +21,7 @@ use tutti_scheduler::{Event, LinkId};
 
 use crate::api::Standbys;
 use crate::leader::{Follower, Leader};
+use crate::links_thread::LinksThread;
 use crate::node::Node;
 use crate::witnesses::Witnesses;
 
@@ -30,23 +31,6 @@ const ORDERS_MAX: usize = 1 << 16;
 /// Once a link has written this much, the others get a turn. So when a batch starts, every worker is sent its first
 /// slice's input before any is sent its last.
 const TURN_BYTES: usize = 4 << 10;
-
-/// The thread that all links share.
-pub(crate) struct LinksThread(Handle);
-
-impl LinksThread {
-    /// Returns once each link has had a turn to write the orders that are queued now, and to read what has arrived.
-    /// Call it from another thread: only then does it queue behind the links that other threads have woken.
-    pub async fn catch_up(&self) {
-        // A task that yields runs again only after the sockets have been polled, behind every task that is ready then.
-        // A link that was writing in the first turn reads in the second.
-        let two_turns = async {
-            tokio::task::yield_now().await;
-            tokio::task::yield_now().await;
-        };
-        let _ = self.0.spawn(two_turns).await;
-    }
-}
 
 /// Serves the port until the guard is dropped.
 pub(crate) fn start(node: Arc<Node>, witnesses: Arc<Witnesses>, acceptor: Acceptor) -> anyhow::Result<DropGuard> {

@@ -8,7 +8,7 @@ use std::ops::Range;
 use bytes::Bytes;
 use serde::de::DeserializeOwned;
 
-use crate::archive::Freshness;
+use crate::archive::{Fault, Freshness};
 use crate::census;
 use crate::ledger::PAGE_ENTRIES_MAX;
 use crate::schema::{self, Record, Standing, decode};
@@ -64,6 +64,9 @@ impl Ledger {
     pub async fn batch(&self, queue: &str, id: BatchId) -> Result<Option<Batch>, Error> {
         let key = schema::batch(queue, id);
         let mut record = self.queue_entry::<Record>(queue, &key).await?;
+        if record.is_none() {
+            record = self.read_again(&key).await?.map(|value| decode(&key, &value)).transpose()?;
+        }
         if record.is_none() && self.archive.is_some() && (1..=self.last_pruned(queue).await?).contains(&id) {
             record = match self.pruned_entries(queue, id).await {
                 Err(Error::Pruned(_)) => None,
@@ -73,14 +76,22 @@ impl Ledger {
         Ok(record.map(|record| record.batch))
     }
 
-    /// The body, checked against its digest; `None` if there is no such batch, or its outcome is published.
+    /// The body, checked against its digest; `None` if there is no such batch, or its outcome is published. If the
+    /// store has no sound copy, the archive's serves.
     pub async fn body(&self, queue: &str, id: BatchId) -> Result<Option<Bytes>, Error> {
         let Some(record) = self.queue_entry::<Record>(queue, &schema::batch(queue, id)).await? else { return Ok(None) };
         let body = self.get_chunks(queue, record).await?.filter(|body| crate::digest(body) == record.batch.digest);
         if self.is_published(queue, id).await? {
             return Ok(None);
         }
-        if body.is_some() { Ok(body) } else { self.body_from_replicas(queue, id, record).await }
+        let found = if body.is_some() { Ok(body) } else { self.body_from_replicas(queue, id, record).await };
+        let (Err(Error::BodyLost(..)), Some(archive)) = (&found, &self.archive) else { return found };
+        match archive.shelf(self.id_and_restore().await?.0).body(queue, &record.batch).await {
+            Ok((_, body)) => Ok(Some(body)),
+            Err(Fault::Damaged(_)) if self.is_published(queue, id).await? => Ok(None),
+            Err(Fault::Damaged(_)) => found,
+            Err(fault) => Err(archive.error(fault)),
+        }
     }
 
     /// The outcome of this id, once it is published. Once it is gone for good, that is an error.
@@ -104,6 +115,9 @@ impl Ledger {
             if !entries.contains_key(&key) && next <= self.last_pruned(queue).await? {
                 entries.extend(self.pruned_entries(queue, next).await?);
             }
+            if !entries.contains_key(&key) {
+                entries.extend(self.read_again(&key).await?.map(|value| (key.clone(), value)));
+            }
             let missing = || Error::Damaged(format!("an outcome of `{queue}` between {id} and {last} is missing"));
             outcomes.push((next, schema::unseal(&key, &entries.remove(&key).ok_or_else(missing)?)?));
         }
@@ -117,6 +131,15 @@ impl Ledger {
             Some(request) => self.checked_standings(Freshness::Answer).await.map(|_| Some(request)),
             None => self.standing(queue).await.map(|_| None),
         }
+    }
+
+    /// A value that was not found, if that is because the store went back since it was last compared with its archive.
+    async fn read_again(&self, key: &str) -> Result<Option<Bytes>, Error> {
+        if self.archive.is_none() {
+            return Ok(None);
+        }
+        self.checked_standings(Freshness::Answer).await?;
+        Ok(self.read_all(only(key)).await?.pop().map(|(_, value)| value))
     }
 
     /// The value under one of a queue's keys. If there is none, this checks that there is such a queue.

@@ -20,7 +20,7 @@ use super::{Archive, Entry, Fault, Tail};
 use crate::high_water::Mark;
 use crate::reads::ByQueue;
 use crate::rollback::ProgressKeys;
-use crate::schema::{ARCHIVE_BEHIND, ARCHIVE_SLOT, BINDING, Binding, IMPORTING, RESTORED_FROM, Standing};
+use crate::schema::{ARCHIVE_BEHIND, ARCHIVE_SLOT, BINDING, Binding, IMPORTING, RESTORED_FROM, REVISION, Standing};
 use crate::sealed::Sealed;
 use crate::store::{Transaction, only};
 use crate::{Error, Ledger};
@@ -113,7 +113,7 @@ impl Ledger {
         archive: &Arc<Archive>,
         freshness: Freshness,
     ) -> Result<ByQueue<Standing>, Error> {
-        let (deadline, mut pause) = (Instant::now() + archive.patience() * 2, PAUSE_MIN);
+        let (deadline, mut pause) = (Instant::now() + archive.patience() * 3, PAUSE_MIN);
         let mut unarchived: Option<(ByQueue<Standing>, Mark)> = None;
         loop {
             let mark = self.high_water.mark();
@@ -124,7 +124,17 @@ impl Ledger {
                 (verdict, keys) = self.compare(archive, Freshness::Now).await?;
             }
             let serves_without = archive.is_dispensable && keys.has(ARCHIVE_BEHIND);
-            let (standings, found) = self.check_keys_against(&keys, &mark, &before).await?;
+            if let (Verdict::Unusable(fault), false) = (&verdict, archive.is_dispensable) {
+                return Err(archive.error(fault.clone()));
+            }
+            let (standings, found) = match (self.check_keys_against(&keys, &mark, &before).await, &verdict) {
+                // The halt keeps the other coordinators from going on. The archive lifts it, once it works.
+                (Err(Error::WentBack(_)), Verdict::Unusable(fault)) => return Err(archive.error(fault.clone())),
+                (Err(Error::WentBack(_)), _) if self.has_moved_from(&keys).await? && Instant::now() < deadline => {
+                    continue;
+                }
+                (checked, _) => checked?,
+            };
             let (standings, found) = match verdict {
                 Verdict::Level { .. } => (standings, found),
                 _ if serves_without => (standings, found),
@@ -153,6 +163,11 @@ impl Ledger {
             self.high_water.raise(found).await;
             return Ok(standings);
         }
+    }
+
+    /// Whether the store is at another revision than in `keys`, as it is once an import has begun.
+    async fn has_moved_from(&self, keys: &ProgressKeys) -> Result<bool, Error> {
+        Ok(self.get(REVISION).await?.as_ref() != keys.get(REVISION))
     }
 
     /// Whether the archive has `earlier`, given that the store has passed the archive's `tail` on its way to `now`.

@@ -12,7 +12,7 @@ use futures::future::BoxFuture;
 use tokio::sync::Semaphore;
 
 use super::state::{SINGLE_KEYS, State};
-use super::{Archive, Entry, Fault, Shelf};
+use super::{Archive, BodyName, Entry, Fault, Parts, Shelf};
 use crate::backup::{BulkWrites, restore_fence};
 use crate::high_water::Mark;
 use crate::pruning::Skipped;
@@ -82,6 +82,7 @@ impl Ledger {
                 _ => self.halt(keys, &entry.mark, "it has other changes than its archive".into(), last_ids).await,
             });
         }
+        self.rescue_bodies(archive, &state).await?;
         let Some(fenced) = self.claim_for_import(keys, slot, entry).await? else { return Ok(()) };
         let (held, archived) = (store.revision.number, entry.mark.revision.number);
         tracing::warn!(held, archived, "the ledger lacks changes that its archive has; replaying the archive");
@@ -116,6 +117,22 @@ impl Ledger {
         Ok(keys.has(ARCHIVE_BEHIND) || !is_archived(before_last.unwrap_or_default()).await?)
     }
 
+    /// Gives the archive each waiting body of which only the store has a sound copy, before the store is erased.
+    async fn rescue_bodies(&self, archive: &Shelf, state: &State) -> Result<(), Error> {
+        for (queue, id, Record { batch, .. }) in state.waiting().await? {
+            let Ok(Some(own)) = self.record::<Record>(&schema::batch(&queue, id)).await else { continue };
+            if (own.batch.job, own.batch.digest) == (batch.job, batch.digest)
+                && matches!(archive.body(&queue, &batch).await, Err(Fault::Damaged(_)))
+                && let Some(body) =
+                    self.get_chunks(&queue, own).await?.filter(|body| crate::digest(body) == batch.digest)
+            {
+                let parts = Parts::new(archive.clone(), BodyName::of(&queue, &batch));
+                parts.finish(&own.batch, body).await.map_err(|fault| archive.error(fault))?;
+            }
+        }
+        Ok(())
+    }
+
     /// Erases the store and takes its seat, or joins an import of the same entry. `None` if the store has changed.
     async fn claim_for_import(
         &self,
@@ -139,7 +156,7 @@ impl Ledger {
             return Ok(None);
         }
         claim = claim.check(BINDING, binding);
-        claim.deletes.extend(schema::contents());
+        claim.deletes.extend(schema::contents().into_iter().chain([schema::restore_steps()]));
         claim.deletes.extend(SINGLE_KEYS.into_iter().filter(|&key| key != BINDING).map(only));
         claim.deletes.extend([ARCHIVE_SLOT, ARCHIVE_BEHIND].map(only));
         let claim = claim.put(BINDING, encode(&Binding::Restoring)).put(IMPORTING, importing.clone());
@@ -162,12 +179,9 @@ impl Ledger {
         (slot, entry): (u64, &Entry),
         state: State,
     ) -> Result<(), Error> {
-        let reader = state.as_ledger();
-        for (queue, standing) in reader.standings().await? {
-            for (id, record) in reader.backlog(&queue, standing?.progress).await? {
-                let record = self.write_body(archive, fenced, slot, &queue, record).await?;
-                state.apply(Transaction::default().put(schema::batch(&queue, id), encode(&record)));
-            }
+        for (queue, id, record) in state.waiting().await? {
+            let record = self.write_body(archive, fenced, slot, &queue, record).await?;
+            state.apply(Transaction::default().put(schema::batch(&queue, id), encode(&record)));
         }
         let (singles, rest): (Vec<_>, Vec<_>) =
             state.entries().into_iter().partition(|(key, _)| SINGLE_KEYS.contains(&key.as_str()));
@@ -175,10 +189,8 @@ impl Ledger {
         for (key, value) in rest {
             writes.put(key, value).await?;
         }
-        writes.flush().await?;
-
-        let mut open = Transaction { puts: singles, ..fenced.clone() }.put(ARCHIVE_SLOT, encode(&slot));
-        open.deletes.extend([RESTORING, IMPORTING].map(only));
+        let open = Transaction { puts: singles, ..writes.finish().await? };
+        let mut open = open.put(ARCHIVE_SLOT, encode(&slot)).delete(only(IMPORTING));
         // A coordinator whose mark is beyond the archive too halts the ledger again.
         let halt = self.record::<Halt>(HALT).await?;
         if halt.is_none_or(|halt| halt.last_ids.first_beyond(&entry.mark.last_ids).is_none()) {

@@ -68,8 +68,7 @@ impl Shelf {
 
     /// Writes a [sealed](Entry::sealed) entry. If that succeeds, no other entry has had this slot or a later one.
     pub(crate) async fn append(&self, slot: u64, entry: Bytes) -> Result<(), Fault> {
-        // A client may send a write twice, and be refused for its own first copy.
-        if !self.create(&path(slot), entry.clone()).await? && self.get_bytes(&path(slot)).await? != Some(entry) {
+        if !self.create(&path(slot), entry).await? {
             return Err(Fault::Overtaken);
         }
         // The slot may have been free because the log has been trimmed past it, or because the archive has gone back.

@@ -46,7 +46,7 @@ use crate::{BatchId, Error};
 
 /// How long a lone coordinator waits for one call. It can do nothing without the archive.
 const PATIENCE_ALONE: Duration = Duration::from_secs(20);
-/// How long a replicated ledger waits before it goes on without the archive.
+/// How long a replicated ledger waits for each of two tries, before it goes on without the archive.
 const PATIENCE_REPLICATED: Duration = Duration::from_secs(2);
 /// How many calls a bulk read or write has under way.
 const CALLS_IN_FLIGHT: usize = 16;
@@ -105,6 +105,19 @@ impl Archive {
 
     pub(crate) fn error(&self, fault: Fault) -> Error {
         Error::Unavailable(self.describe(&fault))
+    }
+
+    /// Makes a call. Before a replicated ledger goes on without the archive, it tries once more: a process that was frozen,
+    /// or resumed from a snapshot, finds that its calls have failed though the archive works.
+    async fn call<T, F: Future<Output = Result<T, Fault>>>(
+        &self,
+        time_max: Duration,
+        call: impl Fn() -> F,
+    ) -> Result<T, Fault> {
+        match within(time_max, call()).await {
+            Err(Fault::Failing(_)) if self.is_dispensable => within(time_max, call()).await,
+            answer => answer,
+        }
     }
 
     pub(crate) fn patience(&self) -> Duration {

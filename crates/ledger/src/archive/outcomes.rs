@@ -27,12 +27,17 @@ impl Ledger {
         (first, last): (BatchId, BatchId),
     ) -> Result<(), Error> {
         let keys = |key: fn(&str, BatchId) -> Key| key(queue, first)..only(&key(queue, last)).end;
+        let seat = self.get(schema::SEAT).await?;
         let outcomes = self.read_all(keys(schema::outcome)).await?;
         if outcomes.len() as u64 != last + 1 - first {
             return Err(Error::Damaged(format!("an outcome of `{queue}` between {first} and {last} is missing")));
         }
         let entries = without_seeds([outcomes, self.read_all(keys(schema::batch)).await?].concat())?;
         let (archive, path) = (archive.shelf(self.id_and_restore().await?.0), path(queue, first));
+        // An import takes the seat, and may have erased the records between the two reads.
+        if self.get(schema::SEAT).await? != seat {
+            return Err(Error::Deposed);
+        }
         let copy = async {
             // A ledger that was pruned with no archive may lack the first ids of a segment that the archive has whole.
             let mut segment = match archive.get::<Segment>(&path).await {

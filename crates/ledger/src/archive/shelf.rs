@@ -10,6 +10,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures::TryFutureExt;
 use futures::future::try_join_all;
 use serde::de::DeserializeOwned;
 use tutti_protocol::LedgerId;
@@ -70,11 +71,11 @@ impl Shelf {
     }
 
     pub(crate) async fn make(&self) -> Result<(), Fault> {
-        self.write(0, self.objects.make(&self.top)).await
+        self.timed(0, || self.objects.make(&self.top)).await
     }
 
     pub(crate) async fn tidy(&self) -> Result<(), Fault> {
-        self.write(0, self.objects.tidy(&self.top)).await
+        self.timed(0, || self.objects.tidy(&self.top)).await
     }
 
     /// An object that [`super::seal`] has made, if there is one.
@@ -87,27 +88,39 @@ impl Shelf {
     }
 
     pub(super) async fn put(&self, path: &str, object: Bytes) -> Result<(), Fault> {
-        self.write(object.len(), self.objects.put(&self.path(path), object)).await
+        let path = self.path(path);
+        self.timed(object.len(), || self.objects.put(&path, object.clone())).await
     }
 
+    /// Writes an object under a free name, and says whether that name now has this very object.
     pub(super) async fn create(&self, path: &str, object: Bytes) -> Result<bool, Fault> {
-        self.write(object.len(), self.objects.create(&self.path(path), object)).await
+        let whole_path = self.path(path);
+        let is_new = self.timed(object.len(), || self.objects.create(&whole_path, object.clone())).await?;
+        // A write may be sent twice, and be refused for its own first copy.
+        Ok(is_new || self.timed(object.len(), || self.objects.get(&whole_path)).await? == Some(object))
     }
 
     pub(super) async fn delete(&self, path: &str) -> Result<(), Fault> {
-        self.write(0, self.objects.delete(&self.path(path))).await
+        let path = self.path(path);
+        self.timed(0, || self.objects.delete(&path)).await
     }
 
     pub(super) async fn list(&self, folder: &str, after: &str) -> Result<Vec<String>, Fault> {
-        within(self.patience(), async { Ok(self.objects.list(&self.path(folder), after).await?) }).await
+        let folder = self.path(folder);
+        self.timed(0, || self.objects.list(&folder, after)).await
     }
 
     fn path(&self, path: &str) -> String {
         format!("{}/{path}", self.top)
     }
 
-    async fn write<T>(&self, bytes: usize, call: impl Future<Output = io::Result<T>>) -> Result<T, Fault> {
+    /// Makes a call that carries this many bytes.
+    async fn timed<T, F: Future<Output = io::Result<T>>>(
+        &self,
+        bytes: usize,
+        call: impl Fn() -> F,
+    ) -> Result<T, Fault> {
         let time_max = self.patience() + Duration::from_secs_f64(bytes as f64 / BYTES_PER_S_MIN);
-        within(time_max, async { Ok(call.await?) }).await
+        self.call(time_max, || call().map_err(Fault::from)).await
     }
 }

@@ -13,7 +13,7 @@ use futures::{StreamExt, stream};
 use super::{CALLS_IN_FLIGHT, Content, Entry, Fault, Shelf, hex, missing, number_in, seal};
 use crate::schema::{self, BINDING, FORMAT, RESTORE, RESTORED_FROM, REVISION, Record, decode, encode};
 use crate::store::{Key, MemoryStore, Transaction, only};
-use crate::{Digest, Error, Ledger, Options, Seed};
+use crate::{BatchId, Digest, Error, Ledger, Options, QueueName, Seed};
 
 const STATES: &str = "states";
 const CHECKPOINTS: &str = "checkpoints";
@@ -41,6 +41,11 @@ impl State {
         self.0.scan(String::new()..char::MAX.to_string(), usize::MAX)
     }
 
+    /// The batches that wait for an outcome.
+    pub async fn waiting(&self) -> Result<Vec<(QueueName, BatchId, Record)>, Error> {
+        self.as_ledger().waiting(|_| true).await
+    }
+
     /// A ledger that reads this state.
     pub fn as_ledger(&self) -> Ledger {
         Ledger::new(self.0.clone(), Options::default())
@@ -55,6 +60,21 @@ impl Content {
 }
 
 impl Ledger {
+    /// The batches that wait for an outcome, in the queues that are `wanted`.
+    pub(crate) async fn waiting(
+        &self,
+        wanted: impl Fn(&str) -> bool,
+    ) -> Result<Vec<(QueueName, BatchId, Record)>, Error> {
+        let mut waiting = Vec::new();
+        for (queue, standing) in self.standings().await? {
+            if wanted(&queue) {
+                let backlog = self.backlog(&queue, standing?.progress).await?;
+                waiting.extend(backlog.into_iter().map(|(id, record)| (queue.clone(), id, record)));
+            }
+        }
+        Ok(waiting)
+    }
+
     /// The store's state. No change may be made meanwhile.
     pub(crate) async fn read_state(&self) -> Result<State, Error> {
         let folders = schema::contents().into_iter().filter(|keys| *keys != schema::chunks());

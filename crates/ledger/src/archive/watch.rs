@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use tokio::time::Instant;
 
-use super::{Archive, Fault, Tail, within};
+use super::{Archive, Fault, Tail};
 
 /// A caller that can do with an older probe starts a new one once the last is this old.
 const REFRESH_PERIOD: Duration = Duration::from_secs(1);
@@ -89,7 +89,7 @@ impl Archive {
             known.probes_begun += 1;
             (known.probes_begun, known.end.clone())
         };
-        let found = within(self.patience() / 2, self.find_tail(end)).await;
+        let found = self.call(self.patience() / 2, || self.find_tail(end.clone())).await;
         let mut known = self.watch.known();
         if let Ok(Some(tail)) = &found {
             known.end = Some((tail.top.clone(), tail.slot));

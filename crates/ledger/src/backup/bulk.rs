@@ -2,8 +2,8 @@
 
 use bytes::Bytes;
 
-use crate::schema::{BINDING, Binding, RESTORING, SEAT, encode};
-use crate::store::{Key, Transaction};
+use crate::schema::{self, BINDING, Binding, RESTORING, SEAT, encode};
+use crate::store::{Key, Transaction, only};
 use crate::{Error, Ledger};
 
 /// etcd takes 128 operations and 1.5 MiB in a transaction.
@@ -21,11 +21,12 @@ pub struct BulkWrites<'a> {
     ledger: &'a Ledger,
     fenced: Transaction,
     puts: Vec<(Key, Bytes)>,
+    steps: u64,
 }
 
 impl<'a> BulkWrites<'a> {
     pub fn new(ledger: &'a Ledger, fenced: Transaction) -> Self {
-        Self { ledger, fenced, puts: Vec::new() }
+        Self { ledger, fenced, puts: Vec::new(), steps: 0 }
     }
 
     pub async fn put(&mut self, key: Key, sealed: Bytes) -> Result<(), Error> {
@@ -37,8 +38,25 @@ impl<'a> BulkWrites<'a> {
         Ok(())
     }
 
-    pub async fn flush(&mut self) -> Result<(), Error> {
-        let writes = Transaction { puts: std::mem::take(&mut self.puts), ..self.fenced.clone() };
+    /// Writes what is left. It returns the start of the transaction that opens the ledger, which holds only if the store
+    /// has every write.
+    pub async fn finish(mut self) -> Result<Transaction, Error> {
+        self.flush().await?;
+        Ok(self.after_last_step().delete(schema::restore_steps()).delete(only(RESTORING)))
+    }
+
+    async fn flush(&mut self) -> Result<(), Error> {
+        let writes = Transaction { puts: std::mem::take(&mut self.puts), ..self.after_last_step() };
+        self.steps += 1;
+        let writes = writes.put(schema::restore_step(self.steps), encode(&()));
         self.ledger.commit(&writes).await?.then_some(()).ok_or(Error::Deposed)
+    }
+
+    /// The fence still holds in a store that has gone back to the middle of the work. So each step checks the last.
+    fn after_last_step(&self) -> Transaction {
+        match self.steps {
+            0 => self.fenced.clone(),
+            last => self.fenced.clone().check(schema::restore_step(last), Some(encode(&()))),
+        }
     }
 }

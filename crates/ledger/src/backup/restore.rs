@@ -182,7 +182,7 @@ impl<'a> Restore<'a> {
             let epoch = now_ms.max(backup.head.epoch).max(last_try.map_or(0, |seat| seat.epoch())).saturating_add(1);
             let mine = encode(&Seat::Vacant { epoch });
             let mut claim = Transaction::default().check(BINDING, binding).check(SEAT, seat).delete(only(FORMAT));
-            claim.deletes.extend(schema::contents());
+            claim.deletes.extend(schema::contents().into_iter().chain([schema::restore_steps()]));
             claim.deletes.extend([ARCHIVE_SLOT, ARCHIVE_BEHIND, IMPORTING].map(only));
             let claim = claim.put(BINDING, encode(&Binding::Restoring)).put(SEAT, mine.clone());
             let claim = claim.put(RESTORING, mine.clone());
@@ -262,12 +262,12 @@ impl<'a> Restore<'a> {
     }
 
     /// Opens the ledger to coordinators.
-    async fn finish(mut self, backup: &Backup, last_ids: LastIds) -> Result<(), BackupError> {
-        self.writes.flush().await.map_err(displaced)?;
+    async fn finish(self, backup: &Backup, last_ids: LastIds) -> Result<(), BackupError> {
+        let open = self.writes.finish().await.map_err(displaced)?;
         let restore = encode(&LastRestore { epoch: self.epoch, last_ids });
-        let open = self.fenced.put(FORMAT, encode(&backup.format)).put(RESTORE, restore.clone());
+        let open = open.put(FORMAT, encode(&backup.format)).put(RESTORE, restore.clone());
         let open = open.put(RESTORED_FROM, encode(&backup.head.age));
-        let open = open.delete(only(HALT)).delete(only(REVISION)).delete(only(RESTORING));
+        let open = open.delete(only(HALT)).delete(only(REVISION));
         let open = match backup.head.binding {
             Some(binding) => open.put(BINDING, encode(&binding)),
             None => open.delete(only(BINDING)),

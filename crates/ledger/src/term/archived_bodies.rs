@@ -9,6 +9,7 @@ use bytes::{Bytes, BytesMut};
 use super::head::Head;
 use super::writer::Writer;
 use crate::archive::{BodyName, Fault, Parts, Shelf};
+use crate::schema::Record;
 use crate::store::Transaction;
 use crate::{Batch, Error, LastIds};
 
@@ -88,14 +89,7 @@ impl Writer {
 
     /// Copies the waiting bodies that the archive lacks, or has damaged, from the store. The outer error is the store's.
     pub(super) async fn export_bodies(&self, archive: &Shelf) -> Result<Result<(), Fault>, Error> {
-        let mut waiting = Vec::new();
-        for (queue, standing) in self.ledger.standings().await? {
-            if !self.damaged.contains_key(&queue) {
-                let backlog = self.ledger.backlog(&queue, standing?.progress).await?;
-                waiting.extend(backlog.into_iter().map(|(id, record)| (queue.clone(), id, record.batch)));
-            }
-        }
-        for (queue, id, batch) in waiting {
+        for (queue, id, Record { batch, .. }) in self.ledger.waiting(|queue| !self.damaged.contains_key(queue)).await? {
             let name = BodyName::of(&queue, &batch);
             let written = match archive.body(&queue, &batch).await {
                 Err(Fault::Damaged(_)) => match self.ledger.body(&queue, id).await {

@@ -18,7 +18,7 @@ use tutti_protocol::LedgerId;
 use super::head::Head;
 use super::writer::Writer;
 use crate::Error;
-use crate::archive::{Content, Entry, Fault, Freshness, Shelf, Tail, Verdict, within};
+use crate::archive::{Content, Entry, Fault, Freshness, Shelf, Tail, Verdict};
 use crate::high_water::Mark;
 use crate::schema::{ARCHIVE_BEHIND, ARCHIVE_SLOT, REVISION, encode};
 use crate::store::{Transaction, only};
@@ -85,7 +85,7 @@ impl Writer {
             return Ok(());
         };
         let appended = match is_next {
-            Ok(true) => within(archive.patience(), archive.append(after.slot, object)).await,
+            Ok(true) => archive.append(after.slot, object).await,
             Ok(false) => return self.level_archive(head).await, // It has gone back, is damaged, or is another.
             Err(fault) => Err(fault),
         };

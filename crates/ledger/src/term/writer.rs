@@ -15,7 +15,7 @@ use super::uploads::Uploads;
 use crate::archive::{BodyName, Shelf};
 use crate::high_water::Mark;
 use crate::revision::Revision;
-use crate::schema::{self, LastRestore, REVISION, SEAT, encode};
+use crate::schema::{self, LastRestore, REVISION, SEAT, decode, encode};
 use crate::sealed::Sealed;
 use crate::store::{Key, StoreError, Transaction};
 use crate::{BatchId, Change, Error, LastIds, Ledger, QueueName};
@@ -175,7 +175,7 @@ impl Writer {
         if answer != Ok(true) && self.ledger.record(&key).await.map_err(|error| self.end(error))? != Some(revision) {
             return Err(answer.map_or_else(Error::from, |_| self.end(Error::Deposed)));
         }
-        let is_whole = self.mend(revision, &meant).await.map_err(|error| self.end(error))?;
+        let is_whole = self.mend((head.revision, revision), &meant).await.map_err(|error| self.end(error))?;
         head.revision = Some(revision);
         if is_whole {
             self.archive_change(head, entry, is_next).await?;
@@ -191,8 +191,12 @@ impl Writer {
 
     /// A bit that flips on the way to the store spoils every copy of an entry. So the entries of the change that led to
     /// `revision` are read back, and written again if they are not as they were `meant`. It says whether they are
-    /// now, which only a term that has been deposed cannot bring about.
-    async fn mend(&self, revision: Revision, meant: &Sealed<Vec<(Key, Bytes)>>) -> Result<bool, Error> {
+    /// now, which cannot be brought about if the term has been deposed, or the store has gone back.
+    async fn mend(
+        &self,
+        (before, revision): (Option<Revision>, Revision),
+        meant: &Sealed<Vec<(Key, Bytes)>>,
+    ) -> Result<bool, Error> {
         let mut rewrites = 0;
         loop {
             let puts =
@@ -200,11 +204,20 @@ impl Writer {
             if self.ledger.reads_back(&puts).await? {
                 return Ok(true);
             }
+            // A store that has gone back lacks the entries too. Written there, they would hide the gap before them.
+            let found = self.ledger.get(REVISION).await?.map(|found| decode::<Revision>(REVISION, &found));
+            if found.is_none_or(|found| found.is_ok_and(|found| found != revision)) {
+                return Ok(false);
+            }
             if rewrites == REWRITES_MAX {
                 return Err(self.distrust_memory("a change is damaged each time that it is saved"));
             }
             // A late copy of this must not undo the next change.
             let again = Transaction { puts, ..self.fenced().check(schema::revision(revision.number + 1), None) };
+            let again = match before {
+                Some(before) => again.check(schema::revision(before.number), Some(encode(&before))),
+                None => again,
+            };
             if !self.ledger.commit(&again).await? {
                 return Ok(false);
             }

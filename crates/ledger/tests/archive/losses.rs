@@ -190,3 +190,89 @@ async fn an_empty_store_with_an_empty_archive_is_no_new_ledger_unasked() {
     let ledger = Site::new(Kind::Lone).process().0.awaiting_declaration();
     assert_eq!(ledger.bind(KEY).await, Err(Error::Undeclared));
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_store_that_goes_back_between_any_two_calls_of_a_leader_loses_nothing() {
+    for back in [3, 12, 1000] {
+        for after in 0.. {
+            let site = Site::new(Kind::Lone);
+            let (ledger, process) = site.process();
+            let mut term = begin(&ledger).await;
+            *process.rollback.lock().unwrap() = Some((after, back));
+            for id in 1..=3 {
+                while term.accept(numbered(id)).await.is_err() || (id < 3 && prove(&term, id, proof(id)).await.is_err())
+                {
+                    term = begin(&ledger).await;
+                }
+            }
+            let is_past_the_end = process.rollback.lock().unwrap().take().is_some();
+            let now = view(&ledger).await;
+            assert_eq!(now.outcomes, [(1, proof(1)), (2, proof(2))], "{back} back, after {after} calls");
+            assert_eq!(now.waiting[0].1, Some(numbered(3).body), "{back} back, after {after} calls");
+            assert_eq!(site.restored().await, now);
+            if is_past_the_end {
+                break;
+            }
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_store_that_goes_back_in_the_middle_of_a_replay_is_not_opened_with_a_gap() {
+    let site = Site::new(Kind::Lone);
+    let (ledger, term) = site.start().await;
+    save_and_prove(&term, 1..=40).await;
+    let before = view(&ledger).await;
+    drop(term);
+    for after in 0.. {
+        site.put_disks_back(Vec::new());
+        let (ledger, process) = site.process();
+        *process.rollback.lock().unwrap() = Some((after, 1));
+        let _ = ledger.bind(KEY).await;
+        assert_eq!(view(&site.process().0).await, before, "after {after} calls");
+        if process.rollback.lock().unwrap().is_some() {
+            break;
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn one_lost_call_does_not_let_a_resumed_leader_go_on_without_the_archive() {
+    let site = Site::new(Kind::Replicated);
+    let (_, term) = site.start().await;
+    let (resumed, process) = site.twin().process();
+    let resumed_term = begin(&resumed).await;
+    save(&term, 1).await;
+    process.loses_a_call.store(true, SeqCst);
+    assert_eq!(resumed_term.accept(batch(9, 50, None)).await, Err(Error::Deposed));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_replay_keeps_a_body_of_which_only_the_old_disks_have_a_sound_copy() {
+    let site = Site::new(Kind::Lone);
+    let (ledger, term) = site.start().await;
+    save(&term, 1).await;
+    let old = site.disks();
+    term.revoke("thief").await.unwrap();
+    let before = view(&ledger).await;
+    drop(term);
+    site.put_disks_back(old);
+    site.objects.all().retain(|path, _| !path.contains("/bodies/"));
+    assert_eq!(view(&site.process().0).await, before);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_ledger_that_has_gone_back_while_its_archive_is_down_waits_for_the_archive() {
+    for kind in KINDS {
+        let site = Site::new(kind);
+        let (ledger, term) = site.start().await;
+        let old = site.disks();
+        save(&term, 1).await;
+        drop(term);
+        site.set(Health::Down);
+        site.put_disks_back(old);
+        assert!(matches!(ledger.progress(QUEUE).await, Err(Error::Unavailable(why)) if why.contains("ARCHIVE")));
+        site.set(Health::Sound);
+        save(&begin(&ledger).await, 2).await;
+    }
+}

@@ -1,7 +1,7 @@
 use std::collections::BTreeMap;
 use std::io;
 use std::ops::Range;
-use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
@@ -53,6 +53,12 @@ pub struct Process {
     site: Site,
     /// How many more writes it makes before it dies.
     pub writes_left: AtomicU64,
+    /// After this many more calls to the store, it goes back to how it was that many calls before.
+    pub rollback: Mutex<Option<(usize, usize)>>,
+    /// The store before each call, while a rollback is due.
+    past: Mutex<Vec<Vec<(Key, Bytes)>>>,
+    /// Whether its next listing of the archive is never answered.
+    pub loses_a_call: AtomicBool,
     /// What the archive is swapped for, just before this process's next conditional write.
     pub swap_at_create: Mutex<Option<BTreeMap<String, Bytes>>>,
 }
@@ -71,8 +77,14 @@ impl Site {
     }
 
     pub fn process(&self) -> (Ledger, Arc<Process>) {
-        let process =
-            Arc::new(Process { site: self.clone(), writes_left: u64::MAX.into(), swap_at_create: Mutex::default() });
+        let process = Arc::new(Process {
+            site: self.clone(),
+            writes_left: u64::MAX.into(),
+            rollback: Mutex::default(),
+            past: Mutex::default(),
+            loses_a_call: false.into(),
+            swap_at_create: Mutex::default(),
+        });
         let archive = Archive::new(process.clone(), "ARCHIVE", lost);
         (self.without_archive_in(process.clone()).with_archive(archive), process)
     }
@@ -201,6 +213,16 @@ impl Process {
         self.writes_left.load(SeqCst) == 0
     }
 
+    fn go_back_if_due(&self) {
+        let (mut rollback, mut past) = (self.rollback.lock().unwrap(), self.past.lock().unwrap());
+        let Some((after, back)) = *rollback else { return };
+        past.push(self.site.disks());
+        if past.len() > after {
+            self.site.put_disks_back(past.swap_remove(after.saturating_sub(back)));
+            *rollback = None;
+        }
+    }
+
     fn spend_a_write(&self) -> bool {
         self.writes_left.fetch_update(SeqCst, SeqCst, |left| left.checked_sub(1)).is_ok()
     }
@@ -226,6 +248,7 @@ impl Process {
 impl Store for Process {
     async fn read(&self, keys: Range<Key>, limit: usize) -> Result<Vec<(Key, Bytes)>, StoreError> {
         tokio::task::yield_now().await;
+        self.go_back_if_due();
         if self.is_dead() {
             Err(StoreError::Unavailable("dead".into()))
         } else {
@@ -235,6 +258,7 @@ impl Store for Process {
 
     async fn commit(&self, transaction: Transaction) -> Result<bool, StoreError> {
         tokio::task::yield_now().await;
+        self.go_back_if_due();
         if self.spend_a_write() {
             self.site.store.commit(transaction).await
         } else {
@@ -271,6 +295,9 @@ impl Objects for Process {
     }
 
     async fn list(&self, folder: &str, after: &str) -> io::Result<Vec<String>> {
+        if self.loses_a_call.swap(false, SeqCst) {
+            std::future::pending::<()>().await;
+        }
         self.reach(None).await?.list(folder, after).await
     }
 }
