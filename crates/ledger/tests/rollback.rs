@@ -436,17 +436,6 @@ async fn signed_last_ids_halt_a_ledger_from_before_a_restore_that_has_grown_past
     assert_halted_after_reuse(&rig, &mark).await;
 }
 
-/// Such a ledger is just like one that never went further, and to wait for every worker would stop a sound cluster.
-#[tokio::test]
-#[should_panic(expected = "known issue: an id is given out again before a worker that remembers it has dialled")]
-async fn a_ledger_that_has_gone_back_reuses_no_id_while_all_who_remember_are_away() {
-    let rig = Rig::new().await;
-    let first = accept(&rig.forgetful(), 2).await;
-    rig.go_back();
-    let second = lead(&rig.forgetful(), "a", "").await.accept(batch(3, 10, None)).await;
-    assert!(second != Ok(first), "known issue: an id is given out again before a worker that remembers it has dialled");
-}
-
 /// Coordinators that remember nothing give out id 2 again, and then id 3. Only then does a worker bring its `mark` of id 2.
 async fn assert_halted_after_reuse(rig: &Rig, mark: &Bytes) {
     for id in 2..=3 {

@@ -145,7 +145,7 @@ fn a_refusal_gives_leave_to_take_over_only_that_queue() {
 
 /// The backup has one proof on each queue. After the restore, the id of the last receipt shows as lost on both.
 fn ids_that_a_restore_skipped_give_no_leave_to_take_a_queue_over() {
-    let flags = "--coordinator-flag=--workers-needed=0";
+    let flags = "--coordinator-flag=--no-archive --coordinator-flag=--workers-needed=0";
     let rollup = Rollup::start(flags);
     let dir = &rollup.dir.path().to_owned();
     let patiently = |args: &str| succeeds(tutti(dir, &format!("{args} --timeout {}", PATIENCE.as_secs())));
@@ -211,7 +211,7 @@ fn blocks_in_flight_outlast_a_change_to_blobs_and_back() {
 
 /// Block 2 waits in the backup, with its idempotency key. It may have been proven since, so its cancel shows as lost.
 fn a_block_that_is_cancelled_after_a_restore_is_sent_again() {
-    let rollup = Rollup::start("--coordinator-flag=--workers-needed=0");
+    let rollup = Rollup::start("--coordinator-flag=--no-archive --coordinator-flag=--workers-needed=0");
     let dir = rollup.dir.path();
     let nodes = rollup.description["processes"].as_array().unwrap();
     let node = nodes.iter().find(|node| node["role"] == "coordinator").unwrap();
@@ -240,7 +240,7 @@ fn a_block_that_is_cancelled_after_a_restore_is_sent_again() {
 
 /// Block 2 waits in the backup. Until it is proven again, the last proof is block 1's, and batch 3 does not show as lost.
 fn a_pending_rewind_waits_for_a_restored_cluster_to_catch_up() {
-    let rollup = Rollup::start("--coordinator-flag=--workers-needed=0");
+    let rollup = Rollup::start("--coordinator-flag=--no-archive --coordinator-flag=--workers-needed=0");
     let dir = rollup.dir.path();
     let nodes = rollup.description["processes"].as_array().unwrap();
     let node = nodes.iter().find(|node| node["role"] == "coordinator").unwrap();
@@ -276,7 +276,8 @@ fn a_pending_rewind_waits_for_a_restored_cluster_to_catch_up() {
 
 /// A restore with no backup has lost the proof of block 1, so nothing keeps its id from being pruned.
 fn a_cancelled_block_is_sent_again_though_the_last_receipts_id_is_pruned() {
-    let flags = "--coordinator-flag=--workers-needed=0 --coordinator-flag=--keep-outcomes=1";
+    let flags =
+        "--coordinator-flag=--no-archive --coordinator-flag=--workers-needed=0 --coordinator-flag=--keep-outcomes=1";
     let rollup = Rollup::start(flags);
     succeeds(rollup.sequencer("make-up --blocks 2 --payments 2"));
     succeeds(rollup.run_until(1, KEY));
@@ -290,7 +291,7 @@ fn a_cancelled_block_is_sent_again_though_the_last_receipts_id_is_pruned() {
 
 /// A restore loses the batch of block 2 before the sequencer has its receipt, and block 3 is saved after the restore.
 fn a_block_that_was_sent_after_a_lost_one_is_sent_again() {
-    let flags = "--coordinator-flag=--workers-needed=0";
+    let flags = "--coordinator-flag=--no-archive --coordinator-flag=--workers-needed=0";
     let rollup = Rollup::start(flags);
     let progress = rollup.dir.path().join("rollup/progress.json");
     succeeds(rollup.sequencer("make-up --blocks 3 --payments 2"));

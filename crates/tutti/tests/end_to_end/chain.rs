@@ -111,7 +111,7 @@ async fn a_replay_fails_even_if_its_proof_is_ready_before_the_first_is_published
 
 #[tokio::test]
 async fn the_chain_and_a_cancel_hold_across_a_restore() {
-    let mut cluster = Cluster::start(&format!("{PAYMENTS} {ALWAYS_ADMIT}")).await;
+    let mut cluster = Cluster::start(&format!("{PAYMENTS} {ALWAYS_ADMIT} {NO_ARCHIVE}")).await;
     let [first, second, third] = [1, 2, 3].map(|seed| cluster.generate(seed));
     cluster.proof(submit(&cluster, &first).await).await;
     cluster.hold([second.clone(), third.clone(), second.clone()]).await;
@@ -141,7 +141,7 @@ async fn the_chain_and_a_cancel_hold_across_a_restore() {
 
 #[tokio::test]
 async fn a_restored_ledger_denies_no_proof_that_came_after_its_backup() {
-    let mut cluster = Cluster::start(&format!("{PAYMENTS} {ALWAYS_ADMIT}")).await;
+    let mut cluster = Cluster::start(&format!("{PAYMENTS} {ALWAYS_ADMIT} {NO_ARCHIVE}")).await;
     let [first, second, third] = [1, 2, 3].map(|seed| cluster.generate(seed));
     cluster.proof(submit(&cluster, &first).await).await;
     cluster.hold([second.clone(), third.clone(), third]).await;

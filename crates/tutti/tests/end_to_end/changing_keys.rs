@@ -295,7 +295,7 @@ async fn the_chain_of_states_crosses_a_new_capacity_and_starts_afresh_on_a_new_c
 #[tokio::test]
 async fn a_restore_in_the_middle_of_a_change_keeps_the_keys_the_chain_a_cancel_and_a_revocation() {
     let flags = "--slices 2 --workers 2 --worker-memory 512 --coordinator-flag=--keep-outcomes=1";
-    let mut cluster = Cluster::start(&format!("{PAYMENTS} {flags} {ALWAYS_ADMIT}")).await;
+    let mut cluster = Cluster::start(&format!("{PAYMENTS} {flags} {ALWAYS_ADMIT} {NO_ARCHIVE}")).await;
     succeeds(
         &mut cluster
             .tutti(&format!("setup --keys keys/small --curve bn254 --insecure-test-keys {PAYMENTS} --slices 1")),
@@ -623,7 +623,7 @@ async fn a_forced_switch_to_keys_that_are_too_large_ends_no_worker_and_can_be_un
 
 #[tokio::test]
 async fn a_restore_with_no_backup_goes_on_after_the_first_keys_are_deleted() {
-    let mut cluster = Cluster::start_in(real_keys(), "--workers 2").await;
+    let mut cluster = Cluster::start_in(real_keys(), &format!("--workers 2 {NO_ARCHIVE}")).await;
     succeeds(&mut cluster.tutti(&format!("setup --keys keys/v2 --curve bn254 {TINY}")));
     for step in ["add v2", "switch v2", "remove first"] {
         keys_command(&cluster, step).await;
@@ -649,7 +649,7 @@ async fn a_restore_with_no_backup_goes_on_after_the_first_keys_are_deleted() {
 
 #[tokio::test]
 async fn a_backup_from_before_a_change_of_keys_goes_on_after_the_old_keys_are_deleted() {
-    let mut cluster = Cluster::start_in(real_keys(), "--workers 2").await;
+    let mut cluster = Cluster::start_in(real_keys(), &format!("--workers 2 {NO_ARCHIVE}")).await;
     succeeds(&mut cluster.tutti(&format!("setup --keys keys/v2 --curve bn254 {TINY}")));
     let old = generate(&cluster, "first", 1);
     proven_under(&cluster, "first", cluster.client.submit(old, "before the backup").await.unwrap().batch_id).await;

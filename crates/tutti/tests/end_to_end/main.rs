@@ -34,6 +34,7 @@ mod keys;
 mod ledger_trouble;
 mod lifecycle;
 mod load;
+mod lost_disks;
 mod mirrors;
 mod monitoring;
 mod named_ids;

@@ -1,4 +1,4 @@
-//! A ledger that has gone back, because old disks were put in place of its own.
+//! A ledger with no archive that has gone back, because old disks were put in place of its own. `lost_disks` has an archive.
 
 use std::path::{Path, PathBuf};
 use std::process::Command;
@@ -15,11 +15,11 @@ use crate::support::*;
 
 const MEMBERS: [&str; 3] = ["ledger-0", "ledger-1", "ledger-2"];
 
-fn old_copy(path: &Path) -> PathBuf {
+pub fn old_copy(path: &Path) -> PathBuf {
     path.with_added_extension("old")
 }
 
-fn keep_copy(path: &Path) {
+pub fn keep_copy(path: &Path) {
     succeeds(Command::new("cp").arg("-a").arg(path).arg(old_copy(path)));
 }
 
@@ -29,7 +29,7 @@ fn verifying_key(cluster: &Cluster) -> Vec<u8> {
 }
 
 /// A cluster that has proven batch 1. From then on only two members work, and each has a copy of its disk as it was.
-async fn cluster_with_old_copies(flags: &str) -> Cluster {
+pub async fn cluster_with_old_copies(flags: &str) -> Cluster {
     let cluster = Cluster::start(&format!("{TINY} --coordinators 3 {flags}")).await;
     cluster.prove(1).await;
     cluster.end(MEMBERS[2], Signal::KILL).await;
@@ -42,7 +42,7 @@ async fn cluster_with_old_copies(flags: &str) -> Cluster {
 }
 
 /// Starts all three members, two of them from their old copies, so that no disk holds what came after batch 1.
-async fn go_back(cluster: &mut Cluster) {
+pub async fn go_back(cluster: &mut Cluster) {
     for member in &MEMBERS[..2] {
         cluster.end(member, Signal::KILL).await;
     }
@@ -72,7 +72,7 @@ async fn assert_refuses(cluster: &Cluster, coordinator: &str) {
 
 #[tokio::test]
 async fn standbys_stop_a_forgetful_leader_from_giving_out_a_published_id_again() {
-    let mut cluster = cluster_with_old_copies("").await;
+    let mut cluster = cluster_with_old_copies(NO_ARCHIVE).await;
     cluster.prove(2).await;
     let leader = cluster.client.status().await.unwrap().leader;
     let key = tutti_ledger::digest(&verifying_key(&cluster));
@@ -107,7 +107,7 @@ async fn standbys_stop_a_forgetful_leader_from_giving_out_a_published_id_again()
 
 #[tokio::test]
 async fn a_coordinator_remembers_an_unproven_id_across_its_own_crash() {
-    let mut cluster = cluster_with_old_copies(ALWAYS_ADMIT).await;
+    let mut cluster = cluster_with_old_copies(&format!("{ALWAYS_ADMIT} {NO_ARCHIVE}")).await;
     let batch = cluster.generate(2);
     cluster.ready().await;
     cluster.pause_workers();
@@ -137,7 +137,7 @@ async fn a_coordinator_remembers_an_unproven_id_across_its_own_crash() {
 
 #[tokio::test]
 async fn coordinators_remember_a_revocation_across_their_own_crash() {
-    let mut cluster = cluster_with_old_copies("").await;
+    let mut cluster = cluster_with_old_copies(NO_ARCHIVE).await;
     cluster.client.revoke("worker-0").await.unwrap();
     for coordinator in cluster.names("coordinator") {
         cluster.end(&coordinator, Signal::KILL).await;
@@ -157,7 +157,7 @@ async fn coordinators_remember_a_revocation_across_their_own_crash() {
 
 #[tokio::test]
 async fn a_revocation_that_is_listed_after_a_restore_outlasts_the_coordinators() {
-    let mut cluster = Cluster::start(&format!("{TINY} --coordinators 3 {ALWAYS_ADMIT}")).await;
+    let mut cluster = Cluster::start(&format!("{TINY} --coordinators 3 {ALWAYS_ADMIT} {NO_ARCHIVE}")).await;
     cluster.prove(1).await;
     succeeds(&mut cluster.ledger("backup --out backup"));
     cluster.client.revoke("worker-0").await.unwrap();
@@ -187,7 +187,7 @@ async fn a_revocation_that_is_listed_after_a_restore_outlasts_the_coordinators()
 
 #[tokio::test]
 async fn workers_halt_a_replicated_ledger_that_has_gone_back_with_all_its_coordinators() {
-    let mut cluster = cluster_with_old_copies("").await;
+    let mut cluster = cluster_with_old_copies(NO_ARCHIVE).await;
     let batch = cluster.prove(2).await;
     for worker in cluster.names("worker") {
         eventually("the worker has saved the mark", async || cluster.has_saved_mark(&worker, batch.batch_id)).await;
@@ -207,7 +207,7 @@ async fn workers_halt_a_replicated_ledger_that_has_gone_back_with_all_its_coordi
 
 #[tokio::test]
 async fn a_late_worker_halts_a_replicated_ledger_that_has_gone_back_and_grown_past_its_mark() {
-    let mut cluster = cluster_with_old_copies(&format!("--workers 1 {ALWAYS_ADMIT}")).await;
+    let mut cluster = cluster_with_old_copies(&format!("--workers 1 {ALWAYS_ADMIT} {NO_ARCHIVE}")).await;
     cluster.prove(2).await;
     eventually("the worker has saved the mark", async || cluster.has_saved_mark("worker-0", 2)).await;
     cluster.end("worker-0", Signal::KILL).await;
@@ -246,7 +246,7 @@ async fn a_late_worker_halts_a_replicated_ledger_that_has_gone_back_and_grown_pa
 
 #[tokio::test]
 async fn an_old_embedded_ledger_is_refused_and_a_new_one_must_be_deliberate() {
-    let cluster = Cluster::start(TINY).await;
+    let cluster = Cluster::start(&format!("{TINY} {NO_ARCHIVE}")).await;
     cluster.prove(1).await;
     let data_dir = cluster.data_dir("coordinator-0");
     let file = data_dir.join("ledger.redb");
@@ -256,7 +256,7 @@ async fn an_old_embedded_ledger_is_refused_and_a_new_one_must_be_deliberate() {
 
     let up = || {
         let mut command = Command::new("timeout");
-        command.arg(PATIENCE.as_secs().to_string()).args([env!("CARGO_BIN_EXE_tutti"), "up", "--dir=."]);
+        command.arg(PATIENCE.as_secs().to_string()).args([env!("CARGO_BIN_EXE_tutti"), "up", "--dir=.", NO_ARCHIVE]);
         command.current_dir(dir.path());
         command
     };
@@ -266,12 +266,14 @@ async fn an_old_embedded_ledger_is_refused_and_a_new_one_must_be_deliberate() {
     fails_saying(&mut up(), "it is empty");
 
     succeeds(&mut tutti(dir.path(), "credentials disown-marks"));
-    std::fs::remove_dir_all(data_dir).unwrap();
-    assert_eq!(Cluster::start_in(dir, "").await.prove(1).await.batch_id, 1);
+    std::fs::remove_dir_all(&data_dir).unwrap();
+    fails_saying(&mut up(), "tutti ledger init");
+    succeeds(tutti(dir.path(), "ledger init --data-dir").arg(data_dir));
+    assert_eq!(Cluster::start_in(dir, NO_ARCHIVE).await.prove(1).await.batch_id, 1);
 }
 
 /// Every coordinator and member loses its disk. The members start again.
-async fn lose_the_machines(cluster: &mut Cluster) {
+pub async fn lose_the_machines(cluster: &mut Cluster) {
     let machines = [cluster.names("coordinator"), cluster.names("ledger")].concat();
     lose_the_disks(cluster, &machines).await;
 }
@@ -291,7 +293,7 @@ async fn lose_the_disks(cluster: &mut Cluster, machines: &[String]) {
 
 #[tokio::test]
 async fn workers_halt_a_new_ledger_that_was_made_in_place_of_a_restore() {
-    let mut cluster = Cluster::start(&format!("{TINY} --coordinators 3")).await;
+    let mut cluster = Cluster::start(&format!("{TINY} --coordinators 3 {NO_ARCHIVE}")).await;
     // The leader sends its workers the mark of this id before the proof's later rounds.
     let first = cluster.prove(1).await;
     succeeds(&mut cluster.ledger("backup --out backup"));
@@ -311,7 +313,7 @@ async fn workers_halt_a_new_ledger_that_was_made_in_place_of_a_restore() {
 
 #[tokio::test]
 async fn coordinators_that_remember_nothing_wait_for_the_restore_of_a_lost_ledger() {
-    let mut cluster = Cluster::start(&format!("{TINY} --coordinators 3")).await;
+    let mut cluster = Cluster::start(&format!("{TINY} --coordinators 3 {NO_ARCHIVE}")).await;
     let first = cluster.prove(1).await;
     succeeds(&mut cluster.ledger("backup --out backup"));
     for worker in cluster.names("worker") {
@@ -373,7 +375,7 @@ async fn restore_between_two_polls(cluster: &Cluster, last_id: u64) {
 
 #[tokio::test]
 async fn coordinators_that_miss_a_restore_are_served_beside_one_that_knows_of_it() {
-    let mut cluster = Cluster::start(&format!("{TINY} --coordinators 3")).await;
+    let mut cluster = Cluster::start(&format!("{TINY} --coordinators 3 {NO_ARCHIVE}")).await;
     cluster.prove(1).await;
     succeeds(&mut cluster.ledger("backup --out backup"));
     restore_between_two_polls(&cluster, 1).await;
@@ -389,7 +391,7 @@ async fn coordinators_that_miss_a_restore_are_served_beside_one_that_knows_of_it
 
 #[tokio::test]
 async fn coordinators_that_miss_a_restore_wait_again_for_an_outcome_that_it_took_back() {
-    let cluster = Cluster::start(&format!("{TINY} --coordinators 3 {ALWAYS_ADMIT}")).await;
+    let cluster = Cluster::start(&format!("{TINY} --coordinators 3 {ALWAYS_ADMIT} {NO_ARCHIVE}")).await;
     cluster.hold([cluster.generate(1)]).await;
     succeeds(&mut cluster.ledger("backup --out backup"));
     cluster.signal_workers(Signal::CONT);
@@ -416,7 +418,7 @@ async fn coordinators_that_miss_a_restore_wait_again_for_an_outcome_that_it_took
 
 #[tokio::test]
 async fn workers_go_over_to_a_ledger_that_was_restored_with_no_backup_while_a_coordinator_is_paused() {
-    let mut cluster = Cluster::start(&format!("{TINY} --coordinators 3 --workers 1")).await;
+    let mut cluster = Cluster::start(&format!("{TINY} --coordinators 3 --workers 1 {NO_ARCHIVE}")).await;
     cluster.prove(1).await;
     eventually("the worker has heard from every coordinator", async || cluster.has_saved_mark("worker-0", 1)).await;
     signal(cluster.pid("coordinator-2"), Signal::STOP);

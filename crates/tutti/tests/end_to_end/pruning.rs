@@ -1,4 +1,4 @@
-//! `--keep-outcomes`.
+//! `--keep-outcomes`. With no archive, a pruned outcome is gone for good.
 
 use rustix::process::Signal;
 
@@ -12,7 +12,8 @@ async fn is_pruned_up_to(cluster: &Cluster, id: u64) {
 
 #[tokio::test]
 async fn old_outcomes_go_under_load_while_leaders_die() {
-    let mut cluster = Cluster::start(&format!("{TINY} --coordinators 3 --coordinator-flag=--keep-outcomes=3")).await;
+    let mut cluster =
+        Cluster::start(&format!("{TINY} --coordinators 3 --coordinator-flag=--keep-outcomes=3 {NO_ARCHIVE}")).await;
     let load = Load::start(&cluster);
     for _ in 0..2 {
         load.goes_on().await;
@@ -42,7 +43,7 @@ async fn old_outcomes_go_under_load_while_leaders_die() {
 #[tokio::test]
 async fn the_last_proof_is_kept_behind_any_number_of_failures() {
     let flags = "--circuit payments --slices 2 --rows-log2 15 --workers 2 --coordinator-flag=--keep-outcomes=1";
-    let mut cluster = Cluster::start(flags).await;
+    let mut cluster = Cluster::start(&format!("{flags} {NO_ARCHIVE}")).await;
     let [first, second, third] = [1, 2, 3].map(|seed| cluster.generate(seed));
     let submit = async |cluster: &Cluster, batch: &bytes::Bytes| {
         cluster.client.submit(batch.clone(), &format!("{:x}", rand::random::<u64>())).await.unwrap().batch_id
@@ -67,7 +68,7 @@ async fn the_last_proof_is_kept_behind_any_number_of_failures() {
 #[tokio::test]
 async fn a_chain_outlasts_pruning_while_other_keys_are_current_and_while_its_own_are_removed() {
     let flags = "--circuit payments --slices 1 --rows-log2 15 --workers 1 --coordinator-flag=--keep-outcomes=1";
-    let cluster = Cluster::start(&format!("{flags} --worker-memory 512")).await;
+    let cluster = Cluster::start(&format!("{flags} --worker-memory 512 {NO_ARCHIVE}")).await;
     let run = |args: &str| succeeds(&mut cluster.tutti(args));
     run(&format!("setup --keys keys/other --curve bn254 --insecure-test-keys {TINY}"));
     for seed in 1..=3 {
@@ -98,7 +99,7 @@ async fn a_chain_outlasts_pruning_while_other_keys_are_current_and_while_its_own
 /// A restore leaves an outcome for each lost id, which is the quick way to many entries.
 #[tokio::test]
 async fn a_ledger_that_is_not_pruned_is_full_before_it_outgrows_a_members_memory() {
-    let mut cluster = Cluster::start(&format!("{TINY} --workers 1 --coordinators 3 {ALWAYS_ADMIT}")).await;
+    let mut cluster = Cluster::start(&format!("{TINY} --workers 1 --coordinators 3 {ALWAYS_ADMIT} {NO_ARCHIVE}")).await;
     cluster.hold([cluster.generate(1)]).await;
     succeeds_once_answered(&mut cluster.ledger("backup --out backup"));
     for name in cluster.names("coordinator") {
@@ -141,7 +142,8 @@ async fn a_ledger_that_is_not_pruned_is_full_before_it_outgrows_a_members_memory
 
 #[tokio::test]
 async fn a_queue_that_is_added_again_keeps_as_many_outcomes_as_before() {
-    let cluster = Cluster::start(&format!("{TINY} --workers 1 --coordinator-flag=--keep-outcomes=1")).await;
+    let cluster =
+        Cluster::start(&format!("{TINY} --workers 1 --coordinator-flag=--keep-outcomes=1 {NO_ARCHIVE}")).await;
     succeeds(&mut cluster.tutti("queue set default --keep-outcomes 1000 --force"));
     for seed in 1..=2 {
         cluster.prove(seed).await;

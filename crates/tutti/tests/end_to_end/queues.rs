@@ -466,7 +466,7 @@ async fn a_token_is_held_to_its_queue_on_every_coordinator_and_queues_outlive_th
 
 #[tokio::test]
 async fn the_ids_that_a_restore_skipped_count_as_given_out_and_not_as_backlog() {
-    let mut cluster = Cluster::start(&format!("{TINY} --workers 1 {ALWAYS_ADMIT}")).await;
+    let mut cluster = Cluster::start(&format!("{TINY} --workers 1 {ALWAYS_ADMIT} {NO_ARCHIVE}")).await;
     cluster.hold([cluster.generate(1)]).await;
     let data_dir = cluster.data_dir("coordinator-0");
     for name in ["coordinator-0", "worker-0"] {

@@ -16,7 +16,7 @@ fn payments(cluster: &Cluster, args: &str) -> std::process::Command {
 
 #[tokio::test]
 async fn a_rewind_undoes_no_proof_that_a_restore_has_lost_and_a_receipt_leads_forward() {
-    let mut cluster = Cluster::start(PAYMENTS).await;
+    let mut cluster = Cluster::start(&format!("{PAYMENTS} {NO_ARCHIVE}")).await;
     let data_dir = format!("--data-dir {}", cluster.data_dir("coordinator-0").display());
     cluster.prove(1).await;
     cluster.end("coordinator-0", Signal::KILL).await;

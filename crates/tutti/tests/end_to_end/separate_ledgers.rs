@@ -24,6 +24,7 @@ impl Second {
             ["--api", "--listen"].map(|flag| cluster.flag(FIRST, flag).replace("127.0.0.1", "127.0.19.1"));
         let flags =
             "--name second --workers 2 --workers-needed 0 --keys keys --credentials credentials --data-dir second";
+        succeeds(&mut cluster.tutti("ledger init --data-dir second"));
         let mut command = cluster.tutti(&format!("coordinator {flags} --api {api} --listen {listen}"));
         Second { _process: Running(command.stderr(Stdio::null()).spawn().unwrap()), api, listen }
     }
@@ -90,6 +91,11 @@ async fn prove_and_end(cluster: &Cluster, seed: u64) -> u64 {
     id
 }
 
+fn begin_anew(cluster: &Cluster) {
+    cluster.wipe(FIRST);
+    succeeds(cluster.tutti("ledger init --data-dir").arg(cluster.data_dir(FIRST)));
+}
+
 /// Starts the coordinator, which must end with this advice.
 async fn assert_refuses(cluster: &mut Cluster, advice: &str) {
     cluster.restart(FIRST, &[]);
@@ -106,7 +112,7 @@ async fn assert_ends(cluster: &Cluster, advice: &str) {
 
 #[tokio::test]
 async fn a_lone_coordinator_with_an_old_or_a_new_disk_reuses_no_id_that_a_worker_remembers() {
-    let mut cluster = Cluster::start(TINY).await;
+    let mut cluster = Cluster::start(&format!("{TINY} {NO_ARCHIVE}")).await;
     let (disk, old) = (cluster.data_dir(FIRST), cluster.dir().join("old"));
     let ledger = |cluster: &Cluster, args| succeeds(cluster.tutti(&format!("ledger {args} --data-dir")).arg(&disk));
     prove_and_end(&cluster, 1).await;
@@ -122,7 +128,7 @@ async fn a_lone_coordinator_with_an_old_or_a_new_disk_reuses_no_id_that_a_worker
     cluster.restart(FIRST, &[]);
     assert_eq!(prove_and_end(&cluster, 3).await, 3);
 
-    cluster.wipe(FIRST);
+    begin_anew(&cluster);
     assert_refuses(&mut cluster, "--last-id 3").await;
     ledger(&cluster, "restore --from backup --last-id 3");
     cluster.restart(FIRST, &[]);
@@ -130,7 +136,6 @@ async fn a_lone_coordinator_with_an_old_or_a_new_disk_reuses_no_id_that_a_worker
 }
 
 #[tokio::test]
-#[should_panic(expected = "known issue: a lone coordinator's batches are lost with its disk")]
 async fn a_lone_coordinator_with_a_new_disk_still_has_its_batches() {
     let mut cluster = Cluster::start(TINY).await;
     let id = prove_and_end(&cluster, 1).await;
@@ -141,12 +146,12 @@ async fn a_lone_coordinator_with_a_new_disk_still_has_its_batches() {
         answer.is_ok_and(|answer| answer.status() == 200)
     };
     eventually("it has the batch, or has ended", async || has_ended(cluster.pid(FIRST)) || has_batch().await).await;
-    assert!(has_batch().await, "known issue: a lone coordinator's batches are lost with its disk");
+    assert!(has_batch().await);
 }
 
 #[tokio::test]
 async fn ids_are_remembered_through_a_restart_of_every_node_and_a_rotation_until_the_marks_are_disowned() {
-    let mut cluster = Cluster::start(&format!("{TINY} --workers 2")).await;
+    let mut cluster = Cluster::start(&format!("{TINY} --workers 2 {NO_ARCHIVE}")).await;
     cluster.prove(1).await;
     let has_saved_mark = |worker: &&str| cluster.has_saved_mark(worker, 1);
     eventually("the workers have saved the mark", async || WORKERS.iter().all(has_saved_mark)).await;
@@ -156,13 +161,13 @@ async fn ids_are_remembered_through_a_restart_of_every_node_and_a_rotation_until
     for step in ["begin", "switch", "finish"] {
         succeeds(&mut cluster.tutti(&format!("credentials rotate {step}")));
     }
-    cluster.wipe(FIRST);
+    begin_anew(&cluster);
     WORKERS.iter().for_each(|worker| cluster.restart(worker, &[]));
     assert_refuses(&mut cluster, "--last-id 1").await;
     assert!(cluster.log(FIRST).contains("`tutti credentials disown-marks`"));
 
     succeeds(&mut cluster.tutti("credentials disown-marks"));
-    cluster.wipe(FIRST);
+    begin_anew(&cluster);
     cluster.restart(FIRST, &[]);
     assert_eq!(cluster.prove(2).await.batch_id, 1);
 }
@@ -183,10 +188,10 @@ async fn a_worker_whose_saved_mark_is_damaged_gets_a_new_one() {
 
 #[tokio::test]
 async fn a_lone_coordinator_that_needs_no_worker_gives_no_id_before_they_have_had_time_to_dial() {
-    let mut cluster = Cluster::start(&format!("{TINY} --workers 2 {ALWAYS_ADMIT}")).await;
+    let mut cluster = Cluster::start(&format!("{TINY} --workers 2 {ALWAYS_ADMIT} {NO_ARCHIVE}")).await;
     prove_and_end(&cluster, 1).await;
     cluster.signal_workers(Signal::STOP);
-    cluster.wipe(FIRST);
+    begin_anew(&cluster);
     let (batch, began, log_bytes) = (cluster.generate(2), Instant::now(), cluster.log(FIRST).len());
     cluster.restart(FIRST, &[]);
     let is_held = async || cluster.log(FIRST)[log_bytes..].contains("a batch waits for the workers");
@@ -201,7 +206,7 @@ async fn a_lone_coordinator_that_needs_no_worker_gives_no_id_before_they_have_ha
 
 #[tokio::test]
 async fn a_restore_that_was_not_told_of_default_does_not_bring_it_back_at_id_1() {
-    let mut cluster = Cluster::start(&format!("{TINY} --workers 1")).await;
+    let mut cluster = Cluster::start(&format!("{TINY} --workers 1 {NO_ARCHIVE}")).await;
     for node in [FIRST, WORKERS[0]] {
         cluster.end(node, Signal::KILL).await;
         cluster.wipe(node);
@@ -219,7 +224,7 @@ async fn a_restore_that_was_not_told_of_default_does_not_bring_it_back_at_id_1()
 
 #[tokio::test]
 async fn workers_serve_a_lone_coordinator_that_has_a_new_disk_and_was_told_the_last_id() {
-    let mut cluster = Cluster::start(TINY).await;
+    let mut cluster = Cluster::start(&format!("{TINY} {NO_ARCHIVE}")).await;
     prove_and_end(&cluster, 1).await;
     cluster.wipe(FIRST);
     succeeds(cluster.tutti("ledger restore --last-id 1 --data-dir").arg(cluster.data_dir(FIRST)));

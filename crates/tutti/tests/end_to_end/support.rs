@@ -18,6 +18,8 @@ pub const PATIENCE: Duration = Duration::from_secs(240);
 pub const TINY: &str = "--circuit random --slices 4 --rows-log2 8";
 /// For [`Cluster::hold`]. Otherwise a batch is refused as soon as the leader notices that its workers are paused.
 pub const ALWAYS_ADMIT: &str = "--coordinator-flag=--workers-needed=0";
+/// For a test of what a ledger does by itself: halting, restoring from a backup, or pruning for good.
+pub const NO_ARCHIVE: &str = "--coordinator-flag=--no-archive";
 
 pub fn repository() -> PathBuf {
     Path::new(env!("CARGO_MANIFEST_DIR")).join("../..")
