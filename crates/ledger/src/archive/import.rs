@@ -74,10 +74,13 @@ impl Ledger {
     ) -> Result<(), Error> {
         let store = keys.mark()?;
         let state = archive.state_at(slot).await.map_err(|fault| archive.error(fault))?;
-        if store.restore.epoch > entry.mark.restore.epoch {
+        // A restore's epoch is its clock, so one that has changed nothing since may be the later, whatever its epoch.
+        let is_only_restored = store.restore != entry.mark.restore && store.revision.number == 0;
+        if store.restore.epoch > entry.mark.restore.epoch || is_only_restored {
             // Whoever restored an older backup has said that these ids may have been given out.
             if store.restore.last_ids.first_beyond(&entry.mark.last_ids).is_some() {
-                let restore = LastRestore { epoch: store.restore.epoch + 1, ..store.restore };
+                let restore =
+                    LastRestore { epoch: store.restore.epoch.max(entry.mark.restore.epoch) + 1, ..store.restore };
                 return self.skip_in_archive(archive, (slot, entry), state, restore).await;
             }
         } else if self.has_acknowledged_other_changes(keys, &store, &state, &entry.mark).await? {
