@@ -186,7 +186,9 @@ async fn a_ledger_that_went_back_and_grew_again_without_its_archive_is_halted() 
             rig.assert_next_id(2).await;
             rig.go_back();
             for id in 2..=last {
-                assert_eq!(save(&rig.without_archive(), 10 + id).await, Ok(Accepted::New(id)));
+                let term = lead(&rig.without_archive(), "a", "").await;
+                term.leave_archive_behind().await.unwrap();
+                assert_eq!(term.accept(batch(10 + id, 10, None)).await, Ok(Accepted::New(id)));
             }
             rig.restore_as_advised(rig.coordinator().bind(KEY).await, last).await;
             rig.assert_next_id(last + 1).await;
