@@ -9,7 +9,7 @@ use crate::support::*;
 
 #[tokio::test]
 async fn a_benchmarks_stop_leaves_the_keys_and_nothing_that_would_halt_the_next_ledger() {
-    let mut cluster = Cluster::start(&format!("{TINY} --workers 2")).await;
+    let mut cluster = Cluster::start(&format!("{TINY} --workers 2 {NO_ARCHIVE}")).await;
     cluster.prove(1).await;
     let has_marks = async || cluster.names("worker").iter().all(|worker| cluster.has_saved_mark(worker, 1));
     eventually("the workers have saved their marks", has_marks).await;
@@ -34,6 +34,7 @@ async fn a_benchmarks_stop_leaves_the_keys_and_nothing_that_would_halt_the_next_
         assert!(!left.iter().any(|file| file == "marks"), "{name} still has its marks");
         assert!(left.iter().any(|file| file.starts_with("keys-")), "{name} has lost its keys");
     }
+    succeeds(cluster.tutti("ledger init --data-dir").arg(&disks[0].1));
     for (name, disk) in &disks {
         cluster.restart(name, &[format!("--data-dir={}", disk.display())]);
     }
