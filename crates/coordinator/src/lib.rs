@@ -72,7 +72,6 @@ mod splitters;
 mod takeover;
 mod upload;
 mod watchdog;
-mod witnesses;
 
 use std::fs;
 use std::io::ErrorKind;
@@ -91,7 +90,6 @@ use crate::keyring::Keyring;
 use crate::node::Node;
 pub use crate::options::Options;
 pub use crate::outcome::{PUBLIC_INPUTS_MAX, lost_in_restore};
-use crate::witnesses::Witnesses;
 
 /// How long a coordinator that was asked to stop goes on with the uploads that are near their answer.
 const SHUTDOWN_TIME_MAX: Duration = Duration::from_secs(5);
@@ -106,7 +104,6 @@ const FIRST_QUEUE_WAIT_MAX: Duration = Duration::from_secs(5);
 pub async fn run(options: Options, catalog: Arc<dyn Catalog>) -> anyhow::Result<()> {
     tutti_net::host::restore_process_name();
     let identity = tutti_net::credentials::coordinator(&options.credentials)?;
-    let mark_secret = tutti_net::credentials::mark_secret::read(&options.credentials)?;
     options.mark_file.as_deref().map(check_mark_file).transpose()?;
     let keys = KeySet::open(KeyStore::open(&options.keys)?.with_own_copy(&options.data_dir)?).await?;
     let key = tutti_ledger::digest(&keys.manifest.verifying_key);
@@ -124,18 +121,10 @@ pub async fn run(options: Options, catalog: Arc<dyn Catalog>) -> anyhow::Result<
         Err(error) = &mut serve_clients => return Err(error),
         started = ledger_watch::start(&node) => started.map_err(|error| advise(&node.options, error))?,
     }
-    let witnesses = Arc::new(Witnesses::new(&node, mark_secret, key).await?);
 
     let interruption = tutti_net::host::interruption()?;
     let acceptor = Acceptor::new(&identity)?.refusing(node.credentials.revoked());
-    let _links = links::start(node.clone(), witnesses.clone(), acceptor)?;
-    tokio::select! {
-        Err(error) = &mut serve_clients => return Err(error),
-        heard = witnesses.wait_for(node.config.workers_expected, witnesses::START_WAIT_MAX) => {
-            heard.map_err(|error| advise(&node.options, error.into()))?;
-        }
-    }
-    tokio::spawn(allow_ids(node.clone(), witnesses.clone()));
+    let _links = links::start(node.clone(), acceptor)?;
     start_watchdog(node.clone())?;
     let mut campaign = tokio::spawn(node.clone().campaign());
     tokio::spawn(finish_starting(node.clone()));
@@ -145,8 +134,6 @@ pub async fn run(options: Options, catalog: Arc<dyn Catalog>) -> anyhow::Result<
             ended?;
             return Err(node.restarts.restart()).context("cannot execute this program again; start it again");
         }
-        // The ledger's file must be free for the restore.
-        finding = witnesses.finding() => return Err(advise(&node.options, finding.into())),
         () = interruption => {}
     }
 
@@ -179,12 +166,6 @@ fn start_watchdog(node: Arc<Node>) -> std::io::Result<()> {
     std::thread::Builder::new().name("watchdog".into()).spawn(watch).map(drop)
 }
 
-async fn allow_ids(node: Arc<Node>, witnesses: Arc<Witnesses>) {
-    let time_max = if node.options.ledger.is_empty() { witnesses::ID_WAIT_MAX } else { Duration::ZERO };
-    let heard = witnesses.wait_for(node.config.workers_expected, time_max).await;
-    node.may_give_ids.send_replace(heard.is_ok());
-}
-
 async fn finish_starting(node: Arc<Node>) {
     let mut queues = node.queues.subscribe();
     let _ = tokio::time::timeout(FIRST_QUEUE_WAIT_MAX, queues.wait_for(|queues| !queues.is_empty())).await;
@@ -201,8 +182,8 @@ fn advise(options: &Options, error: anyhow::Error) -> anyhow::Error {
         _ => return error,
     }
     anyhow::anyhow!(
-        "{error}. Give both commands `--data-dir {dir}`. Or, to give out old ids again on purpose, run `tutti credentials \
-         disown-marks`, and delete that folder and any --mark-file"
+        "{error}. Give both commands `--data-dir {dir}`. Or, to give out old ids again on purpose, delete that folder and any \
+         --mark-file, and run `tutti ledger init`"
     )
 }
 

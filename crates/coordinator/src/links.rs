@@ -8,10 +8,9 @@ use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
 
 use anyhow::Context;
-use bytes::Bytes;
 use tokio::net::TcpListener;
 use tokio::runtime::{Builder, Handle};
-use tokio::sync::{mpsc, oneshot};
+use tokio::sync::mpsc;
 use tokio_util::sync::{CancellationToken, DropGuard};
 use tracing::{debug, warn};
 use tutti_net::host::abort;
@@ -22,7 +21,6 @@ use tutti_scheduler::{Event, LinkId};
 use crate::api::Standbys;
 use crate::leader::{Follower, Leader};
 use crate::node::Node;
-use crate::witnesses::Witnesses;
 
 /// A worker that has this many orders unread is cut off. One round of the largest batch gives it far fewer, and an order
 /// takes little memory of its own, since inputs are shared.
@@ -49,37 +47,31 @@ impl LinksThread {
 }
 
 /// Serves the port until the guard is dropped.
-pub(crate) fn start(node: Arc<Node>, witnesses: Arc<Witnesses>, acceptor: Acceptor) -> anyhow::Result<DropGuard> {
+pub(crate) fn start(node: Arc<Node>, acceptor: Acceptor) -> anyhow::Result<DropGuard> {
     let address = node.options.listen;
     let listener = tutti_net::listen(address).with_context(|| format!("cannot listen on {address}"))?;
     let (runtime, stop) = (Builder::new_current_thread().enable_all().build()?, CancellationToken::new());
-    let serving = stop.clone().run_until_cancelled_owned(serve(node, witnesses, listener, acceptor, Handle::current()));
+    let serving = stop.clone().run_until_cancelled_owned(serve(node, listener, acceptor, Handle::current()));
     // No worker could reach a coordinator without this thread, so a panic in it ends the process.
     let run = move || catch_unwind(AssertUnwindSafe(|| runtime.block_on(serving))).unwrap_or_else(|_| abort());
     std::thread::Builder::new().name("links".into()).spawn(run)?;
     Ok(stop.drop_guard())
 }
 
-async fn serve(
-    node: Arc<Node>,
-    witnesses: Arc<Witnesses>,
-    listener: TcpListener,
-    acceptor: Acceptor,
-    other_threads: Handle,
-) {
+async fn serve(node: Arc<Node>, listener: TcpListener, acceptor: Acceptor, other_threads: Handle) {
     let standbys = Standbys::new(crate::api::routes(node.clone()));
     // Every worker dials at once when a coordinator starts.
     let mut lobby = Lobby::new(listener, node.config.workers_expected as usize);
     loop {
         let (stream, peer, ticket) = lobby.next().await;
         let (node, acceptor, standbys) = (node.clone(), acceptor.clone(), standbys.clone());
-        let (witnesses, links) = (witnesses.clone(), Handle::current());
+        let links = Handle::current();
         // The handshake runs on the other threads, and only an authenticated worker gets a task on this one. In a flood
         // of connections, tasks would be made faster than one thread could end them.
         other_threads.spawn(async move {
             match ticket.unless_evicted(acceptor.accept(stream)).await {
                 Some(Ok(Caller::Worker(hello, link))) => {
-                    links.spawn(async move { serve_worker(&node, &witnesses, &hello, *link).await });
+                    links.spawn(async move { serve_worker(&node, &hello, *link).await });
                 }
                 Some(Ok(Caller::Coordinator(stream))) => standbys.serve(stream, ticket).await,
                 Some(Err(Error::Refused(reason))) => warn!(%peer, "refused a worker: {reason}"),
@@ -91,26 +83,15 @@ async fn serve(
 }
 
 /// Serves one worker's link until it breaks.
-async fn serve_worker(node: &Node, witnesses: &Witnesses, hello: &Hello, link: Link) {
+async fn serve_worker(node: &Node, hello: &Hello, link: Link) {
     let Link { mut sender, mut receiver, received, peer, .. } = link;
     let entry = node.workers.add(&hello.name, peer.expires);
     let (outbox, mut queue) = mpsc::channel(ORDERS_MAX);
     let follower = Follower { outbox, hang_up: CancellationToken::new() };
     let mut following: Option<Following> = None;
 
-    let (mark_is_checked, mark_was_checked) = oneshot::channel();
-
-    // Four loops run side by side: one gives the worker the ledger's marks to keep, one tells it which ledger this
-    // coordinator keeps and whether it leads, one writes the queued messages, and one reads the worker's.
-    let entrust = async {
-        let kept: Option<Bytes> = mark_was_checked.await.unwrap_or_default();
-        let mut mark = witnesses.first_mark(kept.as_ref()).await;
-        drop(kept);
-        loop {
-            let _ = follower.outbox.send(Down::Mark(mark.clone())).await;
-            mark = witnesses.next_mark(&mark).await;
-        }
-    };
+    // Three loops run side by side: one tells the worker which ledger this coordinator keeps and whether it leads, one
+    // writes the queued messages, and one reads the worker's.
     let announce = async {
         let mut leadership = node.leadership.subscribe();
         let mut ledger_identity = node.ledger_identity.subscribe();
@@ -138,7 +119,6 @@ async fn serve_worker(node: &Node, witnesses: &Witnesses, hello: &Hello, link: L
     };
     let read = async {
         let mut recent_replies = RecentReplies::default();
-        let mut mark_is_checked = Some(mark_is_checked);
         let deliver = |report, following: &Option<Following>| {
             if let Some(Following { leader, link }) = following {
                 leader.handle(Event::Report { link: *link, report, bytes: received.take() });
@@ -160,14 +140,6 @@ async fn serve_worker(node: &Node, witnesses: &Witnesses, hello: &Hello, link: L
                 },
                 (Up::LedIn(epoch), _) => entry.update(|link| link.led_in = epoch),
                 (Up::LedgerConflict(conflict), _) => entry.update(|link| link.conflict = conflict),
-                (Up::Mark(mark), _) => {
-                    let done = mark_is_checked.take().ok_or_else(|| Error::Refused("it sent a second mark".into()))?;
-                    witnesses
-                        .hear(&hello.name, mark.clone())
-                        .await
-                        .map_err(|error| Error::Refused(error.to_string()))?;
-                    let _ = done.send(mark);
-                }
                 (Up::Follows(epoch), _) => {
                     drop(following.take());
                     received.take();
@@ -187,7 +159,6 @@ async fn serve_worker(node: &Node, witnesses: &Witnesses, hello: &Hello, link: L
         () = revocation => Err(Error::Refused("it is revoked".into())),
         () = entry.replaced.cancelled() => Err(Error::Refused("later links have its name".into())),
         () = follower.hang_up.cancelled() => Err(Error::Refused("the leader hung up".into())),
-        ended = entrust => ended,
         ended = announce => ended,
         ended = write => ended,
         ended = read => ended,

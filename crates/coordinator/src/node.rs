@@ -98,7 +98,6 @@ impl Node {
             ledger,
             metrics: Metrics::new(),
             published: watch::Sender::default(),
-            may_give_ids: watch::Sender::default(),
         });
         Ok(Node {
             context,
@@ -237,6 +236,7 @@ impl Node {
             url: self.options.api_url(),
             release: tutti_protocol::RELEASE.into(),
             workers_linked: self.workers.count.load(std::sync::atomic::Ordering::Relaxed),
+            why_mark_is_unsaved: self.ledger.why_mark_is_unsaved(),
             at_ms: SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64,
         }
     }

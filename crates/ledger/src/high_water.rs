@@ -21,6 +21,8 @@ use crate::{Digest, LastIds};
 
 /// How long an answer waits for the mark to reach the disk. A slower write goes on behind it.
 const SAVE_WAIT_MAX: Duration = Duration::from_millis(500);
+/// A write that has taken this long counts as hung. A sound disk that is very busy can take a few seconds.
+const WRITE_TIME_MAX: Duration = Duration::from_secs(10);
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Mark {
@@ -46,6 +48,8 @@ struct State {
     moves_saved: u64,
     /// Until when an answer waits for the last move to be saved.
     wait_until: Option<Instant>,
+    /// When the write that is under way began, or was asked for.
+    writing_since: Option<Instant>,
     /// Why the last write of the file failed, if it did.
     unsaved: Option<String>,
 }
@@ -69,19 +73,11 @@ impl HighWater {
     }
 
     pub fn why_unsaved(&self) -> Option<String> {
-        self.state.borrow().unsaved.clone()
-    }
-
-    /// The first value that `find` makes of the mark, now or after it has moved.
-    pub async fn wait_for<T>(&self, find: impl Fn(&Mark) -> Option<T>) -> T {
-        let mut state = self.state.subscribe();
-        loop {
-            let found = find(&state.borrow_and_update().mark(self.file.as_deref()));
-            match found {
-                Some(found) => return found,
-                None => state.changed().await.expect("this holds the sender"),
-            }
+        let (state, path) = (self.state.borrow(), self.file.as_ref()?.path.display());
+        if state.writing_since.is_some_and(|since| since.elapsed() >= WRITE_TIME_MAX) {
+            return Some(format!("{path}: the write has not ended in {WRITE_TIME_MAX:?}"));
         }
+        state.unsaved.as_ref().map(|error| format!("{path}: {error}"))
     }
 
     /// Raises the mark to `seen`, and saves it. A queue that `seen` has no id for keeps the one that it has.
@@ -96,6 +92,7 @@ impl HighWater {
                 state.mark = Sealed::new(&mark);
                 needs_writer = state.moves_saved == state.moves;
                 state.moves += 1;
+                state.writing_since.get_or_insert_with(Instant::now);
                 state.wait_until = Some(Instant::now() + SAVE_WAIT_MAX);
             }
             has_moved
@@ -125,11 +122,6 @@ impl State {
 }
 
 impl Mark {
-    /// Whether its ledger had given out an id since it was made or restored.
-    pub fn is_of_used_ledger(&self) -> bool {
-        self.last_ids.first_beyond(&self.restore.last_ids).is_some()
-    }
-
     /// Says whether the mark has moved. Reads end in any order, so `seen` may be older than the mark.
     ///
     /// A mark passes a restore only if that has skipped all its ids. Otherwise it stays before that restore, or goes back
@@ -178,8 +170,9 @@ impl MarkFile {
             }
             state.send_modify(|state| {
                 state.moves_saved = moves;
-                state.unsaved = stored.err().map(|error| format!("{}: {error}", self.path.display()));
+                state.unsaved = stored.err().map(|error| error.to_string());
                 is_behind = moves < state.moves;
+                state.writing_since = is_behind.then(Instant::now);
             });
         }
     }

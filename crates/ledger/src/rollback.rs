@@ -18,8 +18,8 @@ use crate::high_water::Mark;
 use crate::reads::{ByQueue, by_queue};
 use crate::revision::Revision;
 use crate::schema::{
-    self, BINDING, Binding, FORMAT, HALT, IMPORTING, LastRestore, OLD_PROGRESS, RESTORE, REVISION, SEAT, Seat,
-    Standing, decode, encode,
+    self, BINDING, Binding, FORMAT, HALT, IMPORTING, OLD_PROGRESS, RESTORE, REVISION, SEAT, Seat, Standing, decode,
+    encode,
 };
 use crate::sealed::Sealed;
 use crate::store::{Key, Transaction, only};
@@ -43,38 +43,12 @@ impl Ledger {
         Ok(standings)
     }
 
-    /// Halts a ledger that has taken another's place, and has not skipped the ids that the other's `mark` holds.
-    ///
-    /// A ledger that is in use does not yield to a newer one, which a second coordinator may have begun by mistake,
-    /// unless that one was restored to take its place.
-    pub(crate) async fn check_successor_of(&self, mark: &Mark, is_of_older: bool) -> Result<(), Error> {
-        let progress_keys = self.progress_keys().await?;
-        let restore: LastRestore = progress_keys.record(RESTORE)?.unwrap_or_default();
-        let standings = progress_keys.standings();
-        let held = LastIds::of_standings(&standings);
-        // A queue whose progress is damaged may have given out any id.
-        let is_unused = held.first_beyond(&restore.last_ids).is_none() && standings.values().all(Result::is_ok);
-        let was_replaced = mark.restore.epoch > restore.epoch && mark.last_ids.first_beyond(&held).is_some();
-        let must_yield = is_of_older || is_unused || was_replaced;
-        let Some((queue, id)) = mark.last_ids.first_beyond(&restore.last_ids).filter(|_| must_yield) else {
-            return Ok(());
-        };
-        let known = match progress_keys.record::<Halt>(HALT)? {
-            // Each write of a halt takes the seat, for which a restore may be trying.
-            Some(halt) if mark.last_ids.first_beyond(&halt.last_ids).is_none() => return Err(Error::WentBack(halt)),
-            Some(halt) => halt.last_ids,
-            None => restore.last_ids,
-        };
-        let why = format!("it is new here, and the one before it gave out id {id} of `{queue}`");
-        Err(self.halt(&progress_keys, mark, why, known.raised_to(&held).raised_to(&mark.last_ids)).await)
-    }
-
     pub(crate) async fn progress_keys(&self) -> Result<ProgressKeys, Error> {
         Ok(ProgressKeys(self.read_all(OLD_PROGRESS.into()..only(REVISION).end).await?.into_iter().collect()))
     }
 
     /// Halts the ledger if it is behind `mark`. Otherwise returns its standings, and the mark that it has reached.
-    pub(crate) async fn check_against(&self, mark: &Mark) -> Result<(ByQueue<Standing>, Mark), Error> {
+    async fn check_against(&self, mark: &Mark) -> Result<(ByQueue<Standing>, Mark), Error> {
         let before = Sealed::new(mark);
         self.check_keys_against(&self.progress_keys().await?, mark, &before).await
     }

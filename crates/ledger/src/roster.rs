@@ -26,6 +26,8 @@ pub struct CoordinatorRecord {
     pub release: String,
     /// How many workers were linked to it.
     pub workers_linked: u32,
+    /// Its [`Ledger::why_mark_is_unsaved`].
+    pub why_mark_is_unsaved: Option<String>,
     /// When that was, in milliseconds since 1970 by its own clock.
     pub at_ms: u64,
 }

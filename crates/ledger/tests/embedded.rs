@@ -80,13 +80,17 @@ async fn a_file_that_has_gone_back_past_a_deleted_body_can_be_backed_up_and_rest
     original.backup(&earlier).await.unwrap();
     let old_file = fs::read(dir.path().join("ledger.redb")).unwrap();
     prove(&term, 2, "two".into()).await.unwrap();
-    let mark = original.mark_signer([2; 32]).await.unwrap().next(None).await;
+    let mark = backups.path().join("mark");
+    original.clone().with_mark_file(&mark, [1; 32]).all_progress().await.unwrap();
+    while !mark.exists() {
+        tokio::time::sleep(std::time::Duration::from_millis(10)).await; // A slow disk's write goes on behind the answer.
+    }
     let dir = copy_of(dir.path());
     fs::write(dir.path().join("ledger.redb"), old_file).unwrap();
 
     let ledger = Ledger::embedded(dir.path()).unwrap();
     assert!(ledger.backup(&later).await.is_err(), "a ledger that is not halted can still cancel that batch");
-    assert!(matches!(ledger.mark_signer([2; 32]).await.unwrap().check(&mark).await, Err(Error::WentBack(_))));
+    assert!(matches!(ledger.clone().with_mark_file(&mark, [1; 32]).all_progress().await, Err(Error::WentBack(_))));
     assert_eq!(ledger.backup(&later).await.unwrap(), last_id(3));
     assert!(matches!(ledger.backup(&earlier).await, Err(BackupError::FileHoldsMore(_))), "that file has the body");
 

@@ -36,8 +36,6 @@ pub enum Down {
     /// This coordinator keeps this ledger. It is sent before each word of who leads, unless the coordinator has not yet
     /// been able to use any. A worker follows only the coordinators of one ledger.
     Ledger(LedgerIdentity),
-    /// How far this coordinator's ledger has come, signed. The worker keeps the latest, for its next link.
-    Mark(Bytes),
 }
 
 /// A message that goes up a link: from a worker to a coordinator.
@@ -57,8 +55,6 @@ pub enum Up {
     Delta(Delta),
     /// A [`Report::Done`] whose tag has lately been sent on this link.
     KnownTag(KnownTag),
-    /// The last [`Down::Mark`] from this address, if any. It is a link's first message.
-    Mark(Option<Bytes>),
 }
 
 /// From the leader to a worker.

@@ -28,7 +28,7 @@ fn tasks() -> TaskSet {
 
 #[test]
 fn the_version_and_the_hello() {
-    assert_eq!(PROTOCOL_VERSION, 5);
+    assert_eq!(PROTOCOL_VERSION, 6);
     let hello = Hello { name: "w".into(), host: "h".into(), kernels: "avx2".into(), release: "1".into() };
     check(&[(hello, "0177016804617678320131")]);
 }
@@ -63,7 +63,6 @@ fn from_a_coordinator() {
         (Down::Order(Order::Drain), "000b"),
         (Down::Leads(Some(4)), "010104"),
         (Down::Ledger(ledger), "0201020301"),
-        (Down::Mark(Bytes::from_static(b"m")), "03016d"),
     ]);
 }
 
@@ -106,6 +105,5 @@ fn from_a_worker() {
         (Up::LedgerConflict(Some(LedgerConflict::Awaits("a".into()))), "0301020161"),
         (Up::Delta(delta), "0497836e46abc2fe1401020172010304050607070707"),
         (Up::KnownTag(known_tag), "050901020172"),
-        (Up::Mark(Some(Bytes::from_static(b"m"))), "0601016d"),
     ]);
 }

@@ -8,7 +8,7 @@
 //!
 //! A worker proves with any number of sets of keys, on both curves at once (`prover`), within one budget (`memory`).
 //!
-//! A worker's disk is safe to lose: it fetches its keys again, and is sent the ledger's mark again (`marks`).
+//! A worker's disk is safe to lose: it fetches its keys again.
 //!
 //! This crate knows nothing of coordinators' insides or batch ids. Of ledgers it knows only which one each coordinator
 //! keeps, so that it serves no more than one (`ledgers`).
@@ -46,7 +46,6 @@ mod fetcher;
 mod key_thread;
 mod ledgers;
 mod loaded;
-mod marks;
 mod memory;
 mod options;
 mod pools;
@@ -115,9 +114,8 @@ pub async fn run(options: Options, catalog: Arc<dyn Catalog>) -> anyhow::Result<
     let boot = restart::boot();
     let worker = Worker::start(options, catalog, boot)?;
     for address in worker.options.coordinators.clone() {
-        let mark = marks::keep(&worker.options.data_dir, &address, &worker.options.coordinators);
         let credentials = worker.options.credentials.clone();
-        let uplink = Uplink { address, connector: connector.clone(), credentials, hello: hello.clone(), mark };
+        let uplink = Uplink { address, connector: connector.clone(), credentials, hello: hello.clone() };
         let shared = worker.shared.clone();
         tokio::spawn(keep_running("dials a coordinator", move || uplink.clone().maintain(shared.clone())));
     }

@@ -25,7 +25,7 @@ pub struct Options {
     /// Given the whole folder instead, the worker certifies itself
     #[arg(long, value_name = "DIR")]
     pub credentials: PathBuf,
-    /// Where to cache keys, and to keep a copy of the ledger's high-water mark. It is safe to lose
+    /// Where to cache keys. It is safe to lose
     #[arg(long, value_name = "DIR")]
     pub data_dir: PathBuf,
     /// A folder through which this host's workers share their keys, on the same disk as --data-dir. It is safe to lose

@@ -11,7 +11,6 @@ use tutti_net::credentials::{Certificate, workers};
 use tutti_net::{Connector, Error, Link};
 use tutti_protocol::{Assignment, Down, Hello, Order, RecentReplies, Up};
 
-use crate::marks::KeptMark;
 use crate::shared::{CoordinatorLink, SharedAgenda};
 
 /// The pause before dialling again. A connection that the kernel refuses costs nothing of the byte budget, so this is
@@ -31,7 +30,6 @@ pub(crate) struct Uplink {
     pub connector: Connector,
     pub credentials: PathBuf,
     pub hello: Hello,
-    pub mark: KeptMark,
 }
 
 impl Uplink {
@@ -80,12 +78,10 @@ impl Uplink {
         shared: &SharedAgenda,
     ) -> Result<Infallible, Error> {
         let (outbox, mut queue) = mpsc::unbounded_channel();
-        let _ = outbox.send(Up::Mark(self.mark.borrow().clone()));
         let read = async {
             loop {
                 match receiver.receive().await? {
                     Down::Ledger(ledger) => shared.set_ledger(&self.address, ledger),
-                    Down::Mark(latest) => _ = self.mark.send_replace(Some(latest)),
                     Down::Leads(epoch) => {
                         shared.set_link(&self.address, Some(CoordinatorLink { epoch, outbox: outbox.clone() }));
                     }

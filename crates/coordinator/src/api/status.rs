@@ -76,7 +76,7 @@ pub(super) async fn status(Call { node, caller, queue: name, .. }: Call, leader:
     }))
 }
 
-/// What is wrong with the queues other than `shown`, with the credentials, the mark, the archive, and the ledger's members.
+/// What is wrong with the queues other than `shown`, with the credentials, the marks, the archive, and the ledger's members.
 fn problems_for_operators(node: &Node, leader: &Leader, shown: &str, queues: &[Queue]) -> Vec<String> {
     let mut problems = Vec::new();
     for other in queues.iter().filter(|queue| queue.name != shown) {
@@ -87,8 +87,12 @@ fn problems_for_operators(node: &Node, leader: &Leader, shown: &str, queues: &[Q
         problems.push(format!("queue `{damaged}`: {error}"));
     }
     problems.extend(node.credentials.problem());
-    if let Some(why) = node.ledger.why_mark_is_unsaved() {
-        problems.push(format!("the leader could not save its latest high-water mark in {why}; check that disk"));
+    let others = node.other_coordinators.lock().clone();
+    let up = others.into_iter().filter(OtherCoordinator::is_up).map(|other| other.record);
+    for CoordinatorRecord { name, why_mark_is_unsaved, .. } in up.chain([node.own_record()]) {
+        if let Some(why) = why_mark_is_unsaved {
+            problems.push(format!("{name} could not save its latest high-water mark in {why}; check that disk"));
+        }
     }
     if let Some(problem) = node.ledger.archive_problem() {
         let risk = "Until the archive has caught up, the ledger's own disks have the only copy of new batches";

@@ -27,8 +27,6 @@ pub(crate) struct TermContext {
     /// For each queue, an id that is known to have its outcome. It wakes clients that wait, and may lag behind the
     /// ledger.
     pub published: watch::Sender<BTreeMap<QueueName, BatchId>>,
-    /// Becomes true once every worker has had its chance to show that an embedded ledger has gone back.
-    pub may_give_ids: watch::Sender<bool>,
 }
 
 impl TermContext {

@@ -241,7 +241,6 @@ impl Attempt<'_> {
         self.call_roll(loaded.keys.id()).await?;
         let arrived = Instant::now();
         let mut is_held = false;
-        let mut may_give_ids = leader.context.may_give_ids.subscribe();
         loop {
             let refused = {
                 let mut state = self.lock_if_unchanged()?;
@@ -250,8 +249,7 @@ impl Attempt<'_> {
                 if !state.jobs.contains_key(&job) {
                     return Err(NotSaved::Ledger(Error::KeysChanged));
                 }
-                let admission = state.scheduler.admission(&upload.queue, loaded.keys.id());
-                if admission.is_ok() && *may_give_ids.borrow() {
+                let Err(refused) = state.scheduler.admission(&upload.queue, loaded.keys.id()) else {
                     let inputs = (0..).zip(loaded.batch.inputs.clone()).collect();
                     loaded.start_second_split();
                     state.job(job).loaded = Some(loaded);
@@ -259,13 +257,8 @@ impl Attempt<'_> {
                     leader.apply(&mut state, Event::Inputs { job, inputs });
                     leader.apply(&mut state, Event::Sealed { job });
                     return Ok(());
-                }
-                admission.err()
-            };
-            let Some(refused) = refused else {
-                tracing::info!("a batch waits for the workers that have not yet shown which ids they remember");
-                let _ = may_give_ids.wait_for(|&may| may).await;
-                continue;
+                };
+                refused
             };
             is_held = match refused.why {
                 Shortage::Connecting { .. } => true,

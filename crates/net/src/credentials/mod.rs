@@ -16,7 +16,6 @@ mod certificate;
 mod creation;
 mod error;
 mod files;
-pub mod mark_secret;
 pub mod rotation;
 mod tokens;
 pub mod workers;

@@ -21,7 +21,7 @@ use super::authority::{Authority, COORDINATOR_NAME};
 use super::certificate::Certificate;
 use super::error::Error;
 use super::files::{read, read_text, remove, write_private};
-use super::{mark_secret, workers};
+use super::workers;
 
 /// How long an authority lasts, unless the operator says otherwise.
 pub const DAYS_DEFAULT: u16 = 5 * 365;
@@ -136,12 +136,7 @@ fn sign_with_next(dir: &Path) -> Result<(), Error> {
         let signer = authority.signer(dir)?;
         match authority {
             Authority::Nodes => {
-                let mut coordinator =
-                    signer.certify_hosts(vec![COORDINATOR_NAME.into()], vec![ClientAuth, ServerAuth])?;
-                // There is none in new credentials, and a rotation is also the way to replace a damaged key.
-                if let Ok(secret) = mark_secret::read(dir) {
-                    coordinator.key = mark_secret::attach(&coordinator.key, secret);
-                }
+                let coordinator = signer.certify_hosts(vec![COORDINATOR_NAME.into()], vec![ClientAuth, ServerAuth])?;
                 coordinator.save_in(&dir.join("coordinator"))?;
                 workers::issue(dir, &workers::issued(dir)?)?;
             }

@@ -4,7 +4,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::Result;
 use tutti_ledger::{DEFAULT_QUEUE, check_queue_name};
-use tutti_net::credentials::{Authority, TokenRole, Tokens, lock, mark_secret, rotation, workers};
+use tutti_net::credentials::{Authority, TokenRole, Tokens, lock, rotation, workers};
 
 #[derive(clap::Args)]
 pub struct Options {
@@ -54,8 +54,6 @@ enum Command {
     /// Replace the authorities and every certificate, in three steps, while the cluster runs
     #[command(subcommand, after_help = format!("After each step: {ROLL_OUT}"))]
     Rotate(Step),
-    /// Disown the marks that workers keep for the coordinators, so that a new ledger may give out old ids again
-    DisownMarks,
 }
 
 #[derive(clap::Subcommand)]
@@ -106,12 +104,6 @@ impl Options {
                 eprintln!("{COPY_TOKENS}");
             }
             Command::Rotate(step) => step.run(dir)?,
-            Command::DisownMarks => {
-                mark_secret::replace(dir)?;
-                println!(
-                    "Copy coordinator/key.pem to every coordinator, and then start them. Workers need no restart."
-                );
-            }
         }
         Ok(())
     }

@@ -11,8 +11,6 @@ use crate::support::*;
 async fn a_benchmarks_stop_leaves_the_keys_and_nothing_that_would_halt_the_next_ledger() {
     let mut cluster = Cluster::start(&format!("{TINY} --workers 2 {NO_ARCHIVE}")).await;
     cluster.prove(1).await;
-    let has_marks = async || cluster.names("worker").iter().all(|worker| cluster.has_saved_mark(worker, 1));
-    eventually("the workers have saved their marks", has_marks).await;
 
     // Where the script puts a coordinator's disk, a lone worker's, and that of one of several on a host.
     let state = cluster.dir().join("state");
@@ -31,7 +29,6 @@ async fn a_benchmarks_stop_leaves_the_keys_and_nothing_that_would_halt_the_next_
     for (name, disk) in &disks[1..] {
         let left =
             Vec::from_iter(disk.read_dir().unwrap().map(|entry| entry.unwrap().file_name().into_string().unwrap()));
-        assert!(!left.iter().any(|file| file == "marks"), "{name} still has its marks");
         assert!(left.iter().any(|file| file.starts_with("keys-")), "{name} has lost its keys");
     }
     succeeds(cluster.tutti("ledger init --data-dir").arg(&disks[0].1));

@@ -143,13 +143,12 @@ async fn ids_outlast_every_disk_and_a_rotation_until_a_new_ledger_is_made_on_pur
     assert_kept(&cluster, &first).await;
     assert_eq!(cluster.prove(2).await.batch_id, 2);
 
-    lose_all(&cluster, "").await;
+    lose_all(&cluster, "coordinator").await;
     std::fs::remove_dir_all(cluster.flag(LONE, "--archive")).unwrap();
     start_coordinators(&mut cluster);
     eventually("the coordinator has ended", async || has_ended(cluster.pid(LONE))).await;
     assert!(cluster.log(LONE).contains("tutti ledger init"), "{}", cluster.log(LONE));
     succeeds(cluster.tutti("ledger init --archive archive --data-dir").arg(cluster.data_dir(LONE)));
     start_coordinators(&mut cluster);
-    start_workers_under_new_names(&mut cluster);
     assert_eq!(cluster.prove(3).await.batch_id, 1);
 }

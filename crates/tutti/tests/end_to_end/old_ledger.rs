@@ -186,65 +186,6 @@ async fn a_revocation_that_is_listed_after_a_restore_outlasts_the_coordinators()
 }
 
 #[tokio::test]
-async fn workers_halt_a_replicated_ledger_that_has_gone_back_with_all_its_coordinators() {
-    let mut cluster = cluster_with_old_copies(NO_ARCHIVE).await;
-    let batch = cluster.prove(2).await;
-    for worker in cluster.names("worker") {
-        eventually("the worker has saved the mark", async || cluster.has_saved_mark(&worker, batch.batch_id)).await;
-    }
-    for coordinator in cluster.names("coordinator") {
-        cluster.end(&coordinator, Signal::KILL).await;
-        cluster.wipe(&coordinator);
-    }
-    go_back(&mut cluster).await;
-    cluster.names("coordinator").iter().for_each(|coordinator| cluster.restart(coordinator, &[]));
-    assert_refuses(&cluster, "coordinator-0").await;
-
-    succeeds(&mut cluster.ledger("backup --out backup"));
-    succeeds(&mut cluster.ledger("restore --from backup --last-id 2"));
-    assert_eq!(cluster.prove(3).await.batch_id, 3);
-}
-
-#[tokio::test]
-async fn a_late_worker_halts_a_replicated_ledger_that_has_gone_back_and_grown_past_its_mark() {
-    let mut cluster = cluster_with_old_copies(&format!("--workers 1 {ALWAYS_ADMIT} {NO_ARCHIVE}")).await;
-    cluster.prove(2).await;
-    eventually("the worker has saved the mark", async || cluster.has_saved_mark("worker-0", 2)).await;
-    cluster.end("worker-0", Signal::KILL).await;
-    for coordinator in cluster.names("coordinator") {
-        cluster.end(&coordinator, Signal::KILL).await;
-        cluster.wipe(&coordinator);
-    }
-    go_back(&mut cluster).await;
-    cluster.names("coordinator").iter().for_each(|coordinator| cluster.restart(coordinator, &[]));
-    for id in 2..=3 {
-        let submitted = cluster.client.submit(cluster.generate(10 + id), &format!("again-{id}")).await.unwrap();
-        assert_eq!(submitted.batch_id, id);
-    }
-    for coordinator in cluster.names("coordinator") {
-        eventually("the coordinator has seen id 3", async || {
-            let answer = cluster.request(&coordinator, "GET", "/v1/batches/3").send().await;
-            answer.is_ok_and(|answer| answer.status() == 200)
-        })
-        .await;
-    }
-
-    cluster.restart("worker-0", &[]);
-    eventually("the ledger is halted, and id 2 has no second proof", async || {
-        let Ok(answer) = cluster.request("coordinator-0", "GET", "/v1/batches/2").send().await else { return false };
-        let text = answer.text().await.unwrap_or_default();
-        assert!(!text.contains(r#""state":"published""#), "{text}");
-        text.contains("gone back") && text.contains("--last-id 3")
-    })
-    .await;
-
-    // The worker has kept its links, and works again once the ledger is restored.
-    succeeds(&mut cluster.ledger("backup --out backup"));
-    succeeds(&mut cluster.ledger("restore --from backup --last-id 3"));
-    assert_eq!(cluster.prove(4).await.batch_id, 4);
-}
-
-#[tokio::test]
 async fn an_old_embedded_ledger_is_refused_and_a_new_one_must_be_deliberate() {
     let cluster = Cluster::start(&format!("{TINY} {NO_ARCHIVE}")).await;
     cluster.prove(1).await;
@@ -265,7 +206,6 @@ async fn an_old_embedded_ledger_is_refused_and_a_new_one_must_be_deliberate() {
     std::fs::remove_file(&file).unwrap();
     fails_saying(&mut up(), "it is empty");
 
-    succeeds(&mut tutti(dir.path(), "credentials disown-marks"));
     std::fs::remove_dir_all(&data_dir).unwrap();
     fails_saying(&mut up(), "tutti ledger init");
     succeeds(tutti(dir.path(), "ledger init --data-dir").arg(data_dir));
@@ -289,26 +229,6 @@ async fn lose_the_disks(cluster: &mut Cluster, machines: &[String]) {
             .await;
     }
     MEMBERS.iter().for_each(|member| cluster.restart(member, &[]));
-}
-
-#[tokio::test]
-async fn workers_halt_a_new_ledger_that_was_made_in_place_of_a_restore() {
-    let mut cluster = Cluster::start(&format!("{TINY} --coordinators 3 {NO_ARCHIVE}")).await;
-    // The leader sends its workers the mark of this id before the proof's later rounds.
-    let first = cluster.prove(1).await;
-    succeeds(&mut cluster.ledger("backup --out backup"));
-    lose_the_machines(&mut cluster).await;
-
-    succeeds(&mut cluster.ledger("init"));
-    cluster.names("coordinator").iter().for_each(|coordinator| cluster.restart(coordinator, &[]));
-    for coordinator in cluster.names("coordinator") {
-        let knows = async || cluster.log(&coordinator).contains("the one before it gave out id 1");
-        eventually("every coordinator knows that a worker has halted the new ledger", knows).await;
-    }
-
-    succeeds(&mut cluster.ledger("restore --from backup --last-id 1"));
-    assert_eq!(cluster.proof(1).await.state, first.state);
-    assert_eq!(cluster.prove(2).await.batch_id, 2);
 }
 
 #[tokio::test]
@@ -420,7 +340,12 @@ async fn coordinators_that_miss_a_restore_wait_again_for_an_outcome_that_it_took
 async fn workers_go_over_to_a_ledger_that_was_restored_with_no_backup_while_a_coordinator_is_paused() {
     let mut cluster = Cluster::start(&format!("{TINY} --coordinators 3 --workers 1 {NO_ARCHIVE}")).await;
     cluster.prove(1).await;
-    eventually("the worker has heard from every coordinator", async || cluster.has_saved_mark("worker-0", 1)).await;
+    // Each coordinator names its ledger as soon as it has a link.
+    eventually("every coordinator has a link to the worker", async || {
+        let coordinators = cluster.client.status().await.unwrap().coordinators;
+        coordinators.iter().filter(|coordinator| coordinator.workers_linked == 1).count() == 3
+    })
+    .await;
     signal(cluster.pid("coordinator-2"), Signal::STOP);
     lose_the_disks(&mut cluster, &MEMBERS.map(String::from)).await;
     succeeds(&mut cluster.ledger("restore --last-id 1"));
@@ -461,4 +386,31 @@ async fn the_status_names_a_mark_that_could_not_be_saved() {
     std::fs::remove_dir(&obstacle).unwrap();
     cluster.prove(2).await;
     eventually("the mark is no problem", async || !is_named().await).await;
+}
+
+#[tokio::test]
+async fn the_status_names_a_standbys_mark_that_fails_and_one_that_hangs() {
+    let cluster = Cluster::start(&format!("{TINY} --coordinators 3")).await;
+    let leader = cluster.client.status().await.unwrap().leader;
+    let mut standbys = cluster.names("coordinator");
+    standbys.retain(|name| *name != leader);
+    let [obstacle, pipe] = [0, 1].map(|k| cluster.data_dir(&standbys[k]).join("high-water-mark.partial"));
+    eventually("no mark is being written", async || std::fs::create_dir(&obstacle).is_ok()).await;
+    // Opening a pipe blocks, as a hung disk does, until its other end is open.
+    let make_pipe = async || Command::new("mkfifo").arg(&pipe).output().unwrap().status.success();
+    eventually("no mark is being written", make_pipe).await;
+
+    cluster.prove(1).await;
+    for standby in &standbys {
+        let problem = format!("{standby} could not save its latest high-water mark");
+        eventually(&problem, async || cluster.has_problem(&problem).await).await;
+    }
+    assert!(cluster.has_problem("the write has not ended").await);
+
+    std::fs::remove_dir(obstacle).unwrap();
+    let moved = cluster.dir().join("pipe");
+    std::fs::rename(pipe, &moved).unwrap();
+    let _other_end = std::fs::File::options().read(true).write(true).open(moved).unwrap();
+    cluster.prove(2).await;
+    eventually("no mark is a problem", async || !cluster.has_problem("high-water mark").await).await;
 }

@@ -1,7 +1,7 @@
 //! Coordinators that were started without `--ledger`, so that each keeps a ledger of its own.
 
-use std::process::{Command, Stdio};
-use std::time::{Duration, Instant};
+use std::fs;
+use std::process::Stdio;
 
 use rustix::process::Signal;
 
@@ -83,56 +83,10 @@ async fn workers_serve_one_ledger_whichever_they_reach_first() {
     assert_eq!(cluster.prove(3).await.batch_id, 3);
 }
 
-/// Proves a batch, and ends the coordinator once a worker must have the mark of its id: that was sent before the proof's
-/// later rounds were.
 async fn prove_and_end(cluster: &Cluster, seed: u64) -> u64 {
     let id = cluster.prove(seed).await.batch_id;
     cluster.end(FIRST, Signal::KILL).await;
     id
-}
-
-fn begin_anew(cluster: &Cluster) {
-    cluster.wipe(FIRST);
-    succeeds(cluster.tutti("ledger init --data-dir").arg(cluster.data_dir(FIRST)));
-}
-
-/// Starts the coordinator, which must end with this advice.
-async fn assert_refuses(cluster: &mut Cluster, advice: &str) {
-    cluster.restart(FIRST, &[]);
-    assert_ends(cluster, advice).await;
-}
-
-async fn assert_ends(cluster: &Cluster, advice: &str) {
-    eventually("the coordinator has ended", async || has_ended(cluster.pid(FIRST))).await;
-    let log = cluster.log(FIRST);
-    // Another thread may log a line while the process ends.
-    let error = log.lines().rfind(|line| line.starts_with("error: "));
-    assert!(error.is_some_and(|error| error.contains(advice)), "{log}");
-}
-
-#[tokio::test]
-async fn a_lone_coordinator_with_an_old_or_a_new_disk_reuses_no_id_that_a_worker_remembers() {
-    let mut cluster = Cluster::start(&format!("{TINY} {NO_ARCHIVE}")).await;
-    let (disk, old) = (cluster.data_dir(FIRST), cluster.dir().join("old"));
-    let ledger = |cluster: &Cluster, args| succeeds(cluster.tutti(&format!("ledger {args} --data-dir")).arg(&disk));
-    prove_and_end(&cluster, 1).await;
-    succeeds(Command::new("cp").arg("-a").args([&disk, &old]));
-    cluster.restart(FIRST, &[]);
-    assert_eq!(prove_and_end(&cluster, 2).await, 2);
-
-    cluster.wipe(FIRST);
-    std::fs::rename(old, &disk).unwrap();
-    assert_refuses(&mut cluster, "--last-id 2").await;
-    ledger(&cluster, "backup --out backup");
-    ledger(&cluster, "restore --from backup --last-id 2");
-    cluster.restart(FIRST, &[]);
-    assert_eq!(prove_and_end(&cluster, 3).await, 3);
-
-    begin_anew(&cluster);
-    assert_refuses(&mut cluster, "--last-id 3").await;
-    ledger(&cluster, "restore --from backup --last-id 3");
-    cluster.restart(FIRST, &[]);
-    assert_eq!(prove_and_end(&cluster, 4).await, 4);
 }
 
 #[tokio::test]
@@ -147,61 +101,6 @@ async fn a_lone_coordinator_with_a_new_disk_still_has_its_batches() {
     };
     eventually("it has the batch, or has ended", async || has_ended(cluster.pid(FIRST)) || has_batch().await).await;
     assert!(has_batch().await);
-}
-
-#[tokio::test]
-async fn ids_are_remembered_through_a_restart_of_every_node_and_a_rotation_until_the_marks_are_disowned() {
-    let mut cluster = Cluster::start(&format!("{TINY} --workers 2 {NO_ARCHIVE}")).await;
-    cluster.prove(1).await;
-    let has_saved_mark = |worker: &&str| cluster.has_saved_mark(worker, 1);
-    eventually("the workers have saved the mark", async || WORKERS.iter().all(has_saved_mark)).await;
-    for node in [FIRST, WORKERS[0], WORKERS[1]] {
-        cluster.end(node, Signal::KILL).await;
-    }
-    for step in ["begin", "switch", "finish"] {
-        succeeds(&mut cluster.tutti(&format!("credentials rotate {step}")));
-    }
-    begin_anew(&cluster);
-    WORKERS.iter().for_each(|worker| cluster.restart(worker, &[]));
-    assert_refuses(&mut cluster, "--last-id 1").await;
-    assert!(cluster.log(FIRST).contains("`tutti credentials disown-marks`"));
-
-    succeeds(&mut cluster.tutti("credentials disown-marks"));
-    begin_anew(&cluster);
-    cluster.restart(FIRST, &[]);
-    assert_eq!(cluster.prove(2).await.batch_id, 1);
-}
-
-#[tokio::test]
-async fn a_worker_whose_saved_mark_is_damaged_gets_a_new_one() {
-    let mut cluster = Cluster::start(&format!("{TINY} --workers 1")).await;
-    cluster.prove(1).await;
-    eventually("the worker has saved the mark", async || cluster.has_saved_mark(WORKERS[0], 1)).await;
-    cluster.end(WORKERS[0], Signal::KILL).await;
-    for file in cluster.data_dir(WORKERS[0]).join("marks").read_dir().unwrap() {
-        std::fs::write(file.unwrap().path(), vec![0; 2 << 20]).unwrap();
-    }
-    cluster.restart(WORKERS[0], &[]);
-    eventually("the worker has saved the mark again", async || cluster.has_saved_mark(WORKERS[0], 1)).await;
-    cluster.prove(2).await;
-}
-
-#[tokio::test]
-async fn a_lone_coordinator_that_needs_no_worker_gives_no_id_before_they_have_had_time_to_dial() {
-    let mut cluster = Cluster::start(&format!("{TINY} --workers 2 {ALWAYS_ADMIT} {NO_ARCHIVE}")).await;
-    prove_and_end(&cluster, 1).await;
-    cluster.signal_workers(Signal::STOP);
-    begin_anew(&cluster);
-    let (batch, began, log_bytes) = (cluster.generate(2), Instant::now(), cluster.log(FIRST).len());
-    cluster.restart(FIRST, &[]);
-    let is_held = async || cluster.log(FIRST)[log_bytes..].contains("a batch waits for the workers");
-    tokio::select! {
-        () = eventually("the batch is held", is_held) => {}
-        // On a slow machine, the workers' time may be up before the batch comes.
-        _ = cluster.client.submit(batch, "batch-2") => assert!(began.elapsed() >= Duration::from_secs(15)),
-    }
-    cluster.signal_workers(Signal::CONT);
-    assert_ends(&cluster, "--last-id 1").await;
 }
 
 #[tokio::test]
@@ -230,4 +129,24 @@ async fn workers_serve_a_lone_coordinator_that_has_a_new_disk_and_was_told_the_l
     succeeds(cluster.tutti("ledger restore --last-id 1 --data-dir").arg(cluster.data_dir(FIRST)));
     cluster.restart(FIRST, &[]);
     assert_eq!(cluster.prove(2).await.batch_id, 2);
+}
+
+#[tokio::test]
+async fn credentials_and_a_workers_folder_from_when_workers_kept_marks_still_open() {
+    let mut cluster = Cluster::start(&format!("{TINY} --workers 1")).await;
+    prove_and_end(&cluster, 1).await;
+    cluster.end(WORKERS[0], Signal::KILL).await;
+    let key = cluster.dir().join("credentials/coordinator/key.pem");
+    let with_secret =
+        format!("{}\nSecret for marks: {}\n", fs::read_to_string(&key).unwrap().trim_end(), "5a".repeat(32));
+    fs::write(key, with_secret).unwrap();
+    let marks = cluster.data_dir(WORKERS[0]).join("marks");
+    fs::create_dir(&marks).unwrap();
+    fs::write(marks.join(format!("{}.mark", cluster.flag(FIRST, "--listen").replace(':', "_"))), [7; 100]).unwrap();
+
+    [FIRST, WORKERS[0]].iter().for_each(|node| cluster.restart(node, &[]));
+    assert_eq!(cluster.prove(2).await.batch_id, 2);
+    for step in ["begin", "switch", "finish"] {
+        succeeds(&mut cluster.tutti(&format!("credentials rotate {step}")));
+    }
 }

@@ -359,15 +359,6 @@ impl Cluster {
         std::fs::remove_dir_all(self.data_dir(name)).unwrap();
     }
 
-    /// Whether a worker's disk has a mark of this id from every coordinator. The id must be under 128.
-    pub fn has_saved_mark(&self, worker: &str, id: u64) -> bool {
-        // A mark has each queue's name and then its last id.
-        let has_id = |mark: &Vec<u8>| mark.windows(8).any(|at| at.starts_with(b"default") && u64::from(at[7]) == id);
-        let files = self.data_dir(worker).join("marks").read_dir().into_iter().flatten().flatten();
-        let files = files.filter(|file| file.path().extension().is_some_and(|extension| extension == "mark"));
-        files.flat_map(|file| std::fs::read(file.path())).filter(has_id).count() == self.names("coordinator").len()
-    }
-
     /// `tutti ledger` with these arguments, on the replicated ledger.
     pub fn ledger(&self, args: &str) -> Command {
         let members = self.flag("ledger-0", "--members");
