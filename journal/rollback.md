@@ -58,6 +58,17 @@ outlives the coordinator that wrote it, so wiping that one's disk does not make 
 after a start and after 3 s out of contact, so an ordinary failover pays nothing. It is a matter of time, not a proof: if
 every coordinator that knows is down, an id is reused, and that is noticed only when one returns.
 
+## Marks that workers kept, since deleted
+
+Until `0ae5b47`, each coordinator also sent its workers its mark, signed with a secret in its `key.pem`, and a worker showed the last one on each new link.
+That halted a ledger that had gone back together with its coordinators, but only once a worker with a lasting disk had dialled. A lone coordinator waited up to
+15 s for that before it gave out an id. Under workers with new disks, an id was reused in 0.2 s and nothing ever halted.
+
+[The archive](archive.md) replaced those marks. Each of their tests of a lost or old ledger now runs with an archive and with nobody who remembers
+(`end_to_end/lost_disks.rs`, `ledger/tests/replaced_stores.rs`), and most assert that nothing is lost, where they had asserted a halt. Carrying them over found one fault of the
+archive: it halted a restore whose clock was behind that of the restore before. What is given up is a second defence for a ledger that runs with `--no-archive`.
+Pages in `bugs/` about workers' marks name tests that went with them.
+
 ## Telling a restore from an accident
 
 A restore goes back on purpose: batches that waited in the backup are proven again. It now leaves a record of its epoch

@@ -192,7 +192,7 @@ async fn a_finding_from_before_a_restore_does_not_halt_the_restored_ledger() {
     }
 }
 
-/// Workers would serve only the coordinator that named such a ledger, and its marks would halt the real one.
+/// Workers would serve only the coordinator that named such a ledger.
 #[tokio::test(start_paused = true)]
 async fn no_identity_has_the_id_from_before_a_restore_and_the_epoch_from_after_it() {
     for key in ["binding", "progress/restore"] {

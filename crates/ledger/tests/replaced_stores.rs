@@ -248,3 +248,33 @@ async fn no_series_of_restores_halts_a_sound_ledger() {
         rig.assert_next_id(9).await;
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_ledger_in_use_skips_the_ids_of_a_restore_that_has_not_yet_given_out_any() {
+    for (has_backup, skipped) in [(true, 2), (false, 2), (true, 3), (false, 3)] {
+        for rig in Rig::both().await {
+            rig.assert_next_id(2).await;
+            let restored = rig.elsewhere();
+            restored.restore(has_backup, skipped).await;
+            restored.coordinator().bind(KEY).await.unwrap();
+            rig.assert_next_id(skipped + 1).await;
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_ledger_that_has_only_grown_and_been_pruned_since_it_was_archived_is_not_halted() {
+    for rig in Rig::both().await {
+        let term = lead(&rig.without_archive(), "a", "").await;
+        term.leave_archive_behind().await.unwrap();
+        term.accept(batch(2, 10, None)).await.unwrap();
+        for id in 1..=2 {
+            prove(&term, id, "proof".into()).await.unwrap();
+        }
+        term.prune(QUEUE, 1).await.unwrap();
+        drop(term);
+        // As happens to all but the last 30,000.
+        rig.store.apply(Transaction::default().delete("revision/".into().."revision/0000000000000004".into()));
+        rig.assert_next_id(3).await;
+    }
+}
