@@ -5,7 +5,7 @@ use std::io;
 use std::os::unix::fs::{OpenOptionsExt, PermissionsExt};
 use std::path::Path;
 
-const OWNER_ONLY: u32 = 0o600;
+pub(crate) const OWNER_ONLY: u32 = 0o600;
 const GROUP_AND_OTHERS: u32 = 0o077;
 
 /// As [`File::create`], for a file that only its owner can read.
@@ -16,6 +16,12 @@ pub fn create(path: &Path) -> io::Result<File> {
 /// Opens a file with `options`. Whether it is new or was there already, only its owner can then read it.
 pub fn open(path: &Path, options: &mut OpenOptions) -> io::Result<File> {
     let file = options.mode(OWNER_ONLY).open(path)?;
+    restrict(&file, path)?;
+    Ok(file)
+}
+
+/// Takes an open file away from other users. A pipe or a device stays as it is.
+pub(crate) fn restrict(file: &File, path: &Path) -> io::Result<()> {
     let metadata = file.metadata()?;
     // Some file systems have no modes. That must not keep a ledger from opening.
     if metadata.is_file()
@@ -24,7 +30,7 @@ pub fn open(path: &Path, options: &mut OpenOptions) -> io::Result<File> {
     {
         tracing::warn!(path = %path.display(), %error, "other users may be able to read this file; protect its folder");
     }
-    Ok(file)
+    Ok(())
 }
 
 #[cfg(test)]
