@@ -59,7 +59,10 @@ async fn a_prune_leaves_the_way_forward_to_the_last_proof() {
 
     // A cluster that has no proof cannot be this state's.
     let dir = cluster.stop(Signal::TERM).await;
-    std::fs::remove_dir_all(dir.path().join("data")).unwrap();
+    for folder in ["data", "archive"] {
+        std::fs::remove_dir_all(dir.path().join(folder)).unwrap();
+    }
+    succeeds(&mut tutti(dir.path(), "ledger init --data-dir data/coordinator-0"));
     let cluster = Cluster::start_in(dir, "").await;
     fails_saying(&mut payments(&cluster, "rewind"), "no longer goes back to the genesis");
     assert!(state(&cluster) == proven);
