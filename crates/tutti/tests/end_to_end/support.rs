@@ -18,6 +18,8 @@ pub const PATIENCE: Duration = Duration::from_secs(240);
 pub const TINY: &str = "--circuit random --slices 4 --rows-log2 8";
 /// For [`Cluster::hold`]. Otherwise a batch is refused as soon as the leader notices that its workers are paused.
 pub const ALWAYS_ADMIT: &str = "--coordinator-flag=--workers-needed=0";
+/// For a test of what a ledger does by itself: halting, restoring from a backup, or pruning for good.
+pub const NO_ARCHIVE: &str = "--coordinator-flag=--no-archive";
 
 pub fn repository() -> PathBuf {
     Path::new(env!("CARGO_MANIFEST_DIR")).join("../..")
@@ -355,15 +357,6 @@ impl Cluster {
 
     pub fn wipe(&self, name: &str) {
         std::fs::remove_dir_all(self.data_dir(name)).unwrap();
-    }
-
-    /// Whether a worker's disk has a mark of this id from every coordinator. The id must be under 128.
-    pub fn has_saved_mark(&self, worker: &str, id: u64) -> bool {
-        // A mark has each queue's name and then its last id.
-        let has_id = |mark: &Vec<u8>| mark.windows(8).any(|at| at.starts_with(b"default") && u64::from(at[7]) == id);
-        let files = self.data_dir(worker).join("marks").read_dir().into_iter().flatten().flatten();
-        let files = files.filter(|file| file.path().extension().is_some_and(|extension| extension == "mark"));
-        files.flat_map(|file| std::fs::read(file.path())).filter(has_id).count() == self.names("coordinator").len()
     }
 
     /// `tutti ledger` with these arguments, on the replicated ledger.
