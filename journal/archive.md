@@ -65,6 +65,10 @@ is down. So a start and a restore do grow with the number of keys, by 80 bytes e
 - **Trusting a store not to go back between two calls.** The simulator rolled the store back at any instant, under a leader that ran on. The leader read its change back, took the gap for a flipped bit, and wrote the change again: the store was then at the right
   revision with a hole before it, and no comparison could see that. A replay had the same fault between its bulk writes. Now a rewrite checks the revision before it, and each bulk write checks the last. A body whose chunks were lost in that way is read from the archive.
 - **Taking one timeout for a failing archive.** A leader that is frozen for a snapshot wakes to find its call timed out. It went on without a sound archive, and acknowledged in a used place. A replicated ledger now tries each call twice.
+- **Answering from a read that came before the comparison.** An idempotency key was looked up, the comparison then took that change back, and the client was told an id that belonged to another batch.
+- **`init` as the way to adopt an empty archive.** The playbook repeats `init`. With old disks and an archive that was not yet mounted, that switched the protection off in silence, and id 3 was given out again. It now needs `--new-archive`.
+- **Refusing a damaged log outright.** One bad bit and a lost disk then cost every outcome. A restore with `--last-id` now goes on from the last entry that replays.
+- **Copying outcomes only as they are pruned.** An archive that went back by one second could then lose 64 outcomes. Each file is now written as soon as its outcomes exist, and checked again before the pruning.
 - SeaweedFS 4.18 takes about 20 s for its first conditional write after a start, and 10 ms for later ones. The first test looked like a stall of ours.
 
 ## What no archive can do

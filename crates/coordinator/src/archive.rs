@@ -1,5 +1,6 @@
 //! From `--archive` to the ledger's archive, and when a coordinator may do without one.
 
+use std::path::Path;
 use std::sync::Arc;
 
 use anyhow::ensure;
@@ -12,6 +13,11 @@ use crate::outcome::lost_in_restore;
 /// The archive in a folder, or under an `s3://` URL. Nothing is read or made yet.
 pub fn open_archive(location: &str) -> anyhow::Result<Archive> {
     ensure!(!location.is_empty(), "--archive is empty; give a folder, or s3://BUCKET/PREFIX");
+    let is_mistyped = location.starts_with('~') || (location.starts_with("s3:") && !location.starts_with("s3://"));
+    ensure!(
+        !is_mistyped && location != "s3://",
+        "`{location}` is neither a folder's whole path nor s3://BUCKET/PREFIX"
+    );
     let objects: Arc<dyn Objects> = match location.split_once("://") {
         None => Arc::new(Folder::new(location.into())),
         Some((scheme, _)) => {
@@ -37,10 +43,9 @@ pub(crate) fn require_choice(options: &Options, why: &str) -> anyhow::Result<()>
 }
 
 /// Fails if the archive would be lost together with the ledger's own folder.
-pub(crate) fn check_apart(options: &Options) -> anyhow::Result<()> {
-    let Some(archive) = options.archive.as_ref().filter(|archive| !archive.contains("://")) else { return Ok(()) };
+pub fn check_archive_apart(archive: &str, data_dir: &Path) -> anyhow::Result<()> {
     ensure!(
-        !std::path::absolute(archive)?.starts_with(std::path::absolute(&options.data_dir)?),
+        archive.contains("://") || !std::path::absolute(archive)?.starts_with(std::path::absolute(data_dir)?),
         "the --archive is inside the --data-dir, and would be lost with it; give a folder on another machine"
     );
     Ok(())

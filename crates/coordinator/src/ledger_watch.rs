@@ -35,7 +35,9 @@ pub(crate) async fn start(node: &Arc<Node>) -> anyhow::Result<()> {
             // restore, so there it is an error.
             Err(Error::WentBack(_)) if is_replicated => break,
             Err(error @ (Error::Undeclared | Error::Restoring)) if is_replicated => warn!("{error}"),
-            Err(error @ (Error::Unavailable(_) | Error::Full)) => warn!("{}", explain(node, &error)),
+            Err(error @ (Error::Unavailable(_) | Error::Archive(_) | Error::Full)) => {
+                warn!("{}", explain(node, &error))
+            }
             Err(Error::OtherKey(digest)) if node.keyring.find_first(&digest).await => {
                 warn!("restarting with the ledger's keys, since the first mirror that answered has others");
                 let error = node.restarts.restart();

@@ -86,7 +86,7 @@ use tutti_keys::{Catalog, KeySet, KeyStore};
 use tutti_ledger::Ledger;
 use tutti_net::{Acceptor, Connector};
 
-pub use crate::archive::open_archive;
+pub use crate::archive::{check_archive_apart, open_archive};
 use crate::keyring::Keyring;
 use crate::node::Node;
 pub use crate::options::Options;
@@ -111,7 +111,7 @@ pub async fn run(options: Options, catalog: Arc<dyn Catalog>) -> anyhow::Result<
     if keys.manifest.kind() != tutti_api::KeyKind::Test {
         archive::require_choice(&options, "these keys are real")?;
     }
-    archive::check_apart(&options)?;
+    options.archive.as_ref().map(|archive| check_archive_apart(archive, &options.data_dir)).transpose()?;
     let ledger =
         open_ledger(&options)?.with_mark_file(&options.mark_file(), key).keeping_outcomes(options.outcomes_kept());
     let keyring = Keyring::new(&options, keys, catalog);

@@ -248,9 +248,11 @@ impl Node {
             .reduce(f64::max)
     }
 
-    /// Why the replicated ledger did not work a moment ago, if it did not.
+    /// Why the ledger did not work a moment ago, if its members or its archive are known to be the cause.
     pub fn ledger_outage(&self) -> Option<String> {
         let members = self.ledger_members.lock();
-        if members.is_empty() { None } else { tutti_guard::outage(&members) }
+        let outage = if members.is_empty() { None } else { tutti_guard::outage(&members) };
+        // A replicated ledger that is in contact serves without its archive.
+        outage.or_else(|| self.ledger.archive_problem().filter(|_| members.is_empty() || !self.contact.is_working()))
     }
 }

@@ -18,6 +18,9 @@ pub enum Error {
     /// The store did not answer in time. Nothing was written, and the term, if any, goes on.
     #[error("the ledger does not answer ({0}); check its disk, or ask `tutti ledger status` about its members")]
     Unavailable(String),
+    /// The archive cannot be used now, and the call needs it. Nothing was written.
+    #[error("{0} (see docs/archive.md)")]
+    Archive(String),
     /// The ledger belongs to another verifying key.
     #[error("this ledger began with the key with digest {0}; give that store as --keys, or start a new ledger")]
     OtherKey(String),
@@ -75,7 +78,7 @@ pub enum Error {
         "the ledger has gone back: {why}. It is halted, so that nothing is undone unnoticed, and no id is used twice. To go on, run `tutti ledger backup \
          --out FILE`, unless you have a later backup, then `tutti ledger restore --from FILE {last_ids}`, or \
          a higher id if a client holds one. Then repeat every revocation, cancel and change of a queue or its keys that may have been \
-         lost (see docs/ledger.md)",
+         lost. With an archive, `tutti ledger restore --archive ARCHIVE {last_ids}` needs no backup (see docs/ledger.md)",
         why = .0.why,
         last_ids = .0.last_ids
     )]

@@ -60,10 +60,7 @@ impl Ledger {
     /// The queue's last id whose outcome is gone for good, since it was pruned with no archive; 0 if none is.
     pub async fn last_gone(&self, queue: &str) -> Result<BatchId, Error> {
         let pruned = self.last_pruned(queue).await?;
-        match self.archive {
-            Some(_) => Ok(self.record(&schema::gone(queue)).await?.unwrap_or(pruned)),
-            None => Ok(pruned),
-        }
+        Ok(self.record(&schema::gone(queue)).await?.unwrap_or(pruned))
     }
 
     /// Copies the outcomes that pruning would take next to the archive, up to `last` and in whole segments. Returns the
@@ -92,7 +89,8 @@ impl Ledger {
             step = step.put(schema::pruned(queue), encode(&next));
             step = match self.archive {
                 Some(_) => step.put(schema::gone(queue), encode(&self.last_gone(queue).await?)),
-                None => step.delete(only(&schema::gone(queue))),
+                None if self.get(&schema::gone(queue)).await?.is_some() => step.delete(only(&schema::gone(queue))),
+                None => step,
             };
             // From id 0, since a repair that overlapped an earlier step may have written a value back.
             step.deletes.extend([schema::batch, schema::outcome].map(|key| key(queue, 0)..key(queue, next + 1)));

@@ -88,7 +88,7 @@ impl Ledger {
         let (Err(Error::BodyLost(..)), Some(archive)) = (&found, &self.archive) else { return found };
         match archive.shelf(self.id_and_restore().await?.0).body(queue, &record.batch).await {
             Ok((_, body)) => Ok(Some(body)),
-            Err(Fault::Damaged(_)) if self.is_published(queue, id).await? => Ok(None),
+            Err(Fault::Damaged(_)) if self.progress(queue).await?.last_published >= id => Ok(None),
             Err(Fault::Damaged(_)) => found,
             Err(fault) => Err(archive.error(fault)),
         }
@@ -128,7 +128,14 @@ impl Ledger {
     /// back gives none, as in [`Ledger::all_progress`].
     pub async fn find(&self, queue: &str, idempotency_key: &str) -> Result<Option<(BatchId, Digest)>, Error> {
         match self.request(queue, idempotency_key).await? {
-            Some(request) => self.checked_standings(Freshness::Answer).await.map(|_| Some(request)),
+            Some(request) if self.archive.is_none() => {
+                self.checked_standings(Freshness::Answer).await.map(|_| Some(request))
+            }
+            // The comparison may take back the one change that the archive lacks, so only a read after it counts.
+            Some(_) => {
+                let last_accepted = self.progress(queue).await?.last_accepted;
+                Ok(self.request(queue, idempotency_key).await?.filter(|&(id, _)| id <= last_accepted))
+            }
             None => self.standing(queue).await.map(|_| None),
         }
     }

@@ -95,8 +95,7 @@ fn problems_for_operators(node: &Node, leader: &Leader, shown: &str, queues: &[Q
         }
     }
     if let Some(problem) = node.ledger.archive_problem() {
-        let risk = "Until the archive has caught up, the ledger's own disks have the only copy of new batches";
-        problems.push(format!("{problem}. {risk}"));
+        problems.push(format!("{problem} (see docs/archive.md)"));
     }
     if let Some(ratio) = node.ledger_fill_ratio().filter(|&ratio| ratio >= FILL_RATIO_TO_NAME) {
         let advice =

@@ -20,7 +20,9 @@ use super::{Archive, Entry, Fault, Tail};
 use crate::high_water::Mark;
 use crate::reads::ByQueue;
 use crate::rollback::ProgressKeys;
-use crate::schema::{ARCHIVE_BEHIND, ARCHIVE_SLOT, BINDING, Binding, IMPORTING, RESTORED_FROM, REVISION, Standing};
+use crate::schema::{
+    self, ARCHIVE_BEHIND, ARCHIVE_SLOT, BINDING, Binding, IMPORTING, RESTORED_FROM, REVISION, Standing,
+};
 use crate::sealed::Sealed;
 use crate::store::{Transaction, only};
 use crate::{Error, Ledger};
@@ -72,15 +74,21 @@ impl Ledger {
         Ok(self.get(ARCHIVE_SLOT).await?.is_some())
     }
 
-    /// Replays what the store lacks of the archive. If the archive is empty, the next leader makes it this ledger's own.
-    /// Says whether the archive held a ledger.
-    pub async fn adopt_archive(&self) -> Result<bool, Error> {
+    /// Whether the archive holds a ledger. It is an error if that cannot be replayed. Nothing is written.
+    pub async fn check_archive(&self) -> Result<bool, Error> {
         let archive = self.archive()?;
-        if archive.probe().await.map_err(|fault| archive.error(fault))?.is_some() {
-            return self.replay_archive().await.map(|()| true);
-        }
-        self.commit(&Transaction::default().delete(only(ARCHIVE_SLOT))).await?;
-        Ok(false)
+        let check = async {
+            let Some(Tail { top, slot, .. }) = archive.probe().await? else { return Ok(false) };
+            archive.shelf_in(top).state_at(slot).await.map(|_| true)
+        };
+        check.await.map_err(|fault| archive.error(fault))
+    }
+
+    /// Gives up the archive that this ledger has had, with the outcomes that were pruned into it, so that the next leader
+    /// fills an empty one.
+    pub async fn forget_archive(&self) -> Result<(), Error> {
+        self.commit(&Transaction::default().delete(only(ARCHIVE_SLOT)).delete(schema::all_gone())).await?;
+        Ok(())
     }
 
     /// Replays what the store lacks of the archive. It is an error if the archive holds no ledger, or another.
@@ -98,8 +106,9 @@ impl Ledger {
     /// What is wrong with the archive, as far as is known without asking it.
     pub fn archive_problem(&self) -> Option<String> {
         let archive = self.archive.as_ref()?;
-        let write_fault = archive.watch.known().write_fault.clone();
-        Some(archive.describe(&write_fault.or_else(|| archive.last_probed()?.err())?))
+        let known = archive.watch.known();
+        let lost_segment = known.lost_segment.as_ref().map(|(_, fault)| fault);
+        Some(archive.describe(known.write_fault.as_ref().or(known.compare_fault.as_ref()).or(lost_segment)?))
     }
 
     pub(super) fn archive(&self) -> Result<&Arc<Archive>, Error> {
@@ -208,10 +217,19 @@ impl Ledger {
             match finding {
                 // The archive may have got its first entry between the probe and the read.
                 Finding::Verdict(Verdict::Unusable(Fault::Empty)) if round == 0 => {}
-                Finding::Verdict(Verdict::Unusable(fault)) if keys.has(IMPORTING) => return Err(archive.error(fault)),
-                Finding::Verdict(verdict @ Verdict::Unusable(_)) => return Ok((verdict, keys)),
+                Finding::Verdict(Verdict::Unusable(fault)) => {
+                    archive.watch.known().compare_fault = Some(fault.clone());
+                    return if keys.has(IMPORTING) {
+                        Err(archive.error(fault))
+                    } else {
+                        Ok((Verdict::Unusable(fault), keys))
+                    };
+                }
                 Finding::Verdict(verdict) => {
-                    archive.watch.known().has_compared = true;
+                    let mut known = archive.watch.known();
+                    known.compare_fault = None;
+                    // An empty folder shows nothing: it may not be the one that the other coordinators have.
+                    known.has_compared |= !matches!(verdict, Verdict::ArchiveBehind { tail: None });
                     return Ok((verdict, keys));
                 }
                 Finding::StoreBehind { slot, entry } if is_fresh => self.import(archive, &keys, slot, &entry).await?,

@@ -6,7 +6,6 @@
 
 use std::sync::Arc;
 
-use bytes::Bytes;
 use futures::FutureExt;
 use futures::future::BoxFuture;
 use tokio::sync::Semaphore;
@@ -15,37 +14,16 @@ use super::state::{SINGLE_KEYS, State};
 use super::{Archive, BodyName, Entry, Fault, Parts, Shelf};
 use crate::backup::{BulkWrites, restore_fence};
 use crate::high_water::Mark;
-use crate::pruning::Skipped;
 use crate::revision::Revision;
 use crate::rollback::ProgressKeys;
 use crate::schema::{
-    self, ARCHIVE_BEHIND, ARCHIVE_SLOT, BINDING, Binding, EPOCH, HALT, IMPORTING, LastRestore, RESTORE, RESTORED_FROM,
-    RESTORING, REVISION, Record, SEAT, Seat, Standing, decode, encode,
+    self, ARCHIVE_BEHIND, ARCHIVE_SLOT, BINDING, Binding, EPOCH, HALT, IMPORTING, LastRestore, RESTORE, RESTORING,
+    REVISION, Record, SEAT, Seat, decode, encode,
 };
-use crate::store::{Key, Transaction, only};
-use crate::{Error, Halt, LastIds, Ledger};
+use crate::store::{Transaction, only};
+use crate::{Error, Halt, Ledger};
 
 impl Ledger {
-    /// Replays the archive, and then goes on after `last_ids`. Ids that the archive lacks show as lost, as in
-    /// [`Ledger::restore`]. That is needed only if a replicated ledger was lost while its archive was behind.
-    pub async fn replay_archive_and_skip(&self, last_ids: &LastIds) -> Result<(), Error> {
-        self.replay_archive().await?;
-        let archive = self.archive()?;
-        let (super::Verdict::Level { slot, entry }, keys) = self.compare(archive, super::Freshness::Now).await? else {
-            let advice = "back it up, and restore that file with --from";
-            return Err(Error::Unchanged(format!("this ledger holds more than its archive; {advice}")));
-        };
-        if last_ids.first_beyond(&entry.mark.last_ids).is_some() || keys.has(HALT) {
-            let archive = &archive.shelf(entry.ledger);
-            let state = archive.state_at(slot).await.map_err(|fault| archive.error(fault))?;
-            let epoch = self.epoch_above(entry.epoch.max(entry.mark.restore.epoch)).await?;
-            self.skip_in_archive(archive, (slot, &entry), state, LastRestore { epoch, last_ids: last_ids.clone() })
-                .await?;
-            self.replay_archive().await?;
-        }
-        Ok(())
-    }
-
     /// Takes one step towards the state at `slot`, from the store that has `keys`. The caller compares again.
     pub(super) fn import(
         &self,
@@ -58,7 +36,10 @@ impl Ledger {
         let (ledger, archive, keys, entry) = (self.clone(), archive.shelf(entry.ledger), keys.clone(), entry.clone());
         let import = async move {
             let _importing = archive.watch.importing.lock().await;
-            if ledger.progress_keys().await? != keys {
+            // Another import may have ended meanwhile, and have left the store with the very same keys.
+            let is_still_last =
+                archive.archive.probe().await.is_ok_and(|tail| tail.is_some_and(|tail| tail.slot == slot));
+            if !is_still_last || ledger.progress_keys().await? != keys {
                 return Ok(());
             }
             ledger.import_alone(&archive, &keys, slot, &entry).await
@@ -68,7 +49,10 @@ impl Ledger {
 
     async fn import_alone(&self, archive: &Shelf, keys: &ProgressKeys, slot: u64, entry: &Entry) -> Result<(), Error> {
         let store = keys.mark()?;
-        let state = archive.state_at(slot).await.map_err(|fault| archive.error(fault))?;
+        let state = archive.state_at(slot).await.map_err(|fault| {
+            archive.watch.known().compare_fault = Some(fault.clone());
+            archive.error(fault)
+        })?;
         // A restore's epoch is its clock, so one that has changed nothing since may be the later, whatever its epoch.
         let is_only_restored = store.restore != entry.mark.restore && store.revision.number == 0;
         if store.restore.epoch > entry.mark.restore.epoch || is_only_restored {
@@ -145,8 +129,12 @@ impl Ledger {
     ) -> Result<Option<Transaction>, Error> {
         let importing = encode(&(slot, entry.mark.revision));
         let fence = |seat| restore_fence(seat).check(IMPORTING, Some(importing.clone()));
-        if keys.get(IMPORTING) == Some(&importing) {
-            return Ok(self.get(RESTORING).await?.map(fence));
+        // A late bid can take the seat of a store that has gone back to the middle of an import, which then begins again.
+        if keys.get(IMPORTING) == Some(&importing)
+            && let Some(seat) = self.get(RESTORING).await?
+            && self.get(SEAT).await?.as_ref() == Some(&seat)
+        {
+            return Ok(Some(fence(seat)));
         }
         let epoch = self.epoch_above(entry.epoch).await?;
         let mine = encode(&Seat::Vacant { epoch });
@@ -170,7 +158,7 @@ impl Ledger {
 
     /// An epoch above `known`, the seat's, and any that workers may have seen. No ledger goes through a term a
     /// millisecond, so the clock is above them all.
-    async fn epoch_above(&self, known: u64) -> Result<u64, Error> {
+    pub(super) async fn epoch_above(&self, known: u64) -> Result<u64, Error> {
         let seat = self.get(SEAT).await?.and_then(|seat| decode::<Seat>(SEAT, &seat).ok());
         Ok((self.options.new_id)().made_ms.max(known).max(seat.map_or(0, |seat| seat.epoch())).saturating_add(1))
     }
@@ -225,43 +213,5 @@ impl Ledger {
             Err(fault) => return Err(archive.error(fault)),
         }
         Ok(record)
-    }
-
-    /// Appends a state in which the ids up to those of `restore` are taken, and lost if `state` lacks them.
-    async fn skip_in_archive(
-        &self,
-        archive: &Shelf,
-        (slot, entry): (u64, &Entry),
-        state: State,
-        restore: LastRestore,
-    ) -> Result<(), Error> {
-        let restore = LastRestore { last_ids: restore.last_ids.raised_to(&entry.mark.last_ids), ..restore };
-        let reader = state.as_ledger();
-        let mut puts: Vec<(Key, Bytes)> = vec![(RESTORE.into(), encode(&restore))];
-        for (queue, &last_id) in &restore.last_ids.0 {
-            let mut standing: Standing = reader.record(&schema::standing(queue)).await?.unwrap_or_default();
-            let lost = standing.progress.last_accepted + 1..=last_id;
-            puts.extend(lost.clone().map(|id| (schema::outcome(queue, id), schema::seal(&(archive.lost_outcome)(id)))));
-            let skipped: Skipped = reader.record(&schema::skipped(queue)).await?.unwrap_or_default();
-            puts.extend(skipped.and(lost).map(|skipped| (schema::skipped(queue), encode(&skipped))));
-            if standing.progress.last_published == standing.progress.last_accepted {
-                standing.progress.last_published = last_id;
-            }
-            standing.progress.last_accepted = last_id;
-            puts.push((schema::standing(queue), encode(&standing)));
-        }
-        let deletes = [only(REVISION), only(RESTORED_FROM)].into_iter().chain(schema::history()).collect();
-        state.apply(Transaction { deletes, puts, ..Transaction::default() });
-
-        let mark = Mark { last_ids: restore.last_ids.clone(), revision: Revision::default(), restore };
-        let append = async {
-            let content = archive.put_state(slot + 1, &state).await?;
-            let entry = Entry { ledger: entry.ledger, epoch: mark.restore.epoch.max(entry.epoch), mark, content };
-            archive.append(slot + 1, entry.sealed(slot + 1)).await
-        };
-        match append.await {
-            Ok(()) | Err(Fault::Overtaken) => Ok(()),
-            Err(fault) => Err(archive.error(fault)),
-        }
     }
 }

@@ -94,7 +94,7 @@ impl Shelf {
     }
 
     /// The slots that are taken, from `first` on.
-    async fn slots_from(&self, first: u64) -> Result<Vec<u64>, Fault> {
+    pub(super) async fn slots_from(&self, first: u64) -> Result<Vec<u64>, Fault> {
         let after = first.checked_sub(1).map(hex).unwrap_or_default();
         let names = self.list(FOLDER, &after).await?;
         Ok(names.iter().filter_map(|name| number_in(name).filter(|&slot| *name == hex(slot))).collect())

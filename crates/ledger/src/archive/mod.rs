@@ -23,6 +23,7 @@ mod log;
 pub mod objects;
 mod outcomes;
 mod shelf;
+mod skip;
 mod state;
 mod watch;
 
@@ -70,8 +71,8 @@ pub(crate) enum Fault {
     #[error("is damaged: {0}")]
     Damaged(String),
     #[error(
-        "is empty or missing, and this ledger has had an archive. If its disk is not mounted, mount it. To begin a new \
-         archive there, run `tutti ledger init` with that --archive"
+        "is empty or missing, and this ledger has had an archive. If its disk is not mounted, mount it. Only if the \
+         archive is lost for good, run `tutti ledger init --new-archive` with that --archive"
     )]
     Empty,
     #[error("holds another ledger; give this ledger's own --archive, or an empty one")]
@@ -104,7 +105,7 @@ impl Archive {
     }
 
     pub(crate) fn error(&self, fault: Fault) -> Error {
-        Error::Unavailable(self.describe(&fault))
+        Error::Archive(self.describe(&fault))
     }
 
     /// Makes a call. Before a replicated ledger goes on without the archive, it tries once more: a process that was frozen,

@@ -19,7 +19,7 @@ pub const SEGMENT_IDS: u64 = 64;
 type Segment = BTreeMap<Key, Bytes>;
 
 impl Ledger {
-    /// Copies the segment that has the ids from `first` to `last`, and reads it back. After that the store may lose them.
+    /// Copies the segment that has the ids from `first` to `last`, unless the archive has it, and reads it back. After that the store may lose them.
     pub(crate) async fn archive_outcomes(
         &self,
         archive: &Arc<Archive>,
@@ -45,6 +45,9 @@ impl Ledger {
                 Ok(None) | Err(Fault::Damaged(_)) => Segment::new(),
                 Err(fault) => return Err(fault),
             };
+            if entries.iter().all(|(key, value)| segment.get(key) == Some(value)) {
+                return Ok(());
+            }
             segment.extend(entries);
             let object = seal(&path, &segment);
             archive.put(&path, object.clone()).await?;
@@ -58,14 +61,27 @@ impl Ledger {
     /// [`Error::Pruned`] if that was deleted for good.
     pub(crate) async fn pruned_entries(&self, queue: &str, id: BatchId) -> Result<BTreeMap<Key, Bytes>, Error> {
         let gone = self.last_gone(queue).await?;
-        let Some(archive) = &self.archive else { return Err(Error::Pruned(gone)) };
+        let Some(archive) = &self.archive else {
+            let in_archive =
+                || Error::Archive(format!("batch {id} is in the archive, and this coordinator was given none"));
+            return Err(if id <= gone { Error::Pruned(gone) } else { in_archive() });
+        };
         let (archive, path) = (archive.shelf(self.id_and_restore().await?.0), path(queue, id));
         let segment = within(archive.patience(), archive.get::<Segment>(&path)).await;
-        match segment.map_err(|fault| archive.error(fault))? {
-            Some(segment) if segment.contains_key(&schema::outcome(queue, id)) => Ok(segment),
-            _ if id <= gone => Err(Error::Pruned(gone)),
-            _ => Err(archive.error(missing(&path))),
+        let found = match segment {
+            Ok(Some(segment)) if segment.contains_key(&schema::outcome(queue, id)) => Ok(segment),
+            Ok(_) if id <= gone => return Err(Error::Pruned(gone)),
+            Ok(_) => Err(missing(&path)),
+            Err(fault) => Err(fault),
+        };
+        // No audit reads all the old outcomes, so the status has only a reader's word.
+        let mut known = archive.watch.known();
+        match &found {
+            Ok(_) => _ = known.lost_segment.take_if(|(lost, _)| *lost == path),
+            Err(fault @ Fault::Damaged(_)) => known.lost_segment = Some((path, fault.clone())),
+            Err(_) => {}
         }
+        found.map_err(|fault| archive.error(fault))
     }
 }
 

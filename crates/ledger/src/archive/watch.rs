@@ -35,6 +35,10 @@ pub struct Known {
     pub has_compared: bool,
     /// Why this process could not write to the archive, until it has done so.
     pub write_fault: Option<Fault>,
+    /// What the last comparison found wrong with the archive.
+    pub compare_fault: Option<Fault>,
+    /// The last file of old outcomes that a reader found damaged or missing, until it is read whole.
+    pub lost_segment: Option<(String, Fault)>,
     /// Whether the log cannot be replayed, though its end is sound. A new state mends that.
     pub is_broken: bool,
 }

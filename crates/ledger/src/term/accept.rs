@@ -101,7 +101,7 @@ impl Writer {
             return Err(error.clone());
         }
         let accepted = self.accept_alone(&new, &throttle).await;
-        *silence = accepted.clone().err().filter(|error| matches!(error, Error::Unavailable(_)));
+        *silence = accepted.clone().err().filter(|error| matches!(error, Error::Unavailable(_) | Error::Archive(_)));
         accepted
     }
 

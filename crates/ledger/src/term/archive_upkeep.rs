@@ -5,9 +5,9 @@ use std::time::Duration;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::writer::Writer;
-use crate::Error;
-use crate::archive::{Fault, Freshness, Shelf, Verdict};
+use crate::archive::{Fault, Freshness, SEGMENT_IDS, Shelf, Verdict};
 use crate::schema::ARCHIVE_BEHIND;
+use crate::{BatchId, Error};
 
 const COMPARE_PERIOD: Duration = Duration::from_secs(1);
 /// Writing a state holds up every change. So an archive that keeps failing is tried ever more rarely, down to this.
@@ -22,13 +22,20 @@ impl Writer {
     pub(super) async fn begin_archiving(&self) -> Result<(), Error> {
         let Some(archive) = &self.shelf else { return Ok(()) };
         let mut head = self.head.lock().await;
-        self.level_archive(&mut head).await?;
-        if head.archived.is_some()
-            && let Err(fault) = archive.test_conditional_writes_once().await
-        {
-            self.go_on_without_archive(&mut head, archive, fault).await?;
+        let begin = async {
+            self.level_archive(&mut head).await?;
+            if head.archived.is_some()
+                && let Err(fault) = archive.test_conditional_writes_once().await
+            {
+                self.go_on_without_archive(&mut head, archive, fault).await?;
+            }
+            Ok(())
+        };
+        let begun = begin.await;
+        if begun.is_err() && !archive.is_dispensable {
+            sleep(COMPARE_PERIOD).await; // A lone coordinator's next term begins at once.
         }
-        Ok(())
+        begun
     }
 
     /// Notices an archive that fails, has gone back or works again, even while no change is made.
@@ -110,6 +117,21 @@ impl Writer {
         }
     }
 
+    /// Copies the queue's last whole segment of outcomes, long before pruning needs the copy and checks it again. So an
+    /// archive that goes back loses no outcome, unless it goes back further than the ledger keeps outcomes.
+    pub(super) async fn copy_outcomes_early(&self, queue: &str, last_published: BatchId) -> Result<(), Error> {
+        let (Some(shelf), end @ 1..) = (&self.shelf, last_published / SEGMENT_IDS * SEGMENT_IDS) else { return Ok(()) };
+        let copied = || self.copied_outcomes.lock().expect("no holder of the lock panics");
+        if copied().get(queue) < Some(&end) {
+            let first = (end - SEGMENT_IDS).max(self.ledger.last_pruned(queue).await?) + 1;
+            if first <= end {
+                self.ledger.archive_outcomes(&shelf.archive, queue, (first, end)).await?;
+            }
+            copied().insert(queue.into(), end);
+        }
+        Ok(())
+    }
+
     async fn audit(&self, archive: &Shelf, slot: u64) -> Result<Result<(), Fault>, Error> {
         let replay = async {
             let state = archive.state_at(slot).await?;
@@ -121,6 +143,11 @@ impl Writer {
         };
         if let Err(fault) = replay.await {
             return Ok(Err(fault));
+        }
+        // An archive that has gone back far lacks the latest pruned outcomes first. The read tells the status of that.
+        let queues = self.uploads().queues();
+        for queue in queues {
+            let _ = self.ledger.outcome(&queue, self.ledger.last_pruned(&queue).await?).await;
         }
         match self.export_bodies(archive).await? {
             Ok(()) => self.adopt_stray_bodies(archive).await,

@@ -151,7 +151,7 @@ impl Term {
     /// Publishes the outcome of the queue's oldest batch that has none, and deletes its body. The same write moves
     /// the [tip](crate::Tip::after) of the batch's chain, and counts a missed deadline if the outcome `is_late`.
     ///
-    /// After [`Error::Full`] or [`Error::Unavailable`], call again. Repeating a call that succeeded is harmless.
+    /// After [`Error::Full`], [`Error::Unavailable`] or [`Error::Archive`], call again. Repeating a call that succeeded is harmless.
     /// A proof for a batch that is cancelled gets [`Error::Cancelled`]. One that its chain does not
     /// [admit](crate::Tip::admits) ends the term, since only a leader with [bad memory](Term::bad_memory) asks for that.
     pub async fn publish(

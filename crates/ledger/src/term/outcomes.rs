@@ -153,8 +153,10 @@ impl Writer {
             let mut prepared = last;
             if self.ledger.archive.is_some() {
                 // Outcomes stay while the archive is behind. The pruning after the next outcome takes them.
-                let last = if head.archived.is_some() { last } else { 0 };
+                let published = self.queue(&head, name)?.standing.progress.last_published;
+                let (last, published) = if head.archived.is_some() { (last, published) } else { (0, 0) };
                 drop(head); // No other change waits for the copy.
+                self.copy_outcomes_early(name, published).await?;
                 prepared = self.ledger.prepare_pruning(name, last).await?;
                 head = self.head.lock().await;
             }

@@ -46,6 +46,8 @@ pub struct Writer {
     /// How often this term has recorded that the archive is behind.
     pub times_behind: AtomicU64,
     pub own_bodies: Mutex<OwnBodies>,
+    /// By queue, the last id whose outcome this term has copied to the archive.
+    pub copied_outcomes: Mutex<BTreeMap<QueueName, BatchId>>,
     restore: LastRestore,
     uploads: Mutex<Uploads>,
     /// By queue, the last id that a pruning which has failed was to delete.
@@ -107,6 +109,7 @@ impl Writer {
             archive_has_moved: Notify::new(),
             times_behind: 0.into(),
             own_bodies: own_bodies.into(),
+            copied_outcomes: Mutex::default(),
             restore,
             uploads,
             failed_prunings: Mutex::default(),

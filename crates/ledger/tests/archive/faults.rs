@@ -39,9 +39,9 @@ async fn a_lone_coordinator_acknowledges_nothing_without_its_archive() {
         let (ledger, term) = site.start().await;
         save(&term, 1).await;
         site.set(health);
-        assert!(matches!(term.accept(numbered(2)).await, Err(Error::Unavailable(_) | Error::Deposed)));
+        assert!(matches!(term.accept(numbered(2)).await, Err(Error::Archive(_) | Error::Deposed)));
         assert_eq!(prove(&term, 1, proof(1)).await, Err(Error::Deposed));
-        assert!(matches!(ledger.outcome(QUEUE, 1).await, Err(Error::Unavailable(why)) if why.contains("ARCHIVE")));
+        assert!(matches!(ledger.outcome(QUEUE, 1).await, Err(Error::Archive(why)) if why.contains("ARCHIVE")));
         site.set(Health::Sound);
         let term = begin(&ledger).await;
         prove(&term, 1, proof(1)).await.unwrap();
@@ -61,7 +61,7 @@ async fn a_ledger_that_has_not_been_compared_with_its_archive_gives_no_answer() 
         site.put_disks_back(old);
         site.set(Health::Down);
         let (ledger, _) = site.process();
-        assert!(matches!(ledger.progress(QUEUE).await, Err(Error::Unavailable(_))));
+        assert!(matches!(ledger.progress(QUEUE).await, Err(Error::Archive(_))));
         assert!(timeout(LONG, ledger.campaign("a", "")).await.is_err());
         site.set(Health::Sound);
         save(&begin(&ledger).await, 2).await;
@@ -159,7 +159,7 @@ async fn a_lost_archive_is_begun_again_when_the_operator_asks() {
         save(&term, 1).await;
         drop(term);
         site.objects.all().clear();
-        assert_eq!(site.process().0.adopt_archive().await, Ok(false));
+        site.process().0.forget_archive().await.unwrap();
         let _term = begin(&ledger).await;
         caught_up(&site, &ledger).await;
     }
@@ -220,4 +220,47 @@ async fn an_archive_that_is_swapped_in_the_middle_of_a_write_stays_its_own_ledge
         assert!(ledger.archive_problem().is_some());
         assert_eq!(site.archived(), stranger.archived());
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_archive_with_a_damaged_entry_gives_back_all_that_came_before_it() {
+    let site = Site::new(Kind::Lone);
+    let (_, term) = site.start().await;
+    save_and_prove(&term, 1..=2).await;
+    let damaged = site.paths_in("log/").len();
+    save_and_prove(&term, 3..=4).await;
+    drop(term);
+    let damaged = site.paths_in("log/").remove(damaged);
+    site.objects.all().insert(damaged, "damaged".into());
+    site.put_disks_back(Vec::new());
+    let (ledger, _) = site.process();
+    assert!(matches!(ledger.bind(KEY).await, Err(Error::Archive(why)) if why.contains("is damaged")));
+    assert!(ledger.archive_problem().is_some());
+    // The later entries still show that id 4 was given out.
+    assert_eq!(ledger.replay_archive_and_skip(&last_id(1)).await, Ok([(QUEUE.into(), 3..=4)].into()));
+    save(&begin(&ledger).await, 5).await;
+    assert_eq!(view(&ledger).await.outcomes, [(1, proof(1)), (2, proof(2)), (3, lost(3)), (4, lost(4))]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn no_id_is_skipped_in_a_ledger_that_is_in_use_and_not_too_many_in_any() {
+    let site = Site::new(Kind::Replicated);
+    let (ledger, term) = site.start().await;
+    save(&term, 1).await;
+    assert!(
+        matches!(ledger.replay_archive_and_skip(&last_id(9)).await, Err(Error::Unchanged(why)) if why.contains("in use"))
+    );
+    term.resign().await;
+    assert!(matches!(ledger.replay_archive_and_skip(&last_id(u64::MAX)).await, Err(Error::Unchanged(_))));
+    save(&begin(&ledger).await, 2).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_coordinator_whose_folder_is_not_the_leaders_says_so_and_gives_no_answer() {
+    let site = Site::new(Kind::Replicated);
+    let (standby, _) = Site { objects: Default::default(), ..site.clone() }.process();
+    standby.bind(KEY).await.unwrap();
+    let _leader = site.start().await;
+    assert!(matches!(standby.progress(QUEUE).await, Err(Error::Archive(_))));
+    assert!(standby.archive_problem().unwrap().contains("is empty or missing"));
 }

@@ -30,11 +30,13 @@ async fn pruned_outcomes_are_served_from_the_archive_even_after_the_disks_are_lo
     assert_eq!(term.accept(named(5)).await, Ok(Accepted::Repeat(5)));
     assert_eq!(term.accept(named(6)).await, Ok(Accepted::Unmet(Unmet::IdIsTaken { last_accepted: 200 })));
 
+    assert!(matches!(site.without_archive().outcome(QUEUE, 5).await, Err(Error::Archive(_))));
+
     // Outcomes stay in the store while the archive is down, and the old ones are not called gone.
     site.set(Health::Down);
     run(&term, 201..=300).await;
     assert_eq!(ledger.last_pruned(QUEUE).await, Ok(192));
-    assert!(matches!(ledger.outcome(QUEUE, 5).await, Err(Error::Unavailable(_))));
+    assert!(matches!(ledger.outcome(QUEUE, 5).await, Err(Error::Archive(_))));
 }
 
 #[tokio::test(start_paused = true)]
@@ -63,7 +65,8 @@ async fn the_log_is_trimmed_and_a_restore_reads_no_old_outcome() {
     site.put_disks_back(Vec::new());
     let (ledger, _term) = site.start().await;
     assert_eq!(ledger.progress(QUEUE).await, progress);
-    assert!(matches!(ledger.outcome(QUEUE, 1).await, Err(Error::Unavailable(why)) if why.contains("is missing")));
+    assert!(matches!(ledger.outcome(QUEUE, 1).await, Err(Error::Archive(why)) if why.contains("is missing")));
+    assert!(ledger.archive_problem().unwrap().contains("outcomes/"));
 }
 
 #[tokio::test(start_paused = true)]
@@ -98,4 +101,27 @@ async fn a_body_is_archived_while_it_arrives_and_deleted_if_it_is_never_saved() 
     until("the body that was dropped has left", async || site.paths_in("bodies/").len() < both).await;
     assert!(site.paths_in("bodies/").iter().all(|path| path.contains(".0000000000000001.")));
     assert_eq!(site.restored().await, view(&ledger).await);
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_archive_that_goes_back_past_a_pruning_loses_no_outcome() {
+    let site = Site::new(Kind::Lone);
+    let ledger = site.process().0.keeping_outcomes(Some(30));
+    let term = begin(&ledger).await;
+    run(&term, 1..=80).await;
+    let old = site.archived();
+    run(&term, 81..=100).await;
+    assert_eq!(ledger.last_pruned(QUEUE).await, Ok(64));
+    *site.objects.all() = old;
+    run(&term, 101..=101).await;
+    assert_eq!(site.restored().await.outcomes, Vec::from_iter((1..=101).map(|id| (id, proof(id)))));
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_loss_of_the_latest_pruned_outcomes_is_noticed_with_no_reader() {
+    let site = Site::new(Kind::Lone);
+    let (ledger, term) = site.start().await;
+    run(&term, 1..=70).await;
+    site.objects.all().retain(|path, _| !path.contains("/outcomes/"));
+    until("it is noticed", async || ledger.archive_problem().is_some_and(|it| it.contains("outcomes/"))).await;
 }

@@ -271,8 +271,20 @@ async fn a_ledger_that_has_gone_back_while_its_archive_is_down_waits_for_the_arc
         drop(term);
         site.set(Health::Down);
         site.put_disks_back(old);
-        assert!(matches!(ledger.progress(QUEUE).await, Err(Error::Unavailable(why)) if why.contains("ARCHIVE")));
+        assert!(matches!(ledger.progress(QUEUE).await, Err(Error::Archive(why)) if why.contains("ARCHIVE")));
         site.set(Health::Sound);
         save(&begin(&ledger).await, 2).await;
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_idempotency_key_that_the_archive_never_had_names_no_id() {
+    let site = Site::new(Kind::Lone);
+    let (_, term) = site.start().await;
+    let twin = site.twin();
+    let unarchived = Site { objects: Default::default(), ..twin.clone() };
+    *unarchived.objects.all() = site.archived();
+    unarchived.start().await.1.accept(batch(9, 50, Some("rival"))).await.unwrap();
+    save(&term, 1).await;
+    assert_eq!(twin.process().0.find(QUEUE, "rival").await, Ok(None));
 }

@@ -1,9 +1,10 @@
 //! `tutti ledger`: a member of the replicated ledger, and an operator's commands for either kind of ledger.
 
+use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
-use tutti_coordinator::{lost_in_restore, open_archive};
+use tutti_coordinator::{check_archive_apart, lost_in_restore, open_archive};
 use tutti_guard::Cluster;
 use tutti_ledger::{
     Address, Archive, BackupError, BatchId, DEFAULT_QUEUE, LastIds, Ledger, QueueName, Restored, check_queue_name,
@@ -28,6 +29,10 @@ enum Command {
     /// Create a new cluster's ledger: a lone coordinator's before it starts, or a replicated one once all its members run.
     /// It does no harm to a ledger that exists. If the archive holds a ledger, that one is replayed instead
     Init {
+        /// The ledger's archive is lost for good, with the outcomes that were pruned into it. Begin a new one in the
+        /// empty --archive. If the ledger has gone back too, its last ids are given out again
+        #[arg(long)]
+        new_archive: bool,
         #[command(flatten)]
         ledger: Location,
         #[command(flatten)]
@@ -68,7 +73,7 @@ enum Command {
         from: Option<PathBuf>,
         /// The last id that any client was given, once for each queue. A bare ID is for `default`. No id up to it is used
         /// again, so if in doubt, go higher. An archive needs none, unless it was behind
-        #[arg(long, value_name = "[QUEUE=]ID", required_unless_present = "archive", value_parser = parse_last_id)]
+        #[arg(long, value_name = "[QUEUE=]ID", value_parser = parse_last_id)]
         last_id: Vec<(QueueName, BatchId)>,
         #[command(flatten)]
         ledger: Location,
@@ -109,7 +114,12 @@ impl Options {
 impl Command {
     async fn run(self) -> Result<()> {
         match self {
-            Command::Init { ledger, archive } => init(&ledger, archive.open()?).await?,
+            Command::Init { new_archive, ledger, archive } => {
+                if let (Some(archive), Some(data_dir), []) = (&archive.archive, &ledger.data_dir, &ledger.members[..]) {
+                    check_archive_apart(archive, data_dir)?;
+                }
+                init(&ledger, archive.open()?, new_archive).await?;
+            }
             Command::Status { quick, cluster } => {
                 status(&cluster).await?;
                 let ledger = Ledger::etcd(&cluster.members, &cluster.credentials)?;
@@ -128,14 +138,14 @@ impl Command {
                 check_copies(&ledger).await?;
             }
             Command::Recover { cluster, archive } => {
-                let archive = archive.open()?;
+                let ledger = Ledger::etcd(&cluster.members, &cluster.credentials)?;
+                let archived = archive.open()?.map(|archive| ledger.with_archive(archive));
+                if let Some(archived) = &archived {
+                    ensure!(archived.check_archive().await?, "the --archive holds no ledger, so nothing was changed");
+                }
                 tutti_guard::recover(&cluster).await?;
-                match archive {
-                    Some(archive) => {
-                        let ledger = Ledger::etcd(&cluster.members, &cluster.credentials)?.with_archive(archive);
-                        ledger.replay_archive().await?;
-                        print_replayed(&ledger).await?;
-                    }
+                match archived {
+                    Some(archived) => replay(&archived).await?,
                     None => println!(
                         "The ledger works again. If it has lost writes, the coordinators replay those from the archive. \
                          With no archive, they will halt it and say so."
@@ -144,12 +154,17 @@ impl Command {
             }
             Command::Backup { out, ledger } => {
                 ensure!(!files::is_stream(&out), "a backup is read back to check it, so --out must name a file");
-                let last_ids = ledger.open()?.backup(&out).await?;
+                let ledger = ledger.open()?;
+                let last_ids = ledger.backup(&out).await?;
                 if last_ids.0.is_empty() {
                     println!("{} holds the ledger, which has no queue yet.", out.display());
                 }
                 for (queue, last_id) in last_ids.0 {
                     println!("{} holds the ledger up to batch {last_id}{}.", out.display(), of_queue(&queue));
+                    let pruned = ledger.last_pruned(&queue).await?;
+                    if pruned > ledger.last_gone(&queue).await? {
+                        println!("The outcomes up to batch {pruned}{} are only in the archive.", of_queue(&queue));
+                    }
                 }
             }
             Command::Restore { from, last_id, ledger, archive } => {
@@ -164,7 +179,8 @@ impl Command {
     }
 }
 
-async fn init(location: &Location, archive: Option<Archive>) -> Result<()> {
+async fn init(location: &Location, archive: Option<Archive>, is_new_archive: bool) -> Result<()> {
+    ensure!(archive.is_some() || !is_new_archive, "--new-archive needs --archive");
     let cluster = location.cluster()?;
     if let Some(cluster) = &cluster {
         // Every member has been seen to work, so one that is slow to answer now is no failure.
@@ -172,7 +188,15 @@ async fn init(location: &Location, archive: Option<Archive>) -> Result<()> {
     }
     let ledger = location.open()?;
     match archive.map(|archive| ledger.clone().with_archive(archive)) {
-        Some(archived) if archived.adopt_archive().await? => print_replayed(&archived).await?,
+        Some(archived) if archived.check_archive().await? => replay(&archived).await?,
+        Some(_) if ledger.has_had_archive().await? => {
+            ensure!(
+                is_new_archive,
+                "this ledger has had an archive, and the --archive is empty or missing, so nothing was changed. If its disk is \
+                 not mounted, mount it. Only if the archive is lost for good, add --new-archive"
+            );
+            ledger.forget_archive().await?;
+        }
         _ => ledger.declare_new().await?,
     }
     match &cluster {
@@ -183,24 +207,50 @@ async fn init(location: &Location, archive: Option<Archive>) -> Result<()> {
 }
 
 async fn restore(location: &Location, from: Option<&Path>, last_ids: &LastIds, archive: Option<Archive>) -> Result<()> {
+    ensure!(
+        archive.is_some() || !last_ids.0.is_empty(),
+        "give --archive, or --last-id with the last id that any client was given"
+    );
     location.start_empty_members().await?;
     let ledger = location.open()?;
-    if let Some(archived) = archive.map(|archive| ledger.clone().with_archive(archive)) {
-        // An archive that holds the ledger has all that a backup has, unless the archive was behind.
-        if from.is_some() {
+    match archive.map(|archive| ledger.clone().with_archive(archive)) {
+        Some(archived) if from.is_none() => {
+            if !last_ids.0.is_empty() {
+                for (queue, lost) in archived.replay_archive_and_skip(last_ids).await? {
+                    let (first, last) = lost.into_inner();
+                    println!(
+                        "Batches {first} to {last}{} were not in the archive, and show as lost.",
+                        of_queue(&queue)
+                    );
+                }
+            }
+            replay(&archived).await
+        }
+        // What the backup lacks may be in the archive, so only the two together say which batches are lost.
+        Some(archived) if archived.check_archive().await? => {
             restore_backup(&ledger, from, last_ids).await?;
-            return if archived.adopt_archive().await? { print_replayed(&archived).await } else { Ok(()) };
+            replay(&archived).await
         }
-        match last_ids.0.is_empty() {
-            true => archived.replay_archive().await?,
-            false => archived.replay_archive_and_skip(last_ids).await?,
+        _ => {
+            for (queue, restored) in restore_backup(&ledger, from, last_ids).await? {
+                print_restored(&queue, restored);
+            }
+            if from.is_none() {
+                println!(
+                    "With no backup, `default` has the keys `first` again, if it was given a last id and they are still in \
+                     the store. Before clients return, repeat every revocation, and every change of a queue or its keys."
+                );
+            }
+            Ok(())
         }
-        return print_replayed(&archived).await;
     }
-    restore_backup(&ledger, from, last_ids).await
 }
 
-async fn restore_backup(ledger: &Ledger, from: Option<&Path>, last_ids: &LastIds) -> Result<()> {
+async fn restore_backup(
+    ledger: &Ledger,
+    from: Option<&Path>,
+    last_ids: &LastIds,
+) -> Result<BTreeMap<QueueName, Restored>> {
     let restored = ledger.restore(from, last_ids, lost_in_restore).await;
     if matches!(restored, Err(BackupError::InUse)) && ledger.was_restored_with(last_ids).await? {
         bail!(
@@ -208,19 +258,11 @@ async fn restore_backup(ledger: &Ledger, from: Option<&Path>, last_ids: &LastIds
              are repeating that restore, nothing is left to do. Go on with this ledger"
         );
     }
-    for (queue, restored) in restored? {
-        print_restored(&queue, restored);
-    }
-    if from.is_none() {
-        println!(
-            "With no backup, `default` has the keys `first` again, if it was given a last id and they are still in the \
-             store. Before clients return, repeat every revocation, and every change of a queue or its keys."
-        );
-    }
-    Ok(())
+    Ok(restored?)
 }
 
-async fn print_replayed(ledger: &Ledger) -> Result<()> {
+async fn replay(ledger: &Ledger) -> Result<()> {
+    ledger.replay_archive().await?;
     let queues = ledger.all_progress().await?; // An error if the ledger is still halted.
     println!("The ledger has all that its archive holds.");
     for (queue, progress) in queues {

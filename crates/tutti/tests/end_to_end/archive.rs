@@ -121,6 +121,10 @@ async fn a_lone_coordinator_answers_503_without_its_archive_and_a_replicated_led
             for request in [read, upload] {
                 assert_eq!(request.send().await.unwrap().status(), 503);
             }
+            let status = async || {
+                cluster.request("coordinator-0", "GET", "/v1/status").send().await.unwrap().text().await.unwrap()
+            };
+            eventually("the status names the archive", async || status().await.contains("is empty or missing")).await;
         } else {
             cluster.prove(2).await;
             eventually("the status says so", async || cluster.has_problem("is empty or missing").await).await;
@@ -146,15 +150,23 @@ async fn an_empty_folder_is_no_new_ledger_unless_the_operator_asks() {
     let without_archive = Vec::from_iter(argv.iter().filter(|it| !it.starts_with("--archive")));
     fails_saying(&mut start(&without_archive), "this ledger has had an archive");
 
+    fs::remove_dir_all(cluster.dir().join("archive")).unwrap();
+    let init = "ledger init --data-dir data/coordinator-0 --archive archive";
+    fails_saying(&mut cluster.tutti(init), "this ledger has had an archive");
+    succeeds(&mut cluster.tutti(&format!("{init} --new-archive")));
+    cluster.restart("coordinator-0", &[]);
+    assert_eq!(cluster.prove(2).await.batch_id, 2);
+    cluster.end("coordinator-0", Signal::KILL).await;
+    fs::write(cluster.dir().join("settings.toml"), "archive = 'archive'").unwrap();
+    assert!(succeeds(&mut cluster.tutti("ledger restore --data-dir copy --config settings.toml")).contains("id is 3."));
+
     cluster.wipe("coordinator-0");
     fs::remove_dir_all(cluster.dir().join("archive")).unwrap();
     fails_saying(&mut start(&Vec::from_iter(&argv)), "run `tutti ledger init`");
     fails_saying(&mut cluster.tutti("ledger restore --data-dir other --archive archive"), "holds no ledger");
-    succeeds(&mut cluster.tutti("ledger init --data-dir data/coordinator-0 --archive archive"));
-    cluster.end("worker-0", Signal::KILL).await;
-    cluster.wipe("worker-0");
-    cluster.names("").iter().for_each(|name| cluster.restart(name, &[]));
-    assert_eq!(cluster.prove(2).await.batch_id, 1);
+    succeeds(&mut cluster.tutti(init));
+    cluster.restart("coordinator-0", &[]);
+    assert_eq!(cluster.prove(3).await.batch_id, 1);
 }
 
 #[test]
@@ -165,6 +177,7 @@ fn real_keys_need_an_archive_that_is_apart_from_the_ledger() {
     fails_saying(&mut start("--data-dir data"), "these keys are real, so give every coordinator --archive");
     fails_saying(&mut start("--data-dir data --archive data/archive"), "would be lost with it");
     fails_saying(&mut start("--data-dir data --archive ftp://127.0.0.1/archive"), "a folder or s3://");
+    fails_saying(&mut start("--data-dir data --archive s3:/bucket"), "neither a folder");
 }
 
 #[tokio::test]
