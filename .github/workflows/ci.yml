@@ -24,7 +24,7 @@ jobs:
     runs-on: ubuntu-latest
     timeout-minutes: 180
     container:
-      # Debian 12, for its etcd 3.4 and its Coq 8.16. The tests make network namespaces and mount small disks.
+      # Debian 12, for its Coq 8.16. The tests make network namespaces and mount small disks.
       image: rust:1.95.0-bookworm
       options: --privileged --init
     steps:

@@ -5,15 +5,15 @@ use std::path::{Path, PathBuf};
 use anyhow::Result;
 use xshell::{Shell, cmd};
 
+use crate::debian::{self, Release};
 use crate::dist::{self, OUT, VERSION};
 use crate::tools::{self, Tool};
 
 /// Each Debian package, and the files taken from it. The ledger's guard starts etcd through setpriv and sh.
-const PACKAGES: [(&str, &[&str]); 8] = [
+const PACKAGES: [(&str, &[&str]); 7] = [
     ("libc6", &["*/ld-linux*", "*/libc.so.6", "*/libm.so.6"]),
     ("libgcc-s1", &["*/libgcc_s.so.1"]),
     ("gcc-12-base", &[]), // For libgcc's licence.
-    ("etcd-server", &["*/bin/etcd"]),
     ("util-linux", &["*/bin/setpriv"]),
     ("libcap-ng0", &["*/libcap-ng.so.*"]),
     ("dash", &["*/bin/dash", "*/bin/sh"]),
@@ -28,10 +28,11 @@ pub fn build(sh: &Shell) -> Result<PathBuf> {
     let root = sh.create_dir(scratch.path().join("root"))?;
     cmd!(sh, "install -D {program} {root}/usr/bin/tutti").run()?;
     cmd!(sh, "install -D --mode=644 LICENSE {root}/usr/share/doc/tutti/copyright").run()?;
-    tools::update_package_lists(sh)?;
+    debian::update_package_lists(sh)?;
     for (package, patterns) in PACKAGES {
-        take(sh, package, patterns, &scratch.path().join(package), &root)?;
+        take(sh, Release::ThisMachine, package, patterns, &scratch.path().join(package), &root)?;
     }
+    take(sh, debian::WITH_ETCD, "etcd-server", &["*/bin/etcd"], &scratch.path().join("etcd-server"), &root)?;
     // From the package, and not this machine's own list, which may trust more.
     let authorities = sh.read_dir(scratch.path().join("ca-certificates/files/usr/share/ca-certificates/mozilla"))?;
     let bundle = authorities.iter().map(|file| sh.read_file(file)).collect::<Result<Vec<_>, _>>()?;
@@ -51,15 +52,12 @@ pub fn build(sh: &Shell) -> Result<PathBuf> {
 }
 
 /// Copies the files that match `patterns` into `root`, with the package's licence and the record that scanners look for.
-fn take(sh: &Shell, package: &str, patterns: &[&str], scratch: &Path, root: &Path) -> Result<()> {
-    let _in_scratch = sh.push_dir(sh.create_dir(scratch)?);
-    cmd!(sh, "apt-get download -qq {package}").run()?;
-    let archive = &sh.read_dir(".")?;
-    let record = cmd!(sh, "dpkg-deb --field {archive...}").read()?;
+fn take(sh: &Shell, release: Release, package: &str, patterns: &[&str], scratch: &Path, root: &Path) -> Result<()> {
+    let archive = debian::unpack(sh, release, package, scratch)?;
+    let record = cmd!(sh, "dpkg-deb --field {archive}").read()?;
     sh.write_file(root.join("var/lib/dpkg/status.d").join(package), format!("{record}\n"))?;
-    cmd!(sh, "dpkg-deb --extract {archive...} files").quiet().run()?;
 
-    let _in_files = sh.push_dir("files");
+    let _in_files = sh.push_dir(scratch.join("files"));
     let licence = format!("./usr/share/doc/{package}/copyright");
     for pattern in patterns.iter().copied().chain([licence.as_str()]) {
         let found = cmd!(sh, "find . -path {pattern}").read()?;

@@ -2,6 +2,7 @@
 //!
 //! This crate knows nothing of Tutti's code: it runs other programs, and reads the imports.
 
+mod debian;
 mod dist;
 mod image;
 mod known_issues;
@@ -158,7 +159,7 @@ fn playbook_test(sh: &Shell) -> Result<()> {
 
 /// It runs as root, to make its hosts.
 fn deployment_test(sh: &Shell, script: &str, releases: &[PathBuf]) -> Result<()> {
-    let as_root = tools::as_root(sh)?;
+    let as_root = debian::as_root(sh)?;
     let path = sh.var("PATH")?;
     let program = dist::program(sh)?;
     Ok(cmd!(sh, "{as_root} PATH={path} .venv/bin/python3 -B {script} {program} {releases...}").run()?)

@@ -3,7 +3,7 @@
 use crate::tools::Tool::{self, *};
 
 /// What the whole suite needs. The end-to-end tests, in the crate `tutti`, use nearly all of it.
-pub const EVERYTHING: [Tool; 8] = [Python, JavaScript, Browser, Network, Etcd, NewerEtcd, Promtool, Valgrind];
+pub const EVERYTHING: [Tool; 9] = [Python, JavaScript, Browser, Network, Etcd, OldEtcd, Seaweed, Promtool, Valgrind];
 
 /// The tools that `cargo test ARGS` needs.
 pub fn of_tests(args: &[String]) -> Vec<Tool> {
@@ -21,8 +21,8 @@ fn of_package(package: &str) -> &'static [Tool] {
         "tutti" => &EVERYTHING,
         "tutti-ceremony" => &[Python],
         "tutti-circom" => &[JavaScript],
-        "tutti-guard" => &[Network, Etcd, NewerEtcd],
-        "tutti-ledger" => &[Etcd],
+        "tutti-guard" => &[Network, Etcd, OldEtcd],
+        "tutti-ledger" => &[Etcd, Seaweed],
         "tutti-solidity" => &[Python, JavaScript],
         pattern if pattern.contains(['*', '?', '[', '@']) => &EVERYTHING,
         _ => &[],
@@ -51,7 +51,7 @@ mod tests {
     fn only_the_named_packages_count() {
         let cases: [(&str, &[Tool]); 7] = [
             ("-p tutti-kernels", &[]),
-            ("--package=tutti-ledger -ptutti-guard", &[Network, Etcd, NewerEtcd]),
+            ("--package=tutti-ledger -ptutti-guard", &[Network, Etcd, OldEtcd, Seaweed]),
             ("--package tutti-circom -- -p tutti", &[JavaScript]),
             ("-p tutti", &EVERYTHING),
             ("-p tutti-*", &EVERYTHING),
