@@ -307,7 +307,7 @@ fn advise(reports: &[Report]) -> &'static str {
          back, or else run `tutti ledger recover`. To undo that recovery, move aside each data folder that follows it"
     } else if needs_operator(reports) {
         "waits, since no disk that can lead is sure to hold the last writes. To lose nothing, put each member's own latest \
-         disk back. If there is none to put back, run `tutti ledger recover`: it goes on without any writes that only lost, \
+         disk back, and then restart its guard. If there is none to put back, run `tutti ledger recover`: it goes on without any writes that only lost, \
          old or damaged disks and a joining member hold, and deletes no copy of them"
     } else if reports.iter().any(|report| report.state == State::Learning) {
         "waits for another member to catch up"

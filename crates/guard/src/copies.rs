@@ -45,17 +45,25 @@ impl Copies {
 
     /// What the copy in use holds, the recovery that it follows, and its flaw. etcd must be stopped.
     pub async fn examine(&self) -> (Disk, Recovery, Option<String>) {
-        let disk = disk::load(&self.in_use()).await;
+        let (disk, recovery) = self.read().await;
         if !matches!(disk, Disk::Holds(_)) {
-            return (disk, Recovery::default(), None);
+            return (disk, recovery, None);
         }
-        let Some(recovery) = self.recovery().await else {
-            return (Disk::Damaged("the file etcd/recovery cannot be read".into()), Recovery::default(), None);
-        };
         let noted = fs::read_to_string(self.flaw_file()).await.ok();
         // Damage is excused if every disk has it, and writes that differ never are.
         let found = if noted.as_deref() == Some(OTHER_WRITES) { None } else { disk::find_flaw(&self.in_use()).await };
         (disk, recovery, found.or(noted))
+    }
+
+    /// As [`Copies::examine`], but without reading the whole database for a flaw.
+    pub async fn read(&self) -> (Disk, Recovery) {
+        match (disk::load(&self.in_use()).await, self.recovery().await) {
+            (disk @ Disk::Holds(_), Some(recovery)) => (disk, recovery),
+            (Disk::Holds(_), None) => {
+                (Disk::Damaged("the file etcd/recovery cannot be read".into()), Recovery::default())
+            }
+            (disk, _) => (disk, Recovery::default()),
+        }
     }
 
     async fn recovery(&self) -> Option<Recovery> {

@@ -21,7 +21,7 @@ use crate::plan::{Order, Report, Request, Round, Scrubs, Start, State};
 use crate::process::{self, Birth, Etcd};
 use crate::recovery::Recovery;
 use crate::rejoin::Clearance;
-use crate::{Error, Options, admin, quorum, rejoin, upkeep};
+use crate::{Error, Options, admin, promotion, quorum, rejoin, reread, upkeep};
 
 const POLL_PERIOD: Duration = Duration::from_millis(100);
 const PROBE_PERIOD: Duration = Duration::from_millis(400);
@@ -163,7 +163,9 @@ impl Guard {
         process::check_stopped(&self.options).await?;
         process::find_etcd(&self.options.etcd)?; // A guard that could not start its etcd must take no part in a round.
         self.wait_until_reachable().await;
+        let read_at = reread::Moment::now();
         let (disk, recovery, flaw) = self.copies.examine().await;
+        let has_log = matches!(disk, Disk::Holds(_));
         if let Some(flaw) = &flaw {
             tracing::error!(flaw, "this member's disk holds a damaged copy; test this machine's disk and memory");
         }
@@ -175,6 +177,9 @@ impl Guard {
         let way_in = tokio::select! {
             clearance = self.wait_for_others() => WayIn::Rejoin(clearance),
             round = self.wait_for_round() => WayIn::Round(round?),
+            () = reread::wait_for_log(&self.copies, read_at), if !has_log => {
+                return Err(Error::StartOver("this member's disk can be read now"));
+            }
         };
         self.report.send_modify(|report| report.failures = report.failures.saturating_add(1));
         let delay = match &way_in {
@@ -256,14 +261,41 @@ impl Guard {
         }
         self.follow(clearance.source.recovery).await?;
         let dir = self.copies.in_use();
-        let etcd = etcd.insert(self.spawn(&Birth::join_all(&self.options), &Detour::default())?);
-        tokio::select! {
-            why = etcd.ended() => return Err(why),
-            () = rejoin::promote(&self.peers, clearance, id, &dir) => {}
+        self.learn_until(promotion::wait_until_enrolled(&dir, id), &Birth::join_all(&self.options), etcd).await?;
+        while !promotion::promote(&self.peers, &clearance.working, id).await {
+            tracing::info!("this member is too far behind to vote yet");
+            let is_current = promotion::wait_until_current(&self.peers.etcd[self.me]);
+            self.learn_until(is_current, &self.rebirth(id).await?, etcd).await?;
         }
         tracing::info!("caught up, and voting");
+        let etcd = etcd.insert(self.spawn(&self.rebirth(id).await?, &Detour::default())?);
         self.report.send_modify(|report| report.state = State::Voting);
         self.tend(etcd).await
+    }
+
+    /// Runs etcd as a learner until it has `caught_up`, and stops it.
+    async fn learn_until(
+        &self,
+        caught_up: impl Future<Output = ()>,
+        birth: &Birth,
+        etcd: &mut Option<Etcd>,
+    ) -> Result<(), Error> {
+        let learner = etcd.insert(self.spawn(birth, &Detour::default())?);
+        tokio::select! {
+            why = learner.ended() => return Err(why),
+            () = caught_up => {}
+        }
+        etcd.take().expect("it was put there").kill().await;
+        Ok(())
+    }
+
+    /// How to start the new member `id` again. It has not voted yet, so any disk that holds its enrolment will do.
+    async fn rebirth(&self, id: u64) -> Result<Birth, Error> {
+        persist("the learner has not stopped yet", || process::check_stopped(&self.options)).await;
+        if !promotion::is_enrolled(&self.copies.in_use(), id).await {
+            return Err(Error::StartOver("the new member's disk has changed"));
+        }
+        Ok(Birth::Join(vec![self.options.address().peer_url()])) // This fails if the disk has gone.
     }
 
     /// Rule 2: starts as the round says. A new cluster is founded this way too.

@@ -3,7 +3,8 @@
 //! Raft assumes that a disk remembers. One that does not can help a lagging member win an election, and an
 //! acknowledged write is lost. A disk cannot tell that it is old, so the guard distrusts its own at every start:
 //!
-//! 1. If a quorum of the others works, it leaves the cluster, and joins again as a new member with nothing (`rejoin`).
+//! 1. If a quorum of the others works, it leaves the cluster, and joins again as a new member with nothing (`rejoin`,
+//!    `promotion`).
 //! 2. If not, it waits until all the members have stopped. They agree on the best log, and start just a quorum that
 //!    includes it (`plan`). The rest then follow rule 1.
 //!
@@ -57,8 +58,10 @@ mod options;
 mod peers;
 mod plan;
 mod process;
+mod promotion;
 mod recovery;
 mod rejoin;
+mod reread;
 mod scrub;
 mod turn;
 mod upkeep;

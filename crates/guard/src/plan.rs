@@ -339,7 +339,8 @@ fn resume_from(reports: &[Report], first: &Report) -> Option<Round> {
     let voters: BTreeSet<_> = members.filter(|(_, member)| member.votes).map(|(&id, _)| id).collect();
     let logs = || reports.iter().filter_map(Report::log);
     let lost = voters.iter().filter(|&&id| logs().all(|other| other.member_id != id)).count();
-    // A learner has counted towards a write only if its own log holds its promotion.
+    // A learner has counted towards a write only if its own log holds its promotion. `promotion` keeps it from storing that
+    // before it is committed, but a late message or an earlier release may not have.
     let mut rivals =
         logs().filter(|other| other.can_lead() || (voters.contains(&other.member_id) && other.votes_at_end()));
     if lost > reports.len() - quorum || !rivals.all(|other| log.covers(other)) {
@@ -586,15 +587,6 @@ mod tests {
                 assert!(goes_on, "each round starts one of {hung:?}, with {disks:?}");
             }
         }
-    }
-
-    /// The first member is lost. It and the third may have stored entry 10, but the third does not know that it votes.
-    #[test]
-    #[should_panic(expected = "known issue: the guards wait for a member that is being promoted")]
-    fn one_lost_disk_needs_no_operator_while_a_member_is_being_promoted() {
-        let round = Round::plan(&reports(["", "9 VVL VVV", "10 VVL VVV"], None));
-        let round = round.expect("known issue: the guards wait for a member that is being promoted");
-        assert_eq!(round.starts[2], Start::FromDisk, "entry 10 is lost");
     }
 
     #[test]

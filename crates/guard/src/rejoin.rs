@@ -5,7 +5,6 @@
 //! Only one member is out at a time. So of three members two or three vote, of five members four or five, and the
 //! quorum never changes. Each step is in etcd's own log, so a guard that dies midway just begins again.
 
-use std::path::Path;
 use std::time::Duration;
 
 use futures::StreamExt;
@@ -14,12 +13,9 @@ use futures::stream::FuturesUnordered;
 use tokio::net::TcpStream;
 use tokio::time::{sleep, timeout};
 use tutti_ledger::etcd::barrier;
-use tutti_ledger::etcd::messages::{
-    Member, MemberAdd, MemberList, MemberListAnswer, MemberPromote, MemberRemove, Status,
-};
+use tutti_ledger::etcd::messages::{Member, MemberAdd, MemberList, MemberRemove, Status};
 
 use crate::compare::{Depth, compare};
-use crate::disk::{self, Disk};
 use crate::peers::Peers;
 use crate::plan::State;
 use crate::recovery::Recovery;
@@ -27,12 +23,11 @@ use crate::turn::Turn;
 use crate::{Error, quorum};
 
 const CALL_TIME_MAX: Duration = Duration::from_secs(3);
-const POLL_PERIOD: Duration = Duration::from_millis(200);
 
 /// Shows that a guard has checked that it may swap its member for a new one.
 pub struct Clearance {
     /// A quorum of the other members. They work without us, though they may lack what our disk holds.
-    working: Vec<usize>,
+    pub working: Vec<usize>,
     /// Whatever etcd has in our place.
     ours: Vec<Member>,
     pub source: Source,
@@ -143,24 +138,4 @@ pub async fn enrol(peers: &Peers, me: usize, clearance: &Clearance) -> Result<u6
     // A new etcd may ask any member for the list of members. If one that lags gives it our old id, a quorum has
     // applied that id's removal by now, and takes no vote from it.
     working_quorum(peers, me).await.map(|_| id)
-}
-
-/// Waits until the learner `id`, whose files are in `dir`, has caught up, and makes it a voter.
-pub async fn promote(peers: &Peers, clearance: &Clearance, id: u64, dir: &Path) {
-    // Once its disk holds its own enrolment, it holds every write from before. etcd 3.4.23 cannot be left to judge:
-    // it would promote a learner that has not even started.
-    while !matches!(disk::load(dir).await, Disk::Holds(log) if log.member_id == id && log.members.contains_key(&id)) {
-        sleep(POLL_PERIOD).await;
-    }
-    for &place in clearance.working.iter().cycle() {
-        let etcd = &peers.etcd[place];
-        // If an earlier answer was lost, only the list shows that it worked.
-        let votes = |list: MemberListAnswer| list.members.iter().any(|member| member.id == id && !member.is_learner);
-        if etcd.call(MemberPromote { id }, CALL_TIME_MAX).await.is_ok()
-            || etcd.call(MemberList {}, CALL_TIME_MAX).await.is_ok_and(votes)
-        {
-            return;
-        }
-        sleep(POLL_PERIOD).await;
-    }
 }

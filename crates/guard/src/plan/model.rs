@@ -45,6 +45,8 @@ struct World {
     commit: usize,
     /// All that any leader has committed.
     committed: Vec<Entry>,
+    /// Whether a learner hears nothing while it is promoted. Its guard stops it, but a message may come late.
+    stops_learners: bool,
 }
 
 fn place_of(id: Id) -> usize {
@@ -118,9 +120,9 @@ impl Node {
 }
 
 impl World {
-    fn new(size: usize) -> Self {
+    fn new(size: usize, stops_learners: bool) -> Self {
         let disks = (0..size as Id).map(|id| Some(Node::empty(id))).collect();
-        Self { disks, leader: 0, term: 2, log: Vec::new(), commit: 0, committed: Vec::new() }
+        Self { disks, leader: 0, term: 2, log: Vec::new(), commit: 0, committed: Vec::new(), stops_learners }
     }
 
     fn with(&self, change: impl FnOnce(&mut Self)) -> Self {
@@ -132,7 +134,12 @@ impl World {
     /// A member stops before its guard asks for its removal.
     fn running(&self) -> Vec<&Node> {
         let has_left = |id| self.log.iter().any(|(_, step)| *step == Step::Remove(id));
-        self.disks.iter().flatten().filter(|node| !has_left(node.id)).collect()
+        self.disks.iter().flatten().filter(|node| !has_left(node.id) && !self.is_stopped_learner(node.id)).collect()
+    }
+
+    /// The barrier after a promotion keeps a later leader from taking it for uncommitted, so that one sends nothing either.
+    fn is_stopped_learner(&self, id: Id) -> bool {
+        self.stops_learners && self.log[self.commit..].iter().any(|(_, step)| *step == Step::Promote(id))
     }
 
     /// All that can happen next, but for an election.
@@ -241,10 +248,11 @@ fn judge(reports: &[Report], disks: &[Option<Node>], acknowledged: &[Entry]) -> 
     true
 }
 
-/// With no more bad disks than are allowed, the guards may wait only for a member that is being promoted, and has a
-/// better log than any that can lead.
-fn judge_within_allowance(reports: &[Report], disks: &[Option<Node>], acknowledged: &[Entry]) {
-    if !judge(reports, disks, acknowledged) {
+/// With no more bad disks than are allowed, the guards may wait only for a learner that ran while it was promoted, and
+/// has a better log than any that can lead.
+fn judge_within_allowance(reports: &[Report], disks: &[Option<Node>], world: &World) {
+    if !judge(reports, disks, world.acknowledged()) {
+        assert!(!world.stops_learners, "the guards wait: {disks:?}");
         let (size, nodes) = (disks.len(), || disks.iter().flatten());
         let best = nodes().filter(|node| node.can_lead(size)).map(Node::end).max();
         let is_ahead = |node: &Node| voters(size, &node.log).contains(&node.id) && Some(node.end()) > best;
@@ -254,9 +262,10 @@ fn judge_within_allowance(reports: &[Report], disks: &[Option<Node>], acknowledg
 
 #[test]
 fn in_every_state_of_three_members_with_a_bad_disk_a_leader_is_elected_and_has_every_write() {
-    for places in [[2, 1], [2, 2]] {
+    for (places, stops_learners) in [([2, 1], true), ([2, 2], true), ([2, 1], false), ([2, 2], false)] {
         let script = script(places, &[Step::Write]);
-        let (mut worlds, mut unvisited) = (HashSet::from([World::new(3)]), vec![World::new(3)]);
+        let first = World::new(3, stops_learners);
+        let (mut worlds, mut unvisited) = (HashSet::from([first.clone()]), vec![first]);
         while let Some(world) = unvisited.pop() {
             unvisited.extend(world.successors(&script).into_iter().filter(|next| worlds.insert(next.clone())));
         }
@@ -278,7 +287,7 @@ fn in_every_state_of_three_members_with_a_bad_disk_a_leader_is_elected_and_has_e
                     let outline =
                         |node: &Option<Node>| node.as_ref().map(|node| (node.id, node.log.len(), node.commit));
                     if judged.insert((Vec::from_iter(disks.iter().map(outline)), acknowledged.len())) {
-                        judge_within_allowance(&reports(&disks), &disks, acknowledged);
+                        judge_within_allowance(&reports(&disks), &disks, world);
                     }
                 }
                 // With two lost the guards may wait, but must not go on without a write.
@@ -294,10 +303,10 @@ fn in_every_state_of_three_members_with_a_bad_disk_a_leader_is_elected_and_has_e
 #[test]
 fn with_elections_failed_starts_foreign_disks_and_five_members_the_same_holds() {
     let mut rng = ChaCha8Rng::seed_from_u64(1);
-    for size in [3, 5].repeat(150) {
+    for (size, stops_learners) in [[(3, false), (5, false)].repeat(150), [(3, true), (5, true)].repeat(150)].concat() {
         let places = [(); 2].map(|()| rng.random_range(0..size as u64));
         let script = script(places, &[Step::Write, Step::Heartbeat]);
-        let mut past = vec![World::new(size)];
+        let mut past = vec![World::new(size, stops_learners)];
         for _ in 0..200 {
             let world = past.last().unwrap();
             let next = if rng.random_ratio(1, 20) { world.elections() } else { world.successors(&script) };
@@ -305,7 +314,7 @@ fn with_elections_failed_starts_foreign_disks_and_five_members_the_same_holds() 
             for _ in 0..3 {
                 let (disks, reports) = stop_and_spoil(&world, &past, &mut rng);
                 if disks.iter().flatten().count() >= quorum(size) {
-                    judge_within_allowance(&reports, &disks, world.acknowledged());
+                    judge_within_allowance(&reports, &disks, &world);
                 } else {
                     judge(&reports, &disks, world.acknowledged()); // Too few logs may be left to tell the ledger by.
                 }

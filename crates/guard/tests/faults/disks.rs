@@ -92,7 +92,6 @@ async fn an_empty_disk_and_a_lagging_one_wait_for_the_write() {
 
 /// Member 1 alone has the write, and reading its log fails as its guard starts.
 #[tokio::test]
-#[should_panic(expected = "known issue: a guard reads its disk only as it starts")]
 async fn a_disk_that_could_not_be_read_is_read_again() {
     let mut rig = Rig::running().await;
     write_to_two(&mut rig).await;
@@ -104,12 +103,45 @@ async fn a_disk_that_could_not_be_read_is_read_again() {
     rig.says(1, "has a damaged disk").await;
     fs::remove_file(&log).unwrap();
     fs::rename(&aside, &log).unwrap();
-    let has_healed_by_itself = tokio::time::timeout(Duration::from_secs(30), rig.healed()).await.is_ok();
+    assert_saved(&rig, 1).await;
+}
+
+/// Member 1 alone has the write, and its guard starts before its disk is there.
+#[tokio::test]
+async fn a_disk_that_is_mounted_late_is_read_again() {
+    let mut rig = Rig::running().await;
+    write_to_two(&mut rig).await;
+    rig.wipe(0);
+    let unmounted = rig.dir.path().join("unmounted");
+    fs::rename(rig.data_dir(1), &unmounted).unwrap();
+    rig.start_all();
+    rig.says(1, "has an empty disk").await;
+    fs::rename(&unmounted, rig.data_dir(1)).unwrap();
+    assert_saved(&rig, 1).await;
+}
+
+/// Member 1 alone has the write. An operator's copy of its files stalls before the end of its log, where the write is.
+#[tokio::test]
+async fn a_disk_that_is_being_copied_back_is_not_read_again() {
+    let mut rig = Rig::running().await;
+    write_to_two(&mut rig).await;
+    rig.wipe(0);
+    let whole = rig.dir.path().join("whole");
+    fs::rename(rig.data_dir(1), &whole).unwrap();
+    rig.start_all();
+    rig.says(1, "has an empty disk").await;
+    rig.put_back_copy(1); // It keeps the files' old times.
+    until("the guard has seen the files", async || {
+        fs::read_to_string(rig.log(1)).unwrap().contains("files have changed")
+    })
+    .await;
+    rig.stays_shut().await;
 
     rig.kill(1);
+    rig.wipe(1);
+    fs::rename(&whole, rig.data_dir(1)).unwrap();
     rig.start(1);
     assert_saved(&rig, 1).await;
-    assert!(has_healed_by_itself, "known issue: a guard reads its disk only as it starts");
 }
 
 #[tokio::test]

@@ -10,6 +10,7 @@ mod histories;
 mod hosts;
 mod load;
 mod measure;
+mod promotions;
 mod rig;
 mod slow;
 mod snapshots;
