@@ -8,7 +8,7 @@ use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use tokio::time::{sleep, timeout};
 use tutti_ledger::etcd::messages::{Alarm, Compact, Defragment, Member, MemberList, MoveLeader, Status};
-use tutti_ledger::etcd::{CallError, Client};
+use tutti_ledger::etcd::{CallError, Client, barrier};
 
 use crate::peers::Peers;
 
@@ -89,6 +89,9 @@ async fn tidy(etcd: &Client, quota_bytes: u64) -> Result<(), CallError> {
     let roomy_bytes = quota_bytes / 4 * 3;
     let is_hollow = status.db_size > DEFRAGMENT_BYTES_MIN && status.db_size_in_use < DEFRAGMENT_IN_USE_BYTES_MAX;
     if is_hollow || (is_alarmed && status.db_size > roomy_bytes && status.db_size_in_use < roomy_bytes) {
+        // Before 3.5.23, a member that is sent the leader's database while it defragments can corrupt its own. One that has
+        // just applied a barrier is not behind, and so is sent none.
+        etcd.call(barrier(), CALL_TIME_MAX).await?;
         etcd.call(Defragment {}, CALL_TIME_MAX).await?;
     } else if is_alarmed && status.db_size <= roomy_bytes {
         // An alarm outlives the member that raised it, so lift them all. A member that is still full raises it again.

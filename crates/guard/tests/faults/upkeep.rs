@@ -4,11 +4,11 @@ use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use tokio::time::Instant;
-use tutti_ledger::etcd::messages::{Operation, Put, Range, Txn};
-use tutti_ledger::etcd::with_checksum;
-use tutti_ledger::store::Transaction;
+use tutti_ledger::etcd::messages::{Compact, Operation, Put, Range, Status, Txn};
+use tutti_ledger::etcd::{barrier, with_checksum};
+use tutti_ledger::store::{Store, StoreError, Transaction, only};
 
-use crate::bits::{commit, store};
+use crate::bits::{commit, database, store};
 use crate::rig::{Rig, signal, until};
 
 const CALL_TIME_MAX: Duration = Duration::from_secs(10);
@@ -101,4 +101,38 @@ async fn each_member_says_how_near_it_is_to_the_first_of_its_limits() {
     fills_to(0.5..=0.6).await;
     add_entries(2..9).await;
     fills_to(1.0..=1.0).await;
+}
+
+#[tokio::test]
+async fn a_member_that_may_be_behind_is_not_defragmented() {
+    let mut rig = Rig::on_loopback();
+    rig.quota_mib = 16;
+    // Member 0 goes on believing in a leader that has gone, as one does that lags.
+    rig.intercept("etcd", r#"case $* in */data-0/*) set -- "$@" --election-timeout=50000;; esac"#);
+    let rig = rig.found().await;
+    (0..3).for_each(|member| signal("STOP", rig.guard_pid(member)));
+    let (store, etcd) = (store(&rig), rig.etcd(0));
+    let ballast = Transaction::default().put("TEST/ballast", vec![0; 1 << 20].into());
+    until("the store is full", async || store.commit(ballast.clone()).await == Err(StoreError::Full)).await;
+    commit(&store, Transaction::default().delete(only("TEST/ballast"))).await;
+    until("its file is nearly empty", async || {
+        let Ok(status) = etcd.call(Status {}, CALL_TIME_MAX).await else { return false };
+        // etcd counts a page as free only at a later commit.
+        etcd.call(Compact { revision: status.header.revision, physical: true }, CALL_TIME_MAX).await.ok();
+        etcd.call(barrier(), CALL_TIME_MAX).await.ok();
+        status.db_size_in_use < 8 << 20
+    })
+    .await;
+    let is_large = || database(&rig, 0).metadata().unwrap().len() > 12 << 20;
+    assert!(is_large());
+
+    (1..3).for_each(|member| signal("STOP", rig.etcd_pid(member)));
+    signal("CONT", rig.guard_pid(0));
+    rig.stays_shut().await;
+    assert!(is_large(), "it was defragmented");
+    for member in 1..3 {
+        signal("CONT", rig.etcd_pid(member));
+        signal("CONT", rig.guard_pid(member));
+    }
+    until("it is defragmented", async || !is_large()).await;
 }
