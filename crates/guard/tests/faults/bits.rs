@@ -290,12 +290,13 @@ async fn a_bad_bit_in_etcds_own_records_is_found_before_it_starts() {
     rig.takes_a_snapshot(0).await;
     rig.kill_all();
     let sound = fs::read(&path).unwrap();
-    // Each is a name, and how far from it the bit is. The bucket "key" comes just before "lease".
+    // Each is a name, and how far from it the bit is. The bucket "key" comes just before "lease". A bit at the end of
+    // a name leaves the names in order, so only the check of the index can find it.
     for (name, distance, flaw) in [
         ("lease", -17, "a bucket is missing"),
         ("finishedCompactRev", 22, "a compaction has finished that never began"),
         ("consistent_index", 19, "the index of the last applied entry does not fit"),
-        ("consistent_index", 0, "the index of the last applied entry does not fit"),
+        ("consistent_index", 15, "the index of the last applied entry does not fit"),
     ] {
         fs::write(&path, &sound).unwrap();
         let mut damaged = sound.clone();

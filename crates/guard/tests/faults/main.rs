@@ -136,48 +136,55 @@ async fn a_coordinator_that_has_not_heard_of_a_move_works_with_another_member_do
 
 #[tokio::test]
 async fn members_move_from_etcd_3_4_to_3_5_one_at_a_time() {
-    tutti_guard::find_etcd("etcd-3.5".as_ref()).expect("`cargo xtask tools` installs it");
-    let mut rig = Rig::running().await;
+    tutti_guard::find_etcd("etcd-3.4".as_ref()).expect("`cargo xtask tools` installs it");
+    let rig = Rig::on_loopback();
+    rig.intercept("etcd", r#"exec etcd-3.4 "$@""#);
+    let mut rig = rig.found().await;
     let mut load = Load::start(&rig);
-    // On 3.4, no guard may find damage even after a kill under load. That is checked below.
-    load.advances().await;
-    rig.kill_all();
-    rig.wipe(1);
-    rig.start_all();
-    rig.healed().await;
-    load.advances().await;
+    let lose_a_disk_in_a_crash = async |rig: &mut Rig, load: &mut Load| {
+        load.advances().await;
+        rig.kill_all();
+        rig.wipe(1);
+        rig.start_all();
+        rig.healed().await;
+        load.advances().await;
+    };
+    lose_a_disk_in_a_crash(&mut rig, &mut load).await;
 
-    rig.intercept("etcd", r#"exec etcd-3.5 "$@""#);
+    std::fs::remove_file(rig.dir.path().join("etcd")).unwrap();
     for member in 0..3 {
         rig.terminate(member);
         rig.start(member);
         rig.healed().await;
         load.advances().await;
     }
-    let damage = |rig: &Rig| {
-        let logs = String::from_iter((0..3).map(|member| std::fs::read_to_string(rig.log(member)).unwrap()));
-        Vec::from_iter(logs.lines().filter(|line| line.contains("damaged")).map(String::from))
-    };
+    lose_a_disk_in_a_crash(&mut rig, &mut load).await;
+    load.check(&rig).await;
+    assert_no_damage_was_found(&rig);
+}
 
-    // The guards must now read the files of a 3.5 that was killed while idle, and find nothing wrong with them.
-    load.pause().await;
-    // etcd commits its database ten times a second, and has no way to say that it has.
-    tokio::time::sleep(Duration::from_secs(1)).await;
-    rig.kill_all();
-    rig.wipe(1);
-    rig.start_all();
-    load.resume(&rig);
+/// As in an upgrade that stops the ledger: 3.5 starts from the files of a 3.4 that was killed under load.
+#[tokio::test]
+async fn members_move_from_etcd_3_4_to_3_5_all_at_once() {
+    let rig = Rig::on_loopback();
+    rig.intercept("etcd", r#"exec etcd-3.4 "$@""#);
+    let mut rig = rig.found().await;
+    let mut load = Load::start(&rig);
+    rig.takes_a_snapshot(0).await;
+    rig.kill(2);
+    rig.start(2);
     rig.healed().await;
     load.advances().await;
-    assert_eq!(damage(&rig), Vec::<String>::new());
-
-    // The 3.5 here is 3.5.1, which can drop a write if it is killed under load. A guard must then mend that member.
     rig.kill_all();
-    rig.wipe(1);
+    std::fs::remove_file(rig.dir.path().join("etcd")).unwrap();
     rig.start_all();
     load.check(&rig).await;
-    let damage = damage(&rig);
-    assert!(damage.iter().all(|line| line.contains("its writes differ")), "{damage:#?}");
+    assert_no_damage_was_found(&rig);
+}
+
+fn assert_no_damage_was_found(rig: &Rig) {
+    let logs = String::from_iter((0..3).map(|member| std::fs::read_to_string(rig.log(member)).unwrap()));
+    assert_eq!(Vec::from_iter(logs.lines().filter(|line| line.contains("damaged"))), [""; 0]);
 }
 
 #[tokio::test]
