@@ -103,7 +103,5 @@ for the others' scrubs before it leaves, and needs room for two copies.
   not lag far, and its own copy is overwritten. So damage that the check of the file misses [can reach all three](bugs/bad-bit-in-a-revision.md).
 - Of etcd's own records, that check reads [only those that were seen to do harm](bugs/bad-bit-in-etcds-own-records.md). It [holds the index of
   the last applied entry against the log](bugs/applied-index-skipped-a-write.md), unless etcd has an alarm. The thousand trials flip no bit in those records.
-- If etcd's leader dies of a flip in the moment between a learner's promotion and its commit, and the learner's log is the longer,
-  the guards cannot tell that nothing is lost, and wait for `tutti ledger recover`.
 - A bit that flips in etcd's memory, in a transaction's condition, makes that member skip it. The guard stops it within seconds,
   but until then a deposed leader could write on it. The trials flip bits only in the file.
