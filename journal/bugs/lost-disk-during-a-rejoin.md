@@ -12,9 +12,8 @@ lack their disks, or if one has a better log. Partners and empty stand-ins come 
 Two simpler rules lose writes. Starting any quorum of the committed voters drops a write that only the lost disk and a newly promoted member stored. Counting only
 the committed voters' disks misses that both those disks are lost.
 
-One wait remains with a single bad disk: when a member that does not know of its promotion has a write that no other has. It cannot lead, and the write may have been
-acknowledged. The status says what to do, and `recover` keeps that member's copy. To end that wait a guard would have to write into etcd's log that the promotion is
-committed, which may be untrue, on the only disk that has the write. `plan::tests::one_lost_disk_needs_no_operator_while_a_member_is_being_promoted` is expected to fail.
+One wait remained with a single bad disk: when a member that does not know of its promotion has a write that no other has. It cannot lead, and the write may have been
+acknowledged. The guard now keeps that state from arising: it [stops a learner while it is promoted](../promotion.md).
 
 **Test.** `plan::model` visits every state of three members through two rejoins, with each disk lost or as old as it can be, and walks through states with elections and
 five members. Those who start must be able to elect a leader, and any leader must hold every write. With real members:

@@ -42,7 +42,7 @@ pub async fn wait_until_current(learner: &Client) {
     }
 }
 
-/// Asks the members at `working` to promote the stopped learner `id`, and says whether they have. etcd 3.5 refuses if the
+/// Asks the members at `working` to promote the stopped learner `id`, and says whether they have. etcd refuses if the
 /// learner has confirmed less than nine tenths of the log.
 pub async fn promote(peers: &Peers, working: &[usize], id: u64) -> bool {
     let mut members = working.iter().cycle().map(|&place| &peers.etcd[place]);
