@@ -21,6 +21,12 @@ pub enum SetupError {
         "the circuit was compiled for another curve; compile with `--prime bn128` for bn254, or `--prime bls12381`"
     )]
     OtherField,
+    #[error(
+        "the circuit has the constants of circomlib's {0}, which are valid only for BN254, but it was compiled for \
+         another field, where they are insecure or have no witness; compile it again with `--prime bn128`. \
+         Without --prime, circom 2.3 and later choose BLS12-381"
+    )]
+    Bn254Gadgets(String),
     #[error("the circuit has custom gates, which its R1CS does not constrain; use plain templates")]
     CustomGates,
     #[error("the .r1cs and the .wasm are of different circuits; compile both in one run")]
@@ -67,6 +73,10 @@ pub enum StepError {
     UnknownSignal(String),
     #[error("`{name}` takes {expected} values, not {actual}")]
     SignalLength { name: String, expected: usize, actual: usize },
+    #[error("`{0}` is a ragged array; give every item of an array the same shape")]
+    Ragged(String),
+    #[error("`{0}` is given twice, under two spellings")]
+    Repeated(String),
     #[error("`{0}` is no field of that bus, or is given twice")]
     UnknownField(String),
     #[error("the circuit takes {expected} private input values, not {actual}; give every input signal")]
@@ -102,13 +112,9 @@ pub enum PackError {
     #[error("these keys are for steps; give their inputs as JSON, or make keys without --steps")]
     Steps,
     #[error(r#"the inputs are not {{"step_in": [...], "steps": [{{"signal": value, ...}}, ...]}}: {0}"#)]
-    Json(#[from] serde_json::Error),
-    #[error("cannot write the batch: {0}")]
-    Write(io::Error),
-    #[error("cannot write the steps that do not fit to {}: {error}", .path.display())]
-    LeftOver { path: PathBuf, error: io::Error },
-    #[error("the batch was written, but {} could not be replaced with the steps that do not fit: {error}", .path.display())]
-    LeftOverBehind { path: PathBuf, error: io::Error },
+    Json(serde_json::Error),
+    #[error("cannot keep the steps that do not fit in {}: it holds something else; name another file", .0.display())]
+    NotLeftOver(PathBuf),
     #[error(
         "{} has {steps} steps that were not among this batch's, so it was not sealed; put them first, or empty that file",
         .path.display()
@@ -125,16 +131,9 @@ pub enum PackError {
         .path.display(), .origin.display()
     )]
     LeftByAnother { path: PathBuf, origin: PathBuf },
-    #[error("another packer is using {}; let it end, and then put the steps that it leaves over first", .path.display())]
-    LeftOverInUse { path: PathBuf },
-    #[error(
-        "a packer died at its seal. If its batch was saved, move {} over {}. Otherwise delete it, and pack its input again",
-        .sealing.display(), .left_over.display()
-    )]
-    DiedSealing { left_over: PathBuf, sealing: PathBuf },
     #[error("a batch holds 1 to {capacity} steps, not {steps}; send several batches, or make keys with more --steps")]
     StepCount { steps: usize, capacity: u32 },
-    #[error("{place} is {value}; give an integer below the field's order, as a string if it is above 2^63")]
+    #[error("{place} is {value}; give an integer below the field's order, with no fraction or exponent")]
     Number { place: String, value: String },
     #[error("step {step} has other signals than step 0; give each step the same ones")]
     OtherSignals { step: usize },
@@ -143,5 +142,14 @@ pub enum PackError {
     #[error(transparent)]
     Setup(#[from] SetupError),
     #[error(transparent)]
+    Output(#[from] tutti_files::Error),
+    #[error(transparent)]
     Unavailable(#[from] Unavailable),
+}
+
+/// `#[from]` would make the error a source too, and the command line would then print it twice.
+impl From<serde_json::Error> for PackError {
+    fn from(error: serde_json::Error) -> Self {
+        PackError::Json(error)
+    }
 }
