@@ -99,8 +99,11 @@ async fn each_member_says_how_near_it_is_to_the_first_of_its_limits() {
         commit(&store(&rig), Transaction::default().put(format!("TEST/large/{index}"), vec![0; 1 << 20].into())).await;
     }
     fills_to(0.5..=0.6).await;
+    let are_crowded = async || tutti_guard::status(&rig.cluster).await.unwrap().iter().any(|member| member.is_crowded);
+    assert!(!are_crowded().await);
     add_entries(2..9).await;
     fills_to(1.0..=1.0).await;
+    until("a member is crowded", are_crowded).await;
 }
 
 #[tokio::test]
