@@ -46,6 +46,7 @@ impl<C: Curve> Ceremony<C> {
             return Err(Error::TooLarge { slices: shape.slices, rows_log2: shape.rows_log2, header });
         }
         let table = self.table()?;
+        block_on(keys.ensure_publishable())?;
         let circuit = runner.install(|| HashedCircuit::new(&*circuit))?;
         let all_work = Store::open(location)?.within(WORK);
         let work = all_work.within(format_args!("{:.32}-{:.32}", self.chain.state(), hex::encode(circuit.digest)));

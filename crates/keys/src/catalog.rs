@@ -20,10 +20,10 @@ pub trait Catalog: Send + Sync {
 /// A curve, as manifests and flags name it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum CurveName {
-    /// Faster, with at most about 100 bits of security.
+    /// Faster, but Ethereum's developers treat it as insecure: docs/security.md.
     #[serde(rename = "bn254")]
     Bn254,
-    /// Slower, with about 120 bits.
+    /// Slower, and stronger.
     #[serde(rename = "bls12-381")]
     Bls12_381,
 }

@@ -8,6 +8,11 @@ use std::path::PathBuf;
 pub enum Error {
     #[error("{location} is no key store ({reason}); give a folder, or an http://, https:// or s3:// URL")]
     Location { location: String, reason: String },
+    #[error(
+        "a store's URL may hold no user's name, password or query, since logs and the status show it; take that out. Keys \
+         are public, and S3 takes its credentials from the AWS_ variables"
+    )]
+    SecretInUrl,
     #[error("{0:?} cannot name a set of keys; give the name of a folder in the key store, in letters, digits and ._-")]
     Name(String),
     #[error("the keys in {0} are not those that were added to the cluster; put those back, or check --keys")]
@@ -16,6 +21,11 @@ pub enum Error {
     Missing(String),
     #[error("the key store does not answer for {place}: {reason}")]
     Unreachable { place: String, reason: String },
+    #[error(
+        "a setup must be able to write a file only if it is absent, and the store refuses: {0}. Check that you may write \
+         there. If it lacks hard links or `If-None-Match`, make the keys in a folder on a local disk, and copy them"
+    )]
+    Unwritable(String),
     #[error("{0} names several mirrors; make the keys in one place, and then copy them to the others")]
     Mirrored(String),
     #[error("{0} already holds keys; they may be in use, so choose another place for new ones")]

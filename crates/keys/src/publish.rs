@@ -2,10 +2,14 @@
 
 use std::collections::BTreeMap;
 
+use object_store::{ObjectStoreExt, PutMode};
 use tutti_circuit::Recipe;
 use tutti_prover::CoordinatorKey;
 
 use crate::{CeremonyOrigin, Error, Hash, KeyStore, Manifest, NamedCurve, SliceKeys, manifest};
+
+/// The file with which a setup tries the store out. Every setup writes the same bytes, and nothing reads them.
+const TRIAL_FILE: &str = "trial-write";
 
 /// Keys whose slices are in the store already.
 pub struct NewKeys<'a, C: NamedCurve> {
@@ -32,6 +36,17 @@ impl KeyStore {
         }
     }
 
+    /// Tries the kind of write that [`KeyStore::publish`] ends with, so that a store which lacks it costs no work.
+    pub async fn ensure_publishable(&self) -> Result<(), Error> {
+        let (objects, path) = self.only_mirror()?.for_writing(TRIAL_FILE)?;
+        match objects.put_opts(&path, "This file may be deleted.\n".into(), PutMode::Create.into()).await {
+            Ok(_) | Err(object_store::Error::AlreadyExists { .. }) => {}
+            Err(error) => return Err(Error::Unwritable(format!("{}: {error}", self.describe(TRIAL_FILE)))),
+        }
+        let _a_setup_needs_no_right_to_delete = objects.delete(&path).await;
+        Ok(())
+    }
+
     /// Fails if there is a verifying key here, which keys from new secrets could not have.
     pub(crate) async fn ensure_no_verifying_key(&self) -> Result<(), Error> {
         match self.verifying_key().await {
@@ -43,6 +58,7 @@ impl KeyStore {
 
     /// Writes all that is left, and the manifest last, so that a setup which is cut short leaves no keys. It
     /// replaces neither a manifest nor a verifying key, so of several setups in one place only one can succeed.
+    /// It may be repeated with the same keys.
     pub async fn publish<C: NamedCurve>(&self, keys: NewKeys<'_, C>) -> Result<Manifest, Error> {
         let NewKeys { recipe, circuit_digest, coordinator_key, slice_keys, ceremony } = keys;
         let mut assets = BTreeMap::new();
@@ -64,7 +80,12 @@ impl KeyStore {
         let json = manifest.to_json();
         Manifest::from_json(&json, &self.describe(manifest::FILE))?;
         // A setup can take hours, and another may have finished here since it began, or be finishing now.
-        self.ensure_vacant().await?;
+        match self.manifest().await {
+            Err(Error::Missing(_)) => {}
+            Err(error @ Error::Unreachable { .. }) => return Err(error),
+            Ok(found) if found == manifest => return Ok(manifest),
+            _ => return Err(Error::Occupied(self.describe(""))),
+        }
         let verifying_key = format!("0x{}\n", hex::encode(&manifest.verifying_key));
         if !self.create(manifest::VERIFYING_KEY_FILE, verifying_key.into()).await? {
             return Err(Error::OtherVerifyingKey(self.describe(manifest::VERIFYING_KEY_FILE)));

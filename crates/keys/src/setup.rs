@@ -1,9 +1,11 @@
 //! Making keys from secrets that one party draws, one slice at a time.
 
 use std::sync::Arc;
+use std::time::{Duration, Instant};
 
 use ark_ec::short_weierstrass::SWCurveConfig;
 use bytes::Bytes;
+use tracing::warn;
 use tutti_circuit::Recipe;
 use tutti_kernels::Branchless;
 use tutti_prover::{Bls12_381, Bn254, CoordinatorKey, FixedColumns, Secrets, SliceKey};
@@ -13,6 +15,10 @@ use crate::single_party::SingleParty;
 use crate::{Catalog, CurveName, Error, KeyStore, Manifest, NamedCurve, NewKeys, SliceKeys};
 
 const TEST_SEED: &str = "tutti/v1/insecure test keys";
+/// How long a setup waits for a store that has failed, with work that cannot be done again. It outlasts a night.
+const OUTAGE_MAX: Duration = Duration::from_secs(12 * 60 * 60);
+const RETRY_PAUSE_MIN: Duration = Duration::from_secs(1);
+const RETRY_PAUSE_MAX: Duration = Duration::from_secs(60);
 
 /// Where a setup's secrets come from.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -27,7 +33,8 @@ pub enum Secrecy {
 
 /// Makes keys for a circuit in an empty store, on all cores. `progress` hears how many slices of how many are done.
 ///
-/// The manifest is written last, so a setup that is cut short leaves no keys.
+/// The manifest is written last, so a setup that is cut short leaves no keys. Once a slice's key is stored, a
+/// store that fails is waited for, since the secrets end with this call.
 pub async fn setup(
     store: &KeyStore,
     curve: CurveName,
@@ -39,6 +46,7 @@ pub async fn setup(
     store.ensure_vacant().await?;
     if secrecy == Secrecy::Real {
         store.ensure_no_verifying_key().await?;
+        store.ensure_publishable().await?;
     }
     match curve {
         CurveName::Bn254 => generate::<Bn254>(store, recipe, catalog, secrecy, &mut progress).await,
@@ -70,7 +78,7 @@ async fn generate<C: NamedCurve<G2: SWCurveConfig<BaseField: Branchless, ZeroFla
         let (mut hashes, mut commitments) = (Vec::new(), Vec::new());
         for slice in 0..shape.active {
             let bytes = compute(&secrets, move |secrets| Bytes::from(secrets.slice_key(slice))).await;
-            hashes.push(store.put_object(bytes.clone()).await?);
+            hashes.push(retry_if(slice > 0, || store.put_object(bytes.clone())).await?);
             let commit = compute(&circuit, move |circuit| {
                 let key = SliceKey::<C>::read(&shape, &bytes[..]).expect("it has a point for each row");
                 drop(bytes);
@@ -89,7 +97,27 @@ async fn generate<C: NamedCurve<G2: SWCurveConfig<BaseField: Branchless, ZeroFla
         (key, SliceKeys::InsecureTestSeed(TEST_SEED.into()))
     };
 
-    store.publish(NewKeys { recipe, circuit_digest, coordinator_key: &key, slice_keys, ceremony: None }).await
+    let keys =
+        || NewKeys { recipe, circuit_digest, coordinator_key: &key, slice_keys: slice_keys.clone(), ceremony: None };
+    retry_if(secrecy == Secrecy::Real, || store.publish(keys())).await
+}
+
+/// Repeats a write for as long as the store fails, up to [`OUTAGE_MAX`], if to give up would lose work.
+async fn retry_if<T, Writing: Future<Output = Result<T, Error>>>(
+    has_work_to_lose: bool,
+    write: impl Fn() -> Writing,
+) -> Result<T, Error> {
+    let (began, mut pause) = (Instant::now(), RETRY_PAUSE_MIN);
+    loop {
+        match write().await {
+            Err(error @ Error::Unreachable { .. }) if has_work_to_lose && began.elapsed() < OUTAGE_MAX => {
+                warn!("{error}; mend the store, and the setup goes on. It tries again in {pause:?}");
+            }
+            ended => return ended,
+        }
+        tokio::time::sleep(pause).await;
+        pause = (2 * pause).min(RETRY_PAUSE_MAX);
+    }
 }
 
 /// Runs `work` off the threads that do I/O.

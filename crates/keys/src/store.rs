@@ -7,6 +7,7 @@ use bytes::Bytes;
 use object_store::PutMode;
 use tracing::warn;
 
+use crate::location::refuse_user_info;
 use crate::mirrors::{self, Download, Mirror};
 use crate::{Error, Hash, Manifest, folder, manifest};
 
@@ -38,11 +39,12 @@ impl KeyStore {
     /// The store in a folder, or at an `http://`, `https://` or `s3://` URL. S3 is configured by the `AWS_` variables.
     /// Several locations with commas between them are mirrors. None of them need answer yet.
     pub fn open(location: &str) -> Result<Self, Error> {
+        refuse_user_info(location)?;
         let locations = if is_one_folder(location) { vec![location] } else { location.split(',').collect() };
-        if locations.len() > MIRRORS_MAX {
+        let mirrors: Vec<_> = locations.into_iter().map(Mirror::open).collect::<Result<_, _>>()?;
+        if mirrors.len() > MIRRORS_MAX {
             return Err(Error::Location { location: location.into(), reason: format!("over {MIRRORS_MAX} mirrors") });
         }
-        let mirrors = locations.into_iter().map(Mirror::open).collect::<Result<_, _>>()?;
         Ok(KeyStore { location: location.into(), mirrors, own_copy: None })
     }
 

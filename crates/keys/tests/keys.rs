@@ -448,3 +448,69 @@ fn an_object_that_is_too_long_to_hold_unchecked_is_still_read() {
     let hash = keys.runtime.block_on(keys.set.store.put_object(bytes.clone())).unwrap();
     assert!(keys.runtime.block_on(keys.set.store.object(hash)).unwrap() == bytes);
 }
+
+#[tokio::test]
+async fn a_store_that_refuses_a_conditional_write_costs_a_setup_no_work() {
+    // `object_store` has no conditional write for a web server, though it would upload the slices' keys to one.
+    let store = KeyStore::open(&serve_only("404 Not Found")).unwrap();
+    let recipe = Recipe::new("random", &());
+    let made =
+        setup(&store, CurveName::Bn254, &recipe, &Only(false), Secrecy::Real, |_, _| panic!("it has begun")).await;
+    assert!(matches!(made, Err(Error::Unwritable(_))), "{made:?}");
+}
+
+#[tokio::test]
+async fn a_refused_read_names_the_permission_that_may_be_missing() {
+    let store = KeyStore::open(&serve_only("403 Forbidden")).unwrap();
+    let refused = store.ensure_vacant().await.unwrap_err().to_string();
+    assert!(refused.contains("s3:ListBucket"), "{refused}");
+}
+
+/// The URL of a server that gives every request this status.
+fn serve_only(status: &'static str) -> String {
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let url = format!("http://{}", listener.local_addr().unwrap());
+    std::thread::spawn(move || {
+        for mut stream in listener.incoming().flatten() {
+            BufReader::new(&stream).lines().map_while(Result::ok).find(String::is_empty);
+            let _ = write!(stream, "HTTP/1.1 {status}\r\nContent-Length: 0\r\nConnection: close\r\n\r\n");
+        }
+    });
+    url
+}
+
+#[tokio::test]
+async fn a_setup_outlasts_a_store_that_fails_in_its_middle_or_at_its_end() {
+    for slices_done in [1, 4] {
+        let dir = tempfile::tempdir().unwrap();
+        let (objects, aside) = (dir.path().join("objects"), dir.path().join("aside"));
+        let store = KeyStore::open(dir.path().to_str().unwrap()).unwrap();
+        let break_store = |done, _| {
+            if done == slices_done {
+                fs::rename(&objects, &aside).unwrap();
+                fs::write(&objects, "no folder").unwrap();
+            }
+        };
+        let recipe = Recipe::new("random", &());
+        let mut making =
+            std::pin::pin!(setup(&store, CurveName::Bn254, &recipe, &Only(false), Secrecy::Real, break_store));
+        let warned = Arc::new(tokio::sync::Notify::new());
+        let on_log = warned.clone();
+        let log = tracing_subscriber::fmt().with_max_level(tracing::Level::WARN).with_writer(move || {
+            on_log.notify_one();
+            std::io::sink()
+        });
+        let _listening = tracing::subscriber::set_default(log.finish());
+        tokio::select! {
+            ended = &mut making => panic!("it has given up: {ended:?}"),
+            () = warned.notified() => {}
+        }
+        fs::remove_file(&objects).unwrap();
+        fs::rename(&aside, &objects).unwrap();
+        making.await.unwrap();
+        let keys = KeySet::open(store.clone()).await.unwrap();
+        for slice in 0..4 {
+            keys.slice_key::<Bn254>(slice).await.unwrap();
+        }
+    }
+}
