@@ -10,6 +10,7 @@ It does not make fresh authorities instead: an operator who repeated it by mista
 
 **Test.** `a_rotation_that_has_begun_is_not_passed_off_as_a_new_one`, end to end.
 
-**Cost.** A script that repeats `begin` gets an error. A `begin` that was cut short still keeps what it had made, and succeeds.
-
-**Found by** a tester of the operator's commands.
+**Cost.** A script that repeats `begin` gets an error.
+**A `begin` that was cut short** at first still kept what it had made, and succeeded. Now the next `begin` takes those certificates out of the trusted files,
+deletes their keys, and makes new ones. No machine can depend on them, since the operator copies files only after a step has succeeded. The one
+exception is an authority that a `switch` has begun to sign with, which stays. The same test checks that none of the earlier three is trusted after any later step.

@@ -26,10 +26,45 @@ use super::{mark_secret, workers};
 /// How long an authority lasts, unless the operator says otherwise.
 pub const DAYS_DEFAULT: u16 = 5 * 365;
 
-/// Makes new authorities that last for `days`, and trusts them beside the old.
+/// Makes new authorities that last for `days`, and trusts them beside the old. It keeps nothing of a `begin` that was
+/// cut short, since the folder may have leaked since then. After one that ran to its end, it changes nothing.
 pub fn begin(dir: &Path, days: u16) -> Result<(), Error> {
     check_is_whole(dir)?;
+    check_last_has_ended(dir)?;
+    if !has_begun(dir) {
+        Authority::ALL.into_iter().try_for_each(|authority| discard_next(dir, authority))?;
+    }
     trust_next(dir, days)
+}
+
+fn check_last_has_ended(dir: &Path) -> Result<(), Error> {
+    let has_switched = |authority: Authority| {
+        !next_file(dir, authority).exists() && authority.trusted(dir).is_ok_and(|trusted| trusted.len() > 1)
+    };
+    if Authority::ALL.into_iter().any(has_switched) {
+        return Err(Error::Refused("the last rotation has not ended; finish it first".into()));
+    }
+    Ok(())
+}
+
+/// Stops trusting a new authority, and then deletes it. One that a `switch` has begun to sign with must stay.
+fn discard_next(dir: &Path, authority: Authority) -> Result<(), Error> {
+    let next = next_file(dir, authority);
+    if !next.exists() {
+        return Ok(());
+    }
+    let pem = read_text(&next)?;
+    let (certificate, key) = pem.split_at(first_certificate(&pem).len());
+    if read_text(&dir.join(authority.key_file())).is_ok_and(|signing| signing == key) {
+        return Ok(());
+    }
+    for file in authority.trust_files().iter().map(|file| dir.join(file)).filter(|file| file.exists()) {
+        match read_text(&file)?.replace(certificate, "").as_str() {
+            "" => remove(&file)?,
+            others => write_private(&file, others)?,
+        }
+    }
+    remove(&next)
 }
 
 /// A machine has only its own role's files. A rotation of those would cut it off from the others.
@@ -63,12 +98,6 @@ fn not_whole(dir: &Path, missing: &str) -> Error {
 }
 
 fn trust_next(dir: &Path, days: u16) -> Result<(), Error> {
-    let has_switched = |authority: Authority| {
-        !next_file(dir, authority).exists() && authority.trusted(dir).is_ok_and(|trusted| trusted.len() > 1)
-    };
-    if Authority::ALL.into_iter().any(has_switched) {
-        return Err(Error::Refused("the last rotation has not ended; finish it first".into()));
-    }
     for authority in Authority::ALL {
         let is_trusting = dir.join(authority.trust_files()[0]).exists();
         let trusted = if is_trusting { authority.trusted(dir)? } else { Vec::new() };

@@ -279,7 +279,14 @@ fn a_rotation_that_has_begun_is_not_passed_off_as_a_new_one() {
 
     // As if it had been cut short.
     std::fs::write(&api_authorities, old).unwrap();
+    let read = |name: &str| std::fs::read_to_string(dir.path().join("credentials").join(name)).unwrap();
+    let leaked = ["nodes", "api", "ledger"].map(|name| read(&format!("authority/next-{name}.pem")));
     for step in ["begin", "switch", "finish", "begin"] {
         succeeds(&mut rotate(step));
+        for file in ["coordinator/ca.pem", "worker/ca.pem", "api-ca.pem", "ledger/ca.pem"] {
+            let trusted = read(file);
+            let is_trusted = |pem: &String| trusted.contains(pem.split("-----END").next().unwrap());
+            assert!(!leaked.iter().any(is_trusted), "after `{step}`, {file} has an authority of the earlier `begin`");
+        }
     }
 }
