@@ -242,6 +242,10 @@ paths:
       description: It is safe to repeat. After 503 or no answer the change may or may not be made, so ask again.
       parameters: &addKeysParameters
         - $ref: "#/components/parameters/KeysName"
+        - name: force
+          in: query
+          description: Add even test keys after real ones, or keys that change the chain id, the curve or the blobs of payments.
+          schema: { type: boolean, default: false }
         - $ref: "#/components/parameters/Ticket"
       responses: &addKeysResponses
         "204": { description: The ledger has the change. }
@@ -249,7 +253,7 @@ paths:
         "401": { $ref: "#/components/responses/Problem" }
         "403": { $ref: "#/components/responses/Forbidden" }
         "404": { $ref: "#/components/responses/NoSuchQueue" }
-        "409": { $ref: "#/components/responses/Problem", description: "Two sets are in service, or the name or the keys are known as others." }
+        "409": { $ref: "#/components/responses/Problem", description: "Two sets are in service, the name or the keys are known as others, or the change needs `force`." }
         "412": { $ref: "#/components/responses/NeedsTicket" }
         "422": { $ref: "#/components/responses/Problem", description: "The folder holds no keys, or the leader cannot build their circuit." }
         "503": { $ref: "#/components/responses/Retry" }
@@ -262,7 +266,7 @@ paths:
         - $ref: "#/components/parameters/KeysName"
         - name: force
           in: query
-          description: Switch even if the workers do not hold the keys yet. Batches then wait for them.
+          description: Switch even if the workers do not hold the keys yet. Batches then wait for them. It also allows test keys after real ones.
           schema: { type: boolean, default: false }
         - $ref: "#/components/parameters/Ticket"
       responses: &switchKeysResponses
@@ -271,7 +275,7 @@ paths:
         "401": { $ref: "#/components/responses/Problem" }
         "403": { $ref: "#/components/responses/Forbidden" }
         "404": { $ref: "#/components/responses/NoSuchQueue" }
-        "409": { $ref: "#/components/responses/Problem", description: "The set has not been added." }
+        "409": { $ref: "#/components/responses/Problem", description: "The set has not been added, or has test keys that would follow real ones." }
         "412": { $ref: "#/components/responses/NeedsTicket" }
         "503": { $ref: "#/components/responses/Retry", description: "The workers do not hold the keys yet, or there is no leader." }
   /v1/keys/{name}/remove:

@@ -308,6 +308,11 @@ impl Client {
         self.change_keys(name, "add").await
     }
 
+    /// [`Client::add_keys`], even for test keys after real ones, or keys with another chain id, curve or choice of blobs.
+    pub async fn force_add_keys(&self, name: &str) -> Result<(), Error> {
+        self.change_keys(name, "add?force=true").await
+    }
+
     /// Saves new batches under these keys from now on. Without `force`, it first waits until the workers hold them.
     pub async fn switch_keys(&self, name: &str, force: bool) -> Result<(), Error> {
         self.change_keys(name, &format!("switch?force={force}")).await
