@@ -178,6 +178,14 @@ impl Keyring {
         matches!(read, Err(tutti_keys::Error::Missing(_) | tutti_keys::Error::Replaced(_)))
     }
 
+    /// A set's manifest, which needs no key store if this node has opened the set before.
+    pub async fn manifest_of(&self, set: &KeySetRecord) -> Result<Manifest, tutti_keys::Error> {
+        match self.get(set) {
+            Some(Ok(keys)) => Ok(keys.manifest.clone()),
+            _ => Ok(KeySet::open_named(&self.first.store, &set.name, Hash(set.manifest)).await?.manifest),
+        }
+    }
+
     /// A set, or why it could not be opened. `None` while the first attempt lasts.
     pub fn get(&self, set: &KeySetRecord) -> Option<Opened> {
         let sets = self.sets.lock();

@@ -12,7 +12,7 @@ use tutti_ledger::{Alternate, DEFAULT_QUEUE, KeyChange, KeySetRecord, QueueChang
 
 use super::call::{Answer, Call, Leading};
 use super::gate::check_started;
-use super::queues::{change, open_folder};
+use super::queues::{change, check_may_follow, check_stays_real, open_folder};
 use crate::outcome::key_digest;
 use crate::problem::Problem;
 
@@ -71,12 +71,23 @@ pub(super) async fn list(Call { node, queue, .. }: Call, leader: Leading) -> Ans
 }
 
 pub(super) async fn add(call: Call, leader: Leading) -> Answer<StatusCode> {
+    let Force { force } = call.query()?;
     let keys = open_folder(&call.node, &call.item).await?;
+    let sets = call.node.ledger.queue(&call.queue).await?.sets;
+    // With two sets in service, this is a repeat, or else the ledger refuses it.
+    if !force && sets.alternate.is_none() {
+        check_may_follow(&call.node, &sets, &keys).await?;
+    }
     change(&call, &leader, QueueChange::Keys(KeyChange::Add(keys.record.clone()))).await
 }
 
 pub(super) async fn switch(call: Call, leader: Leading) -> Answer<StatusCode> {
     let (Force { force }, Call { queue, item: name, .. }) = (call.query()?, &call);
+    if !force {
+        let sets = call.node.ledger.queue(queue).await?.sets;
+        let mut named = sets.in_service().map(|index| &sets[index]).filter(|set| set.name == *name);
+        named.try_for_each(|set| check_stays_real(&sets, set))?;
+    }
     let fetching = leader.view(|scheduler, _| scheduler.fetch_progress(queue));
     if let Some(fetching) = fetching.filter(|fetching| !force && fetching.name == *name && !fetching.ready) {
         return Err(Problem::unavailable(format!("{fetching}; wait, or switch with force")).public());

@@ -18,10 +18,19 @@ pub enum Command {
         connection: Connection,
     },
     /// Have the workers fetch a set of keys ahead. It takes no batches yet
-    Add(Target),
+    Add {
+        /// Add them even if they change the chain id, the curve or the blobs of payments, or are test keys after real ones
+        // Lets a rollup change what its batches are packed for. Off, since a forgotten flag of `tutti setup` would then
+        // stop the rollup once the old keys are removed. Turn it on when the sequencer will change too. There is no
+        // gain to measure: journal/safe-defaults.md.
+        #[arg(long)]
+        force: bool,
+        #[command(flatten)]
+        target: Target,
+    },
     /// Wait until the workers hold a set of keys, and then save new batches under it
     Switch {
-        /// Do not wait. Batches then wait for the keys that are missing
+        /// Do not wait, so that batches wait for the keys that are missing; and allow test keys after real ones
         // Switches without waiting for workers to fetch the new keys. Off, since batches then wait for those keys
         // instead. Turn it on when the present keys are unusable, or the wait cannot end. The gain was not measured.
         // See journal/changing-keys.md.
@@ -49,9 +58,13 @@ impl Command {
                 let sets = connection.client(BRIEFLY)?.key_sets().await?;
                 if json { println!("{}", serde_json::to_string_pretty(&sets)?) } else { print(&sets) }
             }
-            Command::Add(Target { name, connection }) => {
+            Command::Add { force, target: Target { name, connection } } => {
                 let client = connection.client(PATIENTLY)?;
-                client.add_keys(&name).await?;
+                if force {
+                    client.force_add_keys(&name).await?
+                } else {
+                    client.add_keys(&name).await?
+                }
                 print(&client.key_sets().await?);
                 eprintln!("\nOnce verifiers accept the new key, run `tutti keys switch {name}`.");
             }

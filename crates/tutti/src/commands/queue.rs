@@ -85,7 +85,7 @@ pub struct Change {
     // is no gain to measure: journal/admission.md, "Whether a queue fits".
     #[arg(long)]
     dry_run: bool,
-    /// Go ahead even if it does not fit. Deadlines may then be missed
+    /// Go ahead even if it does not fit, so that deadlines may be missed; or if `tutti keys add` would refuse its new keys
     // Overrides a forecast that may be 25% off for new keys. Off, since deadlines may then be missed. Turn it on if
     // you have measured that it fits, or more workers are coming. The gain was not measured. See
     // journal/admission.md, "Whether a queue fits".

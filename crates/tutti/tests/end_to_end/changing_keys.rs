@@ -284,7 +284,7 @@ async fn the_chain_of_states_crosses_a_new_capacity_and_starts_afresh_on_a_new_c
     let [next, late] = [3, 4].map(|seed| generate(&cluster, "small", seed));
     proven_under(&cluster, "small", submit(&next).await).await;
 
-    keys_command(&cluster, "add strong").await;
+    keys_command(&cluster, "add strong --force").await;
     keys_command(&cluster, "switch strong").await;
     std::fs::remove_file(cluster.dir().join("generator.state")).unwrap();
     proven_under(&cluster, "strong", submit(&generate(&cluster, "strong", 5)).await).await;
