@@ -47,6 +47,7 @@ mod pipes;
 mod private_folder;
 mod progress;
 mod python_json;
+mod real_keys;
 mod receipt;
 mod roster;
 mod secrecy;

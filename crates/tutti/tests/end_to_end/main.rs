@@ -45,6 +45,7 @@ mod poison;
 mod pruning;
 mod queues;
 mod rewinding;
+mod safe_defaults;
 mod separate_ledgers;
 mod sequencer;
 mod settings;
