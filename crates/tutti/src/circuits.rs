@@ -87,7 +87,7 @@ pub struct Request {
     /// payments, random, random-plain, or the .r1cs file of a circom circuit [default: payments]
     #[arg(long)]
     pub circuit: Option<String>,
-    /// bn254 is cheaper to prove and to verify on chain; bls12-381 is stronger [default: a .r1cs file's; for `up` and `bench`, bn254]
+    /// bn254 is faster, but Ethereum's developers treat it as insecure [default: that of a .r1cs file, a ceremony or existing keys; otherwise bls12-381]
     #[arg(long, value_name = "bn254|bls12-381")]
     pub curve: Option<CurveName>,
     /// How many slices the circuit is cut into, a power of two [default: as many as the circuit's size needs, or 4]
@@ -105,10 +105,10 @@ pub struct Request {
     /// How many payments each slice takes, unless it has only signatures; fuller slices mean fewer to prove
     #[arg(long, value_name = "COUNT", help_heading = PAYMENTS)]
     pub payments_per_slice: Option<u32>,
-    /// The chain that payments' signatures must name [default: 7]
+    /// The chain that payments' signatures must name. Real keys need one [default: for test keys, 7]
     #[arg(long, value_name = "ID", help_heading = PAYMENTS)]
     pub chain_id: Option<u64>,
-    /// Bind each batch of payments to the EIP-4844 blobs that publish it. It needs --curve bls12-381
+    /// Bind each batch of payments to the EIP-4844 blobs that publish it. It needs the curve bls12-381
     // Makes a batch settle only with its payments published, so that anyone can rebuild the state. Off, since it
     // needs BLS12-381, and costs 17 rows a payment and about 53,000 gas a blob. The wait was the same, within the
     // noise. Turn it on for a rollup that keeps its data on Ethereum: journal/blobs.md.
@@ -142,7 +142,7 @@ impl Request {
         let curve = self.curve;
         #[cfg(feature = "circom")]
         let curve = curve.or_else(|| curve_compiled_for(self.circom_path()?));
-        curve.unwrap_or(CurveName::Bn254)
+        curve.unwrap_or(CurveName::Bls12_381)
     }
 
     /// `--circuit`, if it is a path and not a built-in circuit's name.

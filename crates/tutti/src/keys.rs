@@ -93,6 +93,7 @@ impl Location {
         // The name becomes a folder's, and `.` would lead to the keys of `default`.
         self.queue.as_deref().map(check_queue_name).transpose().map_err(anyhow::Error::msg)?;
         if let Some(store) = &self.keys {
+            KeyStore::open(store)?; // The errors below show the location, so one with a password must end here.
             if let Settings { have_keys: true, api: Some(api) } = &self.settings {
                 return self.set_in_service(store, api).await.with_context(|| {
                     format!(
@@ -288,9 +289,10 @@ impl Keys {
     }
 
     /// Whether these keys are for the circuit that the flags ask for. If those give no shape, any will do, so that
-    /// keys go on serving a fleet that has changed.
+    /// keys go on serving a fleet that has changed. If they name no curve, either will do.
     pub fn are_for(&self, request: &Request) -> Result<bool> {
         let mut request = request.clone();
+        request.curve.get_or_insert(self.curve());
         if !request.has_shape() {
             request.slices = Some(self.shape().slices);
             request.rows_log2 = Some(self.shape().rows_log2);

@@ -117,6 +117,13 @@ impl Options {
         let shown = show_sources(&self.circuit)?;
         let curve = set.manifest.curve;
         ensure!(self.circuit.curve.is_none_or(|asked| asked == curve), "the audit failed: the key is on {curve}");
+        let chain_id = set.recipe.params["chain_id"].as_u64().filter(|_| set.recipe.kind == tutti_payments::KIND);
+        if let Some(chain_id) = chain_id.filter(|&id| id != tutti_payments::CHAIN_ID_DEFAULT) {
+            ensure!(
+                self.circuit.chain_id.is_some(),
+                "the audit failed: the key store names the chain id {chain_id}; give the one that you expect as --chain-id"
+            );
+        }
         let shape = set.manifest.shape;
         let of_key = Request {
             curve: Some(curve),

@@ -8,7 +8,7 @@ use tutti_prover::{Bls12_381, Bn254};
 
 use crate::progress::Steps;
 use crate::work_folder::WorkFolder;
-use crate::{CurveName, files, secrecy};
+use crate::{CurveName, files, real_keys, secrecy};
 
 #[derive(clap::Args)]
 pub struct Options {
@@ -41,7 +41,7 @@ struct Place {
 struct New {
     #[command(flatten)]
     place: Place,
-    /// bn254 is cheaper to prove and to verify on chain; bls12-381 is stronger
+    /// bn254 is faster, but Ethereum's developers treat it as insecure
     #[arg(long, value_name = "bn254|bls12-381")]
     curve: CurveName,
     /// The most slices that a circuit may have, a power of two
@@ -80,12 +80,8 @@ struct Contribute {
     /// Threads for computing [default: one for each core]
     #[arg(long)]
     threads: Option<NonZeroUsize>,
-    /// Go on even if the secrets cannot be kept out of swap
-    // Lets a contribution run where memory cannot be locked. Off, since the secrets could then reach the disk. Turn
-    // it on only if the swap is encrypted with a throwaway key, or for a trial. There is no gain to measure:
-    // journal/ceremony.md.
-    #[arg(long)]
-    allow_swap: bool,
+    #[command(flatten)]
+    secrecy: secrecy::Options,
 }
 
 #[derive(clap::Args)]
@@ -208,6 +204,7 @@ impl New {
         let header = Header::new(self.title, self.rows_log2, slices_log2, total_rows_log2);
         let header = header.context("a ceremony has up to 2^20 slices, each of 2^2 to 2^28 rows")?;
         show(Ceremony::<C>::create(store, header)?.chain());
+        println!("{}", real_keys::caution(C::CURVE_NAME));
         println!("Next: tutti ceremony contribute {} --name NAME", self.place.ceremony);
         Ok(())
     }
@@ -215,11 +212,7 @@ impl New {
 
 impl Contribute {
     fn run<C: Curve>(self, store: Store) -> Result<()> {
-        ensure!(
-            secrecy::protect_memory()?.is_kept_from_swap || self.allow_swap,
-            "{}, or give --allow-swap if the swap is encrypted with a key that is not kept",
-            secrecy::SWAP_ADVICE
-        );
+        self.secrecy.protect_memory()?;
         let ceremony = Ceremony::<C>::open(store)?;
         let upload = self.out.as_deref().map(Store::open).transpose()?;
         let work = match &self.work {

@@ -11,7 +11,7 @@ use super::circom::{Out, pack};
 use crate::circom::PRIVACY_NOTE;
 use crate::keys::{KEYS, Keys};
 use crate::receipt::to_hex;
-use crate::{Circuits, Request, files, outputs, progress, secrecy};
+use crate::{Circuits, CurveName, Request, files, outputs, progress, real_keys, secrecy};
 
 const VERIFIER_FILE: &str = "TuttiVerifier.sol";
 const CALL_DATA_FILE: &str = "calldata.hex";
@@ -40,6 +40,11 @@ pub struct Options {
     /// A slice has 2^K rows [default: what suits the circuit]
     #[arg(long, value_name = "K")]
     rows_log2: Option<u32>,
+    /// The curve that the circuit was compiled for. On bn254, a verifier's contract is written only if this names it
+    #[arg(long, value_name = "bn254|bls12-381")]
+    curve: Option<CurveName>,
+    #[command(flatten)]
+    secrecy: secrecy::Options,
 }
 
 impl Options {
@@ -62,10 +67,20 @@ impl Options {
         }
 
         eprintln!("Proved and verified: {keys}.\n{}.\n{PRIVACY_NOTE}.", keys.kind());
+        if keys.kind() != KeyKind::Test {
+            eprintln!("{}", real_keys::caution(keys.curve()));
+        }
         let shown = dir.display();
         eprintln!("\n  Check it    tutti verify --key {shown}/keys/verifying-key.hex RECEIPT");
         // As with `export-verifier`, a contract that anyone could fool is never written unasked.
-        if keys.kind() != KeyKind::Test {
+        if keys.kind() == KeyKind::Test {
+            return Ok(());
+        }
+        // Nor is one on the weak curve. A folder that has a contract already must not be left with stale call data.
+        let has_contract = [VERIFIER_FILE, CALL_DATA_FILE].iter().any(|file| dir.join(file).exists());
+        if keys.curve() == CurveName::Bn254 && self.curve.is_none() && !has_contract {
+            eprintln!("  On chain    to get a contract on BN254 all the same, give --curve bn254");
+        } else {
             let source = format!("// {}.\n{}", keys.kind(), tutti_solidity::verifier(keys.verifying_key())?);
             files::replace(&dir.join(VERIFIER_FILE), source.as_bytes())?;
             files::replace(&dir.join(CALL_DATA_FILE), to_hex(&receipt.call_data()?).as_bytes())?;
@@ -77,7 +92,8 @@ impl Options {
     /// The keys in `dir`, which are made first if there are none.
     async fn keys(&self, r1cs: &Path, dir: &Path, circuits: &Arc<dyn Circuits>) -> Result<Keys> {
         let circuit = Some(r1cs.to_str().context("the circuit's name is not UTF-8")?.to_owned());
-        let request = Request { circuit, steps: self.steps, rows_log2: self.rows_log2, ..Request::default() };
+        let request =
+            Request { circuit, curve: self.curve, steps: self.steps, rows_log2: self.rows_log2, ..Request::default() };
         let store = dir.join(KEYS);
         let location = store.to_str().context("the folder's name is not UTF-8")?;
         let has_keys = || store.join("manifest.json").exists();
@@ -85,9 +101,7 @@ impl Options {
         // locked, the key store refuses all but one set.
         let _turn = std::fs::File::open(r1cs).ok().filter(|circuit| !has_keys() && circuit.lock().is_ok());
         if !has_keys() {
-            if !secrecy::protect_memory()?.is_kept_from_swap {
-                eprintln!("warning: {}.", secrecy::SWAP_ADVICE);
-            }
+            self.secrecy.protect_memory()?;
             return Keys::make(location, &request, Secrecy::Real, circuits).await;
         }
         let keys = Keys::open(location, circuits).await?;

@@ -1,6 +1,5 @@
 //! `tutti setup`: a circuit's keys, and a cluster's credentials.
 
-use std::io::{IsTerminal, stdin};
 use std::num::NonZeroUsize;
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -8,7 +7,7 @@ use std::sync::Arc;
 use anyhow::{Result, ensure};
 use tutti_ceremony::{Ceremony, Part, Store, header_of};
 use tutti_kernels::Backend;
-use tutti_keys::Secrecy;
+use tutti_keys::{KeyKind, Secrecy};
 use tutti_prover::{Bls12_381, Bn254};
 
 use super::ceremony::{Machines, PART_IS_DONE, curve_at};
@@ -16,7 +15,7 @@ use super::size::FleetOptions;
 use crate::blocking::blocking;
 use crate::keys::{self, Keys};
 use crate::shape::{Forecast, Speed};
-use crate::{Circuits, CurveName, Request, credentials, secrecy};
+use crate::{Circuits, CurveName, Request, credentials, real_keys, secrecy};
 
 #[derive(clap::Args)]
 pub struct Options {
@@ -37,6 +36,8 @@ pub struct Options {
     /// Make the keys from this ceremony's table, with no secret here. If it is killed, run it again to carry on
     #[arg(long, value_name = "CEREMONY", conflicts_with = "insecure_test_keys")]
     ceremony: Option<String>,
+    #[command(flatten)]
+    secrecy: secrecy::Options,
     #[command(flatten, next_help_heading = "The fleet")]
     fleet: FleetOptions,
     #[command(flatten, next_help_heading = "With --ceremony")]
@@ -57,11 +58,6 @@ struct Sharing {
 
 const NO_FLEET: &str = "Given --workers, `tutti setup` picks the shape. `tutti size` says how many a job needs.";
 
-const CURVES: &str = "\
-Which curve? It cannot be changed without new keys.
-  bn254      about 100 bits of security; the faster to prove, and the cheaper to verify on Ethereum
-  bls12-381  about 117 bits; about twice the proving time. Choose this for real funds";
-
 impl Options {
     pub async fn run(mut self, circuits: &Arc<dyn Circuits>) -> Result<()> {
         let store = self.keys.take().unwrap_or_else(|| self.dir.join(keys::KEYS).display().to_string());
@@ -73,12 +69,13 @@ impl Options {
             let (curve, header) = blocking(move || anyhow::Ok((curve_at(&ceremony)?, header_of(&ceremony)?))).await?;
             ensure!(*self.circuit.curve.get_or_insert(curve) == curve, "the ceremony is on {curve}; drop --curve");
             self.circuit.ceremony_header = Some(header);
-        } else if self.circuit.curve.is_none() && self.circuit.circom_path().is_none() {
-            self.circuit.curve = Some(ask_for_curve()?);
         }
         self.circuit.fleet = self.fleet.fleet();
         let fleet = self.circuit.fleet;
         let speed = self.fleet.speed();
+        if !self.insecure_test_keys {
+            real_keys::check(&self.circuit, circuits).await?;
+        }
         if !is_part {
             credentials::ensure(&credentials)?;
         }
@@ -97,6 +94,14 @@ impl Options {
         let keys = Keys::open(&store, circuits).await?;
         keys::note_new_set(&dir, &store)?;
         println!("Made keys for {keys}.\n{}.", keys.kind());
+        if keys.kind() != KeyKind::Test {
+            println!("{}", real_keys::caution(keys.curve()));
+        }
+        if let Ok(tutti_payments::Params { chain_id, .. }) = keys.payments_params() {
+            let is_shared = chain_id == tutti_payments::CHAIN_ID_DEFAULT;
+            let shared = if is_shared { ", so those that were signed for any test cluster are valid here" } else { "" };
+            println!("Payments are signed for the chain id {chain_id}{shared}.");
+        }
         #[cfg(feature = "circom")]
         crate::circom::advice(keys.recipe()).iter().for_each(|advice| println!("{advice}"));
         println!("\n  keys           {store}  (public; every node reads them)");
@@ -118,8 +123,8 @@ impl Options {
 
     async fn make_alone(&self, store: &str, circuits: &Arc<dyn Circuits>) -> Result<()> {
         let secrecy = if self.insecure_test_keys { Secrecy::TestSeed } else { Secrecy::Real };
-        if secrecy == Secrecy::Real && !secrecy::protect_memory()?.is_kept_from_swap {
-            eprintln!("warning: {}.", secrecy::SWAP_ADVICE);
+        if secrecy == Secrecy::Real {
+            self.secrecy.protect_memory()?;
         }
         Keys::make(store, &self.circuit, secrecy, circuits).await.map(drop)
     }
@@ -134,18 +139,5 @@ impl Options {
             CurveName::Bls12_381 => Ceremony::<Bls12_381>::open(ceremony)?.make_keys(store, &recipe, circuits, runner),
         })?;
         Ok(())
-    }
-}
-
-fn ask_for_curve() -> Result<CurveName> {
-    ensure!(stdin().is_terminal(), "give --curve bn254 or --curve bls12-381.\n{CURVES}");
-    eprintln!("{CURVES}");
-    loop {
-        eprint!("curve: ");
-        let mut answer = String::new();
-        ensure!(stdin().read_line(&mut answer)? > 0, "no curve was chosen");
-        if let Ok(curve) = answer.trim().parse() {
-            return Ok(curve);
-        }
     }
 }

@@ -82,7 +82,7 @@ impl Options {
         }
         let has_curve = self.circuit.curve.is_some() || self.circuit.circom_path().is_some();
         ensure!(has_curve || self.fleet.row_time.is_none(), "a row's time is for one curve; give --curve");
-        let curves = if has_curve { vec![self.circuit.curve()] } else { vec![CurveName::Bn254, CurveName::Bls12_381] };
+        let curves = if has_curve { vec![self.circuit.curve()] } else { vec![CurveName::Bls12_381, CurveName::Bn254] };
         for (index, curve) in curves.into_iter().enumerate() {
             if index > 0 {
                 println!();

@@ -91,7 +91,7 @@ async fn from_the_start_to_the_evm(curve: &str, circuit: &str, other_circuit: &s
 #[tokio::test]
 async fn a_ceremony_on_bn254_gives_keys_that_pass_their_audit_and_prove_payments() {
     let payments = "--circuit payments --slices 2 --rows-log2 15";
-    from_the_start_to_the_evm("bn254", payments, &format!("{payments} --chain-id 8")).await;
+    from_the_start_to_the_evm("bn254", &format!("{payments} --chain-id 7"), &format!("{payments} --chain-id 8")).await;
 }
 
 #[tokio::test]
@@ -105,7 +105,7 @@ fn an_audit_tells_apart_two_capacities_with_the_same_gates() {
     let run = |args: &str| tutti(dir.path(), args);
     succeeds(&mut run("ceremony new c --curve bn254 --slices 2 --rows-log2 16"));
     succeeds(&mut run("ceremony contribute c --name Ada"));
-    succeeds(&mut run("setup --ceremony c --slices 2 --rows-log2 16 --payments-per-slice 2 --payments 4"));
+    succeeds(&mut run("setup --ceremony c --slices 2 --rows-log2 16 --payments-per-slice 2 --payments 4 --chain-id 7"));
     succeeds(&mut run("audit --payments-per-slice 2 --payments 4"));
     fails_saying(&mut run("audit --payments-per-slice 2 --payments 3"), "was made for");
 }

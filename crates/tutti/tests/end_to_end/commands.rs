@@ -12,7 +12,7 @@ fn the_demo_proves_its_batches_and_cleans_up() {
     let dir = Folder::new();
     let output = succeeds(tutti(dir.path(), "demo").env("TMPDIR", dir.path()));
     assert_eq!(output.matches("verified").count(), 4, "{output}");
-    assert!(output.contains("INSECURE"));
+    assert!(output.contains("INSECURE") && output.contains("on bls12-381"), "{output}");
     assert_eq!(std::fs::read_dir(dir.path()).unwrap().count(), 0);
 }
 
@@ -103,7 +103,9 @@ async fn outcomes_are_followed_from_an_id() {
 fn the_benchmark_injects_faults_and_keeps_its_raw_results() {
     let dir = Folder::new();
     let faults = "--batches 5 --fault calm,pause,freeze,kill,slow";
-    let bench = format!("bench --circuit random --rows-log2 12 --workers 6 --threads 1 {faults} --dir . --out out");
+    let bench = format!(
+        "bench --curve bn254 --circuit random --rows-log2 12 --workers 6 --threads 1 {faults} --dir . --out out"
+    );
     assert!(succeeds(&mut tutti(dir.path(), &bench)).contains("All 5 proofs verified"));
     assert_eq!(std::fs::read_to_string(dir.path().join("out/batches.jsonl")).unwrap().lines().count(), 5);
     succeeds(&mut tutti(dir.path(), "verify --key out/verifying-key.hex out/receipts/6.json"));
@@ -113,7 +115,7 @@ fn the_benchmark_injects_faults_and_keeps_its_raw_results() {
 fn the_benchmark_strikes_several_workers_at_once() {
     let dir = Folder::new();
     let faults = "--batches 3 --fault uneven,uneven,kill-many";
-    let bench = format!("bench --circuit random --rows 2^18 --workers 21 --threads 1 {faults} --out out");
+    let bench = format!("bench --curve bn254 --circuit random --rows 2^18 --workers 21 --threads 1 {faults} --out out");
     assert!(succeeds(&mut tutti(dir.path(), &bench)).contains("All 3 proofs verified"));
     let victims = |line: &str| -> Vec<String> {
         let record: serde_json::Value = serde_json::from_str(line).unwrap();

@@ -66,12 +66,11 @@ impl S3 {
 }
 
 #[test]
-fn setup_needs_a_curve_draws_new_secrets_and_overwrites_nothing() {
+fn setup_draws_new_secrets_and_overwrites_nothing() {
     let (first, second, test) = (real_keys(), real_keys(), Folder::new());
     let key = |dir: &Folder| std::fs::read(dir.path().join("keys/verifying-key.hex")).unwrap();
     assert_ne!(key(&first), key(&second));
     fails_saying(&mut tutti(first.path(), &format!("setup --curve bn254 {TINY}")), "already");
-    fails_saying(&mut tutti(test.path(), &format!("setup {TINY}")), "--curve bls12-381");
     let insecure = format!("setup --curve bls12-381 --insecure-test-keys {TINY}");
     assert!(succeeds(&mut tutti(test.path(), &insecure)).contains("INSECURE"));
 }
@@ -108,6 +107,7 @@ async fn a_setup_that_crashes_leaves_no_core_dump() {
     let script = r#"ulimit -c hard && exec "$0" setup --curve bn254 --circuit random --slices 4096 --rows-log2 12"#;
     let mut setup = Command::new("bash");
     setup.args(["-c", script, env!("CARGO_BIN_EXE_tutti")]).current_dir(dir.path()).stderr(Stdio::null());
+    setup.env("TUTTI_ALLOW_SWAP", "true");
     let mut setup = Running(setup.spawn().unwrap());
     eventually("the secrets are in use", async || dir.path().join("keys/objects").exists()).await;
     signal(setup.0.id(), Signal::ABORT);

@@ -39,6 +39,7 @@ pub fn program(path: &str, dir: &Path, args: &str) -> Command {
     let mut command = Command::new(path);
     command.args(args.split_whitespace()).current_dir(dir).stdin(Stdio::null());
     command.env("XDG_CACHE_HOME", dir.join("cache"));
+    command.env("TUTTI_ALLOW_SWAP", "true"); // A test's secrets guard nothing, and its machine may have swap.
     command
 }
 
@@ -239,8 +240,17 @@ impl Cluster {
         Cluster::launch(env!("CARGO_BIN_EXE_tutti-poisoned"), Folder::new(), flags).await
     }
 
-    /// A cluster of the program at `path`.
-    pub async fn launch(path: &str, mut dir: Folder, flags: &str) -> Cluster {
+    /// A cluster of the program at `path`. New keys are on BN254, the faster curve, unless the flags name a curve or a
+    /// circom circuit.
+    pub async fn launch(path: &str, dir: Folder, flags: &str) -> Cluster {
+        let has_curve =
+            flags.contains("--curve") || flags.contains(".r1cs") || dir.path().join("keys/manifest.json").exists();
+        let curve = if has_curve { "" } else { "--curve bn254" };
+        Cluster::launch_with_only(path, dir, &format!("{flags} {curve}")).await
+    }
+
+    /// [`Cluster::launch`], with the program's own default for the curve.
+    pub async fn launch_with_only(path: &str, mut dir: Folder, flags: &str) -> Cluster {
         let (file, log) = (dir.path().join("cluster.json"), dir.path().join("up.log"));
         let _ = std::fs::remove_file(&file);
         let mut up = program(path, dir.path(), &format!("up --dir . --threads 1 {flags}"));
