@@ -190,8 +190,10 @@ fn ids_that_a_restore_skipped_give_no_leave_to_take_a_queue_over() {
 fn blocks_in_flight_outlast_a_change_to_blobs_and_back() {
     let rollup = Rollup::start("--curve bls12-381 --coordinator-flag=--workers-needed=0");
     let tutti = |args: &str| succeeds(tutti(rollup.dir.path(), args));
-    tutti("setup --keys keys/v2 --curve bls12-381 --circuit payments --slices 2 --rows-log2 15 --blobs");
-    tutti("keys add v2");
+    tutti(
+        "setup --keys keys/v2 --curve bls12-381 --circuit payments --slices 2 --rows-log2 15 --blobs --chain-id 7 --allow-swap",
+    );
+    tutti("keys add v2 --force");
     tutti("keys switch v2");
     succeeds(rollup.sequencer("make-up --curve bls12-381 --blocks 2 --payments 1"));
     let plain = format!("{KEY} --key keys/v2/verifying-key.hex --curve bls12-381");
@@ -500,7 +502,7 @@ fn blocks_are_replaced(rollup: &Rollup) {
 /// Block 10. The sequencer keeps no proof for keys that it does not trust, and goes on once it does.
 fn the_keys_change(rollup: &Rollup) {
     let tutti = |args: &str| succeeds(tutti(rollup.dir.path(), args));
-    tutti("setup --keys keys/v2 --curve bn254 --circuit payments --slices 2 --rows-log2 15");
+    tutti("setup --keys keys/v2 --curve bn254 --circuit payments --slices 2 --rows-log2 15 --chain-id 7 --allow-swap");
     tutti("keys add v2");
     tutti("keys switch v2");
     succeeds(rollup.sequencer("make-up --blocks 1 --payments 2"));
@@ -594,7 +596,8 @@ impl Rollup {
 
     fn start_in(dir: TempDir, flags: &str) -> Self {
         let up = "up --dir . --circuit payments --slices 2 --rows-log2 15 --workers 2 --threads 1 --worker-memory 256";
-        let mut cluster = Running(tutti(dir.path(), &format!("{up} {flags}")).spawn().unwrap());
+        let curve = if flags.contains("--curve") { "" } else { "--curve bn254" };
+        let mut cluster = Running(tutti(dir.path(), &format!("{up} {curve} {flags}")).spawn().unwrap());
         eventually("the cluster is up", || {
             assert!(cluster.0.try_wait().unwrap().is_none(), "`tutti up` has ended");
             dir.path().join("cluster.json").exists()

@@ -9,10 +9,10 @@ const PAYMENTS: &str = "--curve bls12-381 --slices 4 --rows-log2 15";
 #[tokio::test]
 async fn a_queue_changes_to_blobs_and_its_chain_ignores_each_batchs_own_values() {
     let cluster = Cluster::start(&format!("{PAYMENTS} --workers 2 {ALWAYS_ADMIT}")).await;
-    let said = succeeds(&mut cluster.tutti(&format!("setup --keys keys/v2 {PAYMENTS} --blobs")));
+    let said = succeeds(&mut cluster.tutti(&format!("setup --keys keys/v2 {PAYMENTS} --blobs --chain-id 7")));
     assert!(said.contains("`payments` with blobs"), "{said}");
     let without_a_point = cluster.generate(1);
-    succeeds(&mut cluster.tutti("keys add v2"));
+    succeeds(&mut cluster.tutti("keys add v2 --force"));
     succeeds(&mut cluster.tutti("keys switch v2"));
 
     // A batch without a point fits only the old keys.
@@ -40,7 +40,7 @@ fn flags_that_blobs_cannot_serve_are_refused() {
     let dir = Folder::new();
     for (args, words) in [
         ("setup --curve bn254 --blobs", "give --curve bls12-381"),
-        ("up --dir cluster --blobs", "give --curve bls12-381"),
+        ("up --dir cluster --curve bn254 --blobs", "give --curve bls12-381"),
         ("setup --curve bls12-381 --blobs --payments 49153 --workers 512", "49152 or less"),
         ("setup --curve bls12-381 --blobs --circuit random", "--blobs is only for"),
     ] {

@@ -138,7 +138,7 @@ fn one_command_proves_and_keeps_the_keys() {
     compiler::witness(&r1cs, r#"{"product": 36, "factors": [6, 6]}"#, "b.wtns");
     let read = |name: &str| std::fs::read_to_string(dir.path().join("factors.tutti").join(name)).unwrap();
 
-    let output = tutti("prove factors.r1cs a.wtns").output().unwrap();
+    let output = tutti("prove factors.r1cs a.wtns --curve bn254").output().unwrap();
     assert!(String::from_utf8_lossy(&output.stderr).contains("nobody has audited"), "{output:?}");
     let receipt: Value = serde_json::from_slice(&output.stdout).unwrap();
     assert_eq!(receipt["public_inputs"], json!([0, 35].map(|value| format!("0x{value:064x}"))));

@@ -11,7 +11,8 @@ use crate::support::*;
 fn every_backend_gives_the_same_key_and_a_proof_under_it() {
     let dir = Folder::new();
     let key_of = |backend: &Backend| {
-        let mut bench = tutti(dir.path(), &format!("bench {TINY} --seed 1 --batches 1 --threads 1 --out {backend}"));
+        let mut bench =
+            tutti(dir.path(), &format!("bench {TINY} --curve bn254 --seed 1 --batches 1 --threads 1 --out {backend}"));
         succeeds(bench.env("TUTTI_KERNELS", backend.name()));
         let verify = format!("verify --key {backend}/verifying-key.hex {backend}/receipts/2.json");
         succeeds(&mut tutti(dir.path(), &verify));

@@ -108,6 +108,7 @@ fn shell(dir: &Path, script: &str) -> Command {
     let mut command = Command::new("bash");
     command.args(["-c", script]).current_dir(dir).stdin(Stdio::null());
     command.env("PATH", std::env::join_paths(path).unwrap()).env("NODE_MODULES", node_modules);
+    command.env("TUTTI_ALLOW_SWAP", "true");
     command.env("XDG_CACHE_HOME", dir.join("cache")).env("TUTTI_CONFIG", dir.join("settings.toml"));
     command
 }
