@@ -26,7 +26,7 @@ class Cluster:
         self.strangers = {}  # For each queue with blobs, the one who rebuilds its state.
         self.up_log = folder.parent / "up.log"
         with open(self.up_log, "w") as log:
-            self.up = subprocess.Popen([tutti, "up", f"--dir={folder}", *flags], stdout=log, stderr=log)
+            self.up = subprocess.Popen([tutti, "up", f"--dir={folder}", "--curve=bn254", *flags], stdout=log, stderr=log)
 
     def adopt(self, members):
         """Starts each node again as our own child, in a Unix group of its own that the firewall can tell apart."""

@@ -32,7 +32,7 @@ def make_key_sets(cluster, circuit):
     for name, (capacity, rows_log2) in shapes.items():
         store = cluster.folder / "keys" / name
         flags = [f"--keys={store}", "--curve=bn254", f"--payments={capacity}", f"--rows-log2={rows_log2}"]
-        cluster.command("setup", *flags, f"--credentials={cluster.credentials}")
+        cluster.command("setup", *flags, "--chain-id=7", "--allow-swap", f"--credentials={cluster.credentials}")
         key = (store / "verifying-key.hex").read_text().strip()
         manifest = json.loads((store / "manifest.json").read_text())
         slices.append(manifest["shape"]["active"])

@@ -25,7 +25,7 @@ DEADLINE_S = 15
 QUEUES = {
     "inkwell": {"curve": "bls12-381", "chain_id": 8, "backlog_max": 8, "flags": ["--insecure-test-keys", "--blobs"]},
     "rowdy": {"curve": "bn254", "chain_id": 9, "backlog_max": 64, "flags": ["--insecure-test-keys"]},
-    "visitor": {"curve": "bn254", "chain_id": 10, "backlog_max": 4, "flags": []},
+    "visitor": {"curve": "bn254", "chain_id": 10, "backlog_max": 4, "flags": ["--allow-swap"]},
 }
 WATCHED_PROOFS = 3
 
