@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use futures::StreamExt;
 use object_store::client::{
-    HttpClient, HttpConnector, HttpError, HttpRequest, HttpResponse, HttpService, ReqwestConnector,
+    HttpClient, HttpConnector, HttpError, HttpErrorKind, HttpRequest, HttpResponse, HttpService, ReqwestConnector,
 };
 use object_store::http::HttpBuilder;
 use object_store::local::LocalFileSystem;
@@ -139,15 +139,16 @@ struct Connector {
 #[derive(Debug)]
 struct Client {
     reads: HttpClient,
-    /// This has no limit on silence, since a server says nothing for as long as an upload lasts.
-    writes: HttpClient,
+    /// This has no limit on silence, since a server says nothing for as long as an upload lasts. Most stores are only
+    /// read, and making a client loads the system's certificates, so it is made for the first write.
+    writes: tokio::sync::OnceCell<HttpClient>,
+    options: ClientOptions,
 }
 
 impl HttpConnector for Connector {
     fn connect(&self, options: &ClientOptions) -> object_store::Result<HttpClient> {
-        let connect = |options| ReqwestConnector::default().connect(options);
-        let for_reads = options.clone().with_read_timeout(self.read_silence_max);
-        Ok(HttpClient::new(Client { reads: connect(&for_reads)?, writes: connect(options)? }))
+        let reads = ReqwestConnector::default().connect(&options.clone().with_read_timeout(self.read_silence_max))?;
+        Ok(HttpClient::new(Client { reads, writes: Default::default(), options: options.clone() }))
     }
 }
 
@@ -155,7 +156,13 @@ impl HttpConnector for Connector {
 impl HttpService for Client {
     async fn call(&self, request: HttpRequest) -> Result<HttpResponse, HttpError> {
         let is_read = [Method::GET, Method::HEAD].contains(request.method());
-        let response = if is_read { &self.reads } else { &self.writes }.execute(request).await?;
+        let client = if is_read {
+            &self.reads
+        } else {
+            let writes = self.writes.get_or_try_init(async || ReqwestConnector::default().connect(&self.options));
+            writes.await.map_err(|error| HttpError::new(HttpErrorKind::Unknown, error))?
+        };
+        let response = client.execute(request).await?;
         if response.status().is_success() {
             return Ok(response);
         }
