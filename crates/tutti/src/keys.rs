@@ -289,10 +289,11 @@ impl Keys {
     }
 
     /// Whether these keys are for the circuit that the flags ask for. If those give no shape, any will do, so that
-    /// keys go on serving a fleet that has changed. If they name no curve, either will do.
+    /// keys go on serving a fleet that has changed. So will any curve or chain id, if they name none.
     pub fn are_for(&self, request: &Request) -> Result<bool> {
         let mut request = request.clone();
         request.curve.get_or_insert(self.curve());
+        request.chain_id = request.chain_id.or(self.payments_params().ok().map(|params| params.chain_id));
         if !request.has_shape() {
             request.slices = Some(self.shape().slices);
             request.rows_log2 = Some(self.shape().rows_log2);

@@ -94,6 +94,7 @@ fn real_keys_for_payments_need_a_chain_id() {
     assert!(succeeds(&mut run("setup --ceremony c --chain-id 4242")).contains("the chain id 4242."));
     fails_saying(&mut run("audit"), "as --chain-id");
     succeeds(&mut run("audit --chain-id 4242"));
+    succeeds(&mut run("bench --dir . --batches 1 --warmups 0 --threads 1"));
     assert!(succeeds(&mut run("setup --dir shared --chain-id 7")).contains("any test cluster"));
 }
 
