@@ -494,7 +494,7 @@ async fn a_worker_keeps_to_its_memory_while_it_makes_larger_keys_and_after_a_swi
     // Each set's runs fill the whole budget, so they must push out the other's caches and keys.
     let flags = "--curve bls12-381 --insecure-test-keys --circuit random --slices 8 --rows-log2 16";
     succeeds(&mut cluster.tutti(&format!("setup --keys keys/other {flags}")));
-    for step in ["remove first", "add other"] {
+    for step in ["remove first", "add other --force"] {
         keys_command(&cluster, step).await;
     }
     for (seed, keys, warm) in [(3, "other", "other"), (4, "small", "other"), (5, "other", "small")] {
