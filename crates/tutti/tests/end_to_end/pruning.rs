@@ -76,7 +76,7 @@ async fn a_chain_outlasts_pruning_while_other_keys_are_current_and_while_its_own
     run("generate --keys keys/other --seed 1 --out unrelated");
     let a_replay_fails = || fails_saying(&mut cluster.tutti("submit batch-2 --wait"), "that of batch 2");
 
-    for step in ["submit batch-1 --wait", "submit batch-2 --wait", "keys add other", "keys switch other"] {
+    for step in ["submit batch-1 --wait", "submit batch-2 --wait", "keys add other --force", "keys switch other"] {
         run(step);
     }
     for _ in 3..=5 {
