@@ -50,6 +50,11 @@ def ask_until(dealer, promise, path, status):
     return dealer.record.demand(promise, f"{path} gets {status} during {dealer.name}", gets_it, RECOVERY_S_MAX)
 
 
+def step_path(name, step, force=False):
+    """`first` has test keys, which follow the other sets' real ones only by force."""
+    return f"/v1/keys/{name}/{step}" + "?force=true" * (force or name == "first")
+
+
 def switch(dealer, name, force=False):
     """Waits for the workers first, so that the record pins down the moment of the switch."""
     api, record = dealer.clients.api, dealer.record
@@ -57,7 +62,7 @@ def switch(dealer, name, force=False):
     if not force:
         record.demand("keys", f"the workers hold both sets during {dealer.name}", is_fetched, RECOVERY_S_MAX)
     began = record.now()
-    ask_until(dealer, "keys", f"/v1/keys/{name}/switch" + "?force=true" * force, 204)
+    ask_until(dealer, "keys", step_path(name, "switch", force), 204)
     record.write("key-switch", name=name, began=began)
 
 
@@ -70,7 +75,7 @@ def next_key_set(cluster):
 def change_keys(between, dealer):
     dealer.strike(dealer.cluster.nodes)
     old, new = next_key_set(dealer.cluster)
-    ask_until(dealer, "keys", f"/v1/keys/{new}/add", 204)
+    ask_until(dealer, "keys", step_path(new, "add"), 204)
     between(dealer)
     switch(dealer, new)
     between(dealer)
@@ -84,7 +89,7 @@ def force_keys(held_batch, dealer):
     dealer.strike(dealer.cluster.nodes)
     old, new = next_key_set(dealer.cluster)
     with held_batch(dealer):
-        ask_until(dealer, "keys", f"/v1/keys/{new}/add", 204)
+        ask_until(dealer, "keys", step_path(new, "add"), 204)
         switch(dealer, new, force=True)
         ask_until(dealer, "keys", f"/v1/keys/{old}/remove", 409)
     ask_until(dealer, "keys", f"/v1/keys/{old}/remove", 204)
