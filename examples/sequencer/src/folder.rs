@@ -1,7 +1,7 @@
 //! The sequencer's files. A rollup that keeps its blocks in a database replaces this module.
 
 use std::fs::{self, File};
-use std::io::{ErrorKind, Read, Write};
+use std::io::{ErrorKind, Read};
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
@@ -10,8 +10,6 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tracing::warn;
 use tutti_payments::{CheckpointWords, Payment, PaymentField, State, Target, parse_payments, rewind_file};
-
-use crate::receipt::Receipt;
 
 const BLOCK_POLL_PERIOD: Duration = Duration::from_millis(100);
 
@@ -69,8 +67,8 @@ impl Folder {
         self.0.join(format!("blocks/{block}.open"))
     }
 
-    pub fn padding(&self, block: u64, attempt: u64) -> PathBuf {
-        self.0.join(format!("padding/{block}.{attempt}.json"))
+    pub fn padding(&self, block: u64, batch_id: u64) -> PathBuf {
+        self.0.join(format!("padding/{block}.{batch_id}.json"))
     }
 
     pub fn blobs(&self, block: u64) -> PathBuf {
@@ -116,9 +114,15 @@ impl Folder {
         Ok(State::load(&self.state())?)
     }
 
-    /// Deletes the blobs of an upload that was refused.
+    /// Deletes the blobs and the openings of an earlier batch of this block, if there are any.
     pub fn delete_blobs(&self, block: u64) -> Result<()> {
-        Ok(fs::remove_file(self.blobs(block))?)
+        for path in [self.blobs(block).with_added_extension("json"), self.blobs(block)] {
+            if path.try_exists()? {
+                fs::remove_file(path)?;
+                File::open(self.0.join("blobs"))?.sync_all()?;
+            }
+        }
+        Ok(())
     }
 
     /// Deletes the padding of the blocks up to this one, of any attempt.
@@ -130,24 +134,11 @@ impl Folder {
                 fs::remove_file(path)?;
             }
         }
-        Ok(File::open(self.0.join("padding"))?.sync_all()?)
+        Ok(tutti_files::sync_folder(&self.0.join("padding"))?)
     }
 
     pub fn has_receipts(&self) -> Result<bool> {
         Ok(fs::read_dir(self.0.join("receipts"))?.next().is_some())
-    }
-
-    /// Abandoned receipts count too. A file that cannot be read as a receipt does not.
-    pub fn has_receipt_ending_at(&self, end: CheckpointWords) -> Result<bool> {
-        for folder in ["receipts", "abandoned"].map(|name| self.0.join(name)).iter().filter(|path| path.exists()) {
-            for entry in fs::read_dir(folder)? {
-                let receipt = read_json(&entry?.path()).and_then(|batch| Receipt::of(&batch));
-                if receipt.is_ok_and(|receipt| receipt.end == end) {
-                    return Ok(true);
-                }
-            }
-        }
-        Ok(false)
     }
 
     /// Moves receipts to `abandoned/`. They may be the only copies, and it may be the progress that is wrong.
@@ -157,15 +148,13 @@ impl Folder {
         let blocks: Vec<_> = (block + 1..).take_while(|&block| self.receipt(block).exists()).collect();
         let abandoned = self.0.join("abandoned");
         for &block in blocks.iter().rev() {
-            fs::create_dir_all(&abandoned)?;
+            tutti_files::create_folder(&abandoned)?;
             let mut names = (1..u64::MAX).map(|copy| abandoned.join(format!("{block}.{copy}.json")));
             let name = names.find(|name| !name.exists()).expect("some name is free");
-            fs::rename(self.receipt(block), &name)?;
-            File::open(&abandoned)?.sync_all()?;
+            tutti_files::rename(&self.receipt(block), &name)?;
             warn!(block, "its receipt is now {}", name.display());
         }
-        File::open(&self.0)?.sync_all()?;
-        Ok(File::open(self.0.join("receipts"))?.sync_all()?)
+        Ok(tutti_files::sync_folder(&self.0.join("receipts"))?)
     }
 }
 
@@ -176,13 +165,6 @@ pub fn read_json<T: DeserializeOwned>(path: &Path) -> Result<T> {
 
 /// After a crash or a loss of power, the file has its old contents or the new, whole.
 pub fn write_json(path: &Path, value: &impl Serialize) -> Result<()> {
-    let write = || {
-        let draft = path.with_extension("draft");
-        let mut file = File::create(&draft)?;
-        file.write_all(&serde_json::to_vec(value)?)?;
-        file.sync_all()?;
-        fs::rename(draft, path)?;
-        File::open(path.parent().expect("the file is in the folder"))?.sync_all()
-    };
+    let write = || tutti_files::replace(path, &serde_json::to_vec(value)?, tutti_files::Access::Usual);
     write().with_context(|| format!("cannot write {}", path.display()))
 }
