@@ -150,6 +150,7 @@ async fn setup_writes_to_s3_and_the_nodes_read_from_it() {
         let mut node = with_s3(&format!("{args} --name {name} --data-dir {name} --credentials credentials"));
         Running(node.stderr(File::create(dir.path().join("logs").join(name)).unwrap()).spawn().unwrap())
     };
+    succeeds(&mut tutti(dir.path(), "ledger init --data-dir leader"));
     let _coordinator = start("leader", &format!("coordinator --api {api} --listen {listen} --workers 2 --no-archive"));
     let _workers = ["one", "two"].map(|name| start(name, &format!("worker --coordinators {listen} --threads 1")));
     let connection = format!("--url http://{api} --token-file credentials/token");
