@@ -284,7 +284,7 @@ async fn the_chain_of_states_crosses_a_new_capacity_and_starts_afresh_on_a_new_c
     let [next, late] = [3, 4].map(|seed| generate(&cluster, "small", seed));
     proven_under(&cluster, "small", submit(&next).await).await;
 
-    keys_command(&cluster, "add strong").await;
+    keys_command(&cluster, "add strong --force").await;
     keys_command(&cluster, "switch strong").await;
     std::fs::remove_file(cluster.dir().join("generator.state")).unwrap();
     proven_under(&cluster, "strong", submit(&generate(&cluster, "strong", 5)).await).await;
@@ -494,7 +494,7 @@ async fn a_worker_keeps_to_its_memory_while_it_makes_larger_keys_and_after_a_swi
     // Each set's runs fill the whole budget, so they must push out the other's caches and keys.
     let flags = "--curve bls12-381 --insecure-test-keys --circuit random --slices 8 --rows-log2 16";
     succeeds(&mut cluster.tutti(&format!("setup --keys keys/other {flags}")));
-    for step in ["remove first", "add other"] {
+    for step in ["remove first", "add other --force"] {
         keys_command(&cluster, step).await;
     }
     for (seed, keys, warm) in [(3, "other", "other"), (4, "small", "other"), (5, "other", "small")] {
