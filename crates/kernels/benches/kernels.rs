@@ -10,7 +10,7 @@ use ark_std::rand::{Rng, SeedableRng};
 use divan::Bencher;
 use divan::counter::ItemsCount;
 use tutti_kernels::{
-    Backend, Bases, Column, Domain, Formula, Scalar, Secret, batch_invert, divide_by_linear, running_product,
+    Backend, Bases, Column, Domain, Formula, Scalar, Secret, Shifting, batch_invert, divide_by_linear, running_product,
 };
 
 fn main() {
@@ -82,6 +82,11 @@ benchmarks! {
     fn point_fft_of_a_64th<F>(rows) {
         let mut points = Some(Bases::<F::Group>::multiples_of_generator(&random::<F>(rows / 64, 0)));
         move || points = points.take().map(|points| points.inverse_fft(1))
+    }
+
+    fn shift_a_64th<F>(rows) {
+        let points = Bases::<F::Group>::multiples_of_generator(&random::<F>(rows / 64, 0));
+        move || drop(Shifting::new(rows / 64, 4).advance(&points, usize::MAX))
     }
 
     fn ntt<F>(rows) {

@@ -24,7 +24,7 @@ pub(super) fn run<V: Vector, G, const N: usize, const W: usize>(job: PointJob<G>
 where
     G: Stored<BaseField: Modulus<N> + Coordinate<Words = [u64; W]>>,
 {
-    in_lanes!(V, job.run::<Sum<V, G::BaseField, N, W>>());
+    job.run::<Sum<V, G::BaseField, N, W>>();
 }
 
 /// Limbs within [`SUM`], of elements that take `W` words in memory.
@@ -56,6 +56,11 @@ where
     type Factor = [V; N];
 
     const LANES: usize = V::LANES;
+
+    #[inline(always)]
+    fn enter<T>(work: impl FnOnce() -> T) -> T {
+        V::enter(work)
+    }
 
     #[inline(always)]
     fn load(words: &[[u64; W]; 8]) -> Self {

@@ -5,6 +5,7 @@
 use super::field::{Columns, Lanes};
 use super::modulus::Modulus;
 use super::vector::{Vector, each, ifma};
+use crate::buffer::align_stack;
 use crate::element::coordinate::Coordinate;
 use crate::element::stored::Stored;
 use crate::interface::points::{Coordinates, PointJob};
@@ -13,16 +14,21 @@ pub(super) fn run<G, const N: usize, const W: usize>(job: PointJob<G>)
 where
     G: Stored<BaseField: Modulus<N> + Coordinate<Words = [u64; W]>>,
 {
-    // SAFETY: the vector backend is only chosen on a processor that has its features.
-    unsafe { run_in_lanes::<G, N, W>(job) }
+    job.run::<Loose<G::BaseField, N, W>>();
 }
 
-ifma! {
-    fn run_in_lanes<G, const N: usize, const W: usize>(job: PointJob<G>)
-    where
-        G: Stored<BaseField: Modulus<N> + Coordinate<Words = [u64; W]>>,
-    {
-        job.run::<Loose<G::BaseField, N, W>>();
+/// A method of the closure, since the compiler then builds it with the closure's module: in parallel with the others.
+trait WithIfma<T> {
+    unsafe fn with_ifma(self) -> T;
+}
+
+impl<T, Work: FnOnce() -> T> WithIfma<T> for Work {
+    ifma! {
+        #[inline(never)]
+        unsafe fn with_ifma(self) -> T {
+            align_stack();
+            self()
+        }
     }
 }
 
@@ -38,6 +44,12 @@ where
     type Factor = Lanes<G::BaseField, N>;
 
     const LANES: usize = 8;
+
+    #[inline(always)]
+    fn enter<T>(work: impl FnOnce() -> T) -> T {
+        // SAFETY: the vector backend is only chosen on a processor that has its features.
+        unsafe { work.with_ifma() }
+    }
 
     #[inline(always)]
     fn load(words: &[[u64; W]; 8]) -> Self {

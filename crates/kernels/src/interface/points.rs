@@ -1,7 +1,7 @@
 //! Work that is the same for each of many points, and the arithmetic that a backend lends to it.
 //!
 //! The algorithms are written once, in [`curve`](super::curve), on [`Coordinates`]: a few elements of the base field
-//! side by side. A backend implements that trait, and calls [`PointJob::run`] with its instructions enabled.
+//! side by side. A backend implements that trait, and calls [`PointJob::run`].
 
 use super::curve;
 use crate::element::halves::Halves;
@@ -9,6 +9,19 @@ use crate::element::stored::{Stored, Words};
 
 /// The most points that a backend is given at once. Their scratch then fits the L2 cache.
 pub(crate) const JOB_POINTS_MAX: usize = 2048;
+
+/// Runs an expression in a function of its own, which has the instructions of the [`Coordinates`] `$C`.
+///
+/// The compiler's time grows much faster than a function's size, so each long loop gets its own: journal/build-time.md.
+macro_rules! apart {
+    ($C:ident, $work:expr) => {
+        $C::enter(
+            #[inline(always)]
+            || $work,
+        )
+    };
+}
+pub(super) use apart;
 
 /// What to do to each point. All results have coordinates below p.
 pub enum PointJob<'a, G: Stored> {
@@ -26,15 +39,14 @@ pub enum PointJob<'a, G: Stored> {
 }
 
 impl<G: Stored> PointJob<'_, G> {
-    /// Does the job. All of it is inlined, so that it takes on the caller's instruction set.
-    #[inline(always)]
+    /// Does the job.
     pub(crate) fn run<C: Coordinates<G>>(self) {
         match self {
-            PointJob::Scale(points, factor) => curve::scale::<G, C>(points, factor),
-            PointJob::Solve(points) => curve::solve::<G, C>(points),
-            PointJob::CheckSubgroup(points) => curve::check_subgroup::<G, C>(points),
-            PointJob::Double(points, times) => curve::double::<G, C>(points, times),
-            PointJob::Multiply(points, scalars) => curve::multiply::<G, C>(points, scalars),
+            PointJob::Scale(points, factor) => apart!(C, curve::scale::<G, C>(points, factor)),
+            PointJob::Solve(points) => apart!(C, curve::solve::<G, C>(points)),
+            PointJob::CheckSubgroup(points) => apart!(C, curve::check_subgroup::<G, C>(points)),
+            PointJob::Double(points, times) => apart!(C, curve::double::<G, C>(points, times)),
+            PointJob::Multiply(points, scalars) => apart!(C, curve::multiply::<G, C>(points, scalars)),
         }
     }
 }
@@ -50,6 +62,9 @@ pub(crate) trait Coordinates<G: Stored>: Copy {
 
     /// How many lanes there are.
     const LANES: usize;
+
+    /// Calls `work` from a function that is compiled for the backend's instructions, and is never inlined.
+    fn enter<T>(work: impl FnOnce() -> T) -> T;
 
     /// Loads stored coordinates, each below 4p. Words past [`Coordinates::LANES`] are ignored.
     fn load(words: &[Words<G>; 8]) -> Self;

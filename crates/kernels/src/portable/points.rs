@@ -17,6 +17,11 @@ impl<G: Stored> Coordinates<G> for One<G::BaseField> {
 
     const LANES: usize = 1;
 
+    #[inline(never)]
+    fn enter<T>(work: impl FnOnce() -> T) -> T {
+        work()
+    }
+
     fn load(words: &[Words<G>; 8]) -> Self {
         One(G::BaseField::from_words(words[0]) * G::UNSCALE)
     }

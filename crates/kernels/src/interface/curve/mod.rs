@@ -1,6 +1,6 @@
 //! The algorithms behind each [`PointJob`](super::points::PointJob), for any backend's lanes.
 //!
-//! Everything here is inlined into the backend's entry point. A closure that was not would lose that function's
+//! Everything here is inlined into the nearest [`apart!`] around it. A closure that was not would lose that function's
 //! instruction set, so these files use plain loops.
 
 mod double;
@@ -15,7 +15,7 @@ pub(super) use double::double;
 use jacobian::{Affine, Jacobian};
 pub(super) use multiply::multiply;
 
-use super::points::Coordinates;
+use super::points::{Coordinates, apart};
 use crate::element::coordinate::Coordinate;
 use crate::element::stored::{Stored, Words};
 
@@ -49,7 +49,7 @@ pub(super) fn solve<G: Stored, C: Coordinates<G>>(points: &mut [G::Point]) {
             let x = load::<G, C>(group, X).factor();
             *square = C::product(C::square(x).factor(), x).plus(b);
         }
-        let roots = power(squares, exponent);
+        let roots = apart!(C, power(squares, exponent));
         for (k, group) in pair.chunks_mut(C::LANES).enumerate() {
             let is_root = equal(squares[k], C::square(roots[k].factor()), one);
             store(zero.blend(is_root, roots[k]), group, Y);
@@ -60,7 +60,9 @@ pub(super) fn solve<G: Stored, C: Coordinates<G>>(points: &mut [G::Point]) {
 /// Scott's test (ePrint 2021/1130, section 6): P is in the subgroup just if `z²·P = -φ(P)`, for the curve's parameter z.
 #[inline(always)]
 pub(super) fn check_subgroup<G: Stored, C: Coordinates<G>>(points: &mut [G::Point]) {
-    let Some(parameter) = G::SUBGROUP_TEST else { return };
+    if const { G::SUBGROUP_TEST.is_none() } {
+        return;
+    }
     let beta = constant::<G, C>(<G as GLVConfig>::ENDO_COEFFS[0]).factor();
     let zero = constant::<G, C>(G::BaseField::ZERO);
     let one = constant::<G, C>(G::BaseField::ONE);
@@ -70,13 +72,7 @@ pub(super) fn check_subgroup<G: Stored, C: Coordinates<G>>(points: &mut [G::Poin
         for _ in 0..2 {
             // X and Y alone are a point of an isomorphic curve, on which the formulas are the same.
             let base = Affine { x: multiple.x, y: multiple.y };
-            let mut sum = Jacobian { z: one, ..multiple };
-            for bit in (0..parameter.ilog2()).rev() {
-                sum = sum.double();
-                if parameter >> bit & 1 == 1 {
-                    sum = sum.add(base).0;
-                }
-            }
+            let sum = apart!(C, times_parameter::<G, C>(base, one));
             multiple = Jacobian { z: C::product(sum.z.factor(), multiple.z.factor()), ..sum };
         }
         // Only a point of small order meets a case that the formulas do not cover, and that leaves Z zero.
@@ -84,6 +80,20 @@ pub(super) fn check_subgroup<G: Stored, C: Coordinates<G>>(points: &mut [G::Poin
         let passes = equal(multiple.x, image.x, one) & equal(multiple.y, image.y, one) & !multiple.z.zeros();
         store(zero.blend(passes, C::product(point.y.factor(), one.factor())), group, Y);
     }
+}
+
+/// A point times the parameter of the curve's subgroup test.
+#[inline(always)]
+fn times_parameter<G: Stored, C: Coordinates<G>>(point: Affine<C>, one: C) -> Jacobian<C> {
+    let parameter = G::SUBGROUP_TEST.expect("the curve has a subgroup test");
+    let mut sum = Jacobian { x: point.x, y: point.y, z: one };
+    for bit in (0..parameter.ilog2()).rev() {
+        sum = sum.double();
+        if parameter >> bit & 1 == 1 {
+            sum = sum.add(point).0;
+        }
+    }
+    sum
 }
 
 /// Raises each value to a public exponent, by sliding windows. Several chains at once keep the multipliers busy.
