@@ -150,18 +150,10 @@ fn halves(pieces: [Vector; 5], constants: &Constants<5, 3>) -> [Vector; 4] {
     each!(half in 0..2 => {
         let mut limbs = const { [Vector::ZERO; 3] };
         each!(i in 0..3 => limbs[i] = Vector::splat(constants.offsets[half][i]));
-        each!(which in 0..2 => each!(i in 0..3 => {
+        each!(which in 0..2 => {
             let factor = &constants.factors[half][which];
-            let fraction = fractions[which][i] ^ Vector::splat(factor.complement);
-            each!(j in 0..3 => {
-                if i + j >= 3 {
-                    limbs[i + j - 3] = limbs[i + j - 3].add_low(fraction, Vector::splat(factor.size[j]));
-                }
-                if i + j >= 2 {
-                    limbs[i + j - 2] = limbs[i + j - 2].add_high(fraction, Vector::splat(factor.size[j]));
-                }
-            });
-        }));
+            add_upper_product(&mut limbs, &fractions[which], factor.complement, &factor.size);
+        });
         ripple(&mut limbs);
         // The half is the top 128 of these 156 bits.
         let mask = Vector::splat(LIMB_MASK);
@@ -169,4 +161,22 @@ fn halves(pieces: [Vector; 5], constants: &Constants<5, 3>) -> [Vector; 4] {
         words[2 * half + 1] = (limbs[1] & mask).shift_right(40) | limbs[2].shift_left(12);
     });
     words
+}
+
+/// Adds the upper three limbs of `(fraction ^ complement)·size`.
+///
+/// It is a function of its own since each level of [`each!`] makes eight copies of the source, whatever its range.
+#[inline(always)]
+fn add_upper_product(limbs: &mut [Vector; 3], fraction: &[Vector; 3], complement: u64, size: &[u64; 3]) {
+    each!(i in 0..3 => {
+        let fraction = fraction[i] ^ Vector::splat(complement);
+        each!(j in 0..3 => {
+            if i + j >= 3 {
+                limbs[i + j - 3] = limbs[i + j - 3].add_low(fraction, Vector::splat(size[j]));
+            }
+            if i + j >= 2 {
+                limbs[i + j - 2] = limbs[i + j - 2].add_high(fraction, Vector::splat(size[j]));
+            }
+        });
+    });
 }
