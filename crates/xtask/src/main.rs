@@ -9,6 +9,9 @@ mod known_issues;
 mod needs;
 mod next_release;
 mod pages;
+mod programs;
+mod python;
+mod steps;
 mod suite;
 mod tidy;
 mod tools;
@@ -20,6 +23,7 @@ use std::process::Command;
 use anyhow::{Result, bail};
 use xshell::{Shell, cmd};
 
+use crate::steps::Steps;
 use crate::tools::Tool;
 
 const USAGE: &str = "\
@@ -30,7 +34,7 @@ usage: cargo xtask test [ARGS]   install what the tests need, then run them all;
        cargo xtask emulated      the kernels' tests under qemu, on aarch64 and on an x86-64 with only AVX2
        cargo xtask soundness     install Coq, check the proof of soundness, and try it on verifiers that are not sound
        cargo xtask tools         only install what the tests need
-       cargo xtask lint          `tidy`, rustfmt, and clippy with and without the optional features
+       cargo xtask lint          `tidy`, rustfmt, clippy with and without the optional features, ruff and mypy
        cargo xtask tidy          check that modules do not import each other in a circle, that pages' commands are in sh blocks,
                                  and that the README names each expected failure
        cargo xtask deny [CHECKS] cargo-deny's checks: advisories, bans, licenses and sources [default: all]
@@ -45,7 +49,8 @@ fn main() -> Result<()> {
     sh.change_dir(Path::new(env!("CARGO_MANIFEST_DIR")).join("../..").canonicalize()?);
     let args: Vec<String> = std::env::args().skip(1).collect();
     match args.split_first().map(|(chore, rest)| (chore.as_str(), rest)) {
-        Some(("test", rest)) => test(&sh, rest),
+        Some(("test", [])) => suite::run(&sh),
+        Some(("test", rest)) => some_tests(&sh, rest),
         Some(("faults", rest)) => tools::install(&sh, &needs::EVERYTHING).and_then(|()| faults(&sh, rest)),
         Some(("upgrade-test", [])) => rehearse_upgrade(&sh),
         Some(("upgrade-test", [old])) => upgrade_test(&sh, &std::path::absolute(old)?, &this_release(&sh)),
@@ -79,32 +84,13 @@ fn shed_package_variables() -> Result<()> {
     Err(again.args(std::env::args_os().skip(1)).exec().into())
 }
 
-fn test(sh: &Shell, args: &[String]) -> Result<()> {
+fn some_tests(sh: &Shell, args: &[String]) -> Result<()> {
     tools::install(sh, &needs::of_tests(args))?;
-    if !args.is_empty() {
-        return Ok(cmd!(sh, "cargo test --release --locked --no-fail-fast {args...}").run()?);
-    }
-    let next_release = suite::run(sh)?;
-    faults(sh, &["--short".to_owned()])?;
-    // Apart from the others, which run on the very program that users get.
-    let misbehaviour = "--short --trials 0 --faults workers-refuse-renamed rack-hang rack-nearly-there poison-*";
-    faults(sh, &misbehaviour.split(' ').map(String::from).collect::<Vec<_>>())?;
-    constant_time_test(sh)?;
-    upgrade_test(sh, &this_release(sh), &next_release)
-}
-
-/// The tests' dependencies turn on features of the arithmetic's, so `cargo test` builds a program that differs a little
-/// from the one that users get. Whether that one branches on a secret can be seen only in its own machine code.
-fn constant_time_test(sh: &Shell) -> Result<()> {
-    cmd!(sh, "cargo build --release --locked").run()?;
-    let scratch = sh.create_temp_dir()?;
-    sh.copy_file(this_release(sh), scratch.path())?;
-    let test = cmd!(sh, "cargo test --release --locked --test end_to_end constant_time::");
-    Ok(test.env("SHIPPED_PROGRAM", scratch.path().join("tutti")).run()?)
+    Ok(cmd!(sh, "cargo test --release --locked --no-fail-fast {args...}").run()?)
 }
 
 fn rehearse_upgrade(sh: &Shell) -> Result<()> {
-    upgrade_test(sh, &this_release(sh), &next_release::build(sh)?)
+    upgrade_test(sh, &this_release(sh), &next_release::build(sh, &dist::target_dir(sh))?)
 }
 
 /// Where the end-to-end tests build the program.
@@ -114,7 +100,7 @@ fn this_release(sh: &Shell) -> PathBuf {
 
 fn upgrade_test(sh: &Shell, old: &Path, new: &Path) -> Result<()> {
     tools::install(sh, &[Tool::Etcd])?;
-    let test = cmd!(sh, "cargo test --release --locked --test end_to_end -- --ignored --nocapture two_releases::");
+    let test = cmd!(sh, "cargo test --release --locked --test end_to_end --").args(suite::UPGRADE_TEST);
     Ok(test.env("OLD_RELEASE", old).env("NEW_RELEASE", new).run()?)
 }
 
@@ -153,7 +139,12 @@ fn chart_test(sh: &Shell) -> Result<()> {
 fn playbook_test(sh: &Shell) -> Result<()> {
     tools::install(sh, &[Tool::Network, Tool::Ansible])?;
     let scratch = sh.create_temp_dir()?;
-    let next = dist::debian_package(sh, &next_release::build(sh)?, &next_release::version(), scratch.path())?;
+    let next = dist::debian_package(
+        sh,
+        &next_release::build(sh, &dist::target_dir(sh))?,
+        &next_release::version(),
+        scratch.path(),
+    )?;
     deployment_test(sh, "tests/deploy/playbook.py", &[dist::build(sh)?, scratch.path().join(next)])
 }
 
@@ -172,10 +163,14 @@ fn tidy(sh: &Shell) -> Result<()> {
 }
 
 fn lint(sh: &Shell) -> Result<()> {
-    tidy(sh)?;
-    cmd!(sh, "cargo fmt --all --check").run()?;
-    cmd!(sh, "cargo clippy --release --locked --workspace --all-targets -- --deny warnings").run()?;
-    Ok(cmd!(sh, "cargo clippy --release --locked --package tutti --no-default-features -- --deny warnings").run()?)
+    let clippy = |args: &[&str]| Ok(cmd!(sh, "cargo clippy --release --locked {args...} -- --deny warnings").run()?);
+    let steps = Steps::begin();
+    steps.run("tidy", || tidy(sh));
+    steps.run("rustfmt", || Ok(cmd!(sh, "cargo fmt --all --check").run()?));
+    steps.run("clippy", || clippy(&["--workspace", "--all-targets"]));
+    steps.run("clippy, without the optional features", || clippy(&["--package=tutti", "--no-default-features"]));
+    steps.run("ruff and mypy", || python::check(sh));
+    steps.finish()
 }
 
 /// Of the checks, only `advisories` needs more than the crates themselves: it fetches the RustSec database.

@@ -21,10 +21,9 @@ pub fn version() -> String {
     format!("{}+next", dist::VERSION)
 }
 
-/// Builds the program, and returns its path.
-pub fn build(sh: &Shell) -> Result<PathBuf> {
+/// Builds the program in cargo's folder `target`, and returns its path.
+pub fn build(sh: &Shell, target: &Path) -> Result<PathBuf> {
     let source = changed_source(&sh.current_dir())?;
-    let target = dist::target_dir(sh);
     let copy = target.join("next-release");
     source.write(&copy)?;
 
@@ -39,7 +38,8 @@ pub fn build(sh: &Shell) -> Result<PathBuf> {
         };
         format!("--config=profile.release.package.{name}.opt-level={level}")
     });
-    cmd!(sh, "cargo build --release --offline --workspace --bin tutti-next --target-dir {target} {quick...}").run()?;
+    cmd!(sh, "cargo build --quiet --release --offline --workspace --bin tutti-next --target-dir {target} {quick...}")
+        .run()?;
     Ok(target.join("release/tutti-next"))
 }
 

@@ -1,21 +1,22 @@
-//! Runs every crate's tests, as `cargo test` would, but keeps a large machine busy.
+//! Runs every test, and keeps a large machine busy. A small machine does one thing at a time.
 //!
-//! `cargo test` runs one test program at a time, and most of ours soon wait for one long test on one core. So the crates
-//! whose tests only compute run side by side. The others start daemons that have real timeouts, and get the machine to
-//! themselves.
+//! Daemons have real timeouts, and workers prove at the lowest priority, so a busy neighbour is a fault that a test did
+//! not ask for. Hence three stages (journal/build-time.md):
+//!
+//! 1. All that only computes, side by side: the builds, and the tests of the crates in [`ONLY_COMPUTE`].
+//! 2. The end-to-end tests, alone. They run a cluster for each core.
+//! 3. The other tests that start daemons, a few programs at a time. They mostly wait.
 
-use std::collections::BTreeMap;
-use std::io::Write;
 use std::path::{Path, PathBuf};
-use std::sync::Mutex;
+use std::sync::OnceLock;
 use std::thread;
-use std::time::Instant;
 
-use anyhow::{Context, Result, ensure};
-use serde_json::Value;
+use anyhow::{Context, Result};
 use xshell::{Shell, cmd};
 
-use crate::{dist, next_release};
+use crate::programs::{self, Program};
+use crate::steps::{Job, Steps, run_quietly, side_by_side};
+use crate::{dist, needs, next_release, tools};
 
 /// The folders of the crates whose tests only compute, the slowest first.
 const ONLY_COMPUTE: [&str; 10] = [
@@ -30,102 +31,137 @@ const ONLY_COMPUTE: [&str; 10] = [
     "circuit",
     "verifier",
 ];
-/// One more crate runs beside the others for each this many cores.
-const CORES_PER_CRATE: usize = 4;
+/// One more build, or program that only computes, runs beside the others for each this many cores.
+const CORES_PER_COMPUTATION: usize = 4;
+/// One more program that starts daemons runs beside the others for each this many cores.
+const CORES_PER_DAEMON_TEST: usize = 8;
+
+const END_TO_END: &str = "tutti/end_to_end";
+
+/// The fault harness's runs. The second needs nodes that misbehave, and the first runs on the very program that users get.
+const FAULT_RUNS: [(&str, &str); 2] = [
+    ("faults", "--short"),
+    ("misbehaviour", "--short --trials 0 --faults workers-refuse-renamed rack-hang rack-nearly-there poison-*"),
+];
 
 const KERNEL_ASSERTIONS: &str = "profile.release.package.tutti-kernels.debug-assertions=true";
 
-/// One crate's test programs.
-struct Crate {
-    folder: PathBuf,
-    programs: Vec<PathBuf>,
+struct Suite {
+    steps: Steps,
+    cores: usize,
 }
 
-/// Runs all the tests, even after one has failed. It builds the made-up next release meanwhile, and returns its path.
-pub fn run(sh: &Shell) -> Result<PathBuf> {
-    let lanes = (thread::available_parallelism()?.get() / CORES_PER_CRATE).max(1);
-    let (crates, checked_kernels) = both(sh, lanes, |sh| build(sh, &[]), build_checked_kernels);
-    let place = |it: &Crate| ONLY_COMPUTE.iter().position(|name| it.folder.ends_with(name));
-    let (mut computing, with_daemons): (Vec<_>, Vec<_>) = crates?.into_iter().partition(|it| place(it).is_some());
-    computing.extend(checked_kernels?);
-    computing.sort_by_key(place);
-
-    let (mut failed, next_release) = both(sh, lanes, |sh| side_by_side(sh, &computing, lanes), next_release::build);
-    failed.extend(side_by_side(sh, &with_daemons, 1));
-    cmd!(sh, "cargo test --release --locked --no-fail-fast --doc").run()?;
-    ensure!(failed.is_empty(), "these test programs failed, as their output above shows: {failed:#?}");
-    next_release
+/// The program as users build it, and the made-up release after it.
+struct Releases {
+    shipped: PathBuf,
+    next: PathBuf,
 }
 
-/// The kernels' tests run twice: as they ship, and with the debug assertions that check each lazy reduction against its
-/// bounds. That build has a folder of its own, since cargo locks the one that it builds in.
-fn build_checked_kernels(sh: &Shell) -> Result<Vec<Crate>> {
-    let target = format!("--target-dir={}", dist::target_dir(sh).join("checked-kernels").display());
-    build(sh, &["--package=tutti-kernels", "--config", KERNEL_ASSERTIONS, &target])
-}
-
-fn build(sh: &Shell, args: &[&str]) -> Result<Vec<Crate>> {
-    let mut programs: BTreeMap<PathBuf, Vec<PathBuf>> = BTreeMap::new();
-    let cargo = cmd!(sh, "cargo test --release --locked --no-run --message-format=json-render-diagnostics {args...}");
-    for line in cargo.read()?.lines() {
-        let message: Value = serde_json::from_str(line)?;
-        if message["profile"]["test"] == true
-            && let Some(program) = message["executable"].as_str()
-        {
-            let manifest = Path::new(message["manifest_path"].as_str().context("a program has a manifest")?);
-            programs.entry(manifest.with_file_name("")).or_default().push(program.into());
-        }
+/// Installs the tools, and runs all the tests, even after one has failed.
+pub fn run(sh: &Shell) -> Result<()> {
+    tools::put_on_path(sh)?;
+    let suite = Suite { steps: Steps::begin(), cores: thread::available_parallelism()?.get() };
+    let (with_daemons, releases) = (OnceLock::new(), OnceLock::new());
+    let first_stage: [Job; 3] = [
+        Box::new(|sh| _ = with_daemons.set(suite.build_and_compute(sh))),
+        Box::new(|sh| _ = releases.set(suite.build_releases(sh))),
+        Box::new(|sh| suite.check_kernels(sh)),
+    ];
+    side_by_side(sh, suite.lanes(CORES_PER_COMPUTATION), first_stage);
+    if let Some(Some(programs)) = with_daemons.get() {
+        suite.test_daemons(sh, programs, releases.get().and_then(Option::as_ref))?;
     }
-    ensure!(!programs.is_empty(), "cargo named no test program");
-    Ok(programs.into_iter().map(|(folder, programs)| Crate { folder, programs }).collect())
+    suite.steps.finish()
 }
 
-/// Does two things at once, unless there is only one lane.
-fn both<A, B: Send>(
-    sh: &Shell,
-    lanes: usize,
-    first: impl FnOnce(&Shell) -> A,
-    second: impl FnOnce(&Shell) -> B + Send,
-) -> (A, B) {
-    if lanes == 1 {
-        return (first(sh), second(sh));
+impl Suite {
+    fn lanes(&self, cores_per_lane: usize) -> usize {
+        (self.cores / cores_per_lane).max(1)
     }
-    let other_shell = sh.clone();
-    thread::scope(|scope| {
-        let second = scope.spawn(move || second(&other_shell));
-        (first(sh), second.join().expect("a chore returns its errors"))
-    })
-}
 
-/// Tests up to `lanes` crates at once, and returns the programs that failed.
-fn side_by_side(sh: &Shell, crates: &[Crate], lanes: usize) -> Vec<PathBuf> {
-    let (waiting, failed) = (Mutex::new(crates.iter()), Mutex::new(Vec::new()));
-    let take_next = || waiting.lock().expect("no lane panics").next();
-    thread::scope(|scope| {
-        for _ in 0..lanes {
-            let (sh, failed) = (sh.clone(), &failed);
-            scope.spawn(move || {
-                while let Some(Crate { folder, programs }) = take_next() {
-                    sh.change_dir(folder);
-                    for program in programs.iter().filter(|program| !passes(&sh, program, lanes > 1)) {
-                        failed.lock().expect("no lane panics").push(program.clone());
-                    }
-                }
-            });
-        }
-    });
-    failed.into_inner().expect("no lane panics")
-}
+    /// Builds the tests, and runs those that only compute. Returns the others.
+    fn build_and_compute(&self, sh: &Shell) -> Option<Vec<Program>> {
+        let (installed, built) = (OnceLock::new(), OnceLock::new());
+        let preparations: [Job; 2] = [
+            Box::new(|sh| _ = installed.set(self.steps.run("tools", || tools::install(sh, &needs::EVERYTHING)))),
+            Box::new(|sh| _ = built.set(self.steps.run("build the tests", || programs::build(sh, &[])))),
+        ];
+        side_by_side(sh, self.lanes(CORES_PER_COMPUTATION), preparations);
+        installed.into_inner()??;
 
-/// Runs a test program. If others run beside it, its output is printed only once it has ended.
-fn passes(sh: &Shell, program: &Path, is_beside_others: bool) -> bool {
-    let began = Instant::now();
-    let command = cmd!(sh, "{program}");
-    if !is_beside_others {
-        return command.run().is_ok();
+        let place = |it: &Program| ONLY_COMPUTE.iter().position(|folder| it.name.starts_with(&format!("{folder}/")));
+        let (mut computing, with_daemons): (Vec<_>, Vec<_>) =
+            built.into_inner()??.into_iter().partition(|it| place(it).is_some());
+        computing.sort_by_key(place);
+        let examples = self.job("examples in documentation", |sh| {
+            run_quietly(sh, cmd!(sh, "cargo test --release --locked --no-fail-fast --doc"))
+        });
+        let jobs = [examples].into_iter().chain(computing.iter().map(|program| self.test(program)));
+        side_by_side(sh, self.lanes(CORES_PER_COMPUTATION), jobs);
+        Some(with_daemons)
     }
-    let Ok(output) = command.ignore_status().output() else { return false };
-    let heading = format!("$ {}  # {:.0?}, {}\n", program.display(), began.elapsed(), output.status);
-    let _ = std::io::stdout().write_all(&[heading.as_bytes(), &output.stdout, &output.stderr].concat());
-    output.status.success()
+
+    /// The tests turn on features that must never ship, such as proofs without masks, and their dependencies turn on
+    /// others in the arithmetic. So nearly every crate is built again, in a folder of its own, since cargo locks the one
+    /// that it builds in.
+    fn build_releases(&self, sh: &Shell) -> Option<Releases> {
+        let target = &dist::target_dir(sh).join("shipped");
+        self.steps.run("build the shipped program", || {
+            let programs = ["--workspace", "--bin=tutti", "--bin=tutti-poisoned"];
+            Ok(cmd!(sh, "cargo build --quiet --release --locked --target-dir {target} {programs...}").run()?)
+        })?;
+        let next = self.steps.run("build the next release", || next_release::build(sh, target))?;
+        Some(Releases { shipped: target.join("release/tutti"), next })
+    }
+
+    /// The kernels' tests run a second time, with the debug assertions that check each lazy reduction against its bounds.
+    fn check_kernels(&self, sh: &Shell) {
+        let target = format!("--target-dir={}", dist::target_dir(sh).join("checked-kernels").display());
+        let args = ["--quiet", "--package=tutti-kernels", "--config", KERNEL_ASSERTIONS, &target];
+        let mut programs =
+            self.steps.run("build the checked kernels", || programs::build(sh, &args)).unwrap_or_default();
+        programs.iter_mut().for_each(|program| program.name.insert_str(0, "checked "));
+        side_by_side(sh, self.lanes(CORES_PER_DAEMON_TEST), programs.iter().map(|program| self.test(program)));
+    }
+
+    fn test_daemons(&self, sh: &Shell, programs: &[Program], releases: Option<&Releases>) -> Result<()> {
+        let end_to_end = programs.iter().find(|it| it.name == END_TO_END).context("there are no end-to-end tests")?;
+        self.test(end_to_end)(sh);
+
+        let of_releases = releases.into_iter().flat_map(|releases| self.tests_of_releases(end_to_end, releases));
+        let others = programs.iter().filter(|it| it.name != END_TO_END).map(|program| self.test(program));
+        side_by_side(sh, self.lanes(CORES_PER_DAEMON_TEST), of_releases.chain(others));
+        Ok(())
+    }
+
+    fn tests_of_releases<'a>(&'a self, end_to_end: &'a Program, releases: &'a Releases) -> Vec<Job<'a>> {
+        let Releases { shipped, next } = releases;
+        let mut jobs = Vec::from_iter(FAULT_RUNS.map(|(name, args)| self.job(name, |sh| faults(sh, shipped, args))));
+        jobs.push(self.job("upgrade", move |sh| {
+            let test = end_to_end.command(sh).args(UPGRADE_TEST);
+            run_quietly(sh, test.env("OLD_RELEASE", shipped).env("NEW_RELEASE", next))
+        }));
+        // Whether the shipped program branches on a secret can be seen only in its own machine code.
+        jobs.push(self.job("constant time, as shipped", move |sh| {
+            run_quietly(sh, end_to_end.command(sh).arg("constant_time::").env("SHIPPED_PROGRAM", shipped))
+        }));
+        jobs
+    }
+
+    fn test<'a>(&'a self, program: &'a Program) -> Job<'a> {
+        self.job(&program.name, |sh| run_quietly(sh, program.command(sh)))
+    }
+
+    /// A step with a shell of its own, which it may move.
+    fn job<'a>(&'a self, name: &'a str, work: impl FnOnce(&Shell) -> Result<()> + Send + 'a) -> Job<'a> {
+        Box::new(move |sh| _ = self.steps.run(name, || work(&sh.clone())))
+    }
+}
+
+/// What selects the upgrade's test among the end-to-end tests.
+pub const UPGRADE_TEST: [&str; 3] = ["--ignored", "--nocapture", "two_releases::"];
+
+fn faults(sh: &Shell, program: &Path, args: &str) -> Result<()> {
+    let args = args.split(' ');
+    run_quietly(sh, cmd!(sh, ".venv/bin/python3 harness/run.py --tutti {program} {args...}"))
 }

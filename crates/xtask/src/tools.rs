@@ -2,6 +2,7 @@
 //!
 //! Each step is skipped if it is already done.
 
+use std::fs::File;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
@@ -14,6 +15,8 @@ use crate::debian::{self, OUTSIDE_DEBIAN, Release, as_root, update_package_lists
 pub enum Tool {
     /// Python, with the frozen verifier's packages and an S3 server.
     Python,
+    /// ruff and mypy.
+    PythonLints,
     /// Node.js, with the packages of every npm lock file in the repository.
     JavaScript,
     Browser,
@@ -47,7 +50,7 @@ const VENV: Probe = (&["python3", "-c", "import venv, ensurepip"], "python3-venv
 impl Tool {
     fn debian_packages(self) -> &'static [Probe] {
         match self {
-            Self::Python | Self::Helm => &[VENV],
+            Self::Python | Self::PythonLints | Self::Helm => &[VENV],
             Self::Buildah => &[(&["buildah", "--version"], "buildah")],
             Self::Ansible => &[
                 VENV,
@@ -80,6 +83,7 @@ impl Tool {
     fn finish(self, sh: &Shell) -> Result<()> {
         match self {
             Self::Python => python_packages(sh, "import py_ecc, Crypto, moto.server", &PYTHON_PACKAGES),
+            Self::PythonLints => python_packages(sh, "import ruff, mypy", &["ruff==0.17.9", "mypy==2.5.0"]),
             Self::JavaScript => {
                 npm_projects(sh, &sh.current_dir())?.iter().try_for_each(|project| npm_packages(sh, project))
             }
@@ -104,14 +108,23 @@ const SEAWEED: &str = "seaweedfs=4.18";
 
 const CARGO_DENY: &str = "cargo-deny@0.22.3";
 
-/// Installs what is missing of `tools`, and puts it on the shell's `PATH`.
-pub fn install(sh: &Shell, tools: &[Tool]) -> Result<()> {
+/// Puts the folders into which tools are installed on the shell's `PATH`.
+pub fn put_on_path(sh: &Shell) -> Result<()> {
     let own_dirs = [".venv/bin", "bin"].map(|dir| sh.current_dir().join(dir));
     let path = sh.var_os("PATH").unwrap_or_default();
     // Debian puts nft in a folder that is only on root's PATH.
     let dirs =
         own_dirs.into_iter().chain(std::env::split_paths(&path)).chain(["/usr/sbin", "/sbin"].map(PathBuf::from));
     sh.set_var("PATH", std::env::join_paths(dirs)?);
+    Ok(())
+}
+
+/// Installs what is missing of `tools`, and puts it on the shell's `PATH`.
+pub fn install(sh: &Shell, tools: &[Tool]) -> Result<()> {
+    put_on_path(sh)?;
+    // The lints and the tests may run at once, and neither apt nor pip can.
+    let turn = File::create(sh.create_dir("bin")?.join(".lock"))?;
+    turn.lock()?;
 
     let wanted = tools.iter().flat_map(|tool| tool.debian_packages());
     let missing: Vec<_> = wanted.filter(|(probe, _)| !works(sh, probe)).map(|(_, package)| package).collect();
