@@ -57,9 +57,11 @@ where
 
     const LANES: usize = V::LANES;
 
+    /// Through a closure of this module, so that a loop is compiled together with the products that it calls. Apart from
+    /// them, it is up to 18% slower.
     #[inline(always)]
     fn enter<T>(work: impl FnOnce() -> T) -> T {
-        V::enter(work)
+        in_lanes!(V, work())
     }
 
     #[inline(always)]

@@ -40,6 +40,7 @@ pub enum PointJob<'a, G: Stored> {
 
 impl<G: Stored> PointJob<'_, G> {
     /// Does the job.
+    #[inline(always)]
     pub(crate) fn run<C: Coordinates<G>>(self) {
         match self {
             PointJob::Scale(points, factor) => apart!(C, curve::scale::<G, C>(points, factor)),
@@ -63,7 +64,7 @@ pub(crate) trait Coordinates<G: Stored>: Copy {
     /// How many lanes there are.
     const LANES: usize;
 
-    /// Calls `work` from a function that is compiled for the backend's instructions, and is never inlined.
+    /// Calls `work` from a function that is compiled for the backend's instructions.
     fn enter<T>(work: impl FnOnce() -> T) -> T;
 
     /// Loads stored coordinates, each below 4p. Words past [`Coordinates::LANES`] are ignored.

@@ -17,7 +17,8 @@ impl<G: Stored> Coordinates<G> for One<G::BaseField> {
 
     const LANES: usize = 1;
 
-    #[inline(never)]
+    /// These loops are small enough to compile as one function.
+    #[inline(always)]
     fn enter<T>(work: impl FnOnce() -> T) -> T {
         work()
     }
