@@ -2,6 +2,7 @@
 //!
 //! `cargo xtask test` installs the other programs that these tests run.
 
+mod archive;
 mod bad_input;
 mod bad_memory;
 mod binding;
@@ -36,6 +37,7 @@ mod lifecycle;
 mod load;
 mod mirrors;
 mod monitoring;
+mod named_ids;
 mod old_ledger;
 mod on_chain;
 mod openapi;
