@@ -19,7 +19,7 @@ use crate::steps::{Job, Steps, run_quietly, side_by_side};
 use crate::{dist, needs, next_release, tools};
 
 /// The folders of the crates whose tests only compute, the slowest first.
-const ONLY_COMPUTE: [&str; 10] = [
+const ONLY_COMPUTE: [&str; 11] = [
     "simulator",
     "kernels",
     "prover",
@@ -30,6 +30,7 @@ const ONLY_COMPUTE: [&str; 10] = [
     "scheduler",
     "circuit",
     "verifier",
+    "files",
 ];
 /// One more build, or program that only computes, runs beside the others for each this many cores.
 const CORES_PER_COMPUTATION: usize = 4;

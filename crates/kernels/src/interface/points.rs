@@ -12,7 +12,7 @@ pub(crate) const JOB_POINTS_MAX: usize = 2048;
 
 /// Runs an expression in a function of its own, which has the instructions of the [`Coordinates`] `$C`.
 ///
-/// The compiler's time grows much faster than a function's size, so each long loop gets its own: journal/build-time.md.
+/// The compiler's time grows much faster than a function's size, so each job gets its own: journal/build-time.md.
 macro_rules! apart {
     ($C:ident, $work:expr) => {
         $C::enter(
@@ -21,7 +21,6 @@ macro_rules! apart {
         )
     };
 }
-pub(super) use apart;
 
 /// What to do to each point. All results have coordinates below p.
 pub enum PointJob<'a, G: Stored> {

@@ -6,7 +6,7 @@ use super::jacobian::Jacobian;
 use super::normalize::Results;
 use super::{X, Y, constant, load};
 use crate::element::stored::Stored;
-use crate::interface::points::{Coordinates, apart};
+use crate::interface::points::Coordinates;
 
 /// The subgroup's order is odd, so only infinity doubles to Z = 0. It is stored as (0, 0), and comes out so.
 #[inline(always)]
@@ -26,5 +26,5 @@ pub(in crate::interface) fn double<G: Stored, C: Coordinates<G>>(points: &mut [G
         result.z = result.z.blend(infinite, one);
         results.push(result);
     }
-    apart!(C, results.store(points));
+    results.store(points);
 }

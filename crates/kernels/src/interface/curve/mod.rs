@@ -1,6 +1,6 @@
 //! The algorithms behind each [`PointJob`](super::points::PointJob), for any backend's lanes.
 //!
-//! Everything here is inlined into the nearest [`apart!`] around it. A closure that was not would lose that function's
+//! Everything here is inlined into its job's own function. A closure that was not would lose that function's
 //! instruction set, so these files use plain loops.
 
 mod double;
@@ -15,7 +15,7 @@ pub(super) use double::double;
 use jacobian::{Affine, Jacobian};
 pub(super) use multiply::multiply;
 
-use super::points::{Coordinates, apart};
+use super::points::Coordinates;
 use crate::element::coordinate::Coordinate;
 use crate::element::stored::{Stored, Words};
 
@@ -49,7 +49,7 @@ pub(super) fn solve<G: Stored, C: Coordinates<G>>(points: &mut [G::Point]) {
             let x = load::<G, C>(group, X).factor();
             *square = C::product(C::square(x).factor(), x).plus(b);
         }
-        let roots = apart!(C, power(squares, exponent));
+        let roots = power(squares, exponent);
         for (k, group) in pair.chunks_mut(C::LANES).enumerate() {
             let is_root = equal(squares[k], C::square(roots[k].factor()), one);
             store(zero.blend(is_root, roots[k]), group, Y);
@@ -72,7 +72,7 @@ pub(super) fn check_subgroup<G: Stored, C: Coordinates<G>>(points: &mut [G::Poin
         for _ in 0..2 {
             // X and Y alone are a point of an isomorphic curve, on which the formulas are the same.
             let base = Affine { x: multiple.x, y: multiple.y };
-            let sum = apart!(C, times_parameter::<G, C>(base, one));
+            let sum = times_parameter::<G, C>(base, one);
             multiple = Jacobian { z: C::product(sum.z.factor(), multiple.z.factor()), ..sum };
         }
         // Only a point of small order meets a case that the formulas do not cover, and that leaves Z zero.

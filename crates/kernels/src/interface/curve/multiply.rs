@@ -11,7 +11,7 @@ use super::normalize::Results;
 use super::{X, Y, constant, load};
 use crate::element::halves::{DIGIT_BITS, DIGITS, Halves};
 use crate::element::stored::Stored;
-use crate::interface::points::{Coordinates, apart};
+use crate::interface::points::Coordinates;
 
 const TABLE_LEN: usize = 1 << (DIGIT_BITS - 1);
 
@@ -25,14 +25,14 @@ pub(in crate::interface) fn multiply<G: Stored, C: Coordinates<G>>(points: &mut 
     let mut results = Results::<C>::new(points.len());
     for (group, scalars) in points.chunks(C::LANES).zip(scalars.chunks(C::LANES)) {
         let point = Affine { x: load::<G, C>(group, X), y: load::<G, C>(group, Y) };
-        let table = apart!(C, Table::new(point, beta, one));
-        let mut result = apart!(C, table.times(scalars, zero, one));
+        let table = Table::new(point, beta, one);
+        let mut result = table.times(scalars, zero, one);
         let uncovered = result.z.zeros();
         result.y = result.y.blend(uncovered, zero);
         result.z = result.z.blend(uncovered, one);
         results.push(result);
     }
-    apart!(C, results.store(points));
+    results.store(points);
 }
 
 /// P, 3P, … 15P and their images under φ, all with one Z. Without it, they are affine points of an isomorphic curve.

@@ -5,7 +5,7 @@ use ark_ff::{AdditiveGroup, BigInteger, Field, PrimeField};
 use super::jacobian::{Affine, Jacobian};
 use super::{X, Y, constant, power, store};
 use crate::element::stored::Stored;
-use crate::interface::points::{Coordinates, apart};
+use crate::interface::points::Coordinates;
 
 /// Groups of results, each as many as there are lanes.
 pub(super) struct Results<C> {
@@ -42,7 +42,7 @@ impl<C> Results<C> {
     {
         let mut exponent = G::BaseField::MODULUS;
         exponent.sub_with_borrow(&2u8.into());
-        let [mut inverse] = apart!(C, power([self.all_z], exponent));
+        let [mut inverse] = power([self.all_z], exponent);
         for (group, (result, before)) in points.chunks_mut(C::LANES).zip(&self.groups).rev() {
             let point = Affine { x: result.x, y: result.y }.scaled(C::product(inverse.factor(), before.factor()));
             inverse = C::product(inverse.factor(), result.z.factor());
