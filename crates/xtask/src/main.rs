@@ -132,7 +132,8 @@ fn faults(sh: &Shell, args: &[String]) -> Result<()> {
 }
 
 fn chart_test(sh: &Shell) -> Result<()> {
-    tools::install(sh, &[Tool::Network, Tool::Helm])?;
+    tools::install(sh, &[Tool::Network, Tool::Helm, Tool::Kubernetes, Tool::Etcd])?;
+    cmd!(sh, ".venv/bin/python3 -B tests/deploy/releases.py").run()?;
     deployment_test(sh, "tests/deploy/chart.py", &[image::build(sh)?])
 }
 

@@ -1,4 +1,4 @@
-//! Installs what the tests and chores run: Debian's packages, Python's, npm's, SeaweedFS and cargo-deny.
+//! Installs what the tests and chores run: Debian's packages, Python's, npm's, conda-forge's and cargo-deny.
 //!
 //! Each step is skipped if it is already done.
 
@@ -38,6 +38,8 @@ pub enum Tool {
     Buildah,
     /// Helm, and Kubernetes's schemas.
     Helm,
+    /// Kubernetes's API server, and kubectl.
+    Kubernetes,
     /// Ansible, and what it takes to make and boot Debian hosts for it.
     Ansible,
 }
@@ -75,7 +77,7 @@ impl Tool {
                 ),
                 (&["coqtop", "-batch", "-require-import", "mathcomp.zify.zify"], "libcoq-mathcomp-zify"),
             ],
-            Self::Etcd | Self::OldEtcd | Self::Seaweed | Self::Promtool | Self::CargoDeny => &[],
+            Self::Etcd | Self::OldEtcd | Self::Seaweed | Self::Kubernetes | Self::Promtool | Self::CargoDeny => &[],
         }
     }
 
@@ -89,7 +91,9 @@ impl Tool {
             }
             Self::Etcd => etcd(sh, "etcd", "3.5", debian::WITH_ETCD),
             Self::OldEtcd => etcd(sh, "etcd-3.4", "3.4", debian::WITH_OLD_ETCD),
-            Self::Seaweed => seaweed(sh),
+            Self::Seaweed => from_conda_forge(sh, &["weed", "version"], "seaweedfs=4.18"),
+            Self::Kubernetes => from_conda_forge(sh, &["kube-apiserver", "--version"], "kubernetes-server")
+                .and_then(|()| from_conda_forge(sh, &["kubectl", "version", "--client"], "kubernetes-client")),
             Self::Promtool if works(sh, &["promtool", "--version"]) => Ok(()),
             Self::Promtool => unpack(sh, Release::ThisMachine, "prometheus", "promtool", "promtool"),
             Self::Emulator => Ok(cmd!(sh, "rustup target add aarch64-unknown-linux-gnu").run()?),
@@ -103,8 +107,6 @@ impl Tool {
 
 /// What docs/protocol/verify.py imports, then an S3 server and what it serves HTTP with.
 const PYTHON_PACKAGES: [&str; 5] = ["py_ecc==8.0.0", "pycryptodome", "moto[s3]==5.2.5", "flask", "flask-cors"];
-
-const SEAWEED: &str = "seaweedfs=4.18";
 
 const CARGO_DENY: &str = "cargo-deny@0.22.3";
 
@@ -156,20 +158,21 @@ fn etcd(sh: &Shell, name: &str, series: &str, release: Release) -> Result<()> {
     unpack(sh, release, "etcd-server", "etcd", name)
 }
 
-/// Debian has no SeaweedFS. conda-forge's is one static program.
-fn seaweed(sh: &Shell) -> Result<()> {
-    if works(sh, &["weed", "version"]) {
+/// Takes a program that Debian lacks, and that is one file, out of conda-forge's `package`, unless `probe` works.
+fn from_conda_forge(sh: &Shell, probe: &[&str], package: &str) -> Result<()> {
+    if works(sh, probe) {
         return Ok(());
     }
+    let program = probe[0];
     ensure!(
         works(sh, &["micromamba", "--version"]),
-        "the tests need SeaweedFS, as a real S3 server. Put its program `weed` on the PATH or in bin/. \
-         Or install micromamba and run this again, which takes {SEAWEED} from conda-forge"
+        "the tests need the program `{program}`, which Debian lacks. Put it on the PATH or in bin/. \
+         Or install micromamba and run this again, which takes {package} from conda-forge"
     );
     let scratch = sh.create_temp_dir()?;
-    let prefix = scratch.path().join("seaweed");
-    cmd!(sh, "micromamba create --quiet --yes --prefix {prefix} --channel conda-forge {SEAWEED}").run()?;
-    Ok(cmd!(sh, "install -D {prefix}/bin/weed bin/weed").run()?)
+    let prefix = scratch.path().join("prefix");
+    cmd!(sh, "micromamba create --quiet --yes --prefix {prefix} --channel conda-forge {package}").run()?;
+    Ok(cmd!(sh, "install -D {prefix}/bin/{program} bin/{program}").run()?)
 }
 
 /// Installs `packages` into `.venv`, unless the Python statement `probe` works there.
