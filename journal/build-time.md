@@ -1,0 +1,56 @@
+# The time to build and to test
+
+*2027-01-08.* A first build took about 50 minutes of CPU, and the kernels alone took 194 of its 244 s. `.ci/run` took 1,330 s on
+32 cores. The aims were 25 minutes of CPU, and 12 minutes. **The first aim is missed, at 39 on a busy host, and the second is not shown.**
+`cargo xtask test` and `cargo xtask lint` now end with a table of their steps' times.
+
+## The kernels
+
+`-Ztime-passes`, `-Zllvm-time-trace` and `-Zunpretty=expanded` showed two causes, and neither was the amount of arithmetic.
+
+- **One function expanded to 85,000 lines.** `each!` makes eight copies of its body whatever its range, and `halves` nested four.
+  Moving the inner two levels into an inlined function took rustc's front end, which has one thread, from 34 s to 8.
+- **Each backend inlined all five jobs on points into one function** of up to 320 KB. LLVM's time grows much faster than a
+  function's size, and eight such functions took over half of it. Now each job is a function.
+
+| Split | Build of the benchmark, s | Speed of the jobs on points |
+|---|---|---|
+| none | 285 | |
+| each job (**kept**) | 137 | 2.0% faster to 1.6% slower; 22 of 24 cases are at most 0.7% slower |
+| each long loop ([the patch](attempts/finer-point-functions.patch)) | 89 | 3.6% faster to 4.3% slower |
+
+Those are on a busy Xeon with IFMA, and all have the first fix. A speed is the least of about 3,500 samples, old and new running at
+once, for three jobs, two curves and four backends. A copy of the old program differed from the old program by up to 2.1%.
+
+**What failed:** the first split put each loop in its algorithm's unit of compilation, apart from the products that it calls.
+On a quiet EPYC with AVX2, the build fell from 244 s to 54, but BN254 multiplied 18% slower and doubled 14% slower, in four runs of four.
+The loops are now compiled in the backend's module. The kept split has not been timed on that EPYC.
+
+## The rest of the build
+
+CPU seconds for `cargo build --release`, on a busy host, with the kernels split:
+
+| | As it is | One unit for each crate, and Cranelift and some parsers at level 1 |
+|---|---|---|
+| everything | 2,355 | 1,896 |
+| `tutti`, which compiles the generic prover for both curves | 474 | 370 |
+| `cranelift-codegen` | 230 | 167 |
+| `tutti-coordinator` | 176 | 145 |
+
+We kept the profile. The other one misses the aim too, nearly doubles the wait for `tutti`, and would slow the compiling of a
+circuit's wasm by an amount that we did not measure. The next gain is to compile the prover once, behind `dyn`, as the kernels are.
+
+## The suite
+
+The lints, the installing of tools, and the builds of the tests, the shipped program and the checked kernels now run side by side.
+The end-to-end tests still run alone. The other programs with daemons, the fault runs and the upgrade run four at a time on 32 cores.
+With fewer than eight cores, `cargo xtask test` does one thing at a time.
+
+Three ideas were judged by reading, and not run:
+
+- **The shipped features as the tested ones.** The tests turn on `insecure-unmasked` in the prover, which must never ship.
+  Their dependencies also change the features of `syn` and arkworks, so nearly every large crate is built again anyway.
+- **cargo-nextest.** With a process for each test, circom's tests would compile one fixture into one folder at once, and the
+  ceremony's would each run the Python model. A new machine would also have to build nextest.
+- **One test program for each crate.** Without moving the files, that needs a list of them, and a new file that is missing
+  from the list would silently never run. The ledger's 17 programs have the most to gain.
