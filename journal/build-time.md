@@ -13,11 +13,11 @@
 - **Each backend inlined all five jobs on points into one function** of up to 320 KB. LLVM's time grows much faster than a
   function's size, and eight such functions took over half of it. Now each job is a function.
 
-| Split | Build of the benchmark, s | Speed of the jobs on points |
+| Split | CPU seconds to build the benchmark | Speed of the jobs on points |
 |---|---|---|
-| none | 285 | |
-| each job (**kept**) | 137 | 2.0% faster to 1.6% slower; 22 of 24 cases are at most 0.7% slower |
-| each long loop ([the patch](attempts/finer-point-functions.patch)) | 89 | 3.6% faster to 4.3% slower |
+| none | 279 | |
+| each job (**kept**) | 238 | 2.0% faster to 1.6% slower; 22 of 24 cases are at most 0.7% slower |
+| each long loop ([the patch](attempts/finer-point-functions.patch)) | 196 | 3.6% faster to 4.3% slower |
 
 Those are on a busy Xeon with IFMA, and all have the first fix. A speed is the least of about 3,500 samples, old and new running at
 once, for three jobs, two curves and four backends. A copy of the old program differed from the old program by up to 2.1%.
@@ -28,7 +28,7 @@ The loops are now compiled in the backend's module. The kept split has not been 
 
 ## The rest of the build
 
-CPU seconds for `cargo build --release`, on a busy host, with the kernels split:
+CPU seconds for `cargo build --release`, on a busy host, with the finer split:
 
 | | As it is | One unit for each crate, and Cranelift and some parsers at level 1 |
 |---|---|---|
