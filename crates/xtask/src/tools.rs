@@ -1,7 +1,8 @@
-//! Installs what the tests and chores run: Debian's packages, Python's, npm's, SeaweedFS and cargo-deny.
+//! Installs what the tests and chores run: Debian's packages, Python's, npm's, conda-forge's and cargo-deny.
 //!
 //! Each step is skipped if it is already done.
 
+use std::fs::File;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
@@ -14,6 +15,8 @@ use crate::debian::{self, OUTSIDE_DEBIAN, Release, as_root, update_package_lists
 pub enum Tool {
     /// Python, with the frozen verifier's packages and an S3 server.
     Python,
+    /// ruff and mypy.
+    PythonLints,
     /// Node.js, with the packages of every npm lock file in the repository.
     JavaScript,
     Browser,
@@ -35,6 +38,8 @@ pub enum Tool {
     Buildah,
     /// Helm, and Kubernetes's schemas.
     Helm,
+    /// Kubernetes's API server, and kubectl.
+    Kubernetes,
     /// Ansible, and what it takes to make and boot Debian hosts for it.
     Ansible,
 }
@@ -47,7 +52,7 @@ const VENV: Probe = (&["python3", "-c", "import venv, ensurepip"], "python3-venv
 impl Tool {
     fn debian_packages(self) -> &'static [Probe] {
         match self {
-            Self::Python | Self::Helm => &[VENV],
+            Self::Python | Self::PythonLints | Self::Helm => &[VENV],
             Self::Buildah => &[(&["buildah", "--version"], "buildah")],
             Self::Ansible => &[
                 VENV,
@@ -72,7 +77,7 @@ impl Tool {
                 ),
                 (&["coqtop", "-batch", "-require-import", "mathcomp.zify.zify"], "libcoq-mathcomp-zify"),
             ],
-            Self::Etcd | Self::OldEtcd | Self::Seaweed | Self::Promtool | Self::CargoDeny => &[],
+            Self::Etcd | Self::OldEtcd | Self::Seaweed | Self::Kubernetes | Self::Promtool | Self::CargoDeny => &[],
         }
     }
 
@@ -80,12 +85,15 @@ impl Tool {
     fn finish(self, sh: &Shell) -> Result<()> {
         match self {
             Self::Python => python_packages(sh, "import py_ecc, Crypto, moto.server", &PYTHON_PACKAGES),
+            Self::PythonLints => python_packages(sh, "import ruff, mypy", &["ruff==0.17.9", "mypy==2.5.0"]),
             Self::JavaScript => {
                 npm_projects(sh, &sh.current_dir())?.iter().try_for_each(|project| npm_packages(sh, project))
             }
             Self::Etcd => etcd(sh, "etcd", "3.5", debian::WITH_ETCD),
             Self::OldEtcd => etcd(sh, "etcd-3.4", "3.4", debian::WITH_OLD_ETCD),
-            Self::Seaweed => seaweed(sh),
+            Self::Seaweed => from_conda_forge(sh, &["weed", "version"], "seaweedfs=4.18"),
+            Self::Kubernetes => from_conda_forge(sh, &["kube-apiserver", "--version"], "kubernetes-server")
+                .and_then(|()| from_conda_forge(sh, &["kubectl", "version", "--client"], "kubernetes-client")),
             Self::Promtool if works(sh, &["promtool", "--version"]) => Ok(()),
             Self::Promtool => unpack(sh, Release::ThisMachine, "prometheus", "promtool", "promtool"),
             Self::Emulator => Ok(cmd!(sh, "rustup target add aarch64-unknown-linux-gnu").run()?),
@@ -100,18 +108,25 @@ impl Tool {
 /// What docs/protocol/verify.py imports, then an S3 server and what it serves HTTP with.
 const PYTHON_PACKAGES: [&str; 5] = ["py_ecc==8.0.0", "pycryptodome", "moto[s3]==5.2.5", "flask", "flask-cors"];
 
-const SEAWEED: &str = "seaweedfs=4.18";
-
 const CARGO_DENY: &str = "cargo-deny@0.22.3";
 
-/// Installs what is missing of `tools`, and puts it on the shell's `PATH`.
-pub fn install(sh: &Shell, tools: &[Tool]) -> Result<()> {
+/// Puts the folders into which tools are installed on the shell's `PATH`.
+pub fn put_on_path(sh: &Shell) -> Result<()> {
     let own_dirs = [".venv/bin", "bin"].map(|dir| sh.current_dir().join(dir));
     let path = sh.var_os("PATH").unwrap_or_default();
     // Debian puts nft in a folder that is only on root's PATH.
     let dirs =
         own_dirs.into_iter().chain(std::env::split_paths(&path)).chain(["/usr/sbin", "/sbin"].map(PathBuf::from));
     sh.set_var("PATH", std::env::join_paths(dirs)?);
+    Ok(())
+}
+
+/// Installs what is missing of `tools`, and puts it on the shell's `PATH`.
+pub fn install(sh: &Shell, tools: &[Tool]) -> Result<()> {
+    put_on_path(sh)?;
+    // The lints and the tests may run at once, and neither apt nor pip can.
+    let turn = File::create(sh.create_dir("bin")?.join(".lock"))?;
+    turn.lock()?;
 
     let wanted = tools.iter().flat_map(|tool| tool.debian_packages());
     let missing: Vec<_> = wanted.filter(|(probe, _)| !works(sh, probe)).map(|(_, package)| package).collect();
@@ -143,20 +158,21 @@ fn etcd(sh: &Shell, name: &str, series: &str, release: Release) -> Result<()> {
     unpack(sh, release, "etcd-server", "etcd", name)
 }
 
-/// Debian has no SeaweedFS. conda-forge's is one static program.
-fn seaweed(sh: &Shell) -> Result<()> {
-    if works(sh, &["weed", "version"]) {
+/// Takes a program that Debian lacks, and that is one file, out of conda-forge's `package`, unless `probe` works.
+fn from_conda_forge(sh: &Shell, probe: &[&str], package: &str) -> Result<()> {
+    if works(sh, probe) {
         return Ok(());
     }
+    let program = probe[0];
     ensure!(
         works(sh, &["micromamba", "--version"]),
-        "the tests need SeaweedFS, as a real S3 server. Put its program `weed` on the PATH or in bin/. \
-         Or install micromamba and run this again, which takes {SEAWEED} from conda-forge"
+        "the tests need the program `{program}`, which Debian lacks. Put it on the PATH or in bin/. \
+         Or install micromamba and run this again, which takes {package} from conda-forge"
     );
     let scratch = sh.create_temp_dir()?;
-    let prefix = scratch.path().join("seaweed");
-    cmd!(sh, "micromamba create --quiet --yes --prefix {prefix} --channel conda-forge {SEAWEED}").run()?;
-    Ok(cmd!(sh, "install -D {prefix}/bin/weed bin/weed").run()?)
+    let prefix = scratch.path().join("prefix");
+    cmd!(sh, "micromamba create --quiet --yes --prefix {prefix} --channel conda-forge {package}").run()?;
+    Ok(cmd!(sh, "install -D {prefix}/bin/{program} bin/{program}").run()?)
 }
 
 /// Installs `packages` into `.venv`, unless the Python statement `probe` works there.
