@@ -10,7 +10,9 @@ use serde::Deserialize;
 use tracing::info;
 use tutti_api::{Fit, Queue};
 use tutti_keys::FIRST_KEYS;
-use tutti_ledger::{DEFAULT_QUEUE, Digest, Error, KeySetRecord, KeySets, QueueChange, QueueRecord, QueueSettings};
+use tutti_ledger::{
+    DEFAULT_QUEUE, Digest, Error, KeyChange, KeySetRecord, KeySets, QueueChange, QueueRecord, QueueSettings,
+};
 
 use super::call::{Answer, Call, Leading};
 use super::ticket;
@@ -282,6 +284,11 @@ fn cannot_open(may_pass: bool, why: String) -> Problem {
 }
 
 pub(super) async fn change(call: &Call, leader: &Arc<Leader>, change: QueueChange) -> Answer<StatusCode> {
+    if let QueueChange::Add { keys, .. } | QueueChange::Keys(KeyChange::Add(keys)) = &change
+        && !keys.is_insecure
+    {
+        crate::archive::require_choice(&call.node.options, "these keys are real").map_err(Problem::conflict)?;
+    }
     ticket::redeem(call, leader, "", write(leader, &call.queue, change)).await
 }
 

@@ -202,3 +202,18 @@ async fn old_outcomes_leave_the_ledger_and_are_still_served() {
     let all: Vec<Value> = serde_json::from_slice(&all).unwrap();
     assert_eq!(Vec::from_iter(all.iter().map(|it| it["batch_id"].as_u64().unwrap())), Vec::from_iter(1..=66));
 }
+
+#[tokio::test]
+async fn a_cluster_that_has_neither_an_archive_nor_declined_one_takes_no_real_keys() {
+    let mut cluster = Cluster::start(&format!("{TINY} --workers 1 {NO_ARCHIVE}")).await;
+    cluster.end("coordinator-0", Signal::TERM).await;
+    for node in cluster.description["processes"].as_array_mut().unwrap() {
+        node["argv"].as_array_mut().unwrap().retain(|it| it != "--no-archive");
+    }
+    cluster.restart("coordinator-0", &[]);
+    cluster.ready().await;
+    succeeds(&mut cluster.tutti(&format!("setup --dir . --keys keys/real --curve bn254 {TINY}")));
+    for command in ["keys add real", "queue add real"] {
+        fails_once_answered(&mut cluster.tutti(&format!("{command} --dir .")), "give every coordinator --archive");
+    }
+}
