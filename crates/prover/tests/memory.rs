@@ -69,8 +69,12 @@ fn more_runs_than_expected_keep_to_the_budget() {
         let excused_kib = if case.own_templates { (16 << ROWS_LOG2) / 1024 } else { 0 };
         return assert!(peak_kib - excused_kib <= case.budget_mib << 10, "the peak is over the budget");
     }
-    for (index, case) in CASES.iter().enumerate() {
-        let output = check_in_a_process(index);
+    // Each process measures only itself, and in turn they take over five minutes.
+    let outputs = std::thread::scope(|scope| {
+        let checks = Vec::from_iter((0..CASES.len()).map(|index| scope.spawn(move || check_in_a_process(index))));
+        Vec::from_iter(checks.into_iter().map(|check| check.join().unwrap()))
+    });
+    for (case, output) in CASES.iter().zip(outputs) {
         assert!(output.status.success(), "{case:?}: {}", String::from_utf8_lossy(&output.stdout));
     }
 }

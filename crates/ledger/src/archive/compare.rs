@@ -270,7 +270,10 @@ impl Ledger {
         match self.record(BINDING).await? {
             Some(Binding::Bound { id, .. }) if id != entry.ledger => return unusable(Fault::OtherLedger),
             Some(Binding::Bound { .. }) => {}
-            Some(Binding::Restoring) if !keys.has(IMPORTING) => return Err(Error::Restoring),
+            // Another coordinator may have begun an import since the keys were read.
+            Some(Binding::Restoring) if !keys.has(IMPORTING) && self.progress_keys().await? == *keys => {
+                return Err(Error::Restoring);
+            }
             Some(Binding::Restoring) | None => return Ok(Finding::StoreBehind { slot, entry }),
         }
         if is_level {

@@ -14,7 +14,11 @@ use crate::tokens::ask_until_answered;
 
 /// A cluster whose etcd members run, and whose guards sleep.
 async fn unguarded_cluster() -> Cluster {
-    let cluster = Cluster::start(&format!("{TINY} --coordinators 3 {ALWAYS_ADMIT}")).await;
+    unguarded_cluster_with("").await
+}
+
+async fn unguarded_cluster_with(flags: &str) -> Cluster {
+    let cluster = Cluster::start(&format!("{TINY} --coordinators 3 {ALWAYS_ADMIT} {flags}")).await;
     cluster.names("ledger").iter().for_each(|guard| signal(cluster.pid(guard), Signal::STOP));
     cluster
 }
@@ -120,15 +124,27 @@ async fn a_guard_that_is_awake_mends_its_copy_and_both_statuses_tell_of_it() {
     }
 }
 
-#[tokio::test]
-async fn with_no_good_copy_the_log_advises_a_cancel_and_that_frees_the_queue() {
-    let cluster = unguarded_cluster().await;
+/// A cluster whose new leader needs a body that is damaged on every member, with that batch's id.
+async fn with_no_good_copy(flags: &str) -> (Cluster, u64) {
+    let cluster = unguarded_cluster_with(flags).await;
     let id = save_and_flip(&cluster, 0).await;
     let batch = std::fs::read(cluster.dir().join("batch")).unwrap();
     flip(&cluster, 1, &batch).await;
     flip(&cluster, 2, &batch).await;
     cluster.end(&cluster.client.status().await.unwrap().leader, Signal::KILL).await;
     cluster.signal_workers(Signal::CONT);
+    (cluster, id)
+}
+
+#[tokio::test]
+async fn with_no_good_copy_in_the_ledger_the_archives_is_proven() {
+    let (cluster, id) = with_no_good_copy("").await;
+    cluster.proof(id).await;
+}
+
+#[tokio::test]
+async fn with_no_good_copy_the_log_advises_a_cancel_and_that_frees_the_queue() {
+    let (cluster, id) = with_no_good_copy(NO_ARCHIVE).await;
     let advises = async || cluster.names("coordinator").iter().any(|name| cluster.log(name).contains("tutti cancel 1"));
     eventually("the log says what to do", advises).await;
     succeeds(&mut cluster.tutti(&format!("cancel {id}")));

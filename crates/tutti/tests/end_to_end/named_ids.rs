@@ -79,7 +79,8 @@ async fn an_id_that_is_pruned_into_the_archive_still_knows_its_batch() {
     for id in 2..=130 {
         cluster.client.submit_as(id, later.clone(), Rewind::No).await.unwrap();
     }
-    let second_segment = cluster.dir().join("archive/outcomes/default.0000000000000001");
+    let top = cluster.dir().join("archive").read_dir().unwrap().next().unwrap().unwrap().path();
+    let second_segment = top.join("outcomes/default.0000000000000001");
     eventually("the first 64 are pruned, and the next are copied", async || second_segment.exists()).await;
     assert_eq!(put(&cluster, "coordinator-0", "/v1/batches/1", &first).await.id(), 1);
     assert_refused(put(&cluster, "coordinator-0", "/v1/batches/1", &later).await, 409, 130);
