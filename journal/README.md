@@ -7,7 +7,7 @@ their numbers, what failed, and what we guessed wrong. [ARCHITECTURE.md](../ARCH
 Tutti cuts one Plonk circuit into *slices*, which *workers* prove and a *leader* adds up. It was designed for *the real batch*:
 40,000 payments, in 2^30 rows, proven within 60 s on ordinary machines that fail.
 
-## The ten decisions that matter most
+## The eleven decisions that matter most
 
 1. **[The verifier is our own, and frozen](verifier.md),** because no stock Plonk verifier can check 2^30 rows that are committed
    in two variables. The price is that it has no audit and no published proof.
@@ -26,9 +26,11 @@ Tutti cuts one Plonk circuit into *slices*, which *workers* prove and a *leader*
 8. **[The ledger is etcd, used only through compare-and-set](ledger.md), under [a guard](guard.md),** so that safety rests on no
    clock, and no old or empty disk votes. The price is that each restart copies the database, and needs both other members of
    three.
-9. **[Keys come from a ceremony that anyone can audit](ceremony.md),** because whoever knows a setup's secrets can forge any
-   state. The price is about an hour and 48 GiB each way for each contributor.
-10. **[The real scheduler runs in a deterministic simulator](simulator.md),** because its bugs need three faults at once, and must
+9. **[Every change goes to an archive outside the cluster](archive.md) before anyone hears of it,** because no replica can help when
+   all the disks are lost or old. The price is a second store to run, one more write for each change, and a listing for each read.
+10. **[Keys come from a ceremony that anyone can audit](ceremony.md),** because whoever knows a setup's secrets can forge any
+    state. The price is about an hour and 48 GiB each way for each contributor.
+11. **[The real scheduler runs in a deterministic simulator](simulator.md),** because its bugs need three faults at once, and must
     be seen twice to be mended. The price is that no decision may do I/O or read a clock.
 
 ## The other decisions
@@ -36,8 +38,9 @@ Tutti cuts one Plonk circuit into *slices*, which *workers* prove and a *leader*
 | The proof system | Because | The price |
 |---|---|---|
 | [The gate has fifth powers](gate.md) | a payment then takes 2.6 times fewer rows | 37% more time for a slice that uses them |
-| [Both BN254 and BLS12-381 are served](verifier.md#two-curves) | rollups have the first, and only the second has nearly 120 bits of security | a type parameter through the prover |
+| [Both BN254 and BLS12-381 are served](verifier.md#two-curves) | rollups have the first, and only the second had nearly 120 bits of security, by estimates from before December 2026 | a type parameter through the prover |
 | [Only the leader masks a proof](hiding.md) | no key, worker or verifier has to change | the ledger holds secret seeds |
+| [No default chooses a weak curve, a shared chain id or test keys](safe-defaults.md) | each could put funds at risk with no word | a default that proves 1.8 times slower, and more flags |
 | [The on-chain verifier is written by hand](verifier.md#the-on-chain-verifier-is-written-by-hand) | the file that is reviewed is the one that is deployed | some thousands of gas |
 
 | Circuits | Because | The price |
@@ -66,21 +69,25 @@ Tutti cuts one Plonk circuit into *slices*, which *workers* prove and a *leader*
 | [Setup picks the size of a slice](shape.md) | the keys fix it for good, and nobody could guess it | a model to fit again when the prover changes |
 | [The verified proof decides who was wrong](wrong-replies.md) | of two workers that disagree, either may be | a batch with a wrong commitment takes twice as long |
 | [Keys change without a restart](changing-keys.md) | restarts made a proof of 0.4 s wait 12 s | workers keep several sets of keys open |
+| [A tick waits until the links have been read, and is followed by a rest](slow-ticks.md) | slow ticks crowded out reports, so sound workers looked dead | a busy leader finds a stopped worker later |
 | [Each of the scheduler's numbers has a test](simulator.md#each-of-the-schedulers-numbers-has-a-test) | otherwise nobody knows which matter | tuning again when the model changes |
 
 | The ledger | Because | The price |
 |---|---|---|
 | [A standby takes over after 1.2 s without a heartbeat, or sooner if the leader is plainly dead](failover.md) | a wrong takeover costs only time, but a crowded host must not cause them | a paused leader costs the full 1.2 s |
-| [A ledger that goes back is halted](rollback.md) | an id must never be given out twice | a sync for each change, and a restore by hand |
+| [A ledger that goes back further than its archive can mend is halted](rollback.md) | an id must never be given out twice | a sync for each change, and a restore by hand |
 | [Each member checks its own copy](damaged-copies.md) | one flipped bit could spread to every disk | slower restarts |
+| [A learner is stopped while it is promoted](promotion.md) | it then confirms no write before it can lead, and serves at once | one more start of etcd in each rejoin |
 | [Published proofs chain, and a batch can be cancelled](chain.md) | no contract accepts a proof that is built on a failed batch | clients must keep their batches in order |
 
 | Running it | Because | The price |
 |---|---|---|
 | [Every request is safe to repeat, so clients hedge](client.md) | a paused coordinator looks like a slow one | idempotency keys are kept for good |
+| [The client names each batch's id, and a rewind names the chain's end](named-ids.md) | order must depend on no timing, and only the ledger can check where a chain ends | a client must count its ids |
+| [One crate writes every file of a user's](files.md) | each command's own writer had the same bugs | about 50 ms more to read 40,000 payments exactly |
 | [Each worker has its own certificate, and all credentials can change](credentials.md) | a leak must not mean stopping everything | long-lived certificates |
 | [The status names every fault that the cluster rides out](watching.md) | otherwise it is one fault from a stop, unnoticed | polling |
-| [A playbook and a chart deploy it](deployment.md) | operators already run Ansible or Kubernetes | the chart is tested only against a stand-in |
+| [A playbook and a chart deploy it](deployment.md) | operators already run Ansible or Kubernetes | the chart's pods are tested only against a stand-in |
 | [Two releases can share a cluster](deployment.md#two-releases-can-share-a-cluster) | an upgrade must not be a stop | a new format of the ledger takes two releases |
 | [One command runs 1,000 real workers on one host](local-cluster.md) | tests should run what a fleet runs | measures that only a crowded host needs |
 
@@ -89,6 +96,7 @@ Tutti cuts one Plonk circuit into *slices*, which *workers* prove and a *leader*
 | [Real clusters are judged from outside](fault-harness.md) | the simulator has no sockets or disks, and shares its authors' blind spots | few faults, which cannot be replayed |
 | [The code is read as an attacker and a newcomer would read it](reviews.md) | tests refuse only the cheats that we thought of | it is still not an audit |
 | [A gain is timed against an old commit, in turns](baseline.md) | shared hosts vary by nearly two times | old programs must be run again |
+| [The kernels are compiled as smaller functions, and CI's steps overlap](build-time.md) | a first build took about 50 minutes of CPU | it still takes 39, against an aim of 25 |
 
 ## Past runs
 

@@ -5,7 +5,7 @@
 **Every batch has an idempotency key. A client that gets no quick answer asks the next coordinator too, and a coordinator that
 does not know whether a batch was saved asks the next leader.** So a paused coordinator costs 0.75 s and 0.1 s for each MB, and a
 refusal always means that nothing was saved. The price is that a body is sometimes sent twice, and that the ledger keeps every key
-for good.
+for good. Since 2027-01-08 a client can [name a batch's id](named-ids.md) instead, and then needs no such key.
 
 Below, a *term* is one coordinator's time as leader, and a batch's *seal* is the end of its upload.
 

@@ -7,6 +7,8 @@
 must not be given out twice. The price is one more sync for each change, and an operator to restore the ledger. It fails if every
 coordinator that knows is down.
 
+Since 2027-01-08, [the archive](archive.md) brings such a ledger forward instead. The halt remains for changes that no archive has.
+
 ## The problem
 
 [The guard](guard.md) survives one old disk. With one member down, the other two alone hold the newest writes. If both

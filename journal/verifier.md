@@ -46,7 +46,7 @@ infinity the spec rejects, so the decoder tests for it.
 
 | | BN254 | BLS12-381 |
 |---|---|---|
-| Security | at most about 100 bits (the CFRG's draft on pairing-friendly curves) | about 120 bits, and 117 once a setup has published 2^21 powers |
+| Security, as estimated before December 2026 | at most about 100 bits (the CFRG's draft on pairing-friendly curves) | about 120 bits, and 117 once a setup has published 2^21 powers |
 | Proof | 1,152 bytes | 2,048 bytes |
 | Limbs of 52 bits in a coordinate | 5 | 8 |
 | A slice's key at 2^21 rows | 128 MiB | 192 MiB |
@@ -56,6 +56,8 @@ One package's page reported an advisory to treat BN254 as insecure. We found no 
 
 We chose both, from one code. BN254 is faster and is what rollups have, so the demo and the headline figures use it. But a rollup must not
 be locked into it by a default, so a real setup asks for the curve.
+
+*2027-01-08.* [Ethereum's developers' own records](../docs/security.md#the-curve) bear that advisory out. [BLS12-381 is now the default](safe-defaults.md), and setup no longer asks.
 
 The curve is a type parameter, chosen for each set of keys where it is opened. What differs fits in one trait of a few constants: the width of a
 coordinate and the order of its parts in G2. Everything above the prover sees only bytes.

@@ -22,7 +22,7 @@ So if you put all the machines back from snapshots, [restore the ledger](../../d
 
 **Test.** `a_late_worker_halts_a_replicated_ledger_that_has_gone_back_and_grown_past_its_mark`, end to end. In `crates/ledger/tests/rollback.rs`, the three whose names
 end in `grown_past_them`, and the two that begin with `signed_last_ids_halt_no_ledger`.
-`a_ledger_that_has_gone_back_reuses_no_id_while_all_who_remember_are_away` shows what is left, and is expected to fail.
+`a_ledger_that_has_gone_back_reuses_no_id_while_all_who_remember_are_away` showed what was left, until [the archive](../archive.md) replaced the workers' marks.
 
 **Cost.** Up to six reads for each different mark that a coordinator is shown. No format changes. A trial restore that shares the cluster's credentials
 and takes a batch now halts the real ledger if one of its workers moves there, even if the real one has got further. The two cases look the same.

@@ -1,6 +1,6 @@
 # A member that is resumed from a snapshot votes with its old disk
 
-**This is not fixed.**
+**This is not fixed in the guard.** With [an archive](../archive.md), the coordinators replay what such a ledger lacks.
 
 **How it showed.** After a snapshot of one member's machine, that member and a second saved three batches while the third lagged. The second
 stopped, and the first was resumed from the snapshot, with its memory. It and the third elected a leader that lacked those batches, and a coordinator halted the ledger.

@@ -4,13 +4,14 @@
 
 etcd trusts its disk. [The guard](../guard.md) keeps an old, empty or [damaged](../damaged-copies.md) disk from voting, and to do so it reads
 etcd's files and changes etcd's membership. Each bug here is a place where the guard's picture of etcd was incomplete.
+[The archive](../archive.md) now gives back what such a mistake loses, and [stopping a learner while it is promoted](../promotion.md) closed one gap.
 
 ## What we learned
 
 - **A sound copy may still be an old copy.** Checksums and working members do not show that the others have what this disk has.
 - **Check every byte that etcd reads,** and not only the ledger's entries. One unchecked separator reached all three disks.
 - **A log's term and index mean nothing across two histories.**
-- **A stall is better than a lost write.** A guard that read a bad disk again by itself took a half-copied log for a whole one, so that change was undone.
+- **A stall is better than a lost write.** A guard that read a bad disk again by itself took a half-copied log for a whole one, so that change was undone. A guard now reads a disk again only if none of its files has changed.
 - **Every copy that is kept needs a rule for deleting it,** or restarts fill the disk.
 
 ## The bugs

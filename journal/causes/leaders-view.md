@@ -35,6 +35,8 @@ Crashes and hangs:
 - [A worker that was refused one thread never dialled again](../bugs/a-worker-never-dialled-again.md)
 - [One slow batch made an idle cluster refuse all others for 15 minutes](../bugs/one-slow-batch-refused-all.md)
 - [A wrong worker hid by sharing its slices with sound ones](../bugs/wrong-worker-hid-among-sound-ones.md)
+- [A worker in a crash loop kept a new leader from handing out keys](../bugs/crash-loop-kept-a-leader-waiting.md)
+- [Two workers with one certificate took the link from each other](../bugs/twin-workers-fought-for-a-link.md)
 
 Other broken promises:
 
@@ -45,3 +47,4 @@ Other broken promises:
 - [During a long upload, the status counted a frozen worker for minutes](../bugs/status-counted-a-frozen-worker.md)
 - [A batch was refused in the moment that a new leader's last worker joined](../bugs/refused-as-the-last-worker-joined.md)
 - [A queue that was removed and added again during a save passed its backlog's limit](../bugs/returning-queue-passed-its-backlog.md)
+- [Names that had been replaced counted as holders of keys](../bugs/replaced-names-held-keys.md)

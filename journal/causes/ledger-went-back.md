@@ -5,6 +5,8 @@
 Consensus cannot notice that most of its disks are old or empty. So coordinators, and later workers, kept a
 [high-water mark](../rollback.md) of the ledger. Each bug here is a case that the marks did not cover, or in which a mark halted a sound ledger.
 
+The cure is [an archive outside the cluster](../archive.md), which holds the changes themselves. The workers' marks are gone.
+
 ## What we learned
 
 - **A mark shows a loss, and cannot repair it.** The mark holds no batch, so the best result is a halt.
@@ -52,3 +54,4 @@ Crashes and hangs:
 Other broken promises:
 
 - [The benchmark's `node stop` left the workers' marks](../bugs/benchmark-kept-the-marks.md)
+- [The status missed a mark that was not saved](../bugs/status-missed-an-unsaved-mark.md)

@@ -5,6 +5,8 @@
 A backup by hand lacks the changes that followed it. The operator supplied the last id, and nothing supplied the lost outcomes, cancels,
 queues or revocations.
 
+The cure is [an archive that is written before each answer](../archive.md), so that a restore loses nothing. Backups remain for a cluster with no archive.
+
 ## What we learned
 
 - **"Not known" needs an answer of its own.** A batch that had been proven read as failed, until an outcome could say `lost`.

@@ -4,6 +4,8 @@
 
 [Clients hedge](../client.md), standbys forward, and neither can call a request back. Timeouts also assumed a fast link.
 
+For the order of batches, the cure is that [the client names each id](../named-ids.md).
+
 ## What we learned
 
 - **"Safe to repeat" holds only until the next change.** A late copy of a command undid a later command.

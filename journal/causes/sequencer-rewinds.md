@@ -5,6 +5,8 @@
 A rewind was a plain yes or no, which admitted any batch. So the sequencer worked out from old receipts whether the chain was its own.
 Pruning, restores and reorgs each broke that reasoning, and each fix led to the next.
 
+The cure is [a rewind that names the end of the chain](../named-ids.md).
+
 ## What we learned
 
 - **Put a condition where the fact is.** The ledger knows where a chain ends, and a client can only infer that.

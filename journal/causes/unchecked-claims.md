@@ -42,8 +42,10 @@ Wrong answers:
 - [A contributor's rerun made a second contribution, and never told her the first's fingerprint](../bugs/rerun-contributed-twice.md)
 - [`ceremony accept` succeeded for a cut upload on a web server](../bugs/cut-upload-on-a-web-server.md)
 - [The example `overdraft` proved an account that opened below zero](../bugs/overdraft-opened-below-zero.md)
+- [A step's inputs were guessed at, and ordinary ones were refused](../bugs/inputs-were-guessed.md)
 
 Other broken promises:
 
 - [The guide advised a prime in which circomlib's gadgets are not valid](../bugs/advice-to-change-the-prime.md)
 - [A `step_in` that is a bus was refused as an object](../bugs/bus-state.md)
+- [The guide's commands proved circomlib's gadgets over the wrong field](../bugs/circom-changed-its-default-field.md)

@@ -5,6 +5,8 @@
 Fourteen source files renamed or persisted a file themselves, and four followed symbolic links by their own rules. The two packers
 each had their own protocol for a seal. So a fix reached one writer, and the same bug was then found in the next.
 
+The cure is [one crate that writes every file of a user's](../files.md).
+
 ## What we learned
 
 - **One writer, and not one rule that every writer must remember.** The fix for links that lead to no file yet was made for results, and again for left-over steps.
