@@ -7,6 +7,7 @@ import select
 import ssl
 import time
 from dataclasses import dataclass
+from typing import Any
 from urllib.parse import urlsplit
 
 TIMEOUT_S = 5
@@ -17,7 +18,7 @@ UPLOAD_BYTES_PER_S_MIN = 2_000_000
 @dataclass
 class Answer:
     status: int | None = None  # None: no answer came.
-    body: object = None
+    body: Any = None
     retry_after: str | None = None
     content_type: str | None = None
 
@@ -38,6 +39,11 @@ class Api:
     def post(self, at, batch, key=None, rewind=False, **options):
         path, headers = upload_request(key, rewind)
         return self.exchange(at, "POST", path, batch.body, headers, batch=batch.name, key=key, **options)
+
+    def put(self, at, batch, batch_id, rewind=False, **options):
+        path, headers = upload_request(None, rewind)
+        path = path.replace("/v1/batches", f"/v1/batches/{batch_id}")
+        return self.exchange(at, "PUT", path, batch.body, headers, batch=batch.name, named=batch_id, **options)
 
     def stream(self, at, batch, key, rewind, pieces, seals=True, **note):
         """Uploads in chunks, as `pieces` gives them. Unless it `seals`, it hangs up in place of ending the body."""

@@ -21,6 +21,7 @@ class Cluster:
     def __init__(self, tutti, folder, flags, record, isolated):
         self.tutti, self.folder, self.record, self.isolated, self.nodes = tutti, folder, record, isolated, []
         self.credentials, self.token_name = folder / "credentials", "admin"
+        self.archive = folder / "archive"
         self.key_sets = ["first", "second"]  # The current one comes first.
         self.tenants = {}  # The clients of each queue but the first.
         self.strangers = {}  # For each queue with blobs, the one who rebuilds its state.
@@ -60,6 +61,7 @@ class Cluster:
         for node in self.ledgers + self.coordinators:
             node.swap_disk("empty")
             node.set_flag("members" if node.role == "ledger" else "ledger", addresses)
+        shutil.rmtree(self.archive, ignore_errors=True)  # It holds the ledger of three.
         for member in range(len(self.ledgers), members):
             name = f"ledger-{member}"
             argv = [word.replace("ledger-0", name).replace("--member=0", f"--member={member}") for word in model.argv]
@@ -171,6 +173,7 @@ class Node:
         return text not in database and flipped in database
 
     def set_disk_aside(self):
+        shutil.rmtree(self.disk_aside, ignore_errors=True)
         self.disk.rename(self.disk_aside)
 
     def swap_disk(self, disk):

@@ -32,6 +32,8 @@ class History:
             last = url.path.rpartition("/")[2]
             call["id"] = int(last) if last.isdigit() else None
             call["route"], call["query"] = "/v1/batches/ID" if call["id"] else url.path, dict(parse_qsl(url.query))
+            if "named" in call:  # A PUT is an upload too. Its id and its batch name the submission, as a key would.
+                call |= {"id": None, "route": "/v1/batches", "key": f"{call['batch']} as {call['named']}"}
         self.posts = [call for call in self.http if call["route"] == "/v1/batches"]
         self.cancels = defaultdict(list)
         for call in self.http:

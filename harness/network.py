@@ -8,6 +8,7 @@ import os
 import shutil
 import subprocess
 import sys
+from functools import cache
 from types import SimpleNamespace
 
 NAMESPACES = ["unshare", "--net", "--pid", "--fork", "--mount-proc", "--kill-child"]
@@ -28,10 +29,16 @@ def isolate():
         nft(TABLE)
         mark_connections([CLIENTS.group])
         return True
-    if all(map(shutil.which, ["unshare", "ip", "nft"])):
-        if subprocess.run([*NAMESPACES, "nft", "-f", "-"], input=TABLE, text=True, capture_output=True).returncode == 0:
-            os.execvpe("unshare", [*NAMESPACES, sys.executable, *sys.argv], os.environ | {INSIDE: "1"})
+    if can_isolate():
+        os.execvpe("unshare", [*NAMESPACES, sys.executable, *sys.argv], os.environ | {INSIDE: "1"})
     return False
+
+
+@cache
+def can_isolate() -> bool:
+    has_tools = all(map(shutil.which, ["unshare", "ip", "nft"]))
+    command = [*NAMESPACES, "nft", "-f", "-"]
+    return has_tools and subprocess.run(command, input=TABLE, text=True, capture_output=True).returncode == 0
 
 
 def mark_connections(groups):

@@ -263,6 +263,8 @@ def statuses_in_service(history, call):
         if call.get("reuses_key"):
             return {422, 503}
         usual = REFUSED_WITH.get(history.batches[call["batch"]]["kind"], {202})
+        if "named" in call:
+            usual = usual | {409}
         return {408, 429, 503} | (set() if call.get("too_few_workers") else usual)
     if call["route"].startswith("/v1/queues/"):
         return {204, 409, 503} if call["method"] == "DELETE" else {200, 503}

@@ -1,0 +1,71 @@
+"""The checks of a disk trial's record: those of the long run that need no payments, and those of named ids."""
+
+from collections.abc import Iterator
+from typing import Any
+
+import operation_promises
+import promises
+from history import History
+
+Event = dict[str, Any]
+Violation = tuple[str, Event, str]
+
+
+def no_outcome_is_forgotten(history: History) -> Iterator[Violation]:
+    """With an archive, even a pruned outcome is served."""
+    for call in history.http:
+        if call["status"] == 410:
+            yield "P1", call, f"{call['path']} got 410: {call['body']}"
+    for event in history.events["outcome"]:
+        if event["outcome"].get("lost"):
+            yield "P1", event, f"id {event['outcome']['batch_id']} is lost"
+
+
+def a_batch_has_one_receipt(history: History) -> Iterator[Violation]:
+    first_ids: dict[str, int] = {}
+    for event in history.events["outcome"]:
+        outcome = event["outcome"]
+        if outcome["state"] == "published":
+            first = first_ids.setdefault(str(outcome["public_inputs"]), outcome["batch_id"])
+            if first != outcome["batch_id"]:
+                yield "idempotency", event, f"one submission was proven as id {first} and as id {outcome['batch_id']}"
+
+
+def a_named_id_is_given_or_taken(history: History) -> Iterator[Violation]:
+    """These clients name no id beyond the next. So a 409 says that the id is another batch's."""
+    for put in (post for post in history.posts if post["method"] == "PUT"):
+        named, inputs = put["named"], history.batches[put["batch"]]["public_inputs"]
+        if put["status"] == 202 and put["body"]["batch_id"] != named:
+            yield "named", put, f"the client named id {named}, and got id {put['body']['batch_id']}"
+        if put["status"] == 409:
+            if put["body"].get("last_accepted", 0) < named:
+                yield "named", put, f"id {named} was the next or an earlier one, and was refused as free: {put['body']}"
+            elif history.outcomes.get(named, {}).get("public_inputs") == inputs:
+                yield "named", put, f"{put['batch']} was refused id {named}, and was proven under it"
+
+
+def at_least_is_heeded(history: History) -> Iterator[Violation]:
+    for call in (call for call in history.http if "at-least" in call["query"]):
+        least = int(call["query"]["at-least"])
+        if call["status"] == 404 or call["status"] == 200 and least > history.saved.ever():
+            yield "named", call, f"{call['path']} got {call['status']}"
+
+
+CHECKS = [
+    promises.the_run_was_whole,
+    promises.demands_were_met,
+    promises.nothing_saved_is_lost,
+    promises.an_id_names_one_submission,
+    promises.outcomes_belong_to_their_batches,
+    promises.every_id_has_a_sender,
+    promises.cancels_tell_the_truth,
+    promises.outcomes_are_ordered_and_final,
+    promises.no_answer_is_stale,
+    promises.answers_keep_to_the_interface,
+    promises.nodes_behave,
+    operation_promises.a_revoked_name_stays_out,
+    no_outcome_is_forgotten,
+    a_batch_has_one_receipt,
+    a_named_id_is_given_or_taken,
+    at_least_is_heeded,
+]
