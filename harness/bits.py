@@ -39,6 +39,7 @@ FLAGS = [
     *("--slices=2", "--rows-log2=15", "--workers=2", "--threads=1", "--coordinators=3"),
     f"--coordinator-flag=--backlog-max={BACKLOG_MAX}",
     f"--coordinator-flag=--keep-outcomes={KEEP_OUTCOMES}",
+    "--coordinator-flag=--no-archive",  # A replay would hide a write that the guards have lost.
 ]
 PARTS = {"value": 4, "key": 2, "counters": 1, "revision": 1, "element": 1}
 # "guard asleep" lets the damage act for longer: until the restarts begin.

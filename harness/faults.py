@@ -2,7 +2,7 @@
 
 Three decks are dealt at once, each shuffled by the seed: one for the workers, one for the queues, and one for all else.
 Only the last touches the ledger, and it waits for every member to work after each fault. So at most one ledger disk of three is ever bad,
-or two of five, except in `roll_back`, which keeps the good disks and puts them back.
+or two of five, except in `go_back`, after which the archive is replayed, or the good disks are put back.
 """
 
 import os
@@ -415,13 +415,12 @@ def outvote_the_witness(disk, dealer):
     witness.start()
 
 
-def roll_back(dealer):
+def go_back(dealer):
     """The only two members that hold some batches return with old disks, and the leader with an empty one.
 
-    The ledger has gone back, so every coordinator must refuse it. Then the good disks are put back: nothing was lost,
-    and all the other checks hold as they are.
+    Returns the third member, and then those two. Their good disks are set aside.
     """
-    clients, members = dealer.clients, dealer.strike(dealer.random.sample(dealer.cluster.ledgers, 3))
+    members = dealer.strike(dealer.random.sample(dealer.cluster.ledgers, 3))
     lagging, *pair = members
     kill([lagging])
     for member in pair:
@@ -435,6 +434,16 @@ def roll_back(dealer):
         member.set_disk_aside()
         member.swap_disk("old")
     start([leader, *members])
+    return members
+
+
+def roll_back(dealer):
+    """The ledger goes back and has no archive, so every coordinator must refuse it.
+
+    Then the good disks are put back: nothing was lost, and all the other checks hold as they are.
+    """
+    clients, members = dealer.clients, go_back(dealer)
+    lagging, *pair = members
     for at, coordinator in enumerate(dealer.cluster.coordinators):
         says_so = lambda: "gone back" in str(clients.api.get(at, "/v1/status").body)
         dealer.record.demand("rollback", f"{coordinator.name} says that the ledger has gone back", says_so, RECOVERY_S_MAX)
@@ -686,6 +695,7 @@ OTHER_FAULTS = {
     **{f"ledger-outvote-{disk}": partial(outvote_the_witness, disk) for disk in ("empty", "old")},
     **{f"ledger-interrupted-{disk}": partial(interrupt_rejoin, disk) for disk in DISKS},
     "ledger-two-old-disks": roll_back,
+    "ledger-two-old-disks-replayed": go_back,
     "ledger-flipped-bit": flip_bit,
     "ledger-bad-bit": bad_bits.in_ledger,
     "leader-bad-bit": partial(bad_bits.in_leader, held_batch),
@@ -738,4 +748,7 @@ def can_play(name, cluster):
         return bool(cluster.tenants)
     if name.startswith("five-"):
         return len(cluster.ledgers) == 5
-    return name != "ledger-two-old-disks" or len(cluster.ledgers) == 3
+    if name.startswith("ledger-two-old-disks"):
+        has_archive = bool(cluster.coordinators[0].flag("archive"))
+        return len(cluster.ledgers) == 3 and has_archive == name.endswith("-replayed")
+    return True

@@ -47,7 +47,7 @@ SHORT = {
     "keep_outcomes": 0, "members": 3, "worker_memory": 130, "queues": False, "streams": False,
     "faults": [
         "worker-empty-disk", "worker-flip", "workers-all-stale", "worker-damaged-keys",
-        "leader-depose", "cut-leader-in", "ledger-outvote-old", "ledger-two-old-disks",
+        "leader-depose", "cut-leader-in", "ledger-outvote-old", "ledger-two-old-disks*",
         "ledger-flipped-bit", "cut-waiting-leader", "everything-empty-disk", "strangers",
     ],
 }  # fmt: skip
@@ -72,6 +72,8 @@ def main():
     flags.append(f"--coordinator-flag=--workers-needed={math.ceil(options.workers * 3 / 4)}")
     if options.keep_outcomes:
         flags.append(f"--coordinator-flag=--keep-outcomes={options.keep_outcomes}")
+    if not options.archive:
+        flags.append("--coordinator-flag=--no-archive")
     tutti = options.tutti.resolve()
     poisons = [*faults.POISONS, *(queues.POISONS if options.queues else [])]
     if any(fnmatch(name, pattern) for name in poisons for pattern in options.faults):
@@ -113,6 +115,9 @@ def parse():
     )
     parser.add_argument("--worker-memory", type=int, metavar="MIB", help="tight, so that passing it would show")
     parser.add_argument("--queues", action=argparse.BooleanOptionalAction, help="three more queues (see queues.py)")
+    parser.add_argument(
+        "--no-archive", dest="archive", action="store_false", help="so that no replay hides what the ledger itself loses"
+    )
     parser.add_argument("--streams", action=argparse.BooleanOptionalAction, help="slow uploads too (see streams.py)")
     for name in ("payments", "slices", "rows-log2", "workers", "backlog-max", "keep-outcomes", "members", "trials"):
         parser.add_argument(f"--{name}", type=int)
@@ -125,10 +130,11 @@ def parse():
 
 def exercise(cluster, options):
     record, keys = cluster.record, cluster.folder / "keys"
+    outcomes_served = 0 if options.archive else options.keep_outcomes  # 0 is all: an archive serves the pruned ones.
     record.write(
         "run", seed=options.seed, urls=cluster.urls, key=(keys / "verifying-key.hex").read_text().strip(), local=True,
         backlog_max=options.backlog_max, cores=len(os.sched_getaffinity(0)), argv=sys.argv[1:], short=options.short,
-        worker_memory_mib=int(cluster.workers[0].flag("memory")), keep_outcomes=options.keep_outcomes,
+        worker_memory_mib=int(cluster.workers[0].flag("memory")), keep_outcomes=outcomes_served,
     )  # fmt: skip
     supply = batches.Supply(batches.generated(cluster.tutti, cluster.folder, keys, options.seed), record)
     clients = Clients(Api(cluster.urls, cluster.token, record), supply, record, options.seed)
@@ -146,7 +152,7 @@ def exercise(cluster, options):
             clients.helpers.append(clients.spawn(clients.reread))
         run_trials(dealers[0], options)
         if options.queues:
-            queues.add_all(dealers[2], clients.status()["circuit"]["params"], options.keep_outcomes)
+            queues.add_all(dealers[2], clients.status()["circuit"]["params"], outcomes_served)
         for each in [clients, *cluster.tenants.values()] if options.streams else []:
             each.helpers.append(each.spawn(streams.keep_streaming, each))
         run_storm(*dealers, options)

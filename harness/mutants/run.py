@@ -66,7 +66,8 @@ def judge(name, tutti, faults):
     shutil.rmtree(out, ignore_errors=True)
     with open(log, "w") as file:
         harness = [sys.executable, HERE.parent / "run.py", "--short", "--trials=0", f"--tutti={tutti}", f"--out={out}"]
-        subprocess.run([*harness, *faults], stdout=file, stderr=file)
+        # An archive fences too, and gives back what the guards lose, so it would hide those mutants.
+        subprocess.run([*harness, "--no-archive", *faults], stdout=file, stderr=file)
     if not re.search(r"^\d+ violations$", log.read_text(), re.MULTILINE):
         sys.exit(f"the harness gave no verdict: see {log}")
     return set(re.findall(r"^VIOLATION of (\w+)", log.read_text(), re.MULTILINE))
