@@ -55,6 +55,7 @@ mod shares;
 mod shortage;
 mod splitting;
 mod stalls;
+mod stored;
 mod strangers;
 mod streaming;
 mod support;
