@@ -98,7 +98,6 @@ impl Node {
             ledger,
             metrics: Metrics::new(),
             published: watch::Sender::default(),
-            may_give_ids: watch::Sender::default(),
         });
         Ok(Node {
             context,
@@ -237,6 +236,7 @@ impl Node {
             url: self.options.api_url(),
             release: tutti_protocol::RELEASE.into(),
             workers_linked: self.workers.count.load(std::sync::atomic::Ordering::Relaxed),
+            why_mark_is_unsaved: self.ledger.why_mark_is_unsaved(),
             at_ms: SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64,
         }
     }
@@ -248,9 +248,11 @@ impl Node {
             .reduce(f64::max)
     }
 
-    /// Why the replicated ledger did not work a moment ago, if it did not.
+    /// Why the ledger did not work a moment ago, if its members or its archive are known to be the cause.
     pub fn ledger_outage(&self) -> Option<String> {
         let members = self.ledger_members.lock();
-        if members.is_empty() { None } else { tutti_guard::outage(&members) }
+        let outage = if members.is_empty() { None } else { tutti_guard::outage(&members) };
+        // A replicated ledger that is in contact serves without its archive.
+        outage.or_else(|| self.ledger.archive_problem().filter(|_| members.is_empty() || !self.contact.is_working()))
     }
 }

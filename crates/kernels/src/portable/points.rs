@@ -17,6 +17,12 @@ impl<G: Stored> Coordinates<G> for One<G::BaseField> {
 
     const LANES: usize = 1;
 
+    /// These loops are small enough to compile as one function.
+    #[inline(always)]
+    fn enter<T>(work: impl FnOnce() -> T) -> T {
+        work()
+    }
+
     fn load(words: &[Words<G>; 8]) -> Self {
         One(G::BaseField::from_words(words[0]) * G::UNSCALE)
     }

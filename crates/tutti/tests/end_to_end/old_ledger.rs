@@ -1,4 +1,4 @@
-//! A ledger that has gone back, because old disks were put in place of its own.
+//! A ledger with no archive that has gone back, because old disks were put in place of its own. `lost_disks` has an archive.
 
 use std::path::{Path, PathBuf};
 use std::process::Command;
@@ -15,11 +15,11 @@ use crate::support::*;
 
 const MEMBERS: [&str; 3] = ["ledger-0", "ledger-1", "ledger-2"];
 
-fn old_copy(path: &Path) -> PathBuf {
+pub fn old_copy(path: &Path) -> PathBuf {
     path.with_added_extension("old")
 }
 
-fn keep_copy(path: &Path) {
+pub fn keep_copy(path: &Path) {
     succeeds(Command::new("cp").arg("-a").arg(path).arg(old_copy(path)));
 }
 
@@ -29,7 +29,7 @@ fn verifying_key(cluster: &Cluster) -> Vec<u8> {
 }
 
 /// A cluster that has proven batch 1. From then on only two members work, and each has a copy of its disk as it was.
-async fn cluster_with_old_copies(flags: &str) -> Cluster {
+pub async fn cluster_with_old_copies(flags: &str) -> Cluster {
     let cluster = Cluster::start(&format!("{TINY} --coordinators 3 {flags}")).await;
     cluster.prove(1).await;
     cluster.end(MEMBERS[2], Signal::KILL).await;
@@ -42,7 +42,7 @@ async fn cluster_with_old_copies(flags: &str) -> Cluster {
 }
 
 /// Starts all three members, two of them from their old copies, so that no disk holds what came after batch 1.
-async fn go_back(cluster: &mut Cluster) {
+pub async fn go_back(cluster: &mut Cluster) {
     for member in &MEMBERS[..2] {
         cluster.end(member, Signal::KILL).await;
     }
@@ -72,7 +72,7 @@ async fn assert_refuses(cluster: &Cluster, coordinator: &str) {
 
 #[tokio::test]
 async fn standbys_stop_a_forgetful_leader_from_giving_out_a_published_id_again() {
-    let mut cluster = cluster_with_old_copies("").await;
+    let mut cluster = cluster_with_old_copies(NO_ARCHIVE).await;
     cluster.prove(2).await;
     let leader = cluster.client.status().await.unwrap().leader;
     let key = tutti_ledger::digest(&verifying_key(&cluster));
@@ -107,7 +107,7 @@ async fn standbys_stop_a_forgetful_leader_from_giving_out_a_published_id_again()
 
 #[tokio::test]
 async fn a_coordinator_remembers_an_unproven_id_across_its_own_crash() {
-    let mut cluster = cluster_with_old_copies(ALWAYS_ADMIT).await;
+    let mut cluster = cluster_with_old_copies(&format!("{ALWAYS_ADMIT} {NO_ARCHIVE}")).await;
     let batch = cluster.generate(2);
     cluster.ready().await;
     cluster.pause_workers();
@@ -137,7 +137,7 @@ async fn a_coordinator_remembers_an_unproven_id_across_its_own_crash() {
 
 #[tokio::test]
 async fn coordinators_remember_a_revocation_across_their_own_crash() {
-    let mut cluster = cluster_with_old_copies("").await;
+    let mut cluster = cluster_with_old_copies(NO_ARCHIVE).await;
     cluster.client.revoke("worker-0").await.unwrap();
     for coordinator in cluster.names("coordinator") {
         cluster.end(&coordinator, Signal::KILL).await;
@@ -157,7 +157,7 @@ async fn coordinators_remember_a_revocation_across_their_own_crash() {
 
 #[tokio::test]
 async fn a_revocation_that_is_listed_after_a_restore_outlasts_the_coordinators() {
-    let mut cluster = Cluster::start(&format!("{TINY} --coordinators 3 {ALWAYS_ADMIT}")).await;
+    let mut cluster = Cluster::start(&format!("{TINY} --coordinators 3 {ALWAYS_ADMIT} {NO_ARCHIVE}")).await;
     cluster.prove(1).await;
     succeeds(&mut cluster.ledger("backup --out backup"));
     cluster.client.revoke("worker-0").await.unwrap();
@@ -186,67 +186,8 @@ async fn a_revocation_that_is_listed_after_a_restore_outlasts_the_coordinators()
 }
 
 #[tokio::test]
-async fn workers_halt_a_replicated_ledger_that_has_gone_back_with_all_its_coordinators() {
-    let mut cluster = cluster_with_old_copies("").await;
-    let batch = cluster.prove(2).await;
-    for worker in cluster.names("worker") {
-        eventually("the worker has saved the mark", async || cluster.has_saved_mark(&worker, batch.batch_id)).await;
-    }
-    for coordinator in cluster.names("coordinator") {
-        cluster.end(&coordinator, Signal::KILL).await;
-        cluster.wipe(&coordinator);
-    }
-    go_back(&mut cluster).await;
-    cluster.names("coordinator").iter().for_each(|coordinator| cluster.restart(coordinator, &[]));
-    assert_refuses(&cluster, "coordinator-0").await;
-
-    succeeds(&mut cluster.ledger("backup --out backup"));
-    succeeds(&mut cluster.ledger("restore --from backup --last-id 2"));
-    assert_eq!(cluster.prove(3).await.batch_id, 3);
-}
-
-#[tokio::test]
-async fn a_late_worker_halts_a_replicated_ledger_that_has_gone_back_and_grown_past_its_mark() {
-    let mut cluster = cluster_with_old_copies(&format!("--workers 1 {ALWAYS_ADMIT}")).await;
-    cluster.prove(2).await;
-    eventually("the worker has saved the mark", async || cluster.has_saved_mark("worker-0", 2)).await;
-    cluster.end("worker-0", Signal::KILL).await;
-    for coordinator in cluster.names("coordinator") {
-        cluster.end(&coordinator, Signal::KILL).await;
-        cluster.wipe(&coordinator);
-    }
-    go_back(&mut cluster).await;
-    cluster.names("coordinator").iter().for_each(|coordinator| cluster.restart(coordinator, &[]));
-    for id in 2..=3 {
-        let submitted = cluster.client.submit(cluster.generate(10 + id), &format!("again-{id}")).await.unwrap();
-        assert_eq!(submitted.batch_id, id);
-    }
-    for coordinator in cluster.names("coordinator") {
-        eventually("the coordinator has seen id 3", async || {
-            let answer = cluster.request(&coordinator, "GET", "/v1/batches/3").send().await;
-            answer.is_ok_and(|answer| answer.status() == 200)
-        })
-        .await;
-    }
-
-    cluster.restart("worker-0", &[]);
-    eventually("the ledger is halted, and id 2 has no second proof", async || {
-        let Ok(answer) = cluster.request("coordinator-0", "GET", "/v1/batches/2").send().await else { return false };
-        let text = answer.text().await.unwrap_or_default();
-        assert!(!text.contains(r#""state":"published""#), "{text}");
-        text.contains("gone back") && text.contains("--last-id 3")
-    })
-    .await;
-
-    // The worker has kept its links, and works again once the ledger is restored.
-    succeeds(&mut cluster.ledger("backup --out backup"));
-    succeeds(&mut cluster.ledger("restore --from backup --last-id 3"));
-    assert_eq!(cluster.prove(4).await.batch_id, 4);
-}
-
-#[tokio::test]
 async fn an_old_embedded_ledger_is_refused_and_a_new_one_must_be_deliberate() {
-    let cluster = Cluster::start(TINY).await;
+    let cluster = Cluster::start(&format!("{TINY} {NO_ARCHIVE}")).await;
     cluster.prove(1).await;
     let data_dir = cluster.data_dir("coordinator-0");
     let file = data_dir.join("ledger.redb");
@@ -256,7 +197,7 @@ async fn an_old_embedded_ledger_is_refused_and_a_new_one_must_be_deliberate() {
 
     let up = || {
         let mut command = Command::new("timeout");
-        command.arg(PATIENCE.as_secs().to_string()).args([env!("CARGO_BIN_EXE_tutti"), "up", "--dir=."]);
+        command.arg(PATIENCE.as_secs().to_string()).args([env!("CARGO_BIN_EXE_tutti"), "up", "--dir=.", NO_ARCHIVE]);
         command.current_dir(dir.path());
         command
     };
@@ -265,13 +206,14 @@ async fn an_old_embedded_ledger_is_refused_and_a_new_one_must_be_deliberate() {
     std::fs::remove_file(&file).unwrap();
     fails_saying(&mut up(), "it is empty");
 
-    succeeds(&mut tutti(dir.path(), "credentials disown-marks"));
-    std::fs::remove_dir_all(data_dir).unwrap();
-    assert_eq!(Cluster::start_in(dir, "").await.prove(1).await.batch_id, 1);
+    std::fs::remove_dir_all(&data_dir).unwrap();
+    fails_saying(&mut up(), "tutti ledger init");
+    succeeds(tutti(dir.path(), "ledger init --data-dir").arg(data_dir));
+    assert_eq!(Cluster::start_in(dir, NO_ARCHIVE).await.prove(1).await.batch_id, 1);
 }
 
 /// Every coordinator and member loses its disk. The members start again.
-async fn lose_the_machines(cluster: &mut Cluster) {
+pub async fn lose_the_machines(cluster: &mut Cluster) {
     let machines = [cluster.names("coordinator"), cluster.names("ledger")].concat();
     lose_the_disks(cluster, &machines).await;
 }
@@ -290,28 +232,8 @@ async fn lose_the_disks(cluster: &mut Cluster, machines: &[String]) {
 }
 
 #[tokio::test]
-async fn workers_halt_a_new_ledger_that_was_made_in_place_of_a_restore() {
-    let mut cluster = Cluster::start(&format!("{TINY} --coordinators 3")).await;
-    // The leader sends its workers the mark of this id before the proof's later rounds.
-    let first = cluster.prove(1).await;
-    succeeds(&mut cluster.ledger("backup --out backup"));
-    lose_the_machines(&mut cluster).await;
-
-    succeeds(&mut cluster.ledger("init"));
-    cluster.names("coordinator").iter().for_each(|coordinator| cluster.restart(coordinator, &[]));
-    for coordinator in cluster.names("coordinator") {
-        let knows = async || cluster.log(&coordinator).contains("the one before it gave out id 1");
-        eventually("every coordinator knows that a worker has halted the new ledger", knows).await;
-    }
-
-    succeeds(&mut cluster.ledger("restore --from backup --last-id 1"));
-    assert_eq!(cluster.proof(1).await.state, first.state);
-    assert_eq!(cluster.prove(2).await.batch_id, 2);
-}
-
-#[tokio::test]
 async fn coordinators_that_remember_nothing_wait_for_the_restore_of_a_lost_ledger() {
-    let mut cluster = Cluster::start(&format!("{TINY} --coordinators 3")).await;
+    let mut cluster = Cluster::start(&format!("{TINY} --coordinators 3 {NO_ARCHIVE}")).await;
     let first = cluster.prove(1).await;
     succeeds(&mut cluster.ledger("backup --out backup"));
     for worker in cluster.names("worker") {
@@ -373,7 +295,7 @@ async fn restore_between_two_polls(cluster: &Cluster, last_id: u64) {
 
 #[tokio::test]
 async fn coordinators_that_miss_a_restore_are_served_beside_one_that_knows_of_it() {
-    let mut cluster = Cluster::start(&format!("{TINY} --coordinators 3")).await;
+    let mut cluster = Cluster::start(&format!("{TINY} --coordinators 3 {NO_ARCHIVE}")).await;
     cluster.prove(1).await;
     succeeds(&mut cluster.ledger("backup --out backup"));
     restore_between_two_polls(&cluster, 1).await;
@@ -389,7 +311,7 @@ async fn coordinators_that_miss_a_restore_are_served_beside_one_that_knows_of_it
 
 #[tokio::test]
 async fn coordinators_that_miss_a_restore_wait_again_for_an_outcome_that_it_took_back() {
-    let cluster = Cluster::start(&format!("{TINY} --coordinators 3 {ALWAYS_ADMIT}")).await;
+    let cluster = Cluster::start(&format!("{TINY} --coordinators 3 {ALWAYS_ADMIT} {NO_ARCHIVE}")).await;
     cluster.hold([cluster.generate(1)]).await;
     succeeds(&mut cluster.ledger("backup --out backup"));
     cluster.signal_workers(Signal::CONT);
@@ -416,9 +338,14 @@ async fn coordinators_that_miss_a_restore_wait_again_for_an_outcome_that_it_took
 
 #[tokio::test]
 async fn workers_go_over_to_a_ledger_that_was_restored_with_no_backup_while_a_coordinator_is_paused() {
-    let mut cluster = Cluster::start(&format!("{TINY} --coordinators 3 --workers 1")).await;
+    let mut cluster = Cluster::start(&format!("{TINY} --coordinators 3 --workers 1 {NO_ARCHIVE}")).await;
     cluster.prove(1).await;
-    eventually("the worker has heard from every coordinator", async || cluster.has_saved_mark("worker-0", 1)).await;
+    // Each coordinator names its ledger as soon as it has a link.
+    eventually("every coordinator has a link to the worker", async || {
+        let coordinators = cluster.client.status().await.unwrap().coordinators;
+        coordinators.iter().filter(|coordinator| coordinator.workers_linked == 1).count() == 3
+    })
+    .await;
     signal(cluster.pid("coordinator-2"), Signal::STOP);
     lose_the_disks(&mut cluster, &MEMBERS.map(String::from)).await;
     succeeds(&mut cluster.ledger("restore --last-id 1"));
@@ -459,4 +386,31 @@ async fn the_status_names_a_mark_that_could_not_be_saved() {
     std::fs::remove_dir(&obstacle).unwrap();
     cluster.prove(2).await;
     eventually("the mark is no problem", async || !is_named().await).await;
+}
+
+#[tokio::test]
+async fn the_status_names_a_standbys_mark_that_fails_and_one_that_hangs() {
+    let cluster = Cluster::start(&format!("{TINY} --coordinators 3")).await;
+    let leader = cluster.client.status().await.unwrap().leader;
+    let mut standbys = cluster.names("coordinator");
+    standbys.retain(|name| *name != leader);
+    let [obstacle, pipe] = [0, 1].map(|k| cluster.data_dir(&standbys[k]).join("high-water-mark.partial"));
+    eventually("no mark is being written", async || std::fs::create_dir(&obstacle).is_ok()).await;
+    // Opening a pipe blocks, as a hung disk does, until its other end is open.
+    let make_pipe = async || Command::new("mkfifo").arg(&pipe).output().unwrap().status.success();
+    eventually("no mark is being written", make_pipe).await;
+
+    cluster.prove(1).await;
+    for standby in &standbys {
+        let problem = format!("{standby} could not save its latest high-water mark");
+        eventually(&problem, async || cluster.has_problem(&problem).await).await;
+    }
+    assert!(cluster.has_problem("the write has not ended").await);
+
+    std::fs::remove_dir(obstacle).unwrap();
+    let moved = cluster.dir().join("pipe");
+    std::fs::rename(pipe, &moved).unwrap();
+    let _other_end = std::fs::File::options().read(true).write(true).open(moved).unwrap();
+    cluster.prove(2).await;
+    eventually("no mark is a problem", async || !cluster.has_problem("high-water mark").await).await;
 }

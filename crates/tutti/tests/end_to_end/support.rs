@@ -18,6 +18,8 @@ pub const PATIENCE: Duration = Duration::from_secs(240);
 pub const TINY: &str = "--circuit random --slices 4 --rows-log2 8";
 /// For [`Cluster::hold`]. Otherwise a batch is refused as soon as the leader notices that its workers are paused.
 pub const ALWAYS_ADMIT: &str = "--coordinator-flag=--workers-needed=0";
+/// For a test of what a ledger does by itself: halting, restoring from a backup, or pruning for good.
+pub const NO_ARCHIVE: &str = "--coordinator-flag=--no-archive";
 
 pub fn repository() -> PathBuf {
     Path::new(env!("CARGO_MANIFEST_DIR")).join("../..")
@@ -39,6 +41,7 @@ pub fn program(path: &str, dir: &Path, args: &str) -> Command {
     let mut command = Command::new(path);
     command.args(args.split_whitespace()).current_dir(dir).stdin(Stdio::null());
     command.env("XDG_CACHE_HOME", dir.join("cache"));
+    command.env("TUTTI_ALLOW_SWAP", "true"); // A test's secrets guard nothing, and its machine may have swap.
     command
 }
 
@@ -239,8 +242,17 @@ impl Cluster {
         Cluster::launch(env!("CARGO_BIN_EXE_tutti-poisoned"), Folder::new(), flags).await
     }
 
-    /// A cluster of the program at `path`.
-    pub async fn launch(path: &str, mut dir: Folder, flags: &str) -> Cluster {
+    /// A cluster of the program at `path`. New keys are on BN254, the faster curve, unless the flags name a curve or a
+    /// circom circuit.
+    pub async fn launch(path: &str, dir: Folder, flags: &str) -> Cluster {
+        let has_curve =
+            flags.contains("--curve") || flags.contains(".r1cs") || dir.path().join("keys/manifest.json").exists();
+        let curve = if has_curve { "" } else { "--curve bn254" };
+        Cluster::launch_with_only(path, dir, &format!("{flags} {curve}")).await
+    }
+
+    /// [`Cluster::launch`], with the program's own default for the curve.
+    pub async fn launch_with_only(path: &str, mut dir: Folder, flags: &str) -> Cluster {
         let (file, log) = (dir.path().join("cluster.json"), dir.path().join("up.log"));
         let _ = std::fs::remove_file(&file);
         let mut up = program(path, dir.path(), &format!("up --dir . --threads 1 {flags}"));
@@ -355,15 +367,6 @@ impl Cluster {
 
     pub fn wipe(&self, name: &str) {
         std::fs::remove_dir_all(self.data_dir(name)).unwrap();
-    }
-
-    /// Whether a worker's disk has a mark of this id from every coordinator. The id must be under 128.
-    pub fn has_saved_mark(&self, worker: &str, id: u64) -> bool {
-        // A mark has each queue's name and then its last id.
-        let has_id = |mark: &Vec<u8>| mark.windows(8).any(|at| at.starts_with(b"default") && u64::from(at[7]) == id);
-        let files = self.data_dir(worker).join("marks").read_dir().into_iter().flatten().flatten();
-        let files = files.filter(|file| file.path().extension().is_some_and(|extension| extension == "mark"));
-        files.flat_map(|file| std::fs::read(file.path())).filter(has_id).count() == self.names("coordinator").len()
     }
 
     /// `tutti ledger` with these arguments, on the replicated ledger.
