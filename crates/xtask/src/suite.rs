@@ -40,9 +40,16 @@ const CORES_PER_DAEMON_TEST: usize = 8;
 const END_TO_END: &str = "tutti/end_to_end";
 
 /// The fault harness's runs. The second needs nodes that misbehave, and the first runs on the very program that users get.
-const FAULT_RUNS: [(&str, &str); 2] = [
-    ("faults", "--short"),
-    ("misbehaviour", "--short --trials 0 --faults workers-refuse-renamed rack-hang rack-nearly-there poison-*"),
+/// In the third, no archive hides what the ledger loses. The last has each fault of all disks once, on each kind of ledger.
+const FAULT_RUNS: [(&str, &str); 4] = [
+    ("faults", "run.py --short"),
+    ("misbehaviour", "run.py --short --trials 0 --faults workers-refuse-renamed rack-hang rack-nearly-there poison-*"),
+    (
+        "faults with no archive",
+        "run.py --short --no-archive --trials 0 --faults \
+         ledger-outvote-old ledger-two-old-disks ledger-flipped-bit leader-depose everything-empty-disk",
+    ),
+    ("lost disks", "disks.py --trials 28 --jobs 4"),
 ];
 
 const KERNEL_ASSERTIONS: &str = "profile.release.package.tutti-kernels.debug-assertions=true";
@@ -163,6 +170,7 @@ impl Suite {
 pub const UPGRADE_TEST: [&str; 3] = ["--ignored", "--nocapture", "two_releases::"];
 
 fn faults(sh: &Shell, program: &Path, args: &str) -> Result<()> {
+    let (script, args) = args.split_once(' ').expect("a script, and its arguments");
     let args = args.split(' ');
-    run_quietly(sh, cmd!(sh, ".venv/bin/python3 harness/run.py --tutti {program} {args...}"))
+    run_quietly(sh, cmd!(sh, ".venv/bin/python3 harness/{script} --tutti {program} {args...}"))
 }
