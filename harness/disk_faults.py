@@ -20,7 +20,7 @@ from api import TIMEOUT_S
 from cluster import Cluster, Node, kill, start
 from disk_clients import Load
 
-CIRCUIT = ["--circuit=random", "--curve=bn254", "--slices=2", "--rows-log2=4", "--workers=2", "--threads=1"]
+CIRCUIT = ["--circuit=random", "--slices=2", "--rows-log2=4", "--workers=2", "--threads=1"]
 # How long a broken archive stays broken at least, which is longer than a leader takes to be replaced.
 BROKEN_S = (0.3, 1, 4)
 
