@@ -165,11 +165,17 @@ class Node:
     def flip_bit(self, text):
         """Flips the last bit of `text` wherever a running member's database holds it. Says if only bad copies are left."""
         flipped = text[:-1] + bytes([text[-1] ^ 1])
+        # A running etcd could reuse a page between the read and the write, and then another byte would change.
+        children = [pid for pid, group in process_groups().items() if group == self.pid and pid != self.pid]
+        for pid in children:
+            os.kill(pid, signal.SIGSTOP)
         with open(self.disk / "etcd/member/snap/db", "r+b", buffering=0) as file:
             database = file.read()
             for found in re.finditer(re.escape(text), database):
                 file.seek(found.end() - 1)
                 file.write(flipped[-1:])
+        for pid in children:
+            os.kill(pid, signal.SIGCONT)
         return text not in database and flipped in database
 
     def set_disk_aside(self):
