@@ -37,6 +37,7 @@ impl Scenario {
                 store_errors: pick(rng, &[0.0, 0.01, 0.1]),
                 ..Network::default()
             },
+            archive: None,
             keys: vec![Keys { workload, ..Keys::even(slices) }],
             queues: vec![Queue::default()],
             batches,

@@ -1,7 +1,7 @@
 //! A whole cluster in one thread, on a virtual clock, with faults that replay from a seed.
 //!
 //! The scheduler, the workers' agendas and the ledger's logic are the real ones. The prover, the combiner, the
-//! network, the machines and the store under the ledger are models. [`run`] plays a [`Scenario`], checks each promise
+//! network, the machines, and the stores under the ledger and its archive are models. [`run`] plays a [`Scenario`], checks each promise
 //! as it goes, then heals everything and demands that every batch gets its outcome.
 //!
 //! The same scenario always takes the same steps. It knows nothing of curves, sockets or etcd.
@@ -24,7 +24,10 @@
 //! # Ok::<(), Box<dyn std::error::Error>>(())
 //! ```
 
+mod archive;
 mod chaos;
+mod disasters;
+mod history;
 pub mod loads;
 mod model;
 mod referee;
@@ -36,9 +39,9 @@ pub mod studies;
 mod world;
 
 pub use model::{slice_cost, tasks};
-pub use referee::{BatchRecord, QueueRecord, Record, Violation};
+pub use referee::{BatchRecord, QueueRecord, Record, Tally, Violation};
 pub use scenario::{
-    Batch, Defect, Fault, Filling, Flaw, Interruption, Keys, Kind, Lie, Machines, Network, Operation, Queue, Scenario,
+    Archiving, Batch, Defect, Disaster, Outage, Fault, Filling, Flaw, Interruption, Keys, Kind, Lie, Machines, Network, Operation, Queue, Scenario,
     Target, When,
 };
 

@@ -80,6 +80,10 @@ struct Draw {
     /// Any of the three, with most batches sent while they fill, and some of those broken off and sent again.
     #[arg(long, conflicts_with_all = ["workers", "mayhem", "rollups"])]
     streams: bool,
+    /// A ledger with an archive, whose disks are all lost or put back, and whose archive fails.
+    // Off for the same reason. Run it after changing the ledger: journal/simulator.md.
+    #[arg(long, conflicts_with_all = ["workers", "mayhem", "rollups", "streams"])]
+    disasters: bool,
     /// The leader's checks crash on what crashes workers, so that workers must confirm it.
     // Reaches code that the other draws do not, and found three stalls. Off, since it gives each seed another meaning.
     // Turn it on after changing how crashes are confirmed: journal/bugs/old-orders-held-a-workers-memory.md.
@@ -126,6 +130,7 @@ impl Draw {
             None if self.mayhem => Scenario::mayhem(seed),
             None if self.rollups => Scenario::rollups(seed),
             None if self.streams => Scenario::streams(seed),
+            None if self.disasters => Scenario::disasters(seed),
             None => Scenario::chaos(seed),
         };
         Scenario { do_checks_crash: self.crashing_checks, ..scenario }

@@ -19,6 +19,9 @@ pub const VALUES: TaskId = TaskId(15);
 /// The tasks that have nothing to do in a slice with no fifth power.
 pub const FIFTH_POWERS: [TaskId; 3] = [TaskId(6), TaskId(7), TaskId(8)];
 
+/// The digest of the verifying key that the ledger is bound to.
+pub const KEY: [u8; 32] = [0; 32];
+
 /// An input is a word, a byte for its [`Input`], and padding.
 const INPUT_HEAD_BYTES: usize = 9;
 

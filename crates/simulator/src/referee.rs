@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use bytes::Bytes;
-use tutti_ledger::Digest;
+use tutti_ledger::{Digest, Progress};
 use tutti_protocol::{JobId, RunId};
 use tutti_scheduler::{Failure, Outcome, Stats, Summary};
 
@@ -53,6 +53,27 @@ pub struct Record {
     pub trace: u64,
     /// The cluster at the end, as the first queue's clients see it.
     pub summary: Summary,
+    /// What befell a ledger with an archive.
+    pub tally: Tally,
+}
+
+/// How often each thing happened to a ledger with an archive.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Tally {
+    /// The store was emptied.
+    pub losses: u32,
+    /// The store was put back.
+    pub rollbacks: u32,
+    /// A copy of the store ran beside it.
+    pub twins: u32,
+    /// The archive failed.
+    pub outages: u32,
+    /// The archive was put back, or damaged.
+    pub archives_harmed: u32,
+    /// The leader was restarted, so that it would audit the archive.
+    pub audits_hastened: u32,
+    /// A coordinator answered a client's read.
+    pub answers: u32,
 }
 
 /// How one queue ended.
@@ -141,6 +162,8 @@ pub struct Referee {
     pub cancelled: BTreeSet<usize>,
     /// Those of them that it has promised will get no proof.
     promised_to_fail: BTreeSet<usize>,
+    /// The names that an operator has been told are revoked.
+    pub revoked: BTreeSet<String>,
     queues: Vec<QueueHistory>,
     /// The batches that a coordinator has seen for itself to be invalid.
     confirmed: BTreeSet<usize>,
@@ -151,6 +174,8 @@ struct QueueHistory {
     /// By id: the batch that it was acknowledged for, and its outcome.
     acknowledged: BTreeMap<u64, usize>,
     published: BTreeMap<u64, Bytes>,
+    /// The highest id that any answer has shown to be given out.
+    last_id: u64,
     /// By chain: the id of its last proof, and the state that it ended at.
     proven: BTreeMap<u8, (u64, Digest)>,
     /// By chain: the new state that its last batch would have reached, if that failed.
@@ -230,6 +255,25 @@ impl Referee {
         let other = other.map(|(&id, &batch)| (id, batch));
         self.require(other.is_none(), "P1", || format!("batch {batch} got id {id}, but (id, batch) was {other:?}"));
         self.queues[queue].acknowledged.insert(id, batch);
+        self.shown_last_id(queue, id);
+    }
+
+    pub fn shown_last_id(&mut self, queue: usize, id: u64) {
+        self.queues[queue].last_id = self.queues[queue].last_id.max(id);
+    }
+
+    /// How far clients know a queue to be.
+    pub fn known(&self, queue: usize) -> Progress {
+        Progress { last_accepted: self.queues[queue].last_id, last_published: self.last_published(queue) }
+    }
+
+    /// Each id that has been acknowledged, with its batch.
+    pub fn given_ids(&self, queue: usize) -> impl Iterator<Item = (u64, usize)> {
+        self.queues[queue].acknowledged.iter().map(|(&id, &batch)| (id, batch))
+    }
+
+    pub fn awaits_outcomes(&self) -> bool {
+        self.queues.iter().any(|queue| queue.last_id > queue.published.len() as u64)
     }
 
     /// An operator has been told that the batch will fail.

@@ -86,7 +86,7 @@ fn batch(rng: &mut ChaCha8Rng, queue: usize, slices: u32, proof: Duration) -> Ba
 }
 
 /// Most batches start where the one before them ends, whatever becomes of it. Some go back, with a rewind or without.
-fn link_batches<'a>(rng: &mut ChaCha8Rng, batches: impl Iterator<Item = &'a mut Batch>) {
+pub(crate) fn link_batches<'a>(rng: &mut ChaCha8Rng, batches: impl Iterator<Item = &'a mut Batch>) {
     let mut last_end = 0;
     for (new_state, batch) in (1..).zip(batches) {
         let start = if rng.random_bool(0.75) { last_end } else { rng.random_range(0..new_state) };

@@ -21,6 +21,8 @@ pub struct Scenario {
     pub machines: Machines,
     /// The links and the store.
     pub network: Network,
+    /// The ledger's archive, if it has one. The ledger is then a lone coordinator's if there is only one, and else replicated.
+    pub archive: Option<Archiving>,
     /// The sets of keys in the key store.
     pub keys: Vec<Keys>,
     /// The rollups.
@@ -49,6 +51,7 @@ impl Scenario {
             coordinators: 1,
             machines,
             network: Network::default(),
+            archive: None,
             keys: vec![Keys::even(slices)],
             queues: vec![Queue::default()],
             batches: vec![batch; batches],
@@ -237,6 +240,18 @@ impl Default for Network {
     }
 }
 
+/// A ledger's archive, and the clients that rely on it. Its queues must keep their first keys, the scenario's first.
+#[derive(Clone, Copy, Debug)]
+pub struct Archiving {
+    /// The longest that a call takes to reach the archive, and its answer to come back.
+    pub delay_max: Duration,
+    /// Whether clients name each batch's id. Only every third batch then has an idempotency key.
+    pub names_ids: bool,
+    /// Whether damage and stray bodies wait for the leader's next audit, in up to ten minutes. Otherwise the operator
+    /// restarts the leader, whose new term audits at once, and the run is far shorter.
+    pub waits_for_audits: bool,
+}
+
 /// One submission.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Batch {
@@ -365,6 +380,41 @@ pub enum Fault {
     HideKeysFromStandbys { keys: usize },
     /// An operator asks the leader, once, to change a queue. The ledger may refuse.
     Operate { queue: usize, operation: Operation },
+    /// An operator asks the leader, once, to revoke a name that no worker has.
+    Revoke { worker: u32 },
+    /// Only for a scenario with an archive. It waits for as long as it would lose data by design.
+    Disaster(Disaster),
+}
+
+/// Something that befalls the ledger's disks, or its archive.
+#[derive(Clone, Copy, Debug)]
+#[allow(missing_docs, reason = "each variant explains its fields")]
+pub enum Disaster {
+    /// The store is put back to an earlier instant, or else is empty. Every coordinator dies and restarts after a while, or
+    /// else runs on with its memory. Every worker may be replaced by one with a new name and an empty disk.
+    LoseDisks { back_by: Option<Duration>, coordinators_down: Option<Duration>, replaces_workers: bool },
+    /// One more coordinator runs on a copy of the store, with the same archive. A leader that is paused meanwhile wakes as
+    /// if it had been resumed from a snapshot, memory and all.
+    Twin { age: Duration, length: Duration, leader_pause: Duration },
+    /// The archive fails.
+    Outage { outage: Outage, length: Duration },
+    /// The archive is put back to an earlier instant.
+    RollBackArchive { back_by: Duration },
+    /// A bit flips in one of the archive's objects.
+    DamageArchive,
+}
+
+/// A way in which the archive fails.
+#[derive(Clone, Copy, Debug)]
+pub enum Outage {
+    /// Every call fails.
+    Down,
+    /// Every write fails.
+    Full,
+    /// A call takes up to the rest of the outage.
+    Slow,
+    /// Some calls fail, with their writes applied now, later or never, and some are applied twice.
+    Flaky,
 }
 
 /// A change to a queue. Keys are named by their place in [`Scenario::keys`].
@@ -405,4 +455,8 @@ pub enum Defect {
     NoFencing,
     /// The combiner does not verify its proof.
     NoVerification,
+    /// The ledger is not given the scenario's archive.
+    NoArchive,
+    /// The archive lets a second writer take a slot of its log.
+    NoConditionalWrites,
 }

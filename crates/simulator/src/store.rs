@@ -1,6 +1,7 @@
 //! The store under the ledger, as one coordinator sees it: slow, failing, and at times out of reach.
 
 use std::ops::Range;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
@@ -9,7 +10,9 @@ use bytes::Bytes;
 use rand::Rng;
 use rand_chacha::ChaCha8Rng;
 use tokio::time::{Instant, sleep, sleep_until};
-use tutti_ledger::store::{Key, MemoryStore, Store, StoreError, Transaction, only};
+use tutti_ledger::store::{Key, Store, StoreError, Transaction};
+
+use crate::history::History;
 
 /// The key that names the leader.
 const SEAT: &str = "seat";
@@ -18,7 +21,7 @@ const PROGRESS: &str = "progress/revision";
 
 /// What all coordinators share.
 pub struct Disk {
-    pub memory: Arc<MemoryStore>,
+    pub memory: History,
     pub rng: ChaCha8Rng,
     pub error_chance: f64,
     pub is_fenced: bool,
@@ -31,7 +34,7 @@ pub struct Disk {
 
 impl Disk {
     fn apply(&mut self, mut transaction: Transaction) -> bool {
-        let seat = self.memory.scan(only(SEAT), 1).pop().map(|(_, seat)| seat);
+        let seat = self.memory.get(SEAT);
         let moves_progress = transaction.puts.iter().any(|(key, _)| key == PROGRESS);
         let is_seated = transaction.checks.iter().any(|(key, value)| key == SEAT && *value == seat);
         if !self.is_fenced && transaction.puts.iter().all(|(key, _)| key != SEAT) {
@@ -52,9 +55,26 @@ impl SharedDisk {
     }
 }
 
+/// One run of a coordinator's process. The ledger's own tasks outlive a simulated crash, and this stops them.
+#[derive(Clone, Default)]
+pub struct Life(Arc<AtomicBool>);
+
+impl Life {
+    pub fn end(&self) {
+        self.0.store(true, Relaxed);
+    }
+
+    pub async fn stop_if_over(&self) {
+        if self.0.load(Relaxed) {
+            std::future::pending().await
+        }
+    }
+}
+
 pub struct FaultyStore {
     pub disk: SharedDisk,
     pub coordinator: usize,
+    pub life: Life,
 }
 
 impl FaultyStore {
@@ -65,7 +85,7 @@ impl FaultyStore {
         loop {
             let until = self.disk.lock().unreachable_until[self.coordinator];
             if until <= Instant::now() {
-                return;
+                return self.life.stop_if_over().await;
             }
             sleep_until(until).await;
         }
@@ -94,7 +114,7 @@ fn lost() -> StoreError {
 impl Store for FaultyStore {
     async fn read(&self, keys: Range<Key>, limit: usize) -> Result<Vec<(Key, Bytes)>, StoreError> {
         self.travel().await;
-        let entries = self.disk.lock().memory.scan(keys, limit);
+        let entries = self.disk.lock().memory.present.scan(keys, limit);
         self.travel().await;
         if self.fails() { Err(lost()) } else { Ok(entries) }
     }

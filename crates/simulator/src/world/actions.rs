@@ -8,6 +8,7 @@ use tutti_protocol::{JobId, Order, RunId, Verdict};
 use tutti_scheduler::{Action, Event, Note, Outcome, Publication};
 
 use super::coordinator::{Job, News, RETRY_PAUSE};
+use super::worker::Worker;
 use super::{Step, World};
 use crate::model::{self, Statement};
 use crate::{Defect, Fault, referee};
@@ -99,7 +100,7 @@ impl World<'_> {
             Action::Note(note) => {
                 self.trace(|| format!("coordinator {index}: {note:?}"));
                 match note {
-                    Note::Quarantined { worker, .. } => self.check_quarantine(index, worker.parse().expect("a number")),
+                    Note::Quarantined { worker, .. } => self.check_quarantine(index, Worker::index_in(&worker)),
                     Note::SliceDone { job, slice, round, .. } => {
                         _ = self.leading(index).complete.insert((RunId { job, slice }, round))
                     }
@@ -153,6 +154,7 @@ impl World<'_> {
             self.settle_bytes(term.epoch(), Some(job));
         }
         let (is_proof, outcome) = (matches!(outcome, Outcome::Proof(_)), referee::encode(&outcome, is_late));
+        self.publications.insert((self.referee.statement(job).queue, id, outcome.clone()), job);
         let call = self.spawn(index, async move {
             loop {
                 match term.publish(&queue, id, outcome.clone(), is_proof, is_late).await {
@@ -183,6 +185,10 @@ impl World<'_> {
     }
 
     fn check_pruning(&mut self, index: usize, queue: &str, last: BatchId) {
+        // An archive goes on serving them, and the client's reads check that.
+        if self.scenario.archive.is_some() {
+            return;
+        }
         let Some(record) = self.leading(index).scheduler.queue(queue).cloned() else { return };
         let keep = self.scenario.config.settings(&record.settings).keep_outcomes;
         let chain = |set| self.scenario.keys[model::keys_of(&record.sets[set].manifest)].chain;

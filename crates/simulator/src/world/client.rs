@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use bytes::Bytes;
 use rand::Rng;
 use rand::seq::IndexedRandom;
 use tutti_ledger::Error;
@@ -124,7 +125,8 @@ impl World<'_> {
         self.check_leftovers();
         self.add_missing_queues();
         let is_over = self.referee.has_every_outcome() && !self.client.is_told.contains(&false);
-        if (!self.client.has_begun || is_over) && self.is_ready() {
+        let is_archive_whole = self.tend_archive(is_over);
+        if (!self.client.has_begun || is_over) && is_archive_whole && self.is_ready() {
             if is_over {
                 return self.finish().await;
             }
@@ -177,7 +179,11 @@ impl World<'_> {
         true
     }
 
+    /// Without an archive, what the store has is final.
     pub(super) async fn read_outcomes(&mut self) {
+        if self.scenario.archive.is_some() {
+            return;
+        }
         for (name, progress) in self.ledger.all_progress().await.expect("the truth can always be read") {
             let queue = name.parse().expect("a queue's name is its place");
             if progress.last_published == self.referee.last_published(queue) {
@@ -187,13 +193,17 @@ impl World<'_> {
             self.referee.require(outcomes.is_ok(), "P3", || format!("the outcomes cannot be read: {outcomes:?}"));
             for (id, outcome) in outcomes.unwrap_or_default() {
                 let job = self.job_with(&name, id).await;
-                let batch = self.referee.statement(job).index;
-                self.trace(|| format!("id {id} of queue {queue}, batch {batch}, has its outcome"));
-                self.referee.published(queue, id, job, outcome);
-                self.client.calm_at = self.client.calm_at.max(self.now);
-                self.send_next(batch, true);
+                self.learn_outcome(queue, id, job, outcome);
             }
         }
+    }
+
+    pub(super) fn learn_outcome(&mut self, queue: usize, id: u64, job: JobId, outcome: Bytes) {
+        let batch = self.referee.statement(job).index;
+        self.trace(|| format!("id {id} of queue {queue}, batch {batch}, has its outcome"));
+        self.referee.published(queue, id, job, outcome);
+        self.client.calm_at = self.client.calm_at.max(self.now);
+        self.send_next(batch, true);
     }
 
     fn begin_batch(&mut self, batch: usize) {
@@ -253,8 +263,14 @@ impl World<'_> {
         names.iter().map(|name| self.leading(index).scheduler.summary(name).unwrap_or_default()).collect()
     }
 
-    /// Reads the whole ledger once more: nothing may have changed, and each id is the batch that it was given to.
     async fn finish(&mut self) {
+        if self.scenario.archive.is_some() { self.check_all_that_was_told().await } else { self.check_store().await }
+        self.check_missed_deadlines();
+        self.client.is_finished = true;
+    }
+
+    /// Reads the whole ledger once more: nothing may have changed, and each id is the batch that it was given to.
+    async fn check_store(&mut self) {
         for queue in 0..self.scenario.queues.len() {
             let name = model::queue_name(queue);
             let last_pruned = self.ledger.last_pruned(&name).await.unwrap_or_default();
@@ -268,8 +284,6 @@ impl World<'_> {
                 self.referee.settled(queue, id, job);
             }
         }
-        self.check_missed_deadlines();
-        self.client.is_finished = true;
     }
 
     /// A leader that has heard of a queue's last outcome must count its late proofs, under all leaders.

@@ -75,7 +75,10 @@ impl World<'_> {
             }
             Fault::PauseLeader { length } => self.cut_leader(length, true),
             Fault::CutLeader { length } => self.cut_leader(length, false),
-            Fault::FillStore { length } => self.disk.lock().full_until = self.began + self.last(length),
+            Fault::FillStore { length } => {
+                self.disk.lock().full_until = self.began + self.last(length);
+                raise(&mut self.storage.troubled_until, self.now + length);
+            }
             Fault::Unable { target, keys, length, is_quiet } => {
                 let (index, until) = (self.find(target), self.last(length));
                 raise(self.workers[index as usize].unable_until.entry(keys).or_default(), until);
@@ -93,6 +96,8 @@ impl World<'_> {
                 }
             }
             Fault::Operate { queue, operation } => self.operate(queue, operation),
+            Fault::Revoke { worker } => self.revoke(format!("stranger-{worker}")),
+            Fault::Disaster(disaster) => self.befall(disaster),
         }
     }
 
@@ -102,11 +107,13 @@ impl World<'_> {
         (0..self.coordinators.len()).filter_map(epoch).max().map(|(_, index)| index)
     }
 
-    fn cut_leader(&mut self, length: Duration, is_frozen: bool) {
+    pub(super) fn cut_leader(&mut self, length: Duration, is_frozen: bool) {
         let Some(index) = self.leader() else { return };
         let until = self.last(length);
         raise(&mut self.disk.lock().unreachable_until[index], self.began + until);
+        raise(&mut self.storage.troubled_until, until);
         if is_frozen {
+            raise(&mut self.storage.bucket.lock().frozen_until[index], self.began + until);
             raise(&mut self.coordinators[index].frozen_until, until);
             raise(&mut self.leading(index).idle_since, until);
             self.calendar.push(until, Step::CallWorkers);
@@ -140,6 +147,6 @@ impl World<'_> {
     }
 }
 
-fn raise<T: Ord + Copy>(value: &mut T, least: T) {
+pub(super) fn raise<T: Ord + Copy>(value: &mut T, least: T) {
     *value = least.max(*value);
 }

@@ -7,10 +7,13 @@ mod actions;
 mod client;
 mod compute;
 mod coordinator;
+mod disasters;
 mod faults;
 mod keys;
 mod links;
+mod opening;
 mod operator;
+mod reader;
 mod upload;
 mod worker;
 
@@ -18,20 +21,22 @@ use std::collections::{BTreeMap, BTreeSet, BinaryHeap};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
+use bytes::Bytes;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep_until};
-use tutti_ledger::{Ledger, Options};
+use tutti_ledger::{BatchId, Ledger};
 use tutti_protocol::{JobId, Task};
 
 use self::coordinator::{Coordinator, News};
 use self::links::Link;
 use self::worker::{Worker, WorkerStep};
-use crate::model::mix;
+use crate::history::History;
+use crate::model::{self, mix};
 use crate::referee::Referee;
 use crate::store::{Disk, SharedDisk};
-use crate::{Defect, Fault, Interruption, Record, Scenario, Violation};
+use crate::{Defect, Disaster, Fault, Interruption, Record, Scenario, Violation};
 
 /// Something that is due at a certain time.
 enum Step {
@@ -51,6 +56,13 @@ enum Step {
     /// This batch's upload breaks off.
     Interrupt(usize, Interruption),
     Fault(Fault),
+    /// A disaster has waited, since it would have lost data by design.
+    Postponed(Disaster),
+    EndTwin,
+    /// A coordinator has found the ledger halted, for this reason.
+    Halted(String),
+    /// A client reads from a ledger that has an archive.
+    Read,
     /// The client looks at the cluster.
     Watch,
 }
@@ -101,13 +113,17 @@ pub struct World<'a> {
     tasks_begun: u64,
     /// By slice: who was last asked to work on it.
     serving: Vec<u32>,
+    /// The scenario's, and one more that runs only as a twin.
     coordinators: Vec<Coordinator>,
     links: Vec<Link>,
     /// When the leader's network card will have sent what it has been given.
     sent_by: Duration,
     disk: SharedDisk,
-    /// The truth, read without faults or delay.
+    storage: disasters::Storage,
+    /// The truth, read without faults or delay, unless there is an archive.
     ledger: Ledger,
+    /// Each outcome that a leader has tried to publish, by queue and id, with its job.
+    publications: BTreeMap<(usize, BatchId, Bytes), JobId>,
     client: client::Client,
     /// By batch: the upload that its client has open.
     uploads: BTreeMap<usize, upload::Upload>,
@@ -126,8 +142,11 @@ pub struct World<'a> {
 impl<'a> World<'a> {
     pub async fn play(scenario: &'a Scenario) -> Result<Record, Violation> {
         let (post, mut posted) = mpsc::unbounded_channel();
+        opening::start_wall_clock();
         let mut world = World::new(scenario, post);
-        world.ledger.bind([0; 32]).await.expect("the store is new");
+        world.ledger.bind(model::KEY).await.expect("the store is new");
+        let bound = world.disk.lock().memory.entries();
+        world.disk.lock().memory.replace(bound); // Its history begins here.
         world.start();
         while !world.client.is_finished && world.referee.violation.is_none() {
             let due = world.calendar.next_at();
@@ -152,12 +171,12 @@ impl<'a> World<'a> {
         let (config, began) = (&scenario.config, Instant::now());
         let mut rng = ChaCha8Rng::seed_from_u64(scenario.seed);
         let disk = Disk {
-            memory: Arc::default(),
+            memory: History::default(),
             rng: ChaCha8Rng::seed_from_u64(rng.random()),
             error_chance: scenario.network.store_errors,
             is_fenced: scenario.defect != Some(Defect::NoFencing),
             full_until: began,
-            unreachable_until: vec![began; scenario.coordinators],
+            unreachable_until: vec![began; scenario.coordinators + 1],
             was_written_by_deposed: false,
         };
         World {
@@ -173,10 +192,12 @@ impl<'a> World<'a> {
             computing: 0,
             tasks_begun: 0,
             serving: vec![0; scenario.keys.iter().map(|keys| keys.workload.slices()).max().unwrap_or(0) as usize],
-            coordinators: (0..scenario.coordinators).map(|_| Coordinator::default()).collect(),
+            coordinators: (0..=scenario.coordinators).map(|_| Coordinator::default()).collect(),
             links: Vec::new(),
             sent_by: Duration::ZERO,
-            ledger: Ledger::new(disk.memory.clone(), Options::default()),
+            ledger: Ledger::new(disk.memory.present.clone(), opening::options()),
+            publications: BTreeMap::new(),
+            storage: disasters::Storage::new(scenario),
             disk: SharedDisk(Arc::new(Mutex::new(disk))),
             client: client::Client::new(scenario.batches.len()),
             uploads: BTreeMap::new(),
@@ -190,7 +211,7 @@ impl<'a> World<'a> {
     }
 
     fn start(&mut self) {
-        for index in 0..self.coordinators.len() {
+        for index in 0..self.scenario.coordinators {
             self.after(Duration::ZERO, Step::StartCoordinator(index));
         }
         for index in 0..self.workers.len() as u32 {
@@ -198,6 +219,9 @@ impl<'a> World<'a> {
             self.after(delay, Step::StartWorker(index));
         }
         self.after(Duration::ZERO, Step::Watch);
+        if self.scenario.archive.is_some() {
+            self.after(Duration::ZERO, Step::Read);
+        }
     }
 
     async fn take(&mut self, step: Step) {
@@ -220,6 +244,10 @@ impl<'a> World<'a> {
             Step::Submit(batch, attempt) => self.submit(batch, attempt),
             Step::Interrupt(batch, interruption) => self.interrupt(batch, interruption),
             Step::Fault(fault) => self.strike(fault),
+            Step::Postponed(disaster) => self.retry_disaster(disaster),
+            Step::EndTwin => self.end_twin(),
+            Step::Halted(why) => self.referee.require(false, "halt", || format!("the ledger is halted: {why}")),
+            Step::Read => self.read(),
             Step::Watch => self.watch().await,
         }
     }

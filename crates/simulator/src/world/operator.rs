@@ -87,6 +87,12 @@ impl World<'_> {
         });
     }
 
+    pub(super) fn revoke(&mut self, worker: String) {
+        let Some(index) = self.awake_leader() else { return };
+        let term = self.leading(index).term.clone();
+        self.spawn(index, async move { term.revoke(&worker).await.map_or(News::Written, |()| News::Revoked(worker)) });
+    }
+
     /// The most batches that a queue has ever been allowed.
     pub(super) fn backlog_max(&self, queue: usize) -> u32 {
         let at_first = self.scenario.config.settings(&self.scenario.queues[queue].settings).backlog_max;

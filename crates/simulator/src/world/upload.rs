@@ -4,7 +4,7 @@ use std::f64::consts::TAU;
 use std::time::Duration;
 
 use rand::Rng;
-use tutti_ledger::{KeySetIndex, NewBatch, Seed};
+use tutti_ledger::{BatchId, Conditions, KeySetIndex, NewBatch, Seed};
 use tutti_protocol::{JobId, SliceId};
 use tutti_scheduler::Event;
 
@@ -142,10 +142,10 @@ impl World<'_> {
         let new = NewBatch {
             queue,
             job: job.0,
-            idempotency_key: Some(batch.to_string()),
+            idempotency_key: self.idempotency_key(batch),
             digest: tutti_ledger::digest(&body),
             rewinds: self.scenario.batches[batch].link.is_some_and(|link| link.rewinds),
-            conditions: Default::default(),
+            conditions: Conditions { id: self.named_id(batch), chain_end: None },
             body,
             accepted_at_ms: self.referee.record.batches[batch].submitted_at.as_millis() as u64,
             sealed_at_ms: self.now.as_millis() as u64,
@@ -154,7 +154,18 @@ impl World<'_> {
             seed: Seed::insecure([0; 32]),
         };
         let term = self.leading(index).term.clone();
-        self.spawn(index, async move { News::Accepted(job, term.accept(new).await) });
+        let last_known = self.referee.known(statement.queue).last_accepted;
+        self.spawn(index, async move { News::Accepted(job, last_known, term.accept(new).await) });
+    }
+
+    fn named_id(&self, batch: usize) -> Option<BatchId> {
+        let batches = &self.scenario.batches[..=batch];
+        let place = || batches.iter().filter(|other| other.queue == batches[batch].queue).count() as u64;
+        self.scenario.archive.filter(|archive| archive.names_ids).map(|_| place())
+    }
+
+    pub(super) fn idempotency_key(&self, batch: usize) -> Option<String> {
+        (self.named_id(batch).is_none() || batch.is_multiple_of(3)).then(|| batch.to_string())
     }
 
     /// Inputs are about to reach a leader. What its workers wrote while it had nothing to prove counts against no batch.

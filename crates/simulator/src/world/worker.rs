@@ -39,6 +39,8 @@ pub(super) struct Worker {
     pub process: Option<Process>,
     /// Counts its processes.
     pub life: u32,
+    /// How often a machine with another name has taken this one's place.
+    pub replacements: u32,
     pub link: Option<usize>,
     pub epoch: u64,
     /// Its keys, and whether each is sound.
@@ -132,6 +134,14 @@ impl Process {
 }
 
 impl Worker {
+    pub fn name(&self, index: u32) -> String {
+        if self.replacements == 0 { index.to_string() } else { format!("{index}-{}", self.replacements) }
+    }
+
+    pub fn index_in(name: &str) -> u32 {
+        name.split('-').next().and_then(|index| index.parse().ok()).expect("a name begins with its worker's place")
+    }
+
     pub fn new(index: u32, machines: &Machines, rng: &mut ChaCha8Rng) -> Worker {
         // The sum of twelve uniform numbers is close to normal.
         let normal = (0..12).map(|_| rng.random::<f64>()).sum::<f64>() - 6.0;

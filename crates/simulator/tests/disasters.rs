@@ -1,0 +1,58 @@
+//! With an archive, nothing that a client was told is lost and no id is reused, whichever disks go. And the checks can fail.
+
+use rayon::prelude::*;
+use tutti_simulator::{Defect, Record, Scenario, Tally, Violation, run};
+
+#[test]
+fn nothing_is_lost_and_no_id_is_reused() {
+    let runs: Vec<_> = (0..600).into_par_iter().map(|seed| (seed, run(&Scenario::disasters(seed)))).collect();
+    let failures = Vec::from_iter(runs.iter().filter_map(|(seed, run)| Some((seed, run.as_ref().err()?))));
+    assert!(failures.is_empty(), "`tutti-simulator replay SEED --disasters` shows each step of {failures:#?}");
+
+    // The seeds must go on reaching each kind of trouble.
+    let count = |holds: fn(&Record) -> bool| runs.iter().filter(|(_, run)| run.as_ref().is_ok_and(holds)).count();
+    assert!(count(|record| record.tally.losses > 0) >= 100);
+    assert!(count(|record| record.tally.rollbacks > 0) >= 100);
+    assert!(count(|record| record.tally.twins > 0) >= 50);
+    assert!(count(|record| record.tally.outages > 0) >= 50);
+    assert!(count(|record| record.tally.archives_harmed > 0) >= 50);
+    assert!(count(|record| record.queues[0].last_pruned > 0) >= 10);
+}
+
+#[test]
+fn a_seed_replays_step_for_step() {
+    (0..60).into_par_iter().for_each(|seed| {
+        let trace = || run(&Scenario::disasters(seed)).map(|record| record.trace);
+        assert_eq!(trace(), trace(), "seed {seed}");
+    });
+}
+
+#[test]
+fn a_calm_leader_deletes_every_body_with_no_audit() {
+    for seed in 0..20 {
+        let mut scenario = Scenario { faults: Vec::new(), ..Scenario::disasters(seed) };
+        scenario.network.store_errors = 0.0;
+        let Tally { audits_hastened, .. } = run(&scenario).unwrap().tally;
+        assert_eq!(audits_hastened, 0, "seed {seed}");
+    }
+}
+
+fn is_caught(defect: Defect, seeds: u64, is_expected: fn(&Violation) -> bool) -> bool {
+    let run = |seed| run(&Scenario { defect: Some(defect), ..Scenario::disasters(seed) });
+    (0..seeds).into_par_iter().any(|seed| run(seed).is_err_and(|violation| is_expected(&violation)))
+}
+
+fn is_reuse(violation: &Violation) -> bool {
+    violation.promise == "P1" && violation.what.contains("got id")
+}
+
+#[test]
+fn without_an_archive_ids_are_denied_and_reused() {
+    assert!(is_caught(Defect::NoArchive, 200, |violation| violation.promise == "loss"));
+    assert!(is_caught(Defect::NoArchive, 200, is_reuse));
+}
+
+#[test]
+fn without_conditional_writes_a_twin_reuses_an_id() {
+    assert!(is_caught(Defect::NoConditionalWrites, 5000, is_reuse));
+}
