@@ -21,6 +21,7 @@ use crate::{Defect, model};
 const READ_GAP_MAX: Duration = Duration::from_millis(150);
 /// The same while no outcome is awaited.
 const IDLE_READ_GAP_MAX: Duration = Duration::from_millis(1500);
+const ELECTION_TIME_MAX: Duration = Duration::from_secs(10);
 
 #[derive(Clone, Copy, Debug)]
 pub(super) enum Question {
@@ -89,7 +90,11 @@ impl World<'_> {
             let objects = Arc::new(MemoryObjects::default());
             *objects.all() = BTreeMap::from_iter(self.storage.bucket.lock().objects.entries());
             let ledger = self.open_ledger(History::of(disks).present, objects);
-            let revoked = async { ledger.bind(model::KEY).await.and(ledger.revoked().await) }.await;
+            let bound = ledger.bind(model::KEY).await;
+            // A change may have been on its way to the archive, and only a term brings the archive level.
+            let term = tokio::time::timeout(ELECTION_TIME_MAX, ledger.campaign("last", "nowhere")).await;
+            self.referee.require(term.is_ok(), "loss", || format!("nobody can lead from {what}: {bound:?}"));
+            let revoked = ledger.revoked().await;
             let is_whole = revoked.as_ref().is_ok_and(|revoked| revoked.is_superset(&self.referee.revoked));
             self.referee.require(is_whole, "loss", || format!("{what} ends with the revocations {revoked:?}"));
             for queue in 0..self.scenario.queues.len() {
