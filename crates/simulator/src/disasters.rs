@@ -23,6 +23,7 @@ impl Scenario {
         });
         scenario.coordinators = pick(rng, &[1, 1, 1, 2, 3]);
         scenario.machines.msm = Duration::from_millis(pick(rng, &[1, 5]));
+        scenario.machines.input_bytes = 100;
         scenario.network.store_errors = pick(rng, &[0.0, 0.0, 0.01, 0.05]);
         scenario.config.tuning.absence_max = Duration::from_secs(2);
         scenario.faults.retain(|(_, fault)| !matches!(fault, Fault::Lie { .. }));
@@ -33,7 +34,7 @@ impl Scenario {
             batch.delay = batch_time.mul_f64(pick(rng, &[0.0, 0.3, 1.0, 4.0]));
         }
         // Pruning takes 64 outcomes at a time, and the log is first trimmed after 512 changes.
-        let more = match rng.random_range(0..200) {
+        let more = match rng.random_range(0..400) {
             0 => 280,
             1..=6 => 70,
             _ => rng.random_range(0..4),
@@ -61,7 +62,22 @@ impl Scenario {
                 scenario.faults.push((When { batch, after }, fault(rng, kind, batch)));
             }
         }
+        if scenario.coordinators > 1 {
+            scenario.faults.iter_mut().for_each(|(_, fault)| keep_pause_survivable(fault));
+        }
         scenario
+    }
+}
+
+/// A leader that was frozen for longer takes its call to the archive to have timed out.
+const UNNOTICED_PAUSE_MAX: Duration = Duration::from_millis(300);
+
+/// To a replicated ledger, a long pause is a failure of the archive.
+fn keep_pause_survivable(fault: &mut Fault) {
+    match fault {
+        Fault::PauseLeader { length } => *fault = Fault::Disaster(Disaster::PauseLeader { length: *length }),
+        Fault::Disaster(Disaster::Twin { leader_pause, .. }) => *leader_pause = UNNOTICED_PAUSE_MAX.min(*leader_pause),
+        _ => {}
     }
 }
 

@@ -398,6 +398,8 @@ pub enum Disaster {
     Twin { age: Duration, length: Duration, leader_pause: Duration },
     /// The archive fails.
     Outage { outage: Outage, length: Duration },
+    /// As [`Fault::PauseLeader`], but it waits whenever an outage would.
+    PauseLeader { length: Duration },
     /// The archive is put back to an earlier instant.
     RollBackArchive { back_by: Duration },
     /// A bit flips in one of the archive's objects.

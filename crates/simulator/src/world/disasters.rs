@@ -107,6 +107,10 @@ impl World<'_> {
                 raise(&mut self.storage.failing_until, until + LATENESS_MAX);
                 raise(&mut self.storage.troubled_until, until + LATENESS_MAX);
             }
+            Disaster::PauseLeader { length } => {
+                self.cut_leader(length, true);
+                raise(&mut self.storage.failing_until, self.now + length);
+            }
             Disaster::RollBackArchive { back_by } => {
                 // An archive that has become empty waits for the operator.
                 let then = self.began + self.now.saturating_sub(back_by).max(self.referee.record.ready_after);
@@ -170,7 +174,7 @@ impl World<'_> {
         match disaster {
             Disaster::LoseDisks { .. } => is_archive_whole,
             Disaster::Twin { .. } => is_archive_whole && storage.twin.is_none(),
-            Disaster::Outage { .. } => is_lone || are_disks_whole,
+            Disaster::Outage { .. } | Disaster::PauseLeader { .. } => is_lone || are_disks_whole,
             Disaster::RollBackArchive { .. } | Disaster::DamageArchive => are_disks_whole,
         }
     }
