@@ -43,14 +43,28 @@ struct Fate {
 
 impl Bucket {
     /// The names in `folder` that sort after `after`.
-    pub fn list(&self, folder: &str, after: &str) -> Vec<String> {
+    fn list(&self, folder: &str, after: &str) -> Vec<String> {
         let paths = self.objects.present.scan(format!("{folder}/{after}\0")..format!("{folder}0"), usize::MAX);
         paths.into_iter().map(|(path, _)| path[folder.len() + 1..].into()).collect()
     }
 
+    fn tops(&self) -> Vec<String> {
+        let mut tops = Vec::new();
+        loop {
+            let after = tops.last().map_or(String::new(), |top| format!("{top}0"));
+            let next = self.objects.present.scan(after..char::MAX.into(), 1).pop();
+            let Some((top, _)) = next.as_ref().and_then(|(path, _)| path.split_once('/')) else { return tops };
+            tops.push(top.to_owned());
+        }
+    }
+
+    pub fn has_bodies(&self) -> bool {
+        self.tops().iter().any(|top| !self.list(&format!("{top}/bodies"), "").is_empty())
+    }
+
     fn create(&mut self, path: &str, object: Bytes) -> bool {
         // The ledger would refuse a store that failed its own test.
-        let is_lax = self.defect == Some(Defect::NoConditionalWrites) && !path.starts_with("tests/");
+        let is_lax = self.defect == Some(Defect::NoConditionalWrites) && path.contains("/log/");
         let write = Transaction::default().put(path, object);
         self.objects.apply(if is_lax { write } else { write.check(path, None) })
     }
@@ -156,5 +170,9 @@ impl Objects for FaultyObjects {
     async fn list(&self, folder: &str, after: &str) -> io::Result<Vec<String>> {
         let (folder, after) = (folder.to_owned(), after.to_owned());
         self.call(false, move |bucket| bucket.list(&folder, &after)).await
+    }
+
+    async fn tops(&self) -> io::Result<Vec<String>> {
+        self.call(false, |bucket| bucket.tops()).await
     }
 }

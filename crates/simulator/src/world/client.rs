@@ -238,6 +238,9 @@ impl World<'_> {
         if leading.jobs.is_empty() && leading.idle_since + NOTICE_MAX < now {
             let is_away = |(since, until): (Duration, Duration)| since + NOTICE_MAX < now && now < until;
             let present = self.workers.iter().filter(|worker| !is_away(worker.absence)).count();
+            // A worker's earlier name counts too, until the leader can have noticed that it is gone.
+            let replaced_at = self.workers.iter().flat_map(|worker| &worker.replaced_at);
+            let present = present + replaced_at.filter(|&&at| now <= at + NOTICE_MAX).count();
             let is_enough = present >= self.scenario.config.workers_min as usize;
             self.referee.require(is_enough, "P6", || format!("a batch was admitted with {present} workers"));
         }

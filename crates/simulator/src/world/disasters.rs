@@ -24,12 +24,12 @@ use super::{Step, World};
 use crate::archive::{Bucket, LATENESS_MAX, SharedBucket};
 use crate::history::History;
 use crate::store::{Disk, SharedDisk};
-use crate::{Disaster, Fault, Outage, Scenario};
+use crate::{Disaster, Fault, Outage, Scenario, Target};
 
 /// The key by which a replicated ledger records that it acknowledges without its archive.
 const ARCHIVE_BEHIND: &str = "progress/archive-behind";
 /// Pruned outcomes have no other copy, so no fault takes them.
-const OUTCOMES: &str = "outcomes/";
+const OUTCOMES: &str = "/outcomes/";
 /// After this long, every coordinator has probed the archive again.
 const PROBE_TIME: Duration = Duration::from_secs(2);
 /// A term audits the archive as it begins, and has mended it after this long.
@@ -116,13 +116,13 @@ impl World<'_> {
                 let then = self.began + self.now.saturating_sub(back_by).max(self.referee.record.ready_after);
                 self.harm_archive(|bucket| {
                     let mut objects = bucket.objects.entries_at(then);
-                    objects.extend(bucket.objects.entries().into_iter().filter(|(path, _)| path.starts_with(OUTCOMES)));
+                    objects.extend(bucket.objects.entries().into_iter().filter(|(path, _)| path.contains(OUTCOMES)));
                     bucket.objects.replace(objects);
                 });
             }
             Disaster::DamageArchive => self.harm_archive(|bucket| {
                 let mut objects = bucket.objects.entries();
-                objects.retain(|(path, _)| !path.starts_with(OUTCOMES) && !path.starts_with("tests/"));
+                objects.retain(|(path, _)| !path.contains(OUTCOMES) && !path.contains("/tests/"));
                 let Some((path, object)) = objects.choose(&mut bucket.rng) else { return };
                 let mut damaged = object.to_vec();
                 damaged[(bucket.rng.random::<f64>() * object.len() as f64) as usize] ^= 1;
@@ -154,7 +154,7 @@ impl World<'_> {
             || self.now >= began_at.max(troubled_until) + AUDIT_TIME_MAX;
         self.storage.is_harmed &= !is_audited;
 
-        let has_bodies = !self.storage.bucket.lock().list("bodies", "").is_empty();
+        let has_bodies = self.storage.bucket.lock().has_bodies();
         let has_strays = has_bodies && is_over && self.now >= self.client.calm_at + LATENESS_MAX;
         let is_due = self.now >= (began_at + FIRST_AUDIT_TIME).max(troubled_until + PROBE_TIME);
         if (self.storage.is_harmed || has_strays) && is_due && !archive.waits_for_audits {
@@ -185,10 +185,9 @@ impl World<'_> {
     }
 
     fn lose_disks(&mut self, back_by: Option<Duration>, coordinators_down: Option<Duration>) {
-        let memory = &mut self.disk.clone().0;
-        let memory = &mut memory.lock().expect("the simulator has one thread").memory;
         let then = back_by.map(|back_by| self.began + self.now.saturating_sub(back_by));
-        memory.replace(then.map(|then| memory.entries_at(then)).unwrap_or_default());
+        let entries = then.map(|then| self.disk.lock().memory.entries_at(then));
+        self.disk.lock().memory.replace(entries.unwrap_or_default());
         self.storage.stale_since = Some(self.now);
         if let Some(down) = coordinators_down {
             self.last(down);
@@ -199,11 +198,11 @@ impl World<'_> {
     /// Every worker is gone, and one with a new name and an empty disk takes its place.
     fn replace_workers(&mut self, down: Duration) {
         for index in 0..self.workers.len() as u32 {
-            let (target, is_quiet) = (crate::Target::Worker(index), self.rng.random());
+            let (target, is_quiet) = (Target::Worker(index), self.rng.random());
             self.strike(Fault::Kill { target, down, loses_disk: true, is_quiet });
             let worker = &mut self.workers[index as usize];
             worker.disk.clear();
-            worker.replacements += 1;
+            worker.replaced_at.push(self.now);
         }
     }
 

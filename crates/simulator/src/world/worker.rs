@@ -39,8 +39,8 @@ pub(super) struct Worker {
     pub process: Option<Process>,
     /// Counts its processes.
     pub life: u32,
-    /// How often a machine with another name has taken this one's place.
-    pub replacements: u32,
+    /// Each time that a machine with another name has taken this one's place.
+    pub replaced_at: Vec<Duration>,
     pub link: Option<usize>,
     pub epoch: u64,
     /// Its keys, and whether each is sound.
@@ -135,7 +135,7 @@ impl Process {
 
 impl Worker {
     pub fn name(&self, index: u32) -> String {
-        if self.replacements == 0 { index.to_string() } else { format!("{index}-{}", self.replacements) }
+        if self.replaced_at.is_empty() { index.to_string() } else { format!("{index}-{}", self.replaced_at.len()) }
     }
 
     pub fn index_in(name: &str) -> u32 {
