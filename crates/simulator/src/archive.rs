@@ -71,8 +71,7 @@ impl Bucket {
 
     fn draw_fate(&mut self, adds_bytes: bool) -> Fate {
         let [there, back] = [(); 2].map(|()| self.delay_max.mul_f64(self.rng.random::<f64>().powi(2)));
-        let answered =
-            |copies: &[_]| Fate { copies: copies.into(), answer_after: copies[0] + back, is_answered: true };
+        let answered = |copies: &[_]| Fate { copies: copies.into(), answer_after: copies[0] + back, is_answered: true };
         let failed = |copies: &[_]| Fate { copies: copies.into(), answer_after: there + back, is_answered: false };
         let (outage, until) = self.outage;
         let left = until.saturating_duration_since(Instant::now());

@@ -16,11 +16,8 @@ impl Scenario {
         let rng = &mut ChaCha8Rng::seed_from_u64(seed.rotate_left(24) ^ 0xd15c);
         let mut scenario = Scenario::chaos_on(seed, pick(rng, &[1, 1, 2]), pick(rng, &[1, 2]));
         let delay_max = Duration::from_millis(pick(rng, &[2, 10, 60]));
-        scenario.archive = Some(Archiving {
-            delay_max,
-            names_ids: rng.random_bool(0.4),
-            waits_for_audits: rng.random_bool(0.005),
-        });
+        scenario.archive =
+            Some(Archiving { delay_max, names_ids: rng.random_bool(0.4), waits_for_audits: rng.random_bool(0.005) });
         scenario.coordinators = pick(rng, &[1, 1, 1, 2, 3]);
         scenario.machines.msm = Duration::from_millis(pick(rng, &[1, 5]));
         scenario.machines.input_bytes = 100;

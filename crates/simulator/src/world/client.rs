@@ -267,7 +267,11 @@ impl World<'_> {
     }
 
     async fn finish(&mut self) {
-        if self.scenario.archive.is_some() { self.check_all_that_was_told().await } else { self.check_store().await }
+        if self.scenario.archive.is_some() {
+            self.check_all_that_was_told().await
+        } else {
+            self.check_store().await
+        }
         self.check_missed_deadlines();
         self.client.is_finished = true;
     }

@@ -51,7 +51,8 @@ impl World<'_> {
         coordinator.watching.spawn(async move {
             let mut must_bind = true;
             loop {
-                let read = if must_bind { ledger.bind(model::KEY).await } else { ledger.all_progress().await.map(drop) };
+                let read =
+                    if must_bind { ledger.bind(model::KEY).await } else { ledger.all_progress().await.map(drop) };
                 must_bind = read.is_err();
                 let step = match read {
                     Ok(()) => bound.take(),
