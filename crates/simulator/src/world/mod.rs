@@ -246,9 +246,7 @@ impl<'a> World<'a> {
             Step::Fault(fault) => self.strike(fault),
             Step::Postponed(disaster) => self.retry_disaster(disaster),
             Step::EndTwin => self.end_twin(),
-            Step::Halted(why) => {
-                self.referee.require(std::env::var("NOHALT").is_ok(), "halt", || format!("the ledger is halted: {why}"))
-            }
+            Step::Halted(why) => self.referee.require(false, "halt", || format!("the ledger is halted: {why}")),
             Step::Read => self.read(),
             Step::Watch => self.watch().await,
         }
