@@ -88,7 +88,7 @@ impl Ledger {
         let (Err(Error::BodyLost(..)), Some(archive)) = (&found, &self.archive) else { return found };
         match archive.shelf(self.id_and_restore().await?.0).body(queue, &record.batch).await {
             Ok((_, body)) => Ok(Some(body)),
-            Err(Fault::Damaged(_)) if self.is_published(queue, id).await? => Ok(None),
+            Err(Fault::Damaged(_)) if id <= self.progress(queue).await?.last_published => Ok(None),
             Err(Fault::Damaged(_)) => found,
             Err(fault) => Err(archive.error(fault)),
         }
@@ -127,10 +127,12 @@ impl Ledger {
     /// The id and the [`crate::request_digest`] of the batch that was saved with this key. A ledger that has gone
     /// back gives none, as in [`Ledger::all_progress`].
     pub async fn find(&self, queue: &str, idempotency_key: &str) -> Result<Option<(BatchId, Digest)>, Error> {
-        match self.request(queue, idempotency_key).await? {
-            Some(request) => self.checked_standings(Freshness::Answer).await.map(|_| Some(request)),
-            None => self.standing(queue).await.map(|_| None),
+        if self.request(queue, idempotency_key).await?.is_none() {
+            return self.standing(queue).await.map(|_| None);
         }
+        // The comparison takes back a change that the archive lacks, so only a read after it counts.
+        let last_accepted = self.progress(queue).await?.last_accepted;
+        Ok(self.request(queue, idempotency_key).await?.filter(|&(id, _)| id <= last_accepted))
     }
 
     /// A value that was not found, if that is because the store went back since it was last compared with its archive.

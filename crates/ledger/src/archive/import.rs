@@ -58,7 +58,9 @@ impl Ledger {
         let (ledger, archive, keys, entry) = (self.clone(), archive.shelf(entry.ledger), keys.clone(), entry.clone());
         let import = async move {
             let _importing = archive.watch.importing.lock().await;
-            if ledger.progress_keys().await? != keys {
+            // Another import may have brought the store back to `keys`, and beyond `slot`.
+            let tail = archive.archive.probe().await.map_err(|fault| archive.error(fault))?;
+            if tail.is_none_or(|tail| tail.slot != slot) || ledger.progress_keys().await? != keys {
                 return Ok(());
             }
             ledger.import_alone(&archive, &keys, slot, &entry).await
@@ -143,7 +145,11 @@ impl Ledger {
         let importing = encode(&(slot, entry.mark.revision));
         let fence = |seat| restore_fence(seat).check(IMPORTING, Some(importing.clone()));
         if keys.get(IMPORTING) == Some(&importing) {
-            return Ok(self.get(RESTORING).await?.map(fence));
+            // A bid may have taken the seat, if the store has gone back to the middle of an import. That one is begun again.
+            let seat = self.get(RESTORING).await?;
+            if seat == self.get(SEAT).await? {
+                return Ok(seat.map(fence));
+            }
         }
         let epoch = self.epoch_above(entry.epoch).await?;
         let mine = encode(&Seat::Vacant { epoch });
