@@ -66,8 +66,8 @@ impl Scenario {
     }
 }
 
-/// A leader that was frozen for longer takes its call to the archive to have timed out.
-const UNNOTICED_PAUSE_MAX: Duration = Duration::from_millis(300);
+/// A pause is modelled as calls that stall, while timers run on. After a longer one, both tries of a probe have timed out.
+const UNNOTICED_PAUSE_MAX: Duration = Duration::from_millis(1300);
 
 /// To a replicated ledger, a long pause is a failure of the archive.
 fn keep_pause_survivable(fault: &mut Fault) {
