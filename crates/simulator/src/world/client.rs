@@ -150,7 +150,8 @@ impl World<'_> {
         let what = if is_over { "the cluster never became whole again" } else { "a batch is stuck with nothing wrong" };
         if self.now >= deadline && !self.restart_needed_liar().await {
             let summaries = self.summaries();
-            self.referee.require(false, "P1", || format!("{what}: {summaries:?}"));
+            let problem = self.leader().and_then(|index| self.ledger_of(index).archive_problem()).unwrap_or_default();
+            self.referee.require(false, "P1", || format!("{what}: {summaries:?} {problem}"));
         }
         self.after(WATCH_GAP, Step::Watch);
     }

@@ -221,7 +221,14 @@ impl World<'_> {
     }
 
     fn harm_archive(&mut self, harm: impl FnOnce(&mut Bucket)) {
+        let before = self.storage.bucket.lock().objects.entries();
         harm(&mut self.storage.bucket.lock());
+        self.trace(|| {
+            let objects = &self.storage.bucket.lock().objects;
+            let harmed = before.iter().filter(|(path, object)| objects.get(path).as_ref() != Some(object));
+            let names = harmed.filter_map(|(path, _)| Some(path.split_once('/')?.1));
+            format!("the archive has lost {:?}", Vec::from_iter(names))
+        });
         self.referee.record.tally.archives_harmed += 1;
         self.storage.is_harmed = true;
         raise(&mut self.storage.troubled_until, self.now);
