@@ -24,7 +24,8 @@ pub(in crate::interface) fn multiply<G: Stored, C: Coordinates<G>>(points: &mut 
 
     let mut results = Results::<C>::new(points.len());
     for (group, scalars) in points.chunks(C::LANES).zip(scalars.chunks(C::LANES)) {
-        let table = Table::new(Affine { x: load::<G, C>(group, X), y: load::<G, C>(group, Y) }, beta, one);
+        let point = Affine { x: load::<G, C>(group, X), y: load::<G, C>(group, Y) };
+        let table = Table::new(point, beta, one);
         let mut result = table.times(scalars, zero, one);
         let uncovered = result.z.zeros();
         result.y = result.y.blend(uncovered, zero);
