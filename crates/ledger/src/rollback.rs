@@ -89,7 +89,12 @@ impl Ledger {
             return Err(Error::Damaged("it has become empty".into()));
         }
         // A ledger may have gone back and then grown again, under coordinators that remembered nothing.
-        if found.restore == mark.restore && self.has_forked_from(mark.revision, found.revision).await? {
+        let has_forked = async || self.has_forked_from(mark.revision, found.revision).await;
+        if found.restore == mark.restore && has_forked().await? {
+            // The store may have been lost just before that read, and an import may bring the very same keys back.
+            if self.archive.is_some() && (self.progress_keys().await? != *progress_keys || !has_forked().await?) {
+                return Err(Error::Unavailable("it changed while it was read".into()));
+            }
             check_mark()?;
             let why = format!("its change {} is not the one that was saved as such", mark.revision.number);
             return Err(self.halt(progress_keys, mark, why, last_ids).await);

@@ -104,7 +104,15 @@ impl Ledger {
         if id > last_accepted {
             return Ok(None);
         }
-        Ok(Some(GivenId { id, last_accepted, batch: self.batch(queue, id).await? }))
+        let batch = self.batch(queue, id).await?;
+        // Only pruning with no archive, or a restore, takes a record for good. Otherwise the store has just gone back.
+        if batch.is_none()
+            && self.archive.is_some()
+            && id > self.last_gone(queue).await?.max(self.id_and_restore().await?.1.last_ids.of(queue))
+        {
+            return Err(Error::Unavailable("it changed while it was read".into()));
+        }
+        Ok(Some(GivenId { id, last_accepted, batch }))
     }
 }
 
