@@ -1,6 +1,6 @@
 # The real scheduler runs in a deterministic simulator
 
-*Begun on 2027-01-04, and last changed on 2027-01-05.*
+*Begun on 2027-01-04, and last changed on 2027-01-08.*
 
 **The scheduler and each worker's agenda do no I/O, so a simulator runs that very code, with the ledger's logic, on a virtual
 clock and under faults that are drawn from a seed.** The bugs are where three things go wrong at once, and only millions of faults
@@ -160,6 +160,62 @@ None lost a batch or gave a wrong proof.
 
 As many ran from 8000000 on the scheduler of `a3831346`, with the referee that we then took back. One failed, and still does: `8310461 --rollups`, with
 [a ninth replay](bugs/replays-pass-the-byte-budget.md).
+
+## Lost disks, and the archive
+
+*2027-01-08.*
+
+    cargo run --release -p tutti-simulator -- chaos --disasters --seeds 100000
+
+This draw gives the ledger its real [archive](archive.md), over a model of an object store. The ledger is a lone coordinator's, or a
+replicated one under two or three. At any instant the store is emptied or put back, with its coordinators dead or running on, and
+workers come back under new names. A *twin*, one more coordinator on a copy of the store, runs beside it. The archive is down, full or slow,
+loses answers, applies writes late or twice, goes back, or has a bit flipped. Clients name their ids in four seeds of ten. One seed in sixty is
+long enough to prune, and one in 400 to trim the log. A seed takes about 40 ms of one core; 600 run with the tests.
+
+**The store is no longer the truth,** since a change that the archive lacks may be taken back. So clients read through random coordinators, and no
+answer may deny what was told before its question was asked. A halt is a failure too. At the end no body may be left in the archive, and
+everything is asked again: of the cluster, and of an empty store with a copy of the archive.
+
+**What loses data by design is kept out.** A fault waits while it would join a loss of the disks to an archive that has gone back or is
+damaged, or, for a replicated ledger, that fails or is behind. No fault takes pruned outcomes, which have one copy. A replicated leader that
+has a twin is paused for at most 1.3 s, because the model stalls a frozen process's calls but not its timers.
+
+RESULT
+
+### What it found
+
+The first 1,000 seeds had 27 failures, of which 9 were the simulator's own. Nearly every bug had one shape: **two calls to the store, and a store that went back between them.**
+The seeds are those of the draft that found each bug, and take other courses now.
+
+| Seeds | Bug | Fix |
+|---|---|---|
+| 355, 679 | A change that did not read back was taken for a flipped bit, and written again onto a store that had gone back. That store then seemed level, and had a hole for good. | The revision is checked first. |
+| 16864, 14845 | The store went back during an import, which then opened it with a hole. | Each bulk write checks the one before it. |
+| 119300, 100865 | An idempotency key was read before the comparison that took its record back. The client was told another batch's id. | It is read again afterwards. |
+| 5403, 1875 | A paused leader took its expired timer for a failing archive, and acknowledged beside its twin. | It tries twice. |
+| 12763, 106447 | A body's chunks were lost just before its id was given, and the batch was stuck. | The archive's copy serves. |
+| 5421, 1008677 | A given id was called forgotten. | That answer needs a pruning or a restore to show for it. |
+| 16, 62 | A ledger that the archive could mend was halted, on an old probe or a failed one. | No halt without a new probe. |
+| 103870, 309407 | An import brought back the very keys that a reader had read, so its evidence from in between halted the ledger for good. | The evidence is read again. |
+| 10148 | A late bid took the seat of a store that had gone back into an import, which nobody could then finish. | The import begins again. |
+| 303773 | An entry was damaged before the store had noted its slot, after the archive had gone back. | None: the ledger serves on without the archive, and says why. |
+
+### Whether the checks can fail
+
+| Planted bug | Seeds that fail |
+|---|---|
+| no archive | a test finds both a denied id and a reused one within 200 |
+| an import leaves out the idempotency keys | 200 of 200 |
+| stray bodies are never deleted | 15 of 40 |
+| an import leaves out the revocations | 33 of 200 |
+| a change is acknowledged while its entry is on its way | 2 of 200 |
+| a read does not wait for the archive | 13 of 3,000 |
+| a second writer may take a slot | no reused id in 5,000 |
+
+The last is a blind spot. Workers follow one leader, so a leader and its twin seldom give out an id in the same instant, and the probe
+before each write stops the rest. The ledger's own tests must cover that. Nor do the seeds reach a body of several parts, a restore from a backup, or
+a listing that is not atomic.
 
 ## Property tests have a fixed seed
 

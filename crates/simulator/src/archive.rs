@@ -12,9 +12,9 @@ use tokio::time::{Instant, sleep, sleep_until};
 use tutti_ledger::objects::Objects;
 use tutti_ledger::store::{Transaction, only};
 
+use crate::Outage;
 use crate::history::History;
 use crate::store::Life;
-use crate::{Defect, Outage};
 
 /// How long after its sender has had an error a write may land.
 pub const LATENESS_MAX: Duration = Duration::from_secs(3);
@@ -30,7 +30,6 @@ pub struct Bucket {
     pub outage: (Outage, Instant),
     /// By coordinator.
     pub frozen_until: Vec<Instant>,
-    pub defect: Option<Defect>,
 }
 
 /// What becomes of one call.
@@ -60,13 +59,6 @@ impl Bucket {
 
     pub fn has_bodies(&self) -> bool {
         self.tops().iter().any(|top| !self.list(&format!("{top}/bodies"), "").is_empty())
-    }
-
-    fn create(&mut self, path: &str, object: Bytes) -> bool {
-        // The ledger would refuse a store that failed its own test.
-        let is_lax = self.defect == Some(Defect::NoConditionalWrites) && path.contains("/log/");
-        let write = Transaction::default().put(path, object);
-        self.objects.apply(if is_lax { write } else { write.check(path, None) })
     }
 
     fn draw_fate(&mut self, adds_bytes: bool) -> Fate {
@@ -152,8 +144,8 @@ impl Objects for FaultyObjects {
     }
 
     async fn create(&self, path: &str, object: Bytes) -> io::Result<bool> {
-        let path = path.to_owned();
-        self.call(true, move |bucket| bucket.create(&path, object.clone())).await
+        let write = Transaction::default().check(path, None).put(path, object);
+        self.call(true, move |bucket| bucket.objects.apply(write.clone())).await
     }
 
     async fn put(&self, path: &str, object: Bytes) -> io::Result<()> {

@@ -459,6 +459,4 @@ pub enum Defect {
     NoVerification,
     /// The ledger is not given the scenario's archive.
     NoArchive,
-    /// The archive lets a second writer take a slot of its log.
-    NoConditionalWrites,
 }

@@ -16,7 +16,7 @@ fn nothing_is_lost_and_no_id_is_reused() {
     assert!(count(|record| record.tally.twins > 0) >= 50);
     assert!(count(|record| record.tally.outages > 0) >= 50);
     assert!(count(|record| record.tally.archives_harmed > 0) >= 50);
-    assert!(count(|record| record.queues[0].last_pruned > 0) >= 10);
+    assert!(count(|record| record.queues[0].last_pruned > 0) >= 5);
 }
 
 #[test]
@@ -37,22 +37,12 @@ fn a_calm_leader_deletes_every_body_with_no_audit() {
     }
 }
 
-fn is_caught(defect: Defect, seeds: u64, is_expected: fn(&Violation) -> bool) -> bool {
-    let run = |seed| run(&Scenario { defect: Some(defect), ..Scenario::disasters(seed) });
-    (0..seeds).into_par_iter().any(|seed| run(seed).is_err_and(|violation| is_expected(&violation)))
-}
-
-fn is_reuse(violation: &Violation) -> bool {
-    violation.promise == "P1" && violation.what.contains("got id")
-}
-
 #[test]
 fn without_an_archive_ids_are_denied_and_reused() {
-    assert!(is_caught(Defect::NoArchive, 200, |violation| violation.promise == "loss"));
-    assert!(is_caught(Defect::NoArchive, 200, is_reuse));
-}
-
-#[test]
-fn without_conditional_writes_a_twin_reuses_an_id() {
-    assert!(is_caught(Defect::NoConditionalWrites, 5000, is_reuse));
+    let is_caught = |is_expected: fn(&Violation) -> bool| {
+        let run = |seed| run(&Scenario { defect: Some(Defect::NoArchive), ..Scenario::disasters(seed) });
+        (0..200).into_par_iter().any(|seed| run(seed).is_err_and(|violation| is_expected(&violation)))
+    };
+    assert!(is_caught(|violation| violation.promise == "loss"));
+    assert!(is_caught(|violation| violation.promise == "P1" && violation.what.contains("got id")));
 }

@@ -61,7 +61,6 @@ impl Storage {
             delay_max: scenario.archive.map_or(Duration::ZERO, |archive| archive.delay_max),
             outage: (Outage::Down, Instant::now()),
             frozen_until: vec![Instant::now(); scenario.coordinators + 1],
-            defect: scenario.defect,
         };
         Storage {
             bucket: SharedBucket(Arc::new(Mutex::new(bucket))),
