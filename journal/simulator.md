@@ -181,11 +181,18 @@ everything is asked again: of the cluster, and of an empty store with a copy of 
 damaged, or, for a replicated ledger, that fails or is behind. No fault takes pruned outcomes, which have one copy. A replicated leader that
 has a twin is paused for at most 1.3 s, because the model stalls a frozen process's calls but not its timers.
 
-RESULT
+**Of 100,000 seeds from 2000000, at `dc14ff0b`, none lost anything for good or reused an id. Eight failed,** and are not fixed:
+
+| `tutti-simulator replay … --disasters` | What it said | The cause |
+|---|---|---|
+| 2047575, 2048946, 2062082, 2066909 | a queue that had ids does not exist | The store was lost, imported and lost again within one read. (The last two were not traced.) |
+| 2047634, 2055894 | a batch is stuck | A dead process's entry landed in an archive that had just gone back, so a lone store is behind a log that cannot be replayed. |
+| 2052485 | a batch is stuck | An entry was damaged before the lone store had noted its slot, after the archive had gone back. |
+| 2059303 | a batch is stuck | An import took a lone term's seat. With a full backlog it never wrote again, and so never noticed. |
 
 ### What it found
 
-The first 1,000 seeds had 27 failures, of which 9 were the simulator's own. Nearly every bug had one shape: **two calls to the store, and a store that went back between them.**
+The first 1,000 seeds had 27 failures, of which 10 were the simulator's own. Nearly every bug had one shape: **two calls to the store, and a store that went back between them.**
 The seeds are those of the draft that found each bug, and take other courses now.
 
 | Seeds | Bug | Fix |
