@@ -123,7 +123,7 @@ paths:
         "401": { $ref: "#/components/responses/Problem" }
         "403": { $ref: "#/components/responses/Forbidden" }
         "404": { $ref: "#/components/responses/Problem", description: "The id was never given out, or there is no such queue." }
-        "410": { $ref: "#/components/responses/Problem", description: "The batch's outcome has been pruned, by --keep-outcomes." }
+        "410": { $ref: "#/components/responses/Problem", description: "The batch's outcome has been deleted, by --keep-outcomes with no archive." }
         "503": { $ref: "#/components/responses/Retry" }
   /v1/batches/{id}/receipt:
     get:
@@ -150,7 +150,7 @@ paths:
         "403": { $ref: "#/components/responses/Forbidden" }
         "404": { $ref: "#/components/responses/Problem", description: "The id was never given out, or there is no such queue." }
         "409": { $ref: "#/components/responses/Problem", description: "The batch has failed, was lost in a restore, or is not proven yet." }
-        "410": { $ref: "#/components/responses/Problem", description: "The batch's outcome has been pruned, by --keep-outcomes." }
+        "410": { $ref: "#/components/responses/Problem", description: "The batch's outcome has been deleted, by --keep-outcomes with no archive." }
         "503": { $ref: "#/components/responses/Retry" }
   /v1/batches/{id}/cancel:
     post:
@@ -174,7 +174,7 @@ paths:
         "403": { $ref: "#/components/responses/Forbidden" }
         "404": { $ref: "#/components/responses/Problem", description: "The id was never given out, or there is no such queue." }
         "409": { $ref: "#/components/responses/Problem", description: "The batch's proof is published." }
-        "410": { $ref: "#/components/responses/Problem", description: "The batch gets no new proof, but may have had one. Its outcome has been pruned, by --keep-outcomes, or a restore has lost what became of it." }
+        "410": { $ref: "#/components/responses/Problem", description: "The batch gets no new proof, but may have had one. Its outcome has been deleted, by --keep-outcomes with no archive, or a restore has lost what became of it." }
         "503": { $ref: "#/components/responses/Retry" }
   /v1/batches/{id}/timeline:
     get:
@@ -215,7 +215,7 @@ paths:
         "401": { $ref: "#/components/responses/Problem" }
         "403": { $ref: "#/components/responses/Forbidden" }
         "404": { $ref: "#/components/responses/NoSuchQueue" }
-        "410": { $ref: "#/components/responses/Problem", description: "The first outcome that was asked for has been pruned, by --keep-outcomes." }
+        "410": { $ref: "#/components/responses/Problem", description: "The first outcome that was asked for has been deleted, by --keep-outcomes with no archive." }
         "503": { $ref: "#/components/responses/Retry" }
   /v1/outcomes/stream:
     get:
@@ -240,7 +240,7 @@ paths:
         "401": { $ref: "#/components/responses/Problem" }
         "403": { $ref: "#/components/responses/Forbidden" }
         "404": { $ref: "#/components/responses/NoSuchQueue" }
-        "410": { $ref: "#/components/responses/Problem", description: "The first outcome that was asked for has been pruned, by --keep-outcomes." }
+        "410": { $ref: "#/components/responses/Problem", description: "The first outcome that was asked for has been deleted, by --keep-outcomes with no archive." }
         "503": { $ref: "#/components/responses/Retry" }
   /v1/key:
     get:

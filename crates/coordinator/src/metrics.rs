@@ -6,7 +6,7 @@ use std::time::{Duration, UNIX_EPOCH};
 use prometheus_client::metrics::gauge::{ConstGauge, Gauge};
 use prometheus_client::metrics::{counter::Counter, family::Family, histogram::Histogram};
 use prometheus_client::registry::{Metric, Registry};
-use tutti_api::Note;
+use tutti_api::{Note, Stats};
 use tutti_prover::Round;
 use tutti_scheduler::{Outcome, Publication};
 
@@ -127,7 +127,7 @@ impl Metrics {
         self.msms.get_or_create(&labels).inc_by(stats.proving.msms.into());
         self.msms_duplicate.get_or_create(&labels).inc_by(stats.proving.msms_duplicate.into());
         if is_proof {
-            let is_near = is_near_deadline(Duration::from_millis(stats.from_seal_ms), *deadline);
+            let is_near = is_near_deadline(stats, *deadline);
             self.near_deadline.get_or_create(&labels).inc_by(is_near.into());
             self.wait.get_or_create(&labels).observe(stats.total_ms as f64 / 1e3);
             self.wait_from_seal.get_or_create(&labels).observe(stats.from_seal_ms as f64 / 1e3);
@@ -139,7 +139,8 @@ impl Metrics {
     }
 }
 
-fn is_near_deadline(wait: Duration, deadline: Option<Duration>) -> bool {
+fn is_near_deadline(stats: &Stats, deadline: Option<Duration>) -> bool {
+    let wait = Duration::from_millis(stats.from_seal_ms);
     deadline.is_some_and(|deadline| wait * 100 > deadline * NEAR_DEADLINE_PERCENT)
 }
 
@@ -168,7 +169,9 @@ mod tests {
         ];
         for (wait_s, deadline_s, is_near) in cases {
             let (wait, deadline) = (Duration::from_secs(wait_s), deadline_s.map(Duration::from_secs));
-            assert_eq!(is_near_deadline(wait, deadline), is_near, "{wait:?} of {deadline:?}");
+            // The deadline runs from the seal, however long the upload was open.
+            let stats = Stats { from_seal_ms: wait_s * 1000, total_ms: (wait_s + 600) * 1000, ..Stats::default() };
+            assert_eq!(is_near_deadline(&stats, deadline), is_near, "{wait:?} of {deadline:?}");
         }
     }
 }

@@ -32,8 +32,16 @@ impl Ledger {
             return Ok(record);
         }
         // A ledger that has gone back, or is being restored, may lack any queue. And a restore may have ended just now.
-        self.checked_standings(Freshness::Answer).await?;
-        self.record(&key).await?.ok_or_else(|| Error::NoSuchQueue(queue.into()))
+        let standings = self.checked_standings(Freshness::Answer).await?;
+        // Only a restore leaves a standing with no record. Otherwise the store has gone back once more.
+        let is_added =
+            || standings.contains_key(queue) && !self.high_water.mark().restore.last_ids.0.contains_key(queue);
+        match self.record(&key).await? {
+            None if self.archive.is_some() && is_added() => {
+                Err(Error::Unavailable("it changed while it was read".into()))
+            }
+            record => record.ok_or_else(|| Error::NoSuchQueue(queue.into())),
+        }
     }
 
     /// The progress of every queue, from one read. It is an error if the ledger is behind what this coordinator, or any

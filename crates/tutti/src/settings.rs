@@ -179,8 +179,8 @@ impl<'a> Call<'a> {
                 && !self.has_url()
         };
         // In `[ledger]` this is a member's folder, which goes with `members` and holds no embedded ledger.
-        let is_members_folder =
-            matches!((name, flag), ("backup" | "restore", "data-dir")) && self.source(strong) == Some(Source::File(1));
+        let is_members_folder = matches!((name, flag), ("init" | "backup" | "restore", "data-dir"))
+            && self.source(strong) == Some(Source::File(1));
         self.source(strong) > self.source(weak)
             && !is_members_folder
             && (is_listed || is_wrong_queues() || conflicts(strong, weak) || conflicts(weak, strong))

@@ -72,8 +72,27 @@ impl Parts {
             let _writing = self.deleting.read().await;
             self.archive.put(&path, seal(&path, &list)).await
         };
-        let writes = stream::iter(hashed).map(|(digest, part)| self.write(digest, part));
-        tokio::try_join!(write_list, writes.buffer_unordered(CALLS_IN_FLIGHT).try_collect::<()>()).map(drop)
+        let write_all = |parts: Vec<(Digest, Bytes)>| {
+            let writes = stream::iter(parts).map(|(digest, part)| self.write(digest, part));
+            writes.buffer_unordered(CALLS_IN_FLIGHT).try_collect::<()>()
+        };
+        let ((), lost, ()) = tokio::try_join!(write_list, self.lost_parts(), write_all(hashed.clone()))?;
+        self.writes.lock().expect("no holder of the lock panics").retain(|digest, _| !lost.contains(digest));
+        hashed.retain(|(digest, _)| lost.contains(digest));
+        write_all(hashed).await
+    }
+
+    /// The parts that were written earlier and are gone, as they are if the archive has gone back during the upload.
+    async fn lost_parts(&self) -> Result<Vec<Digest>, Fault> {
+        let is_written =
+            |(&digest, write): (&Digest, &Writing)| (write.clone().now_or_never() == Some(Ok(()))).then_some(digest);
+        let mut written =
+            Vec::from_iter(self.writes.lock().expect("no holder of the lock panics").iter().filter_map(is_written));
+        if !written.is_empty() {
+            let found = self.archive.paths_of(&self.name).await?;
+            written.retain(|&digest| !found.contains(&self.name.part_path(digest)));
+        }
+        Ok(written)
     }
 
     /// The write of this part, which is begun unless it is under way or has succeeded.
@@ -137,10 +156,14 @@ impl Shelf {
         Ok(self.list(FOLDER, "").await?.iter().filter_map(|object| BodyName::parse(object)).collect())
     }
 
-    pub(crate) async fn delete_body(&self, name: &BodyName) -> Result<(), Fault> {
+    async fn paths_of(&self, name: &BodyName) -> Result<BTreeSet<String>, Fault> {
         let prefix = name.prefix();
         let objects = self.list(FOLDER, &prefix).await?.into_iter().take_while(|object| object.starts_with(&prefix));
-        let paths = Vec::from_iter(objects.map(|object| format!("{FOLDER}/{object}")));
+        Ok(objects.map(|object| format!("{FOLDER}/{object}")).collect())
+    }
+
+    pub(crate) async fn delete_body(&self, name: &BodyName) -> Result<(), Fault> {
+        let paths = self.paths_of(name).await?;
         let delete = |path: String| async move { self.delete(&path).await };
         stream::iter(paths).map(delete).buffer_unordered(CALLS_IN_FLIGHT).try_collect().await
     }

@@ -56,8 +56,12 @@ impl Entry {
 impl Shelf {
     /// The end of the log, unless that is before the slot `first`.
     pub(super) async fn read_tail(&self, first: u64) -> Result<Option<Tail>, Fault> {
-        let Some(slot) = self.slots_from(first).await?.pop() else { return Ok(None) };
-        let object = self.get_bytes(&path(slot)).await?;
+        // The log seldom grows between two probes, so the entry that was last is fetched beside the listing.
+        let first_path = path(first);
+        let known = async { if first == 0 { Ok(None) } else { self.get_bytes(&first_path).await } };
+        let (mut slots, known) = tokio::try_join!(self.slots_from(first), known)?;
+        let Some(slot) = slots.pop() else { return Ok(None) };
+        let object = if slot == first && known.is_some() { known } else { self.get_bytes(&path(slot)).await? };
         let object = object.ok_or_else(|| Fault::Failing("its log changed while it was read".into()))?;
         Ok(Some(Tail { top: self.top.clone(), slot, entry: open(slot, &object) }))
     }
@@ -81,6 +85,7 @@ impl Shelf {
             self.delete(&path(slot)).await?;
             return Err(Fault::Empty);
         }
+        self.watch.known().end = Some((self.top.clone(), slot));
         let expected = Vec::from_iter((slot - 1).max(1)..=slot);
         (slots == expected).then_some(()).ok_or_else(|| missing(&path(slot - 1)))
     }

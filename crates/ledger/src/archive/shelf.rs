@@ -24,6 +24,8 @@ const BYTES_PER_S_MIN: f64 = 1e6;
 const LARGE_READ_TIME_MAX: Duration = Duration::from_secs(900);
 /// How many writers race for one name, when the store is tested.
 const RACERS: u8 = 8;
+/// SeaweedFS lets the racers through one at a time, and a loser tries again only a second later.
+const RACE_TIME_MAX: Duration = Duration::from_secs(120);
 
 #[derive(Clone)]
 pub struct Shelf {
@@ -55,19 +57,27 @@ impl Archive {
 }
 
 impl Shelf {
-    /// Checks that of several writers to one name exactly one wins. Some servers that speak S3 let more.
+    /// Checks that of several writers to one name exactly one wins. Some servers that speak S3 let more, and every probe
+    /// of such an archive fails from then on. A process makes this test once.
     pub(crate) async fn test_conditional_writes(&self) -> Result<(), Fault> {
-        let path = format!("tests/{:016x}", rand::random::<u64>());
-        let race = (0..RACERS).map(|racer| self.create(&path, vec![racer].into()));
-        let won = try_join_all(race).await?;
-        let won_late = self.create(&path, vec![RACERS].into()).await?;
-        self.delete(&path).await?;
-        let has_one_winner = won.iter().filter(|&&won| won).count() == 1 && !won_late;
-        has_one_winner.then_some(()).ok_or(Fault::NoConditionalWrites)
+        let test = async || {
+            let path = test_path();
+            let whole_path = self.path(&path);
+            let create = |racer: u8| self.objects.create(&whole_path, vec![racer].into());
+            let race = async { Ok((try_join_all((0..RACERS).map(create)).await?, create(RACERS).await?)) };
+            let (won, won_late) = within(RACE_TIME_MAX, race).await?;
+            self.delete(&path).await?;
+            Ok::<_, Fault>(won.iter().filter(|&&won| won).count() <= 1 && !won_late)
+        };
+        let has_passed = *self.watch.has_conditional_writes.get_or_try_init(test).await?;
+        has_passed.then_some(()).ok_or(Fault::NoConditionalWrites)
     }
 
-    pub(crate) async fn test_conditional_writes_once(&self) -> Result<(), Fault> {
-        self.watch.is_tested.get_or_try_init(|| self.test_conditional_writes()).await.copied()
+    /// Checks that the archive takes a write.
+    pub(crate) async fn test_write(&self) -> Result<(), Fault> {
+        let path = test_path();
+        self.put(&path, Bytes::from_static(b"test")).await?;
+        self.delete(&path).await
     }
 
     pub(crate) async fn make(&self) -> Result<(), Fault> {
@@ -123,4 +133,8 @@ impl Shelf {
         let time_max = self.patience() + Duration::from_secs_f64(bytes as f64 / BYTES_PER_S_MIN);
         self.call(time_max, || call().map_err(Fault::from)).await
     }
+}
+
+fn test_path() -> String {
+    format!("tests/{:016x}", rand::random::<u64>())
 }

@@ -19,8 +19,8 @@ pub struct Watch {
     probing: Arc<tokio::sync::Mutex<()>>,
     /// Held for the whole of each import.
     pub importing: tokio::sync::Mutex<()>,
-    /// Set once the store has passed the test of its conditional writes.
-    pub is_tested: tokio::sync::OnceCell<()>,
+    /// The result of [`super::Shelf::test_conditional_writes`].
+    pub has_conditional_writes: tokio::sync::OnceCell<bool>,
     known: Mutex<Known>,
 }
 
@@ -29,8 +29,8 @@ pub struct Known {
     probes_begun: u64,
     /// The last probe that has ended.
     last: Option<Probe>,
-    /// The top folder and the slot at which the last probe that found a log found its end.
-    end: Option<(Arc<str>, u64)>,
+    /// The top folder and the slot at which the log was last known to end.
+    pub(super) end: Option<(Arc<str>, u64)>,
     /// Whether this process has ever found the store to have all that the archive holds.
     pub has_compared: bool,
     /// Why this process could not write to the archive, until it has done so.
@@ -104,6 +104,9 @@ impl Archive {
 
     /// The one log that the archive has. It is looked for at `end` first.
     async fn find_tail(self: &Arc<Self>, end: Option<(Arc<str>, u64)>) -> Probed {
+        if self.watch.has_conditional_writes.get() == Some(&false) {
+            return Err(Fault::NoConditionalWrites);
+        }
         if let Some((top, slot)) = end
             && let Some(tail) = self.shelf_in(top).read_tail(slot).await?
         {

@@ -24,8 +24,9 @@ impl Writer {
         let mut head = self.head.lock().await;
         let begin = async {
             self.level_archive(&mut head).await?;
-            if head.archived.is_some()
-                && let Err(fault) = archive.test_conditional_writes_once().await
+            // The test can take seconds, which a change of leader must not. A replicated ledger makes it with its audit.
+            if !archive.is_dispensable
+                && let Err(fault) = archive.test_conditional_writes().await
             {
                 self.go_on_without_archive(&mut head, archive, fault).await?;
             }
@@ -45,6 +46,10 @@ impl Writer {
             sleep(COMPARE_PERIOD).await;
             // If the store does not answer, the term ends by other means.
             let Ok((verdict, keys)) = self.ledger.compare(&archive.archive, Freshness::Now).await else { continue };
+            // An import takes the seat, and a lone coordinator has no heartbeat that would notice.
+            if self.confirm_seat().await == Err(Error::Deposed) {
+                return Err(self.end(Error::Deposed));
+            }
             let was_level = self.head.lock().await.archived.is_some();
             let is_sound = !keys.has(ARCHIVE_BEHIND) && !archive.watch.known().is_broken;
             let fault = match verdict {
@@ -78,7 +83,7 @@ impl Writer {
         {
             return Some(fault);
         }
-        if let Err(fault) = archive.test_conditional_writes().await {
+        if let Err(fault) = archive.test_write().await {
             return Some(fault);
         }
         self.export_bodies(archive).await.ok()?.err()
@@ -139,7 +144,8 @@ impl Writer {
             if slot - last_checkpoint >= CHECKPOINT_SLOTS {
                 archive.put_checkpoint(slot, &state).await?;
             }
-            archive.tidy().await
+            archive.tidy().await?;
+            archive.test_conditional_writes().await
         };
         if let Err(fault) = replay.await {
             return Ok(Err(fault));

@@ -212,7 +212,7 @@ impl Writer {
         Ok(())
     }
 
-    async fn confirm_seat(&self) -> Result<(), Error> {
+    pub(super) async fn confirm_seat(&self) -> Result<(), Error> {
         let is_held = self.ledger.get(crate::schema::SEAT).await?.as_ref() == Some(&self.seat);
         is_held.then_some(()).ok_or(Error::Deposed)
     }

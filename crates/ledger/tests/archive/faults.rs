@@ -264,3 +264,31 @@ async fn a_coordinator_whose_folder_is_not_the_leaders_says_so_and_gives_no_answ
     assert!(matches!(standby.progress(QUEUE).await, Err(Error::Archive(_))));
     assert!(standby.archive_problem().unwrap().contains("is empty or missing"));
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_replicated_ledger_names_a_lax_store_and_uses_one_that_is_slow_to_settle_a_race() {
+    let site = Site::new(Kind::Replicated);
+    site.set(Health::SlowRaces);
+    let (ledger, term) = site.start().await;
+    save(&term, 1).await;
+    assert_eq!((ledger.archive_problem(), site.restored().await), (None, view(&ledger).await));
+    drop(term);
+
+    site.set(Health::Lax);
+    let (ledger, term) = site.start().await;
+    until("it says so", async || ledger.archive_problem().is_some_and(|it| it.contains("two conditional writes")))
+        .await;
+    save(&term, 2).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn parts_that_the_archive_loses_during_an_upload_are_written_again() {
+    let site = Site::new(Kind::Lone);
+    let (ledger, term) = site.start().await;
+    let (large, mut arriving) = (batch(1, (2 << 20) + 9, Some("key 1")), term.arriving_body(QUEUE, 1));
+    arriving.push(&large.body);
+    until("parts are written", async || !site.paths_in("bodies/").is_empty()).await;
+    site.objects.all().retain(|path, _| !path.contains("/bodies/"));
+    term.accept(large).await.unwrap();
+    assert_eq!(site.restored().await, view(&ledger).await);
+}

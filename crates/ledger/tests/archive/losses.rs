@@ -288,3 +288,12 @@ async fn an_idempotency_key_that_the_archive_never_had_names_no_id() {
     save(&term, 1).await;
     assert_eq!(twin.process().0.find(QUEUE, "rival").await, Ok(None));
 }
+
+#[tokio::test(start_paused = true)]
+async fn an_idle_lone_term_ends_once_its_store_has_been_replayed() {
+    let site = Site::new(Kind::Lone);
+    let (ledger, term) = site.start().await;
+    save(&site.twin().start().await.1, 1).await;
+    assert_eq!(ledger.progress(QUEUE).await.unwrap().last_accepted, 1);
+    tokio::time::timeout(LONG, term.lost()).await.expect("the term goes on");
+}

@@ -35,6 +35,8 @@ pub enum Health {
     Full,
     /// Every conditional write wins.
     Lax,
+    /// The conditional writes of a test each take five seconds, and all else is quick.
+    SlowRaces,
 }
 
 /// The disks and the archive of one cluster.
@@ -276,6 +278,9 @@ impl Objects for Process {
     async fn create(&self, path: &str, object: Bytes) -> io::Result<bool> {
         if let Some(other) = self.swap_at_create.lock().unwrap().take() {
             *self.site.objects.all() = other;
+        }
+        if *self.site.health.lock().unwrap() == Health::SlowRaces && path.contains("/tests/") {
+            sleep(Duration::from_secs(5)).await;
         }
         let objects = self.reach(Some(&object)).await?;
         let is_lax = *self.site.health.lock().unwrap() == Health::Lax;
