@@ -589,6 +589,16 @@ mod tests {
         }
     }
 
+    /// The first member is lost. It and the third may have stored entry 10, but the third does not know that it votes.
+    /// Only a torn write or a late message leaves that state, since a learner is stopped while it is promoted.
+    #[test]
+    #[should_panic(expected = "known issue: the guards wait for a member that is being promoted")]
+    fn one_lost_disk_needs_no_operator_beside_a_torn_promotion() {
+        let round = Round::plan(&reports(["", "9 VVL VVV", "10 VVL VVV"], None));
+        let round = round.expect("known issue: the guards wait for a member that is being promoted");
+        assert_eq!(round.starts[2], Start::FromDisk, "entry 10 is lost");
+    }
+
     #[test]
     fn one_bad_disk_needs_no_operator_but_two_do() {
         check(["9 VVL VVL", "", "8 VVL VVL"], None, "DB-");

@@ -197,6 +197,23 @@ async fn a_ledger_that_went_back_and_grew_again_without_its_archive_is_halted() 
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_second_restore_that_grew_past_the_ids_of_the_first_without_the_archive_gives_no_answer() {
+    for had_backup in [true, false] {
+        for rig in Rig::both().await {
+            rig.restore(had_backup, 1).await;
+            rig.assert_next_id(2).await;
+            rig.restore(true, 1).await;
+            for id in 2..=3 {
+                let term = lead(&rig.without_archive(), "a", "").await;
+                assert_eq!(term.accept(batch(10 + id, 10, None)).await, Ok(Accepted::New(id)));
+            }
+            let answer = rig.coordinator().bind(KEY).await;
+            assert!(matches!(&answer, Err(Error::Archive(why)) if why.contains("lost in a restore")), "{answer:?}");
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_second_restore_that_lacks_the_ids_of_the_first_reuses_none() {
     for had_backup in [true, false] {
         for rig in Rig::both().await {

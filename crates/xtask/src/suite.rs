@@ -47,7 +47,7 @@ const FAULT_RUNS: [(&str, &str); 4] = [
     (
         "faults with no archive",
         "run.py --short --no-archive --trials 0 --faults \
-         ledger-outvote-old ledger-two-old-disks ledger-flipped-bit leader-depose everything-empty-disk",
+         ledger-outvote-old ledger-two-old-disks ledger-flipped-bit leader-depose cut-leader-in everything-empty-disk",
     ),
     ("lost disks", "disks.py --trials 28 --jobs 4"),
 ];

@@ -88,6 +88,9 @@ enum Command {
         /// Take over a queue whose last proof is not this rollup's last, if that proof ends at this state
         #[arg(long, value_name = "ROOT,HASH", value_parser = checkpoint)]
         chain_end: Option<CheckpointWords>,
+        /// The queue to take over
+        #[arg(long, value_name = "NAME", default_value = "default", requires = "chain_end")]
+        queue: String,
     },
     /// Add blocks of made-up payments, to try the sequencer out. Anyone can derive their accounts' secret keys
     MakeUp {
@@ -147,15 +150,15 @@ async fn execute<F: PaymentField>(folder: Folder, command: Command) -> Result<()
             }
             let token = std::fs::read_to_string(token_file).context("cannot read --token-file")?;
             let ca_pem = ca.map(std::fs::read).transpose().context("cannot read --ca")?;
-            let client = Client::new(url, &token, ca_pem.as_deref())?.for_queue(&queue);
+            let client = Client::new(url, &token, ca_pem.as_deref())?;
             let settings = Settings {
                 packing: Packing { unchecked: false, per_slice: payments_per_slice, capacity, blobs },
                 timer: fill_time.map(|fill_time| Timer::new(fill_time, pad_over)),
             };
             let keys = PinnedKeys::read(&key)?;
-            Sequencer::<F>::open(folder)?.run(&client, &keys, settings, until.unwrap_or(u64::MAX)).await
+            Sequencer::<F>::open(folder)?.run(client, &queue, &keys, settings, until.unwrap_or(u64::MAX)).await
         }
-        Command::Rewind { block, chain_end } => Sequencer::<F>::open(folder)?.rewind(block, chain_end),
+        Command::Rewind { block, chain_end, queue } => Sequencer::<F>::open(folder)?.rewind(block, chain_end, &queue),
         Command::MakeUp { blocks, payments, seed, fill_time } => {
             made_up::add_blocks::<F>(&folder, blocks, payments, seed, fill_time)
         }

@@ -53,6 +53,9 @@ struct Progress {
     last_batch_id: u64,
     #[serde(default)]
     next: Next,
+    /// The queue that the operator has said to take over, until a receipt is kept. `next` holds for no other queue.
+    #[serde(default)]
+    taking_over: Option<String>,
 }
 
 /// How the block after [`Progress::proven`] is sent. The blocks after it take the ids that follow.
@@ -97,7 +100,7 @@ impl<F: PaymentField> Sequencer<F> {
             );
             genesis.save(&folder.state(), &genesis.snapshot())?;
             let next = Next::Undecided { chain_end: checkpoint, abandoned_id: None };
-            let progress = Progress { proven: 0, checkpoint, last_batch_id: 0, next };
+            let progress = Progress { proven: 0, checkpoint, last_batch_id: 0, next, taking_over: None };
             write_json(&folder.progress(), &progress)?;
         }
         let progress: Progress = read_json(&folder.progress())?;
@@ -107,11 +110,22 @@ impl<F: PaymentField> Sequencer<F> {
     }
 
     /// Gets every block up to `last_block` proven. After an error, or a kill, open the folder and run again.
-    pub async fn run(mut self, client: &Client, keys: &PinnedKeys, settings: Settings, last_block: u64) -> Result<()> {
+    pub async fn run(
+        mut self,
+        client: Client,
+        queue: &str,
+        keys: &PinnedKeys,
+        settings: Settings,
+        last_block: u64,
+    ) -> Result<()> {
+        let client = &client.for_queue(queue);
         let mut failures = 0;
         let mut filling = None;
         // To go back to, if this turns out to be another rollup's queue.
         let mut resumed = self.progress.next;
+        if self.progress.taking_over.as_ref().is_some_and(|other| other != queue) {
+            self.progress.next = Next::Undecided { chain_end: self.progress.checkpoint, abandoned_id: None };
+        }
         while self.progress.proven < last_block {
             let next_block = self.progress.proven + self.in_flight.len() as u64 + 1;
             let may_submit = self.in_flight.len() < IN_FLIGHT_MAX && next_block <= last_block;
@@ -136,7 +150,7 @@ impl<F: PaymentField> Sequencer<F> {
                         }
                         Some(&Error::ChainEndsElsewhere { last_proof }) => {
                             self.save_next(resumed)?;
-                            bail!(self.how_to_take_over(client, last_proof).await?);
+                            bail!(self.how_to_take_over(client, queue, last_proof).await?);
                         }
                         _ => return Err(error.context(format!("block {next_block}"))),
                     },
@@ -164,8 +178,8 @@ impl<F: PaymentField> Sequencer<F> {
     }
 
     /// Abandons the blocks after `block`, proven or in flight, so that others can take their places. With `chain_end`, the
-    /// next run undoes a proof that ends at that state, whoever's it is.
-    pub fn rewind(&mut self, block: u64, chain_end: Option<CheckpointWords>) -> Result<()> {
+    /// next run on `queue` undoes a proof that ends at that state, whoever's it is.
+    pub fn rewind(&mut self, block: u64, chain_end: Option<CheckpointWords>, queue: &str) -> Result<()> {
         let proven = self.progress.proven;
         ensure!(block <= proven, "only the blocks up to {proven} are proven; rewind to that, and keep those you want");
         let checkpoint = match block == proven {
@@ -173,6 +187,9 @@ impl<F: PaymentField> Sequencer<F> {
             false => Receipt::of(&read_json(&self.folder.receipt(block + 1))?)?.start,
         };
         let next = chain_end.map_or(self.abandoned(), |chain_end| Next::Undecided { chain_end, abandoned_id: None });
+        if chain_end.is_some() {
+            self.progress.taking_over = Some(queue.into());
+        }
         self.begin_attempt(block, checkpoint, next)?;
         self.folder.delete_padding(u64::MAX)
     }
@@ -239,11 +256,11 @@ impl<F: PaymentField> Sequencer<F> {
         client.at_least(self.in_flight.back().map_or(self.progress.last_batch_id, |last| last.batch_id))
     }
 
-    async fn how_to_take_over(&self, client: &Client, last_proof: u64) -> Result<String> {
+    async fn how_to_take_over(&self, client: &Client, queue: &str, last_proof: u64) -> Result<String> {
         let end = spell_state(&Receipt::of(&client.batch(last_proof).await?)?.end);
         Ok(format!(
             "the queue's last proof, that of batch {last_proof}, is not this rollup's last. Check --url and --queue, and \
-             whether a restore has lost proofs. To go on in this queue all the same, run `rewind {} --chain-end {end}`",
+             whether a restore has lost proofs. To go on in this queue all the same, run `rewind {} --chain-end {end} --queue {queue}`",
             self.progress.proven
         ))
     }
@@ -269,7 +286,13 @@ impl<F: PaymentField> Sequencer<F> {
         keys.verify(&receipt)?;
 
         write_json(&self.folder.receipt(block), published)?;
-        self.progress = Progress { proven: block, checkpoint: end, last_batch_id: batch_id, next: Next::Follows };
+        self.progress = Progress {
+            proven: block,
+            checkpoint: end,
+            last_batch_id: batch_id,
+            next: Next::Follows,
+            taking_over: None,
+        };
         write_json(&self.folder.progress(), &self.progress)?;
         self.folder.delete_padding(block)?;
         UndoLog::of(&self.folder.state()).prune(end, REWIND_BLOCKS_MAX)?;
@@ -282,7 +305,7 @@ impl<F: PaymentField> Sequencer<F> {
         // The state goes first: if it cannot be taken back so far, the progress must stay as it is.
         self.state = Some(self.folder.state_at(checkpoint)?);
         self.in_flight.clear();
-        self.progress = Progress { proven: block, checkpoint, next, ..self.progress };
+        (self.progress.proven, self.progress.checkpoint, self.progress.next) = (block, checkpoint, next);
         write_json(&self.folder.progress(), &self.progress)?;
         self.folder.abandon_receipts_after(block)
     }

@@ -163,8 +163,8 @@ fn a_refusal_gives_leave_to_take_over_only_that_queue() {
     let rollup = Rollup::start("--coordinator-flag=--workers-needed=0");
     let dir = rollup.dir.path();
     let patiently = |args: &str| succeeds(tutti(dir, &format!("{args} --timeout {}", PATIENCE.as_secs())));
+    succeeds(tutti(dir, "generate --dir . --seed 1 --out stray"));
     for queue in ["one", "two"] {
-        succeeds(tutti(dir, "generate --dir . --seed 1 --out stray"));
         patiently(&format!("queue add {queue} --keys-folder first --background --force"));
         patiently(&format!("submit stray --queue {queue} --wait"));
     }
@@ -185,7 +185,10 @@ fn a_refusal_gives_leave_to_take_over_only_that_queue() {
     });
     fs::write(&path, older.to_string()).unwrap();
     fails_saying(run_on("two"), "is not this rollup's");
-    assert_eq!(patiently("outcomes --queue two").matches("published").count(), 1);
+    let outcomes = patiently("outcomes --queue two");
+    assert_eq!(outcomes.matches("published").count(), 1);
+    assert!(outcomes.lines().skip(1).all(|line| line.contains("does not start where the last proof")), "{outcomes}");
+    assert!(outcomes.lines().count() > 1, "{outcomes}");
 
     fs::write(&path, progress.to_string()).unwrap();
     succeeds(run_on("one"));

@@ -296,6 +296,7 @@ async fn a_bad_bit_in_etcds_own_records_is_found_before_it_starts() {
         ("lease", -17, "a bucket is missing"),
         ("finishedCompactRev", 22, "a compaction has finished that never began"),
         ("consistent_index", 19, "the index of the last applied entry does not fit"),
+        ("consistent_index", 0, "its keys are out of order"),
         ("consistent_index", 15, "the index of the last applied entry does not fit"),
     ] {
         fs::write(&path, &sound).unwrap();

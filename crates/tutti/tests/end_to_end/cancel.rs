@@ -54,7 +54,8 @@ async fn a_cancel_and_a_proof_never_both_win() {
 
 #[tokio::test]
 async fn a_batch_whose_body_is_unreadable_can_be_cancelled() {
-    let mut cluster = Cluster::start(&format!("{TINY} --workers 4 {ALWAYS_ADMIT}")).await;
+    // An archive's copy would serve.
+    let mut cluster = Cluster::start(&format!("{TINY} --workers 4 {ALWAYS_ADMIT} {NO_ARCHIVE}")).await;
     cluster.hold([1, 2].map(|seed| cluster.generate(seed))).await;
     cluster.end("coordinator-0", Signal::KILL).await;
     {
