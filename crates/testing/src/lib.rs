@@ -12,8 +12,10 @@
 //! ```
 
 mod damage;
+mod overwrite;
 
 pub use damage::{Damage, damage, damaged};
+pub use overwrite::overwrite_beside;
 
 /// Makes a test of each generic function for each curve. The calling crate must depend on `tutti-prover`.
 #[macro_export]

@@ -1,7 +1,6 @@
 //! Flipped bits in one member's database. `harness/bits.py` tries a thousand more.
 
 use std::fs;
-use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
@@ -60,12 +59,11 @@ fn holds(file: &Path, bytes: &[u8]) -> bool {
 /// Overwrites `old` wherever a member's database holds it. etcd maps the file, so it sees that at once.
 async fn overwrite(rig: &Rig, member: usize, old: &[u8], new: &[u8]) {
     let path = database(rig, member);
-    let file = fs::File::options().write(true).open(&path).unwrap();
     // etcd moves pages as it writes, so a whole copy may appear just after the search.
     until("the member holds only the new bytes", async || {
         sleep(Duration::from_millis(200)).await;
         let found = offsets(&path, old);
-        found.iter().for_each(|&at| file.write_all_at(new, at as u64).unwrap());
+        tutti_testing::overwrite_beside(rig.etcd_pid(member).as_slice(), &path, &found, old, new);
         found.is_empty() && holds(&path, new)
     })
     .await;

@@ -2,7 +2,6 @@
 //!
 //! The guards are paused at first, or they would replace a damaged copy before anything else met it.
 
-use std::os::unix::fs::FileExt;
 use std::time::Duration;
 
 use rustix::process::Signal;
@@ -26,7 +25,7 @@ async fn unguarded_cluster_with(flags: &str) -> Cluster {
 /// Flips a bit in the middle of `bytes`, wherever a member's database holds them. etcd maps the file, so it sees that.
 async fn flip(cluster: &Cluster, member: usize, bytes: &[u8]) {
     let path = cluster.data_dir(&format!("ledger-{member}")).join("etcd/member/snap/db");
-    let file = std::fs::File::options().write(true).open(&path).unwrap();
+    let etcd = cluster.children(&format!("ledger-{member}"));
     let middle = bytes.len() / 2;
     let mut flipped = bytes.to_vec();
     flipped[middle] ^= 1;
@@ -36,9 +35,7 @@ async fn flip(cluster: &Cluster, member: usize, bytes: &[u8]) {
         let database = std::fs::read(&path).unwrap();
         let starts_of = |bytes: &[u8]| Vec::from_iter(memchr::memmem::find_iter(&database, bytes));
         let whole = starts_of(bytes);
-        for start in &whole {
-            file.write_at(&[flipped[middle]], (start + middle) as u64).unwrap();
-        }
+        tutti_testing::overwrite_beside(&etcd, &path, &whole, bytes, &flipped);
         whole.is_empty() && !starts_of(&flipped).is_empty()
     })
     .await;
