@@ -24,6 +24,7 @@ const BYTES_PER_S_MIN: f64 = 1e6;
 const LARGE_READ_TIME_MAX: Duration = Duration::from_secs(900);
 /// How many writers race for one name, when the store is tested.
 const RACERS: u8 = 8;
+const RACES_AFTER_A_FAILURE: u32 = 8;
 /// SeaweedFS lets the racers through one at a time, and a loser tries again only a second later.
 const RACE_TIME_MAX: Duration = Duration::from_secs(120);
 
@@ -60,7 +61,7 @@ impl Shelf {
     /// Checks that of several writers to one name exactly one wins. Some servers that speak S3 let more, and every probe
     /// of such an archive fails from then on. A process makes this test once.
     pub(crate) async fn test_conditional_writes(&self) -> Result<(), Fault> {
-        let test = async || {
+        let has_one_winner = async || {
             let path = test_path();
             let whole_path = self.path(&path);
             let create = |racer: u8| self.objects.create(&whole_path, vec![racer].into());
@@ -68,6 +69,17 @@ impl Shelf {
             let (won, won_late) = within(RACE_TIME_MAX, race).await?;
             self.delete(&path).await?;
             Ok::<_, Fault>(won.iter().filter(|&&won| won).count() <= 1 && !won_late)
+        };
+        // An archive that goes back in the middle of a race has two winners too. That explains one such race, and no more.
+        let test = async || {
+            if !has_one_winner().await? {
+                for _ in 0..RACES_AFTER_A_FAILURE {
+                    if !has_one_winner().await? {
+                        return Ok(false);
+                    }
+                }
+            }
+            Ok::<_, Fault>(true)
         };
         let has_passed = *self.watch.has_conditional_writes.get_or_try_init(test).await?;
         has_passed.then_some(()).ok_or(Fault::NoConditionalWrites)
