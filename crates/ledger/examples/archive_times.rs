@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use tutti_ledger::objects::Folder;
+use tutti_ledger::objects::{Folder, MemoryObjects};
 use tutti_ledger::store::MemoryStore;
 use tutti_ledger::*;
 
@@ -21,9 +21,16 @@ async fn main() {
         let [without, with] = seal_to_id(&root.path().join(bytes.to_string()), bytes).await;
         println!("{bytes} bytes, seal to id (median, worst): no archive {without:.1?}, with one {with:.1?}");
     }
-    let histories = std::env::args().skip(2).map(|count| count.parse().expect("a number of outcomes"));
-    for outcomes in histories {
-        start_and_restore(&root.path().join(format!("history-{outcomes}")), outcomes).await;
+    let histories = Vec::from_iter(std::env::args().skip(2).map(|count| count.parse().expect("a number of outcomes")));
+    let dir = |outcomes: u64| root.path().join(format!("history-{outcomes}"));
+    for &outcomes in &histories {
+        write_history(&dir(outcomes), outcomes).await;
+    }
+    for copy in 0..3 {
+        for &outcomes in &histories {
+            let (restore, start) = (time_to_lead(&dir(outcomes), copy).await, time_to_lead(&dir(outcomes), copy).await);
+            println!("{outcomes} outcomes: restore {restore:.1?}, start {start:.1?}");
+        }
     }
 }
 
@@ -54,28 +61,39 @@ async fn seal_to_id(dir: &Path, bytes: usize) -> [(Duration, Duration); 2] {
     })
 }
 
-/// The history is made with a store in memory, which is quicker. Its first start on a disk is then a restore.
-async fn start_and_restore(dir: &Path, outcomes: u64) {
-    let term = lead(&archived(Ledger::new(Arc::<MemoryStore>::default(), Options::default()).alone(), dir)).await;
+/// The history is made in memory, which is quicker, and its archive is then written to a folder.
+async fn write_history(dir: &Path, outcomes: u64) {
+    let objects = Arc::<MemoryObjects>::default();
+    let ledger = Ledger::new(Arc::<MemoryStore>::default(), Options::default()).alone();
+    let term = lead(&ledger.with_archive(Archive::new(objects.clone(), "memory", |_| Bytes::new()))).await;
     for id in 1..=outcomes {
         term.accept(batch(id, "a body".into())).await.unwrap();
         term.publish(DEFAULT_QUEUE, id, vec![0; OUTCOME_BYTES].into(), true, false).await.unwrap();
         term.prune(DEFAULT_QUEUE, id.saturating_sub(256)).await.unwrap();
+        // The end comes slowly enough for checkpoints to keep up, as they do in a real cluster.
+        if outcomes - id < 600 {
+            tokio::time::sleep(Duration::from_millis(10)).await;
+        }
     }
     term.resign().await;
-    for copy in 0..3 {
-        let mut times = Vec::new();
-        for _restore_then_start in 0..2 {
-            tokio::time::sleep(Duration::from_millis(200)).await;
-            let began = Instant::now();
-            let ledger = archived(Ledger::embedded(&dir.join(format!("copy-{copy}"))).unwrap(), dir);
-            let term = lead(&ledger).await;
-            assert!(ledger.outcome(DEFAULT_QUEUE, 1).await.unwrap().is_some());
-            times.push(began.elapsed());
-            term.resign().await;
-        }
-        println!("{outcomes} outcomes: restore {:.1?}, start {:.1?}", times[0], times[1]);
+    for (path, object) in objects.all().iter() {
+        let path = dir.join("archive").join(path);
+        std::fs::create_dir_all(path.parent().unwrap()).unwrap();
+        std::fs::write(path, object).unwrap();
     }
+    rustix::fs::sync();
+}
+
+/// From opening a ledger until it leads and has served its oldest outcome. For a new `copy`, that is a restore.
+async fn time_to_lead(dir: &Path, copy: u32) -> Duration {
+    tokio::time::sleep(Duration::from_millis(200)).await; // The last term lets go of its file.
+    let began = Instant::now();
+    let ledger = archived(Ledger::embedded(&dir.join(format!("copy-{copy}"))).unwrap(), dir);
+    let term = lead(&ledger).await;
+    assert!(ledger.outcome(DEFAULT_QUEUE, 1).await.unwrap().is_some());
+    let time = began.elapsed();
+    term.resign().await;
+    time
 }
 
 fn archived(ledger: Ledger, dir: &Path) -> Ledger {
