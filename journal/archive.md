@@ -70,7 +70,7 @@ is down. So a start and a restore do grow with the number of keys, by 80 bytes e
 - **Refusing a damaged log outright.** One bad bit and a lost disk then cost every outcome. A restore with `--last-id` now goes on from the last entry that replays.
 - **Copying outcomes only as they are pruned.** An archive that went back by one second could then lose 64 outcomes. Each file is now written as soon as its outcomes exist, and checked again before the pruning.
 - **Testing conditional writes before each catch-up, within the usual 2 s.** SeaweedFS lets racers through one at a time, a second apart. So a replicated ledger on a healthy server was often never archived. The test now runs once in a process, in the background, with 120 s.
-  Its first verdict was for good, and an archive that went back during the race was condemned, in about one seed of 3,000. So a failed race is followed by eight more.
+  Its first verdict was for good, and an archive that went back during the race was condemned, in about one seed of 3,000. So a failed race is followed by eight more, and a refusal is tried again after five minutes.
 - SeaweedFS 4.18 takes about 20 s for its first conditional write after a start, and 10 ms for later ones. The first test looked like a stall of ours.
 
 ## What no archive can do

@@ -88,11 +88,7 @@ impl Ledger {
     /// store has no sound copy, the archive's serves.
     pub async fn body(&self, queue: &str, id: BatchId) -> Result<Option<Bytes>, Error> {
         let Some(record) = self.queue_entry::<Record>(queue, &schema::batch(queue, id)).await? else { return Ok(None) };
-        let body = self.get_chunks(queue, record).await?.filter(|body| crate::digest(body) == record.batch.digest);
-        if self.is_published(queue, id).await? {
-            return Ok(None);
-        }
-        let found = if body.is_some() { Ok(body) } else { self.body_from_replicas(queue, id, record).await };
+        let found = self.stored_body(queue, id, record).await;
         let (Err(Error::BodyLost(..)), Some(archive)) = (&found, &self.archive) else { return found };
         match archive.shelf(self.id_and_restore().await?.0).body(queue, &record.batch).await {
             Ok((_, body)) => Ok(Some(body)),
@@ -100,6 +96,15 @@ impl Ledger {
             Err(Fault::Damaged(_)) => found,
             Err(fault) => Err(archive.error(fault)),
         }
+    }
+
+    /// As [`Ledger::body`], from the store alone.
+    pub(crate) async fn stored_body(&self, queue: &str, id: BatchId, record: Record) -> Result<Option<Bytes>, Error> {
+        let body = self.get_chunks(queue, record).await?.filter(|body| crate::digest(body) == record.batch.digest);
+        if self.is_published(queue, id).await? {
+            return Ok(None);
+        }
+        if body.is_some() { Ok(body) } else { self.body_from_replicas(queue, id, record).await }
     }
 
     /// The outcome of this id, once it is published. Once it is gone for good, that is an error.

@@ -13,6 +13,7 @@ use bytes::Bytes;
 use futures::TryFutureExt;
 use futures::future::try_join_all;
 use serde::de::DeserializeOwned;
+use tokio::time::Instant;
 use tutti_protocol::LedgerId;
 
 use super::{Archive, Fault, unseal, within};
@@ -25,6 +26,7 @@ const LARGE_READ_TIME_MAX: Duration = Duration::from_secs(900);
 /// How many writers race for one name, when the store is tested.
 const RACERS: u8 = 8;
 const RACES_AFTER_A_FAILURE: u32 = 8;
+const REFUSAL_TIME: Duration = Duration::from_secs(300);
 /// SeaweedFS lets the racers through one at a time, and a loser tries again only a second later.
 const RACE_TIME_MAX: Duration = Duration::from_secs(120);
 
@@ -59,7 +61,7 @@ impl Archive {
 
 impl Shelf {
     /// Checks that of several writers to one name exactly one wins. Some servers that speak S3 let more, and every probe
-    /// of such an archive fails from then on. A process makes this test once.
+    /// of such an archive fails for [`REFUSAL_TIME`]. Once the archive has passed, this process tests it no more.
     pub(crate) async fn test_conditional_writes(&self) -> Result<(), Fault> {
         let has_one_winner = async || {
             let path = test_path();
@@ -75,14 +77,14 @@ impl Shelf {
             if !has_one_winner().await? {
                 for _ in 0..RACES_AFTER_A_FAILURE {
                     if !has_one_winner().await? {
-                        return Ok(false);
+                        self.watch.known().refused_until = Some(Instant::now() + REFUSAL_TIME);
+                        return Err(Fault::NoConditionalWrites);
                     }
                 }
             }
-            Ok::<_, Fault>(true)
+            Ok(())
         };
-        let has_passed = *self.watch.has_conditional_writes.get_or_try_init(test).await?;
-        has_passed.then_some(()).ok_or(Fault::NoConditionalWrites)
+        self.watch.has_conditional_writes.get_or_try_init(test).await.copied()
     }
 
     /// Checks that the archive takes a write.

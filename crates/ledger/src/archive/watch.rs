@@ -19,8 +19,8 @@ pub struct Watch {
     probing: Arc<tokio::sync::Mutex<()>>,
     /// Held for the whole of each import.
     pub importing: tokio::sync::Mutex<()>,
-    /// The result of [`super::Shelf::test_conditional_writes`].
-    pub has_conditional_writes: tokio::sync::OnceCell<bool>,
+    /// Set once the archive has passed [`super::Shelf::test_conditional_writes`].
+    pub has_conditional_writes: tokio::sync::OnceCell<()>,
     known: Mutex<Known>,
 }
 
@@ -39,6 +39,8 @@ pub struct Known {
     pub compare_fault: Option<Fault>,
     /// The last file of old outcomes that a reader found damaged or missing, until it is read whole.
     pub lost_segment: Option<(String, Fault)>,
+    /// Until when the archive is refused for having failed the test of its conditional writes.
+    pub refused_until: Option<Instant>,
     /// Whether the log cannot be replayed, though its end is sound. A new state mends that.
     pub is_broken: bool,
 }
@@ -104,7 +106,7 @@ impl Archive {
 
     /// The one log that the archive has. It is looked for at `end` first.
     async fn find_tail(self: &Arc<Self>, end: Option<(Arc<str>, u64)>) -> Probed {
-        if self.watch.has_conditional_writes.get() == Some(&false) {
+        if self.watch.known().refused_until > Some(Instant::now()) {
             return Err(Fault::NoConditionalWrites);
         }
         if let Some((top, slot)) = end

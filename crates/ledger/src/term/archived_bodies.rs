@@ -89,10 +89,12 @@ impl Writer {
 
     /// Copies the waiting bodies that the archive lacks, or has damaged, from the store. The outer error is the store's.
     pub(super) async fn export_bodies(&self, archive: &Shelf) -> Result<Result<(), Fault>, Error> {
-        for (queue, id, Record { batch, .. }) in self.ledger.waiting(|queue| !self.damaged.contains_key(queue)).await? {
+        for (queue, id, record @ Record { batch, .. }) in
+            self.ledger.waiting(|queue| !self.damaged.contains_key(queue)).await?
+        {
             let name = BodyName::of(&queue, &batch);
             let written = match archive.body(&queue, &batch).await {
-                Err(Fault::Damaged(_)) => match self.ledger.body(&queue, id).await {
+                Err(Fault::Damaged(_)) => match self.ledger.stored_body(&queue, id, record).await {
                     Ok(Some(body)) => {
                         // New parts, since those of its upload may count a lost one as written.
                         let own = self.parts(archive, name.clone());

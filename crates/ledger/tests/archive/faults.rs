@@ -292,3 +292,17 @@ async fn parts_that_the_archive_loses_during_an_upload_are_written_again() {
     term.accept(large).await.unwrap();
     assert_eq!(site.restored().await, view(&ledger).await);
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_body_that_both_the_store_and_the_archive_have_lost_stops_only_its_own_batch() {
+    let site = Site::new(Kind::Lone);
+    let (_, term) = site.start().await;
+    let old = site.archived();
+    save(&term, 1).await;
+    drop(term);
+    *site.objects.all() = old;
+    site.put_disks_back(site.disks().into_iter().filter(|(key, _)| !key.starts_with("body/")).collect());
+    let (ledger, term) = site.start().await;
+    assert_eq!(ledger.body(QUEUE, 1).await, Err(Error::BodyLost(QUEUE.into(), 1)));
+    assert_eq!(term.cancel(QUEUE, 1).await, Ok(Cancellation::Recorded));
+}
