@@ -53,7 +53,11 @@ impl Ledger {
                 let advice = "back it up, and restore that file with --from";
                 return Err(Error::Unchanged(format!("this ledger holds more than its archive gives back; {advice}")));
             }
-            if age(&store) == age(&entry.mark) && matches!(self.record(SEAT).await?, Some(Seat::Held(_))) {
+            // Beside a damaged log no coordinator can resign, so a seat that is held shows nothing.
+            if slot == last
+                && age(&store) == age(&entry.mark)
+                && matches!(self.record(SEAT).await?, Some(Seat::Held(_)))
+            {
                 let advice = "To have ids show as lost all the same, first stop every coordinator with SIGTERM";
                 return Err(Error::Unchanged(format!("this ledger is in use, and is left as it is. {advice}")));
             }

@@ -306,3 +306,16 @@ async fn a_body_that_both_the_store_and_the_archive_have_lost_stops_only_its_own
     assert_eq!(ledger.body(QUEUE, 1).await, Err(Error::BodyLost(QUEUE.into(), 1)));
     assert_eq!(term.cancel(QUEUE, 1).await, Ok(Cancellation::Recorded));
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_sound_store_goes_on_past_a_last_entry_that_it_cannot_vouch_for() {
+    let site = Site::new(Kind::Lone);
+    save(&site.start().await.1, 1).await;
+    let last = site.paths_in("log/").pop().unwrap();
+    site.objects.all().insert(format!("{}ff", &last[..last.len() - 2]), Default::default());
+    let (ledger, _) = site.process();
+    assert!(matches!(ledger.bind(KEY).await, Err(Error::Archive(_))));
+    assert_eq!(ledger.replay_archive_and_skip(&last_id(1)).await, Ok([].into()));
+    save(&begin(&ledger).await, 2).await;
+    assert_eq!(site.restored().await, view(&ledger).await);
+}
