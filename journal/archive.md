@@ -81,4 +81,11 @@ is down. So a start and a restore do grow with the number of keys, by 80 bytes e
 
 ## What it costs
 
-FIGURES
+[The manual](../docs/archive.md#what-the-archive-costs) has the times. The floor for a folder is two synced writes in a row after the seal, the body's list and the entry, each with a sync of its folder. The first runs beside the store's own
+write of the body, and the probe runs beside the store's commit. So only the entry adds to a small batch: 1.5 ms. A body of 30 MB also has its parts hashed again at the seal, which is most of its 3 to 9 ms.
+Streaming was not timed by itself. A test shows that under 4 kB is left to write at the seal of a 5 MB body.
+
+On S3 the cost is calls in a row. Behind a proxy that delayed each call by 30 ms, a whole PUT took 0.3 to 0.44 s and a read of one batch 0.25 s, when a probe was two calls in a row. A probe now makes both at once, which has not been timed.
+**To try next:** one probe for a whole request in place of three, and no listing after a write that follows a fresh probe.
+
+A restore is slower than its size suggests, because the state has the last 30,000 revisions, written 64 to a transaction. Larger transactions for the embedded store would mend that.

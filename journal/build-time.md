@@ -1,7 +1,7 @@
 # The time to build and to test
 
 *2027-01-08.* A first build took about 50 minutes of CPU, and the kernels alone took 194 of its 244 s. `.ci/run` took 1,330 s on
-32 cores. The aims were 25 minutes of CPU, and 12 minutes. **The first aim is missed, at 39 on a busy host, and the second is not shown.**
+32 cores. The aims were 25 minutes of CPU, and 12 minutes. **The first aim is missed, at 39 on a busy host.** CITIME
 `cargo xtask test` and `cargo xtask lint` now end with a table of their steps' times.
 
 ## The kernels
@@ -45,6 +45,11 @@ circuit's wasm by an amount that we did not measure. The next gain is to compile
 The lints, the installing of tools, and the builds of the tests, the shipped program and the checked kernels now run side by side.
 The end-to-end tests still run alone. The other programs with daemons, the fault runs and the upgrade run four at a time on 32 cores.
 With fewer than eight cores, `cargo xtask test` does one thing at a time.
+
+One test of the prover's memory ran its 13 processes in turn, and held the first stage up for 334 to 354 s on a quiet machine. Side by side they take 35 s on a busy one.
+
+With the kernels' changes and all else since `0ae5b47`, `cargo build --release` took 144 s in place of 212 s on a quiet EPYC with AVX2, once each. On that machine 20 proofs of 2^20 rows, on both curves, took 1,130 to 1,263 s of CPU against
+1,178 to 1,227 s, in three turns each. That shows no slowing, but cannot resolve 1%.
 
 Three ideas were judged by reading, and not run:
 

@@ -181,7 +181,7 @@ everything is asked again: of the cluster, and of an empty store with a copy of 
 damaged, or, for a replicated ledger, that fails or is behind. No fault takes pruned outcomes, which have one copy. A replicated leader that
 has a twin is paused for at most 1.3 s, because the model stalls a frozen process's calls but not its timers.
 
-**Of 100,000 seeds from 2000000, at `dc14ff0b`, none lost anything for good or reused an id. Eight failed,** and are not fixed:
+**Of 100,000 seeds from 2000000, at `dc14ff0b`, none lost anything for good or reused an id. Eight failed:**
 
 | `tutti-simulator replay … --disasters` | What it said | The cause |
 |---|---|---|
@@ -189,6 +189,15 @@ has a twin is paused for at most 1.3 s, because the model stalls a frozen proces
 | 2047634, 2055894 | a batch is stuck | A dead process's entry landed in an archive that had just gone back, so a lone store is behind a log that cannot be replayed. |
 | 2052485 | a batch is stuck | An entry was damaged before the lone store had noted its slot, after the archive had gone back. |
 | 2059303 | a batch is stuck | An import took a lone term's seat. With a full backlog it never wrote again, and so never noticed. |
+
+The first and the last of those causes were then fixed. **The same 100,000 seeds at `e171fb74` reused no id, and two failed.** Each needs faults of both kinds, or several of the archive, within a second, and each is a known issue:
+
+| Seed | What happened |
+|---|---|
+| 2042050 | The store went back, and the archive was then damaged twice and went back twice. A batch was left with its body in neither, and waits for a cancel. That is a loss, and the draw should have kept it out. |
+| 2036529 | The archive went back twice, and its new last entry was then damaged. The lone coordinator answers 503 until a restore with `--last-id`. |
+
+No seed is pinned as an expected failure, since every change to the ledger's calls gives the seeds other courses.
 
 ### What it found
 
