@@ -88,4 +88,7 @@ Streaming was not timed by itself. A test shows that under 4 kB is left to write
 On S3 the cost is calls in a row. Behind a proxy that delayed each call by 30 ms, a whole PUT took 0.3 to 0.44 s and a read of one batch 0.25 s, when a probe was two calls in a row. A probe now makes both at once, which has not been timed.
 **To try next:** one probe for a whole request in place of three, and no listing after a write that follows a fresh probe.
 
+The target makes 1.4 million outcomes a month, and 50 million in three years. We timed the same ratio at about a ninetieth of that size, and found no growth. A first measurement, not in turns, had the longer history twice as slow:
+the machine's load had changed between the two.
+
 A restore is slower than its size suggests, because the state has the last 30,000 revisions, written 64 to a transaction. Larger transactions for the embedded store would mend that.
