@@ -59,6 +59,7 @@ mod uplink;
 mod usage;
 
 use std::collections::BTreeMap;
+use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -82,7 +83,7 @@ pub use crate::options::Options;
 use crate::pools::{Pools, new_pool};
 use crate::seniority::Seniority;
 use crate::sets::OpenSet;
-use crate::shared::SharedAgenda;
+pub use crate::shared::{RunState, SharedAgenda};
 use crate::uplink::Uplink;
 
 /// How long a worker that was asked to stop waits for the leader to take its slices away.
@@ -100,8 +101,7 @@ const KEY_THREAD_NICENESS: i32 = 10;
 pub async fn run(options: Options, catalog: Arc<dyn Catalog>) -> anyhow::Result<()> {
     tutti_kernels::unmap_large_blocks_when_freed();
     let name = options.name.clone().or_else(|| workers::own_name(&options.credentials)).unwrap_or_else(host::name);
-    let (credentials, own_name) = (options.credentials.clone(), name.clone());
-    let connector = Connector::reloading(move || workers::identity(&credentials, &own_name))?;
+    let connector = connector(&options.credentials, &name)?;
     let hello = Hello {
         name,
         host: options.host.clone().unwrap_or_else(host::name),
@@ -113,12 +113,7 @@ pub async fn run(options: Options, catalog: Arc<dyn Catalog>) -> anyhow::Result<
 
     let boot = restart::boot();
     let worker = Worker::start(options, catalog, boot)?;
-    for address in worker.options.coordinators.clone() {
-        let credentials = worker.options.credentials.clone();
-        let uplink = Uplink { address, connector: connector.clone(), credentials, hello: hello.clone() };
-        let shared = worker.shared.clone();
-        tokio::spawn(keep_running("dials a coordinator", move || uplink.clone().maintain(shared.clone())));
-    }
+    dial(&worker.shared, &connector, &hello, &worker.options.coordinators, &worker.options.credentials);
     let hang_limit = worker.options.hang_limit;
     tokio::select! {
         stopped = until_asked_to_stop(&worker.shared) => stopped,
@@ -130,6 +125,33 @@ pub async fn run(options: Options, catalog: Arc<dyn Catalog>) -> anyhow::Result<
         () = worker.shared.until_hung(hang_limit) => anyhow::bail!(
             "a task has hung for {hang_limit} s; start the worker again, or raise --hang-limit if it was only slow"
         ),
+    }
+}
+
+/// Links an agenda to the coordinators, and does nothing else that a worker does. The caller opens the sets of keys,
+/// fetches keys and runs tasks. This is for benchmarks that put many workers into one process.
+pub fn link(
+    agenda: Agenda<RunState>,
+    hello: Hello,
+    coordinators: &[String],
+    credentials: &Path,
+) -> anyhow::Result<Arc<SharedAgenda>> {
+    let shared = Arc::new(SharedAgenda::new(agenda, Arc::default(), coordinators));
+    dial(&shared, &connector(credentials, &hello.name)?, &hello, coordinators, credentials);
+    Ok(shared)
+}
+
+fn connector(credentials: &Path, name: &str) -> anyhow::Result<Connector> {
+    let (credentials, name) = (credentials.to_owned(), name.to_owned());
+    Ok(Connector::reloading(move || workers::identity(&credentials, &name))?)
+}
+
+fn dial(shared: &Arc<SharedAgenda>, connector: &Connector, hello: &Hello, coordinators: &[String], credentials: &Path) {
+    for address in coordinators.iter().cloned() {
+        let credentials = credentials.to_owned();
+        let uplink = Uplink { address, connector: connector.clone(), credentials, hello: hello.clone() };
+        let shared = shared.clone();
+        tokio::spawn(keep_running("dials a coordinator", move || uplink.clone().maintain(shared.clone())));
     }
 }
 

@@ -15,14 +15,15 @@ use crate::loaded::LoadedKeys;
 use crate::usage::UsageMeter;
 
 /// The prover's state for one run. Its type depends on the curve.
-type RunState = Box<dyn Any + Send + Sync>;
+pub type RunState = Box<dyn Any + Send + Sync>;
 type Agenda = tutti_scheduler::Agenda<RunState>;
 pub(crate) type Work = tutti_scheduler::Work<RunState>;
 
 /// The queue to one coordinator. It is bounded by the agenda, which makes only so many reports for each order.
 pub(crate) type Outbox = mpsc::UnboundedSender<Up>;
 
-pub(crate) struct SharedAgenda {
+/// A worker's agenda, whose reports go to the leader.
+pub struct SharedAgenda {
     state: Mutex<State>,
     changed: Condvar,
     changed_for_tasks: Notify,
@@ -49,7 +50,7 @@ pub(crate) struct CoordinatorLink {
 }
 
 impl SharedAgenda {
-    pub fn new(agenda: Agenda, keys: Arc<LoadedKeys>, coordinators: &[String]) -> Self {
+    pub(crate) fn new(agenda: Agenda, keys: Arc<LoadedKeys>, coordinators: &[String]) -> Self {
         let state = State {
             agenda,
             meter: UsageMeter::default(),
@@ -76,11 +77,11 @@ impl SharedAgenda {
         self.wake_all();
     }
 
-    pub fn is_wanted(&self, work: &Work) -> bool {
+    pub(crate) fn is_wanted(&self, work: &Work) -> bool {
         self.lock().agenda.is_wanted(work)
     }
 
-    pub fn add_executor_time(&self, time: Duration) {
+    pub(crate) fn add_executor_time(&self, time: Duration) {
         self.lock().meter.add_executor_time(time);
     }
 
@@ -131,7 +132,7 @@ impl SharedAgenda {
 
     /// Records the new state of the link to `address`, or `None` if it has closed. Then follows the connected leader
     /// with the highest epoch, and sends it an inventory if it is new.
-    pub fn set_link(&self, address: &str, link: Option<CoordinatorLink>) {
+    pub(crate) fn set_link(&self, address: &str, link: Option<CoordinatorLink>) {
         let mut state = self.lock();
         let is_new = state.links.remove(address).is_none();
         match link {
@@ -176,7 +177,7 @@ impl SharedAgenda {
         }
     }
 
-    pub fn has_leader(&self) -> bool {
+    pub(crate) fn has_leader(&self) -> bool {
         self.lock().leader.is_some()
     }
 
