@@ -67,6 +67,7 @@ pub use circuits::{Circuits, Keep, Request};
 use clap::{CommandFactory, FromArgMatches};
 use commands::{Cli, Command};
 pub use filling::Filling;
+pub use local::{LAUNCHER_VARIABLE, Port};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 pub use shape::{Fleet, Size};
 pub use traffic::Traffic;
@@ -116,7 +117,7 @@ fn run(circuits: Arc<dyn Circuits>) -> Result<ExitCode> {
 }
 
 /// The usual soft limit of 1,024 files is too few for a thousand workers' sockets. If it stays, `up` says so.
-fn allow_many_files() {
+pub fn allow_many_files() {
     let limit = getrlimit(Resource::Nofile);
     let _ = setrlimit(Resource::Nofile, Rlimit { current: limit.maximum, ..limit });
 }

@@ -26,8 +26,9 @@ use std::time::Duration;
 use anyhow::{Context, Result, bail};
 use launch::Launch;
 pub use options::Options;
+pub use ports::Port;
 use process::Process;
-pub use process::end_with_launcher;
+pub use process::{LAUNCHER_VARIABLE, end_with_launcher};
 use rustix::process::Signal;
 use tutti_client::Client;
 

@@ -23,12 +23,14 @@ const RELEASE_POLL_PERIOD: Duration = Duration::from_millis(20);
 
 /// A TCP port on the loopback address, reserved until this is dropped.
 pub struct Port {
+    /// The port.
     pub number: u16,
     _against_launchers: UdpSocket,
     _against_the_kernel: TcpSocket,
 }
 
 impl Port {
+    /// Reserves a port that nothing uses.
     pub fn any() -> Result<Port> {
         let ephemeral_first = std::fs::read_to_string("/proc/sys/net/ipv4/ip_local_port_range")
             .ok()
@@ -43,6 +45,7 @@ impl Port {
         Port::exactly(number)
     }
 
+    /// Reserves this port, if it is free.
     pub fn exactly(number: u16) -> Option<Port> {
         let address = (Ipv4Addr::LOCALHOST, number);
         let udp = UdpSocket::bind(address).ok()?;

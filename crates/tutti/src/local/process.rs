@@ -12,7 +12,7 @@ use super::{Node, Role};
 use crate::settings;
 
 /// Holds the launcher's pid. It is not a flag, so that anyone can run a node's argv again.
-const LAUNCHER_VARIABLE: &str = "TUTTI_LAUNCHER_PID";
+pub const LAUNCHER_VARIABLE: &str = "TUTTI_LAUNCHER_PID";
 
 /// A child in a process group of its own, so that Ctrl-C reaches only the launcher. Dropping it kills the group.
 pub struct Process(Child);

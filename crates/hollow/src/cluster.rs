@@ -1,0 +1,149 @@
+//! The real nodes. Each is this program again, in which it is `tutti` with one more circuit.
+
+use std::fs::File;
+use std::path::{Path, PathBuf};
+use std::process::Stdio;
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use tokio::process::{Child, Command};
+use tutti::{LAUNCHER_VARIABLE, Port};
+use tutti_client::Client;
+use tutti_net::credentials;
+
+/// This user's settings may be those of another cluster.
+const NO_SETTINGS: &str = "--config=/dev/null";
+/// What the leader logs when it stops counting on a worker that is still connected.
+const ALARMS: [&str; 2] = ["a worker is silent", "seems hung"];
+
+/// Whether this process is one of the nodes, or a child of one.
+pub fn is_node() -> bool {
+    std::env::var_os(LAUNCHER_VARIABLE).is_some() || tutti_executor::is_executor()
+}
+
+/// Dropping it kills the nodes.
+pub struct Cluster {
+    dir: PathBuf,
+    coordinators: Vec<Child>,
+    others: Vec<Child>,
+    ports: Vec<Port>,
+    apis: Vec<String>,
+    /// Where the coordinators accept workers.
+    pub listening: Vec<String>,
+}
+
+impl Cluster {
+    /// Starts the coordinators, with the keys in `dir`. Several get a replicated ledger.
+    pub async fn start(dir: &Path, coordinators: usize, workers: u32) -> Result<Self> {
+        let (others, ports, apis, listening) = Default::default();
+        let mut cluster = Cluster { dir: dir.into(), coordinators: Vec::new(), others, ports, apis, listening };
+        credentials::create(&cluster.credentials())?;
+        let ledger = if coordinators > 1 {
+            format!("--ledger={}", cluster.start_ledger(coordinators).await?)
+        } else {
+            cluster.run("ledger init --data-dir=coordinator-0 --archive=archive").await?;
+            String::new()
+        };
+        for k in 0..coordinators {
+            let (api, listen) = (cluster.address()?, cluster.address()?);
+            let flags = format!("--api={api} --listen={listen} --keys=keys --archive=archive --workers={workers}");
+            cluster.coordinators.push(cluster.start_node("coordinator", k, &format!("{flags} {ledger}"))?);
+            cluster.apis.push(format!("http://{api}"));
+            cluster.listening.push(listen);
+        }
+        Ok(cluster)
+    }
+
+    /// Returns the members' addresses.
+    async fn start_ledger(&mut self, count: usize) -> Result<String> {
+        let member = |_| Ok(format!("{}/{}/{}", self.address()?, self.port()?, self.port()?));
+        let members = (0..count).map(member).collect::<Result<Vec<_>>>()?.join(",");
+        for k in 0..count {
+            self.others.push(self.start_node("ledger", k, &format!("--member={k} --members={members}"))?);
+        }
+        self.run(&format!("ledger init --members={members} --credentials=credentials --archive=archive")).await?;
+        Ok(members)
+    }
+
+    pub fn start_real_workers(&mut self, workers: u32, cores: u32) -> Result<()> {
+        let coordinators = self.listening.join(",");
+        let flags = format!("--coordinators={coordinators} --keys=keys --threads={cores} --memory=1000");
+        for k in 0..workers as usize {
+            self.others.push(self.start_node("worker", k, &format!("{flags} --shared-dir=shared"))?);
+        }
+        Ok(())
+    }
+
+    pub fn credentials(&self) -> PathBuf {
+        self.dir.join("credentials")
+    }
+
+    pub fn client(&self) -> Result<Client> {
+        let urls = self.apis.iter().map(|url| url.parse()).collect::<Result<_, _>>()?;
+        Ok(Client::new(urls, &credentials::admin_token(&self.credentials())?, None)?)
+    }
+
+    pub async fn add_queue(&self, name: &str) -> Result<()> {
+        let cluster = format!("--url={} --token-file=credentials/token", self.apis.join(","));
+        self.run(&format!("queue add {name} --keys-folder=first --force {cluster}")).await
+    }
+
+    /// The place of the coordinator of this name.
+    pub fn place_of(&self, name: &str) -> Result<usize> {
+        Ok(name.strip_prefix("coordinator-").context("no coordinator has that name")?.parse()?)
+    }
+
+    /// Kills a coordinator. It is not waited for, so its CPU time can still be read.
+    pub fn kill(&mut self, coordinator: usize) -> Result<()> {
+        Ok(self.coordinators[coordinator].start_kill()?)
+    }
+
+    /// The CPU time of all the coordinators, without that of their executors.
+    pub fn cpu(&self) -> Result<Duration> {
+        self.coordinators.iter().map(|child| cpu_of(child.id().context("a coordinator has ended")?)).sum()
+    }
+
+    /// How often a leader has given a worker up. No worker ever fails here, so each alarm is false.
+    pub fn alarms(&self) -> Result<usize> {
+        let count = |k| {
+            let log = std::fs::read(self.dir.join(format!("coordinator-{k}.log")))?;
+            let log = String::from_utf8_lossy(&log);
+            Ok(ALARMS.iter().map(|alarm| log.matches(alarm).count()).sum::<usize>())
+        };
+        (0..self.coordinators.len()).map(count).sum()
+    }
+
+    fn address(&mut self) -> Result<String> {
+        Ok(format!("127.0.0.1:{}", self.port()?))
+    }
+
+    fn port(&mut self) -> Result<u16> {
+        Ok(self.ports.push_mut(Port::any()?).number)
+    }
+
+    fn start_node(&self, role: &str, k: usize, flags: &str) -> Result<Child> {
+        let log = File::create(self.dir.join(format!("{role}-{k}.log")))?;
+        let line = format!("{role} --name={role}-{k} --data-dir={role}-{k} --credentials=credentials {flags}");
+        Ok(self.command(&line)?.stdout(log.try_clone()?).stderr(log).spawn()?)
+    }
+
+    async fn run(&self, line: &str) -> Result<()> {
+        let output = self.command(line)?.output().await?;
+        ensure!(output.status.success(), "`tutti {line}` failed: {}", String::from_utf8_lossy(&output.stderr));
+        Ok(())
+    }
+
+    /// A command of `tutti`'s, which ends when this process does.
+    fn command(&self, line: &str) -> Result<Command> {
+        let mut command = Command::new(std::env::current_exe()?);
+        command.args(line.split_whitespace()).arg(NO_SETTINGS).current_dir(&self.dir);
+        command.env(LAUNCHER_VARIABLE, std::process::id().to_string()).stdin(Stdio::null()).kill_on_drop(true);
+        Ok(command)
+    }
+}
+
+/// The CPU time that a process has used.
+pub fn cpu_of(pid: u32) -> Result<Duration> {
+    let stat = procfs::process::Process::new(pid as i32)?.stat()?;
+    Ok(Duration::from_secs(stat.utime + stat.stime) / procfs::ticks_per_second() as u32)
+}

@@ -1,0 +1,71 @@
+//! A benchmark of the leader, on a fleet far larger than the machine that it runs on: docs/benchmark.md.
+//!
+//! The coordinators and the ledger are the real ones, each in a process of its own (`cluster`). The workers are
+//! *hollow*: they have a real worker's links and agenda, but sleep in place of each task (`fleet`). No check is
+//! skipped. The circuit is so plain (`circuit`) that replies which add up to a valid proof cost next to nothing
+//! (`replies`), and both the leader and this program verify every proof (`measure`).
+//!
+//! No other crate depends on this one, and it is not shipped.
+
+mod circuit;
+mod cluster;
+mod fleet;
+mod measure;
+mod replies;
+
+use std::path::PathBuf;
+use std::process::ExitCode;
+
+use clap::Parser;
+
+/// Times the real leader on a fleet of workers that sleep in place of computing
+#[derive(Parser)]
+struct Options {
+    /// The slices of a batch: an even number
+    #[arg(long, value_name = "N", default_value_t = 4096)]
+    slices: u32,
+    /// How many workers there are
+    #[arg(long, value_name = "N", default_value_t = 512, value_parser = clap::value_parser!(u32).range(1..))]
+    workers: u32,
+    /// The cores of each
+    #[arg(long, value_name = "N", default_value_t = 8, value_parser = clap::value_parser!(u32).range(1..))]
+    cores: u32,
+    /// How long one core sleeps for an MSM. 80 is a slice of 2^18 rows
+    #[arg(long, value_name = "MS", default_value_t = 80)]
+    msm_ms: u32,
+    /// The size of a batch's body [default: 32 bytes a slice]
+    #[arg(long, value_name = "MB", default_value_t = 0, hide_default_value = true)]
+    body_mb: usize,
+    /// Start real workers, a process each, on slices of 16 random rows
+    #[arg(long, conflicts_with_all = ["msm_ms", "body_mb", "threads"])]
+    real_workers: bool,
+    /// How many queues send a batch at once
+    #[arg(long, value_name = "N", default_value_t = 1, value_parser = clap::value_parser!(u32).range(1..))]
+    queues: u32,
+    /// How many times they do so, after one batch to warm up
+    #[arg(long, value_name = "N", default_value_t = 3, value_parser = clap::value_parser!(u32).range(1..))]
+    trials: u32,
+    /// Run three coordinators on a replicated ledger, and kill the leader in one more trial. It needs etcd on the PATH
+    #[arg(long)]
+    kill_leader: bool,
+    /// The threads that all the hollow workers share
+    #[arg(long, value_name = "N", default_value_t = 6, value_parser = clap::value_parser!(u32).range(1..))]
+    threads: u32,
+    /// Give up on the start, or on a trial, after this long
+    #[arg(long, value_name = "SECONDS", default_value_t = 120)]
+    patience: u64,
+    /// A new folder in which to keep the nodes' logs and disks [default: a temporary one]
+    #[arg(long, value_name = "DIR")]
+    dir: Option<PathBuf>,
+}
+
+fn main() -> anyhow::Result<ExitCode> {
+    tutti_guard::serve_if_lobby();
+    if cluster::is_node() {
+        return Ok(tutti::main(circuit::Circuits));
+    }
+    let options = Options::parse();
+    tutti::allow_many_files();
+    tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(measure::run(&options))?;
+    Ok(ExitCode::SUCCESS)
+}
