@@ -58,6 +58,11 @@ pub struct TaskTable {
     /// Here each task's `needs` includes what it needs indirectly.
     tasks: Vec<Task>,
     reuses: Vec<Reuse>,
+    /// The answers of the methods of these names, which the scheduler calls for every run. The lists are by round.
+    replies: TaskSet,
+    replies_of: Vec<TaskSet>,
+    due_by: Vec<TaskSet>,
+    possible_with: Vec<TaskSet>,
 }
 
 impl TaskTable {
@@ -77,7 +82,17 @@ impl TaskTable {
                 task.needs |= needed.needs;
             }
         }
-        TaskTable { rounds, tasks, reuses: Vec::new() }
+        let table = TaskTable { rounds, tasks, ..TaskTable::default() };
+        let by_round = |test: fn(&Task, usize) -> bool| {
+            (0..table.rounds.len()).map(|round| table.select(|task| test(task, round))).collect()
+        };
+        TaskTable {
+            replies: table.select(|task| task.reply_bytes > 0),
+            replies_of: by_round(|task, round| task.reply_bytes > 0 && task.round == round),
+            due_by: by_round(|task, round| task.round <= round),
+            possible_with: by_round(|task, challenges| task.challenges <= challenges),
+            ..table
+        }
     }
 
     /// The same table, with one more [`Reuse`].
@@ -115,22 +130,22 @@ impl TaskTable {
 
     /// The tasks whose replies make a proof.
     pub fn replies(&self) -> TaskSet {
-        self.select(|task| task.reply_bytes > 0)
+        self.replies
     }
 
     /// The tasks whose replies one round waits for.
     pub fn replies_of(&self, round: usize) -> TaskSet {
-        self.select(|task| task.reply_bytes > 0 && task.round == round)
+        self.replies_of.get(round).copied().unwrap_or_default()
     }
 
     /// The tasks that this round and the earlier ones wait for.
     pub fn due_by(&self, round: usize) -> TaskSet {
-        self.select(|task| task.round <= round)
+        self.due_by.get(round).copied().unwrap_or_else(|| self.select(|_| true))
     }
 
     /// The tasks that can be run once the challenges of this many rounds are known.
     pub fn possible_with(&self, challenges: usize) -> TaskSet {
-        self.select(|task| task.challenges <= challenges)
+        self.possible_with.get(challenges).copied().unwrap_or_else(|| self.select(|_| true))
     }
 
     /// These tasks, and all that they need.

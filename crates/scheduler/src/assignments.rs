@@ -5,7 +5,9 @@
 
 use std::collections::BTreeSet;
 
-use tutti_protocol::{JobId, RunId, TaskSet};
+use indexmap::IndexMap;
+use rustc_hash::FxBuildHasher;
+use tutti_protocol::{JobId, RunId, SliceId, TaskSet};
 
 use crate::Cause;
 use crate::workers::WorkerId;
@@ -34,26 +36,33 @@ pub(crate) struct Run {
     pub is_changed: bool,
 }
 
+/// One worker's runs of one batch, in the order in which it serves them.
+#[derive(Debug)]
+struct Share {
+    job: JobId,
+    runs: IndexMap<SliceId, Run, FxBuildHasher>,
+}
+
 #[derive(Debug, Default)]
 pub(crate) struct Assignments {
-    /// By worker. A worker serves its runs in this order.
-    runs: Vec<Vec<Run>>,
+    /// By worker.
+    shares: Vec<Vec<Share>>,
     /// The workers that have a changed run.
     changed: BTreeSet<WorkerId>,
 }
 
 impl Assignments {
-    pub fn of(&self, worker: WorkerId) -> &[Run] {
-        self.runs.get(worker.index()).map_or(&[], Vec::as_slice)
+    pub fn of(&self, worker: WorkerId) -> impl Iterator<Item = &Run> {
+        self.shares.get(worker.index()).into_iter().flatten().flat_map(|share| share.runs.values())
     }
 
-    /// A worker's runs of one batch.
-    pub fn of_job(&self, worker: WorkerId, job: JobId) -> impl Iterator<Item = &Run> + Clone {
-        self.of(worker).iter().filter(move |run| run.id.job == job)
+    /// A worker's runs of one batch, in the order in which it serves them.
+    pub fn of_job(&self, worker: WorkerId, job: JobId) -> impl ExactSizeIterator<Item = &Run> + Clone {
+        self.share(worker, job).map(|share| share.runs.values()).unwrap_or_default()
     }
 
     pub fn get(&self, worker: WorkerId, id: RunId) -> Option<&Run> {
-        self.of(worker).iter().find(|run| run.id == id)
+        self.share(worker, id.job)?.runs.get(&id.slice)
     }
 
     /// Records a run that a worker already has, from an earlier leader or an earlier connection.
@@ -74,7 +83,8 @@ impl Assignments {
 
     /// Asks a worker for a slice's replies, in place of its run of the same slice of an `earlier` upload.
     pub fn resume(&mut self, worker: WorkerId, id: RunId, tasks: TaskSet, earlier: JobId) {
-        self.remove(worker, |run| run == RunId { job: earlier, ..id });
+        // Nothing is wanted of an earlier upload, so the order of its runs means nothing.
+        share_mut(&mut self.shares, worker, earlier).map(|share| share.runs.swap_remove(&id.slice));
         self.give(worker, id, tasks, None);
         self.find_or_add(worker, id, None).resumes = Some(earlier);
     }
@@ -96,7 +106,7 @@ impl Assignments {
 
     /// As [`Assignments::take_all`], for a worker that has dialled since the batch ended.
     pub fn take_old_orders(&mut self, worker: WorkerId, job: JobId) {
-        for run in self.runs.get_mut(worker.index()).into_iter().flatten().filter(|run| run.id.job == job) {
+        for run in share_mut(&mut self.shares, worker, job).into_iter().flat_map(|share| share.runs.values_mut()) {
             run.is_changed = true;
             self.changed.insert(worker);
         }
@@ -104,7 +114,7 @@ impl Assignments {
 
     /// Sends a worker the inputs of its runs of a batch again: now if a run is wanted, or else with its next order.
     pub fn resend_inputs(&mut self, worker: WorkerId, job: JobId) {
-        for run in self.runs.get_mut(worker.index()).into_iter().flatten().filter(|run| run.id.job == job) {
+        for run in share_mut(&mut self.shares, worker, job).into_iter().flat_map(|share| share.runs.values_mut()) {
             run.may_lack_input = true;
             run.is_changed |= !run.wanted.is_empty();
             self.changed.insert(worker);
@@ -113,8 +123,8 @@ impl Assignments {
 
     /// Applies `change` to each run of a batch. Where `change` returns true, the run's worker is sent a new order.
     pub fn update_job(&mut self, job: JobId, mut change: impl FnMut(&mut Run) -> bool) {
-        for (worker, runs) in (0..).map(WorkerId).zip(&mut self.runs) {
-            for run in runs.iter_mut().filter(|run| run.id.job == job) {
+        for (worker, shares) in (0..).map(WorkerId).zip(&mut self.shares) {
+            for run in shares.iter_mut().filter(|share| share.job == job).flat_map(|share| share.runs.values_mut()) {
                 if change(run) {
                     run.is_changed = true;
                     self.changed.insert(worker);
@@ -125,13 +135,13 @@ impl Assignments {
 
     /// Forgets some of a worker's runs, and returns them.
     pub fn remove(&mut self, worker: WorkerId, is_removed: impl Fn(RunId) -> bool) -> Vec<Run> {
-        let runs = self.runs.get_mut(worker.index());
-        runs.map(|runs| runs.extract_if(.., |run| is_removed(run.id)).collect()).unwrap_or_default()
+        let shares = self.shares.get_mut(worker.index()).into_iter().flatten();
+        shares.flat_map(|share| share.runs.extract_if(.., |_, run| is_removed(run.id))).map(|(_, run)| run).collect()
     }
 
     /// Forgets the runs of every batch but these.
     pub fn keep_only(&mut self, jobs: &[JobId]) {
-        self.runs.iter_mut().for_each(|runs| runs.retain(|run| jobs.contains(&run.id.job)));
+        self.shares.iter_mut().for_each(|shares| shares.retain(|share| jobs.contains(&share.job)));
     }
 
     /// The runs that have changed since the last call, each worker's in order. The caller must send their orders, and
@@ -139,14 +149,15 @@ impl Assignments {
     pub fn drain_changes(&mut self) -> Vec<(WorkerId, Run)> {
         let mut changes = Vec::new();
         for worker in std::mem::take(&mut self.changed) {
-            let runs = &mut self.runs[worker.index()];
-            runs.retain(|run| run.has_input || !run.wanted.is_empty());
-            for run in runs.iter_mut().filter(|run| run.is_changed) {
+            for Share { runs, .. } in &mut self.shares[worker.index()] {
+            runs.retain(|_, run| run.has_input || !run.wanted.is_empty());
+            for run in runs.values_mut().filter(|run| run.is_changed) {
                 changes.push((worker, *run));
                 run.is_changed = false;
                 run.has_old_order = false;
                 run.has_input = true;
                 run.may_lack_input = false;
+}
             }
         }
         changes
@@ -154,15 +165,24 @@ impl Assignments {
 
     /// The worker is not told of a change that is made through this.
     pub fn find(&mut self, worker: WorkerId, id: RunId) -> Option<&mut Run> {
-        self.runs.get_mut(worker.index())?.iter_mut().find(|run| run.id == id)
+        share_mut(&mut self.shares, worker, id.job)?.runs.get_mut(&id.slice)
     }
 
     fn find_or_add(&mut self, worker: WorkerId, id: RunId, cause: Option<Cause>) -> &mut Run {
-        self.runs.resize_with(self.runs.len().max(worker.index() + 1), Vec::new);
-        let runs = &mut self.runs[worker.index()];
-        match runs.iter().position(|run| run.id == id) {
-            Some(index) => &mut runs[index],
-            None => runs.push_mut(Run { id, cause, ..Run::default() }),
-        }
+        self.shares.resize_with(self.shares.len().max(worker.index() + 1), Vec::new);
+        let shares = &mut self.shares[worker.index()];
+        let share = match shares.iter().position(|share| share.job == id.job) {
+            Some(index) => &mut shares[index],
+            None => shares.push_mut(Share { job: id.job, runs: IndexMap::default() }),
+        };
+        share.runs.entry(id.slice).or_insert(Run { id, cause, ..Run::default() })
     }
+
+    fn share(&self, worker: WorkerId, job: JobId) -> Option<&Share> {
+        self.shares.get(worker.index())?.iter().find(|share| share.job == job)
+    }
+}
+
+fn share_mut(shares: &mut [Vec<Share>], worker: WorkerId, job: JobId) -> Option<&mut Share> {
+    shares.get_mut(worker.index())?.iter_mut().find(|share| share.job == job)
 }

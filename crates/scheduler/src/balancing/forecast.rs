@@ -1,5 +1,6 @@
 //! The forecast of one worker's part in a round, and how a move would change it. Times are in seconds from now.
 
+use std::cell::OnceCell;
 use std::sync::Arc;
 
 use tutti_protocol::{RunId, SliceId, TaskId, TaskSet};
@@ -40,10 +41,39 @@ pub(crate) struct Forecast {
     pub busy_for: f32,
     /// How many slices fit in its memory.
     pub runs_max: usize,
-    /// Its runs of this batch. Here the task that is running counts as done, since its time is in `busy_for`.
+    /// Its runs of this batch, by slice. Here the task that is running counts as done, since its time is in `busy_for`.
     pub runs: Vec<Run>,
-    /// The cost of all that it must still do for the round, if the round is waiting for it.
-    pub due_cost: Option<f32>,
+    pub totals: Totals,
+}
+
+/// Sums over a worker's runs. They are kept up to date, so that a move costs the same however many runs it has.
+#[derive(Clone, Debug, Default)]
+pub(crate) struct Totals {
+    /// How many runs are wanted for anything, for this round, and for later ones.
+    wanted: usize,
+    due: usize,
+    later: usize,
+    /// The cost of all that it must still do for the round.
+    due_cost: f32,
+    /// The same for all rounds. Few plans need it.
+    whole_cost: OnceCell<f32>,
+}
+
+impl Totals {
+    /// Adds a run if `sign` is 1, and takes it out if that is -1.
+    fn count(&mut self, sign: isize, run: &Run, costs: &Costs, due: TaskSet) {
+        let count = |runs: usize, tasks: TaskSet| runs.strict_add_signed(sign * isize::from(!tasks.is_empty()));
+        self.wanted = count(self.wanted, run.wanted);
+        self.due = count(self.due, run.wanted & due);
+        self.later = count(self.later, run.wanted - due);
+        if !(run.wanted & due).is_empty() {
+            let sum = self.due_cost + sign as f32 * run.cost(run.wanted & due, costs);
+            self.due_cost = if self.due == 0 { 0.0 } else { sum };
+        }
+        if let Some(whole_cost) = self.whole_cost.get_mut() {
+            *whole_cost += sign as f32 * run.cost(run.wanted, costs);
+        }
+    }
 }
 
 impl Run {
@@ -61,26 +91,36 @@ impl Run {
 }
 
 impl Forecast {
-    /// Works out [`Forecast::due_cost`] from the runs.
-    pub fn update_due_cost(&mut self, costs: &Costs, due: TaskSet) {
-        let owing = self.runs.iter().filter(|run| !(run.wanted & due).is_empty());
-        self.due_cost = owing.map(|run| run.cost(run.wanted & due, costs)).reduce(|sum, cost| sum + cost);
+    /// Sorts the runs, and works out their totals. Call it once, before any other method.
+    pub fn add_up(&mut self, costs: &Costs, due: TaskSet) {
+        self.runs.sort_unstable_by_key(|run| run.id.slice);
+        self.runs.iter().for_each(|run| self.totals.count(1, run, costs, due));
+    }
+
+    /// Whether the round is waiting for it.
+    pub fn is_awaited(&self) -> bool {
+        self.totals.due > 0
+    }
+
+    /// Whether it has work in later rounds.
+    pub fn has_later_work(&self) -> bool {
+        self.totals.later > 0
     }
 
     /// When the round will stop waiting for this worker.
     pub fn end(&self) -> f32 {
-        if self.due_cost.is_some() { self.free_in() } else { 0.0 }
+        if self.is_awaited() { self.free_in() } else { 0.0 }
     }
 
     /// When it would end its part in all the rounds, if it never had to wait and had `extra_cost` more to do.
     pub fn end_of_proof(&self, extra_cost: f32, view: &View) -> f32 {
-        let cost: f32 = self.runs.iter().map(|run| run.cost(run.wanted, view.costs)).sum();
+        let cost = self.totals.whole_cost.get_or_init(|| self.runs.iter().map(|it| it.cost(it.wanted, view.costs)).sum());
         self.busy_for + (cost + extra_cost) * self.seconds_per_cost
     }
 
     /// When it could begin on one more slice.
     pub fn free_in(&self) -> f32 {
-        self.busy_for + self.due_cost.unwrap_or(0.0) * self.seconds_per_cost
+        self.busy_for + self.totals.due_cost * self.seconds_per_cost
     }
 
     pub fn done(&self, slice: SliceId) -> TaskSet {
@@ -117,27 +157,32 @@ impl Forecast {
 
     pub fn end_after_giving(&self, run: &Run, tasks: TaskSet, view: &View) -> f32 {
         let (before, after) = (run.wanted & view.due, (run.wanted - tasks) & view.due);
-        let owes_other = |other: &Run| other.id.slice != run.id.slice && !(other.wanted & view.due).is_empty();
-        if after.is_empty() && !self.runs.iter().any(owes_other) {
+        if after.is_empty() && self.totals.due == usize::from(!before.is_empty()) {
             return 0.0;
         }
         self.end() - (run.cost(before, view.costs) - run.cost(after, view.costs)) * self.seconds_per_cost
     }
 
     pub fn give(&mut self, slice: SliceId, tasks: TaskSet, costs: &Costs, due: TaskSet) {
-        self.runs.iter_mut().filter(|run| run.id.slice == slice).for_each(|run| run.wanted -= tasks);
-        self.update_due_cost(costs, due);
+        if let Ok(index) = self.position(slice) {
+            self.set_wanted(index, self.runs[index].wanted - tasks, costs, due);
+        }
     }
 
     pub fn take(&mut self, slice: SliceId, tasks: TaskSet, costs: &Costs, due: TaskSet, recruiting: f32) {
-        match self.runs.iter_mut().find(|run| run.id.slice == slice) {
-            Some(run) => run.wanted |= tasks,
-            None => {
-                self.runs.push(Run { id: RunId { slice, ..RunId::default() }, wanted: tasks, ..Run::default() });
-                self.busy_for += recruiting * self.seconds_per_cost;
-            }
-        }
-        self.update_due_cost(costs, due);
+        let index = self.position(slice).unwrap_or_else(|index| {
+            self.runs.insert(index, Run { id: RunId { slice, ..RunId::default() }, ..Run::default() });
+            self.busy_for += recruiting * self.seconds_per_cost;
+            index
+        });
+        self.set_wanted(index, self.runs[index].wanted | tasks, costs, due);
+    }
+
+    fn set_wanted(&mut self, index: usize, wanted: TaskSet, costs: &Costs, due: TaskSet) {
+        let run = &mut self.runs[index];
+        self.totals.count(-1, run, costs, due);
+        run.wanted = wanted;
+        self.totals.count(1, run, costs, due);
     }
 
     /// The cost of `more` tasks, on top of those that are `wanted` already.
@@ -149,10 +194,14 @@ impl Forecast {
     }
 
     fn is_full(&self) -> bool {
-        self.runs.iter().filter(|run| !run.wanted.is_empty()).count() >= self.runs_max
+        self.totals.wanted >= self.runs_max
     }
 
-    fn run(&self, slice: SliceId) -> Option<&Run> {
-        self.runs.iter().find(|run| run.id.slice == slice)
+    pub fn run(&self, slice: SliceId) -> Option<&Run> {
+        Some(&self.runs[self.position(slice).ok()?])
+    }
+
+    fn position(&self, slice: SliceId) -> Result<usize, usize> {
+        self.runs.binary_search_by_key(&slice, |run| run.id.slice)
     }
 }

@@ -17,7 +17,7 @@ use std::collections::{BTreeMap, BTreeSet, BinaryHeap};
 
 use tutti_protocol::{SliceId, TaskSet};
 
-pub(crate) use self::forecast::{Availability, Forecast};
+pub(crate) use self::forecast::{Availability, Forecast, Totals};
 use crate::Tuning;
 use crate::assignments::Run;
 use crate::costs::Costs;
@@ -190,7 +190,7 @@ impl Planner<'_> {
         let is_fit = |taker: &Forecast| {
             taker.availability == Availability::Available
                 && taker.doubts <= doubts_max
-                && taker.due_cost.is_none()
+                && !taker.is_awaited()
                 && taker.free_in() < end_max
         };
         let mut best: Option<(f32, Move)> = None;
@@ -229,17 +229,16 @@ impl Planner<'_> {
         let view = &self.view;
         if !view.has_witness[run.id.slice as usize] {
             // A worker that was relieved of the slice while it was busy with another task will never begin on it.
-            let is_tried = |it: &Run| it.id.slice == run.id.slice && !(it.wanted | it.done).is_empty();
-            let is_trying = |forecast: &Forecast| forecast.runs.iter().any(is_tried);
+            let is_tried = |it: &Run| !(it.wanted | it.done).is_empty();
+            let is_trying = |forecast: &Forecast| forecast.run(run.id.slice).is_some_and(is_tried);
             let trying = self.candidates(run.id.slice).filter(|&worker| is_trying(self.forecast(worker))).count();
             return if is_trying(taker) || trying < UNBUILT_COPIES_MAX { vec![run.wanted] } else { Vec::new() };
         }
         // The tasks of later rounds go too, unless the taker has work of its own in those rounds, and would end them
         // later than the giver would have.
-        let has_own_work = taker.runs.iter().any(|other| !(other.wanted - view.due).is_empty());
         let is_too_much = |tasks| {
             let cost = taker.cost_of_taking(run.id.slice, tasks, view);
-            has_own_work && taker.end_of_proof(cost, view) > giver.end_of_proof(0.0, view)
+            taker.has_later_work() && taker.end_of_proof(cost, view) > giver.end_of_proof(0.0, view)
         };
         run.cuts(view.due).map(|tasks| if is_too_much(tasks) { tasks & view.due } else { tasks }).collect()
     }

@@ -36,7 +36,7 @@ fn worker(slices: &[SliceId]) -> Forecast {
         busy_for: 0.0,
         runs_max: 8,
         runs: slices.iter().map(|&slice| run(slice, &[], &ALL)).collect(),
-        due_cost: None,
+        totals: Totals::default(),
     }
 }
 
@@ -52,7 +52,7 @@ fn plan_with(mut forecasts: Vec<Forecast>, change: impl FnOnce(&mut View)) -> Ve
     let costs = Costs::new(crate::Workload::even(table(), SLICES as u32));
     let mut missing = vec![TaskSet::NONE; SLICES];
     for forecast in &mut forecasts {
-        forecast.update_due_cost(&costs, set(&DUE));
+        forecast.add_up(&costs, set(&DUE));
         forecast.runs.iter().for_each(|run| missing[run.id.slice as usize] |= run.wanted);
     }
     let holders = vec![(0..forecasts.len() as u32).map(WorkerId).collect(); SLICES];

@@ -24,9 +24,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use rustc_hash::FxHashMap;
 use tutti_api::ProvingStats;
 use tutti_protocol::{
-    Challenges, Done, JobId, KeySetId, NamedKeys, RunId, SliceId, SrsId, TaskId, TaskSet, TaskTable, Verdict,
+    Challenges, Done, JobId, KeySetId, NamedKeys, RunId, SliceId, SrsId, Tag, TaskId, TaskSet, TaskTable, Verdict,
 };
 
 use self::checks::{Check, Complaint};
@@ -82,6 +83,8 @@ pub(crate) struct ProvingBatch {
     pub slices_served: BTreeMap<WorkerId, BTreeSet<SliceId>>,
     /// What the scheduler must do because of this batch's changes. The scheduler empties this list after each event.
     pub effects: Vec<Effect>,
+    /// The slice of each tag that this batch has had.
+    slices_by_tag: FxHashMap<Tag, SliceId>,
     complaints: Vec<Complaint>,
     /// The worker that may confirm a crash alone, since there is no second one even when all is well.
     lone_worker: Option<WorkerId>,
@@ -144,6 +147,7 @@ impl ProvingBatch {
             srs: keys.srs,
             slices: (0..workload.slices()).map(|slice| SliceState::new(RunId { job, slice }, &table)).collect(),
             started_at: now,
+            slices_by_tag: (0..workload.slices()).map(|slice| (Tag::first(RunId { job, slice }), slice)).collect(),
             is_open: true,
             stats: ProvingStats { rounds_ms: vec![0.0; table.rounds().len()], ..ProvingStats::default() },
             table,
@@ -165,6 +169,12 @@ impl ProvingBatch {
 
     pub fn round_name(&self) -> &'static str {
         self.table.rounds()[self.round]
+    }
+
+    /// The slice that a report is about, unless the report is stale or for another batch.
+    pub fn slice_of(&self, done: &Done) -> Option<SliceId> {
+        let slice = *self.slices_by_tag.get(&done.tag)?;
+        (self.slices.get(slice as usize)?.tag(self.table.get(done.task)?) == Some(done.tag)).then_some(slice)
     }
 
     /// How often a worker's part in this batch has been in doubt.
@@ -331,8 +341,8 @@ impl ProvingBatch {
             }
             None => {}
         }
-        for (slice, challenge) in self.slices.iter_mut().zip(&challenges) {
-            slice.set_challenge(self.round, challenge);
+        for ((slice, state), challenge) in (0..).zip(&mut self.slices).zip(&challenges) {
+            self.slices_by_tag.insert(state.set_challenge(self.round, challenge), slice);
         }
         self.challenges.truncate(self.round);
         self.challenges.push(challenges);

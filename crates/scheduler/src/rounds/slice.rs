@@ -46,10 +46,10 @@ impl SliceState {
         self.tags.get(task.challenges).copied()
     }
 
-    /// Takes the challenge that ends a round, in place of any earlier one for that round or a later.
-    pub(super) fn set_challenge(&mut self, round: usize, challenge: &[u8]) {
+    /// Takes the challenge that ends a round, in place of any earlier one for that round or a later. Returns the new tag.
+    pub(super) fn set_challenge(&mut self, round: usize, challenge: &[u8]) -> Tag {
         self.tags.truncate(round + 1);
-        self.tags.push(self.tags[round].then(challenge));
+        *self.tags.push_mut(self.tags[round].then(challenge))
     }
 
     pub(super) fn drop_replies(&mut self, tasks: TaskSet) {

@@ -12,6 +12,9 @@ use crate::workers::{Health, WorkerId};
 impl Scheduler {
     pub(super) fn on_report(&mut self, id: WorkerId, report: Report) {
         let before = self.workers[id].health;
+        if before != Health::Responsive || !matches!(report, Report::Done(_)) {
+            self.catch_up_prediction(id);
+        }
         self.workers.on_report(id, &report, self.now, &self.config.tuning, &mut self.out);
         match report {
             Report::Inventory(inventory) => self.on_inventory(id, &inventory),
@@ -40,6 +43,9 @@ impl Scheduler {
     /// Charges what a worker has written to the batch that its task was for, unless that has ended. A report that is
     /// about no task counts against the most urgent batch that the worker serves.
     pub(super) fn count_bytes(&mut self, id: WorkerId, report: &Report, bytes: u64) {
+        if bytes == 0 {
+            return;
+        }
         let job = if let Report::Done(done) = report {
             self.find_run(id, done).map(|run| run.id.job)
         } else {
@@ -134,6 +140,7 @@ impl Scheduler {
     fn on_done(&mut self, id: WorkerId, done: Done) {
         let Some(run) = self.find_run(id, &done) else {
             // The task was for a batch that has ended since, or for challenges that have changed.
+            self.catch_up_prediction(id);
             let worker = &mut self.workers[id];
             let is_repeat = worker.last_stale_report.replace((done.tag, done.task)) == Some((done.tag, done.task));
             if !is_repeat && worker.running.is_some_and(|running| running.task == done.task) {
@@ -160,12 +167,14 @@ impl Scheduler {
         // cannot look busy by repeating an old report.
         if is_news || run.wanted.contains(done.task) {
             self.workers[id].running = None;
-            self.predict_running_task(id);
+            self.workers[id].unpredicted_since = Some(self.now);
         }
         if task.reply_bytes > 0 {
+            // A reply is asked of one worker at a time, and that is nearly always its sender.
+            if !run.wanted.contains(done.task) {
             for &holder in &self.key_sets.placements[&srs].holders[run.id.slice as usize] {
                 self.assignments.take(holder, run.id, done.task.into());
-            }
+            }}
             let (author, name, now) = (self.workers.author(id), self.workers[id].name.clone(), self.now);
             self.with_batch(run.id.job, |batch| batch.on_reply(run.id.slice, done, author, &name, now));
         }
@@ -201,7 +210,7 @@ impl Scheduler {
     fn on_crashed(&mut self, id: WorkerId, crashed: RunId) {
         // The worker has dropped these runs and their inputs, even if this leader has not started on that batch yet.
         let is_dropped = |run: &&Run| run.id == crashed || (run.id.job == crashed.job && run.done.is_empty());
-        let dropped: Vec<_> = self.assignments.of(id).iter().filter(is_dropped).map(|run| run.id).collect();
+        let dropped: Vec<_> = self.assignments.of(id).filter(is_dropped).map(|run| run.id).collect();
         self.assignments.remove(id, |run| dropped.contains(&run));
         // It may have dropped others too: what counts as done may be a late report of an earlier run of the same slice.
         self.assignments.resend_inputs(id, crashed.job);
@@ -234,9 +243,7 @@ impl Scheduler {
     /// The worker's run that a report is about, unless the report is stale.
     fn find_run(&self, id: WorkerId, done: &Done) -> Option<Run> {
         self.queues.proving().find_map(|batch| {
-            let task = batch.table.get(done.task)?;
-            let mut runs = self.assignments.of_job(id, batch.job);
-            runs.find(|run| batch.slices[run.id.slice as usize].tag(task) == Some(done.tag)).copied()
+            self.assignments.get(id, RunId { job: batch.job, slice: batch.slice_of(done)? }).copied()
         })
     }
 }

@@ -10,6 +10,7 @@ use std::ops::{Index, IndexMut};
 use std::sync::Arc;
 use std::time::Duration;
 
+use rustc_hash::FxHashMap;
 use tutti_protocol::{Hello, Inventory, KeySetId, NamedKeys, Order, SrsId};
 
 pub(crate) use self::detector::{Activity, TimeScale};
@@ -50,7 +51,7 @@ pub(crate) struct Author {
 pub(crate) struct Workers {
     list: Vec<Worker>,
     by_name: HashMap<Arc<str>, WorkerId>,
-    by_link: HashMap<LinkId, WorkerId>,
+    by_link: FxHashMap<LinkId, WorkerId>,
     round_trips: RoundTrips,
     /// By SRS: the median of the usual paces.
     typical_paces: BTreeMap<SrsId, f32>,

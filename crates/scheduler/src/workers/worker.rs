@@ -111,6 +111,9 @@ pub(crate) struct Worker {
     /// When the witnesses that it was given with a raised limit must have ended.
     pub long_tries_end_by: Duration,
     pub running: Option<Running>,
+    /// When it reported a task, if its next has not been predicted since. A prediction looks at all its runs, so none is
+    /// made until `running` is read.
+    pub unpredicted_since: Option<Duration>,
     /// The worker's last report with a stale tag. A hung worker may repeat such a report, which must not restart its
     /// task's timer.
     pub last_stale_report: Option<(Tag, TaskId)>,
