@@ -61,7 +61,7 @@ mod ledger_watch;
 mod limits;
 mod linked_workers;
 mod links;
-mod links_thread;
+mod link_threads;
 mod metrics;
 mod node;
 mod options;

@@ -38,14 +38,14 @@ impl Turns {
     }
 }
 
-/// The last reading of `/metrics`, and when it began. That route needs no token and takes the scheduler's lock, so a
+/// The last reading of `/metrics`, and when it began. That route needs no token and costs the leader time, so a
 /// stranger must not set how often it runs.
 #[derive(Default)]
 pub(crate) struct Scrapes(Mutex<Option<(Instant, Bytes)>>);
 
 impl Scrapes {
     /// A reading that began after this call did. All who wait for the next one get the same.
-    pub async fn share(&self, read: impl FnOnce() -> Bytes) -> Bytes {
+    pub async fn share(&self, read: impl Future<Output = Bytes>) -> Bytes {
         let asked = Instant::now();
         let mut last = self.0.lock().await;
         match &*last {
@@ -53,7 +53,7 @@ impl Scrapes {
             Some((began, _)) => sleep_until(*began + READING_GAP_MIN).await,
             None => {}
         }
-        last.insert((Instant::now(), read())).1.clone()
+        last.insert((Instant::now(), read.await)).1.clone()
     }
 }
 
@@ -78,9 +78,9 @@ mod tests {
     #[tokio::test]
     async fn a_crowd_shares_a_reading_and_none_is_stale() {
         let (scrapes, readings) = (Scrapes::default(), Cell::new(0));
-        let read = || Bytes::from(readings.replace(readings.get() + 1).to_string());
-        assert_eq!(scrapes.share(read).await, "0");
-        let crowd = futures::future::join_all((0..30).map(|_| scrapes.share(read))).await;
+        let read = async || Bytes::from(readings.replace(readings.get() + 1).to_string());
+        assert_eq!(scrapes.share(read()).await, "0");
+        let crowd = futures::future::join_all((0..30).map(|_| scrapes.share(read()))).await;
         assert!(crowd.iter().all(|text| text != "0") && readings.get() < 10);
     }
 }

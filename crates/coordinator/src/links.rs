@@ -1,61 +1,73 @@
 //! The port for nodes: workers' links, which outlive terms, and requests that standbys forward.
 //!
-//! All links share one thread. Their reports are tiny and queue for the same lock, so more threads would spend their
-//! time waking each other. Handshakes and forwarded uploads are real work, and go to the daemon's other threads.
+//! Links are dealt out to the [`LinkThreads`]. Handshakes and forwarded uploads go to the daemon's other threads.
 
+use std::collections::VecDeque;
 use std::convert::Infallible;
-use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::panic::AssertUnwindSafe;
 use std::sync::Arc;
 
 use anyhow::Context;
-use tokio::net::TcpListener;
-use tokio::runtime::{Builder, Handle};
-use tokio::sync::mpsc;
+use futures::FutureExt;
+use tokio::net::{TcpListener, TcpStream};
+use tokio::runtime::Handle;
+use tokio::sync::{Semaphore, mpsc};
 use tokio_util::sync::{CancellationToken, DropGuard};
 use tracing::{debug, warn};
 use tutti_net::host::abort;
 use tutti_net::{Acceptor, Caller, Error, Link, Lobby};
-use tutti_protocol::{Down, Hello, RecentReplies, Up};
-use tutti_scheduler::{Event, LinkId};
+use tutti_protocol::{Bundle, Down, Hello, Order, RecentReplies, Report, Up};
+use tutti_scheduler::LinkId;
 
 use crate::api::Standbys;
-use crate::leader::{Follower, Leader};
-use crate::links_thread::LinksThread;
+use crate::leader::{Follower, Leader, News};
+use crate::link_threads::LinkThreads;
 use crate::node::Node;
 
-/// A worker that has this many orders unread is cut off. One round of the largest batch gives it far fewer, and an order
-/// takes little memory of its own, since inputs are shared.
+/// A worker that has this many lists of orders unread is cut off. One round of the largest batch gives it far fewer, and an
+/// order takes little memory of its own, since inputs are shared.
 const ORDERS_MAX: usize = 1 << 16;
 /// Once a link has written this much, the others get a turn. So when a batch starts, every worker is sent its first
 /// slice's input before any is sent its last.
 const TURN_BYTES: usize = 4 << 10;
+/// A link is not read while its reports take this much memory in the scheduler's inbox. So a worker that floods the leader
+/// holds up only itself.
+const UNHANDLED_BYTES_MAX: usize = 256 << 10;
 
 /// Serves the port until the guard is dropped.
 pub(crate) fn start(node: Arc<Node>, acceptor: Acceptor) -> anyhow::Result<DropGuard> {
     let address = node.options.listen;
     let listener = tutti_net::listen(address).with_context(|| format!("cannot listen on {address}"))?;
-    let (runtime, stop) = (Builder::new_current_thread().enable_all().build()?, CancellationToken::new());
-    let serving = stop.clone().run_until_cancelled_owned(serve(node, listener, acceptor, Handle::current()));
-    // No worker could reach a coordinator without this thread, so a panic in it ends the process.
-    let run = move || catch_unwind(AssertUnwindSafe(|| runtime.block_on(serving))).unwrap_or_else(|_| abort());
-    std::thread::Builder::new().name("links".into()).spawn(run)?;
-    Ok(stop.drop_guard())
+    let stop = CancellationToken::new();
+    let guard = stop.clone().drop_guard();
+    let threads = LinkThreads::start(node.config.workers_expected as usize, &stop)?;
+    let serving = AssertUnwindSafe(serve(node, listener, acceptor, threads.clone(), Handle::current())).catch_unwind();
+    // No worker could reach a coordinator without this task, so a panic in it ends the process.
+    threads.0[0].spawn(serving.map(|ended| ended.unwrap_or_else(|_| abort())));
+    Ok(guard)
 }
 
-async fn serve(node: Arc<Node>, listener: TcpListener, acceptor: Acceptor, other_threads: Handle) {
+async fn serve(node: Arc<Node>, listener: TcpListener, acceptor: Acceptor, threads: LinkThreads, other_threads: Handle) {
     let standbys = Standbys::new(crate::api::routes(node.clone()));
     // Every worker dials at once when a coordinator starts.
     let mut lobby = Lobby::new(listener, node.config.workers_expected as usize);
-    loop {
+    for links in threads.0.iter().cycle().cloned() {
         let (stream, peer, ticket) = lobby.next().await;
+        // The thread that serves a link must also be the one that polls its socket.
+        let Ok(stream) = stream.into_std().and_then(|stream| {
+            let _entered = links.enter();
+            TcpStream::from_std(stream)
+        }) else {
+            continue;
+        };
         let (node, acceptor, standbys) = (node.clone(), acceptor.clone(), standbys.clone());
-        let links = Handle::current();
-        // The handshake runs on the other threads, and only an authenticated worker gets a task on this one. In a flood
+        let threads = threads.clone();
+        // The handshake runs on the other threads, and only an authenticated worker gets a task on these. In a flood
         // of connections, tasks would be made faster than one thread could end them.
         other_threads.spawn(async move {
             match ticket.unless_evicted(acceptor.accept(stream)).await {
                 Some(Ok(Caller::Worker(hello, link))) => {
-                    links.spawn(async move { serve_worker(&node, &hello, *link).await });
+                    links.spawn(async move { serve_worker(&node, &hello, *link, &threads).await });
                 }
                 Some(Ok(Caller::Coordinator(stream))) => standbys.serve(stream, ticket).await,
                 Some(Err(Error::Refused(reason))) => warn!(%peer, "refused a worker: {reason}"),
@@ -67,7 +79,7 @@ async fn serve(node: Arc<Node>, listener: TcpListener, acceptor: Acceptor, other
 }
 
 /// Serves one worker's link until it breaks.
-async fn serve_worker(node: &Node, hello: &Hello, link: Link) {
+async fn serve_worker(node: &Node, hello: &Hello, link: Link, threads: &LinkThreads) {
     let Link { mut sender, mut receiver, received, peer, .. } = link;
     let entry = node.workers.add(&hello.name, peer.expires);
     let (outbox, mut queue) = mpsc::channel(ORDERS_MAX);
@@ -82,10 +94,10 @@ async fn serve_worker(node: &Node, hello: &Hello, link: Link) {
         loop {
             let ledger = *ledger_identity.borrow_and_update();
             if let Some(ledger) = ledger {
-                let _ = follower.outbox.send(Down::Ledger(ledger)).await;
+                let _ = follower.outbox.send(vec![Down::Ledger(ledger)]).await;
             }
             let epoch = leadership.borrow_and_update().as_ref().map(|leader| leader.term.epoch());
-            let _ = follower.outbox.send(Down::Leads(epoch)).await;
+            let _ = follower.outbox.send(vec![Down::Leads(epoch)]).await;
             tokio::select! {
                 _ = leadership.changed() => {}
                 _ = ledger_identity.changed() => {}
@@ -94,45 +106,50 @@ async fn serve_worker(node: &Node, hello: &Hello, link: Link) {
     };
     let write = async {
         loop {
-            sender.queue(&queue.recv().await.expect("the follower holds the queue open"))?;
-            if queue.is_empty() || sender.queued_bytes() >= TURN_BYTES {
-                sender.flush().await?;
-                tokio::task::yield_now().await;
+            let mut queued = VecDeque::from(queue.recv().await.expect("the follower holds the queue open"));
+            while let Some(message) = next_message(&mut queued) {
+                sender.queue(&message)?;
+                if (queued.is_empty() && queue.is_empty()) || sender.queued_bytes() >= TURN_BYTES {
+                    sender.flush().await?;
+                    tokio::task::yield_now().await;
+                }
             }
         }
     };
     let read = async {
         let mut recent_replies = RecentReplies::default();
-        let deliver = |report, following: &Option<Following>| {
-            if let Some(Following { leader, link }) = following {
-                leader.handle(Event::Report { link: *link, report, bytes: received.take() });
-            }
-        };
+        let room = Arc::new(Semaphore::new(UNHANDLED_BYTES_MAX));
         loop {
-            match (receiver.receive().await?, &following) {
-                (Up::Report(report), following) => {
-                    recent_replies.remember(&report);
-                    deliver(report, following);
+            // The reports that came together go to the scheduler together.
+            let (mut next, mut reports) = (Some(receiver.receive().await?), Vec::new());
+            while let Some(message) = next {
+                match message {
+                    Up::Report(report) => recent_replies.remember(reports.push_mut(report)),
+                    Up::Delta(delta) => match recent_replies.decode(delta) {
+                        Some(report) => reports.push(report),
+                        None => return Err(Error::Refused("a reply does not match its digest".into())),
+                    },
+                    Up::KnownTag(known) => match recent_replies.decode_tag(known) {
+                        Some(report) => reports.push(report),
+                        None => return Err(Error::Refused("a report names a tag that was never sent".into())),
+                    },
+                    Up::LedIn(epoch) => entry.update(|link| link.led_in = epoch),
+                    Up::LedgerConflict(conflict) => entry.update(|link| link.conflict = conflict),
+                    Up::Follows(epoch) => {
+                        drop(following.take());
+                        reports.clear();
+                        received.take();
+                        let leader = node.leader().filter(|leader| leader.term.epoch() == epoch);
+                        following = leader.map(|leader| Following { link: leader.join(hello, follower.clone(), threads), leader });
+                    }
                 }
-                (Up::Delta(delta), following) => match recent_replies.decode(delta) {
-                    Some(report) => deliver(report, following),
-                    None => return Err(Error::Refused("a reply does not match its digest".into())),
-                },
-                (Up::KnownTag(known), following) => match recent_replies.decode_tag(known) {
-                    Some(report) => deliver(report, following),
-                    None => return Err(Error::Refused("a report names a tag that was never sent".into())),
-                },
-                (Up::LedIn(epoch), _) => entry.update(|link| link.led_in = epoch),
-                (Up::LedgerConflict(conflict), _) => entry.update(|link| link.conflict = conflict),
-                (Up::Follows(epoch), _) => {
-                    drop(following.take());
-                    received.take();
-                    let leader = node.leader().filter(|leader| leader.term.epoch() == epoch);
-                    following = leader.map(|leader| {
-                        let link = leader.join(hello, follower.clone(), LinksThread(Handle::current()));
-                        Following { link, leader }
-                    });
-                }
+                next = receiver.receive_buffered()?;
+            }
+            if let Some(Following { leader, link }) = following.as_ref().filter(|_| !reports.is_empty()) {
+                let bytes = received.take();
+                let memory = (bytes as usize + reports.capacity() * size_of::<Report>()).min(UNHANDLED_BYTES_MAX);
+                let _room = room.clone().acquire_many_owned(memory as u32).await.expect("it is never closed");
+                leader.post(News::Reports { link: *link, reports, bytes, _room });
             }
         }
     };
@@ -152,6 +169,18 @@ async fn serve_worker(node: &Node, hello: &Hello, link: Link) {
     }
 }
 
+/// The next message to write. Assignments that follow each other are bundled, up to a turn's worth of inputs.
+fn next_message(queued: &mut VecDeque<Down>) -> Option<Down> {
+    let (mut assignments, mut input_bytes) = (Vec::new(), 0);
+    while input_bytes < TURN_BYTES
+        && let Some(Down::Order(Order::Assign(next))) = queued.pop_front_if(|it| matches!(it, Down::Order(Order::Assign(_))))
+    {
+        input_bytes += next.input.as_ref().map_or(0, |input| input.len());
+        assignments.push(next);
+    }
+    if assignments.is_empty() { queued.pop_front() } else { Some(Down::Bundle(Bundle::new(assignments))) }
+}
+
 /// A worker's membership of one term. Dropping it tells the leader that the worker has left.
 struct Following {
     leader: Arc<Leader>,
@@ -160,7 +189,7 @@ struct Following {
 
 impl Drop for Following {
     fn drop(&mut self) {
-        self.leader.leave(self.link);
+        self.leader.post(News::Left(self.link));
     }
 }
 
@@ -170,8 +199,8 @@ mod tests {
     use std::os::unix::net::UnixStream;
     use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
 
-    use futures::FutureExt;
     use tokio::io::AsyncReadExt;
+    use tokio::runtime::Builder;
 
     use super::*;
 
@@ -180,7 +209,7 @@ mod tests {
     fn catching_up_reads_every_report_that_has_arrived() {
         const LINKS: usize = 200;
         let runtime = Builder::new_current_thread().enable_all().build().unwrap();
-        let (links_thread, read) = (LinksThread(runtime.handle().clone()), Arc::new(AtomicUsize::new(0)));
+        let (links_thread, read) = (LinkThreads([runtime.handle().clone()].into()), Arc::new(AtomicUsize::new(0)));
         let mut workers = Vec::new();
         for _ in 0..LINKS {
             let ((worker, link), read) = (UnixStream::pair().unwrap(), read.clone());

@@ -21,6 +21,7 @@
 //! assert_ne!(first_round.then(b"a challenge"), first_round.then(b"another challenge"));
 //! ```
 
+mod bundle;
 mod delta;
 mod keys;
 mod ledger;

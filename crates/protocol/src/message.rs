@@ -7,7 +7,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Delta, JobId, KeyId, KeySetId, KnownTag, LedgerConflict, LedgerIdentity, NamedKeys, RunId, SliceId, SrsId, TaskId,
+    Bundle, Delta, JobId, KeyId, KeySetId, KnownTag, LedgerConflict, LedgerIdentity, NamedKeys, RunId, SliceId, SrsId, TaskId,
     TaskSet,
 };
 
@@ -36,6 +36,8 @@ pub enum Down {
     /// This coordinator keeps this ledger. It is sent before each word of who leads, unless the coordinator has not yet
     /// been able to use any. A worker follows only the coordinators of one ledger.
     Ledger(LedgerIdentity),
+    /// Some [`Order::Assign`]s in fewer bytes.
+    Bundle(Bundle),
 }
 
 /// A message that goes up a link: from a worker to a coordinator.

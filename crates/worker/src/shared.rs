@@ -163,16 +163,17 @@ impl SharedAgenda {
         }
     }
 
-    /// Takes an order, if it came on the leader's link.
-    pub fn on_order(&self, from: &Outbox, order: Order) {
+    /// Takes orders, if they came on the leader's link. No task starts until all are taken.
+    pub(crate) fn on_orders(&self, from: &Outbox, orders: impl IntoIterator<Item = Order>) {
         let mut state = self.lock();
         if state.leader.as_ref().is_some_and(|leader| leader.outbox.same_channel(from)) {
-            match order {
+            for order in orders { match order {
                 Order::Batches(_) if state.agenda.is_idle() => state.meter.restart(),
                 Order::Reset | Order::Restart => self.keys.unload_all(),
                 _ => {}
             }
             state.update(|agenda, reports| agenda.handle(order, reports));
+}
             self.wake_all();
         }
     }

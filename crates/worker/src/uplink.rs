@@ -20,7 +20,7 @@ const REDIAL_PAUSE: Duration = Duration::from_millis(400);
 const REFUSED_PAUSE: Duration = Duration::from_secs(5);
 /// How often a link's coordinator is compared with the authorities on disk.
 const TRUST_POLL_PERIOD: Duration = Duration::from_secs(2);
-/// An order holds at most one slice's input. A link outlives the sets of keys, so this allows for any circuit's: no
+/// A message holds at most one large input. A link outlives the sets of keys, so this allows for any circuit's: no
 /// ledger takes a batch so large. A frame takes memory only as its bytes arrive.
 const FRAME_BYTES_MAX: usize = 4 << 30;
 
@@ -85,11 +85,15 @@ impl Uplink {
                     Down::Leads(epoch) => {
                         shared.set_link(&self.address, Some(CoordinatorLink { epoch, outbox: outbox.clone() }));
                     }
-                    Down::Order(order) => {
-                        if let Order::Assign(Assignment { run, input: Some(input), .. }) = &order {
-                            debug!(job = run.job.0, slice = run.slice, bytes = input.len(), "got an input");
+                    Down::Order(order) => shared.on_orders(&outbox, [order]),
+                    Down::Bundle(bundle) => {
+                        let assignments = bundle.unpack();
+                        for Assignment { run, input, .. } in &assignments {
+                            if let Some(input) = input {
+                                debug!(job = run.job.0, slice = run.slice, bytes = input.len(), "got an input");
+                            }
                         }
-                        shared.on_order(&outbox, order);
+                        shared.on_orders(&outbox, assignments.into_iter().map(Order::Assign));
                     }
                 }
             }

@@ -19,7 +19,7 @@ use tutti_api::{Queue, Summary};
 use tutti_ledger::{DEFAULT_QUEUE, KeySets};
 
 use super::access::Caller;
-use crate::leader::Leader;
+use crate::leader::{Leader, QueueOverview};
 use crate::node::Node;
 
 /// How one queue is doing, as its leader sees it.
@@ -61,9 +61,9 @@ const QUEUE_GAUGES: [QueueGauge; 12] = [
 
 pub(super) async fn metrics(State(node): State<Arc<Node>>, caller: Option<Extension<Caller>>) -> impl IntoResponse {
     let text = if caller.is_some_and(|caller| caller.scope.is_none()) {
-        node.scrapes.share(|| render(&node).into()).await
+        node.scrapes.share(async { render(&node).await.into() }).await
     } else {
-        node.public_scrapes.share(|| withhold_queues(render(&node)).into()).await
+        node.public_scrapes.share(async { withhold_queues(render(&node).await).into() }).await
     };
     ([(header::CONTENT_TYPE, "application/openmetrics-text; version=1.0.0; charset=utf-8")], text)
 }
@@ -78,8 +78,10 @@ fn withhold_queues(text: String) -> String {
     rest.replace("\ntutti_queues_withheld 0\n", "\ntutti_queues_withheld 1\n")
 }
 
-fn render(node: &Node) -> String {
-    let (mut gauges, leader) = (Registry::with_prefix("tutti"), node.leader());
+async fn render(node: &Node) -> String {
+    let leader = node.leader();
+    let queues = if let Some(leader) = &leader { health(leader).await } else { Vec::new() };
+    let mut gauges = Registry::with_prefix("tutti");
     gauges.register("leading", "1 if this coordinator leads", ConstGauge::new(i64::from(leader.is_some())));
     gauges.register("queues_withheld", "1 if the queues' figures need a token for all queues", ConstGauge::new(0));
     let down = node.ledger_members.lock().iter().filter(|member| !member.works).count();
@@ -92,7 +94,7 @@ fn render(node: &Node) -> String {
     let help = "When the oldest trusted certificate of each authority expires, with all that it has signed";
     gauges.register("authority_expiry_timestamp_seconds", help, labelled("authority", expiries));
     add_keys(&mut gauges, node);
-    add_queues(&mut gauges, &leader.as_deref().map(health).unwrap_or_default());
+    add_queues(&mut gauges, &queues);
 
     let mut text = String::new();
     encode_registry(&mut text, &node.metrics.registry).expect("a String takes any text");
@@ -129,17 +131,14 @@ fn add_queues(gauges: &mut Registry, queues: &[QueueHealth]) {
     }
 }
 
-fn health(leader: &Leader) -> Vec<QueueHealth> {
-    let describe = |mut queue: Queue| {
-        leader.add_own_refusals(&mut queue);
-        let (summary, fetching) = leader.view(|it, _| (it.summary(&queue.name), it.fetch_progress(&queue.name)));
-        QueueHealth {
-            queue,
-            summary: summary.unwrap_or_default(),
-            are_other_keys_ready: fetching.is_some_and(|it| it.ready),
-        }
+async fn health(leader: &Leader) -> Vec<QueueHealth> {
+    let overview = leader.overview().await;
+    let describe = |it: &QueueOverview| {
+        let mut queue = it.queue.clone();
+        leader.add_own_refusals(&overview, &mut queue);
+        QueueHealth { queue, summary: it.summary.clone(), are_other_keys_ready: it.are_other_keys_ready }
     };
-    leader.view(|scheduler, _| scheduler.queues()).into_iter().map(describe).collect()
+    overview.0.iter().map(describe).collect()
 }
 
 /// A gauge for each of a label's values.

@@ -17,7 +17,7 @@ use tutti_ledger::{
 use super::call::{Answer, Call, Leading};
 use super::ticket;
 use crate::keyring::OpenKeys;
-use crate::leader::Leader;
+use crate::leader::{Leader, Overview};
 use crate::node::Node;
 use crate::problem::Problem;
 
@@ -57,15 +57,16 @@ impl Wanted {
 }
 
 pub(super) async fn list(call: Call, leader: Leading) -> Answer<Json<Vec<Queue>>> {
-    let mut queues = leader.view(|scheduler, _| scheduler.queues());
+    let overview = leader.overview().await;
+    let mut queues = overview.queues();
     queues.retain(|queue| call.caller.sees(&queue.name));
-    complete(&call.node, &leader, &mut queues).await?;
+    complete(&call.node, &leader, &overview, &mut queues).await?;
     Ok(Json(queues))
 }
 
 /// Adds what the scheduler does not know to its view of these queues.
-pub(super) async fn complete(node: &Node, leader: &Leader, queues: &mut [Queue]) -> Answer<()> {
-    queues.iter_mut().for_each(|queue| leader.add_own_refusals(queue));
+pub(super) async fn complete(node: &Node, leader: &Leader, overview: &Overview, queues: &mut [Queue]) -> Answer<()> {
+    queues.iter_mut().for_each(|queue| leader.add_own_refusals(overview, queue));
     if was_restored(node) {
         // The ids that a restore skipped may lie behind the batches that wait.
         let progress = node.ledger.all_progress().await?;

@@ -3,14 +3,14 @@
 use std::time::Instant;
 
 use axum::Json;
-use tutti_api::{Circuit, Coordinator, LedgerMember, Queue, Shape, Snapshot, Status, Timeline, Workers};
+use tutti_api::{Circuit, Coordinator, LedgerMember, Shape, Snapshot, Status, Timeline, Workers};
 use tutti_guard::MemberStatus;
 use tutti_keys::Manifest;
-use tutti_ledger::{CoordinatorRecord, Error, QueueName};
+use tutti_ledger::{CoordinatorRecord, Error, QueueRecord};
 
 use super::call::{Answer, Call, Leading};
 use super::queues::{complete, was_restored};
-use crate::leader::Leader;
+use crate::leader::{Leader, Overview, QueueOverview};
 use crate::node::{Node, OtherCoordinator};
 use crate::problem::Problem;
 
@@ -19,27 +19,27 @@ const FILL_RATIO_TO_NAME: f64 = 0.7;
 
 /// One queue, and the fleet as it affects that queue. Only a token for the whole fleet is told of any other problems.
 pub(super) async fn status(Call { node, caller, queue: name, .. }: Call, leader: Leading) -> Answer<Json<Status>> {
-    let record = leader.queue(&name)?;
-    let last_pruned = node.ledger.last_gone(&name).await?;
-    let progress = node.ledger.progress(&name).await?;
-    let (summary, mut queues) = leader.view(|scheduler, _| (scheduler.summary(&name), scheduler.queues()));
+    let in_ledger = async { Ok::<_, Error>((node.ledger.last_gone(&name).await?, node.ledger.progress(&name).await?)) };
+    let in_ledger = in_ledger.await;
+    let overview = leader.overview().await;
+    let QueueOverview { record, queue, summary, .. } = leader.queue_in(&overview, &name)?;
+    let (last_pruned, progress) = in_ledger?;
+    let (mut summary, mut own, mut queues) = (summary.clone(), queue.clone(), overview.queues());
     queues.retain(|queue| caller.sees(&queue.name));
-    let own = queues.iter().find(|queue| *queue.name == *name).cloned();
-    let (mut summary, mut own) = summary.zip(own).ok_or(Error::NoSuchQueue(name.clone()))?;
 
-    summary.problems.extend(daemon_problems(&node, &leader, &name));
+    summary.problems.extend(daemon_problems(&node, &leader, record));
     let mut members = node.ledger_members.lock().clone();
     if caller.scope.is_none() {
         summary.problems.splice(..0, node.workers.ledger_conflicts());
-        summary.problems.extend(problems_for_operators(&node, &leader, &name, &queues));
+        summary.problems.extend(problems_for_operators(&node, &leader, &name, &overview));
     } else {
         // A member's own words can name any queue's records.
         for member in &mut members {
             member.detail = if member.works { "works" } else { "does not work" }.into();
         }
     }
-    leader.add_own_refusals(&mut own);
-    complete(&node, &leader, &mut queues).await?;
+    leader.add_own_refusals(&overview, &mut own);
+    complete(&node, &leader, &overview, &mut queues).await?;
     let open_ids = progress.last_accepted - progress.last_published;
     let current = &record.sets[record.sets.current];
     let manifest = node.keyring.get(current).and_then(Result::ok).map(|keys| keys.manifest.clone());
@@ -77,10 +77,10 @@ pub(super) async fn status(Call { node, caller, queue: name, .. }: Call, leader:
 }
 
 /// What is wrong with the queues other than `shown`, with the credentials, the marks, the archive, and the ledger's members.
-fn problems_for_operators(node: &Node, leader: &Leader, shown: &str, queues: &[Queue]) -> Vec<String> {
+fn problems_for_operators(node: &Node, leader: &Leader, shown: &str, overview: &Overview) -> Vec<String> {
     let mut problems = Vec::new();
-    for other in queues.iter().filter(|queue| queue.name != shown) {
-        let its_own = [other.problems.clone(), daemon_problems(node, leader, &other.name.as_str().into())].concat();
+    for QueueOverview { queue: other, record, .. } in overview.0.iter().filter(|it| it.queue.name != shown) {
+        let its_own = [other.problems.clone(), daemon_problems(node, leader, record)].concat();
         problems.extend(its_own.iter().map(|problem| format!("queue `{}`: {problem}", other.name)));
     }
     for (damaged, error) in leader.term.damaged_queues() {
@@ -115,12 +115,11 @@ fn problems_for_operators(node: &Node, leader: &Leader, shown: &str, queues: &[Q
 }
 
 /// What is wrong with a queue that the scheduler cannot see: with its room in the ledger, its keys, or its checks.
-fn daemon_problems(node: &Node, leader: &Leader, queue: &QueueName) -> Vec<String> {
+fn daemon_problems(node: &Node, leader: &Leader, record: &QueueRecord) -> Vec<String> {
     let mut problems = Vec::new();
-    if !leader.term.has_room(queue) {
+    if !leader.term.has_room(&record.name) {
         problems.push(Error::Full.to_string());
     }
-    let Ok(record) = leader.queue(queue) else { return problems };
     for index in record.sets.in_service() {
         match node.keyring.get(&record.sets[index]) {
             Some(Ok(keys)) => {
@@ -174,7 +173,7 @@ fn circuit(manifest: &Manifest) -> Circuit {
 
 pub(super) async fn snapshot(call: Call, leader: Leading) -> Answer<Json<Snapshot>> {
     let mut snapshot = leader.view(|scheduler, now| scheduler.snapshot(now, call.caller.scope.as_deref()));
-    complete(&call.node, &leader, &mut snapshot.queues).await?;
+    complete(&call.node, &leader, &*leader.overview().await, &mut snapshot.queues).await?;
     let revoked = call.node.credentials.revoked().borrow().iter().cloned().collect();
     Ok(Json(Snapshot { revoked, ..snapshot }))
 }
