@@ -31,6 +31,12 @@ const UNBUILT_COPIES_MAX: usize = 3;
 /// typical worker, and its tasks move at the lower price even once the budget for that is spent.
 const STRAGGLER_SLOWNESS: f32 = 2.0;
 
+/// The most moves of choice in one plan, the latest workers' first. Each costs the leader time, in which more workers
+/// come to look late. The bound also keeps rounding from passing a task to and fro for ever.
+const MOVES_MAX: usize = 128;
+/// Of a late worker's runs, only this many are tried for one move: the last that anybody could take.
+const RUNS_TRIED_MAX: usize = 16;
+
 /// One batch and its workers, as balancing sees them.
 pub(crate) struct View<'a> {
     pub costs: &'a Costs,
@@ -154,6 +160,9 @@ impl Planner<'_> {
 
     /// Takes tasks from the worker that would end last, again and again, until no move gains enough.
     fn balance(&mut self) {
+        if self.view.forecasts.iter().all(|it| it.is_awaited() || it.availability != Availability::Available) {
+            return;
+        }
         let is_working = |it: &Forecast| it.availability.is_working() && !it.runs.is_empty();
         let working = self.forecasts().filter(|(_, forecast)| is_working(forecast));
         let mut ends: Vec<_> = working.map(|(worker, forecast)| (ordered(forecast.end()), worker)).collect();
@@ -164,8 +173,7 @@ impl Planner<'_> {
         let Some(last) = paces.len().checked_sub(1) else { return };
         let typical_pace = *paces.select_nth_unstable_by(last / 2, f32::total_cmp).1;
         let mut latest = BinaryHeap::from(ends);
-        // No plan needs to move each task more than once. The bound keeps rounding from passing one to and fro for ever.
-        let moves_max = self.moves.len() + self.view.missing.iter().flat_map(|tasks| tasks.iter()).count();
+        let moves_max = self.moves.len() + MOVES_MAX;
         while self.moves.len() < moves_max
             && let Some((end, worker)) = latest.pop()
         {
@@ -194,9 +202,11 @@ impl Planner<'_> {
                 && taker.free_in() < end_max
         };
         let mut best: Option<(f32, Move)> = None;
-        for run in giver.runs.iter().filter(|run| !(run.wanted & view.due).is_empty()) {
+        let takers = |run: &Run| self.candidates(run.id.slice).filter(|&to| to != from && is_fit(self.forecast(to)));
+        let movable = giver.runs.iter().filter(|run| !(run.wanted & view.due).is_empty() && takers(run).next().is_some());
+        for run in Vec::from_iter(movable.rev().take(RUNS_TRIED_MAX)).into_iter().rev() {
             let slice = run.id.slice;
-            for to in self.candidates(slice).filter(|&to| to != from && is_fit(self.forecast(to))) {
+            for to in takers(run) {
                 let taker = self.forecast(to);
                 // A slow worker that has the slice in memory looks quicker than a stand-in that must build it first.
                 // If it took the slice back each time it ended a task, the stand-in would never finish building.
