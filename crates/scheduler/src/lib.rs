@@ -40,6 +40,7 @@ mod balancing;
 mod config;
 mod costs;
 mod event;
+mod holding;
 mod key_sets;
 mod leftovers;
 mod next_task;

@@ -68,6 +68,10 @@ impl SharedAgenda {
         result
     }
 
+    pub(crate) fn view<T>(&self, read: impl FnOnce(&Agenda) -> T) -> T {
+        read(&self.lock().agenda)
+    }
+
     /// Gives a task back to the agenda.
     pub fn finish(&self, work: Work, result: TaskResult) {
         let mut state = self.lock();

@@ -6,6 +6,7 @@ use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
 use tokio::sync::mpsc;
+use tokio::time::{Instant, timeout_at};
 use tracing::{debug, error, info, warn};
 use tutti_net::credentials::{Certificate, workers};
 use tutti_net::{Connector, Error, Link};
@@ -100,15 +101,33 @@ impl Uplink {
         };
         let write = async {
             let (mut messages, mut recent_replies) = (Vec::new(), RecentReplies::default());
+            let (mut parts_done, mut flush_at) = (0, None);
             loop {
-                queue.recv_many(&mut messages, usize::MAX).await;
+                match flush_at {
+                    Some(at) => _ = timeout_at(at, queue.recv_many(&mut messages, usize::MAX)).await,
+                    None => _ = queue.recv_many(&mut messages, usize::MAX).await,
+                }
+                let now = Instant::now();
+                let hold = shared.view(|agenda| {
+                    // Reports are queued under this lock, so these are all that the count below stands for.
+                    messages.extend(std::iter::from_fn(|| queue.try_recv().ok()));
+                    let may_hold = std::mem::replace(&mut parts_done, agenda.parts_done()) == parts_done;
+                    let hold_of = |message: &Up| match message {
+                        Up::Report(report) if may_hold => agenda.hold(report),
+                        _ => Duration::ZERO,
+                    };
+                    messages.iter().map(hold_of).min()
+                });
+                flush_at = hold.map(|hold| now + hold).into_iter().chain(flush_at).min();
                 for message in messages.drain(..) {
                     match message {
                         Up::Report(report) => sender.queue(&recent_replies.encode(report))?,
                         other => sender.queue(&other)?,
                     }
                 }
-                sender.flush().await?;
+                if flush_at.take_if(|at| *at <= now).is_some() {
+ sender.flush().await?;
+}
             }
         };
         tokio::select! {

@@ -119,6 +119,7 @@ pub struct Agenda<S> {
     prepared: Option<Prepared>,
     running: Vec<Running>,
     serial: u64,
+    parts_done: u64,
     problems: Vec<(KeySetId, String)>,
     is_draining: bool,
     is_dismissed: bool,
@@ -146,6 +147,7 @@ impl<S> Agenda<S> {
             prepared: None,
             running: Vec::new(),
             serial: 0,
+            parts_done: 0,
             problems: Vec::new(),
             is_draining: false,
             is_dismissed: false,
@@ -255,7 +257,10 @@ impl<S> Agenda<S> {
                 let pace = self.keys.entry(work.key.srs).or_default().pace.get_or_insert(busy.as_secs_f32() / cost);
                 let past_cost = Tuning::default().usual_pace_tasks;
                 *pace = (*pace * past_cost + busy.as_secs_f32()) / (past_cost + cost);
+                let (job, was_awaited) = (work.run.job, self.runs[index].is_awaited());
                 reports.extend(self.runs[index].finish_task(work, reply, busy, usage));
+                let is_awaited = || self.runs.iter().rev().any(|run| run.id.job == job && run.is_awaited());
+                self.parts_done += u64::from(was_awaited && !is_awaited());
             }
             TaskResult::KeyLost => self.runs[index].evict(),
             TaskResult::Unable(reason) => self.on_unable(work.set, reason, reports),
@@ -321,6 +326,19 @@ impl<S> Agenda<S> {
     /// A number that names the task that has been running for longest, if any is.
     pub fn oldest_running(&self) -> Option<u64> {
         self.running.first().map(|running| running.serial)
+    }
+
+    /// Counts the times that the worker has done its part in a round. When it changes, no report may be held back.
+    pub fn parts_done(&self) -> u64 {
+        self.parts_done
+    }
+
+    /// How long a report may otherwise wait for others to share its packet.
+    pub fn hold(&self, report: &Report) -> Duration {
+        match report {
+            Report::Done(done) if done.busy_us > 0 => crate::holding::hold(Duration::from_micros(done.busy_us.into()), self.machine.cores),
+            _ => Duration::ZERO,
+        }
     }
 
     /// Whether no batch wants anything of this worker.

@@ -121,6 +121,11 @@ impl<S> Run<S> {
         !(self.wanted - self.kept()).is_empty()
     }
 
+    /// Whether the present round waits for a reply that it has yet to compute.
+    pub fn is_awaited(&self) -> bool {
+        !((self.wanted & self.table.due_by(self.challenges.len())) - self.kept()).is_empty()
+    }
+
     /// The tasks that it need not run again.
     pub fn done(&self) -> TaskSet {
         self.computed | self.kept()

@@ -1,0 +1,21 @@
+//! How long a worker may hold a report back, so that later ones share its packet. A packet costs the leader several
+//! times as much as a report. Nothing is held once the worker has done its part in a round.
+
+use std::time::Duration;
+
+/// A worker that ends tasks more often than this holds reports this long. The leader allows for it in every forecast.
+pub(crate) const QUICK_HOLD: Duration = Duration::from_millis(2);
+const HOLD_MAX: Duration = Duration::from_millis(10);
+/// A longer hold is at most the task's time over this, which is well within the noise that the leader expects.
+const TASK_PER_HOLD: u32 = 8;
+/// With fewer cores, a second task seldom ends within that time.
+const CORES_MIN: u32 = 4;
+
+/// The hold for a task that took `busy` of the cores' time, on a worker with this many.
+pub(crate) fn hold(busy: Duration, cores: u32) -> Duration {
+    match busy / cores {
+        usual_gap if usual_gap <= QUICK_HOLD => QUICK_HOLD,
+        usual_gap if cores >= CORES_MIN => usual_gap.min(busy / TASK_PER_HOLD).min(HOLD_MAX),
+        _ => Duration::ZERO,
+    }
+}
