@@ -39,7 +39,7 @@ pub use crate::ledger::{LedgerConflict, LedgerId, LedgerIdentity};
 pub use crate::message::*;
 pub use crate::seed::Seed;
 pub use crate::task::{Reuse, Task, TaskId, TaskSet, TaskTable};
-pub use crate::verdict::{Challenges, SliceReplies, Verdict};
+pub use crate::verdict::{Challenges, EarlyReply, SliceReplies, Verdict};
 pub use crate::version::{PROTOCOL_VERSION, PROTOCOL_VERSION_MIN, RELEASE, common_version};
 
 /// A slice's index in its circuit.

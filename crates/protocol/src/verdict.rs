@@ -7,6 +7,15 @@ use crate::{SliceId, TaskId};
 /// One slice's replies, with a place for each task. A reply that has not come is empty.
 pub type SliceReplies = Vec<Bytes>;
 
+/// A reply that the combiner is shown before its round has ended.
+#[derive(Clone, Debug)]
+#[allow(missing_docs, reason = "the names say it")]
+pub struct EarlyReply {
+    pub slice: SliceId,
+    pub task: TaskId,
+    pub bytes: Bytes,
+}
+
 /// By slice: the encoded challenges that it is sent at the end of a round.
 pub type Challenges = Vec<Bytes>;
 

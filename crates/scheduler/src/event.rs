@@ -1,10 +1,11 @@
 //! What goes into the [`Scheduler`](crate::Scheduler), and what comes out.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
 use tutti_ledger::{BatchId, Change, QueueName};
-use tutti_protocol::{Hello, JobId, KeySetId, NamedKeys, Order, Report, SliceId, SliceReplies, Verdict};
+use tutti_protocol::{EarlyReply, Hello, JobId, KeySetId, NamedKeys, Order, Report, SliceId, SliceReplies, Verdict};
 
 use crate::workers::Worker;
 use crate::{Note, Stats, Workload};
@@ -71,7 +72,9 @@ pub enum Action {
     /// Drop all that is known of this batch. It has been published or withdrawn.
     Forget { job: JobId },
     /// Combine the replies up to `round`. After a wrong reply, earlier rounds come again.
-    Combine { job: JobId, id: u64, attempt: u32, round: usize, replies: Vec<SliceReplies> },
+    Combine { job: JobId, id: u64, attempt: u32, round: usize, replies: Vec<Arc<SliceReplies>> },
+    /// Let the combiner start on these replies, so that less is left when their round ends. This may be ignored.
+    CombineAhead { job: JobId, id: u64, replies: Vec<EarlyReply> },
     /// On the coordinator itself, build one slice's witness and check its gates; with `None`, every slice's, and the
     /// copies between them. The answer may take long, and is not needed once the batch is unloaded.
     Check { job: JobId, slice: Option<SliceId> },

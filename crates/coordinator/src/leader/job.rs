@@ -14,7 +14,7 @@ use tracing::warn;
 use tutti_api::{Intake, Moment, Note, Timeline};
 use tutti_executor::SplitBatch;
 use tutti_ledger::{Batch, BatchId, Digest, QueueName, Seed};
-use tutti_protocol::{SliceId, SliceReplies, Verdict};
+use tutti_protocol::SliceId;
 use tutti_scheduler::Publication;
 
 use crate::keyring::OpenKeys;
@@ -98,10 +98,10 @@ impl Loaded {
         self.second_split.clone().await == Some(tutti_ledger::digest(public_inputs.as_flattened()))
     }
 
-    /// Ends a round. It blocks.
-    pub fn combine(&self, id: BatchId, seed: Seed, round: usize, replies: &[SliceReplies]) -> Verdict {
+    /// Uses the batch's combiner. It blocks.
+    pub fn with_combiner<T>(&self, id: BatchId, seed: Seed, work: impl FnOnce(&mut Combine) -> T) -> T {
         let new = || self.keys.proof_system.clone().combiner(&self.batch, id, seed);
-        self.combiner.lock().get_or_insert_with(new)(round, replies)
+        work(self.combiner.lock().get_or_insert_with(new))
     }
 }
 

@@ -1,10 +1,18 @@
-//! One slice's replies, decoded.
+//! The slices' replies, decoded.
 
+use std::ops::Deref;
+
+use ark_ec::short_weierstrass::Projective;
+use bytes::Bytes;
+use rayon::prelude::*;
 use tutti_verifier::Point;
 use tutti_verifier::encoding::{Reader, WORD_BYTES};
 
 use crate::identity::Values;
 use crate::{Curve, Task, compressed};
+
+/// How many replies a thread decodes at a time.
+const JOB_REPLIES: usize = 256;
 
 /// What one slice has sent so far. What it has not sent is zero.
 #[derive(Clone)]
@@ -17,7 +25,7 @@ pub(super) struct Reply<C: Curve> {
 }
 
 impl<C: Curve> Reply<C> {
-    pub fn new() -> Self {
+    fn new() -> Self {
         Reply { points: Default::default(), product: Default::default(), values: Default::default() }
     }
 
@@ -25,24 +33,77 @@ impl<C: Curve> Reply<C> {
         self.points[task as usize]
     }
 
-    /// Decodes each slice's bytes for one task into its reply. Returns, by slice, whether they were well formed.
-    pub fn decode_all(replies: &mut [Self], task: Task, bytes: &[&[u8]]) -> Vec<bool> {
-        fn store<T>(place: &mut T, decoded: Option<T>) -> bool {
-            decoded.map(|value| *place = value).is_some()
+}
+
+/// Every active slice's replies. Each is decoded once, and its point added to its task's sum, until other bytes replace it.
+pub(super) struct Replies<C: Curve> {
+    slices: Vec<Reply<C>>,
+    /// By task, then by slice: the bytes that `slices` holds decoded. They are empty until well-formed ones have come.
+    bytes: [Vec<Bytes>; Task::ALL.len()],
+    sums: [Projective<C::G1>; Task::ALL.len()],
+}
+
+impl<C: Curve> Replies<C> {
+    pub fn new(slices: usize) -> Self {
+        let bytes = std::array::from_fn(|_| vec![Bytes::new(); slices]);
+        Replies { slices: vec![Reply::new(); slices], bytes, sums: Default::default() }
+    }
+
+    pub fn sum(&self, task: Task) -> Projective<C::G1> {
+        self.sums[task as usize]
+    }
+
+    /// Whether these very bytes are what a slice's reply was decoded from.
+    pub fn has(&self, task: Task, slice: usize, bytes: &[u8]) -> bool {
+        let held = &*self.bytes[task as usize][slice];
+        !bytes.is_empty() && (std::ptr::eq(held, bytes) || held == bytes)
+    }
+
+    /// Takes one task's replies of some slices. Returns the slices whose bytes are malformed, and leaves those as they were.
+    pub fn decode(&mut self, task: Task, replies: &[(usize, Bytes)]) -> Vec<usize> {
+        fn words(bytes: &[u8], count: usize) -> Option<Reader<'_>> {
+            Reader::new(bytes, count * WORD_BYTES, "a reply").ok()
         }
-        let reader = |bytes, words| Reader::new(bytes, words * WORD_BYTES, "a reply").ok();
-        let values = |bytes| reader(bytes, 16)?.scalars().ok().map(Values::from);
-        let product = |bytes| reader(bytes, 1)?.scalar().ok();
-        let replies = replies.iter_mut();
+        let each = replies.par_iter().with_min_len(JOB_REPLIES);
         match task {
-            Task::Values => replies.zip(bytes).map(|(reply, bytes)| store(&mut reply.values, values(bytes))).collect(),
+            Task::Values => {
+                let values = each.map(|(_, bytes)| words(bytes, 16)?.scalars().ok().map(Values::from)).collect();
+                self.store(task, replies, values, |reply, values| reply.values = values)
+            }
             Task::Product => {
-                replies.zip(bytes).map(|(reply, bytes)| store(&mut reply.product, product(bytes))).collect()
+                let products = each.map(|(_, bytes)| words(bytes, 1)?.scalar().ok()).collect();
+                self.store(task, replies, products, |reply, product| reply.product = product)
             }
             _ => {
-                let points = compressed::decompress::<C>(bytes);
-                replies.zip(points).map(|(reply, point)| store(&mut reply.points[task as usize], point)).collect()
+                let bytes = Vec::from_iter(replies.iter().map(|(_, bytes)| &**bytes));
+                let points: Vec<_> = bytes.par_chunks(JOB_REPLIES).flat_map_iter(compressed::decompress::<C>).collect();
+                let sums = points.par_chunks(JOB_REPLIES).map(|job| job.iter().flatten().sum::<Projective<C::G1>>());
+                let mut sum = self.sum(task) + sums.sum::<Projective<C::G1>>();
+                let replace = |reply: &mut Reply<C>, point| sum -= std::mem::replace(&mut reply.points[task as usize], point);
+                let malformed = self.store(task, replies, points, replace);
+                self.sums[task as usize] = sum;
+                malformed
             }
         }
+    }
+
+    fn store<T>(&mut self, task: Task, replies: &[(usize, Bytes)], decoded: Vec<Option<T>>, mut set: impl FnMut(&mut Reply<C>, T)) -> Vec<usize> {
+        let mut malformed = Vec::new();
+        for ((slice, bytes), decoded) in replies.iter().zip(decoded) {
+            let Some(decoded) = decoded else {
+                malformed.push(*slice);
+                continue;
+            };
+            set(&mut self.slices[*slice], decoded);
+            self.bytes[task as usize][*slice] = bytes.clone();
+        }
+        malformed
+    }
+}
+
+impl<C: Curve> Deref for Replies<C> {
+    type Target = [Reply<C>];
+    fn deref(&self) -> &[Reply<C>] {
+        &self.slices
     }
 }

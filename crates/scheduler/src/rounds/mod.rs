@@ -27,7 +27,7 @@ use bytes::Bytes;
 use rustc_hash::FxHashMap;
 use tutti_api::ProvingStats;
 use tutti_protocol::{
-    Challenges, Done, JobId, KeySetId, NamedKeys, RunId, SliceId, SrsId, Tag, TaskId, TaskSet, TaskTable, Verdict,
+    Challenges, Done, EarlyReply, JobId, KeySetId, NamedKeys, RunId, SliceId, SrsId, Tag, TaskId, TaskSet, TaskTable, Verdict,
 };
 
 use self::checks::{Check, Complaint};
@@ -36,6 +36,9 @@ use self::disputes::{FailedTry, UnusedReply};
 pub(crate) use self::slice::SliceState;
 use crate::workers::{Author, WorkerId};
 use crate::{Action, Note, Outcome, Stats, Workload};
+
+/// The combiner is shown replies this many at a time: a few milliseconds of work.
+const EARLY_REPLIES_MIN: usize = 1024;
 
 #[derive(Debug, Default)]
 pub(crate) struct ProvingBatch {
@@ -85,6 +88,8 @@ pub(crate) struct ProvingBatch {
     pub effects: Vec<Effect>,
     /// The slice of each tag that this batch has had.
     slices_by_tag: FxHashMap<Tag, SliceId>,
+    /// The replies that the combiner has not been shown.
+    early_replies: Vec<EarlyReply>,
     complaints: Vec<Complaint>,
     /// The worker that may confirm a crash alone, since there is no second one even when all is well.
     lone_worker: Option<WorkerId>,
@@ -233,13 +238,18 @@ impl ProvingBatch {
             }
             return;
         }
-        state.replies[done.task.index()] = done.reply;
+        self.early_replies.push(EarlyReply { slice, task: done.task, bytes: done.reply.clone() });
+        Arc::make_mut(&mut state.replies)[done.task.index()] = done.reply;
         state.authors[done.task.index()] = author;
         state.missing -= done.task;
         if due.contains(done.task) && (state.missing & due).is_empty() {
             self.slices_open -= 1;
             self.note(Note::SliceDone { job: self.job, slice, round: self.round_name().into(), worker: name.clone() });
             self.close_round(now);
+        }
+        if let Some(id) = self.id.filter(|_| self.early_replies.len() >= EARLY_REPLIES_MIN) {
+            let replies = std::mem::take(&mut self.early_replies);
+            self.effects.push(Effect::Act(Action::CombineAhead { job: self.job, id, replies }));
         }
         self.apply_check_results();
     }
@@ -320,6 +330,7 @@ impl ProvingBatch {
     fn close_round(&mut self, now: Duration) {
         let Some(id) = self.id.filter(|_| self.phase == Phase::Collecting && self.slices_open == 0) else { return };
         self.attempt += 1;
+        self.early_replies.clear();
         self.phase = Phase::Combining { since: now };
         let replies = self.slices.iter().map(|slice| slice.replies.clone()).collect();
         let combine = Action::Combine { job: self.job, id, attempt: self.attempt, round: self.round, replies };

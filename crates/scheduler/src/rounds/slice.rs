@@ -1,6 +1,7 @@
 //! One slice of a batch that is being proven: the replies that are in, and who gave them.
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 
 use bytes::Bytes;
 use tutti_protocol::{RunId, SliceReplies, Tag, Task, TaskSet, TaskTable};
@@ -22,7 +23,8 @@ pub(crate) struct SliceState {
     pub builders: BTreeSet<WorkerId>,
     /// Every task that any worker has reported running for this slice, under this leader.
     pub(super) reported: TaskSet,
-    pub(super) replies: SliceReplies,
+    /// Shared with the combiner while a round ends.
+    pub(super) replies: Arc<SliceReplies>,
     /// By task: who sent the reply in `replies`.
     pub(super) authors: Vec<Author>,
     /// `tags[n]` is the tag of a task that depends on the first `n` challenges.
@@ -34,7 +36,7 @@ impl SliceState {
         let tasks = table.tasks().len();
         SliceState {
             missing: table.replies(),
-            replies: vec![Bytes::new(); tasks],
+            replies: vec![Bytes::new(); tasks].into(),
             authors: vec![Author::default(); tasks],
             tags: vec![Tag::first(id)],
             ..SliceState::default()
@@ -53,7 +55,7 @@ impl SliceState {
     }
 
     pub(super) fn drop_replies(&mut self, tasks: TaskSet) {
-        tasks.iter().for_each(|task| self.replies[task.index()] = Bytes::new());
+        tasks.iter().for_each(|task| Arc::make_mut(&mut self.replies)[task.index()] = Bytes::new());
         self.missing |= tasks;
     }
 
