@@ -24,7 +24,9 @@ impl LinkThreads {
             let (runtime, stop) = (Builder::new_current_thread().enable_all().build()?, stop.clone());
             let handle = runtime.handle().clone();
             // Workers could not reach a coordinator that lacks one of these threads, so a panic ends the process.
-            let run = move || catch_unwind(AssertUnwindSafe(|| runtime.block_on(stop.cancelled()))).unwrap_or_else(|_| abort());
+            let run = move || {
+                catch_unwind(AssertUnwindSafe(|| runtime.block_on(stop.cancelled()))).unwrap_or_else(|_| abort())
+            };
             std::thread::Builder::new().name("links".into()).spawn(run)?;
             Ok(handle)
         };

@@ -47,11 +47,17 @@ pub(crate) fn start(node: Arc<Node>, acceptor: Acceptor) -> anyhow::Result<DropG
     Ok(guard)
 }
 
-async fn serve(node: Arc<Node>, listener: TcpListener, acceptor: Acceptor, threads: LinkThreads, other_threads: Handle) {
+async fn serve(
+    node: Arc<Node>,
+    listener: TcpListener,
+    acceptor: Acceptor,
+    threads: LinkThreads,
+    other_threads: Handle,
+) {
     let standbys = Standbys::new(crate::api::routes(node.clone()));
     // Every worker dials at once when a coordinator starts.
     let mut lobby = Lobby::new(listener, node.config.workers_expected as usize);
-    for links in threads.0.iter().cycle().cloned() {
+    for links in threads.0.iter().cycle() {
         let (stream, peer, ticket) = lobby.next().await;
         // The thread that serves a link must also be the one that polls its socket.
         let Ok(stream) = stream.into_std().and_then(|stream| {
@@ -61,7 +67,7 @@ async fn serve(node: Arc<Node>, listener: TcpListener, acceptor: Acceptor, threa
             continue;
         };
         let (node, acceptor, standbys) = (node.clone(), acceptor.clone(), standbys.clone());
-        let threads = threads.clone();
+        let (links, threads) = (links.clone(), threads.clone());
         // The handshake runs on the other threads, and only an authenticated worker gets a task on these. In a flood
         // of connections, tasks would be made faster than one thread could end them.
         other_threads.spawn(async move {
@@ -140,7 +146,8 @@ async fn serve_worker(node: &Node, hello: &Hello, link: Link, threads: &LinkThre
                         reports.clear();
                         received.take();
                         let leader = node.leader().filter(|leader| leader.term.epoch() == epoch);
-                        following = leader.map(|leader| Following { link: leader.join(hello, follower.clone(), threads), leader });
+                        following = leader
+                            .map(|leader| Following { link: leader.join(hello, follower.clone(), threads), leader });
                     }
                 }
                 next = receiver.receive_buffered()?;
@@ -173,7 +180,8 @@ async fn serve_worker(node: &Node, hello: &Hello, link: Link, threads: &LinkThre
 fn next_message(queued: &mut VecDeque<Down>) -> Option<Down> {
     let (mut assignments, mut input_bytes) = (Vec::new(), 0);
     while input_bytes < TURN_BYTES
-        && let Some(Down::Order(Order::Assign(next))) = queued.pop_front_if(|it| matches!(it, Down::Order(Order::Assign(_))))
+        && let Some(Down::Order(Order::Assign(next))) =
+            queued.pop_front_if(|it| matches!(it, Down::Order(Order::Assign(_))))
     {
         input_bytes += next.input.as_ref().map_or(0, |input| input.len());
         assignments.push(next);

@@ -35,7 +35,8 @@ impl Bundle {
     pub fn unpack(self) -> Vec<Assignment> {
         let mut assignments = Vec::<Assignment>::with_capacity(self.0.len());
         for Entry { mut assignment, repeated } in self.0 {
-            let pairs = assignment.challenges.iter_mut().zip(assignments.last().into_iter().flat_map(|it| &it.challenges));
+            let pairs =
+                assignment.challenges.iter_mut().zip(assignments.last().into_iter().flat_map(|it| &it.challenges));
             for (_, (own, earlier)) in (0..u8::BITS).zip(pairs).filter(|(bit, _)| repeated >> bit & 1 == 1) {
                 *own = earlier.clone();
             }

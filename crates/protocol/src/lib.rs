@@ -33,6 +33,7 @@ mod version;
 
 use serde::{Deserialize, Serialize};
 
+pub use crate::bundle::Bundle;
 pub use crate::delta::{Delta, KnownTag, RecentReplies};
 pub use crate::keys::{KeyId, KeySetId, NamedKeys, SrsId};
 pub use crate::ledger::{LedgerConflict, LedgerId, LedgerIdentity};

@@ -7,8 +7,8 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Bundle, Delta, JobId, KeyId, KeySetId, KnownTag, LedgerConflict, LedgerIdentity, NamedKeys, RunId, SliceId, SrsId, TaskId,
-    TaskSet,
+    Bundle, Delta, JobId, KeyId, KeySetId, KnownTag, LedgerConflict, LedgerIdentity, NamedKeys, RunId, SliceId, SrsId,
+    TaskId, TaskSet,
 };
 
 /// A worker's first message to any coordinator. The worker's newest protocol version goes before it, in its own frame.

@@ -150,14 +150,14 @@ impl Assignments {
         let mut changes = Vec::new();
         for worker in std::mem::take(&mut self.changed) {
             for Share { runs, .. } in &mut self.shares[worker.index()] {
-            runs.retain(|_, run| run.has_input || !run.wanted.is_empty());
-            for run in runs.values_mut().filter(|run| run.is_changed) {
-                changes.push((worker, *run));
-                run.is_changed = false;
-                run.has_old_order = false;
-                run.has_input = true;
-                run.may_lack_input = false;
-}
+                runs.retain(|_, run| run.has_input || !run.wanted.is_empty());
+                for run in runs.values_mut().filter(|run| run.is_changed) {
+                    changes.push((worker, *run));
+                    run.is_changed = false;
+                    run.has_old_order = false;
+                    run.has_input = true;
+                    run.may_lack_input = false;
+                }
             }
         }
         changes

@@ -253,9 +253,10 @@ impl Game {
                 Action::Load { job, .. } => self.events.push(common::all_inputs(job, inputs())),
                 Action::Unload { job } => assert!(self.loaded.remove(&job) || self.cancelled.contains(&job)),
                 Action::Forget { job } => _ = self.loaded.remove(&job),
+                Action::CombineAhead { .. } => {}
                 Action::Combine { job, attempt, round, replies, .. } => {
                     assert!(self.loaded.contains(&job));
-                    assert!(replies.iter().flatten().all(|reply| reply.len() <= REPLY_BYTES));
+                    assert!(replies.iter().flat_map(|slice| slice.iter()).all(|reply| reply.len() <= REPLY_BYTES));
                     let verdict = self.verdict(round);
                     self.events.push(Event::Combined { job, attempt, verdict });
                 }

@@ -208,7 +208,7 @@ impl Statement {
         matches!(self.input(slice), Input::Fatal | Input::Endless)
     }
 
-    pub fn combine(&self, id: u64, round: usize, replies: &[SliceReplies], verifies: bool) -> Verdict {
+    pub fn combine(&self, id: u64, round: usize, replies: &[Arc<SliceReplies>], verifies: bool) -> Verdict {
         let due: TaskSet = (0..=round).map(|round| self.table.replies_of(round)).collect();
         let reply = |slice: SliceId, task: TaskId| &replies[slice as usize][task.index()];
         let cells = (0..self.slices).flat_map(|slice| due.iter().map(move |task| (slice, task)));

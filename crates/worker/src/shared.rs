@@ -171,13 +171,14 @@ impl SharedAgenda {
     pub(crate) fn on_orders(&self, from: &Outbox, orders: impl IntoIterator<Item = Order>) {
         let mut state = self.lock();
         if state.leader.as_ref().is_some_and(|leader| leader.outbox.same_channel(from)) {
-            for order in orders { match order {
-                Order::Batches(_) if state.agenda.is_idle() => state.meter.restart(),
-                Order::Reset | Order::Restart => self.keys.unload_all(),
-                _ => {}
+            for order in orders {
+                match order {
+                    Order::Batches(_) if state.agenda.is_idle() => state.meter.restart(),
+                    Order::Reset | Order::Restart => self.keys.unload_all(),
+                    _ => {}
+                }
+                state.update(|agenda, reports| agenda.handle(order, reports));
             }
-            state.update(|agenda, reports| agenda.handle(order, reports));
-}
             self.wake_all();
         }
     }

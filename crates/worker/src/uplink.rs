@@ -126,8 +126,8 @@ impl Uplink {
                     }
                 }
                 if flush_at.take_if(|at| *at <= now).is_some() {
- sender.flush().await?;
-}
+                    sender.flush().await?;
+                }
             }
         };
         tokio::select! {

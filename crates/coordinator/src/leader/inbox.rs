@@ -21,10 +21,17 @@ const NEWS_PER_TURN_MAX: usize = 128;
 /// What a link has to tell the scheduler.
 pub(crate) enum News {
     /// The worker has written `bytes` since its last reports. The permit bounds what one link has in the inbox.
-    Reports { link: LinkId, reports: Vec<Report>, bytes: u64, _room: OwnedSemaphorePermit },
+    Reports {
+        link: LinkId,
+        reports: Vec<Report>,
+        bytes: u64,
+        _room: OwnedSemaphorePermit,
+    },
     Left(LinkId),
     /// Dropped once all that came before it has been handled.
-    Marker { _handled: oneshot::Sender<()> },
+    Marker {
+        _handled: oneshot::Sender<()>,
+    },
 }
 
 impl Leader {

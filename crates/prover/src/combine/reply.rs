@@ -32,7 +32,6 @@ impl<C: Curve> Reply<C> {
     pub fn point(&self, task: Task) -> Point<C> {
         self.points[task as usize]
     }
-
 }
 
 /// Every active slice's replies. Each is decoded once, and its point added to its task's sum, until other bytes replace it.
@@ -79,7 +78,8 @@ impl<C: Curve> Replies<C> {
                 let points: Vec<_> = bytes.par_chunks(JOB_REPLIES).flat_map_iter(compressed::decompress::<C>).collect();
                 let sums = points.par_chunks(JOB_REPLIES).map(|job| job.iter().flatten().sum::<Projective<C::G1>>());
                 let mut sum = self.sum(task) + sums.sum::<Projective<C::G1>>();
-                let replace = |reply: &mut Reply<C>, point| sum -= std::mem::replace(&mut reply.points[task as usize], point);
+                let replace =
+                    |reply: &mut Reply<C>, point| sum -= std::mem::replace(&mut reply.points[task as usize], point);
                 let malformed = self.store(task, replies, points, replace);
                 self.sums[task as usize] = sum;
                 malformed
@@ -87,7 +87,13 @@ impl<C: Curve> Replies<C> {
         }
     }
 
-    fn store<T>(&mut self, task: Task, replies: &[(usize, Bytes)], decoded: Vec<Option<T>>, mut set: impl FnMut(&mut Reply<C>, T)) -> Vec<usize> {
+    fn store<T>(
+        &mut self,
+        task: Task,
+        replies: &[(usize, Bytes)],
+        decoded: Vec<Option<T>>,
+        mut set: impl FnMut(&mut Reply<C>, T),
+    ) -> Vec<usize> {
         let mut malformed = Vec::new();
         for ((slice, bytes), decoded) in replies.iter().zip(decoded) {
             let Some(decoded) = decoded else {

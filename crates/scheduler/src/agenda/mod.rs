@@ -336,7 +336,9 @@ impl<S> Agenda<S> {
     /// How long a report may otherwise wait for others to share its packet.
     pub fn hold(&self, report: &Report) -> Duration {
         match report {
-            Report::Done(done) if done.busy_us > 0 => crate::holding::hold(Duration::from_micros(done.busy_us.into()), self.machine.cores),
+            Report::Done(done) if done.busy_us > 0 => {
+                crate::holding::hold(Duration::from_micros(done.busy_us.into()), self.machine.cores)
+            }
             _ => Duration::ZERO,
         }
     }

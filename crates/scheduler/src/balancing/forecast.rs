@@ -114,7 +114,8 @@ impl Forecast {
 
     /// When it would end its part in all the rounds, if it never had to wait and had `extra_cost` more to do.
     pub fn end_of_proof(&self, extra_cost: f32, view: &View) -> f32 {
-        let cost = self.totals.whole_cost.get_or_init(|| self.runs.iter().map(|it| it.cost(it.wanted, view.costs)).sum());
+        let cost =
+            self.totals.whole_cost.get_or_init(|| self.runs.iter().map(|it| it.cost(it.wanted, view.costs)).sum());
         self.busy_for + (cost + extra_cost) * self.seconds_per_cost
     }
 

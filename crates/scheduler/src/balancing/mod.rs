@@ -203,7 +203,8 @@ impl Planner<'_> {
         };
         let mut best: Option<(f32, Move)> = None;
         let takers = |run: &Run| self.candidates(run.id.slice).filter(|&to| to != from && is_fit(self.forecast(to)));
-        let movable = giver.runs.iter().filter(|run| !(run.wanted & view.due).is_empty() && takers(run).next().is_some());
+        let movable =
+            giver.runs.iter().filter(|run| !(run.wanted & view.due).is_empty() && takers(run).next().is_some());
         for run in Vec::from_iter(movable.rev().take(RUNS_TRIED_MAX)).into_iter().rev() {
             let slice = run.id.slice;
             for to in takers(run) {

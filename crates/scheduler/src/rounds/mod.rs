@@ -27,7 +27,8 @@ use bytes::Bytes;
 use rustc_hash::FxHashMap;
 use tutti_api::ProvingStats;
 use tutti_protocol::{
-    Challenges, Done, EarlyReply, JobId, KeySetId, NamedKeys, RunId, SliceId, SrsId, Tag, TaskId, TaskSet, TaskTable, Verdict,
+    Challenges, Done, EarlyReply, JobId, KeySetId, NamedKeys, RunId, SliceId, SrsId, Tag, TaskId, TaskSet, TaskTable,
+    Verdict,
 };
 
 use self::checks::{Check, Complaint};

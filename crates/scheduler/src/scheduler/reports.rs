@@ -172,9 +172,10 @@ impl Scheduler {
         if task.reply_bytes > 0 {
             // A reply is asked of one worker at a time, and that is nearly always its sender.
             if !run.wanted.contains(done.task) {
-            for &holder in &self.key_sets.placements[&srs].holders[run.id.slice as usize] {
-                self.assignments.take(holder, run.id, done.task.into());
-            }}
+                for &holder in &self.key_sets.placements[&srs].holders[run.id.slice as usize] {
+                    self.assignments.take(holder, run.id, done.task.into());
+                }
+            }
             let (author, name, now) = (self.workers.author(id), self.workers[id].name.clone(), self.now);
             self.with_batch(run.id.job, |batch| batch.on_reply(run.id.slice, done, author, &name, now));
         }
@@ -242,8 +243,8 @@ impl Scheduler {
 
     /// The worker's run that a report is about, unless the report is stale.
     fn find_run(&self, id: WorkerId, done: &Done) -> Option<Run> {
-        self.queues.proving().find_map(|batch| {
-            self.assignments.get(id, RunId { job: batch.job, slice: batch.slice_of(done)? }).copied()
-        })
+        self.queues
+            .proving()
+            .find_map(|batch| self.assignments.get(id, RunId { job: batch.job, slice: batch.slice_of(done)? }).copied())
     }
 }

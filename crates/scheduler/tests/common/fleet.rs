@@ -1,6 +1,7 @@
 //! A leader and a few workers on a virtual clock, for tests that choose what each task and each check gives.
 
 use std::collections::VecDeque;
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -178,11 +179,11 @@ impl Fleet {
         }
     }
 
-    fn combine(&self, round: usize, replies: &[SliceReplies]) -> Verdict {
+    fn combine(&self, round: usize, replies: &[Arc<SliceReplies>]) -> Verdict {
         if round + 1 < super::ROUNDS {
             return Verdict::Next(vec![Bytes::new(); self.slices as usize]);
         }
-        if replies.iter().flatten().flatten().any(|&byte| byte == MISFIT) {
+        if replies.iter().flat_map(|slice| slice.iter()).flatten().any(|&byte| byte == MISFIT) {
             return Verdict::Inconsistent;
         }
         let is_wrong = |&slice: &SliceId| replies[slice as usize].iter().flatten().any(|&byte| byte != RIGHT);
