@@ -49,7 +49,7 @@ struct Options {
     #[arg(long)]
     kill_leader: bool,
     /// The threads that all the hollow workers share
-    #[arg(long, value_name = "N", default_value_t = 6, value_parser = clap::value_parser!(u32).range(1..))]
+    #[arg(long, value_name = "N", default_value_t = 12, value_parser = clap::value_parser!(u32).range(1..))]
     threads: u32,
     /// Give up on the start, or on a trial, after this long
     #[arg(long, value_name = "SECONDS", default_value_t = 120)]

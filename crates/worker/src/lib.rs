@@ -113,7 +113,13 @@ pub async fn run(options: Options, catalog: Arc<dyn Catalog>) -> anyhow::Result<
 
     let boot = restart::boot();
     let worker = Worker::start(options, catalog, boot)?;
-    dial(&worker.shared, &connector, &hello, &worker.options.coordinators, &worker.options.credentials);
+    dial(&worker.shared, &worker.options.coordinators, |address| Uplink {
+        address,
+        connector: connector.clone(),
+        credentials: worker.options.credentials.clone(),
+        hello: hello.clone(),
+        trust_poll_period: uplink::TRUST_POLL_PERIOD,
+    });
     let hang_limit = worker.options.hang_limit;
     tokio::select! {
         stopped = until_asked_to_stop(&worker.shared) => stopped,
@@ -129,7 +135,8 @@ pub async fn run(options: Options, catalog: Arc<dyn Catalog>) -> anyhow::Result<
 }
 
 /// Links an agenda to the coordinators, and does nothing else that a worker does. The caller opens the sets of keys,
-/// fetches keys and runs tasks. This is for benchmarks that put many workers into one process.
+/// fetches keys and runs tasks. This is for benchmarks that put many workers into one process. An open link does
+/// not notice a rotation of the credentials.
 pub fn link(
     agenda: Agenda<RunState>,
     hello: Hello,
@@ -137,7 +144,15 @@ pub fn link(
     credentials: &Path,
 ) -> anyhow::Result<Arc<SharedAgenda>> {
     let shared = Arc::new(SharedAgenda::new(agenda, Arc::default(), coordinators));
-    dial(&shared, &connector(credentials, &hello.name)?, &hello, coordinators, credentials);
+    let connector = connector(credentials, &hello.name)?;
+    dial(&shared, coordinators, |address| Uplink {
+        address,
+        connector: connector.clone(),
+        credentials: credentials.into(),
+        hello: hello.clone(),
+        // Each poll checks a signature, which for thousands of links takes whole cores.
+        trust_poll_period: Duration::MAX,
+    });
     Ok(shared)
 }
 
@@ -146,11 +161,9 @@ fn connector(credentials: &Path, name: &str) -> anyhow::Result<Connector> {
     Ok(Connector::reloading(move || workers::identity(&credentials, &name))?)
 }
 
-fn dial(shared: &Arc<SharedAgenda>, connector: &Connector, hello: &Hello, coordinators: &[String], credentials: &Path) {
-    for address in coordinators.iter().cloned() {
-        let credentials = credentials.to_owned();
-        let uplink = Uplink { address, connector: connector.clone(), credentials, hello: hello.clone() };
-        let shared = shared.clone();
+fn dial(shared: &Arc<SharedAgenda>, coordinators: &[String], uplink_to: impl Fn(String) -> Uplink) {
+    for address in coordinators {
+        let (uplink, shared) = (uplink_to(address.clone()), shared.clone());
         tokio::spawn(keep_running("dials a coordinator", move || uplink.clone().maintain(shared.clone())));
     }
 }

@@ -19,7 +19,7 @@ const REDIAL_PAUSE: Duration = Duration::from_millis(400);
 /// The pause after a failed handshake, which does cost bytes, and will fail again until an operator steps in.
 const REFUSED_PAUSE: Duration = Duration::from_secs(5);
 /// How often a link's coordinator is compared with the authorities on disk.
-const TRUST_POLL_PERIOD: Duration = Duration::from_secs(2);
+pub(crate) const TRUST_POLL_PERIOD: Duration = Duration::from_secs(2);
 /// An order holds at most one slice's input. A link outlives the sets of keys, so this allows for any circuit's: no
 /// ledger takes a batch so large. A frame takes memory only as its bytes arrive.
 const FRAME_BYTES_MAX: usize = 4 << 30;
@@ -30,6 +30,7 @@ pub(crate) struct Uplink {
     pub connector: Connector,
     pub credentials: PathBuf,
     pub hello: Hello,
+    pub trust_poll_period: Duration,
 }
 
 impl Uplink {
@@ -120,7 +121,7 @@ impl Uplink {
         // It takes two polls in a row, since one may read a file that is half copied.
         let mut polls = 0;
         while polls < 2 {
-            tokio::time::sleep(TRUST_POLL_PERIOD).await;
+            tokio::time::sleep(self.trust_poll_period).await;
             let is_distrusted = workers::has_stopped_trusting(&self.credentials, coordinator, accepted_at);
             polls = if is_distrusted { polls + 1 } else { 0 };
         }
