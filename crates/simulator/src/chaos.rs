@@ -27,6 +27,7 @@ impl Scenario {
         let batches: Vec<_> = (0..rng.random_range(2..7)).map(|_| batch(rng, slices, proof)).collect();
         let workload = Workload::even(model::tasks(pick(rng, &[false, false, true])), slices);
         let mut scenario = Scenario {
+            leader_costs: None,
             seed,
             config: config(rng, slices, workers),
             coordinators: pick(rng, &[1, 3, 3]),

@@ -49,6 +49,10 @@ pub struct Record {
     pub events: u64,
     /// The real time that they took. Nothing else here varies between runs of one scenario.
     pub scheduler_time: Duration,
+    /// The virtual time that leaders were [charged](crate::Scenario::leader_costs) for them.
+    pub leader_busy: Duration,
+    /// How often a leader called a worker silent or hung.
+    pub alarms: u32,
     /// A digest of every step, to show that a replay takes the same ones.
     pub trace: u64,
     /// The cluster at the end, as the first queue's clients see it.

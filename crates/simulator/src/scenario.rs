@@ -19,6 +19,9 @@ pub struct Scenario {
     pub coordinators: usize,
     /// The workers' machines.
     pub machines: Machines,
+    /// What a leader's own work takes. With `None` it takes no time, which is the default so that each seed that once
+    /// failed takes the same steps. Set it to see a leader that is overloaded: journal/hollow-workers.md.
+    pub leader_costs: Option<LeaderCosts>,
     /// The links and the store.
     pub network: Network,
     /// The ledger's archive, if it has one. The ledger is then a lone coordinator's if there is only one, and else replicated.
@@ -50,6 +53,7 @@ impl Scenario {
             config: Config { workers_min: (workers * 3).div_ceil(4), ..Config::new(workers) },
             coordinators: 1,
             machines,
+            leader_costs: None,
             network: Network::default(),
             archive: None,
             keys: vec![Keys::even(slices)],
@@ -140,6 +144,8 @@ pub struct Machines {
     pub noisy_spell: Duration,
     /// How far the true cost of each kind of work is from its nominal cost, as a factor either way.
     pub cost_error: f64,
+    /// A task takes up to this share more or less than others of its kind, as when it finds a cache warm or cold.
+    pub task_spread: f64,
     /// If the workers share one host's cores, how many it has.
     pub cores: Option<u32>,
     /// How many hosts the workers are dealt over, if not one each.
@@ -179,6 +185,7 @@ impl Machines {
         noisy_share: 0.1,
         noisy_spell: Duration::from_secs(60),
         cost_error: 1.15,
+        task_spread: 0.0,
         cores: None,
         hosts: None,
         runs_max: 2,
@@ -219,6 +226,26 @@ impl Machines {
         hosts: Some(1),
         ..Machines::REAL
     };
+}
+
+/// The time for which its work keeps a leader from reading the next report.
+#[derive(Clone, Copy, Debug)]
+pub struct LeaderCosts {
+    /// Reading and handling any event.
+    pub event: Duration,
+    /// Carrying out an action. Most send an order.
+    pub action: Duration,
+    /// A tick takes this for each slice of each batch in memory.
+    pub tick_per_slice: Duration,
+}
+
+impl LeaderCosts {
+    /// The costs that were measured with hollow workers, on a processor `slowness` times as slow. A small fleet with a
+    /// slow leader stands for a fleet that many times as large.
+    pub fn measured(slowness: u32) -> LeaderCosts {
+        let cost = |micros| Duration::from_micros(micros) * slowness;
+        LeaderCosts { event: cost(5), action: cost(1), tick_per_slice: cost(1) }
+    }
 }
 
 /// The links between nodes, and the store under the ledger.
@@ -364,6 +391,8 @@ pub enum Fault {
     KillLeader { down: Duration },
     /// The leader is frozen, and wakes believing that it still leads.
     PauseLeader { length: Duration },
+    /// The leader's [work](Scenario::leader_costs) takes `factor` times as long.
+    SlowLeader { factor: u32, length: Duration },
     /// The leader cannot reach the store, but its workers and clients can reach it.
     CutLeader { length: Duration },
     /// An operator cancels the batch at this place in the scenario, if the leader has saved it.
@@ -459,4 +488,6 @@ pub enum Defect {
     NoVerification,
     /// The ledger is not given the scenario's archive.
     NoArchive,
+    /// A tick does not wait for the reports that have arrived, and the scheduler takes no rest after a slow one.
+    TicksFirst,
 }

@@ -5,7 +5,7 @@ mod common;
 use std::time::Duration;
 
 use common::{hang, kill, seconds, slow, wait, with};
-use tutti_simulator::{Fault, Flaw, Kind, Machines, Record, Scenario, Target, run};
+use tutti_simulator::{Batch, Defect, Fault, Flaw, Kind, LeaderCosts, Machines, Queue, Record, Scenario, Target, run};
 
 /// Machines that differ only as their kinds do.
 const STEADY: Machines = Machines { spread: 0.0, noisy_share: 0.0, cost_error: 1.0, ..Machines::FINE };
@@ -187,4 +187,53 @@ fn slices_of_unlike_cost_keep_the_fleet_in_balance() {
         ratios.extend(waits[1..].iter().map(|wait| wait / ideal_wait(&scenario, 12.0)));
     }
     assert!(ratios.iter().sum::<f64>() / (ratios.len() as f64) < 1.08, "{ratios:?}");
+}
+
+const EIGHT_CORES: &[Kind] = &[Kind { threads: 8, slowness: 1.0 }];
+
+/// Each queue sends one batch at once, with a slice for each core of 32 workers. The leader is as busy as it would be
+/// with `slowness` times as many.
+fn with_a_slow_leader(queues: usize, slowness: u32) -> Scenario {
+    let machines = Machines { kinds: EIGHT_CORES, msm: seconds(0.08), fetch_msms: 0.1, input_bytes: 64, ..STEADY };
+    Scenario {
+        leader_costs: Some(LeaderCosts::measured(slowness)),
+        queues: vec![Queue::default(); queues],
+        batches: (0..queues).map(|queue| Batch { queue, ..Batch::default() }).collect(),
+        ..Scenario::calm(0, 256, 32, machines, 0)
+    }
+}
+
+fn worst_wait(record: &Record) -> f64 {
+    waits(record).into_iter().fold(0.0, f64::max)
+}
+
+#[test]
+fn an_overloaded_leader_slows_down_in_proportion_and_suspects_nobody() {
+    for queues in [1, 10] {
+        let [slow, slower] = [64, 256].map(|slowness| run(&with_a_slow_leader(queues, slowness)).unwrap());
+        let (wait, longer) = (worst_wait(&slow), worst_wait(&slower));
+        assert!(slow.leader_busy.as_secs_f64() > 0.85 * wait, "the leader is not overloaded: {:?}", slow.leader_busy);
+        assert!((3.0 * wait..4.2 * wait).contains(&longer), "{queues} queues: {wait} s became {longer} s");
+        assert_eq!((slow.alarms, slower.alarms), (0, 0), "{queues} queues");
+    }
+}
+
+#[test]
+fn a_leader_that_puts_its_ticks_before_the_reports_collapses() {
+    let scenario = with_a_slow_leader(1, 64);
+    let [sound, collapsed] =
+        [None, Some(Defect::TicksFirst)].map(|defect| run(&Scenario { defect, ..scenario.clone() }).unwrap());
+    let (wait, longer, alarms) = (worst_wait(&sound), worst_wait(&collapsed), collapsed.alarms);
+    assert!(longer > 2.0 * wait && alarms > 0, "{wait} s became {longer} s, with {alarms} alarms");
+}
+
+#[test]
+fn a_leader_that_was_overloaded_catches_up_by_itself() {
+    let batches = vec![Batch { delay: seconds(2.0), ..Batch::default() }; 20];
+    let overload = Fault::SlowLeader { factor: 50, length: seconds(10.0) };
+    let record = run(&with(Scenario { batches, ..with_a_slow_leader(1, 4) }, 1, 0.5, [overload])).unwrap();
+    let waits = waits(&record);
+    assert!(worst_wait(&record) > 5.0 * waits[0], "no backlog built up: {waits:?}");
+    assert!(waits[16..].iter().all(|&wait| wait < 1.1 * waits[0]), "{waits:?}");
+    assert_eq!((record.alarms, record.refusals, record.terms), (0, 0, 1));
 }

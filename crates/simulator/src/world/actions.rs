@@ -104,6 +104,7 @@ impl World<'_> {
                     Note::SliceDone { job, slice, round, .. } => {
                         _ = self.leading(index).complete.insert((RunId { job, slice }, round))
                     }
+                    Note::Silent { .. } | Note::Hung { .. } => self.referee.record.alarms += 1,
                     _ => {}
                 }
             }

@@ -74,6 +74,10 @@ impl World<'_> {
                 self.leader().into_iter().for_each(|index| self.stop_coordinator(index, down));
             }
             Fault::PauseLeader { length } => self.cut_leader(length, true),
+            Fault::SlowLeader { factor, length } => {
+                let until = self.last(length);
+                self.leader().into_iter().for_each(|index| self.leading(index).inbox.slow = (factor, until));
+            }
             Fault::CutLeader { length } => self.cut_leader(length, false),
             Fault::FillStore { length } => {
                 self.disk.lock().full_until = self.began + self.last(length);

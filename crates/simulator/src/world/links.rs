@@ -7,6 +7,7 @@ use rand::Rng;
 use tutti_protocol::{Hello, JobId, Order, RecentReplies, Report, RunId};
 use tutti_scheduler::{Event, LinkId};
 
+use super::inbox::Unread;
 use super::worker::WorkerStep;
 use super::{Step, World};
 
@@ -138,8 +139,9 @@ impl World<'_> {
         }
         // Connections share the card fairly, so only large orders queue behind each other.
         let sending = Duration::from_secs_f64(bytes as f64 / self.scenario.network.bytes_per_second);
-        self.sent_by = self.sent_by.max(self.now) + sending;
-        let sent = if bytes > 100 { self.sent_by } else { self.now };
+        let written = self.now.max(self.leading(self.links[link].coordinator).inbox.busy_until);
+        self.sent_by = self.sent_by.max(written) + sending;
+        let sent = if bytes > 100 { self.sent_by } else { written };
         for _ in 0..1 + u32::from(self.is_mischief()) {
             let at = self.links[link].down_by.max(sent + self.delay() + self.scheduling_delay());
             self.links[link].down_by = at;
@@ -177,16 +179,22 @@ impl World<'_> {
         } else if let Some((event, job)) = self.links[link].up.pop_front()
             && self.coordinators[coordinator].term == term
         {
-            if let Event::Report { report, bytes, .. } = &event {
-                if matches!(report, Report::Inventory(_)) {
-                    self.links[link].is_greeted = true;
-                    self.leading(coordinator).greeted_at = self.now;
-                }
-                let about = job.filter(|_| matches!(report, Report::Done(_)));
-                self.leading(coordinator).count_bytes(about, *bytes);
-            }
-            self.handle(coordinator, event);
+            self.put_in_inbox(coordinator, Unread::FromLink(link, event, job));
         }
+    }
+
+    /// The leader gets round to what has come on a link.
+    pub(super) fn read_link(&mut self, link: usize, event: Event, job: Option<JobId>) {
+        let coordinator = self.links[link].coordinator;
+        if let Event::Report { report, bytes, .. } = &event {
+            if matches!(report, Report::Inventory(_)) {
+                self.links[link].is_greeted = true;
+                self.leading(coordinator).greeted_at = self.now;
+            }
+            let about = job.filter(|_| matches!(report, Report::Done(_)));
+            self.leading(coordinator).count_bytes(about, *bytes);
+        }
+        self.handle(coordinator, event);
     }
 
     /// Holds each link of a term to the byte budget, now that `job` is over, and starts the count again.
