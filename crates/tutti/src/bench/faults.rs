@@ -15,7 +15,7 @@ use crate::local::{Cluster, Role};
 const PAUSE: Duration = Duration::from_secs(2);
 /// A slowed worker runs for about this long, and is then stopped for a multiple of the time that it did run.
 const SLOW_TURN: Duration = Duration::from_millis(3);
-const SLOWDOWN: u32 = 5;
+pub(super) const SLOWDOWN: u32 = 5;
 const HUNG_PERCENT: usize = 30;
 const KILLED_PERCENT: usize = 5;
 
@@ -158,7 +158,7 @@ async fn victim(cluster: &Cluster, fault: Fault, delay: Duration) -> usize {
     }
 }
 
-async fn leader(cluster: &Cluster) -> Option<usize> {
+pub(super) async fn leader(cluster: &Cluster) -> Option<usize> {
     let leader = cluster.client.status().await.ok()?.leader;
     Some(cluster.nodes(Role::Coordinator).find(|(_, node)| node.name == leader)?.0)
 }
@@ -171,7 +171,7 @@ fn busy_worker(cluster: &Cluster) -> Option<usize> {
 }
 
 /// `count` workers. Those in `spared` are taken only if the others are too few.
-fn random_workers(cluster: &Cluster, count: usize, spared: &[usize]) -> Vec<usize> {
+pub(super) fn random_workers(cluster: &Cluster, count: usize, spared: &[usize]) -> Vec<usize> {
     let mut workers: Vec<_> = cluster.nodes(Role::Worker).map(|(index, _)| index).collect();
     workers.shuffle(&mut rand::rng());
     workers.sort_by_key(|worker| spared.contains(worker));
@@ -179,7 +179,7 @@ fn random_workers(cluster: &Cluster, count: usize, spared: &[usize]) -> Vec<usiz
     workers
 }
 
-fn signal(cluster: &Cluster, nodes: &[usize], signal: Signal) {
+pub(super) fn signal(cluster: &Cluster, nodes: &[usize], signal: Signal) {
     nodes.iter().for_each(|&node| cluster.signal(node, signal));
 }
 
@@ -190,7 +190,7 @@ async fn pause(cluster: &Cluster, nodes: &[usize], until: impl Future) {
 }
 
 /// Stops and continues `nodes` by turns until the batch is `done`. Returns the share of the time that they stood still.
-async fn slow(cluster: &Cluster, nodes: &[usize], slowdown: u32, done: &CancellationToken) -> f64 {
+pub(super) async fn slow(cluster: &Cluster, nodes: &[usize], slowdown: u32, done: &CancellationToken) -> f64 {
     let start = Instant::now();
     let mut stopped = Duration::ZERO;
     while !done.is_cancelled() {

@@ -1,12 +1,13 @@
 //! `tutti bench`: the wait from the start of an upload to the client holding a proof. For a batch that fills
 //! over time, it is the wait from the seal.
 //!
-//! Every batch is fresh, and made before the clock starts. Every proof is verified, against the batch's own public
+//! Every batch is fresh, and made before its clock starts. Every proof is verified, against the batch's own public
 //! inputs. No batch is left out of the figures but the warm-ups, which are printed.
 
 pub mod faults;
 mod queue;
 pub mod report;
+mod scenario;
 pub mod trial;
 mod upload;
 mod usage;
@@ -19,9 +20,10 @@ use std::time::{Duration, SystemTime};
 use anyhow::{Context, Result, anyhow, ensure};
 use faults::{Fault, Strike};
 use futures::future::try_join_all;
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::{Stream, StreamExt, TryStreamExt, stream};
 use queue::Queue;
 use report::Report;
+use scenario::Scenario;
 use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 use trial::{Record, Trial};
@@ -41,6 +43,7 @@ use crate::{Circuits, Filling, Traffic, files, logs, progress};
 
 #[derive(clap::Args)]
 #[command(after_help = "Without --url it starts a cluster as `tutti up` does, in --dir or else a temporary folder.")]
+#[command(group = clap::ArgGroup::new("keeps_time").args(["every", "scenario"]))]
 pub struct Options {
     /// How many batches to time, in each queue
     #[arg(long, value_name = "N", default_value_t = 10, value_parser = clap::value_parser!(u32).range(1..))]
@@ -51,6 +54,19 @@ pub struct Options {
     /// Send a batch this often, whatever is under way; 0 makes a backlog [default: each after the last one's proof]
     #[arg(long, value_name = "SECONDS", value_parser = seconds)]
     every: Option<Duration>,
+    /// Play the rollups and the faults in this file, such as bench/scenarios/sixteen-rollups.toml
+    #[arg(long, value_name = "FILE", group = "fills")]
+    #[arg(conflicts_with_all = ["batches", "warmups", "every", "queue", "queues", "fill", "fault", "files"])]
+    #[arg(conflicts_with_all = ["circuit", "payments", "blobs"])]
+    scenario: Option<PathBuf>,
+    /// Multiply the scenario's payments and its workers by this
+    #[arg(long, value_name = "FACTOR", default_value_t = 1.0, requires = "scenario")]
+    scale: f64,
+    /// Leave the scenario's faults out
+    // Shows what the faults cost. Off, since a scenario's figures are meant to include them. Turn it on for a cluster
+    // on other machines, where you inject the faults yourself: journal/hollow-workers.md.
+    #[arg(long, requires = "scenario")]
+    calm: bool,
     /// Send to all these queues at once, and report each one's waits
     #[arg(long, value_name = "NAME", value_delimiter = ',', conflicts_with_all = ["queue", "files"])]
     queues: Vec<String>,
@@ -64,17 +80,17 @@ pub struct Options {
     // Measures batches that are sent while they fill, which wait 0.65 to 0.75 times as long from the end of their
     // upload. Off, so that figures are for whole uploads. Turn it on to model a sequencer that streams:
     // journal/streaming.md.
-    #[arg(long, value_name = "SECONDS", value_parser = seconds)]
+    #[arg(long, value_name = "SECONDS", value_parser = seconds, group = "fills")]
     fill_time: Option<Duration>,
     /// With --fill-time, what the batches are in turn: `whole`, a full one sent at once, or how full one gets, in percent
     #[arg(long, value_name = "whole|PERCENT", value_delimiter = ',', value_parser = Upload::parse)]
     #[arg(default_value = "whole,100", requires = "fill_time")]
     fill: Vec<Upload>,
     /// Pad payments on a timer over this last part of --fill-time; 0 leaves all padding to the seal [default: a third]
-    #[arg(long, value_name = "SECONDS", value_parser = seconds, requires = "fill_time")]
+    #[arg(long, value_name = "SECONDS", value_parser = seconds, requires = "fills")]
     pad_over: Option<Duration>,
     /// Send or open the first timed batch at this Unix time, to keep step with faults that other machines inject
-    #[arg(long, value_name = "SECONDS", value_parser = seconds, requires = "every")]
+    #[arg(long, value_name = "SECONDS", value_parser = seconds, requires = "keeps_time")]
     start_at: Option<Duration>,
     /// Faults for the batches to take in turn, each at a random moment, such as calm,pause,kill
     #[arg(long, value_enum, value_delimiter = ',', conflicts_with = "every")]
@@ -105,33 +121,42 @@ pub struct Options {
 
 impl Options {
     pub async fn run(self, logs: &logs::Options, circuits: &Arc<dyn Circuits>) -> Result<()> {
-        let names = self.queue_names();
+        let scenario = self.scenario.as_deref().map(|path| self.read_scenario(path)).transpose()?;
+        let names = self.queue_names(scenario.as_ref());
         ensure!(BTreeSet::from_iter(&names).len() == names.len(), "--queues names a queue twice");
         ensure!(self.fault.is_empty() || names == [DEFAULT_QUEUE], "--fault works only on the queue `default`");
         let fills_in_time = self.fill_time.zip(self.every).is_none_or(|(fill_time, every)| fill_time <= every);
         ensure!(fills_in_time, "--fill-time must be at most --every, since one batch fills at a time");
         let scratch = tempfile::Builder::new().prefix("tutti-bench-").tempdir()?;
         let dir = self.connection.dir.as_deref().unwrap_or(scratch.path());
+        let measure = async |queues: Vec<Queue>, cluster: Option<&mut Cluster>| match &scenario {
+            Some(scenario) => self.play(scenario, queues, dir, cluster).await,
+            None => self.measure(&queues, dir, cluster).await,
+        };
         if !self.connection.api.url.is_empty() {
             ensure!(self.fault.is_empty(), "--fault works only on a cluster that the benchmark starts; drop --url");
             let store = self.keys.as_ref().context("--url needs --keys, to make batches and to check their proofs")?;
-            let queues = self.open_queues(&self.connection.client(PATIENTLY)?, store, circuits).await?;
-            return self.measure(&queues, dir, None).await;
+            let queues = open_queues(&names, &self.connection.client(PATIENTLY)?, store, circuits).await?;
+            return measure(queues, None).await;
         }
 
         let strikes_leader = self.fault.iter().any(|fault| fault.strikes_leader());
         ensure!(!strikes_leader || self.cluster.coordinators == Some(3), "a leader's fault needs --coordinators 3");
         ensure!(self.fault.is_empty() || self.warmups > 0, "faults are timed by a calm batch, so keep a warm-up");
         let start = Instant::now();
-        let mut cluster = Cluster::start(dir, &self.cluster, logs, circuits).await?;
+        let mut cluster = match &scenario {
+            Some(scenario) => self.start_for(scenario, dir, logs, circuits).await?,
+            None => Cluster::start(dir, &self.cluster, logs, circuits).await?,
+        };
         eprintln!("The cluster was ready in {:.1} s.", start.elapsed().as_secs_f64());
         println!("{}\n", cluster.keys.forecast(cluster.fleet)?);
-        let queues = self.open_queues(&cluster.client, &cluster.dir.join(KEYS).to_string_lossy(), circuits).await?;
+        let queues = open_queues(&names, &cluster.client, &cluster.dir.join(KEYS).to_string_lossy(), circuits).await?;
+        let strikes_leader = strikes_leader || scenario.as_ref().is_some_and(Scenario::strikes_leader);
         // A client would wait for a dead coordinator for minutes.
         let watched =
             cluster.nodes(Role::Coordinator).filter(|_| !strikes_leader).map(|(_, node)| node.clone()).collect();
         let result = tokio::select! {
-            result = self.measure(&queues, dir, Some(&mut cluster)) => result,
+            result = measure(queues, Some(&mut cluster)) => result,
             node = usage::first_to_end(watched) => Err(anyhow!("{} ended by itself; see its log", node.name)),
         };
         cluster.stop().await;
@@ -141,23 +166,19 @@ impl Options {
         result
     }
 
-    fn queue_names(&self) -> Vec<&str> {
+    fn queue_names<'a>(&'a self, scenario: Option<&'a Scenario>) -> Vec<&'a str> {
+        if let Some(scenario) = scenario {
+            return scenario.rollups.iter().flat_map(|rollups| &rollups.queues).map(String::as_str).collect();
+        }
         if self.queues.is_empty() {
             return vec![self.connection.queue.as_deref().unwrap_or(DEFAULT_QUEUE)];
         }
         self.queues.iter().map(String::as_str).collect()
     }
 
-    async fn open_queues(&self, client: &Client, store: &str, circuits: &Arc<dyn Circuits>) -> Result<Vec<Queue>> {
-        try_join_all(self.queue_names().into_iter().map(|name| Queue::open(name, client, store, circuits))).await
-    }
-
     async fn measure(&self, queues: &[Queue], dir: &Path, cluster: Option<&mut Cluster>) -> Result<()> {
         let trials = self.prepare(queues, dir).await?;
-        let cores = match &cluster {
-            Some(cluster) => cluster.fleet.cores,
-            None => Roster::of(&queues[0].client).await?.cores(),
-        };
+        let cores = cores(queues, cluster.as_deref()).await?;
         let are_several = queues.len() > 1;
         let reports = queues.iter().map(|queue| Report::new(queue, are_several, cores, self.out.as_deref()));
         let mut reports = reports.collect::<Result<Vec<_>>>()?;
@@ -171,10 +192,7 @@ impl Options {
                 report.show(&record, "warm-up");
             }
         }
-        if let Some(start) = self.start_at {
-            let wait = start.checked_sub(SystemTime::UNIX_EPOCH.elapsed()?);
-            tokio::time::sleep(wait.context("the batches were not ready by --start-at; give a later time")?).await;
-        }
+        self.wait_for_start().await?;
         let timed = Vec::from_iter(trials.iter().map(|trials| &trials[self.warmups..]));
         match cluster {
             Some(cluster) if !self.fault.is_empty() => {
@@ -191,6 +209,14 @@ impl Options {
         }
         reports.iter().try_for_each(Report::finish)?;
         if are_several { report::finish_several(&reports, self.out.as_deref()) } else { Ok(()) }
+    }
+
+    async fn wait_for_start(&self) -> Result<()> {
+        if let Some(start) = self.start_at {
+            let wait = start.checked_sub(SystemTime::UNIX_EPOCH.elapsed()?);
+            tokio::time::sleep(wait.context("the batches were not ready by --start-at; give a later time")?).await;
+        }
+        Ok(())
     }
 
     /// Each queue's trials, warm-ups first.
@@ -286,6 +312,18 @@ impl Options {
     }
 }
 
+async fn open_queues(names: &[&str], client: &Client, store: &str, circuits: &Arc<dyn Circuits>) -> Result<Vec<Queue>> {
+    try_join_all(names.iter().map(|name| Queue::open(name, client, store, circuits))).await
+}
+
+/// The cores of all the workers.
+async fn cores(queues: &[Queue], cluster: Option<&Cluster>) -> Result<u32> {
+    match cluster {
+        Some(cluster) => Ok(cluster.fleet.cores),
+        None => Ok(Roster::of(&queues[0].client).await?.cores()),
+    }
+}
+
 fn make_trial(keys: &Keys, state: &Path, traffic: Traffic, filling: Option<(Upload, Filling)>) -> Result<Trial> {
     let Some((upload, filling)) = filling else { return Trial::new(keys, keys.generate(state, traffic)?) };
     let fill = match upload {
@@ -341,9 +379,11 @@ async fn at_a_cadence<'a>(
         Trial::submit(trial, client, due).await
     };
     let saved = stream::iter(trials.iter().zip(0..)).then(submit);
-    let records = saved.map_ok(|saved| saved.finish(client, keys)).try_buffered(trials.len());
+    report_as_they_end(saved.map_ok(|saved| saved.finish(client, keys)).try_buffered(trials.len()), report).await
+}
 
-    // Reporting must not hold up the clocks that still run.
+/// Reporting does not hold up the clocks that still run.
+async fn report_as_they_end(records: impl Stream<Item = Result<Record>>, report: &mut Report<'_>) -> Result<()> {
     let (sender, mut receiver) = futures::channel::mpsc::unbounded();
     let reporting = async {
         while let Some(record) = receiver.next().await {

@@ -51,6 +51,7 @@ struct Kind {
     waits: Waits,
     waits_by_fault: BTreeMap<Fault, Waits>,
     cpu_ms_median: f64,
+    outside_arithmetic_ms_median: f64,
     pushed_out: u32,
 }
 
@@ -65,6 +66,9 @@ impl Kind {
             waits: Waits::of_records(records.iter().copied()),
             waits_by_fault: by_fault.into_iter().map(|(fault, waits)| (fault, Waits::of(waits))).collect(),
             cpu_ms_median: median(&mut Vec::from_iter(records.iter().filter_map(|record| stat(record, "/cpu_ms")))),
+            outside_arithmetic_ms_median: median(&mut Vec::from_iter(
+                records.iter().copied().filter_map(outside_arithmetic_ms),
+            )),
             pushed_out: records.iter().map(|record| record.pushed_out).sum(),
         }
     }
@@ -79,6 +83,10 @@ impl Kind {
             let (wait, cpu) = (self.waits.median_ms / whole.waits.median_ms, self.cpu_ms_median / whole.cpu_ms_median);
             println!("              {wait:.2} times a whole upload's wait, with {cpu:.2} times its CPU (medians)");
         }
+        println!(
+            "outside       {:.0} ms of the wait is not the workers' arithmetic (median)",
+            self.outside_arithmetic_ms_median
+        );
         if self.pushed_out > 0 {
             println!(
                 "pushed out    {} payments in all, which came after padding had taken their room",
@@ -150,7 +158,7 @@ impl<'a> Report<'a> {
             "circuit": self.keys.to_string(), "shape": self.keys.shape(), "warning": self.keys.warning(),
             "waits": whole.map(|whole| &whole.waits), "waits_by_fault": whole.map(|whole| &whole.waits_by_fault),
             "from_the_seal": BTreeMap::from_iter(kinds.iter().filter(|&(&upload, _)| upload != Upload::Whole)),
-            "usage": self.usage,
+            "usage": self.usage, "outside_arithmetic_ms_median": whole.map(|whole| whole.outside_arithmetic_ms_median),
             "proofs_per_hour": proofs_per_hour(self.records.iter()), "cores": self.cores, "wait_over_balanced": median(&mut self.imbalances()),
         });
         files::replace(&dir.join("summary.json"), &serde_json::to_vec_pretty(&summary)?)
@@ -242,6 +250,34 @@ pub fn finish_several(reports: &[Report], out: Option<&Path>) -> Result<()> {
     files::replace(&dir.join("summary.json"), &serde_json::to_vec_pretty(&summary)?)
 }
 
+/// The waits from the seal in each of a scenario's queues, however full the batches were, and in all of them.
+pub fn finish_scenario(reports: &[Report], made_late: u32, out: Option<&Path>) -> Result<()> {
+    let summarise = |name: &str, reports: &[Report]| {
+        let records = Vec::from_iter(reports.iter().flat_map(|report| &report.records));
+        let (kind, refusals) = (Kind::of(&records), records.iter().map(|record| record.refusals).sum::<u32>());
+        let Kind { waits, outside_arithmetic_ms_median: outside, pushed_out, .. } = kind;
+        let [p50, p99, worst, outside_s] = [Some(waits.median_ms), waits.p99_ms, Some(waits.worst_ms), Some(outside)]
+            .map(|ms| ms.map_or("-".into(), |ms| format!("{:.3}", ms / 1e3)));
+        let batches = waits.batches;
+        println!("{name:<13} {batches:>7} {p50:>7} {p99:>7} {worst:>8} {outside_s:>10} {refusals:>9} {pushed_out:>11}");
+        json!({ "waits": waits, "outside_arithmetic_ms_median": outside, "refusals": refusals, "pushed_out": pushed_out })
+    };
+    let proofs: usize = reports.iter().map(|report| report.records.len()).sum();
+    println!("\nAll {proofs} proofs verified, each for its batch's public inputs. The waits from the seal:\n");
+    println!("queue         batches   p50 s   p99 s  worst s  outside s  refusals  pushed out");
+    let named = reports.iter().filter_map(|report| report.label.zip(Some(std::slice::from_ref(report))));
+    let by_queue = BTreeMap::from_iter(named.map(|(name, report)| (name, summarise(name, report))));
+    let all = summarise("all queues", reports);
+    if made_late > 0 {
+        println!(
+            "\n{made_late} of the batches opened late, since this machine was slow to make them. The waits include that."
+        );
+    }
+    let Some(dir) = out else { return Ok(()) };
+    let summary = json!({ "all": all, "by_queue": by_queue, "made_late": made_late });
+    files::replace(&dir.join("summary.json"), &serde_json::to_vec_pretty(&summary)?)
+}
+
 fn proofs_per_hour<'a>(records: impl Iterator<Item = &'a Record> + Clone) -> f64 {
     records.clone().count() as f64 * HOUR_MS / span_ms(records)
 }
@@ -306,6 +342,17 @@ fn imbalance(record: &Record, cores: u32) -> f64 {
     stat(record, "/cpu_ms").map_or(f64::NAN, |cpu_ms| record.wait_ms / (cpu_ms / cores))
 }
 
+fn outside_arithmetic_ms(record: &Record) -> Option<f64> {
+    Some(record.wait_ms - arithmetic_ms(&record.stats, record.upload)?)
+}
+
+/// What the tasks that were reported during a batch's wait would take, if they were spread evenly over all the cores.
+fn arithmetic_ms(stats: &serde_json::Value, upload: Upload) -> Option<f64> {
+    let work = stats["work"].as_f64().filter(|&work| work > 0.0)?;
+    let work_before_wait = if upload == Upload::Whole { 0.0 } else { stats["work_before_seal"].as_f64()? };
+    Some(stats["balanced_ms"].as_f64()? * (1.0 - work_before_wait / work))
+}
+
 fn stat(record: &Record, pointer: &str) -> Option<f64> {
     record.stats.pointer(pointer)?.as_f64()
 }
@@ -323,6 +370,17 @@ fn maximum(values: &[f64]) -> f64 {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn only_work_that_is_done_during_the_wait_counts_as_its_arithmetic() {
+        let stats = json!({ "balanced_ms": 800.0, "work": 40.0, "work_before_seal": 10.0 });
+        assert_eq!(
+            [Upload::Whole, Upload::FULL].map(|upload| arithmetic_ms(&stats, upload)),
+            [Some(800.0), Some(600.0)]
+        );
+        // A new leader may get nothing but replies that the workers have kept.
+        assert_eq!(arithmetic_ms(&json!({ "balanced_ms": 0, "work": 0, "work_before_seal": 0 }), Upload::FULL), None);
+    }
 
     #[test]
     fn a_percentile_is_given_only_when_it_means_something() {

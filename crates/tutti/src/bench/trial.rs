@@ -4,10 +4,11 @@ use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, Result, bail, ensure};
 use bytes::Bytes;
+use futures::FutureExt;
 use serde::Serialize;
 use serde_json::Value;
 use tokio::time::{Instant, sleep_until};
-use tutti_client::{Client, State, Submitted};
+use tutti_client::{Client, Rewind, State, Submitted};
 
 use super::faults::Strike;
 use super::upload::Upload;
@@ -22,6 +23,8 @@ pub struct Trial {
     upload: Upload,
     pushed_out: u32,
     public_inputs: Vec<String>,
+    /// The id that it is sent under, unless the cluster is to give it the next.
+    pub id: Option<u64>,
     /// Whether it may start anywhere, and not only where the cluster's last proof ended.
     pub rewinds: bool,
     /// Other keys that it may be proven under, if its queue changes to them meanwhile.
@@ -73,7 +76,7 @@ impl Trial {
     pub fn filled(keys: &Keys, upload: Upload, Filled { parts, pushed_out }: Filled) -> Result<Self> {
         let body = Vec::from_iter(parts.iter().map(|(_, part)| &part[..])).concat();
         let public_inputs = keys.public_inputs(&body.into())?;
-        Ok(Trial { parts, upload, pushed_out, public_inputs, rewinds: false, next_keys: None })
+        Ok(Trial { parts, upload, pushed_out, public_inputs, id: None, rewinds: false, next_keys: None })
     }
 
     /// From its opening to its seal.
@@ -88,11 +91,24 @@ impl Trial {
     /// Sends it, to be sealed at `due`. Call this [`Trial::fill_time`] before that.
     pub async fn submit(&self, client: &Client, due: Instant) -> Result<Saved<'_>> {
         let key = format!("{:032x}", rand::random::<u128>());
+        let rewind = if self.rewinds { Rewind::Yes } else { Rewind::No };
         let submitted = match (self.upload, &self.parts[..]) {
+            (Upload::Whole, [(_, body)]) if let Some(id) = self.id => {
+                client.submit_as(id, body.clone(), rewind).await?
+            }
             (Upload::Whole, [(_, body)]) if self.rewinds => client.submit_rewinding(body.clone(), &key).await?,
             (Upload::Whole, [(_, body)]) => client.submit(body.clone(), &key).await?,
             (_, parts) => {
-                let (mut writer, upload) = client.open_batch(&key, self.rewinds);
+                let (mut writer, upload) = match self.id {
+                    Some(id) => {
+                        let (writer, upload) = client.open_batch_as(id, rewind);
+                        (writer, upload.left_future())
+                    }
+                    None => {
+                        let (writer, upload) = client.open_batch(&key, self.rewinds);
+                        (writer, upload.right_future())
+                    }
+                };
                 let write = async {
                     for (at, part) in parts {
                         sleep_until(due - self.fill_time() + *at).await;

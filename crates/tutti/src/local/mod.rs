@@ -163,13 +163,18 @@ impl Cluster {
     async fn replace_workers(&mut self, revoked: &[String]) -> Result<()> {
         let is_revoked = |node: &Node| node.role == Role::Worker && revoked.contains(&node.name);
         while let Some(index) = self.description.processes.iter().position(is_revoked) {
-            let nodes = &mut self.description.processes;
+            let nodes = &self.description.processes;
             let is_free = |name: &String| !revoked.contains(name) && nodes.iter().all(|node| node.name != *name);
             let name = (0_u64..).map(|k| format!("worker-{k}")).find(is_free).expect("the names never end");
-            nodes[index] = nodes::renamed(&nodes[index], name);
-            self.restart(index, &[]).await?;
+            self.replace(index, name).await?;
         }
         Ok(())
+    }
+
+    /// Kills a node if it still runs, and starts one of another name in its place, with a disk of its own.
+    pub async fn replace(&mut self, node: usize, name: String) -> Result<()> {
+        self.description.processes[node] = nodes::renamed(&self.description.processes[node], name);
+        self.restart(node, &[]).await
     }
 
     /// The nodes of one role, each with the index that the other methods take.

@@ -129,6 +129,42 @@ fn the_benchmark_strikes_several_workers_at_once() {
     assert!(matches!(victims[2].len(), 0 | 2), "{victims:?}");
 }
 
+#[test]
+fn the_benchmark_plays_a_scenario_with_every_fault() {
+    let dir = Folder::new();
+    let scenario = r#"
+        duration = 8
+        workers = 3
+        full = { start = 4, end = 7 }
+        rollups = [
+            { queues = ["default"], payments = 40, cadence = 4, deadline = 60 },
+            { queues = ["a", "b"], payments = 20, cadence = 8, deadline = 60, stagger = true },
+        ]
+        faults = [
+            { fault = "drain-worker", at = [0], for = 1 },
+            { fault = "slow-worker", at = [0], every = 4, for = 1 },
+            { fault = "kill-worker", at = [1], for = 1 },
+            { fault = "kill-leader", at = [2], for = 1 },
+            { fault = "slow-zone", at = [5], for = 1 },
+            { fault = "lose-zone", at = [6], for = 2 },
+        ]"#;
+    std::fs::write(dir.path().join("scenario.toml"), scenario).unwrap();
+    let bench = "bench --scenario scenario.toml --scale 0.1 --curve bn254 --threads 1";
+    fails_saying(&mut tutti(dir.path(), &format!("{bench} --coordinators 1")), "needs --coordinators 3");
+
+    let bounded = format!("-s KILL 900 {} {bench} --dir . --out out", env!("CARGO_BIN_EXE_tutti"));
+    let output = succeeds(&mut program("timeout", dir.path(), &bounded));
+    assert!(output.contains("All 4 proofs verified"), "{output}");
+    assert_eq!(output.lines().filter(|line| line.trim_start().starts_with("at ")).count(), 7, "{output}");
+    let read = |name| std::fs::read_to_string(dir.path().join(name)).unwrap();
+    let summary: Value = serde_json::from_str(&read("out/summary.json")).unwrap();
+    assert_eq!(["default", "a", "b"].map(|queue| summary["by_queue"][queue]["waits"]["batches"].clone()), [2, 1, 1]);
+    let first: Value = serde_json::from_str(read("out/default/batches.jsonl").lines().next().unwrap()).unwrap();
+    assert_eq!((&first["batch_id"], &first["upload"]), (&2.into(), &"filled to 100%".into()));
+    let logs = std::fs::read_dir(dir.path().join("logs")).unwrap().map(|log| log.unwrap().file_name());
+    assert_eq!(logs.filter(|name| name.to_string_lossy().starts_with("worker-")).count(), 5, "two were replaced");
+}
+
 #[tokio::test]
 async fn the_benchmark_drives_a_running_cluster_past_a_full_backlog() {
     let cluster = Cluster::start(&format!("{TINY} --coordinator-flag=--backlog-max=2")).await;

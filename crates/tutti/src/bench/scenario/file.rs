@@ -1,0 +1,115 @@
+//! What a scenario's file says. Its times are whole seconds, from when the first timed batch opens.
+
+use std::collections::BTreeSet;
+use std::num::NonZeroU32;
+use std::ops::Range;
+use std::path::Path;
+
+use anyhow::{Context, Result, ensure};
+use serde::Deserialize;
+use tutti_ledger::check_queue_name;
+
+use crate::files;
+
+#[derive(Debug, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Scenario {
+    /// Batches open for this long.
+    pub duration: u32,
+    /// The fleet, at full scale.
+    pub workers: u32,
+    /// Every batch that is sealed in this stretch is full.
+    #[serde(default)]
+    pub full: Range<u32>,
+    pub rollups: Vec<Rollups>,
+    #[serde(default)]
+    pub faults: Vec<Faults>,
+}
+
+/// Rollups that are alike, and share a set of keys.
+#[derive(Debug, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Rollups {
+    pub queues: Vec<String>,
+    /// The most in a batch, at full scale.
+    pub payments: u32,
+    #[serde(default)]
+    pub blobs: bool,
+    pub cadence: NonZeroU32,
+    pub deadline: u32,
+    /// Whether the queues' seals are spread evenly over the cadence. Otherwise they come together.
+    #[serde(default)]
+    pub stagger: bool,
+}
+
+/// The times at which one kind of fault strikes.
+#[derive(Debug, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Faults {
+    pub fault: Fault,
+    pub at: Vec<u32>,
+    /// Each strikes again this often.
+    pub every: Option<NonZeroU32>,
+    /// How long each lasts.
+    #[serde(rename = "for")]
+    pub length: NonZeroU32,
+}
+
+/// docs/benchmark.md describes each.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum Fault {
+    DrainWorker,
+    KillWorker,
+    SlowWorker,
+    KillLeader,
+    SlowZone,
+    LoseZone,
+}
+
+impl Scenario {
+    pub fn read(path: &Path) -> Result<Self> {
+        Self::parse(&files::read(path)?).with_context(|| format!("{} is no scenario", path.display()))
+    }
+
+    fn parse(text: &[u8]) -> Result<Self> {
+        let scenario: Scenario = toml::from_slice(text)?;
+        ensure!(!scenario.rollups.is_empty(), "it has no rollups");
+        let mut names = BTreeSet::new();
+        for rollups in &scenario.rollups {
+            ensure!(!rollups.queues.is_empty(), "each of its [[rollups]] needs a queue");
+            ensure!(rollups.cadence.get() <= scenario.duration, "its duration is shorter than a cadence");
+            for name in &rollups.queues {
+                check_queue_name(name).map_err(anyhow::Error::msg)?;
+                ensure!(names.insert(name), "it names the queue `{name}` twice");
+            }
+        }
+        Ok(scenario)
+    }
+
+    pub fn strikes_leader(&self) -> bool {
+        self.faults.iter().any(|it| matches!(it.fault, Fault::KillLeader | Fault::SlowZone | Fault::LoseZone))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_shipped_scenario_is_valid_and_a_mistake_in_it_is_named() {
+        let path = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../bench/scenarios/sixteen-rollups.toml");
+        assert_eq!(Scenario::read(&path).unwrap().rollups.iter().flat_map(|it| &it.queues).count(), 16);
+        for (right, wrong, words) in [
+            ("stagger", "staggered", "unknown field `staggered`"),
+            ("\"small-2\"", "\"small-1\"", "`small-1` twice"),
+            ("cadence = 60", "cadence = 0", "nonzero"),
+            ("duration = 1200", "duration = 59", "shorter than a cadence"),
+            ("[\"default\"]", "[]", "needs a queue"),
+        ] {
+            let text = std::fs::read_to_string(&path).unwrap().replace(right, wrong);
+            let error = Scenario::parse(text.as_bytes()).unwrap_err().to_string();
+            assert!(error.contains(words), "{error}");
+        }
+    }
+}
