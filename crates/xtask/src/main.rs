@@ -15,6 +15,7 @@ mod steps;
 mod suite;
 mod tidy;
 mod tools;
+mod watchdog;
 
 use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};

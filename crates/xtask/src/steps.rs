@@ -7,11 +7,19 @@ use std::sync::Mutex;
 use std::thread;
 use std::time::{Duration, Instant};
 
-use anyhow::{Result, ensure};
+use anyhow::{Result, bail, ensure};
 use xshell::{Cmd, Shell};
+
+use crate::watchdog;
 
 /// The closing table leaves out the steps that passed in less time.
 const NOTABLE: Duration = Duration::from_secs(10);
+/// A step that takes longer has hung. The slowest, a first build of the tests, takes a quarter of this on 32 cores.
+const STEP_TIME_MAX: Duration = Duration::from_secs(30 * 60);
+/// A machine with fewer cores than this gets more time, in proportion.
+const CORES_FOR_STEP_TIME: u32 = 16;
+/// How much of a killed command's output its error repeats.
+const LAST_LINES: usize = 12;
 
 /// Some work for [`side_by_side`].
 pub type Job<'a> = Box<dyn FnOnce(&Shell) + Send + 'a>;
@@ -19,6 +27,7 @@ pub type Job<'a> = Box<dyn FnOnce(&Shell) + Send + 'a>;
 /// The record of a chore's steps. A step that fails does not end the chore.
 pub struct Steps {
     began: Instant,
+    step_time_max: Duration,
     ended: Mutex<Vec<Step>>,
 }
 
@@ -31,14 +40,16 @@ struct Step {
 
 impl Steps {
     pub fn begin() -> Self {
-        Self { began: Instant::now(), ended: Mutex::default() }
+        let cores = thread::available_parallelism().map_or(1, |cores| cores.get() as u32);
+        let step_time_max = STEP_TIME_MAX * CORES_FOR_STEP_TIME / cores.min(CORES_FOR_STEP_TIME);
+        Self { began: Instant::now(), step_time_max, ended: Mutex::default() }
     }
 
-    /// Does a step, and returns its result if it passes.
+    /// Does a step, and returns its result if it passes. A step that hangs is killed, and fails.
     pub fn run<T>(&self, name: &str, work: impl FnOnce() -> Result<T>) -> Option<T> {
         let start = self.began.elapsed();
         println!("== {name}: begins at {} s", start.as_secs());
-        let result = work();
+        let result = watchdog::limit(name, self.step_time_max, work);
         let took = self.began.elapsed() - start;
         match &result {
             Ok(_) => println!("== {name}: passed in {} s", took.as_secs()),
@@ -87,9 +98,24 @@ pub fn run_quietly(sh: &Shell, command: Cmd) -> Result<()> {
     let mut file = File::options().create(true).append(true).open(&log)?;
     writeln!(file, "$ {command}")?;
     let status = Command::from(command).stdin(Stdio::null()).stdout(file.try_clone()?).stderr(file).status()?;
-    std::io::stdout().write_all(&sh.read_binary_file(log)?)?;
+    let output = sh.read_binary_file(log)?;
+    std::io::stdout().write_all(&output)?;
+    if status.code().is_none() {
+        println!(); // It may have been killed in the middle of a line.
+        bail!("{status}, after this output:\n  | {}", last_words(&String::from_utf8_lossy(&output)).join("\n  | "));
+    }
     ensure!(status.success(), "{status}");
     Ok(())
+}
+
+/// The end of a killed command's output, and the tests that it called slow and gave no result for.
+fn last_words(output: &str) -> Vec<String> {
+    let lines = Vec::from_iter(output.lines());
+    let tests = || lines.iter().filter_map(|line| line.strip_prefix("test ")?.split_once(' '));
+    let has_ended = |name| tests().any(|(other, news)| other == name && news.contains("... "));
+    let running = tests().filter(|&(name, news)| news.starts_with("has been running") && !has_ended(name));
+    let last = lines[lines.len().saturating_sub(LAST_LINES)..].iter().map(|&line| line.to_owned());
+    last.chain(running.map(|(name, _)| format!("still running: {name}"))).collect()
 }
 
 #[cfg(test)]
@@ -106,6 +132,24 @@ mod tests {
         assert_eq!(steps.run("first", || run_quietly(&sh, cmd!(sh, "false"))), None);
         assert_eq!(steps.run("second", || run_quietly(&sh, cmd!(sh, "true"))), Some(()));
         assert!(steps.finish().unwrap_err().to_string().ends_with(": first"));
+    }
+
+    #[test]
+    fn a_step_that_hangs_is_killed_with_its_descendants_and_described() {
+        let sh = Shell::new().unwrap();
+        // The pipe stays open until the grandchild, which has left the process group, has ended too.
+        let hang = || Ok(cmd!(sh, "sh -c 'setsid sleep 600 & wait'").read()?);
+        let error = watchdog::limit("hang", Duration::from_secs(10), hang).unwrap_err().to_string();
+        assert!(error.contains("it hung") && error.contains("threads: 1 sleep"), "{error}");
+    }
+
+    #[test]
+    fn a_killed_programs_unfinished_tests_are_named() {
+        let sh = Shell::new().unwrap();
+        let script = "for name in a ab; do echo test $name has been running for over 60 seconds; done; \
+                      echo test ab - should panic ... ok; kill -KILL $$";
+        let error = run_quietly(&sh, cmd!(sh, "sh -c {script}")).unwrap_err().to_string();
+        assert!(error.ends_with("... ok\n  | still running: a"), "{error}");
     }
 
     #[test]
