@@ -211,12 +211,14 @@ def deposed_leaders_do_nothing(history):
         after = [call["body"]["epoch"] for call in history.statuses if call["body"]["last_published"] >= batch_id]
         author = outcome.get("stats", {}).get("leader")
         if author and before and after:
-            reigned = {leaders.get(epoch, author) for epoch in range(max(before), max(max(before), min(after)) + 1)}
-            if author not in reigned:
+            # A restore raises the epoch to the time in milliseconds, so this range must never be walked through.
+            epochs = range(max(before), max(max(before), min(after)) + 1)
+            reigned = [leader for epoch, leader in leaders.items() if epoch in epochs]
+            if author not in reigned and len(reigned) == len(epochs):  # Else it may have led while no client looked.
                 yield (
                     "fencing",
                     history.versions[batch_id][0],
-                    f"{author} published id {batch_id} while {sorted(reigned)} led",
+                    f"{author} published id {batch_id} while {sorted(set(reigned))} led",
                 )
 
 

@@ -21,3 +21,4 @@ The tests:
 - [A test's cluster could lose its ports while it was stopped](../bugs/tests-lost-a-stopped-clusters-ports.md)
 - [A test waited for the check of a batch that had been proven](../bugs/test-of-deaths-lost-its-batch.md)
 - [The harness took a due 429 for a broken promise](../bugs/harness-dated-a-burst-from-its-uploads-start.md)
+- [The harness counted through 1.8 trillion epochs](../bugs/harness-counted-through-every-epoch.md)

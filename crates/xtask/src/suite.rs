@@ -104,7 +104,9 @@ impl Suite {
         let examples = self.job("examples in documentation", |sh| {
             run_quietly(sh, cmd!(sh, "cargo test --release --locked --no-fail-fast --doc"))
         });
-        let jobs = [examples].into_iter().chain(computing.iter().map(|program| self.test(program)));
+        let checks = self
+            .job("the harness's checks", |sh| run_quietly(sh, cmd!(sh, ".venv/bin/python3 harness/test_promises.py")));
+        let jobs = [examples, checks].into_iter().chain(computing.iter().map(|program| self.test(program)));
         side_by_side(sh, self.lanes(CORES_PER_COMPUTATION), jobs);
         Some(with_daemons)
     }
