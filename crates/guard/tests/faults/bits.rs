@@ -136,6 +136,27 @@ async fn a_member_that_skips_writes_is_named_and_mended_and_restarts_lose_nothin
     load.check(&rig).await;
 }
 
+/// Another client's writes take the member past the last revision that the reader has seen.
+#[tokio::test]
+#[should_panic(expected = "known issue: a member that has skipped a write is believed")]
+async fn later_writes_do_not_hide_that_a_member_has_skipped_one() {
+    let rig = with_entry().await;
+    let [reader, other] = [store(&rig), store(&rig)];
+    commit(&reader, Transaction::default().put("TEST/1", "old".into())).await;
+    signal("STOP", rig.guard_pid(0));
+    overwrite(&rig, 0, VALUE, FLIPPED).await;
+    write_fenced(&reader, "TEST/1").await;
+    // A sound member may answer first in any one round.
+    for _ in 0..50 {
+        make_leader(&rig, 0).await;
+        for _ in 0..20 {
+            commit(&other, Transaction::default().put("TEST/2", "other".into())).await;
+        }
+        let found = answer(async || Ok(reader.read(only("TEST/1"), 1).await?)).await.unwrap();
+        assert_eq!(found[0].1, "fenced", "known issue: a member that has skipped a write is believed");
+    }
+}
+
 #[tokio::test]
 async fn a_member_whose_writes_differ_is_mended_though_its_checksums_hold() {
     let rig = with_entry().await;
