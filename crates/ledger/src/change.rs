@@ -9,6 +9,8 @@ pub enum Change {
     Queue {
         /// The queue as it is now.
         record: QueueRecord,
+        /// The last id that was given out, or that a restore has skipped.
+        last_accepted: BatchId,
         /// Every id up to this one has its outcome.
         last_published: BatchId,
         /// Where those outcomes have left its chains.

@@ -103,7 +103,7 @@ async fn a_name_that_is_added_again_carries_on() {
     let [Change::Queue { record: other, .. }, added] = &*changes(&term) else { panic!("two queues are reported") };
     assert_eq!(
         (&*other.name, added),
-        ("other", &Change::Queue { record, last_published: 1, tips, deadlines_missed: 0 })
+        ("other", &Change::Queue { record, last_accepted: 1, last_published: 1, tips, deadlines_missed: 0 })
     );
     assert_eq!(ledger.outcome(QUEUE, 1).await, Ok(Some("proof".into())));
     assert_eq!(term.accept(NewBatch { key_set: 1, ..batch(1, 10, Some("k")) }).await, Ok(Accepted::Repeat(1)));
@@ -132,9 +132,10 @@ async fn each_write_is_reported_once_and_the_next_term_inherits_the_result() {
     let stored = async |id| ledger.batch(QUEUE, id).await.unwrap().unwrap();
     let tips = Tips::from([(CHAIN, Tip::Proof { id: 1, end: [1; 32] })]);
     let record = ledger.queues().await.unwrap().remove(0);
-    let changed = Change::Queue { record, last_published: 1, tips: tips.clone(), deadlines_missed: 1 };
+    let changed =
+        Change::Queue { record, last_accepted: 2, last_published: 1, tips: tips.clone(), deadlines_missed: 1 };
     let expected = [
-        Change::Queue { record: added, last_published: 0, tips: Tips::new(), deadlines_missed: 0 },
+        Change::Queue { record: added, last_accepted: 0, last_published: 0, tips: Tips::new(), deadlines_missed: 0 },
         Change::Saved { queue: queue(), id: 1, batch: stored(1).await },
         Change::Saved { queue: queue(), id: 2, batch: Batch { cancel: tutti_ledger::Cancel::None, ..stored(2).await } },
         Change::Cancelled { queue: queue(), id: 2 },

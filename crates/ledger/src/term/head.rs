@@ -135,6 +135,7 @@ impl Queue {
     pub fn to_change(&self) -> Change {
         Change::Queue {
             record: self.record.clone(),
+            last_accepted: self.standing.progress.last_accepted,
             last_published: self.standing.progress.last_published,
             tips: self.standing.tips.clone(),
             deadlines_missed: self.standing.deadlines_missed,
