@@ -7,7 +7,7 @@ use tutti_ledger::{BatchId, Change, QueueName};
 use tutti_protocol::{Hello, JobId, KeySetId, NamedKeys, Order, Report, SliceId, SliceReplies, Verdict};
 
 use crate::workers::Worker;
-use crate::{Note, Stats, Workload};
+use crate::{Note, Refusal, Stats, Workload};
 
 /// One connection to a worker. The daemon numbers them, and never uses a number twice.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -35,12 +35,10 @@ pub enum Event {
     Opened { job: JobId, queue: QueueName, set: KeySetId, idempotency_key: String, began_at: Duration },
     /// Some slices' inputs, from an upload or in answer to [`Action::Load`]. An input that comes again is ignored.
     Inputs { job: JobId, inputs: Vec<(SliceId, Bytes)> },
-    /// An upload has ended, and [waits](crate::Scheduler::needs_roll_call) to learn whether the quiet workers are there.
-    RollCall,
-    /// An upload has ended, all its inputs have been given, and it was [admitted](crate::Scheduler::admission). The
-    /// batch is being saved.
-    Sealed { job: JobId },
-    /// An upload has broken off or was refused, or its batch was not saved after all.
+    /// An upload has ended, and has these inputs, one for each of its slices. `named_id` is the id that its client demands.
+    /// The answer is one [`Action::Save`] or one [`Action::Refuse`], at once or within seconds.
+    Sealed { job: JobId, named_id: Option<BatchId>, inputs: Vec<Bytes> },
+    /// An upload has broken off or could not be split, or its batch was not saved after all.
     Withdrawn { job: JobId },
     /// Answers [`Action::Combine`].
     Combined { job: JobId, attempt: u32, verdict: Verdict },
@@ -64,13 +62,18 @@ pub enum Action {
     Disconnect(LinkId),
     /// Open a set of keys that has come into service. The answer may take long, and holds up only that set's batches.
     OpenKeys(NamedKeys),
+    /// Save a sealed batch, under its named id or not at all. The answer is the ledger's [`Change`], or [`Event::Withdrawn`].
+    Save { job: JobId },
+    /// Do not save a sealed batch. The scheduler has withdrawn it.
+    Refuse { job: JobId, why: Refusal },
     /// Read a saved batch and split it. Only a few are in memory at once. An unloaded batch needs no answer.
     Load { job: JobId, queue: QueueName, id: BatchId, set: KeySetId },
     /// Free what is in memory for this batch, and stop its checks. It has been rejected, or its turn is far.
     Unload { job: JobId },
     /// Drop all that is known of this batch. It has been published or withdrawn.
     Forget { job: JobId },
-    /// Combine the replies up to `round`. After a wrong reply, earlier rounds come again.
+    /// Combine the replies up to `round`. After a wrong reply, earlier rounds come again. A batch with a named id may not
+    /// be saved yet.
     Combine { job: JobId, id: u64, attempt: u32, round: usize, replies: Vec<SliceReplies> },
     /// On the coordinator itself, build one slice's witness and check its gates; with `None`, every slice's, and the
     /// copies between them. The answer may take long, and is not needed once the batch is unloaded.

@@ -56,8 +56,8 @@ pub use config::{Config, Settings};
 pub use event::{Action, Event, Failure, LinkId, Outcome, Publication};
 pub use key_sets::Workload;
 pub use queue::why_chain_is_broken;
-pub use refusal::{Refused, Shortage};
-pub use scheduler::Scheduler;
+pub use refusal::{Refusal, Refused, Shortage};
+pub use scheduler::{EARLIER_IDS_WAIT_MAX, Scheduler};
 pub use tuning::Tuning;
 // What the scheduler shows of itself goes out over the API as it is.
 pub use tutti_api::{Cause, Note, Snapshot, Stats, Summary, WorkerState};

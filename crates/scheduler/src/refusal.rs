@@ -2,6 +2,17 @@
 
 use std::time::Duration;
 
+/// Why a sealed batch is not to be saved.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Refusal {
+    /// The cluster cannot take it now.
+    Shortage(Refused),
+    /// It names an id that is taken, or one whose turn has not come in time. Only the ledger may tell a client which.
+    OutOfTurn,
+    /// Its queue's keys have changed since its upload began, or a later copy has replaced it. It may start again as a new job.
+    Outdated,
+}
+
 /// Why a new batch is not admitted, and when to try again.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 #[error("{why}; resubmit in {} s", retry_after.as_secs())]

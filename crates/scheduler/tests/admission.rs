@@ -1,13 +1,14 @@
-//! What a new leader says to a batch while its workers are on their way, and what counts towards a full backlog.
+//! What a leader says to a sealed batch, what counts towards a full backlog, and what may happen before a batch is saved.
 
 mod common;
 
 use std::time::Duration;
 
 use bytes::Bytes;
+use common::fleet::{Fleet, right};
 use tutti_ledger::{Change, Tips};
 use tutti_protocol::{JobId, Order, Report};
-use tutti_scheduler::{Action, Config, Event, LinkId, Scheduler, Shortage};
+use tutti_scheduler::{Action, Config, EARLIER_IDS_WAIT_MAX, Event, LinkId, Refusal, Refused, Scheduler, Shortage};
 
 #[test]
 fn a_late_worker_is_still_connecting_until_it_has_answered_its_first_probe() {
@@ -51,4 +52,114 @@ fn a_batch_that_is_being_saved_keeps_its_place_while_its_queue_is_removed_and_ad
         scheduler.handle(Duration::ZERO, end, &mut Vec::new());
         assert_eq!(shortage(&scheduler), is_saved.then_some(Shortage::Backlog { batches: 1 }));
     }
+}
+
+const SECOND: Duration = Duration::from_secs(1);
+
+/// A fleet that has published batch 1, and has been seen to do nothing else.
+fn idle_fleet() -> Fleet {
+    let mut fleet = Fleet::with_config(2, Config { workers_min: 2, ..Config::new(2) }, JobId(1));
+    fleet.run(SECOND, |_, work| right(work));
+    assert!(fleet.is_proven());
+    fleet.actions.clear();
+    fleet.outcomes.clear();
+    fleet
+}
+
+fn put(fleet: &mut Fleet, job: u64, id: u64) {
+    let (job, inputs) = (JobId(job), vec![Bytes::new(); 2]);
+    let [opened, ..] = common::upload(job, inputs.clone());
+    fleet.handle(opened);
+    fleet.handle(Event::Sealed { job, named_id: Some(id), inputs });
+}
+
+fn answers(actions: &[Action]) -> Vec<(u64, Result<(), Refusal>)> {
+    let answer = |action: &Action| match action {
+        Action::Save { job } => Some((job.0, Ok(()))),
+        Action::Refuse { job, why } => Some((job.0, Err(why.clone()))),
+        _ => None,
+    };
+    actions.iter().filter_map(answer).collect()
+}
+
+/// The job and the id of each round that was combined.
+fn rounds(fleet: &Fleet) -> Vec<(u64, u64)> {
+    let round = |action: &Action| if let Action::Combine { job, id, .. } = action { Some((job.0, *id)) } else { None };
+    fleet.actions.iter().filter_map(round).collect()
+}
+
+#[test]
+fn a_named_id_is_saved_in_its_turn_or_refused() {
+    let mut fleet = idle_fleet();
+    for (job, id) in [(30, 3), (50, 5), (10, 1), (20, 2)] {
+        put(&mut fleet, job, id);
+    }
+    assert_eq!(answers(&fleet.actions), [(10, Err(Refusal::OutOfTurn)), (20, Ok(()))]);
+    fleet.handle(common::saved(2, common::record(JobId(20))));
+    assert_eq!(answers(&fleet.actions)[2..], [(30, Ok(()))]);
+    fleet.run(EARLIER_IDS_WAIT_MAX - SECOND, |_, work| right(work));
+    assert_eq!(answers(&fleet.actions).len(), 3);
+    fleet.run(SECOND, |_, work| right(work));
+    assert_eq!(answers(&fleet.actions)[3..], [(50, Err(Refusal::OutOfTurn))]);
+}
+
+#[test]
+fn the_next_id_comes_after_those_that_a_restore_has_skipped() {
+    let (mut fleet, mut restored) = (idle_fleet(), common::queue(2, 1, Tips::new()));
+    if let Event::Ledger(Change::Queue { last_accepted, .. }) = &mut restored {
+        *last_accepted = 9;
+    }
+    fleet.handle(restored);
+    put(&mut fleet, 20, 2);
+    put(&mut fleet, 100, 10);
+    assert_eq!(answers(&fleet.actions), [(20, Err(Refusal::OutOfTurn)), (100, Ok(()))]);
+}
+
+#[test]
+fn a_seal_waits_three_seconds_for_a_new_leaders_workers() {
+    let (mut scheduler, mut actions) = (common::scheduler(1, 1), Vec::new());
+    for event in common::upload(JobId(1), vec![Bytes::new()]) {
+        scheduler.handle(Duration::ZERO, event, &mut actions);
+    }
+    scheduler.handle(2 * SECOND, Event::Tick, &mut actions);
+    assert_eq!(answers(&actions), []);
+    scheduler.handle(3 * SECOND, Event::Tick, &mut actions);
+    let why = Shortage::Connecting { alive: 0, needed: 1 };
+    assert_eq!(answers(&actions), [(1, Err(Refusal::Shortage(Refused { why, retry_after: SECOND })))]);
+    assert!(actions.iter().any(|action| matches!(action, Action::Forget { job: JobId(1) })));
+}
+
+#[test]
+fn a_batch_with_a_named_id_is_proven_during_its_save_and_published_only_after_it() {
+    let mut fleet = idle_fleet();
+    put(&mut fleet, 20, 2);
+    fleet.run(SECOND, |_, work| right(work));
+    assert_eq!(rounds(&fleet), [(20, 2); common::ROUNDS]);
+    assert_eq!(fleet.outcomes, []);
+    fleet.handle(common::saved(2, common::record(JobId(20))));
+    assert!(fleet.is_proven());
+    assert_eq!(rounds(&fleet).len(), common::ROUNDS);
+}
+
+#[test]
+fn a_proof_whose_save_failed_is_not_published_for_the_batch_that_gets_its_id() {
+    let mut fleet = idle_fleet();
+    put(&mut fleet, 20, 2);
+    fleet.run(SECOND, |_, work| right(work));
+    fleet.handle(Event::Withdrawn { job: JobId(20) });
+    put(&mut fleet, 21, 2);
+    fleet.handle(common::saved(2, common::record(JobId(21))));
+    fleet.run(SECOND, |_, work| right(work));
+    assert_eq!(rounds(&fleet), [[(20, 2); common::ROUNDS], [(21, 2); common::ROUNDS]].concat());
+    let published =
+        fleet.actions.iter().filter_map(|it| if let Action::Publish(it) = it { Some(it.job) } else { None });
+    assert_eq!(Vec::from_iter(published), [JobId(21)]);
+}
+
+#[test]
+#[should_panic(expected = "only under its named id")]
+fn a_leader_stops_if_a_batch_is_saved_under_another_id_than_its_proofs() {
+    let mut fleet = idle_fleet();
+    put(&mut fleet, 20, 2);
+    fleet.handle(common::saved(3, common::record(JobId(20))));
 }

@@ -63,8 +63,7 @@ impl Cluster {
             cluster.report(LinkId(link), reports);
         }
         for id in 1..=BATCHES {
-            cluster.events.extend(common::upload(JobId(id), inputs()));
-            cluster.events.push_back(common::saved(id, common::record(JobId(id))));
+            cluster.events.extend(common::inherited(id, JobId(id), inputs()));
         }
         cluster
     }

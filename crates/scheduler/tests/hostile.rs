@@ -46,8 +46,7 @@ fn play(seed: u64) -> u32 {
     let mut events = VecDeque::new();
     for id in 1..4 {
         let (job, inputs) = (JobId(id), vec![Bytes::from_static(b"input"); SLICES as usize]);
-        events.extend(common::upload(job, inputs));
-        events.push_back(common::saved(id, common::record(job)));
+        events.extend(common::inherited(id, job, inputs));
     }
     let mut rounds = 0;
     for step in 0..400 {

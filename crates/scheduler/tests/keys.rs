@@ -27,7 +27,13 @@ fn a_worker_keeps_the_keys_that_their_other_holders_cannot_use_for_some_queue() 
     let sets = KeySets::only(KeySetRecord { manifest, srs: common::SRS.0, slices: 32, ..KeySetRecord::default() });
     let record =
         QueueRecord { name: "new".into(), rank: 1, settings: QueueSettings::default(), sets, is_removed: false };
-    fleet.handle(Event::Ledger(Change::Queue { record, last_published: 0, tips: Tips::new(), deadlines_missed: 0 }));
+    fleet.handle(Event::Ledger(Change::Queue {
+        record,
+        last_accepted: 0,
+        last_published: 0,
+        tips: Tips::new(),
+        deadlines_missed: 0,
+    }));
     for worker in 0..32 {
         let ability = if worker == 0 { Ability::Able { runs_max: 2 } } else { Ability::Unable("it is old".into()) };
         fleet.handle(common::report(LinkId(worker), Report::Ability(KeySetId::of(&manifest), ability)));

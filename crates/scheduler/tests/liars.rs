@@ -277,6 +277,8 @@ impl Game {
                 }
                 Action::StepAside(why) => panic!("the leader steps aside, since {why}"),
                 Action::StopCheck { .. } => {}
+                Action::Refuse { why, .. } => panic!("a batch that was admitted is refused: {why:?}"),
+                Action::Save { .. } => {}
                 Action::OpenKeys(_) | Action::Prune { .. } | Action::Disconnect(_) | Action::Note(_) => {}
             }
         }

@@ -8,6 +8,7 @@ use bytes::Bytes;
 use futures::FutureExt;
 use futures::future::{BoxFuture, Shared};
 use parking_lot::Mutex;
+use tokio::sync::oneshot;
 use tokio::task::{AbortHandle, JoinSet};
 use tokio_util::task::AbortOnDropHandle;
 use tracing::warn;
@@ -15,7 +16,7 @@ use tutti_api::{Intake, Moment, Note, Timeline};
 use tutti_executor::SplitBatch;
 use tutti_ledger::{Batch, BatchId, Digest, QueueName, Seed};
 use tutti_protocol::{SliceId, SliceReplies, Verdict};
-use tutti_scheduler::Publication;
+use tutti_scheduler::{Publication, Refusal};
 
 use crate::keyring::OpenKeys;
 use crate::proof_system::Combine;
@@ -33,6 +34,8 @@ pub(super) struct Job {
     /// The split batch. It is set when the upload ends, or when the batch is read back from the ledger, and is cleared
     /// when the scheduler unloads it.
     pub loaded: Option<Arc<Loaded>>,
+    /// Where the upload waits to be told to save the batch.
+    pub seal: Option<oneshot::Sender<Result<(), Refusal>>>,
     /// The Tokio tasks that read, check or publish the batch. They are aborted when it is unloaded or forgotten.
     pub tasks: JoinSet<()>,
     /// Those of the tasks that check a slice, or the whole batch.
@@ -52,6 +55,8 @@ pub(super) struct Job {
 pub(super) struct Loaded {
     pub keys: Arc<OpenKeys>,
     pub batch: SplitBatch,
+    /// Drawn for this job alone, or read from its record. So a batch that comes again after a failed save gets other masks.
+    pub seed: Seed,
     /// Made at the end of round 1, since a batch is split before it has an id.
     combiner: Mutex<Option<Combine>>,
     /// The digest of the public inputs that a second split of the body gives. `None` if the body was damaged by then.
@@ -62,6 +67,10 @@ pub(super) struct Loaded {
 impl Job {
     pub fn new(slices: u32, now: Duration) -> Self {
         Job { began: now, slices, ..Job::default() }
+    }
+
+    pub fn answer_seal(&mut self, answer: Result<(), Refusal>) {
+        _ = self.seal.take().expect("a seal is answered once").send(answer);
     }
 
     pub fn add_note(&mut self, note: &Note, now: Duration) {
@@ -82,9 +91,16 @@ impl Job {
 
 impl Loaded {
     /// `batch` was split from `body`, which the ledger knows by `digest`.
-    pub fn new(keys: Arc<OpenKeys>, batch: SplitBatch, body: Bytes, digest: Digest) -> Arc<Self> {
+    pub fn new(keys: Arc<OpenKeys>, batch: SplitBatch, body: Bytes, digest: Digest, seed: Seed) -> Arc<Self> {
         let second_split = split_again(keys.clone(), body, digest).boxed().shared();
-        Arc::new(Loaded { keys, batch, combiner: Mutex::default(), second_split, second_split_task: OnceLock::new() })
+        Arc::new(Loaded {
+            keys,
+            batch,
+            seed,
+            combiner: Mutex::default(),
+            second_split,
+            second_split_task: OnceLock::new(),
+        })
     }
 
     /// Splits the body again while the batch is being proven. An upload that is refused must not pay for that.
@@ -99,8 +115,8 @@ impl Loaded {
     }
 
     /// Ends a round. It blocks.
-    pub fn combine(&self, id: BatchId, seed: Seed, round: usize, replies: &[SliceReplies]) -> Verdict {
-        let new = || self.keys.proof_system.clone().combiner(&self.batch, id, seed);
+    pub fn combine(&self, id: BatchId, round: usize, replies: &[SliceReplies]) -> Verdict {
+        let new = || self.keys.proof_system.clone().combiner(&self.batch, id, self.seed);
         self.combiner.lock().get_or_insert_with(new)(round, replies)
     }
 }

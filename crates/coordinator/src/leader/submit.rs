@@ -1,19 +1,20 @@
-//! Taking an upload in. Each slice's input goes to the scheduler as soon as its bytes have come. At the seal the batch
-//! is admitted and saved, and only then does it get an id. A whole upload takes the same path, only faster.
+//! Taking an upload in. Each slice's input goes to the scheduler as soon as its bytes have come. At the seal the scheduler
+//! says whether to save the batch. A whole upload takes the same path, only faster.
 
 use std::pin::pin;
-use std::sync::{Arc, MutexGuard};
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use futures::TryStreamExt;
+use tokio::sync::oneshot;
 use tracing::{info, warn};
 use tutti_api::Intake;
 use tutti_circuit::BatchError;
 use tutti_executor::SplitBatch;
 use tutti_ledger::{Accepted, ArrivingBody, Error, KeySetIndex, KeySets, NewBatch, Seed};
-use tutti_protocol::{JobId, KeySetId};
-use tutti_scheduler::{Event, Shortage};
+use tutti_protocol::JobId;
+use tutti_scheduler::{Event, Refusal};
 
 use super::job::{Job, Loaded};
 use super::{Leader, State};
@@ -21,14 +22,7 @@ use crate::keyring::OpenKeys;
 use crate::problem::Problem;
 use crate::proof_system::link;
 use crate::splitters::NotSplit;
-use crate::upload::{EARLIER_IDS_WAIT_MAX, Seal, Upload};
-
-/// How long a sealed upload waits for a new leader's workers before it is refused. They dial about twice a second.
-const CONNECTING_WAIT_MAX: Duration = Duration::from_secs(3);
-const CONNECTING_POLL_PERIOD: Duration = Duration::from_millis(20);
-/// How long a sealed upload waits to learn whether quiet workers are there. A dead one is given up within about 3 s.
-const ROLL_CALL_WAIT_MAX: Duration = Duration::from_secs(4);
-const ROLL_CALL_POLL_PERIOD: Duration = Duration::from_millis(2);
+use crate::upload::{Seal, Upload};
 
 /// Why a batch got no id.
 pub(crate) enum NotSaved {
@@ -132,8 +126,9 @@ impl Attempt<'_> {
         };
         let (upload_ms, split_ms) = (Some(ms(seal.at - upload.began)), Some(ms(seal.at.elapsed())));
         let link = link(batch.states(), upload.terms.rewinds());
-        self.seal(Loaded::new(keys, batch, body.clone(), seal.digest), Intake { upload_ms, split_ms, save_ms: None })
-            .await?;
+        let loaded = Loaded::new(keys, batch, body.clone(), seal.digest, Seed::random());
+        let seed = loaded.seed;
+        self.seal(loaded, Intake { upload_ms, split_ms, save_ms: None }).await?;
 
         let (saving, bytes) = (Instant::now(), body.len());
         let batch = NewBatch {
@@ -148,7 +143,7 @@ impl Attempt<'_> {
             sealed_at_ms: ms(leader.now().saturating_sub(seal.at.elapsed())),
             link,
             key_set,
-            seed: Seed::random(),
+            seed,
         };
         let accepted = leader.term.accept(batch).await.map_err(NotSaved::Ledger)?;
         if let Accepted::New(id) = accepted {
@@ -156,7 +151,6 @@ impl Attempt<'_> {
             leader.context.metrics.accepted(&upload.queue);
             leader.lock().jobs.entry(job).and_modify(|job| job.intake.save_ms = Some(ms(saving.elapsed())));
             leader.catch_up();
-            upload.saves_in_queue().send_replace(());
         }
         Ok(accepted)
     }
@@ -178,9 +172,17 @@ impl Attempt<'_> {
         }
     }
 
+    /// Tells the scheduler of the upload, if the queue would still try one against these keys, in this order.
     fn open(&self, keys: &OpenKeys) -> Result<(), NotSaved> {
-        let Attempt { leader, upload, job, .. } = *self;
-        let mut state = self.lock_if_unchanged()?;
+        let Attempt { leader, upload, job, sets, key_set, .. } = *self;
+        let mut state = leader.lock();
+        if state.is_over {
+            return Err(NotSaved::Ledger(Error::Deposed));
+        }
+        let is_unchanged = |now: &KeySets| now.current == sets.current && now.taking_batches().any(|it| it == key_set);
+        if !state.scheduler.queue(&upload.queue).is_some_and(|record| is_unchanged(&record.sets)) {
+            return Err(NotSaved::Ledger(Error::KeysChanged));
+        }
         state.jobs.insert(job, Job::new(keys.record.slices, leader.now()));
         let (queue, idempotency_key) = (upload.queue.clone(), upload.terms.name_of_copies());
         let began_at = leader.began.1 + upload.began.saturating_duration_since(leader.began.0);
@@ -230,97 +232,33 @@ impl Attempt<'_> {
         Err(NotSaved::Trouble)
     }
 
-    /// Seals a batch in the scheduler, if that admits one, after the uploads that go before it. A batch that lacks only
-    /// workers that are on their way is held for a short time.
+    /// Tells the scheduler of the seal, after those of the uploads that ended before. Succeeds if the batch is to be saved.
     async fn seal(&self, loaded: Arc<Loaded>, intake: Intake) -> Result<(), NotSaved> {
         let Attempt { leader, upload, job, .. } = *self;
-        tokio::select! {
-            turn = self.wait_for_turn() => turn?,
-            () = leader.term.lost() => return Err(NotSaved::Ledger(Error::Deposed)),
-        }
-        self.call_roll(loaded.keys.id()).await?;
-        let arrived = Instant::now();
-        let mut is_held = false;
-        loop {
-            let refused = {
-                let mut state = self.lock_if_unchanged()?;
-                // The scheduler has dropped this job if a later upload had the same idempotency key, or if its keys
-                // left the service for a time. In both cases this error makes `submit` start again, as a new job.
-                if !state.jobs.contains_key(&job) {
-                    return Err(NotSaved::Ledger(Error::KeysChanged));
-                }
-                let Err(refused) = state.scheduler.admission(&upload.queue, loaded.keys.id()) else {
-                    let inputs = (0..).zip(loaded.batch.inputs.clone()).collect();
-                    loaded.start_second_split();
-                    state.job(job).loaded = Some(loaded);
-                    state.job(job).intake = intake;
-                    leader.apply(&mut state, Event::Inputs { job, inputs });
-                    leader.apply(&mut state, Event::Sealed { job });
-                    return Ok(());
-                };
-                refused
-            };
-            is_held = match refused.why {
-                Shortage::Connecting { .. } => true,
-                // Only a moment after it joins does a worker answer its first probe, and say which keys it holds.
-                Shortage::Workers { .. } | Shortage::Keys { .. } => is_held,
-                Shortage::Backlog { .. } => false,
-            };
-            if !is_held || arrived.elapsed() >= CONNECTING_WAIT_MAX {
-                return Err(NotSaved::Refused(refused.into()));
-            }
-            tokio::time::sleep(CONNECTING_POLL_PERIOD).await;
-        }
-    }
-
-    /// Waits for the ids before the one that the upload names, or else for the uploads that ended before it.
-    ///
-    /// The upload has no place in the backlog yet, and no turn to be split. So it keeps nothing from those that it waits for.
-    async fn wait_for_turn(&self) -> Result<(), NotSaved> {
-        let Attempt { leader, upload, .. } = *self;
-        let Some(id) = upload.terms.id else {
+        let answered = async {
             upload.wait_for_earlier().await;
-            return Ok(());
+            let (answer, answered) = oneshot::channel();
+            leader.lock().jobs.entry(job).and_modify(|job| {
+                job.loaded = Some(loaded.clone());
+                job.intake = intake;
+                job.seal = Some(answer);
+            });
+            leader.handle(Event::Sealed { job, named_id: upload.terms.id, inputs: loaded.batch.inputs.clone() });
+            // A job that is forgotten takes the sender with it.
+            answered.await.unwrap_or(Err(Refusal::Outdated))
         };
-        let deadline = tokio::time::Instant::now() + EARLIER_IDS_WAIT_MAX;
-        let mut saves = upload.saves_in_queue().subscribe();
-        loop {
-            let next = leader.term.last_accepted(&upload.queue).await.map_err(NotSaved::Ledger)? + 1;
-            if id == next {
-                return Ok(());
-            }
-            if id < next || tokio::time::timeout_at(deadline, saves.changed()).await.is_err() {
-                return Err(NotSaved::OutOfTurn);
-            }
-        }
-    }
-
-    /// Waits until the scheduler knows whether it has the workers for another batch.
-    async fn call_roll(&self, set: KeySetId) -> Result<(), NotSaved> {
-        let began = Instant::now();
-        while began.elapsed() < ROLL_CALL_WAIT_MAX {
-            {
-                let mut state = self.lock_if_unchanged()?;
-                if !state.scheduler.needs_roll_call(&self.upload.queue, set) {
-                    break;
-                }
-                self.leader.apply(&mut state, Event::RollCall);
-            }
-            tokio::time::sleep(ROLL_CALL_POLL_PERIOD).await;
-        }
+        let answer = tokio::select! {
+            biased;
+            () = leader.term.lost() => return Err(NotSaved::Ledger(Error::Deposed)),
+            answer = answered => answer,
+        };
+        answer.map_err(|refusal| match refusal {
+            Refusal::Shortage(refused) => NotSaved::Refused(refused.into()),
+            Refusal::OutOfTurn => NotSaved::OutOfTurn,
+            Refusal::Outdated => NotSaved::Ledger(Error::KeysChanged),
+        })?;
+        loaded.start_second_split();
         Ok(())
-    }
-
-    /// Checks that the term lasts, and that the queue would still try an upload against these keys, in this order.
-    fn lock_if_unchanged(&self) -> Result<MutexGuard<'_, State>, NotSaved> {
-        let state = self.leader.lock();
-        let is_unchanged =
-            |now: &KeySets| now.current == self.sets.current && now.taking_batches().any(|it| it == self.key_set);
-        match state.scheduler.queue(&self.upload.queue) {
-            _ if state.is_over => Err(NotSaved::Ledger(Error::Deposed)),
-            Some(record) if is_unchanged(&record.sets) => Ok(state),
-            _ => Err(NotSaved::Ledger(Error::KeysChanged)),
-        }
     }
 }
 

@@ -10,7 +10,7 @@ mod room;
 mod terms;
 
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use bytes::Bytes;
 use futures::future::OptionFuture;
@@ -26,8 +26,6 @@ use crate::problem::Problem;
 
 /// The most that a reader takes at once, so that it holds the receiving task up only briefly.
 pub(crate) const PIECE_BYTES_MAX: usize = 1 << 20;
-/// How long an upload that names its id waits for the batches before it. A change of leader takes less.
-pub(crate) const EARLIER_IDS_WAIT_MAX: Duration = Duration::from_secs(5);
 
 #[derive(Clone)]
 pub(crate) struct Upload {
@@ -115,11 +113,6 @@ impl Upload {
     pub fn wait_for_earlier(&self) -> impl Future<Output = ()> + use<> {
         let earlier = self.received.borrow().place.as_ref().map(Place::wait_for_earlier);
         OptionFuture::from(earlier).map(drop)
-    }
-
-    /// Changes each time that this coordinator, as the leader, saves a batch in the upload's queue.
-    pub fn saves_in_queue(&self) -> &watch::Sender<()> {
-        &self.room.turns.saves
     }
 
     /// Waits for a turn to be split. An upload whose client has gone does not wait.

@@ -23,8 +23,9 @@ use tokio_util::sync::CancellationToken;
 use tokio_util::task::TaskTracker;
 use tutti_circuit::BatchError;
 use tutti_ledger::{Digest, QueueName, QueueRecord, checksum};
+use tutti_scheduler::EARLIER_IDS_WAIT_MAX;
 
-use super::{EARLIER_IDS_WAIT_MAX, Line, Received, Seal, Terms, damaged};
+use super::{Line, Received, Seal, Terms, damaged};
 use crate::options::Options;
 use crate::problem::Problem;
 
@@ -67,7 +68,6 @@ pub(crate) struct QueueUploads {
 pub(super) struct Turns {
     pub while_open: Semaphore,
     pub when_sealed: Semaphore,
-    pub saves: watch::Sender<()>,
 }
 
 /// What the operator has set with `--batch-max` and `--upload-time-max`.
@@ -130,7 +130,6 @@ impl QueueUploads {
         let turns = Arc::new(Turns {
             while_open: Semaphore::new(SPLIT_WHILE_OPEN_MAX),
             when_sealed: Semaphore::new(SPLIT_WHEN_SEALED_MAX),
-            saves: watch::Sender::default(),
         });
         let (circuit_bytes_max, line) = (0.into(), Line::default());
         QueueUploads {

@@ -7,7 +7,8 @@
 //! ```
 //!
 //! Beside its stage, a batch is *open* while its upload lasts, then *sealed*, and then *saved*. Work on it may start while
-//! it is open. A batch that is cancelled, or that breaks the chain, goes from any stage straight to `Ended`.
+//! it is open. With a named id it may even reach `Ended` before it is saved, but only a saved batch is published.
+//! A batch that is cancelled, or that breaks the chain, goes from any stage straight to `Ended`.
 
 use std::time::Duration;
 
@@ -24,11 +25,15 @@ use crate::{Action, Failure, Outcome, Stats};
 pub(super) struct Batch {
     pub job: JobId,
     pub set: KeySetId,
+    /// The queue's current keys when the upload began. A batch goes to older keys only if it does not fit those.
+    pub first_choice: KeySetId,
     /// Tells when an open upload is sent again. It is empty in a batch that was read back from the ledger.
     pub idempotency_key: String,
     pub opened_at: Duration,
     /// When its upload ended, if it has. Its deadline runs from then.
     pub sealed_at: Option<Duration>,
+    /// From the seal on, the only id that the ledger may give it, if its client has named one.
+    pub named_id: Option<BatchId>,
     /// `None` until the ledger holds the batch.
     pub saved: Option<Saved>,
     pub stage: Stage,

@@ -41,6 +41,8 @@ pub(crate) struct Queue {
     pub history: History,
     /// The saved batches in id order, then the other sealed ones, and then the open ones.
     batches: Vec<Batch>,
+    /// The last id that the ledger has given out. After a restore, no batch need have it.
+    last_given: BatchId,
     /// Where the published outcomes have left each chain.
     tips: Tips,
     reservation: Reservation,
@@ -56,6 +58,7 @@ impl Queue {
             core_time: Duration::ZERO,
             history: History::default(),
             batches: Vec::new(),
+            last_given: 0,
             tips: Tips::new(),
             reservation: Reservation::default(),
         }
@@ -103,6 +106,23 @@ impl Queue {
         self.batches.iter().rev().find_map(Batch::id).unwrap_or(self.last_published)
     }
 
+    /// The id that the ledger will give out next.
+    pub fn next_id(&self) -> BatchId {
+        self.last_given + 1
+    }
+
+    /// The keys that an upload was split for, unless it should now be tried against others first.
+    pub fn keys_to_save_under(&self, job: JobId) -> Option<KeySetId> {
+        let batch = self.batches.iter().find(|batch| batch.job == job)?;
+        (batch.first_choice == self.current_set()).then_some(batch.set)
+    }
+
+    /// The keys of a batch that is not saved, if workers have begun on it.
+    pub fn keys_of_unsaved_work(&self, job: JobId) -> Option<KeySetId> {
+        let batch = self.batches.iter().find(|batch| batch.job == job && batch.saved.is_none())?;
+        (batch.proving().is_some() || batch.has_ended()).then_some(batch.set)
+    }
+
     /// How long the oldest saved batch has waited since its upload ended.
     pub fn oldest_wait(&self, now: Duration) -> Duration {
         let oldest = self.batches.first().filter(|batch| batch.saved.is_some());
@@ -143,8 +163,17 @@ impl Queue {
         let earlier = self.batches.iter().filter(|batch| batch.is_open() && batch.opened_at < opened_at);
         let replaced =
             earlier.filter(|batch| batch.idempotency_key == idempotency_key).map(|batch| batch.job).collect();
-        let stage = Stage::Loaded(Vec::new());
-        self.batches.push(Batch { job, set, idempotency_key, opened_at, sealed_at: None, saved: None, stage });
+        self.batches.push(Batch {
+            job,
+            set,
+            first_choice: self.current_set(),
+            idempotency_key,
+            opened_at,
+            sealed_at: None,
+            named_id: None,
+            saved: None,
+            stage: Stage::Loaded(Vec::new()),
+        });
         replaced
     }
 
@@ -158,12 +187,22 @@ impl Queue {
         }
     }
 
-    pub fn on_sealed(&mut self, job: JobId, now: Duration, out: &mut Outbox) {
+    /// An upload has ended and is admitted. Its save begins.
+    pub fn on_sealed(
+        &mut self,
+        job: JobId,
+        named_id: Option<BatchId>,
+        inputs: Vec<Bytes>,
+        now: Duration,
+        out: &mut Outbox,
+    ) {
+        self.on_inputs(job, (0..).zip(inputs).collect());
         let Some(index) = self.batches.iter().position(|batch| batch.job == job && batch.is_open()) else { return };
         let mut batch = self.batches.remove(index);
         batch.sealed_at = Some(now);
+        batch.named_id = named_id;
         if let Some(proving) = batch.proving_mut() {
-            proving.on_sealed(now);
+            proving.on_sealed(named_id, now);
         }
         self.batches.insert(self.len(), batch);
         out.note(Note::Sealed { job });
@@ -180,14 +219,18 @@ impl Queue {
                 Batch {
                     job,
                     set,
+                    first_choice: set,
                     idempotency_key: String::new(),
                     opened_at,
                     sealed_at: Some(sealed_at),
+                    named_id: None,
                     saved: None,
                     stage: Stage::Waiting,
                 }
             }
         };
+        assert!(batch.named_id.is_none_or(|named| named == id), "the ledger saves a batch only under its named id");
+        self.last_given = self.last_given.max(id);
         let chain = self.record.sets[record.key_set].chain;
         batch.saved = Some(Saved { id, chain, link: record.link, is_cancelled: record.is_cancelled() });
         if let Some(proving) = batch.proving_mut() {
@@ -291,7 +334,7 @@ impl Queue {
                     if is_open {
                         open_turns -= 1;
                     } else {
-                        proving.on_sealed(now);
+                        proving.on_sealed(batch.named_id, now);
                     }
                     batch.stage = Stage::Proving(Box::new(proving));
                 }

@@ -87,12 +87,13 @@ impl Queues {
     /// Takes a write that the ledger has made.
     pub fn on_change(&mut self, change: Change, config: &Config, now: Duration, out: &mut Outbox) {
         match change {
-            Change::Queue { record, last_published, tips, deadlines_missed } => {
+            Change::Queue { record, last_accepted, last_published, tips, deadlines_missed } => {
                 let name = record.name.clone();
                 if self.named(&name).is_none() {
                     self.list.push(Queue::new(record.clone(), config));
                 }
                 let queue = self.expect(&name);
+                queue.last_given = last_accepted;
                 queue.last_published = last_published;
                 queue.tips = tips;
                 queue.deadlines_missed = deadlines_missed;

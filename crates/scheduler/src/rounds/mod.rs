@@ -39,7 +39,10 @@ use crate::{Action, Note, Outcome, Stats, Workload};
 #[derive(Debug, Default)]
 pub(crate) struct ProvingBatch {
     pub job: JobId,
+    /// `None` until the batch is saved.
     pub id: Option<u64>,
+    /// The id that the proof is made for. If the client has named it, it is known from the seal on.
+    pub proof_id: Option<u64>,
     pub set: KeySetId,
     pub srs: SrsId,
     pub table: Arc<TaskTable>,
@@ -140,6 +143,7 @@ impl ProvingBatch {
         let mut batch = ProvingBatch {
             job,
             id,
+            proof_id: id,
             set: keys.id(),
             srs: keys.srs,
             slices: (0..workload.slices()).map(|slice| SliceState::new(RunId { job, slice }, &table)).collect(),
@@ -194,7 +198,7 @@ impl ProvingBatch {
         }
     }
 
-    pub fn on_sealed(&mut self, now: Duration) {
+    pub fn on_sealed(&mut self, named_id: Option<u64>, now: Duration) {
         assert!(self.slices.iter().all(|slice| slice.input.is_some()), "a sealed batch has every slice's input");
         self.is_open = false;
         self.stats.work_before_seal = self.stats.work;
@@ -202,10 +206,13 @@ impl ProvingBatch {
         self.started_at = now;
         self.round_started_at = now;
         self.plan_at = now;
+        self.proof_id = self.id.or(named_id);
+        self.close_round(now);
     }
 
     pub fn on_saved(&mut self, id: u64, now: Duration) {
         self.id = Some(id);
+        self.proof_id = Some(id);
         for &slice in self.checks.keys() {
             self.effects.push(Effect::Act(Action::Check { job: self.job, slice }));
         }
@@ -308,7 +315,9 @@ impl ProvingBatch {
 
     /// Calls the combiner, if the round has all that it needs.
     fn close_round(&mut self, now: Duration) {
-        let Some(id) = self.id.filter(|_| self.phase == Phase::Collecting && self.slices_open == 0) else { return };
+        let Some(id) = self.proof_id.filter(|_| self.phase == Phase::Collecting && self.slices_open == 0) else {
+            return;
+        };
         self.attempt += 1;
         self.phase = Phase::Combining { since: now };
         let replies = self.slices.iter().map(|slice| slice.replies.clone()).collect();

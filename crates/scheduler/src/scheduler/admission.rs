@@ -73,8 +73,8 @@ impl Scheduler {
     }
 
     /// Whether a batch would be admitted only by counting on workers that may have died unnoticed, since probes grow rare
-    /// while uploads stay open. Its seal should then wait, and give [`RollCall`](crate::Event::RollCall) until this is false.
-    pub fn needs_roll_call(&self, queue: &str, set: KeySetId) -> bool {
+    /// while uploads stay open.
+    pub(super) fn needs_roll_call(&self, queue: &str, set: KeySetId) -> bool {
         if self.activity() != Activity::Filling || self.admission(queue, set).is_err() {
             return false;
         }

@@ -67,8 +67,7 @@ impl Fleet {
             events: VecDeque::new(),
         };
         (0..workers as usize).for_each(|worker| fleet.connect(worker));
-        fleet.events.extend(super::upload(job, vec![Bytes::new(); slices as usize]));
-        fleet.handle(super::saved(1, super::record(job)));
+        fleet.inherit(job);
         fleet
     }
 
@@ -123,8 +122,11 @@ impl Fleet {
         let workers = self.agendas.len();
         self.scheduler = super::scheduler_with(self.slices, Config::new(workers as u32));
         (0..workers).for_each(|worker| self.connect(worker));
-        self.events.extend(super::upload(job, vec![Bytes::new(); self.slices as usize]));
-        self.handle(super::saved(1, super::record(job)));
+        self.inherit(job);
+    }
+
+    fn inherit(&mut self, job: JobId) {
+        super::inherited(1, job, vec![Bytes::new(); self.slices as usize]).into_iter().for_each(|it| self.handle(it));
     }
 
     pub fn is_unaware_of_drain(&self, worker: usize) -> bool {

@@ -71,7 +71,7 @@ pub fn queue(slices: u32, last_published: BatchId, tips: Tips) -> Event {
     let sets = KeySets::only(KeySetRecord { manifest: MANIFEST, srs: SRS.0, slices, ..KeySetRecord::default() });
     let record =
         QueueRecord { name: QUEUE.into(), rank: 0, settings: QueueSettings::default(), sets, is_removed: false };
-    Event::Ledger(Change::Queue { record, last_published, tips, deadlines_missed: 0 })
+    Event::Ledger(Change::Queue { record, last_accepted: last_published, last_published, tips, deadlines_missed: 0 })
 }
 
 /// A whole upload, from its first byte to its seal.
@@ -79,9 +79,14 @@ pub fn upload(job: JobId, inputs: Vec<Bytes>) -> [Event; 3] {
     let (idempotency_key, began_at) = (job.0.to_string(), Duration::ZERO);
     [
         Event::Opened { job, queue: QUEUE.into(), set: set(), idempotency_key, began_at },
-        all_inputs(job, inputs),
-        Event::Sealed { job },
+        all_inputs(job, inputs.clone()),
+        Event::Sealed { job, named_id: None, inputs },
     ]
+}
+
+/// A batch that an earlier leader saved, and its inputs once it is loaded.
+pub fn inherited(id: BatchId, job: JobId, inputs: Vec<Bytes>) -> [Event; 2] {
+    [saved(id, record(job)), all_inputs(job, inputs)]
 }
 
 pub fn all_inputs(job: JobId, inputs: Vec<Bytes>) -> Event {

@@ -29,6 +29,8 @@ impl World<'_> {
                 self.leading(index).open_keys.remove(&keys);
                 self.tell_after(index, Duration::ZERO, News::Open(keys));
             }
+            Action::Save { job } => self.save(index, job),
+            Action::Refuse { job, why } => self.refuse_upload(index, job, why),
             Action::Load { job, queue, id, set } => {
                 let has_its_keys = set == model::set_id(self.keys_of(job));
                 self.referee.require(has_its_keys, "keys", || format!("{job:?} is split for other keys than its own"));
@@ -37,13 +39,15 @@ impl World<'_> {
             Action::Unload { job } => self.unload(index, job),
             Action::Forget { job } => {
                 self.unload(index, job);
+                if !self.job(index, job).is_empty {
+                    self.leading(index).idle_since = self.now;
+                }
                 if self.leading(index).jobs.remove(&job).is_some_and(|job| job.id.is_none()) {
                     let epoch = self.leading(index).term.epoch();
                     self.settle_withdrawn_bytes(epoch, job);
                 }
                 // An upload whose queue is removed is forgotten. If the name is added again, it may be saved after all.
                 self.leading(index).complete.retain(|(run, _)| run.job != job);
-                self.leading(index).idle_since = self.now;
                 let now = self.now;
                 self.leading(index).forgotten_at.insert(job, now);
             }

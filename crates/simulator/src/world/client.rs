@@ -68,24 +68,15 @@ impl World<'_> {
         };
         let leaders: Vec<_> = (0..self.coordinators.len()).filter(is_open).collect();
         let Some(&index) = leaders.choose(&mut self.rng) else { return self.resubmit(batch, RETRY_PAUSE) };
-        let crate::Batch { queue, is_for_previous_keys, filling, .. } = self.scenario.batches[batch];
+        let crate::Batch { queue, is_for_previous_keys, .. } = self.scenario.batches[batch];
         let (name, scheduler) = (model::queue_name(queue), &self.leading(index).scheduler);
         let Some(record) = scheduler.queue(&name) else { return self.resubmit(batch, RETRY_PAUSE) };
         let previous = record.sets.taking_batches().nth(1).filter(|_| is_for_previous_keys);
         let key_set = previous.unwrap_or(record.sets.current);
         let keys = model::keys_of(&record.sets[key_set].manifest);
-        // A whole upload is sealed at the instant that it opens, so a refusal leaves no trace of it.
-        if filling.is_none()
-            && let Err(refused) = scheduler.admission(&name, model::set_id(keys))
-        {
-            return self.refuse(batch, refused);
-        }
         // A leader cannot split a batch until it has opened the keys.
         if !self.leading(index).open_keys.contains(&keys) {
             return self.resubmit(batch, RETRY_PAUSE);
-        }
-        if filling.is_none() {
-            self.check_admission(index);
         }
         self.open_upload(index, Statement::new(self.scenario, batch, keys, self.age_of(batch)), key_set);
     }
@@ -234,9 +225,9 @@ impl World<'_> {
     }
 
     /// A leader that has had time to notice must not admit a batch while too many workers are away.
-    fn check_admission(&mut self, index: usize) {
+    pub(super) fn check_admission(&mut self, index: usize) {
         let (now, leading) = (self.now, self.leading(index));
-        if leading.jobs.is_empty() && leading.idle_since + NOTICE_MAX < now {
+        if leading.jobs.len() == 1 && leading.idle_since + NOTICE_MAX < now {
             let is_away = |(since, until): (Duration, Duration)| since + NOTICE_MAX < now && now < until;
             let present = self.workers.iter().filter(|worker| !is_away(worker.absence)).count();
             // A worker's earlier name counts too, until the leader can have noticed that it is gone.

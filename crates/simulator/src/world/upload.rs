@@ -4,9 +4,9 @@ use std::f64::consts::TAU;
 use std::time::Duration;
 
 use rand::Rng;
-use tutti_ledger::{BatchId, Conditions, KeySetIndex, NewBatch, Seed};
+use tutti_ledger::{Accepted, BatchId, Conditions, KeySetIndex, NewBatch, Seed, Unmet};
 use tutti_protocol::{JobId, SliceId};
-use tutti_scheduler::Event;
+use tutti_scheduler::{Event, Refusal};
 
 use super::client::ANSWER_DEADLINE;
 use super::coordinator::{Job, News, RETRY_PAUSE};
@@ -16,14 +16,12 @@ use crate::model::{self, Statement};
 
 /// No worker may keep its work on a batch for longer than this after its leader has forgotten the batch.
 const LEFTOVER_TIME_MAX: Duration = Duration::from_secs(16);
-const ROLL_CALL_POLL_PERIOD: Duration = Duration::from_millis(2);
 
-/// A client's connection to a leader, until the seal.
+/// A client's connection to a leader, until the scheduler answers the seal.
 #[derive(Clone, Copy)]
 pub(super) struct Upload {
     coordinator: usize,
     job: JobId,
-    key_set: KeySetIndex,
     /// The first slice whose input has not been sent, leaving aside slice 0.
     next_slice: SliceId,
 }
@@ -32,9 +30,9 @@ impl World<'_> {
     pub(super) fn open_upload(&mut self, index: usize, statement: Statement, key_set: KeySetIndex) {
         let (job, Statement { index: batch, queue, keys, .. }) = (JobId(self.rng.random()), statement.clone());
         self.referee.opened(job, statement);
-        self.uploads.insert(batch, Upload { coordinator: index, job, key_set, next_slice: 1 });
+        self.uploads.insert(batch, Upload { coordinator: index, job, next_slice: 1 });
         let was_streamed = self.scenario.batches[batch].filling.is_some();
-        let open_job = Job { queue, is_open: true, is_empty: true, was_streamed, ..Job::default() };
+        let open_job = Job { queue, key_set, is_open: true, is_empty: true, was_streamed, ..Job::default() };
         self.leading(index).jobs.insert(job, open_job);
         self.trace(|| format!("coordinator {index} opens batch {batch} as {job:?}"));
         // A client that changes its batch takes a new key for it.
@@ -57,13 +55,8 @@ impl World<'_> {
             return self.resubmit(batch, RETRY_PAUSE);
         }
         if age >= self.ready_after(&statement, 0) {
-            let (queue, set) = (model::queue_name(statement.queue), model::set_id(statement.keys));
-            if self.leading(index).scheduler.needs_roll_call(&queue, set) {
-                self.handle(index, Event::RollCall);
-                return self.tell_after(index, ROLL_CALL_POLL_PERIOD, News::Upload(job));
-            }
-            self.uploads.remove(&batch);
-            return self.seal(upload, &statement);
+            let inputs = statement.inputs().into_iter().map(|(_, input)| input).collect();
+            return self.handle(index, Event::Sealed { job, named_id: self.named_id(batch), inputs });
         }
         let mut unsent = upload.next_slice..statement.slices;
         let next_slice = unsent.find(|&slice| self.ready_after(&statement, slice) > age).unwrap_or(statement.slices);
@@ -124,27 +117,57 @@ impl World<'_> {
         }
     }
 
-    /// Has the batch admitted, and saves it while the workers go on.
-    fn seal(&mut self, upload: Upload, statement: &Statement) {
-        let Upload { coordinator: index, job, key_set, .. } = upload;
-        let (batch, queue) = (statement.index, model::queue_name(statement.queue));
-        if let Err(refused) = self.leading(index).scheduler.admission(&queue, model::set_id(statement.keys)) {
-            self.handle(index, Event::Withdrawn { job });
-            return self.refuse(batch, refused);
+    /// Tells the client of a refusal, unless it has given the upload up.
+    pub(super) fn refuse_upload(&mut self, index: usize, job: JobId, why: Refusal) {
+        let statement = self.referee.statement(job);
+        let (batch, queue, body) = (statement.index, model::queue_name(statement.queue), statement.body());
+        if self.uploads.get(&batch).is_none_or(|upload| upload.job != job) {
+            return;
         }
-        self.resubmit(batch, ANSWER_DEADLINE);
+        self.uploads.remove(&batch);
+        match why {
+            Refusal::Shortage(refused) => self.refuse(batch, refused),
+            Refusal::Outdated => self.resubmit(batch, RETRY_PAUSE),
+            Refusal::OutOfTurn => {
+                self.resubmit(batch, ANSWER_DEADLINE);
+                let id = self.named_id(batch).expect("only a named id is out of turn");
+                let (ledger, rewinds) = (self.ledger_of(index), self.rewinds(batch));
+                let last_known = self.referee.known(self.scenario.batches[batch].queue).last_accepted;
+                let look_up = async move {
+                    let last_accepted = ledger.progress(&queue).await?.last_accepted;
+                    Ok(match ledger.given_id(&queue, id).await? {
+                        Some(given) => given.answer(tutti_ledger::digest(&body), rewinds),
+                        None => Accepted::Unmet(Unmet::IdIsAhead { last_accepted }),
+                    })
+                };
+                self.spawn(index, async move { News::Accepted(job, last_known, look_up.await) });
+            }
+        }
+    }
+
+    /// Saves an admitted batch while the workers go on.
+    pub(super) fn save(&mut self, index: usize, job: JobId) {
+        let statement = self.referee.statement(job).clone();
+        let (batch, queue) = (statement.index, model::queue_name(statement.queue));
+        let key_set = self.leading(index).jobs[&job].key_set;
+        // A save goes on even if the client has hung up since the seal.
+        if self.uploads.get(&batch).is_some_and(|upload| upload.job == job) {
+            self.uploads.remove(&batch);
+            self.resubmit(batch, ANSWER_DEADLINE);
+        }
+        if self.scenario.batches[batch].filling.is_none() {
+            self.check_admission(index);
+        }
         self.referee.sealed(job);
         self.begin_counting_bytes(index, job);
-        self.handle(index, Event::Inputs { job, inputs: statement.inputs() });
         self.leading(index).jobs.entry(job).and_modify(|job| (job.is_open, job.is_loaded) = (false, true));
-        self.handle(index, Event::Sealed { job });
         let body = statement.body();
         let new = NewBatch {
             queue,
             job: job.0,
             idempotency_key: self.idempotency_key(batch),
             digest: tutti_ledger::digest(&body),
-            rewinds: self.scenario.batches[batch].link.is_some_and(|link| link.rewinds),
+            rewinds: self.rewinds(batch),
             conditions: Conditions { id: self.named_id(batch), chain_end: None },
             body,
             accepted_at_ms: self.referee.record.batches[batch].submitted_at.as_millis() as u64,
@@ -155,7 +178,15 @@ impl World<'_> {
         };
         let term = self.leading(index).term.clone();
         let last_known = self.referee.known(statement.queue).last_accepted;
-        self.spawn(index, async move { News::Accepted(job, last_known, term.accept(new).await) });
+        self.spawn(index, async move {
+            let mut arriving = term.arriving_body(&new.queue, job.0);
+            arriving.push(&new.body);
+            News::Accepted(job, last_known, term.accept(new).await)
+        });
+    }
+
+    fn rewinds(&self, batch: usize) -> bool {
+        self.scenario.batches[batch].link.is_some_and(|link| link.rewinds)
     }
 
     fn named_id(&self, batch: usize) -> Option<BatchId> {
