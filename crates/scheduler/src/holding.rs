@@ -1,10 +1,11 @@
 //! How long a worker may hold a report back, so that later ones share its packet. A packet costs the leader several
-//! times as much as a report. Nothing is held once the worker has done its part in a round.
+//! times as much as a report. Nothing is held once the worker has done its part in a round, and the leader allows
+//! for the hold in its forecasts.
 
 use std::time::Duration;
 
-/// A worker that ends tasks more often than this holds reports this long. The leader allows for it in every forecast.
-pub(crate) const QUICK_HOLD: Duration = Duration::from_millis(2);
+/// A worker that ends tasks more often than this holds reports this long.
+const QUICK_HOLD: Duration = Duration::from_millis(4);
 const HOLD_MAX: Duration = Duration::from_millis(10);
 /// A longer hold is at most the task's time over this, which is well within the noise that the leader expects.
 const TASK_PER_HOLD: u32 = 8;

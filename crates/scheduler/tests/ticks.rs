@@ -44,3 +44,29 @@ fn a_slow_tick_does_not_count_towards_the_wait_for_its_probe() {
     }
     assert!((1500..=1700).contains(&(now - sent_at).as_millis()), "silent after {:?}", now - sent_at);
 }
+
+/// Both delays are shorter than the gap between ticks, and so are not discounted as a pause would be.
+#[test]
+fn a_probe_is_timed_only_from_when_it_left_until_the_links_were_last_read() {
+    const DELAY: Duration = Duration::from_millis(150);
+    for (sending, reading) in [(DELAY, Duration::ZERO), (Duration::ZERO, DELAY)] {
+        let mut churn = Churn::new(1, 1);
+        churn.start("w");
+        churn.run(1000 * MILLISECOND);
+        let (mut scheduler, mut ordered_at, mut actions) = (churn.scheduler, churn.now, Vec::new());
+        while actions.is_empty() {
+            ordered_at = scheduler.next_tick();
+            scheduler.handle(ordered_at, Event::Tick, &mut actions);
+        }
+        scheduler.on_probes_sent(ordered_at, ordered_at + sending);
+        let limit = ordered_at + sending + 1500 * MILLISECOND;
+        let mut is_silent = false;
+        while !is_silent {
+            let due = scheduler.next_tick();
+            let lateness = if due + reading > limit { reading } else { Duration::ZERO };
+            scheduler.handle(due + lateness, Event::Tick, &mut actions);
+            is_silent = actions.iter().any(|action| matches!(action, Action::Note(Note::Silent { .. })));
+            assert_eq!(is_silent, due > limit);
+        }
+    }
+}

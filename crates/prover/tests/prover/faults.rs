@@ -7,7 +7,7 @@ use ark_ec::{AffineRepr, CurveGroup};
 use bytes::Bytes;
 use proptest::prelude::*;
 use tutti_circuit::random::{Params, Random};
-use tutti_protocol::Verdict;
+use tutti_protocol::{EarlyReply, Verdict};
 use tutti_prover::compressed::{compress, decompress};
 use tutti_prover::{Bls12_381, Bn254, CoordinatorKey, Curve, Round, Secrets, SliceKey, Task};
 use tutti_testing::{damage, damaged};
@@ -18,6 +18,7 @@ use crate::cluster::Cluster;
 tutti_testing::on_both_curves!(
     a_wrong_point_in_any_reply_is_traced_to_its_slice,
     several_culprits_are_all_found,
+    no_verdict_depends_on_what_the_combiner_was_shown_ahead,
     each_wrong_value_is_traced_to_its_slice,
     mutated_replies_never_give_a_proof_or_blame_another_slice,
     a_mutated_key_is_refused_or_harmless,
@@ -174,4 +175,31 @@ fn a_mutated_key_is_refused_or_harmless<C: Curve>() {
             cluster.borrow().combiner().combine(Round::Opening, &replies);
         }
     });
+}
+
+fn no_verdict_depends_on_what_the_combiner_was_shown_ahead<C: Curve>() {
+    let cluster = Cluster::<C>::random(3, 4, false);
+    let record = cluster.prove();
+    let shown = |change: &dyn Fn(Task, Bytes) -> Bytes| {
+        let of_task = |task: Task| {
+            (0..).zip(&record.replies).map(move |(slice, replies)| EarlyReply {
+                slice,
+                task: task.id(),
+                bytes: change(task, replies[task as usize].clone()),
+            })
+        };
+        Vec::from_iter(cluster.key.replies().flat_map(of_task))
+    };
+    let right = shown(&|_, reply| reply);
+    let wrong = shown(&|task, reply| if task.needs_key() { moved::<C>(reply, 1) } else { flipped(&reply, 9) });
+    let malformed = shown(&|_, reply| reply.slice(1..));
+    for ahead in [[&*wrong, &right].concat(), right, wrong, malformed] {
+        let mut combiner = cluster.combiner();
+        let [.., verdict] = Round::ALL.map(|round| {
+            combiner.work_ahead(&[]);
+            combiner.work_ahead(&ahead);
+            combiner.combine(round, &record.replies)
+        });
+        assert!(matches!(verdict, Verdict::Proven(_)) && verdict == record.verdict);
+    }
 }
