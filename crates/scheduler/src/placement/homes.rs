@@ -4,8 +4,9 @@
 //! be busy enough already. Then each of a chain of workers passes one slice on to the next, up to one that has time for
 //! it: an augmenting path, as in bipartite matching.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::VecDeque;
 
+use rustc_hash::{FxHashMap, FxHashSet};
 use tutti_protocol::SliceId;
 
 use super::Placement;
@@ -31,7 +32,8 @@ impl Placement {
         }
         let slices = self.home_slices();
         let costs = slices.iter().map(|slices| self.cost_of(slices)).collect();
-        let mut loads = Loads { placement: self, workers, slices, costs };
+        let staying = workers.ids().map(|id| self.is_staying(id, workers)).collect();
+        let mut loads = Loads { placement: self, workers, slices, costs, staying };
         loads.assign_missing_homes();
         loads.restore_former_homes();
         if may_even_out {
@@ -51,6 +53,8 @@ struct Loads<'a> {
     slices: Vec<Vec<SliceId>>,
     /// By worker: the cost of those.
     costs: Vec<f32>,
+    /// By worker: whether it can be counted on.
+    staying: Vec<bool>,
 }
 
 impl Loads<'_> {
@@ -82,16 +86,16 @@ impl Loads<'_> {
         let mut latest: Vec<_> = self.workers.ids().filter(|&id| self.is_staying(id)).collect();
         latest.sort_by(|&a, &b| self.time(b).total_cmp(&self.time(a)));
         // Workers from which a search has failed. Later searches ask for more, and need not pass through them.
-        let mut dead_ends = BTreeSet::new();
+        let mut dead_ends = FxHashSet::default();
         for worker in latest {
             while self.relieve(worker, self.time(worker) / gain_min, &mut dead_ends) {}
         }
     }
 
     /// Takes one slice off `start`, by the shortest chain that ends at a worker that would still end before `time_max`.
-    fn relieve(&mut self, start: WorkerId, time_max: f32, dead_ends: &mut BTreeSet<WorkerId>) -> bool {
+    fn relieve(&mut self, start: WorkerId, time_max: f32, dead_ends: &mut FxHashSet<WorkerId>) -> bool {
         // Each worker reached, with the slice that it would take and the worker that it would take it from.
-        let mut takes: BTreeMap<WorkerId, (SliceId, WorkerId)> = BTreeMap::new();
+        let mut takes: FxHashMap<WorkerId, (SliceId, WorkerId)> = FxHashMap::default();
         let mut givers = VecDeque::from([start]);
         while let Some(giver) = givers.pop_front() {
             let mut reached = Vec::new();
@@ -165,7 +169,7 @@ impl Loads<'_> {
     }
 
     fn is_staying(&self, worker: WorkerId) -> bool {
-        self.placement.is_staying(worker, self.workers)
+        self.staying[worker.index()]
     }
 
     fn set_home(&mut self, slice: SliceId, home: WorkerId) {

@@ -31,7 +31,7 @@ const SUSPENSION_DOUBLINGS_MAX: u32 = 9;
 const CORES_MAX: u32 = 1024;
 
 /// A worker's place in the list. A name keeps its place when it comes back.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub(crate) struct WorkerId(pub u32);
 
 impl WorkerId {
