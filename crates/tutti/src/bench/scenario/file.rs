@@ -7,7 +7,7 @@ use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
 use serde::Deserialize;
-use tutti_ledger::check_queue_name;
+use tutti_ledger::{DEFAULT_QUEUE, check_queue_name};
 
 use crate::files;
 
@@ -75,6 +75,9 @@ impl Scenario {
     fn parse(text: &[u8]) -> Result<Self> {
         let scenario: Scenario = toml::from_slice(text)?;
         ensure!(!scenario.rollups.is_empty(), "it has no rollups");
+        // A new cluster has this queue from its start, with the first keys.
+        let is_misplaced = scenario.rollups[1..].iter().flat_map(|it| &it.queues).any(|name| name == DEFAULT_QUEUE);
+        ensure!(!is_misplaced, "the queue `{DEFAULT_QUEUE}` can only be among its first [[rollups]]");
         let mut names = BTreeSet::new();
         for rollups in &scenario.rollups {
             ensure!(!rollups.queues.is_empty(), "each of its [[rollups]] needs a queue");
@@ -103,6 +106,7 @@ mod tests {
         for (right, wrong, words) in [
             ("stagger", "staggered", "unknown field `staggered`"),
             ("\"small-2\"", "\"small-1\"", "`small-1` twice"),
+            ("small-2", "default", "among its first"),
             ("cadence = 60", "cadence = 0", "nonzero"),
             ("duration = 1200", "duration = 59", "shorter than a cadence"),
             ("[\"default\"]", "[]", "needs a queue"),
