@@ -237,3 +237,17 @@ fn a_leader_that_was_overloaded_catches_up_by_itself() {
     assert!(waits[16..].iter().all(|&wait| wait < 1.1 * waits[0]), "{waits:?}");
     assert_eq!((record.alarms, record.refusals, record.terms), (0, 0, 1));
 }
+
+/// Batch 1 starts on a third of the fleet. The others return after its first round, and get the next batch if there is one.
+#[test]
+fn workers_that_return_put_all_their_cores_on_the_most_urgent_batch() {
+    let machines = Machines { kinds: EIGHT_CORES, fetch_msms: 0.1, ..STEADY };
+    let [alone, followed] = [2, 3].map(|batches| {
+        let mut scenario = Scenario::calm(0, 6 * 56, 6, machines, batches);
+        scenario.batches[2..].fill(Batch { delay: seconds(10.0), ..Batch::default() });
+        let cut = (2..6).map(|worker| Fault::Cut { target: Target::Worker(worker), length: seconds(9.0) });
+        let record = run(&with(scenario, 1, 0.0, cut)).unwrap();
+        wait(&record, 1)
+    });
+    assert!(followed < 1.1 * alone, "the next batch has made a wait of {alone} s into one of {followed} s");
+}

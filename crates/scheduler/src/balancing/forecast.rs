@@ -35,6 +35,8 @@ pub(crate) struct Forecast {
     pub doubts: u32,
     /// The seconds that the worker takes for a cost of 1, using all its cores.
     pub seconds_per_cost: f32,
+    /// It takes no more of the round's work while the round waits for this many of its runs.
+    pub due_runs_max: usize,
     /// The time until the worker can start on these runs: the rest of its running task, and of its work for earlier
     /// batches.
     pub busy_for: f32,
@@ -85,6 +87,10 @@ impl Forecast {
 
     pub fn done(&self, slice: SliceId) -> TaskSet {
         self.run(slice).map_or(TaskSet::NONE, |run| run.done)
+    }
+
+    pub fn can_take_more(&self, due: TaskSet) -> bool {
+        self.runs.iter().filter(|run| !(run.wanted & due).is_empty()).nth(self.due_runs_max - 1).is_none()
     }
 
     pub fn was_relieved_of(&self, slice: SliceId) -> bool {

@@ -190,7 +190,7 @@ impl Planner<'_> {
         let is_fit = |taker: &Forecast| {
             taker.availability == Availability::Available
                 && taker.doubts <= doubts_max
-                && taker.due_cost.is_none()
+                && taker.can_take_more(view.due)
                 && taker.free_in() < end_max
         };
         let mut best: Option<(f32, Move)> = None;

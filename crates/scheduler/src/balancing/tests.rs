@@ -32,6 +32,7 @@ fn worker(slices: &[SliceId]) -> Forecast {
         availability: Availability::Available,
         host: format!("{slices:?}").into(),
         doubts: 0,
+        due_runs_max: 1,
         seconds_per_cost: 1.0,
         busy_for: 0.0,
         runs_max: 8,
