@@ -144,8 +144,6 @@ pub struct Machines {
     pub noisy_spell: Duration,
     /// How far the true cost of each kind of work is from its nominal cost, as a factor either way.
     pub cost_error: f64,
-    /// A task takes up to this share more or less than others of its kind, as when it finds a cache warm or cold.
-    pub task_spread: f64,
     /// If the workers share one host's cores, how many it has.
     pub cores: Option<u32>,
     /// How many hosts the workers are dealt over, if not one each.
@@ -185,7 +183,6 @@ impl Machines {
         noisy_share: 0.1,
         noisy_spell: Duration::from_secs(60),
         cost_error: 1.15,
-        task_spread: 0.0,
         cores: None,
         hosts: None,
         runs_max: 2,

@@ -4,7 +4,6 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use rand::Rng;
 use tutti_protocol::{RunId, TaskId, Usage};
 use tutti_scheduler::{TaskResult, Work};
 
@@ -59,10 +58,6 @@ impl World<'_> {
         let cost = cost + set.workload.tasks.cost_without_reuse(work.task.into(), work.computed | empty_tasks);
         let nominal = f64::from(cost * set.workload.slice_costs[slice]);
         let mut left = nominal * self.cost_error(task) + if is_loading { LOAD_KEY_MSMS } else { 0.0 };
-        let spread = self.scenario.machines.task_spread;
-        if spread > 0.0 {
-            left *= self.rng.random_range(1.0 - spread..1.0 + spread);
-        }
         if work.task == TaskId::WITNESS {
             let Machines { msm, crash_time, witness_time_extra, .. } = self.scenario.machines;
             left = match Input::of(&work.input) {
