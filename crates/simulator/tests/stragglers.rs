@@ -66,7 +66,7 @@ fn the_real_batch_meets_its_minute() {
 #[test]
 fn even_workers_of_many_cores_are_left_alone() {
     let kinds = &[Kind { threads: 8, slowness: 1.0 }];
-    let machines = Machines { kinds, spread: 0.0, noisy_share: 0.0, task_spread: 0.05, ..Machines::REAL };
+    let machines = Machines { kinds, spread: 0.0, noisy_share: 0.0, ..Machines::REAL };
     for trial in Setup::new(256, 32, machines).trials(Trouble::Calm, 3).unwrap() {
         let moves = trial.batch.stats.proving.stand_ins;
         assert!(moves <= 8, "{moves} moves");

@@ -160,7 +160,7 @@ impl Planner<'_> {
 
     /// Takes tasks from the worker that would end last, again and again, until no move gains enough.
     fn balance(&mut self) {
-        if self.view.forecasts.iter().all(|it| it.is_awaited() || it.availability != Availability::Available) {
+        if self.view.forecasts.iter().all(|it| !it.can_take_more() || it.availability != Availability::Available) {
             return;
         }
         let is_working = |it: &Forecast| it.availability.is_working() && !it.runs.is_empty();
@@ -198,7 +198,7 @@ impl Planner<'_> {
         let is_fit = |taker: &Forecast| {
             taker.availability == Availability::Available
                 && taker.doubts <= doubts_max
-                && !taker.is_awaited()
+                && taker.can_take_more()
                 && taker.free_in() < end_max
         };
         let mut best: Option<(f32, Move)> = None;
