@@ -101,7 +101,9 @@ async fn read_progress(node: &Node, had_trouble: bool) -> Result<(), Error> {
         node.ledger_identity.send_if_modified(|known| std::mem::replace(known, identity) != identity);
     }
     let known = node.published.borrow().clone();
-    for (queue, progress) in node.ledger.all_progress().await? {
+    let all_progress = node.ledger.all_progress().await?;
+    node.context.read_ahead(&all_progress, node.has_started() && node.leader().is_none());
+    for (queue, progress) in all_progress {
         // Only a restore takes outcomes back.
         if known.get(&queue).is_some_and(|&known| known > progress.last_published) {
             node.published.send_modify(|published| _ = published.remove(&queue));

@@ -16,7 +16,7 @@ use tutti_protocol::LedgerIdentity;
 use crate::credentials::Credentials;
 use crate::handover::{Handovers, STAND_BY_TIME};
 use crate::keyring::Keyring;
-use crate::leader::{Leader, TermContext};
+use crate::leader::{Leader, ReadAhead, TermContext};
 use crate::ledger_contact::LedgerContact;
 use crate::limits::{Scrapes, Turns};
 use crate::linked_workers::LinkedWorkers;
@@ -97,6 +97,7 @@ impl Node {
             keyring,
             ledger,
             metrics: Metrics::new(),
+            read_ahead: ReadAhead::new(),
             published: watch::Sender::default(),
         });
         Ok(Node {

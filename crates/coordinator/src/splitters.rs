@@ -124,18 +124,37 @@ impl Splitters {
         for piece in body.chunks(PIECE_BYTES_MAX) {
             splitting.advance(body.slice_ref(piece)).await?;
         }
-        splitting.finish().await.map(drop)
+        splitting.finish(Bytes::new()).await.map(drop)
     }
 
-    /// Splits a batch that was taken before, which then becomes the control.
-    pub async fn split_again(&self, body: Bytes, afresh: bool) -> Result<SplitBatch, NotSplit> {
-        let executor = self.take(afresh).await?;
-        let copy = body.clone();
-        let finished = executor.call(SPLIT_TIME_MAX, u64::MAX, |splitter, limits| splitter.finish(copy, limits)).await;
-        let batch = finished.map_err(NotSplit::Trouble)?.map_err(NotSplit::Invalid)?;
-        self.keep(executor);
+    /// Splits a saved batch.
+    pub async fn split_saved(&self, body: Bytes, afresh: bool) -> Result<SplitBatch, NotSplit> {
+        self.call_on_taken_batch(afresh, |splitter, limits| splitter.finish(body, limits)).await
+    }
+
+    /// Splits a batch a second time, for the digest of its public inputs. `None` if what was split does not have `digest`.
+    /// Otherwise the batch becomes the control.
+    pub async fn split_again(&self, body: Bytes, digest: Digest, afresh: bool) -> Result<Option<Digest>, NotSplit> {
+        let shared = body.clone();
+        let digests = self.call_on_taken_batch(afresh, |splitter, limits| splitter.digests(shared, limits)).await?;
+        if digests.body != digest {
+            return Ok(None);
+        }
         *self.control.lock() = Some(body);
-        Ok(batch)
+        Ok(Some(digests.public_inputs))
+    }
+
+    /// A batch that was taken once is not held to an upload's limits again.
+    async fn call_on_taken_batch<T: Send + 'static>(
+        &self,
+        afresh: bool,
+        call: impl FnOnce(&mut Splitter, Limits) -> SplitResult<T> + Send + 'static,
+    ) -> Result<T, NotSplit> {
+        let executor = self.take(afresh).await?;
+        let answer = executor.call(SPLIT_TIME_MAX, u64::MAX, call).await;
+        let answer = answer.map_err(NotSplit::Trouble)?.map_err(NotSplit::Invalid)?;
+        self.keep(executor);
+        Ok(answer)
     }
 
     /// What keeps batches from being split, in words for the status.
@@ -175,8 +194,9 @@ impl Splitting<'_> {
         self.call(|splitter, limits| splitter.advance(piece, limits)).await
     }
 
-    pub async fn finish(mut self) -> Result<SplitBatch, NotSplit> {
-        let batch = self.call(|splitter, limits| splitter.finish(Bytes::new(), limits)).await?;
+    pub async fn finish(mut self, last_piece: Bytes) -> Result<SplitBatch, NotSplit> {
+        self.body_bytes += last_piece.len() as u64;
+        let batch = self.call(|splitter, limits| splitter.finish(last_piece, limits)).await?;
         self.give_back();
         Ok(batch)
     }

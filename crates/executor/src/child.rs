@@ -21,7 +21,7 @@ use tutti_keys::{Catalog, CurveName, NamedCurve};
 use tutti_prover::{Bls12_381, Bn254};
 
 use crate::message::{COMMAND, PIECE_VALUES, Purpose, Question, Reply, Request, Setup, VALUE_BYTES, send};
-use crate::splitting::Splitting;
+use crate::splitting::{Splitting, digests};
 use crate::{Failure, SplitBatch, signals};
 
 /// Lets a coordinator and its ledger member go before a check on a busy machine.
@@ -81,8 +81,9 @@ fn answer_all<C: NamedCurve>(
     let mut arriving = Arriving::default();
     loop {
         let Request { threads, question } = receive(&parent.0.lock())?;
-        if let Question::Append(piece) = question {
-            arriving.body.extend_from_slice(&piece);
+        if let Question::Append(bytes) = question {
+            arriving.body.reserve(bytes);
+            (&*parent.0.lock()).take(bytes as u64).read_to_end(&mut arriving.body)?;
             continue;
         }
         let pool = (threads > 1).then(|| ThreadPoolBuilder::new().num_threads(threads as usize).build()).transpose()?;
@@ -96,7 +97,7 @@ fn answer_all<C: NamedCurve>(
         let mut socket = parent.0.lock();
         send(&*socket, &reply)?;
         inputs.into_iter().try_for_each(|input| socket.write_all(&input))?;
-        if matches!(reply, Reply::Finished { .. } | Reply::Refused(_)) {
+        if matches!(reply, Reply::Finished { .. } | Reply::Digests(_) | Reply::Refused(_)) {
             arriving = Arriving::default();
             tutti_kernels::release_free_heap();
         }
@@ -133,6 +134,8 @@ fn open<C: NamedCurve>(
 struct Arriving<F: PrimeField> {
     body: Vec<u8>,
     splitting: Option<Splitting<F>>,
+    /// See [`Splitting::finish`].
+    spent: Vec<Bytes>,
 }
 
 /// A reply, and what follows it.
@@ -171,10 +174,14 @@ fn answer<F: PrimeField>(
                 Question::Advance => {
                     splitting.advance(&arriving.body).inspect(|_| arriving.splitting = Some(splitting))
                 }
-                _ => splitting.finish(&std::mem::take(&mut arriving.body).into()),
+                _ => splitting.finish(&std::mem::take(&mut arriving.body).into(), &mut arriving.spent),
             };
             let (reply, inputs) = step.unwrap_or_else(|refusal| (Reply::Refused(refusal), Vec::new()));
             Ok(Answer { inputs, ..reply.into() })
+        }
+        Question::FinishWithDigests => {
+            let digests = digests(shared, &std::mem::take(&mut arriving.body).into());
+            Ok(digests.map_or_else(Reply::Refused, Reply::Digests).into())
         }
         Question::Witness { slice, input } => {
             let began = cpu_time::ProcessTime::now();

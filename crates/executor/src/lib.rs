@@ -26,7 +26,7 @@ use bytes::Bytes;
 pub use child::{is_executor, serve};
 pub use meter::wall_time_max;
 use serde::{Deserialize, Serialize};
-pub use split_batch::{SplitBatch, SplitSummary};
+pub use split_batch::{SplitBatch, SplitDigests, SplitSummary};
 pub use splitter::{SplitResult, Splitter};
 use tutti_circuit::{NoWitness, Shape, SliceId};
 use tutti_keys::KeySet;

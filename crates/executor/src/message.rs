@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use tutti_circuit::{AssetHash, BatchError, SliceId};
 use tutti_keys::CurveName;
 
-use crate::{Failure, SplitBatch, SplitSummary};
+use crate::{Failure, SplitBatch, SplitDigests, SplitSummary};
 
 /// The first argument of an executor.
 pub(crate) const COMMAND: &str = "executor";
@@ -54,12 +54,14 @@ pub(crate) enum Question {
         body: Bytes,
         digest: [u8; 32],
     },
-    /// Adds to the body of the batch that is arriving. It has no reply.
-    Append(Bytes),
+    /// This many bytes follow, to be added to the body of the batch that is arriving. It has no reply.
+    Append(usize),
     /// Gives the circuit's splitter that body, as far as it has come.
     Advance,
     /// Ends that batch.
     Finish,
+    /// Ends that batch, and asks for none of its inputs.
+    FinishWithDigests,
     Witness {
         slice: SliceId,
         input: Bytes,
@@ -108,6 +110,7 @@ pub(crate) enum Reply {
         batch: SplitBatch,
         inputs: Vec<Input>,
     },
+    Digests(SplitDigests),
     /// The splitter has refused the batch, which ends it.
     Refused(BatchError),
     Failed(Failure),

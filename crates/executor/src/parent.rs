@@ -94,9 +94,10 @@ impl Executor {
         self.exchange(&Request { threads: meter.limits.threads, question }, meter)
     }
 
-    /// Sends a question that has no reply.
-    pub fn tell(&self, question: Question) -> Result<(), Failure> {
-        self.send(&Request { threads: 1, question })
+    /// Adds to the body of the batch that is arriving.
+    pub fn append(mut self: &Self, piece: &[u8]) -> Result<(), Failure> {
+        self.send(&Request { threads: 1, question: Question::Append(piece.len()) })?;
+        self.write_all(piece).map_err(deaf)
     }
 
     pub fn meter<'a>(&self, limits: Limits<'a>) -> Meter<'a> {
@@ -158,7 +159,7 @@ impl Executor {
     }
 
     fn send(&self, message: &impl Serialize) -> Result<(), Failure> {
-        message::send(self, message).map_err(|error| Failure::Trouble(format!("its process is deaf: {error}")))
+        message::send(self, message).map_err(deaf)
     }
 
     fn receive(&mut self, meter: &mut Meter) -> Result<Reply, Failure> {
@@ -245,6 +246,10 @@ fn socket_pair() -> io::Result<(UnixStream, OwnedFd)> {
     Ok((socket, theirs.into()))
 }
 
+fn deaf(error: io::Error) -> Failure {
+    Failure::Trouble(format!("its process is deaf: {error}"))
+}
+
 pub(crate) fn garbled() -> Failure {
     Failure::Trouble("its process gave a garbled answer; test the machine's memory".into())
 }
@@ -296,7 +301,7 @@ mod tests {
         let executor = Executor::of(child, socket, Assets::from_iter([])).unwrap();
         kill_process(pid, Signal::STOP).unwrap();
         waitpid(Some(pid), WaitOptions::UNTRACED).unwrap();
-        let failure = executor.tell(Question::Append(vec![0; 64 << 20].into())).unwrap_err();
+        let failure = executor.append(&vec![0; 64 << 20]).unwrap_err();
         assert!(matches!(&failure, Failure::Trouble(why) if why.contains("stopped")), "{failure}");
     }
 

@@ -25,6 +25,15 @@ pub struct SplitSummary {
     pub states: Option<[Vec<[u8; 32]>; 2]>,
 }
 
+/// Ties a batch's public inputs to its body. Both are BLAKE3 hashes.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct SplitDigests {
+    /// Of the very bytes that were split, hashed after the split. So it covers their whole way from the client.
+    pub body: [u8; 32],
+    /// Of the public inputs, as a receipt has them.
+    pub public_inputs: [u8; 32],
+}
+
 impl SplitBatch {
     /// A batch as `circuit` has split it.
     pub fn new<F: PrimeField>(circuit: &dyn Circuit<F>, split: Split<F>) -> Self {

@@ -7,10 +7,7 @@ use tutti_keys::KeySet;
 use crate::message::{Input, Purpose, Question, Reply};
 use crate::meter::Meter;
 use crate::parent::{Executor, garbled};
-use crate::{Failure, Limits, SplitBatch};
-
-/// A body is sent in pieces of this size, since each is copied a few times on its way.
-const PIECE_BYTES: usize = 1 << 20;
+use crate::{Failure, Limits, SplitBatch, SplitDigests};
 
 /// The inner error is the circuit's refusal of the batch.
 pub type SplitResult<T> = Result<Result<T, BatchError>, Failure>;
@@ -60,13 +57,20 @@ impl Splitter {
         }
     }
 
-    fn ask(&mut self, mut more: Bytes, question: Question, meter: &mut Meter) -> SplitResult<Reply> {
+    /// Splits a whole batch, and leaves its inputs in the executor.
+    pub fn digests(&mut self, body: Bytes, limits: Limits) -> SplitResult<SplitDigests> {
+        match self.ask(body, Question::FinishWithDigests, &mut self.executor.meter(limits))? {
+            Ok(Reply::Digests(digests)) => Ok(Ok(digests)),
+            Ok(_) => Err(garbled()),
+            Err(refusal) => Ok(Err(refusal)),
+        }
+    }
+
+    fn ask(&mut self, more: Bytes, question: Question, meter: &mut Meter) -> SplitResult<Reply> {
         if self.executor.has_ended() {
             return Err(Failure::Trouble("its process was killed while it waited; check the machine's memory".into()));
         }
-        while !more.is_empty() {
-            self.executor.tell(Question::Append(more.split_to(more.len().min(PIECE_BYTES))))?;
-        }
+        self.executor.append(&more)?;
         match self.executor.ask_within(question, meter)? {
             Reply::Refused(refusal) => {
                 self.forget_batch();

@@ -7,8 +7,8 @@ use ark_ff::PrimeField;
 use bytes::Bytes;
 use tutti_circuit::{BatchError, Circuit, SliceId, Splitter};
 
-use crate::SplitBatch;
 use crate::message::{Input, Reply};
+use crate::{SplitBatch, SplitDigests};
 
 /// A reply, and the inputs that follow it.
 pub(crate) type Step = (Reply, Vec<Bytes>);
@@ -38,11 +38,14 @@ impl<F: PrimeField> Splitting<F> {
         Ok((Reply::Advanced { slices, inputs }, new))
     }
 
-    pub fn finish(mut self, body: &Bytes) -> Result<Step, BatchError> {
+    /// Freeing the body and the inputs takes milliseconds, so they are put in `spent`, to be freed after the reply.
+    pub fn finish(mut self, body: &Bytes, spent: &mut Vec<Bytes>) -> Result<Step, BatchError> {
         let (split, shape) = (self.splitter.finish(body)?, self.circuit.shape());
+        spent.extend(split.inputs.iter().chain([body]).cloned());
+        let is_same = |late: &[u8], early: &[u8]| std::ptr::eq(late, early) || late == early;
         let is_sound = split.inputs.len() == shape.active as usize
             && split.public_inputs.len() == shape.public_inputs as usize
-            && self.early.iter().all(|(slice, input)| split.inputs[*slice as usize] == input);
+            && self.early.iter().all(|(slice, input)| is_same(&split.inputs[*slice as usize], input));
         if !is_sound {
             return Err(wrongly_split());
         }
@@ -50,6 +53,12 @@ impl<F: PrimeField> Splitting<F> {
         let (inputs, new) = self.sent.add(std::mem::take(&mut batch.inputs));
         Ok((Reply::Finished { batch, inputs }, new))
     }
+}
+
+pub(crate) fn digests<F: PrimeField>(circuit: &Arc<dyn Circuit<F>>, body: &Bytes) -> Result<SplitDigests, BatchError> {
+    let batch = SplitBatch::new(&**circuit, circuit.clone().splitter().finish(body)?);
+    let public_inputs = blake3::hash(batch.public_inputs.as_flattened()).into();
+    Ok(SplitDigests { body: blake3::hash(body).into(), public_inputs })
 }
 
 /// The number of each input that the parent has, by its place in memory. Hundreds of slices may share one, and a copy

@@ -7,6 +7,7 @@ use tokio::sync::watch;
 use tutti_ledger::{BatchId, Digest, Ledger, QueueName};
 use tutti_scheduler::Config;
 
+use super::ReadAhead;
 use crate::keyring::Keyring;
 use crate::metrics::Metrics;
 use crate::restart::Restarts;
@@ -24,6 +25,7 @@ pub(crate) struct TermContext {
     pub keyring: Arc<Keyring>,
     pub ledger: Ledger,
     pub metrics: Metrics,
+    pub read_ahead: ReadAhead,
     /// For each queue, an id that is known to have its outcome. It wakes clients that wait, and may lag behind the
     /// ledger.
     pub published: watch::Sender<BTreeMap<QueueName, BatchId>>,

@@ -4,6 +4,7 @@ use std::collections::HashMap;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
+use anyhow::Context;
 use bytes::Bytes;
 use futures::FutureExt;
 use futures::future::{BoxFuture, Shared};
@@ -14,7 +15,7 @@ use tokio_util::task::AbortOnDropHandle;
 use tracing::warn;
 use tutti_api::{Intake, Moment, Note, Timeline};
 use tutti_executor::SplitBatch;
-use tutti_ledger::{Batch, BatchId, Digest, QueueName, Seed};
+use tutti_ledger::{Batch, BatchId, Digest, Ledger, QueueName, Seed};
 use tutti_protocol::{SliceId, SliceReplies, Verdict};
 use tutti_scheduler::{Publication, Refusal};
 
@@ -103,6 +104,20 @@ impl Loaded {
         })
     }
 
+    /// Reads a saved batch from the ledger, and splits it.
+    pub async fn read(
+        ledger: &Ledger,
+        keys: Arc<OpenKeys>,
+        (queue, id, record): (&str, BatchId, &Batch),
+        afresh: bool,
+    ) -> anyhow::Result<Arc<Self>> {
+        let body = ledger.body(queue, id).await?.context("another leader has published it")?;
+        let batch = keys.splitters.split_saved(body.clone(), afresh).await?;
+        let loaded = Loaded::new(keys, batch, body, record.digest, record.seed);
+        loaded.start_second_split();
+        Ok(loaded)
+    }
+
     /// Splits the body again while the batch is being proven. An upload that is refused must not pay for that.
     pub fn start_second_split(&self) {
         self.second_split_task.get_or_init(|| AbortOnDropHandle::new(tokio::spawn(self.second_split.clone())));
@@ -124,17 +139,14 @@ impl Loaded {
 /// The digest of a body's public inputs, or `None` if this process is damaged. It outlasts the machine's troubles.
 async fn split_again(keys: Arc<OpenKeys>, body: Bytes, digest: Digest) -> Option<Digest> {
     let mut afresh = false;
-    let public_inputs = loop {
-        match keys.splitters.split_again(body.clone(), afresh).await {
-            Ok(batch) => break batch.public_inputs,
+    loop {
+        match keys.splitters.split_again(body.clone(), digest, afresh).await {
+            Ok(public_inputs) => return public_inputs,
             Err(NotSplit::Invalid(_)) if !afresh => {}
             Err(NotSplit::Invalid(_) | NotSplit::Damaged) => return None,
             Err(trouble) => warn!("cannot split a saved batch yet: {trouble}"),
         }
         afresh = true;
         tokio::time::sleep(SPLIT_RETRY_PAUSE).await;
-    };
-    // The body is hashed after the split, so that a bit cannot flip between the two unnoticed.
-    let is_intact = tokio::task::spawn_blocking(move || tutti_ledger::digest(&body) == digest).await.ok()?;
-    is_intact.then(|| tutti_ledger::digest(public_inputs.as_flattened()))
+    }
 }

@@ -1,12 +1,9 @@
 //! Taking an upload in. Each slice's input goes to the scheduler as soon as its bytes have come. At the seal the scheduler
 //! says whether to save the batch. A whole upload takes the same path, only faster.
 
-use std::pin::pin;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use bytes::Bytes;
-use futures::TryStreamExt;
 use tokio::sync::oneshot;
 use tracing::{info, warn};
 use tutti_api::Intake;
@@ -16,8 +13,8 @@ use tutti_ledger::{Accepted, ArrivingBody, Error, KeySetIndex, KeySets, NewBatch
 use tutti_protocol::JobId;
 use tutti_scheduler::{Event, Refusal};
 
+use super::Leader;
 use super::job::{Job, Loaded};
-use super::{Leader, State};
 use crate::keyring::OpenKeys;
 use crate::problem::Problem;
 use crate::proof_system::link;
@@ -120,17 +117,17 @@ impl Attempt<'_> {
         let keys = keys.map_err(|error| NotSaved::Refused(error.into()))?;
         self.open(&keys)?;
         let mut arriving = leader.term.arriving_body(&upload.queue, job.0);
-        let (seal, body, batch) = tokio::select! {
+        let (seal, batch) = tokio::select! {
             split = self.split_as_it_comes(&keys, &mut arriving) => split?,
             () = leader.term.lost() => return Err(NotSaved::Ledger(Error::Deposed)),
         };
         let (upload_ms, split_ms) = (Some(ms(seal.at - upload.began)), Some(ms(seal.at.elapsed())));
         let link = link(batch.states(), upload.terms.rewinds());
-        let loaded = Loaded::new(keys, batch, body.clone(), seal.digest, Seed::random());
+        let loaded = Loaded::new(keys, batch, seal.body.clone(), seal.digest, Seed::random());
         let seed = loaded.seed;
         self.seal(loaded, Intake { upload_ms, split_ms, save_ms: None }).await?;
 
-        let (saving, bytes) = (Instant::now(), body.len());
+        let (saving, bytes) = (Instant::now(), seal.body.len());
         let batch = NewBatch {
             queue: upload.queue.clone(),
             job: job.0,
@@ -138,14 +135,18 @@ impl Attempt<'_> {
             conditions: upload.terms.conditions(),
             digest: seal.digest,
             rewinds: upload.terms.rewinds(),
-            body,
+            body: seal.body,
             accepted_at_ms: ms(leader.now().saturating_sub(upload.began.elapsed())),
             sealed_at_ms: ms(leader.now().saturating_sub(seal.at.elapsed())),
             link,
             key_set,
             seed,
         };
-        let accepted = leader.term.accept(batch).await.map_err(NotSaved::Ledger)?;
+        let explain = |error| match error {
+            Error::Refused(_) => upload.check_intact().map_or_else(NotSaved::Refused, |()| NotSaved::Ledger(error)),
+            _ => NotSaved::Ledger(error),
+        };
+        let accepted = leader.term.accept(batch).await.map_err(explain)?;
         if let Accepted::New(id) = accepted {
             info!(queue = %upload.queue, batch = id, job = job.0, bytes, "saved");
             leader.context.metrics.accepted(&upload.queue);
@@ -190,27 +191,29 @@ impl Attempt<'_> {
         Ok(())
     }
 
-    /// Gives the scheduler each slice's input as soon as it is whole, and the archive each piece.
+    /// Gives the scheduler each slice's input as soon as it is whole, and the ledger each piece. The ledger compares what
+    /// it saves with the seal's digest, and so does the second split.
     async fn split_as_it_comes(
         &self,
         keys: &OpenKeys,
         arriving: &mut ArrivingBody,
-    ) -> Result<(Seal, Bytes, SplitBatch), NotSaved> {
+    ) -> Result<(Seal, SplitBatch), NotSaved> {
         let Attempt { leader, upload, job, afresh, .. } = *self;
         let _turn = upload.turn_to_split().await.map_err(NotSaved::Unsealed)?;
         let mut splitting = self.judge(keys, keys.splitters.begin(afresh).await).await?;
-        let mut body = Vec::with_capacity(upload.length.unwrap_or(0) as usize);
-        let mut pieces = pin!(upload.pieces());
-        while let Some(piece) = pieces.try_next().await.map_err(NotSaved::Unsealed)? {
-            body.extend_from_slice(&piece);
+        let mut offset = 0;
+        loop {
+            let (piece, seal) = upload.piece_at(offset).await.map_err(NotSaved::Unsealed)?;
+            offset += piece.len();
             arriving.push(&piece);
+            if let Some(seal) = seal {
+                return Ok((seal, self.judge(keys, splitting.finish(piece).await).await?));
+            }
             let inputs = self.judge(keys, splitting.advance(piece).await).await?;
             if !inputs.is_empty() {
                 leader.handle(Event::Inputs { job, inputs });
             }
         }
-        let seal = upload.sealed().await.map_err(NotSaved::Unsealed)?;
-        Ok((seal, body.into(), self.judge(keys, splitting.finish().await).await?))
     }
 
     /// Decides whose fault it is if a step of the split has failed.

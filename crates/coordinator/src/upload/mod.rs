@@ -45,6 +45,7 @@ pub(crate) struct Upload {
 /// What has come of a body so far.
 #[derive(Default)]
 pub(crate) struct Received {
+    /// They move into the seal, with no copy.
     pub bytes: Vec<u8>,
     /// The digest that `bytes` had as they came. `None` until the first have.
     pub digest: Option<Digest>,
@@ -55,10 +56,22 @@ pub(crate) struct Received {
 }
 
 /// The end of a whole body.
-#[derive(Clone, Copy)]
+#[derive(Clone)]
 pub(crate) struct Seal {
+    pub body: Bytes,
+    /// Of the bytes as they came off the socket.
     pub digest: Digest,
     pub at: Instant,
+}
+
+impl Received {
+    fn seal(&self) -> Option<&Seal> {
+        self.end.as_ref()?.as_ref().ok()
+    }
+
+    fn so_far(&self) -> &[u8] {
+        self.seal().map_or(&self.bytes, |seal| &seal.body)
+    }
 }
 
 impl Upload {
@@ -74,25 +87,33 @@ impl Upload {
         Upload { queue, terms, began, length, received, room, checksum }
     }
 
-    /// The body from its start, as it comes. If the upload breaks off or is damaged, this ends in an error instead of
-    /// the last piece, so that nobody takes it for sealed.
-    pub fn pieces(&self) -> impl Stream<Item = Result<Bytes, Problem>> + use<> {
-        stream::try_unfold((self.clone(), Box::new(blake3::Hasher::new())), async |(mut upload, mut hasher)| {
-            let offset = hasher.count() as usize;
-            let has_news = |received: &Received| received.end.is_some() || received.bytes.len() > offset;
-            let received = upload.received.wait_for(has_news).await.map_err(|_| Problem::upload_broke_off())?;
-            if let Some(Err(problem)) = &received.end {
-                return Err(problem.clone());
-            }
-            let end = received.bytes.len().min(offset + PIECE_BYTES_MAX);
-            let piece = Bytes::copy_from_slice(&received.bytes[offset..end]);
-            let seal = received.end.clone().and_then(Result::ok).filter(|_| end == received.bytes.len());
-            drop(received);
+    /// Waits for the bytes from `offset` on, and gives a piece of them. The last piece has the seal, and may be empty.
+    ///
+    /// The bytes are not checked here. Wherever they end up, they must be compared with the seal's digest.
+    pub async fn piece_at(&self, offset: usize) -> Result<(Bytes, Option<Seal>), Problem> {
+        let has_news = |received: &Received| received.end.is_some() || received.bytes.len() > offset;
+        let mut received = self.received.clone();
+        let received = received.wait_for(has_news).await.map_err(|_| Problem::upload_broke_off())?;
+        let range = offset..received.so_far().len().min(offset + PIECE_BYTES_MAX);
+        match &received.end {
+            None => Ok((Bytes::copy_from_slice(&received.bytes[range]), None)),
+            Some(Ok(seal)) if range.end < seal.body.len() => Ok((seal.body.slice(range), None)),
+            Some(Ok(seal)) if self.has_intact_head() => Ok((seal.body.slice(range), Some(seal.clone()))),
+            Some(Ok(_)) => Err(damaged()),
+            Some(Err(problem)) => Err(problem.clone()),
+        }
+    }
+
+    /// The body from its start, as it comes, for another coordinator. If the upload breaks off or is damaged, this ends in
+    /// an error instead of the last piece, so that nobody takes it for sealed.
+    fn pieces(&self) -> impl Stream<Item = Result<Bytes, Problem>> + use<> {
+        stream::try_unfold((self.clone(), Box::new(blake3::Hasher::new())), async |(upload, mut hasher)| {
+            let (piece, seal) = upload.piece_at(hasher.count() as usize).await?;
             hasher.update(&piece);
-            if seal.is_some_and(|seal| hasher.finalize() != seal.digest || !upload.has_intact_head()) {
+            if seal.is_some_and(|seal| hasher.finalize() != seal.digest) {
                 return Err(damaged());
             }
-            Ok((end > offset).then_some((piece, (upload, hasher))))
+            Ok((!piece.is_empty()).then_some((piece, (upload, hasher))))
         })
     }
 
@@ -130,7 +151,7 @@ impl Upload {
     /// Checks that all that has come so far is still as it came.
     pub fn check_intact(&self) -> Result<(), Problem> {
         let received = self.received.borrow();
-        let has_intact_body = received.digest.is_none_or(|digest| tutti_ledger::digest(&received.bytes) == digest);
+        let has_intact_body = received.digest.is_none_or(|digest| tutti_ledger::digest(received.so_far()) == digest);
         if has_intact_body && self.has_intact_head() { Ok(()) } else { Err(damaged()) }
     }
 

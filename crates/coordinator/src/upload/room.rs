@@ -215,12 +215,14 @@ impl QueueUploads {
                 });
             }
         });
-        let end = read.await.map(|digest| Seal { digest, at: std::time::Instant::now() });
+        let end = read.await;
+        let at = std::time::Instant::now();
         received.send_modify(|received| {
             received.bytes.extend(last_chunk);
             received.digest = digest;
             received.place = (end.is_ok() && terms.id.is_none()).then(|| self.line.join());
-            received.end = Some(end);
+            received.end =
+                Some(end.map(|digest| Seal { body: std::mem::take(&mut received.bytes).into(), digest, at }));
         });
     }
 
