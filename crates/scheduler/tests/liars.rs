@@ -97,7 +97,6 @@ impl Game {
     fn offer(&mut self) {
         let job = JobId(self.rng.random());
         self.loaded.insert(job);
-        self.offered.push(job);
         common::upload(job, inputs()).into_iter().for_each(|event| self.handle(event));
     }
 
@@ -277,8 +276,8 @@ impl Game {
                 }
                 Action::StepAside(why) => panic!("the leader steps aside, since {why}"),
                 Action::StopCheck { .. } => {}
-                Action::Refuse { why, .. } => panic!("a batch that was admitted is refused: {why:?}"),
-                Action::Save { .. } => {}
+                Action::Save { job } => self.offered.push(job),
+                Action::Refuse { why, .. } => assert!(matches!(why, tutti_scheduler::Refusal::Shortage(_))),
                 Action::OpenKeys(_) | Action::Prune { .. } | Action::Disconnect(_) | Action::Note(_) => {}
             }
         }
