@@ -33,7 +33,7 @@ const YIELD_TIME: Duration = Duration::from_millis(500);
 const SILENCE_MAX: Duration = Duration::from_secs(6);
 
 pub(crate) struct Node {
-    context: Arc<TermContext>,
+    pub context: Arc<TermContext>,
     pub options: Options,
     pub connector: Connector,
     pub credentials: Credentials,

@@ -103,6 +103,12 @@ pub fn mix(words: impl IntoIterator<Item = u64>) -> u64 {
     })
 }
 
+/// What stands for a batch's id and seed in its challenges. Each job has a seed of its own, so a proof is right only for the
+/// job that the ledger has saved under that id.
+pub fn with_seed(id: u64, job: tutti_protocol::JobId) -> u64 {
+    mix([id, job.0])
+}
+
 /// The first eight bytes, which are all that matters of any model value.
 pub fn word(bytes: &[u8]) -> u64 {
     bytes.first_chunk().map_or(0, |&word| u64::from_le_bytes(word))

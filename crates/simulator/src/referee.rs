@@ -316,7 +316,8 @@ impl Referee {
                 self.require(self.confirmed.contains(&batch), "P8", || format!("id {id} failed on workers' word"));
             }
             _ => {
-                let verifies = statement.flaw.is_none() && outcome[1..] == statement.proof(id);
+                let verifies =
+                    statement.flaw.is_none() && outcome[1..] == statement.proof(crate::model::with_seed(id, job));
                 self.require(verifies, "P2", || format!("the proof of id {id} does not verify"));
                 let is_cancelled = self.promised_to_fail.contains(&batch);
                 self.require(!is_cancelled, "cancel", || format!("batch {batch} was cancelled, and yet has a proof"));

@@ -54,7 +54,7 @@ impl World<'_> {
             Action::Combine { job, id, attempt, round, replies } => {
                 let statement = self.loaded(index, job);
                 let verifies = self.scenario.defect != Some(Defect::NoVerification);
-                let verdict = statement.combine(id, round, &replies, verifies);
+                let verdict = statement.combine(model::with_seed(id, job), round, &replies, verifies);
                 let is_right = !matches!(verdict, Verdict::Suspect(_)) || !self.referee.liars.is_empty();
                 self.referee.require(is_right, "stale work", || format!("nobody lied, and {job:?} is {verdict:?}"));
                 let time = COMBINING_PER_SLICE * statement.slices / statement.table.rounds().len() as u32;

@@ -5,6 +5,7 @@
 //! the number poisons the split itself.
 //! Keys and unmarked batches are the same as `tutti`'s. But while the current folder has a file `broken-split`, every
 //! split aborts, as in a broken release. With a file `strict-split`, a circuit aborts on each batch that it would refuse.
+//! With a file `ballast`, which must be there at the setup, a batch may end in that file's bytes. So a tiny circuit can have a large body.
 //!
 //! A marker may go in front of the batch instead. Then every slice but the first gets its input as soon as the batch's
 //! bytes have come, even if its upload stays open. So tests can have early work with a circuit that is tiny.
@@ -139,7 +140,7 @@ impl<F: PrimeField> Circuit<F> for Poisoned<F> {
     }
 
     fn batch_bytes_max(&self) -> usize {
-        self.0.batch_bytes_max() + MARKER_BYTES
+        self.0.batch_bytes_max() + MARKER_BYTES + ballast().len()
     }
 
     fn split(&self, batch: &Bytes) -> Result<Split<F>, BatchError> {
@@ -149,6 +150,7 @@ impl<F: PrimeField> Circuit<F> for Poisoned<F> {
         if let Some(letter) = take_scripted_letter("split-script") {
             suffer(letter, batch);
         }
+        let batch = batch.strip_suffix(&ballast()[..]).unwrap_or(batch);
         let front = if has_marker_in_front(batch) { MARKER_BYTES } else { 0 };
         let batch = Bytes::from([&batch[front..], &batch[..front]].concat());
         let (rest, marker) = take_marker(&batch);
@@ -189,6 +191,10 @@ impl<F: PrimeField> Circuit<F> for Poisoned<F> {
             None => self.0.example(slice),
         }
     }
+}
+
+fn ballast() -> Vec<u8> {
+    std::fs::read("ballast").unwrap_or_default()
 }
 
 struct PoisonedCircuits;

@@ -4,6 +4,7 @@
 use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use rustix::process::Signal;
@@ -16,9 +17,61 @@ use tutti_protocol::Verdict;
 use tutti_prover::{Bn254, Budget, Combiner, Prover, Round, Seed, Task};
 
 use crate::support::*;
+use crate::upload::{Upload, uploads_are_open};
 
 /// A log needs no longer run of digits, in hex or in decimal, than a 64-bit number and a little slack.
 const DIGITS_MAX: usize = 24;
+
+/// The ledger is paused at the seal, so the rounds run ahead of the save. Then the save ends, or its leader dies first.
+#[tokio::test]
+async fn rounds_that_run_ahead_of_a_save_give_only_the_proof_of_the_saved_seed() {
+    /// A busy machine may give the save up before the rounds have run. The test then tries again with the next id.
+    const PAUSE_MAX: Duration = Duration::from_secs(3);
+    let flags = format!("{TINY} --curve bn254 --workers 1 --coordinators 3 --log-level debug {ALWAYS_ADMIT}");
+    let cluster = Cluster::start(&flags).await;
+    let members: Vec<_> = cluster.flag("ledger-0", "--members").split(',').map(|text| text.parse().unwrap()).collect();
+    let ledger = Ledger::etcd(&members, &cluster.dir().join("credentials")).unwrap();
+    let signal_ledger = |how| cluster.names("ledger").iter().for_each(|name| cluster.signal_with_children(name, how));
+    let mut id = 0;
+    for is_leader_killed in [false, true] {
+        eventually("the last round has begun before the save has ended", async || {
+            id += 1;
+            let (leader, body) = (cluster.client.status().await.unwrap().leader, cluster.generate(id));
+            let rounds = || cluster.log(&leader).matches("round started").count();
+            let all_rounds = rounds() + Round::ALL.len();
+            let headers = format!("authorization: Bearer {}\r\ntransfer-encoding: chunked", cluster.token());
+            let mut upload = Upload::with_head(&cluster, &leader, &format!("PUT /v1/batches/{id}"), &headers).await;
+            upload.send(&body).await;
+            uploads_are_open(&cluster, 1).await;
+            signal_ledger(Signal::STOP);
+            upload.write(b"0\r\n\r\n").await;
+            let end = Instant::now() + PAUSE_MAX;
+            eventually("the pause is over", async || rounds() >= all_rounds || Instant::now() > end).await;
+            let has_run_ahead = rounds() >= all_rounds;
+            if has_run_ahead && is_leader_killed {
+                cluster.end(&leader, Signal::KILL).await;
+            }
+            signal_ledger(Signal::CONT);
+
+            let standby = cluster.names("coordinator").into_iter().find(|name| *name != leader).unwrap();
+            eventually("the batch is saved", async || {
+                let again = cluster.request(&standby, "PUT", &format!("/v1/batches/{id}")).body(body.clone());
+                again.timeout(PATIENCE).send().await.is_ok_and(|answer| answer.status() == 202)
+            })
+            .await;
+            let tutti_client::State::Published { proof, .. } = cluster.proof(id).await.state else { unreachable!() };
+            let mut record = None;
+            eventually("the ledger answers", async || {
+                record = ledger.batch("default", id).await.ok().flatten();
+                record.is_some()
+            })
+            .await;
+            assert_eq!(proof, prove_alone(&cluster, id, &body, record.unwrap().seed, &mut Secrets::default()).await.1);
+            has_run_ahead
+        })
+        .await;
+    }
+}
 
 #[tokio::test]
 async fn proofs_depend_on_their_seeds_alone_and_no_secret_gets_out() {

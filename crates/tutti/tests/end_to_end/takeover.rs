@@ -25,6 +25,27 @@ async fn a_killed_leader_is_known_to_be_dead_and_a_paused_one_is_not() {
     assert!(has_seen_a_death(&cluster));
 }
 
+#[tokio::test]
+async fn a_new_leader_proves_the_large_batch_that_it_read_as_a_standby() {
+    let (dir, ballast) = (Folder::new(), vec![7; 1 << 20]);
+    std::fs::write(dir.path().join("ballast"), &ballast).unwrap();
+    let flags = format!("{TINY} --workers 1 --coordinators 3 {ALWAYS_ADMIT}");
+    let mut cluster = Cluster::launch(env!("CARGO_BIN_EXE_tutti-poisoned"), dir, &flags).await;
+    cluster.end("worker-0", Signal::KILL).await;
+    let body = [&cluster.generate(1), &ballast[..]].concat();
+    let id = cluster.client.submit(body.into(), "large").await.unwrap().batch_id;
+    let leader = cluster.client.status().await.unwrap().leader;
+    let standbys = Vec::from_iter(cluster.names("coordinator").into_iter().filter(|name| *name != leader));
+    eventually("both standbys have the batch", async || {
+        standbys.iter().all(|it| cluster.log(it).contains("read ahead"))
+    })
+    .await;
+    cluster.end(&leader, Signal::KILL).await;
+    cluster.restart("worker-0", &[]);
+    cluster.proof(id).await;
+    assert!(standbys.iter().any(|name| cluster.log(name).contains("was_read_ahead=true")));
+}
+
 /// With no standby left, nothing but the leader itself can have freed its seat.
 #[tokio::test]
 async fn a_leader_that_is_stopped_gives_up_its_seat_before_it_ends() {
