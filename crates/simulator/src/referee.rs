@@ -292,7 +292,7 @@ impl Referee {
         let (next, statement) = (self.last_published(queue) + 1, self.statement(job).clone());
         self.require(id == next, "P3", || format!("id {id} was published before {next}"));
         self.require(statement.queue == queue, "P1", || format!("queue {queue} has another's batch as id {id}"));
-        let reason = self.judge(id, &statement, &outcome);
+        let reason = self.judge(id, job, &statement, &outcome);
         let record = &mut self.record.batches[statement.index];
         (record.reason, record.keys, record.wait) = (reason, statement.keys, self.now - record.submitted_at);
         self.record.queues[queue].deadlines_missed += u64::from(outcome[0] == LATE_PROOF);
@@ -300,7 +300,7 @@ impl Referee {
     }
 
     /// Checks that this is the outcome which the batch should have. Returns the reason, if it is a failure.
-    fn judge(&mut self, id: u64, statement: &Statement, outcome: &[u8]) -> Option<String> {
+    fn judge(&mut self, id: u64, job: JobId, statement: &Statement, outcome: &[u8]) -> Option<String> {
         let (batch, breaks_chain) = (statement.index, self.queues[statement.queue].breaks_chain(statement));
         let reason = String::from_utf8_lossy(&outcome[1..]).into_owned();
         if outcome[0] == CANCELLED {
