@@ -14,3 +14,63 @@ Written before any change. A slice has 17 reports and 5 orders, and ten of its r
 | `Hy` and the openings: MSMs of 18 points a slice, and 19 NTTs of 8 | 30 µs a slice | 0.12 s | 1 s | yes, but workers wait |
 
 With eight free cores, the wait can come within about 30 ms of the arithmetic for 4,096 slices, and 0.2 s for 32,768.
+
+## The problem
+
+One thread did TLS, decoding and scheduling for every report, searched lists of runs for each, and planned thousands of moves in a calm batch.
+Every worker then waited while the combiner decoded a whole round. [Hollow workers](hollow-workers.md) show this on one host.
+
+## Results
+
+**No target was shown to be met.** The host's 32 cores had a load of 50 to 200, and a run got two to four of them, for the leader and its fleet together.
+So a wait mostly measures that share. Old and new did not run in turns. Each figure is the median of one to three batches, and a range spans separate runs.
+
+| `tutti-hollow` with | Target | Wait, s | Leader's CPU, s | Combining, s | Moves |
+|---|---|---|---|---|---|
+| `--cores 64` | 0.35 s | 1.0–1.5 → 0.88 | 0.9–1.0 → 0.81 | 0.30 → 0.12 | 570–870 → 296 |
+| `--real-workers --workers 8 --cores 1` | 1 s of CPU | | 4.8–13 → 1.9 | 0.80 → 0.19 | 100–690 → **1,087** |
+| `--queues 10`; the arithmetic takes 10.4 s | 12 s | 19–21 → 15.4 | 12–15 → 13.6 | 22 → 0.97 | 4,000–7,600 → 2,954 |
+| `--slices 32768 --workers 4000` | 2.5 s | 6.6–65 → 5.0–8.2 | 7.1–21 → 7.5–8.1 | 4.2 → 0.41–0.86 | 6,700–88,000 → 142–1,241 |
+
+The old leader raised 32 false alarms in one run of the third row, and 5,842 in one of the fourth. The new one raised none with hollow workers.
+The new runs also had a cheaper hollow fleet, on 12 threads in the fourth row, which flatters their waits and their moves.
+4,000 workers were ready after 20 to 49 s, against 38 to 66. That includes their handshakes; placement was not timed apart.
+
+## What each change gains by itself
+
+4,096 slices on 512 machines of 8 cores, with one change turned off at a time, in a build whose holds were at least 2 ms and not yet 4.
+The waits, 1.6 to 2.7 s, followed the load and are left out.
+
+| Turned off | Leader's CPU, s | Combining, s | Moves | Bytes from a machine |
+|---|---|---|---|---|
+| nothing; twice | 1.10, 1.13 | 0.11, 0.11 | 673, 712 | 7,996, 7,851 |
+| holding reports, so that they share packets | **1.33** | 0.15 | 725 | **8,925** |
+| counting every core's task in a forecast | 1.11 | 0.13 | **1,543** | 8,651 |
+| decoding replies as they come, and the openings ahead | 1.04 | **0.19** | 388 | 7,879 |
+| the cap of 128 moves a plan | 1.01 | 0.10 | 610 | 7,898 |
+| four link threads in place of one | 1.11 | 0.07 | 562 | 7,972 |
+| eight combining threads in place of four | 1.08 | 0.10 | 474 | 7,958 |
+
+The last three gain nothing here. The cap bounds a bad plan, which a calm batch of this size does not have, and threads cannot gain without free cores.
+Indexed tables alone gained nothing at eight slices a machine, with 1.2 s of CPU. They are for the second row, where they were not measured apart.
+Nor were the scheduler's own thread, bundles, or the gap between ticks of 5 µs a slice.
+
+## Choices
+
+- **The lock stays.** Reports and ticks are nearly all events, and one thread gives them. An actor for the rare events too would make each of them asynchronous, and spare that thread nothing.
+- **Reports are held, not merged.** One report for a round would leave the leader blind to a straggler until the round should have ended.
+- **The rest after a tick stays** ([slow ticks](slow-ticks.md)): ticks and reports still share a thread. The wait for the links now spans all their threads and the inbox.
+- **The status is never stale.** Its copy is made after the request came, so that a client sees its own changes.
+
+## Wrong guesses
+
+- **That batching would cut the leader's CPU severalfold.** It is still 0.2 ms a slice, three times the roofline's sum. The work is now spread, not less.
+  At 32,768 slices the scheduler's thread has 26% of it, the links 28%, and the combiner with all else 44%. No function has over 6%; the largest is a lookup of a tag, which misses the cache.
+  The scheduler's 1.9 s is five times its floor, and is the next limit.
+- **That calm moves came from a slow leader.** Over half came from the forecast, which took seven of a worker's eight running tasks for not begun.
+- **That the coordinator's single heap would hold the threads up.** A heap for each thread saved no CPU here (1.17 s). Try again with free cores.
+
+## What is left
+
+A worker that replies once for a group of slices would divide the reports and the square roots by the group's size. `Hy` and the openings would stay.
+`/v1/cluster` and timelines still take the scheduler's lock.

@@ -26,3 +26,5 @@ The leader had four cores of a host that was busy with other work. Old and new r
 **What is left.** The leader still spends about 0.35 ms of processor time on each slice, and every report passes through one lock. One order and one report for each machine and round would lower that.
 
 **Tests.** `crates/scheduler/tests/ticks.rs`, and `catching_up_reads_every_report_that_has_arrived` in `crates/coordinator/src/links.rs`.
+
+[A leader for thousands of machines](leader-scale.md) keeps both halves, and spreads the links over several threads.
