@@ -22,7 +22,7 @@ Every worker then waited while the combiner decoded a whole round. [Hollow worke
 
 ## Results
 
-**No target was shown to be met.** The host's 32 cores had a load of 50 to 200, and a run got two to four of them, for the leader and its fleet together.
+**No target was met.** The host's 32 cores had a load of 50 to 200, and a run got two to four of them, for the leader and its fleet together.
 So a wait mostly measures that share. Old and new did not run in turns. Each figure is the median of one to three batches, and a range spans separate runs.
 
 | `tutti-hollow` with | Target | Wait, s | Leader's CPU, s | Combining, s | Moves |
@@ -35,6 +35,16 @@ So a wait mostly measures that share. Old and new did not run in turns. Each fig
 The old leader raised 32 false alarms in one run of the third row, and 5,842 in one of the fourth. The new one raised none with hollow workers.
 The new runs also had a cheaper hollow fleet, on 12 threads in the fourth row, which flatters their waits and their moves.
 4,000 workers were ready after 20 to 49 s, against 38 to 66. That includes their handshakes; placement was not timed apart.
+
+In a quieter spell, with a load of 15 to 30 and 12 threads for the fleet, the targets were missed too:
+
+| Row | Wait, s | Leader's CPU, s | Combining, s |
+|---|---|---|---|
+| first | 0.74 → 0.46, 0.52 | 0.88 → **1.00, 1.24** | 0.17 → 0.04, 0.05 |
+| third | 16.6 | 15.9 | 1.6 |
+| fourth; ready after 19 s | 4.1 | **11.6** | 0.20 |
+
+So the leader's CPU rises when its threads really run side by side. The cause was not profiled; the single heap is the first suspect.
 
 ## What each change gains by itself
 
