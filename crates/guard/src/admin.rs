@@ -68,6 +68,7 @@ pub async fn init(cluster: &Cluster) -> Result<(), Error> {
             }
             sleep(POLL_PERIOD).await;
         }
+        wait_for_bodies(&peers).await;
     })
     .await
 }
@@ -92,8 +93,17 @@ pub async fn recover(cluster: &Cluster) -> Result<(), Error> {
         while works().await.contains(&false) {
             sleep(POLL_PERIOD).await;
         }
+        wait_for_bodies(&peers).await;
     })
     .await
+}
+
+async fn wait_for_bodies(peers: &Peers) {
+    for place in peers.places() {
+        while peers.report_of(place).await.is_ok_and(|report| !report.has_bodies) {
+            sleep(POLL_PERIOD).await;
+        }
+    }
 }
 
 /// Asks until each guard has answered, or is seen to be down or wrongly set up. A slow one is no reason to give up.
@@ -207,7 +217,8 @@ async fn survey(peers: &Peers) -> Vec<MemberStatus> {
         let is_crowded = report.as_ref().is_ok_and(Report::is_crowded);
         let state = report.as_ref().ok().map(|report| report.state.clone());
         let release = report.as_ref().ok().map(|report| report.release.clone());
-        let works = commits && !report.as_ref().is_ok_and(|report| report.flaw.is_some());
+        let works = commits
+            && !report.as_ref().is_ok_and(|report| report.flaw.is_some() || !report.has_bodies || report.lacks_room);
         let was_mended = report.as_ref().is_ok_and(|report| replacement_news(report).is_some());
         let detail = match report {
             Ok(report) => {
@@ -241,6 +252,8 @@ fn activity(report: &Report, commits: bool, objection: Option<String>, advice: &
         return format!("has a damaged copy ({flaw}), and {next}");
     }
     match &report.state {
+        _ if report.lacks_room => "has no room for the body of a waiting batch; free some space on its disk".into(),
+        _ if commits && !report.has_bodies => "is catching up on the bodies of waiting batches".into(),
         _ if commits => "works".into(),
         State::Voting => "runs, but has no quorum".into(),
         State::Learning => "is catching up".into(),

@@ -8,10 +8,12 @@ use std::time::{Duration, SystemTime};
 use tokio::sync::{Notify, watch};
 use tokio::time::{Instant, sleep};
 use tutti_ledger::Ledger;
+use tutti_ledger::bodies::Place;
 use tutti_ledger::credentials::Identity;
 use tutti_ledger::store::EtcdStore;
 use tutti_protocol::RELEASE;
 
+use crate::bodies::Bodies;
 use crate::copies::Copies;
 use crate::detour::{self, Detour};
 use crate::disk::{self, Disk};
@@ -49,9 +51,10 @@ pub async fn run_until(options: Options, stop: impl Future<Output = ()>) -> Resu
     let address = SocketAddr::new(guard.options.listen_ip(), guard.options.address().guard_port);
     let listener = tutti_net::listen(address);
     let listener = listener.map_err(|source| Error::Listen { address: address.to_string(), source })?;
-    let answering = guard.clone();
+    guard.bodies.tidy().await;
+    let (answering, place) = (guard.clone(), Place { member: guard.me, members: guard.peers.members.len() });
     tokio::select! {
-        () = peers::serve(listener, tls, move |request| answering.answer(request)) => {}
+        () = peers::serve(listener, tls, move |request| answering.answer(request), guard.bodies.clone(), place) => {}
         () = guard.live() => {}
         () = async {
             stop.await;
@@ -69,6 +72,7 @@ struct Guard {
     identity: Identity,
     peers: Peers,
     copies: Copies,
+    bodies: Arc<Bodies>,
     /// Only read, to see whether it has all that a previous copy has.
     ledger: Ledger,
     report: watch::Sender<Report>,
@@ -110,10 +114,13 @@ impl Guard {
             scrubs: Scrubs::default(),
             replaced: None,
             earlier_copies: 0,
+            has_bodies: false,
+            lacks_room: false,
         };
         let copies = Copies::new(&options.data_dir);
         let (report, order) = (watch::Sender::new(report), watch::Sender::new(None));
-        Ok(Self { options, me, identity, peers, copies, ledger, report, order, scrub_wanted: Notify::new() })
+        let bodies = Arc::new(Bodies::new(&options, &copies, ledger.clone(), report.clone()));
+        Ok(Self { options, me, identity, peers, copies, bodies, ledger, report, order, scrub_wanted: Notify::new() })
     }
 
     fn answer(&self, request: Request) -> Report {
@@ -136,7 +143,7 @@ impl Guard {
             self.report.send_modify(|report| {
                 (report.session, report.order) = (rand::random(), order.map(|(order, _)| order));
                 (report.state, report.pledge) = (State::Looking, None);
-                report.scrubs = Scrubs::default();
+                (report.scrubs, report.has_bodies) = (Scrubs::default(), false);
             });
             let mut etcd = None;
             let why = tokio::select! {
@@ -168,6 +175,9 @@ impl Guard {
         let has_log = matches!(disk, Disk::Holds(_));
         if let Some(flaw) = &flaw {
             tracing::error!(flaw, "this member's disk holds a damaged copy; test this machine's disk and memory");
+        }
+        if disk != Disk::Blank {
+            self.bodies.attach_to_copy().await?;
         }
         let earlier_copies = self.copies.count_earlier().await;
         self.report.send_modify(|report| {
@@ -210,6 +220,7 @@ impl Guard {
     }
 
     async fn wait_for_others(&self) -> Clearance {
+        persist("cannot copy the waiting bodies yet", || self.bodies.catch_up()).await;
         let clear = || persist("cannot join the other members yet", || rejoin::clear(&self.peers, self.me));
         let clearance = clear().await;
         let Report { failures, trouble, .. } = self.report.borrow().clone();
@@ -310,6 +321,7 @@ impl Guard {
             }
             Start::FromDisk => {
                 self.copies.forget_flaw().await?;
+                self.bodies.take_from_copy().await?;
                 self.follow(round.recovery).await?;
                 // This fails if the disk has gone.
                 Birth::Join(vec![detour.old_url.clone().unwrap_or_else(|| self.options.address().peer_url())])
@@ -378,12 +390,11 @@ impl Guard {
         Ok(())
     }
 
-    /// The copy that had a flaw is out of use now. An operator should still hear of it, to test the machine.
+    /// The copy that had a flaw is out of use now.
     fn note_replacement(&self) {
-        let now = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs();
         self.report.send_modify(|report| {
             if let Some(flaw) = report.flaw.take() {
-                report.replaced = Some((flaw, now));
+                report.note_replacement(flaw, SystemTime::now());
             }
         });
     }
@@ -398,6 +409,7 @@ impl Guard {
                 upkeep::hand_over(peers, *me).await.ok();
                 Err(Error::Flaw(flaw))
             }
+            never = self.bodies.keep() => match never {},
             never = upkeep::keep(peers, *me, self.options.quota_mib << 20) => match never {},
         }
     }

@@ -18,9 +18,12 @@
 //! With at most one bad disk of three at a time, or two of five, no acknowledged write is lost. etcd's
 //! files are read but never edited. A cluster is made only by [`init`], never inferred from empty disks.
 //!
+//! The bodies of waiting batches are files beside etcd's copy. A member copies those that it lacks before it joins the
+//! others, and does not count as working until it has them all (`bodies`).
+//!
 //! Strangers never reach etcd: its ports are held by a process that first asks for a certificate (`lobby`).
 //!
-//! The guard knows nothing of what the ledger stores, but that each entry ends in a checksum, and that some are milestones.
+//! The guard knows nothing of what etcd stores, but that each entry ends in a checksum, and that some are milestones.
 //!
 //! # Example
 //!
@@ -46,6 +49,7 @@
 //! ```
 
 mod admin;
+mod bodies;
 mod compare;
 mod copies;
 mod detour;

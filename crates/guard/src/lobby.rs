@@ -22,7 +22,7 @@ use tutti_ledger::credentials::{Identity, MEMBER_NAME};
 use tutti_net::{Lobby, Socket, Ticket};
 
 use crate::Error;
-use crate::peers::{self, TlsResult};
+use crate::peers::TlsResult;
 
 /// Holds the [`Settings`], as JSON.
 pub const SETTINGS_VARIABLE: &str = "TUTTI_LOBBY";
@@ -73,7 +73,7 @@ fn run(settings: &str) -> Result<Infallible, Error> {
 
 /// The clients' port, and the peers'.
 fn ports(identity: &Identity) -> TlsResult<[Port; 2]> {
-    let identity = peers::parse(identity)?;
+    let identity = identity.parse()?;
     let (mut for_clients, for_peers) = (identity.server_config()?, identity.server_config()?);
     for_clients.alpn_protocols = vec![b"h2".into(), b"http/1.1".into()];
     let connector = Some(Arc::new(identity.client_config()?).into());

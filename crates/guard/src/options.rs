@@ -8,7 +8,7 @@ use tutti_ledger::Address;
 
 use crate::Error;
 
-/// etcd's memory apart from its index: the program, its log, the latest revisions, and the bodies that are on their way.
+/// etcd's memory apart from its index: the program, its log and the latest revisions.
 const BASE_MIB: u64 = 256;
 /// etcd keeps an index of all its entries in memory.
 const ENTRIES_PER_MIB: u64 = 1024;
@@ -55,7 +55,7 @@ pub struct Options {
     /// The IP address to listen on [default: loopback if --members says so, else all]
     #[arg(long, value_name = "IP")]
     pub bind: Option<IpAddr>,
-    /// The size at which etcd refuses to store more. Keep it well above the 2 GiB that a backlog may take
+    /// The size at which etcd refuses to store more. The bodies of batches do not count
     #[arg(long, default_value_t = 8192, value_name = "MIB", value_parser = clap::value_parser!(u64).range(1..1 << 20))]
     pub quota_mib: u64,
     /// The memory that etcd may take. The ledger counts as full once it has as many entries as fit in that

@@ -1,4 +1,5 @@
 //! How guards are reached: over mutual TLS, one question and one answer to a connection, each ended by closing.
+//! Bodies come to the same port, on connections that last.
 
 use std::io;
 use std::ops::Range;
@@ -14,6 +15,7 @@ use tokio::net::{TcpListener, TcpStream};
 use tokio::time::{sleep, timeout};
 use tokio_rustls::{TlsAcceptor, TlsConnector};
 use tutti_ledger::Address;
+use tutti_ledger::bodies::{self, Holder, Place};
 use tutti_ledger::credentials::{Identity, MEMBER_NAME};
 use tutti_ledger::etcd::messages::Member;
 use tutti_ledger::etcd::{Client, barrier};
@@ -38,7 +40,7 @@ pub struct Peers {
 impl Peers {
     pub fn new(members: Vec<Address>, identity: &Identity) -> Result<Self, Error> {
         let etcd = members.iter().map(|member| Client::new(member, identity)).collect::<Result<_, _>>()?;
-        Ok(Self { members, etcd, tls: connector(identity).map_err(|error| Error::Tls(error.to_string()))? })
+        Ok(Self { members, etcd, tls: identity.connector(protocols())? })
     }
 
     pub fn places(&self) -> Range<usize> {
@@ -123,18 +125,28 @@ pub async fn serve(
     listener: TcpListener,
     tls: TlsAcceptor,
     answer: impl Fn(Request) -> Report + Clone + Send + Sync + 'static,
+    holder: Arc<dyn Holder>,
+    place: Place,
 ) {
     let mut lobby = Lobby::new(listener, 0);
     loop {
         let (socket, _, ticket) = lobby.next().await;
-        let (tls, answer) = (tls.clone(), answer.clone());
+        let (tls, answer, holder) = (tls.clone(), answer.clone(), holder.clone());
+        // Gives back a connection that is for bodies.
         let exchange = async move {
-            socket.set_nodelay(true)?;
-            let mut stream = tls.accept(socket).await?;
+            let mut stream = tls.accept(bodies::tune(socket)?).await?;
+            if stream.get_ref().1.alpn_protocol() == Some(bodies::PROTOCOL) {
+                return Ok(Some(stream));
+            }
             let report = answer(receive(&mut stream).await?);
-            send(&mut stream, &report).await
+            send(&mut stream, &report).await.map(|()| None)
         };
-        tokio::spawn(async move { ticket.unless_evicted(timeout(CALL_TIME_MAX, exchange)).await });
+        tokio::spawn(async move {
+            if let Some(Ok(Ok(Some(stream)))) = ticket.unless_evicted(timeout(CALL_TIME_MAX, exchange)).await {
+                ticket.leave();
+                bodies::serve(stream, &*holder, place).await.ok();
+            }
+        });
     }
 }
 
@@ -158,17 +170,7 @@ fn protocols() -> Vec<Vec<u8>> {
 }
 
 pub fn acceptor(identity: &Identity) -> TlsResult<TlsAcceptor> {
-    let mut config = parse(identity)?.server_config()?;
-    config.alpn_protocols = protocols();
+    let mut config = identity.parse()?.server_config()?;
+    config.alpn_protocols = [protocols(), vec![bodies::PROTOCOL.into()]].concat();
     Ok(Arc::new(config).into())
-}
-
-fn connector(identity: &Identity) -> TlsResult<TlsConnector> {
-    let mut config = parse(identity)?.client_config()?;
-    config.alpn_protocols = protocols();
-    Ok(Arc::new(config).into())
-}
-
-pub fn parse(identity: &Identity) -> TlsResult<tutti_net::credentials::Identity> {
-    Ok(tutti_net::credentials::Identity::from_pem(&identity.authority, &identity.certificate, &identity.key)?)
 }

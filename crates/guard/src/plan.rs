@@ -12,6 +12,7 @@ mod model;
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::SystemTime;
 
 use serde::{Deserialize, Serialize};
 use tutti_ledger::Address;
@@ -54,6 +55,10 @@ pub struct Report {
     pub replaced: Option<(String, u64)>,
     /// How many copies it keeps that may hold a change which the ledger lacks.
     pub earlier_copies: usize,
+    /// Whether it has been seen to have every waiting body, in this session.
+    pub has_bodies: bool,
+    /// Whether its disk is too full for a waiting body.
+    pub lacks_room: bool,
 }
 
 /// A guard numbers its scrubs from 1 in each session.
@@ -122,6 +127,11 @@ pub enum Start {
 }
 
 impl Report {
+    /// Something that had this flaw is out of use now. An operator should still hear of it, to test the machine.
+    pub fn note_replacement(&mut self, flaw: String, now: SystemTime) {
+        self.replaced = Some((flaw, now.duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default().as_secs()));
+    }
+
     /// Whether it has as many entries as fit in its memory.
     pub fn is_crowded(&self) -> bool {
         self.entries >= self.entries_max
@@ -470,6 +480,8 @@ mod tests {
             scrubs: Scrubs::default(),
             replaced: None,
             earlier_copies: 0,
+            has_bodies: false,
+            lacks_room: false,
         }
     }
 
@@ -721,7 +733,7 @@ mod tests {
         reports[2].replaced = Some(("why".into(), 3));
         let requests = [Request::Report, Request::Order(Order::Create), Request::Scrub];
         let bytes = postcard::to_stdvec(&(reports, states, requests, Start::Founder)).unwrap();
-        assert_eq!(crc32c::crc32c(&bytes), 2588990947);
+        assert_eq!(crc32c::crc32c(&bytes), 4144001776);
     }
 
     #[test]

@@ -9,9 +9,11 @@
 //! authority's key, and certifies its own host when it starts.
 
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 use std::{fs, io};
 
 use rcgen::ExtendedKeyUsagePurpose;
+use tokio_rustls::TlsConnector;
 pub use tutti_net::credentials::create;
 use tutti_net::credentials::{Authority, Issued, write_private};
 
@@ -28,6 +30,8 @@ pub enum Error {
     Certificate(#[from] tutti_net::credentials::Error),
     #[error("cannot use the ledger's credentials: {0:?}; copy them again from those that `tutti setup` made")]
     Tls(#[from] tonic::transport::Error),
+    #[error("cannot use the ledger's credentials: {0}; copy them again from those that `tutti setup` made")]
+    Unusable(#[from] tokio_rustls::rustls::Error),
 }
 
 /// A certificate, its key, and the authorities to trust, all as PEM.
@@ -57,6 +61,18 @@ impl Identity {
         let names = [MEMBER_NAME].iter().chain(hosts).map(|&name| name.into()).collect();
         let Issued { certificate, key } = Authority::Ledger.signer(dir)?.certify_hosts(names, purposes)?;
         Ok(Self { authority: read(dir.join("ledger/ca.pem"))?, certificate, key })
+    }
+
+    /// What dials a guard, and offers it these protocols.
+    pub fn connector(&self, protocols: Vec<Vec<u8>>) -> Result<TlsConnector, Error> {
+        let mut config = self.parse()?.client_config()?;
+        config.alpn_protocols = protocols;
+        Ok(Arc::new(config).into())
+    }
+
+    /// The same identity, decoded.
+    pub fn parse(&self) -> Result<tutti_net::credentials::Identity, Error> {
+        Ok(tutti_net::credentials::Identity::from_pem(&self.authority, &self.certificate, &self.key)?)
     }
 
     /// Writes ca.pem, cert.pem and key.pem in `folder`, for their owner alone.

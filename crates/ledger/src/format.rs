@@ -17,7 +17,15 @@ pub const FORMAT_READ_MIN: u32 = 3;
 /// The format that this release writes.
 pub const FORMAT_WRITTEN: u32 = 3;
 /// The newest format that this release reads.
-pub const FORMAT_READ_MAX: u32 = 3;
+pub const FORMAT_READ_MAX: u32 = 4;
+/// Format 3, but with bodies as files on the members. It shuts out releases that would take those bodies for lost. Only a
+/// replicated ledger has it: a backup holds its bodies, and so is the way back to such a release.
+const FORMAT_WITH_HOLDERS: u32 = 4;
+
+/// The format of a backup of a ledger that has this one.
+pub(crate) fn of_backup(format: u32) -> u32 {
+    if format == FORMAT_WITH_HOLDERS { 3 } else { format }
+}
 
 pub(crate) fn check(found: u32) -> Result<(), Error> {
     match found {
@@ -49,15 +57,16 @@ impl Ledger {
 
     /// Records that the ledger may from now on hold this release's format, which shuts out releases that cannot read it.
     pub(crate) async fn raise_format(&self, binding: Binding) -> Result<(), Error> {
+        let written = FORMAT_WRITTEN.max(if self.has_holders() { FORMAT_WITH_HOLDERS } else { 0 });
         let stored = self.get(FORMAT).await?;
         let format = stored.as_ref().map(|bytes| decode::<u32>(FORMAT, bytes)).transpose()?;
-        if format >= Some(FORMAT_WRITTEN) {
+        if format >= Some(written) {
             return Ok(());
         }
         let unchanged = Transaction::default().check(FORMAT, stored).check(BINDING, Some(encode(&binding)));
-        self.commit(&unchanged.put(FORMAT, encode(&FORMAT_WRITTEN))).await?;
+        self.commit(&unchanged.put(FORMAT, encode(&written))).await?;
         // The write fails if another coordinator's came first, and that one may be of an older release.
-        let is_raised = self.record::<u32>(FORMAT).await? >= Some(FORMAT_WRITTEN);
+        let is_raised = self.record::<u32>(FORMAT).await? >= Some(written);
         is_raised.then_some(()).ok_or_else(|| Error::Unavailable("it changed while its format was being raised".into()))
     }
 }

@@ -100,11 +100,28 @@ impl Ledger {
 
     /// As [`Ledger::body`], from the store alone.
     pub(crate) async fn stored_body(&self, queue: &str, id: BatchId, record: Record) -> Result<Option<Bytes>, Error> {
-        let body = self.get_chunks(queue, record).await?.filter(|body| crate::digest(body) == record.batch.digest);
+        Ok(self.stored_chunks(queue, id, record).await?.map(|chunks| chunks.concat().into()))
+    }
+
+    /// As [`Ledger::stored_body`], in its chunks.
+    pub(crate) async fn stored_chunks(
+        &self,
+        queue: &str,
+        id: BatchId,
+        record: Record,
+    ) -> Result<Option<Vec<Bytes>>, Error> {
+        let (chunks, silence) = match self.held_chunks(queue, record).await {
+            Ok(Some(chunks)) => (Some(chunks), None),
+            lack => (self.chunks_in_store(queue, record).await?, lack.err()),
+        };
         if self.is_published(queue, id).await? {
             return Ok(None);
         }
-        if body.is_some() { Ok(body) } else { self.body_from_replicas(queue, id, record).await }
+        match (if chunks.is_some() { Ok(chunks) } else { self.chunks_from_replicas(queue, id, record).await }, silence)
+        {
+            (Err(Error::BodyLost(..)), Some(silence)) => Err(silence),
+            (found, _) => found,
+        }
     }
 
     /// The outcome of this id, once it is published. Once it is gone for good, that is an error.

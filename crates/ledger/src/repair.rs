@@ -10,16 +10,21 @@
 use std::collections::BTreeMap;
 use std::fmt;
 use std::ops::Range;
+use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::{join_all, try_join_all};
+use tokio::time::{Instant, sleep};
 
+use crate::bodies::Chunk;
 use crate::census::Census;
 use crate::ledger::PAGE_ENTRIES_MAX;
 use crate::pages::Pages;
 use crate::schema::{self, Record, SEAT, Standing};
 use crate::store::{Key, Transaction, only};
 use crate::{BatchId, Error, Ledger, Progress, QueueName};
+
+const COPY_TIME_MAX: Duration = Duration::from_secs(5);
 
 type Entries = Vec<(Key, Bytes)>;
 
@@ -90,13 +95,28 @@ impl Ledger {
                 backlog => backlog?,
             };
             for (id, record) in backlog {
-                let is_whole = is_body(&self.chunks_on(replica, &queue, record).await?, record);
-                if !is_whole && !self.is_published(&queue, id).await? {
+                if !self.has_body(replica, &queue, record).await? && !self.is_published(&queue, id).await? {
                     damaged.push(Item::Body(queue.clone(), id));
                 }
             }
         }
         Ok(damaged)
+    }
+
+    async fn has_body(&self, replica: usize, queue: &str, record: Record) -> Result<bool, Error> {
+        if is_body(&self.chunks_on(replica, queue, record).await?, record) {
+            return Ok(true);
+        }
+        let Some(holder) = self.holders().nth(replica) else { return Ok(false) };
+        // A member that was not among the first to save a body copies it a moment later.
+        let deadline = Instant::now() + COPY_TIME_MAX;
+        while self.chunks_of(&**holder, queue, record).await?.is_none() {
+            if Instant::now() > deadline {
+                return Ok(false);
+            }
+            sleep(COPY_TIME_MAX / 10).await;
+        }
+        Ok(true)
     }
 
     /// How far each queue has come, or the default if that cannot be read.
@@ -112,11 +132,23 @@ impl Ledger {
     pub async fn repair(&self, item: &Item) -> Result<(), Error> {
         match item {
             Item::Body(queue, id) => match self.record::<Record>(&schema::batch(queue, *id)).await? {
-                Some(record) => self.body_from_replicas(queue, *id, record).await.map(drop),
+                Some(record) => self.repair_body(queue, *id, record).await,
                 None => Ok(()),
             },
             Item::Value(key) => self.value_from_replicas(key).await.map(drop),
         }
+    }
+
+    async fn repair_body(&self, queue: &str, id: BatchId, record: Record) -> Result<(), Error> {
+        let Ok(Some(chunks)) = self.held_chunks(queue, record).await else {
+            return self.chunks_from_replicas(queue, id, record).await.map(drop);
+        };
+        for (index, bytes) in (0..).zip(chunks) {
+            let chunk = &Chunk::new(record.upload.chunk(queue, index), bytes);
+            let holders = Vec::from_iter(self.holders());
+            try_join_all(holders.into_iter().map(|holder| self.retry(move || holder.put(chunk.clone())))).await?;
+        }
+        Ok(())
     }
 
     /// Replaces each value that fails its checksum by another replica's, if one has it whole.
@@ -142,13 +174,13 @@ impl Ledger {
         Ok(Some(good))
     }
 
-    /// The body from whichever replica has it whole; `None` if its outcome has been published meanwhile.
-    pub(crate) async fn body_from_replicas(
+    /// The chunks from whichever replica of the store has the body whole; `None` if its outcome has been published meanwhile.
+    pub(crate) async fn chunks_from_replicas(
         &self,
         queue: &str,
         id: BatchId,
         record: Record,
-    ) -> Result<Option<Bytes>, Error> {
+    ) -> Result<Option<Vec<Bytes>>, Error> {
         let fence = self.present_fence().await?;
         let copies = join_all((0..self.store.replicas()).map(|replica| self.chunks_on(replica, queue, record))).await;
         if self.is_published(queue, id).await? {
@@ -166,7 +198,7 @@ impl Ledger {
                 self.rewrite(&fence, key, value).await;
             }
         }
-        Ok(Some(good.iter().map(|(_, chunk)| &chunk[..]).collect::<Vec<_>>().concat().into()))
+        Ok(Some(good.iter().map(|(_, chunk)| chunk.clone()).collect()))
     }
 
     /// A transaction that fails once the seat has changed, so that a late repair cannot reach a restored ledger.
@@ -215,9 +247,5 @@ fn unsound(entries: &Entries) -> impl Iterator<Item = &Key> {
 }
 
 fn is_body(chunks: &Entries, record: Record) -> bool {
-    let mut hasher = blake3::Hasher::new();
-    for (_, chunk) in chunks {
-        hasher.update(chunk);
-    }
-    hasher.finalize() == record.batch.digest
+    record.is_body(chunks.iter().map(|(_, chunk)| chunk))
 }

@@ -118,7 +118,8 @@ async fn what_is_written_is_pinned() {
 
 #[tokio::test]
 async fn every_format_is_read_and_restored() {
-    for format in FORMAT_READ_MIN..=FORMAT_READ_MAX {
+    // Format 4 has the records of format 3. `holders.rs` pins its files.
+    for format in (FORMAT_READ_MIN..=FORMAT_READ_MAX).filter(|&format| format != 4) {
         let entries = pinned(format);
         check_history(&open(&store_with(&entries))).await;
         let dir = tempfile::tempdir().unwrap();

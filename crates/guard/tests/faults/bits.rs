@@ -124,6 +124,8 @@ async fn a_member_that_skips_writes_is_named_and_mended_and_restarts_lose_nothin
     write_fenced(&store, "TEST/1").await;
     assert_eq!(answer(async || Ok(store.read(only("TEST/1"), 1).await?)).await.unwrap().len(), 1);
     load.advances().await;
+    // Others' writes have now carried the member's count of writes past any that this client has seen.
+    assert_eq!(answer(async || Ok(store.read(only("TEST/1"), 1).await?)).await.unwrap().len(), 1);
     signal("CONT", rig.guard_pid(0));
 
     rig.says(0, "TEST/entry fails its checksum").await;

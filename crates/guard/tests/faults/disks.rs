@@ -11,8 +11,10 @@ use tutti_guard::Error;
 use tutti_ledger::credentials::Identity;
 use tutti_ledger::etcd::messages::{Operation, Put, Status, Txn};
 use tutti_ledger::etcd::{Client, barrier, with_checksum};
+use tutti_ledger::store::{Store, StoreError, Transaction};
 use tutti_ledger::{Accepted, Address, BackupError};
 
+use crate::bits::store;
 use crate::load::{Load, batch};
 use crate::rig::{PATIENCE, QUEUE, Rig, answer, signal, until};
 
@@ -393,7 +395,7 @@ async fn a_leader_knows_that_etcd_is_full() {
     rig.quota_mib = 16;
     let rig = rig.found().await;
     let ledger = rig.ledger();
-    let mut job = 0;
+    let (store, mut job) = (store(&rig), 0);
     until("a leader has no room", async || {
         // If a write is left in doubt the term ends, and the next cannot begin in a full store.
         let Ok(term) = tokio::time::timeout(Duration::from_secs(5), ledger.campaign("a", "")).await else {
@@ -401,7 +403,8 @@ async fn a_leader_knows_that_etcd_is_full() {
         };
         loop {
             job += 1;
-            match term.accept(crate::load::sized_batch(job, 1 << 20)).await {
+            store.commit(Transaction::default().put(format!("TEST/{job}"), vec![0; 1 << 20].into())).await.ok();
+            match term.accept(batch(job)).await {
                 Ok(_) => {}
                 Err(error) => return error == tutti_ledger::Error::Full && !term.has_room(QUEUE),
             }
@@ -416,15 +419,17 @@ async fn the_no_space_alarm_lifts_itself() {
     rig.quota_mib = 16;
     let rig = rig.found().await;
     let was_lifted = |member| fs::read_to_string(rig.log(member)).unwrap().contains("the ledger has space again");
-    // An upload may time out before it has filled the store. Its term lives on, to sweep again if the first sweep fails.
-    let ledger = rig.ledger();
+    let (ledger, store, mut index) = (rig.ledger(), store(&rig), 0);
     let mut term = ledger.campaign("a", "").await;
-    until("an upload fills the store", async || {
+    // They belong to no batch, so the term sweeps them.
+    until("chunks fill the store", async || {
         if term.lost().now_or_never().is_some() {
             term = tokio::time::timeout(PATIENCE, ledger.campaign("a", "")).await.expect("the store stays full");
         }
-        let error = term.accept(crate::load::sized_batch(9, 40 << 20)).await.unwrap_err();
-        error == tutti_ledger::Error::Full || (0..3).any(was_lifted)
+        index += 1;
+        let key = format!("body/{QUEUE}/{0:016x}/{0:016x}/{index:08x}", 0);
+        store.commit(Transaction::default().put(key, vec![0; 1 << 20].into())).await == Err(StoreError::Full)
+            || (0..3).any(was_lifted)
     })
     .await;
     until("an alarm is raised and lifted", async || (0..3).any(was_lifted)).await;

@@ -55,22 +55,16 @@ async fn saving() {
             (0..3).for_each(|host| on_host(host, &shape("eth")));
             run(&shape("switch"));
         }
-        let shapes = [(128, 16), (128, 8), (128, 32), (256, 16), (512, 8)];
+        let shapes = [(1024, 4), (1024, 2), (1024, 8), (256, 16)];
         for (chunk_kib, chunks_in_flight) in shapes.into_iter().take(if rate == "6MBps" { 1 } else { shapes.len() }) {
-            time_saving(
-                &rig,
-                None,
-                Options { chunk_bytes: chunk_kib << 10, chunks_in_flight, ..Options::default() },
-                rate,
-            )
-            .await;
+            let options = Options { chunk_bytes: chunk_kib << 10, chunks_in_flight, ..Options::default() };
+            time_saving(&rig, options, rate).await;
         }
-        time_saving(&rig, Some((etcd_leader(&rig).await.0 + 1) % 3), Options::default(), rate).await;
     }
 }
 
-async fn time_saving(rig: &Rig, through: Option<usize>, options: Options, rate: &str) {
-    let members = through.map_or(&rig.cluster.members[..], |place| &rig.cluster.members[place..=place]);
+async fn time_saving(rig: &Rig, options: Options, rate: &str) {
+    let members = &rig.cluster.members;
     let store = Arc::new(EtcdStore::new(members, &Identity::load(rig.dir.path()).unwrap()).unwrap());
     let ledger = Ledger::new(store.clone(), options);
     let (term, raft_term) = (ledger.campaign("a", "").await, etcd_leader(rig).await.1);
@@ -92,10 +86,9 @@ async fn time_saving(rig: &Rig, through: Option<usize>, options: Options, rate: 
         term.publish(QUEUE, id, "done".into(), true, false).await.unwrap();
     }
     println!(
-        "limit {rate}, {} x {} KiB to {}: save {}; read {}; small {}; {} elections",
+        "limit {rate}, {} x {} KiB: save {}; read {}; small {}; {} elections",
         options.chunks_in_flight,
         options.chunk_bytes >> 10,
-        through.map_or("the leader", |_| "a follower"),
         spread(saves),
         spread(reads),
         spread(smalls),

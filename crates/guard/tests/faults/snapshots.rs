@@ -7,7 +7,7 @@ use std::process::Stdio;
 use tokio::process::{Child, Command};
 use tutti_ledger::{Accepted, Address, Ledger};
 
-use crate::load::batch;
+use crate::load::sized_batch;
 use crate::rig::{QUEUE, Rig, signal, until};
 
 #[tokio::test]
@@ -33,8 +33,9 @@ async fn a_member_that_is_resumed_from_a_snapshot_does_not_vote_with_its_old_dis
         bare_etcd(&commands[1], &rig.data_dir(1).with_extension("old"), &spare),
     ];
     let ledger = Ledger::etcd(&rig.cluster.members[..1], rig.dir.path()).unwrap();
+    let empty = sized_batch(1, 0); // No guard runs, to take a body.
     until("a batch is saved", async || {
-        matches!(ledger.campaign("a", "").await.accept(batch(1)).await, Ok(Accepted::New(_) | Accepted::Repeat(_)))
+        matches!(ledger.campaign("a", "").await.accept(empty.clone()).await, Ok(Accepted::New(_) | Accepted::Repeat(_)))
     })
     .await;
     for mut etcd in running {

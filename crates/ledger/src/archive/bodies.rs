@@ -29,6 +29,13 @@ struct List {
     parts: Vec<Digest>,
 }
 
+/// The first parts of a body, which were given to [`Parts::offer`].
+#[derive(Default)]
+pub struct Offered {
+    pub part_bytes: usize,
+    pub digests: Vec<Digest>,
+}
+
 type Writing = Shared<BoxFuture<'static, Result<(), Fault>>>;
 
 /// The parts of one body that are written, or on their way.
@@ -41,27 +48,38 @@ pub struct Parts {
 }
 
 impl Parts {
-    /// At the seal, up to this much of a body that came slowly is still to be written.
-    pub const BYTES: usize = 1 << 20;
+    /// The size of the parts that were not offered.
+    const BYTES: usize = 1 << 20;
 
     pub fn new(archive: Shelf, name: BodyName) -> Arc<Self> {
         Arc::new(Self { archive, name, writes: Mutex::default(), deleting: Arc::default() })
     }
 
     /// Starts to write a part, unless too many are on their way. [`Parts::finish`] writes any that are left out.
-    pub fn offer(self: &Arc<Self>, part: Bytes) {
+    /// Returns the part's digest.
+    pub fn offer(self: &Arc<Self>, part: Bytes) -> Digest {
+        let digest = crate::digest(&part);
         let writes = self.writes.lock().expect("no holder of the lock panics");
         let on_their_way = writes.values().filter(|&write| write.clone().now_or_never().is_none()).count();
         drop(writes);
         if on_their_way < CALLS_IN_FLIGHT {
-            drop(self.write(crate::digest(&part), part));
+            drop(self.write(digest, part));
         }
+        digest
+    }
+
+    /// Writes a body of which nothing was offered, and its list.
+    pub async fn write_whole(self: &Arc<Self>, batch: &Batch, body: Bytes) -> Result<(), Fault> {
+        self.finish(batch, body, &Offered::default()).await
     }
 
     /// Writes the list, and whatever of `body` has not been written.
-    pub async fn finish(self: &Arc<Self>, batch: &Batch, body: Bytes) -> Result<(), Fault> {
-        let parts = (0..body.len()).step_by(Self::BYTES).map(|at| body.slice(at..body.len().min(at + Self::BYTES)));
+    pub async fn finish(self: &Arc<Self>, batch: &Batch, mut body: Bytes, offered: &Offered) -> Result<(), Fault> {
         let mut hashed = Vec::new();
+        for &digest in &offered.digests {
+            hashed.push((digest, body.split_to(offered.part_bytes)));
+        }
+        let parts = (0..body.len()).step_by(Self::BYTES).map(|at| body.slice(at..body.len().min(at + Self::BYTES)));
         for part in parts {
             hashed.push((crate::digest(&part), part));
             tokio::task::yield_now().await; // The store's copy is being written by the same task.

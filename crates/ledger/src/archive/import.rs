@@ -8,7 +8,6 @@ use std::sync::Arc;
 
 use futures::FutureExt;
 use futures::future::BoxFuture;
-use tokio::sync::Semaphore;
 
 use super::state::{SINGLE_KEYS, State};
 use super::{Archive, BodyName, Entry, Fault, Parts, Shelf};
@@ -110,11 +109,13 @@ impl Ledger {
             let Ok(Some(own)) = self.record::<Record>(&schema::batch(&queue, id)).await else { continue };
             if (own.batch.job, own.batch.digest) == (batch.job, batch.digest)
                 && matches!(archive.body(&queue, &batch).await, Err(Fault::Damaged(_)))
-                && let Some(body) =
-                    self.get_chunks(&queue, own).await?.filter(|body| crate::digest(body) == batch.digest)
+                && let Some(chunks) = match self.chunks_in_store(&queue, own).await? {
+                    None => self.held_chunks(&queue, own).await?,
+                    found => found,
+                }
             {
                 let parts = Parts::new(archive.clone(), BodyName::of(&queue, &batch));
-                parts.finish(&own.batch, body).await.map_err(|fault| archive.error(fault))?;
+                parts.write_whole(&own.batch, chunks.concat().into()).await.map_err(|fault| archive.error(fault))?;
             }
         }
         Ok(())
@@ -201,15 +202,16 @@ impl Ledger {
     ) -> Result<Record, Error> {
         let is_still_last =
             async || archive.archive.probe().await.is_ok_and(|tail| tail.is_some_and(|tail| tail.slot == slot));
-        record.chunks = 0;
         match archive.body(queue, &record.batch).await {
             Ok((seed, body)) => {
-                let permits = Semaphore::new(self.options.chunks_in_flight);
-                record.chunks = self.put_chunks(fenced, queue, record.upload, &body, &permits).await?;
+                record.chunks = self.put_body(fenced, queue, record.upload, body).await?;
                 record.batch.seed = seed;
             }
             // The batch keeps its id, and has no body: it can get no proof, and waits for a cancel.
-            Err(fault @ Fault::Damaged(_)) if is_still_last().await => tracing::error!("{}", archive.describe(&fault)),
+            Err(fault @ Fault::Damaged(_)) if is_still_last().await => {
+                tracing::error!("{}", archive.describe(&fault));
+                record.chunks = 0; // Its seed is lost, so a copy of the body that turns up must not be proven.
+            }
             Err(fault) => return Err(archive.error(fault)),
         }
         Ok(record)

@@ -31,7 +31,7 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
-pub(crate) use bodies::{BodyName, Parts};
+pub(crate) use bodies::{BodyName, Offered, Parts};
 use bytes::Bytes;
 pub(crate) use compare::{Freshness, Verdict};
 pub(crate) use log::{Content, Entry, Tail};

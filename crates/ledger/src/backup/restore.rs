@@ -6,7 +6,6 @@ use std::path::Path;
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use bytes::Bytes;
-use tokio::sync::Semaphore;
 use tokio::time::{Instant, sleep};
 
 use super::checked::Backup;
@@ -202,8 +201,7 @@ impl<'a> Restore<'a> {
             Item::Head(_) | Item::Queue { .. } => {} // These are written last.
             Item::LostBody { .. } => {}
             Item::Body { queue, id, body } => {
-                let permits = Semaphore::new(self.ledger.options.chunks_in_flight);
-                let chunks = self.ledger.put_chunks(&self.fenced, &queue, self.upload(id), &body, &permits).await?;
+                let chunks = self.ledger.put_body(&self.fenced, &queue, self.upload(id), body).await?;
                 self.chunks.insert((queue, id), chunks);
             }
             Item::Batch { queue, id, record, outcome } => {

@@ -59,7 +59,7 @@ impl Ledger {
         let head = self.head().await?;
         let format = self.record(FORMAT).await?.unwrap_or(FORMAT_WRITTEN);
         let path = &tutti_files::follow_links(path);
-        let mut draft = Draft::create(path, format)?;
+        let mut draft = Draft::create(path, format::of_backup(format))?;
         self.list_items(head, |item| Ok(draft.item(&item)?)).await?;
         if self.record(FORMAT).await?.unwrap_or(FORMAT_WRITTEN) != format {
             return Err(Error::Unavailable("its format was raised during the backup".into()).into());

@@ -67,7 +67,7 @@ impl ChunkFiles {
         Ok(found)
     }
 
-    fn path_of(&self, key: &str) -> PathBuf {
+    pub fn path_of(&self, key: &str) -> PathBuf {
         self.folder.join(key.replace('/', "."))
     }
 }

@@ -83,6 +83,10 @@ impl Store for EmbeddedStore {
         self.run(move |database| read(database, &chunks, &keys, limit)).await
     }
 
+    async fn has_chunk(&self, key: &str) -> Result<bool, StoreError> {
+        tokio::fs::try_exists(self.chunks.path_of(key)).await.map_err(explain_for_chunk)
+    }
+
     /// The disk's free space. Pages that are free inside the file are not counted.
     fn free_bytes(&self) -> u64 {
         rustix::fs::statvfs(&self.path).map_or(u64::MAX, |disk| disk.f_bavail.saturating_mul(disk.f_frsize))

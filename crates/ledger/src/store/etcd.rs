@@ -18,6 +18,7 @@ use tokio::time::{Instant, sleep, timeout};
 
 use super::pacing::Pacing;
 use super::{Key, Store, StoreError, Transaction, only};
+use crate::bodies::{self, Holder, Place, Remote};
 use crate::credentials::{self, Identity};
 use crate::etcd::messages::{self, Call, Header, KeyValue, MemberList, Status, Txn, TxnAnswer};
 use crate::etcd::requests::{range, to_commit, to_empty, to_read, without_bounds};
@@ -46,14 +47,16 @@ const LOOK_GAP_MIN: Duration = Duration::from_millis(50);
 /// A member with a damaged copy may answer wrongly until its guard stops it. So an answer is *suspect* if an entry in
 /// it fails its checksum, or if the member has applied fewer writes than an earlier answer showed. The call then goes
 /// to the next member. If most members give suspect answers, the ledger itself is damaged or has gone back, and the
-/// last such answer is passed on for it to judge.
+/// last such answer is passed on for it to judge. Later writes hide that a member has skipped one, so a member that was
+/// seen to do so stays suspect until it has joined again.
 ///
 /// An entry that is missing fails no checksum. A running etcd ends when it misses one, but one that has restarted knows
 /// no better. So after each of etcd's elections, a member's reads count only once a second member has as many entries.
 pub struct EtcdStore {
     small: Lane,
     bulk: Lane,
-    /// The member to ask first: etcd's leader as far as we know, which saves a body one trip over the network.
+    holders: Vec<Arc<dyn Holder>>,
+    /// The member to ask first: etcd's leader as far as we know, which saves one trip over the network.
     favourite: Arc<AtomicUsize>,
     /// The last term of etcd's in which we looked for its leader.
     raft_term: AtomicU64,
@@ -64,6 +67,8 @@ pub struct EtcdStore {
     revision: AtomicI64,
     /// The last term of etcd's in which each member, by its id, was seen to have as many entries as another.
     vouched_for: Mutex<BTreeMap<u64, u64>>,
+    /// The ids of the members that have refused a write, over a damaged entry, which another member has whole.
+    diverged: Arc<Mutex<BTreeSet<u64>>>,
     /// The members that etcd has at other addresses than we were given, as after one has moved. They only vouch.
     unlisted: Mutex<Vec<Client>>,
     listed_urls: BTreeSet<String>,
@@ -72,7 +77,7 @@ pub struct EtcdStore {
     refused_at: Mutex<Option<Instant>>,
 }
 
-/// A connection to each member. Bodies have their own, so that small transactions do not queue behind them.
+/// A connection to each member. Large transactions have their own, so that small ones do not queue behind them.
 struct Lane {
     clients: Vec<Client>,
     pacing: Pacing,
@@ -109,7 +114,12 @@ impl EtcdStore {
             let pacing = Pacing::new(Duration::from_millis(gap_min_ms), members.len());
             clients.map(|clients| Lane { clients, pacing })
         };
+        let tls = identity.connector(vec![bodies::PROTOCOL.into()])?;
+        let holder = |(member, address): (usize, &Address)| -> Arc<dyn Holder> {
+            Arc::new(Remote::new(address.clone(), Place { member, members: members.len() }, tls.clone()))
+        };
         Ok(Self {
+            holders: members.iter().enumerate().map(holder).collect(),
             small: lane(100)?,
             bulk: lane(1000)?,
             favourite: Arc::default(),
@@ -118,6 +128,7 @@ impl EtcdStore {
             looked_at: Mutex::default(),
             revision: AtomicI64::default(),
             vouched_for: Mutex::default(),
+            diverged: Arc::default(),
             unlisted: Mutex::default(),
             listed_urls: members.iter().map(Address::client_url).collect(),
             identity: identity.clone(),
@@ -128,8 +139,12 @@ impl EtcdStore {
     /// Sends a transaction that goes through etcd's log, so that its answer cannot be older than an earlier one.
     async fn send_through_log(&self, lane: &Lane, txn: Txn) -> Result<TxnAnswer, StoreError> {
         let known = self.revision.load(Relaxed);
-        let is_suspect =
-            |answer: &TxnAnswer| answer.header.revision < known || !stored(answer).all(KeyValue::is_intact);
+        let diverged = self.diverged.lock().expect("no holder of the lock panics").clone();
+        let is_suspect = |answer: &TxnAnswer| {
+            answer.header.revision < known
+                || diverged.contains(&answer.header.member_id)
+                || !stored(answer).all(KeyValue::is_intact)
+        };
         let forms = Vec::from_iter([without_bounds(&txn), Some(txn)].into_iter().rev().flatten());
         let answer = self.send(lane, &forms, is_suspect).await?;
         if answer.header.revision < known {
@@ -153,7 +168,7 @@ impl EtcdStore {
         let mut elections = self.election.subscribe();
         let mut why = String::from("no member answers");
         let [mut asked, mut suspects, mut refusing] = [(); 3].map(|()| BTreeSet::new());
-        let mut next = first;
+        let (mut next, mut skipping) = (first, Vec::new());
         for copy in 0..COPIES_MAX {
             attempts.push(attempt(next));
             asked.insert(next);
@@ -175,12 +190,16 @@ impl EtcdStore {
             match answer {
                 Ok(answer) if is_suspect(&answer) => {
                     suspects.insert(member);
+                    if !answer.succeeded && !stored(&answer).all(KeyValue::is_intact) {
+                        skipping.push(answer.header.member_id);
+                    }
                     if asked.len() == members && suspects.len() > members / 2 {
                         return Ok(answer);
                     }
                     why = format!("member {member} has a damaged copy, and no other answers");
                 }
                 Ok(answer) => {
+                    self.diverged.lock().expect("no holder of the lock panics").extend(skipping);
                     self.follow_leader(member != first, member, answer.header.raft_term);
                     return Ok(answer);
                 }
@@ -304,10 +323,12 @@ impl EtcdStore {
             return;
         }
         for (member, client) in self.small.clients.iter().cloned().enumerate() {
-            let favourite = self.favourite.clone();
+            let (favourite, diverged) = (self.favourite.clone(), self.diverged.clone());
             tokio::spawn(async move {
                 let status = client.call(Status {}, STATUS_TIME_MAX).await;
-                if status.is_ok_and(|status| status.is_leader() && status.header.raft_term >= raft_term) {
+                let diverged = diverged.lock().expect("no holder of the lock panics");
+                let is_fit = |header: &Header| header.raft_term >= raft_term && !diverged.contains(&header.member_id);
+                if status.is_ok_and(|status| status.is_leader() && is_fit(&status.header)) {
                     favourite.store(member, Relaxed);
                 }
             });
@@ -333,6 +354,10 @@ impl Store for EtcdStore {
         // A reader of chunks checks its body's digest, and repairs a damaged one.
         let answer = self.send(&self.bulk, &[range(&only(key), 1, true)], |_| false).await?;
         Ok(entries(&answer).pop().map(|(_, value)| value))
+    }
+
+    fn holders(&self) -> Vec<Arc<dyn Holder>> {
+        self.holders.clone()
     }
 
     fn replicas(&self) -> usize {

@@ -9,6 +9,7 @@ mod pacing;
 mod table;
 
 use std::ops::Range;
+use std::sync::Arc;
 
 use async_trait::async_trait;
 use bytes::Bytes;
@@ -17,6 +18,7 @@ pub use etcd::EtcdStore;
 pub use memory::MemoryStore;
 
 use crate::Digest;
+use crate::bodies::Holder;
 use crate::schema::SEAT;
 
 /// Keys are text, and sort bytewise.
@@ -35,6 +37,16 @@ pub trait Store: Send + Sync + 'static {
     /// it may miss a recent write, or return what has since been deleted.
     async fn peek(&self, key: &str) -> Result<Option<Bytes>, StoreError> {
         Ok(self.read(only(key), 1).await?.pop().map(|(_, value)| value))
+    }
+
+    /// Whether a chunk that was written is still there.
+    async fn has_chunk(&self, key: &str) -> Result<bool, StoreError> {
+        Ok(self.peek(key).await?.is_some())
+    }
+
+    /// Each replica's holder of chunks, if the store is not to keep chunks itself.
+    fn holders(&self) -> Vec<Arc<dyn Holder>> {
+        Vec::new()
     }
 
     /// How many copies of the map there are, each on a disk of its own.

@@ -6,14 +6,15 @@ use std::sync::atomic::Ordering::SeqCst;
 use bytes::Bytes;
 
 use super::archived_bodies::BodyCopy;
+use super::arriving::CheckedBody;
 use super::conditions::{Conditions, Unmet};
 use super::head::Queue;
 use super::outcomes::OUTCOME_BYTES_MAX;
 use super::uploads::Throttle;
 use super::writer::Writer;
-use crate::chunks::damaged_in_saving;
+use crate::bodies::{Offers, damaged_in_saving};
 use crate::ledger::FREE_BYTES_MIN;
-use crate::schema::{self, Record, Upload, encode};
+use crate::schema::{self, Record, encode};
 use crate::store::Transaction;
 use crate::{Batch, BatchId, Change, Digest, Error, KeySetIndex, QueueName, Seed, StateTransition};
 
@@ -90,17 +91,15 @@ impl NewBatch {
 
 impl Writer {
     pub(super) async fn accept(&self, new: NewBatch) -> Result<Accepted, Error> {
-        if crate::digest(&new.body) != new.digest {
-            return Err(Error::Refused("the digest is not that of the body".into()));
-        }
+        let body = self.check_body(&new)?;
         let throttle = self.throttle(&new.queue).await?;
-        let Some(name) = new.name_of_copies() else { return self.accept_alone(&new, &throttle).await };
+        let Some(name) = new.name_of_copies() else { return self.accept_alone(&new, &body, &throttle).await };
         let mut silence = throttle.wait_for_earlier_copies(&name).await;
         // If each copy that has waited took its own deadline to fail, they would pile up for as long as the store is silent.
         if let Some(error) = &*silence {
             return Err(error.clone());
         }
-        let accepted = self.accept_alone(&new, &throttle).await;
+        let accepted = self.accept_alone(&new, &body, &throttle).await;
         *silence = accepted.clone().err().filter(|error| matches!(error, Error::Unavailable(_) | Error::Archive(_)));
         accepted
     }
@@ -117,7 +116,7 @@ impl Writer {
         self.uploads().throttle(queue).ok_or_else(|| self.distrust_memory("its list of queues lacks one"))
     }
 
-    async fn accept_alone(&self, new: &NewBatch, throttle: &Throttle) -> Result<Accepted, Error> {
+    async fn accept_alone(&self, new: &NewBatch, body: &CheckedBody, throttle: &Throttle) -> Result<Accepted, Error> {
         if let Some(earlier) = self.find_earlier(new).await? {
             return Ok(earlier);
         }
@@ -128,8 +127,9 @@ impl Writer {
                 return self.explain(new, unmet).await;
             }
         }
-        let upload = self.intact_uploads()?.begin(&new.queue, new.body.len() as u64)?;
-        let accepted = self.save(new, upload, throttle).await;
+        let offers = self.begin_upload(new, body.take_offers(), throttle)?;
+        let upload = offers.upload();
+        let accepted = self.save(new, body, offers, throttle).await;
         if !matches!(accepted, Ok(Accepted::New(_)) | Err(Error::Deposed)) {
             self.uploads().release(&new.queue, upload);
             self.sweep(&new.queue).await;
@@ -138,6 +138,24 @@ impl Writer {
             Accepted::Unmet(unmet) => self.explain(new, unmet).await,
             accepted => Ok(accepted),
         }
+    }
+
+    /// Makes a batch's upload live, with the chunks that were sent `ahead`.
+    fn begin_upload(&self, new: &NewBatch, ahead: Option<Offers>, throttle: &Throttle) -> Result<Offers, Error> {
+        let (mut uploads, open) = (self.intact_uploads()?, ahead.as_ref().map(Offers::upload));
+        let begun = uploads.begin(&new.queue, open, new.body.len() as u64);
+        if let (Err(_), Some(open)) = (&begun, open) {
+            uploads.release(&new.queue, open);
+            self.sweep_wanted.notify_one();
+        }
+        let upload = begun?;
+        let afresh = || self.ledger.offers(self.fenced(), &new.queue, upload, throttle.chunks.clone());
+        Ok(ahead.filter(|_| open == Some(upload)).unwrap_or_else(afresh))
+    }
+
+    /// How much of the store's own space this much of a body takes. Members refuse the files that they have no room for.
+    pub(super) fn bytes_in_store(&self, body_bytes: u64) -> u64 {
+        if self.ledger.has_holders() { 0 } else { body_bytes }
     }
 
     /// An id that is taken may have been taken by this very batch.
@@ -172,21 +190,27 @@ impl Writer {
         Ok(queue.tip_that_holds_pruning(new.key_set, &self.ledger).is_some_and(|tip| tip.admits(link)))
     }
 
-    async fn save(&self, new: &NewBatch, upload: Upload, throttle: &Throttle) -> Result<Accepted, Error> {
+    async fn save(
+        &self,
+        new: &NewBatch,
+        body: &CheckedBody,
+        offers: Offers,
+        throttle: &Throttle,
+    ) -> Result<Accepted, Error> {
         let is_rescue = self.is_rescue(new, throttle).await?;
         let spare_bytes = || if is_rescue { self.spare_bytes_if_uncrowded() } else { self.spare_bytes(&new.queue) };
         // The bodies that are on their way must all fit together. Nobody can take the seat of a store that they overfill.
-        let bytes = new.body.len() as u64;
+        let bytes = self.bytes_in_store(new.body.len() as u64);
         let with_this = |others: u64| Some(others + bytes).filter(|&all| Some(all) <= spare_bytes());
         self.arriving_bytes.fetch_update(SeqCst, SeqCst, with_this).map_err(|_| Error::Full)?;
-        let (fenced, batch) = (self.fenced(), new.to_batch());
-        let put_chunks = self.ledger.put_chunks(&fenced, &new.queue, upload, &new.body, &throttle.chunks);
-        let (chunks, copy) = tokio::join!(biased; put_chunks, self.archive_body(&new.queue, &batch, &new.body));
+        let (upload, batch) = (offers.upload(), new.to_batch());
+        let archive = self.archive_body(&new.queue, &batch, &new.body, &body.in_archive);
+        let (chunks, copy) = tokio::join!(biased; offers.finish(&body.cut), archive);
         self.arriving_bytes.fetch_sub(bytes, SeqCst);
         let chunks = chunks.map_err(|error| if error == Error::Deposed { self.end(error) } else { error })?;
         let copy = copy?;
-        // The chunks were compared with the body, which may itself have changed while it waited.
-        if crate::digest(&new.body) != new.digest {
+        // The archive checks nothing that it is sent, and the body may have changed while it waited.
+        if !body.cut.is_intact() {
             return Err(damaged_in_saving());
         }
 

@@ -4,40 +4,17 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, MutexGuard, Weak};
 
-use bytes::{Bytes, BytesMut};
+use bytes::Bytes;
 
 use super::head::Head;
 use super::writer::Writer;
-use crate::archive::{BodyName, Fault, Parts, Shelf};
+use crate::archive::{BodyName, Fault, Offered, Parts, Shelf};
 use crate::schema::Record;
 use crate::store::Transaction;
 use crate::{Batch, Error, LastIds};
 
 /// The names that this term has written under or inherited, each with its parts while an upload holds those.
 pub type OwnBodies = BTreeMap<BodyName, Weak<Parts>>;
-
-/// A body that goes to the archive while it arrives, so that little is left for [`crate::Term::accept`] to write.
-/// Keep it until that has returned. If no batch is saved with its job, the body is deleted again.
-pub struct ArrivingBody {
-    /// `None` if there is no archive, or it is behind.
-    parts: Option<Arc<Parts>>,
-    next_part: BytesMut,
-}
-
-impl ArrivingBody {
-    /// Takes the body's next bytes. It never waits.
-    pub fn push(&mut self, mut piece: &[u8]) {
-        let Some(parts) = &self.parts else { return };
-        while !piece.is_empty() {
-            let (now, later) = piece.split_at(piece.len().min(Parts::BYTES - self.next_part.len()));
-            self.next_part.extend_from_slice(now);
-            if self.next_part.len() == Parts::BYTES {
-                parts.offer(std::mem::take(&mut self.next_part).freeze());
-            }
-            piece = later;
-        }
-    }
-}
 
 /// What became of the archive's copy of a body that is about to get its id.
 pub struct BodyCopy {
@@ -48,17 +25,24 @@ pub struct BodyCopy {
 }
 
 impl Writer {
-    pub(super) fn arriving_body(&self, name: BodyName) -> ArrivingBody {
+    /// `None` if there is no archive, or it is behind.
+    pub(super) fn archived_parts(&self, name: BodyName) -> Option<Arc<Parts>> {
         let archive = self.shelf.as_ref().filter(|_| self.is_archiving.load(Relaxed));
-        ArrivingBody { parts: archive.map(|archive| self.parts(archive, name)), next_part: BytesMut::new() }
+        archive.map(|archive| self.parts(archive, name))
     }
 
     /// Writes what the archive lacks of a new batch's body. A lone coordinator must not save the batch without that.
-    pub(super) async fn archive_body(&self, queue: &str, batch: &Batch, body: &Bytes) -> Result<BodyCopy, Error> {
-        let (Some(archive), Some(parts)) = (&self.shelf, self.arriving_body(BodyName::of(queue, batch)).parts) else {
+    pub(super) async fn archive_body(
+        &self,
+        queue: &str,
+        batch: &Batch,
+        body: &Bytes,
+        offered: &Offered,
+    ) -> Result<BodyCopy, Error> {
+        let (Some(archive), Some(parts)) = (&self.shelf, self.archived_parts(BodyName::of(queue, batch))) else {
             return Ok(BodyCopy { _parts: None, written: None });
         };
-        match parts.finish(batch, body.clone()).await {
+        match parts.finish(batch, body.clone(), offered).await {
             Err(fault) if !archive.is_dispensable => {
                 archive.watch.known().write_fault = Some(fault.clone());
                 Err(archive.error(fault))
@@ -79,7 +63,7 @@ impl Writer {
         let written = match copy.written.clone() {
             Some(written) => written,
             // The archive has caught up since this upload began.
-            None => self.parts(archive, BodyName::of(queue, batch)).finish(batch, body.clone()).await,
+            None => self.parts(archive, BodyName::of(queue, batch)).write_whole(batch, body.clone()).await,
         };
         match written {
             Ok(()) => Ok(()),
@@ -99,7 +83,7 @@ impl Writer {
                         // New parts, since those of its upload may count a lost one as written.
                         let own = self.parts(archive, name.clone());
                         let _writing = own.deleting.read().await;
-                        Parts::new(archive.clone(), name).finish(&batch, body).await
+                        Parts::new(archive.clone(), name).write_whole(&batch, body).await
                     }
                     Ok(None) | Err(Error::BodyLost(..)) => Ok(()),
                     Err(error) => return Err(error),

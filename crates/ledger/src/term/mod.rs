@@ -1,13 +1,14 @@
 //! One term of leadership: the only writer of queues, batches and outcomes.
 //!
 //! [`Term`] is the handle. `writer` makes one durable change at a time, from the copy in `head`, and `accept`, `outcomes` and `queues` each make
-//! one kind of change with it. `uploads` keeps count of the bodies, and `sweep` deletes those that belong to no batch.
+//! one kind of change with it. `arriving` sends bodies ahead, `uploads` keeps count of them, and `sweep` deletes those that belong to no batch.
 //! `archiving`, `archived_bodies` and `archive_upkeep` keep the archive.
 
 mod accept;
 mod archive_upkeep;
 mod archived_bodies;
 mod archiving;
+mod arriving;
 mod conditions;
 mod head;
 mod outcomes;
@@ -21,7 +22,7 @@ use std::sync::atomic::AtomicU32;
 use std::sync::{Arc, Mutex};
 
 pub use accept::{Accepted, NewBatch};
-pub use archived_bodies::ArrivingBody;
+pub use arriving::ArrivingBody;
 use bytes::Bytes;
 pub use conditions::{Conditions, GivenId, Unmet};
 pub use outcomes::Cancellation;
@@ -129,7 +130,7 @@ impl Term {
         let _ = vacating.await;
     }
 
-    /// Starts to send a body to the archive while it arrives. `job` is the one that it will be saved with.
+    /// Starts to save a body, and to archive it, while it arrives. `job` is the one that it will be saved with.
     pub fn arriving_body(&self, queue: &str, job: u64) -> ArrivingBody {
         self.writer.arriving_body(crate::archive::BodyName { queue: queue.into(), job })
     }

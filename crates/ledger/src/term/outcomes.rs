@@ -79,6 +79,7 @@ impl Writer {
         }
         self.advance_queue(&mut head, &queue, writes).await?;
         self.uploads().release(&name, upload);
+        self.ledger.release_chunks(&[upload.until(&name, upload.next())]);
         let Standing { tips, deadlines_missed, .. } = queue.standing;
         self.report(Change::Published { queue: name, last_published, tips, deadlines_missed });
         Ok(())

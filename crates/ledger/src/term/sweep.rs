@@ -3,7 +3,7 @@
 use std::ops::Range;
 use std::time::Duration;
 
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 use super::writer::Writer;
 use crate::Error;
@@ -14,6 +14,8 @@ const DELETES_MAX: usize = 64;
 /// How often every queue is swept, and a failed pruning is tried again. A failed upload's chunks are deleted at once, but
 /// some of its writes may reach the store after that.
 const SWEEP_PERIOD: Duration = Duration::from_secs(30);
+/// An upload that breaks off brings the next sweep forward, but only to this long after the last.
+const SWEEP_REST_MIN: Duration = Duration::from_secs(1);
 
 impl Writer {
     pub(super) async fn keep_sweeping(&self) -> Result<(), Error> {
@@ -23,7 +25,8 @@ impl Writer {
                 self.sweep(&queue).await;
             }
             self.retry_failed_prunings().await;
-            sleep(SWEEP_PERIOD).await;
+            sleep(SWEEP_REST_MIN).await;
+            timeout(SWEEP_PERIOD - SWEEP_REST_MIN, self.sweep_wanted.notified()).await.ok();
         }
     }
 
@@ -33,9 +36,10 @@ impl Writer {
         let step = |deletes: &[_]| Transaction { deletes: deletes.to_vec(), ..self.fenced() }.sealed();
         for step in Vec::from_iter(garbage.chunks(DELETES_MAX).map(step)) {
             if self.ledger.commit(&step).await != Ok(true) {
-                break;
+                return;
             }
         }
+        self.ledger.release_chunks(&garbage);
     }
 
     /// A deletion is for good, so the list of live uploads must agree with the backlog, as well as with its checksum.

@@ -1,11 +1,11 @@
 //! Which bodies a term must keep, and how much of the store each queue may use. All other chunks are garbage.
 //!
-//! An upload that is not live never becomes so: its name is not used again, and an earlier term can commit nothing.
+//! An upload that is neither open nor live never becomes so: its name is not used again, and an earlier term can commit nothing.
 //! So deleting [`Uploads::garbage`] is safe however late the deletion arrives.
 //!
 //! A bad bit in the name of an upload would have a saved body deleted or overwritten. So the names have a checksum.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::atomic::AtomicU64;
 use std::sync::{Arc, Weak};
@@ -14,15 +14,15 @@ use tokio::sync::{Mutex, OwnedMutexGuard, Semaphore};
 
 use crate::schema::{Upload, encode};
 use crate::store::Key;
-use crate::{Error, Options, QueueName};
+use crate::{Error, Ledger, QueueName};
 
 /// The uploads that are under way or in the backlog, by queue.
 pub struct Uploads {
     queues: BTreeMap<QueueName, QueueUploads>,
     next: Upload,
-    /// Covers `next` and each live upload.
+    /// Covers `next` and each upload that is live or open.
     checksum: Checksum,
-    options: Options,
+    ledger: Ledger,
 }
 
 /// The exclusive or of the hashes of a set's members. It follows each change without reading the other members, so it
@@ -41,6 +41,8 @@ impl Checksum {
 struct QueueUploads {
     /// Each upload's size.
     live: BTreeMap<Upload, u64>,
+    /// The uploads whose bodies are still arriving, each with the bytes that were sent ahead. They take no batch's room.
+    open: BTreeMap<Upload, u64>,
     /// The size of the last body that was offered, which is the best guess at the next.
     last_bytes: u64,
     is_in_service: bool,
@@ -51,8 +53,8 @@ struct QueueUploads {
 
 /// Keeps the uploads of one queue, however many, from taking more of the store's time than one upload would.
 pub struct Throttle {
-    /// A permit for each chunk that may be on its way.
-    pub chunks: Semaphore,
+    /// For each lane, a permit for each chunk that may be on its way.
+    pub chunks: Arc<[Semaphore]>,
     /// Held by the one upload that is asking for an id. The others wait here, and not ahead of other queues' writes.
     pub turn: Mutex<()>,
     /// How many batches this term has taken because their proofs would let pruning make room.
@@ -74,10 +76,10 @@ impl Throttle {
 }
 
 impl Uploads {
-    pub fn new(epoch: u64, options: Options) -> Self {
+    pub fn new(epoch: u64, ledger: Ledger) -> Self {
         let (next, mut checksum) = (Upload { epoch, sequence: 0 }, Checksum::default());
         checksum.toggle(None, next);
-        Self { queues: BTreeMap::new(), next, checksum, options }
+        Self { queues: BTreeMap::new(), next, checksum, ledger }
     }
 
     /// Whether the names match their checksum. Ask before [`Uploads::begin`] or [`Uploads::garbage`].
@@ -85,18 +87,24 @@ impl Uploads {
         let mut checksum = Checksum::default();
         checksum.toggle(None, self.next);
         for (queue, uploads) in &self.queues {
-            uploads.live.keys().for_each(|&upload| checksum.toggle(Some(queue), upload));
+            uploads.kept().into_iter().for_each(|upload| checksum.toggle(Some(queue), upload));
         }
         checksum == self.checksum
     }
 
     /// Notes a queue, if it is new, and whether it takes batches.
     pub fn set_in_service(&mut self, queue: &QueueName, is_in_service: bool) {
-        let chunks = Semaphore::new(self.options.chunks_in_flight);
+        let chunks = self.ledger.new_turns();
         let throttle =
             Arc::new(Throttle { chunks, turn: Mutex::default(), rescues: 0.into(), requests: Mutex::default() });
-        let new =
-            QueueUploads { live: BTreeMap::new(), last_bytes: 0, is_in_service, is_passing_a_restore: false, throttle };
+        let new = QueueUploads {
+            live: BTreeMap::new(),
+            open: BTreeMap::new(),
+            last_bytes: 0,
+            is_in_service,
+            is_passing_a_restore: false,
+            throttle,
+        };
         self.queues.entry(queue.clone()).or_insert(new).is_in_service = is_in_service;
     }
 
@@ -119,21 +127,43 @@ impl Uploads {
         self.queues.get(queue).filter(|uploads| uploads.is_in_service).map(|uploads| uploads.throttle.clone())
     }
 
-    /// Names a new upload, if there is room for it.
-    pub fn begin(&mut self, queue: &QueueName, bytes: u64) -> Result<Upload, Error> {
+    /// Names an upload whose body is still arriving. `None` if the queue takes no batches.
+    pub fn open(&mut self, queue: &str) -> Option<(Upload, Arc<Throttle>)> {
+        let throttle = self.throttle(queue)?;
+        let upload = self.take_name(queue);
+        self.queues.get_mut(queue)?.open.insert(upload, 0);
+        Some((upload, throttle))
+    }
+
+    /// Says whether an open upload may send this much more ahead. Together, a queue's may send as much as its share.
+    pub fn grow(&mut self, queue: &str, upload: Upload, bytes: u64) -> bool {
+        let share_bytes = self.share_bytes();
+        let Some(QueueUploads { open, .. }) = self.queues.get_mut(queue) else { return false };
+        let has_room = open.len() == 1 || open.values().sum::<u64>() + bytes <= share_bytes;
+        open.get_mut(&upload).filter(|_| has_room).map(|sent| *sent += bytes).is_some()
+    }
+
+    /// Makes an upload live, if there is room for it: the one that was `open`, or else a new one.
+    pub fn begin(&mut self, queue: &QueueName, open: Option<Upload>, bytes: u64) -> Result<Upload, Error> {
         let share_bytes = self.share_bytes();
         let uploads = self.queues.get_mut(queue).ok_or_else(|| Error::NoSuchQueue(queue.clone()))?;
         uploads.last_bytes = bytes;
         if !uploads.has_room(share_bytes) {
             return Err(Error::Full);
         }
+        let open = open.filter(|upload| uploads.open.remove(upload).is_some());
+        let upload = open.unwrap_or_else(|| self.take_name(queue));
+        self.queues.get_mut(queue).expect("it was just found").live.insert(upload, bytes);
+        Ok(upload)
+    }
+
+    fn take_name(&mut self, queue: &str) -> Upload {
         let upload = self.next;
         self.next = upload.next();
-        uploads.live.insert(upload, bytes);
         self.checksum.toggle(None, upload);
         self.checksum.toggle(None, self.next);
         self.checksum.toggle(Some(queue), upload);
-        Ok(upload)
+        upload
     }
 
     /// Keeps a body that an earlier term saved.
@@ -144,7 +174,11 @@ impl Uploads {
     }
 
     pub fn release(&mut self, queue: &str, upload: Upload) {
-        if self.queues.get_mut(queue).is_some_and(|uploads| uploads.live.remove(&upload).is_some()) {
+        if self
+            .queues
+            .get_mut(queue)
+            .is_some_and(|uploads| uploads.live.remove(&upload).or(uploads.open.remove(&upload)).is_some())
+        {
             self.checksum.toggle(Some(queue), upload);
         }
     }
@@ -167,22 +201,26 @@ impl Uploads {
         self.queues.get(queue).map_or(0, |uploads| uploads.last_bytes)
     }
 
-    /// The key ranges between the queue's live uploads, short of any that is yet to begin.
+    /// The key ranges between the queue's live and open uploads, short of any that is yet to begin.
     pub fn garbage(&self, queue: &str) -> Vec<Range<Key>> {
-        let Some(QueueUploads { live, .. }) = self.queues.get(queue) else { return Vec::new() };
-        let starts = std::iter::once(Upload::default()).chain(live.keys().map(|upload| upload.next()));
-        let ends = live.keys().copied().chain([self.next]);
+        let Some(kept) = self.queues.get(queue).map(QueueUploads::kept) else { return Vec::new() };
+        let starts = std::iter::once(Upload::default()).chain(kept.iter().map(|upload| upload.next()));
+        let ends = kept.iter().copied().chain([self.next]);
         starts.zip(ends).filter(|(start, end)| start < end).map(|(start, end)| start.until(queue, end)).collect()
     }
 
     /// The queues in service have equal shares of the backlog.
     fn share_bytes(&self) -> u64 {
         let in_service = self.queues.values().filter(|uploads| uploads.is_in_service).count();
-        self.options.backlog_bytes_max / in_service.max(1) as u64
+        self.ledger.options.backlog_bytes_max / in_service.max(1) as u64
     }
 }
 
 impl QueueUploads {
+    fn kept(&self) -> BTreeSet<Upload> {
+        self.live.keys().chain(self.open.keys()).copied().collect()
+    }
+
     /// There always is room for one body, so that none is refused for good.
     fn has_room(&self, share_bytes: u64) -> bool {
         let bytes = self.live.values().fold(self.last_bytes, |sum, &more| sum.saturating_add(more));
@@ -194,7 +232,7 @@ impl QueueUploads {
 mod tests {
     use super::*;
     use crate::store::MemoryStore;
-    use crate::{KeySetRecord, Ledger, NewBatch, QueueChange, QueueSettings, Seed, Term, digest};
+    use crate::{KeySetRecord, Ledger, NewBatch, Options, QueueChange, QueueSettings, Seed, Term, digest};
 
     fn batch(body: &'static str) -> NewBatch {
         NewBatch {

@@ -10,6 +10,7 @@ use tokio::sync::mpsc::UnboundedSender;
 use tokio_util::sync::CancellationToken;
 
 use super::archived_bodies::OwnBodies;
+use super::arriving::Arrivals;
 use super::head::{Head, Queue};
 use super::uploads::Uploads;
 use crate::archive::{BodyName, Shelf};
@@ -38,6 +39,8 @@ pub struct Writer {
     pub bad_memory: OnceLock<&'static str>,
     /// The size of the bodies that are being written.
     pub arriving_bytes: AtomicU64,
+    pub arrivals: Mutex<Arrivals>,
+    pub sweep_wanted: Notify,
     /// This ledger's part of its archive, if it has one.
     pub shelf: Option<Shelf>,
     /// Whether the head's `archived` is set, for those who do not hold its lock.
@@ -78,7 +81,7 @@ impl Writer {
             None => (None, ledger.high_water.mark().restore),
         };
         let mut own_bodies = OwnBodies::new();
-        let mut uploads = Uploads::new(epoch, ledger.options);
+        let mut uploads = Uploads::new(epoch, ledger.clone());
         for queue in queues {
             let name = &queue.record.name;
             head.put(queue.seal());
@@ -104,6 +107,8 @@ impl Writer {
             over,
             bad_memory,
             arriving_bytes,
+            arrivals: Mutex::default(),
+            sweep_wanted: Notify::new(),
             shelf,
             is_archiving: false.into(),
             archive_has_moved: Notify::new(),

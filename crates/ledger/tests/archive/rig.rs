@@ -96,7 +96,7 @@ impl Site {
     }
 
     fn without_archive_in(&self, store: Arc<dyn Store>) -> Ledger {
-        let options = Options { chunk_bytes: 1 << 16, ..Options::default() };
+        let options = Options::default();
         match self.kind {
             Kind::Lone => Ledger::new(store, Options { takeover_after: None, ..options }).alone(),
             Kind::Replicated => Ledger::new(store, options),

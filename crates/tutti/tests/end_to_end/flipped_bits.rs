@@ -1,7 +1,9 @@
 //! A bit flips on the disk of one ledger member of three, while it runs.
 //!
-//! The guards are paused at first, or they would replace a damaged copy before anything else met it.
+//! The guards are paused while a bit flips, or they would replace a damaged copy before anything else met it.
 
+use std::fs;
+use std::path::PathBuf;
 use std::time::Duration;
 
 use rustix::process::Signal;
@@ -11,15 +13,12 @@ use crate::queues::Queue;
 use crate::support::*;
 use crate::tokens::ask_until_answered;
 
-/// A cluster whose etcd members run, and whose guards sleep.
-async fn unguarded_cluster() -> Cluster {
-    unguarded_cluster_with("").await
+async fn start(flags: &str) -> Cluster {
+    Cluster::start(&format!("{TINY} --coordinators 3 {ALWAYS_ADMIT} {flags}")).await
 }
 
-async fn unguarded_cluster_with(flags: &str) -> Cluster {
-    let cluster = Cluster::start(&format!("{TINY} --coordinators 3 {ALWAYS_ADMIT} {flags}")).await;
-    cluster.names("ledger").iter().for_each(|guard| signal(cluster.pid(guard), Signal::STOP));
-    cluster
+fn signal_guards(cluster: &Cluster, which: Signal) {
+    cluster.names("ledger").iter().for_each(|guard| signal(cluster.pid(guard), which));
 }
 
 /// Flips a bit in the middle of `bytes`, wherever a member's database holds them. etcd maps the file, so it sees that.
@@ -41,40 +40,70 @@ async fn flip(cluster: &Cluster, member: usize, bytes: &[u8]) {
     .await;
 }
 
-/// Saves a batch that no worker will prove until it is woken, and flips a bit in one member's copy.
-async fn save_and_flip(cluster: &Cluster, member: usize) -> u64 {
-    cluster.ready().await;
-    let batch = cluster.generate(member as u64);
-    cluster.pause_workers();
-    let id = cluster.client.submit(batch.clone(), &member.to_string()).await.unwrap().batch_id;
-    flip(cluster, member, &batch).await;
-    id
+/// The file in which a member has this body whole.
+async fn file_of(cluster: &Cluster, member: usize, body: &[u8]) -> PathBuf {
+    let (folder, mut found) = (cluster.data_dir(&format!("ledger-{member}")).join("bodies"), None);
+    eventually("the member has the body", async || {
+        let mut paths = fs::read_dir(&folder).into_iter().flatten().flatten().map(|entry| entry.path());
+        found = paths.find(|path| path.extension().is_some() && fs::read(path).is_ok_and(|all| all.ends_with(body)));
+        found.is_some()
+    })
+    .await;
+    found.unwrap()
 }
 
-/// Coordinators read from etcd's leader, so one of the three rounds puts the bad copy in their way.
-#[tokio::test]
-async fn a_new_leader_proves_a_batch_from_the_good_copies() {
-    let mut cluster = unguarded_cluster().await;
+/// Saves a batch that no worker will prove until it is woken, pauses the guards, and flips a bit in these members' copies.
+async fn save_and_flip(cluster: &Cluster, seed: u64, members: &[usize]) -> (u64, Vec<u8>) {
+    cluster.ready().await;
+    let batch = cluster.generate(seed);
+    cluster.pause_workers();
+    let id = cluster.client.submit(batch.clone(), &seed.to_string()).await.unwrap().batch_id;
+    let mut paths = Vec::new();
     for member in 0..3 {
-        let id = save_and_flip(&cluster, member).await;
-        let leader = cluster.client.status().await.unwrap().leader;
-        cluster.end(&leader, Signal::KILL).await;
-        cluster.restart(&leader, &[]);
+        paths.push(file_of(cluster, member, &batch).await);
+    }
+    signal_guards(cluster, Signal::STOP);
+    for &member in members {
+        let mut file = fs::read(&paths[member]).unwrap();
+        file[batch.len() / 2] ^= 1;
+        fs::write(&paths[member], file).unwrap();
+    }
+    (id, batch.to_vec())
+}
+
+/// Kills every coordinator, since any of them may have a body in its memory, and starts them again.
+async fn restart_coordinators(cluster: &mut Cluster) {
+    for name in cluster.names("coordinator") {
+        cluster.end(&name, Signal::KILL).await;
+    }
+    for name in cluster.names("coordinator") {
+        cluster.restart(&name, &[]);
+    }
+}
+
+#[tokio::test]
+async fn a_new_leader_proves_a_batch_from_the_good_copy() {
+    let mut cluster = start(NO_ARCHIVE).await;
+    for (seed, damaged) in (0..).zip([[0, 1], [0, 2], [1, 2]]) {
+        let (id, body) = save_and_flip(&cluster, seed, &damaged).await;
+        restart_coordinators(&mut cluster).await;
+        signal_guards(&cluster, Signal::CONT);
+        for member in damaged {
+            file_of(&cluster, member, &body).await;
+        }
         cluster.signal_workers(Signal::CONT);
         cluster.proof(id).await;
     }
     let logs: String = cluster.names("coordinator").iter().map(|name| cluster.log(name)).collect();
-    assert!(logs.contains("repaired a member") && !logs.contains("backup"), "{logs}");
+    assert!(!logs.contains("backup"), "{logs}");
 }
 
 #[tokio::test]
 async fn the_status_names_a_bad_copy_and_it_is_repaired() {
-    let cluster = unguarded_cluster().await;
-    let id = save_and_flip(&cluster, 1).await;
-    fails_once_answered(&mut cluster.ledger("status"), "member 1 has a damaged copy of the body of batch 1");
-    succeeds(&mut cluster.ledger("repair"));
-    succeeds_once_answered(&mut cluster.ledger("status"));
-    cluster.signal_workers(Signal::CONT);
+    let cluster = start("").await;
+    cluster.ready().await;
+    let id = cluster.client.submit(cluster.generate(1), "1").await.unwrap().batch_id;
+    signal_guards(&cluster, Signal::STOP);
     let published = cluster.proof(id).await.state;
     let State::Published { proof, .. } = &published else { unreachable!() };
 
@@ -90,12 +119,8 @@ async fn the_status_names_a_bad_copy_and_it_is_repaired() {
     }
 }
 
-#[tokio::test]
-async fn a_guard_that_is_awake_mends_its_copy_and_both_statuses_tell_of_it() {
-    let cluster = unguarded_cluster().await;
-    let id = save_and_flip(&cluster, 1).await;
-    cluster.names("ledger").iter().for_each(|guard| signal(cluster.pid(guard), Signal::CONT));
-    let tells = |line: &str| line.contains("ledger-1") && line.contains("replaced a damaged copy (the entry");
+async fn both_statuses_tell(cluster: &Cluster, member: &str, words: &str) {
+    let tells = |line: &str| line.contains(member) && line.contains(words);
     let status_tells = async || cluster.client.status().await.is_ok_and(|s| s.problems.iter().any(|line| tells(line)));
     eventually("the cluster's status tells of it", status_tells).await;
     eventually("the ledger's status tells of it, and succeeds", async || {
@@ -103,8 +128,20 @@ async fn a_guard_that_is_awake_mends_its_copy_and_both_statuses_tell_of_it() {
         status.status.success() && String::from_utf8_lossy(&status.stdout).lines().any(tells)
     })
     .await;
+}
+
+#[tokio::test]
+async fn a_guard_that_is_awake_mends_its_copy_and_both_statuses_tell_of_it() {
+    let cluster = start("").await;
+    let (id, _) = save_and_flip(&cluster, 1, &[1]).await;
+    signal_guards(&cluster, Signal::CONT);
+    both_statuses_tell(&cluster, "ledger-1", "replaced a damaged copy (the body of batch 1").await;
     cluster.signal_workers(Signal::CONT);
-    cluster.proof(id).await;
+    let State::Published { proof, .. } = cluster.proof(id).await.state else { unreachable!() };
+    signal_guards(&cluster, Signal::STOP);
+    flip(&cluster, 2, proof.as_bytes()).await;
+    signal_guards(&cluster, Signal::CONT);
+    both_statuses_tell(&cluster, "ledger-2", "replaced a damaged copy (the entry").await;
 
     // The damaged entry's key names its queue, so a token for another queue is not shown it.
     Queue::add(&cluster, "inkwell", &format!("{TINY} --curve bn254"), "--background");
@@ -123,12 +160,10 @@ async fn a_guard_that_is_awake_mends_its_copy_and_both_statuses_tell_of_it() {
 
 /// A cluster whose new leader needs a body that is damaged on every member, with that batch's id.
 async fn with_no_good_copy(flags: &str) -> (Cluster, u64) {
-    let cluster = unguarded_cluster_with(flags).await;
-    let id = save_and_flip(&cluster, 0).await;
-    let batch = std::fs::read(cluster.dir().join("batch")).unwrap();
-    flip(&cluster, 1, &batch).await;
-    flip(&cluster, 2, &batch).await;
-    cluster.end(&cluster.client.status().await.unwrap().leader, Signal::KILL).await;
+    let mut cluster = start(flags).await;
+    let (id, _) = save_and_flip(&cluster, 0, &[0, 1, 2]).await;
+    restart_coordinators(&mut cluster).await;
+    signal_guards(&cluster, Signal::CONT);
     cluster.signal_workers(Signal::CONT);
     (cluster, id)
 }

@@ -1,0 +1,145 @@
+//! Keeping one member's files in step with the ledger: a sound copy of each waiting body, and in the end nothing else.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::{StreamExt, TryStreamExt, stream};
+use tokio::time::Instant;
+
+use super::{BodyFiles, Chunk, Holder};
+use crate::schema::{BINDING, Binding, HALT, Record, SEAT, Seat, Upload, decode, encode};
+use crate::{BatchId, Digest, Error, Ledger, QueueName};
+
+/// A body is checked again after this long, and a second more for each chunk. So checks read about 1 MB/s of each.
+const RECHECK_AFTER_MIN: Duration = Duration::from_secs(2);
+const RECHECK_AFTER_MAX: Duration = Duration::from_secs(60);
+
+/// Looks after a member's [`BodyFiles`].
+pub struct Keeper {
+    ledger: Ledger,
+    files: BodyFiles,
+    /// When each waiting body is next to be checked.
+    due: BTreeMap<(QueueName, Upload, Digest), Instant>,
+}
+
+/// What the ledger's records say of the bodies.
+#[derive(Default)]
+struct Backlog {
+    waiting: Vec<(QueueName, BatchId, Record)>,
+    /// The queues whose records are damaged, so that any of their bodies may be waiting.
+    unread: BTreeSet<QueueName>,
+}
+
+impl Keeper {
+    /// A keeper that has checked nothing yet.
+    pub fn new(ledger: Ledger, files: BodyFiles) -> Self {
+        Self { ledger, files, due: BTreeMap::new() }
+    }
+
+    /// Copies each waiting body that this member lacks or has damaged, and tells `mended` of each damaged one. If it
+    /// succeeds, the member has every body that was saved before the call, unless no member has that body.
+    pub async fn catch_up(&mut self, mut mended: impl FnMut(&str, BatchId)) -> Result<(), Error> {
+        let Backlog { waiting, .. } = self.backlog().await?;
+        let (before, mut result) = (std::mem::take(&mut self.due), Ok(()));
+        for (queue, id, record) in waiting {
+            let name = (queue.clone(), record.upload, record.batch.digest);
+            if let Some(&due) = before.get(&name).filter(|&&due| due > Instant::now()) {
+                self.due.insert(name, due);
+                continue;
+            }
+            match self.complete(&queue, id, record).await {
+                Ok(was_damaged) => {
+                    let rest = RECHECK_AFTER_MIN + Duration::from_secs(record.chunks.into());
+                    self.due.insert(name, Instant::now() + rest.min(RECHECK_AFTER_MAX));
+                    if was_damaged {
+                        mended(&queue, id);
+                    }
+                }
+                Err(error) => result = Err(error),
+            }
+        }
+        result
+    }
+
+    /// Gives this member a sound copy of a body, if there is one, and says whether that has replaced a damaged chunk.
+    async fn complete(&self, queue: &str, id: BatchId, record: Record) -> Result<bool, Error> {
+        if matches!(self.ledger.chunks_of(&self.files, queue, record).await, Ok(Some(_))) {
+            return Ok(false);
+        }
+        let found = match self.ledger.chunks_around(&self.files, queue, record).await {
+            Ok(Some(chunks)) => Ok(Some(chunks)),
+            _ => self.ledger.stored_chunks(queue, id, record).await,
+        };
+        let chunks = match found {
+            Ok(Some(chunks)) => chunks,
+            Ok(None) | Err(Error::BodyLost(..)) => return Ok(false),
+            Err(error) => return Err(error),
+        };
+        let replace = |(index, bytes): (u32, Bytes)| async move {
+            let sound = Chunk::new(record.upload.chunk(queue, index), bytes);
+            let own = self.files.get(sound.key.clone()).await;
+            if own != Ok(Some(sound.clone())) {
+                self.files.put(sound).await?;
+            }
+            Ok::<_, Error>(!own.is_ok_and(|own| own.is_none_or(|own| own.is_intact())))
+        };
+        let replaced = stream::iter((0..).zip(chunks)).map(replace).buffered(self.ledger.options.chunks_in_flight);
+        Ok(replaced.try_collect::<Vec<bool>>().await?.contains(&true))
+    }
+
+    /// Deletes the chunks that no waiting batch names, and that no batch can come to name: those that the leader has
+    /// released, and those of other terms than the present one.
+    pub async fn delete_garbage(&self) -> Result<(), Error> {
+        // These come before the records, so an upload among them that was to get an id has got it by then.
+        let released = self.files.released().clone();
+        let keys = self.files.keys().await.map_err(|error| self.files.explain(error))?;
+        if keys.is_empty() {
+            return Ok(());
+        }
+        let Some(seat) = self.ledger.get(SEAT).await? else { return Ok(()) };
+        let epoch = decode::<Seat>(SEAT, &seat)?.epoch();
+        let uploads = keys.iter().filter_map(|key| Some((key, Upload::of_chunk(key)?)));
+        let mut ended = Vec::from_iter(uploads);
+        ended.retain(|(key, (_, upload))| upload.epoch != epoch || released.contains(*key));
+        // A restore or an import writes bodies before their records. Each takes the seat as it begins, and so does a halt.
+        if ended.is_empty()
+            || self.ledger.get(BINDING).await? == Some(encode(&Binding::Restoring))
+            || self.ledger.get(HALT).await?.is_some()
+        {
+            return Ok(());
+        }
+        let Backlog { waiting, unread } = self.backlog().await?;
+        if self.ledger.get(SEAT).await? != Some(seat) {
+            return Ok(());
+        }
+        let needed = BTreeSet::from_iter(waiting.iter().map(|(queue, _, record)| (&**queue, record.upload)));
+        for (key, name @ (queue, _)) in ended {
+            if !needed.contains(&name) && !unread.contains(queue) {
+                self.files.delete(key.clone()).await.map_err(|error| self.files.explain(error))?;
+            }
+        }
+        Ok(())
+    }
+
+    async fn backlog(&self) -> Result<Backlog, Error> {
+        // A queue's record is read first, and is written with its standing. So a standing that is missing is damage.
+        let mut backlog =
+            Backlog { unread: self.ledger.queue_records().await?.into_keys().collect(), ..Backlog::default() };
+        for (queue, standing) in self.ledger.standings().await? {
+            let batches = match standing {
+                Ok(standing) => self.ledger.backlog(&queue, standing.progress).await,
+                Err(error) => Err(error),
+            };
+            match batches {
+                Ok(batches) => {
+                    backlog.unread.remove(&queue);
+                    backlog.waiting.extend(batches.into_iter().map(|(id, record)| (queue.clone(), id, record)));
+                }
+                Err(Error::Damaged(_)) => _ = backlog.unread.insert(queue),
+                Err(error) => return Err(error),
+            }
+        }
+        Ok(backlog)
+    }
+}
