@@ -96,6 +96,60 @@ async fn time_saving(rig: &Rig, options: Options, rate: &str) {
     );
 }
 
+/// The time from the last byte of a body that fills over a second to its id, and then the rate at which whole bodies are
+/// saved and published, four queues at a time. Both are with an archive in a folder.
+#[tokio::test(flavor = "multi_thread", worker_threads = 4)]
+#[ignore = "a measurement"]
+async fn sealing() {
+    use tutti_ledger::{Archive, NewBatch, QueueChange, objects::Folder};
+    const BYTES: usize = 30_000_000;
+    const ROUNDS: u64 = 9;
+    // The archive writes equal parts only once.
+    let random_batch = |job| {
+        let mut body = vec![0; BYTES];
+        rand::fill(&mut body[..]);
+        NewBatch { digest: tutti_ledger::digest(&body), body: body.into(), ..sized_batch(job, 0) }
+    };
+    let rig = Rig::running().await;
+    let archive = Archive::new(Arc::new(Folder::new(rig.dir.path().join("archive"))), "archive", |_| "".into());
+    let ledger = rig.ledger();
+    ledger.bind([1; 32]).await.unwrap();
+    let ledger = ledger.with_archive(archive);
+    let term = ledger.campaign("a", "").await;
+    let (mut seals, mut reads) = (Vec::new(), Vec::new());
+    for id in 1..=ROUNDS {
+        let (batch, mut arriving) = (random_batch(id), term.arriving_body(QUEUE, id));
+        for piece in batch.body.chunks(BYTES / 100) {
+            sleep(Duration::from_millis(10)).await;
+            arriving.push(piece);
+        }
+        let sealed = Instant::now();
+        assert_eq!(term.accept(batch).await, Ok(Accepted::New(id)));
+        seals.push(sealed.elapsed());
+        let asked = Instant::now();
+        ledger.body(QUEUE, id).await.unwrap().unwrap();
+        reads.push(asked.elapsed());
+        term.publish(QUEUE, id, "done".into(), true, false).await.unwrap();
+    }
+    let mut queues = Vec::new();
+    for queue in ["a", "b", "c", "d"] {
+        let add = QueueChange::Add { settings: Default::default(), keys: Default::default() };
+        term.change_queue(queue, add).await.unwrap();
+        queues.push(Vec::from_iter((0..ROUNDS).map(|job| NewBatch { queue: queue.into(), ..random_batch(job) })));
+    }
+    let (began, all_bytes) = (Instant::now(), queues.len() * ROUNDS as usize * BYTES);
+    let fill = |term: Term, batches: Vec<NewBatch>| async move {
+        for (id, batch) in (1..).zip(batches) {
+            let queue = batch.queue.clone();
+            assert_eq!(term.accept(batch).await, Ok(Accepted::New(id)));
+            term.publish(&queue, id, "done".into(), true, false).await.unwrap();
+        }
+    };
+    tokio::task::JoinSet::from_iter(queues.into_iter().map(|batches| fill(term.clone(), batches))).join_all().await;
+    let rate = all_bytes as f64 / 1e6 / began.elapsed().as_secs_f64();
+    println!("seal to id: {}; read: {}; saves {rate:.0} MB/s", spread(seals), spread(reads));
+}
+
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 #[ignore = "a measurement"]
 async fn failover() {
