@@ -11,6 +11,7 @@
 use std::convert::Infallible;
 use std::io;
 use std::ops::Range;
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::time::{Duration, SystemTime};
 
 use async_trait::async_trait;
@@ -22,7 +23,7 @@ use tutti_ledger::store::{Key, StoreError};
 use tutti_ledger::{BatchId, Ledger};
 
 use crate::copies::Copies;
-use crate::plan::{Report, State};
+use crate::plan::Report;
 use crate::{Error, Options};
 
 /// How long a body that was saved without this member may be without its copy here.
@@ -32,6 +33,8 @@ const RETRY_PAUSE: Duration = Duration::from_millis(50);
 pub struct Bodies {
     files: BodyFiles,
     with_copy: BodyFiles,
+    /// Whether chunks may be put and deleted, since no copy that could need them lacks its second names.
+    is_open: AtomicBool,
     ledger: Ledger,
     report: watch::Sender<Report>,
 }
@@ -39,7 +42,7 @@ pub struct Bodies {
 impl Bodies {
     pub fn new(options: &Options, copies: &Copies, ledger: Ledger, report: watch::Sender<Report>) -> Self {
         let [files, with_copy] = [&options.data_dir, &copies.in_use()].map(|dir| BodyFiles::new(dir.join("bodies")));
-        Self { files, with_copy, ledger, report }
+        Self { files, with_copy, is_open: false.into(), ledger, report }
     }
 
     /// Call it once, before the guard answers anyone.
@@ -49,9 +52,22 @@ impl Bodies {
         }
     }
 
-    /// Has the copy in use keep the bodies, whatever becomes of that copy. Call it while the guard is [`State::Looking`].
-    pub async fn attach_to_copy(&self) -> io::Result<()> {
-        self.files.link_into(&self.with_copy).await
+    pub fn is_open(&self) -> bool {
+        self.is_open.load(SeqCst)
+    }
+
+    /// Call it when etcd has stopped.
+    pub fn close(&self) {
+        self.is_open.store(false, SeqCst);
+    }
+
+    /// Has the copy in use keep the bodies, whatever becomes of that copy, and then takes chunks again.
+    pub async fn open(&self, copies: &Copies) -> io::Result<()> {
+        if !self.is_open() && tokio::fs::try_exists(copies.in_use()).await? {
+            self.files.link_into(&self.with_copy).await?;
+        }
+        self.is_open.store(true, SeqCst);
+        Ok(())
     }
 
     /// Takes the bodies of a copy from which the ledger is to go on. It may be one that was set aside.
@@ -117,8 +133,8 @@ impl Bodies {
 #[async_trait]
 impl Holder for Bodies {
     async fn put(&self, chunk: Chunk) -> Result<(), StoreError> {
-        if self.report.borrow().state == State::Looking {
-            return Err(StoreError::Unavailable("its guard is starting".into()));
+        if !self.is_open() {
+            return Err(StoreError::Unavailable("its guard is starting, or cannot write to its disk".into()));
         }
         self.files.put(chunk).await
     }

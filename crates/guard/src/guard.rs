@@ -167,6 +167,7 @@ impl Guard {
     }
 
     async fn session(&self, etcd: &mut Option<Etcd>) -> Result<Infallible, Error> {
+        self.bodies.close();
         process::check_stopped(&self.options).await?;
         process::find_etcd(&self.options.etcd)?; // A guard that could not start its etcd must take no part in a round.
         self.wait_until_reachable().await;
@@ -176,9 +177,8 @@ impl Guard {
         if let Some(flaw) = &flaw {
             tracing::error!(flaw, "this member's disk holds a damaged copy; test this machine's disk and memory");
         }
-        if disk != Disk::Blank {
-            self.bodies.attach_to_copy().await?;
-        }
+        // A disk that cannot be written must still be reported, or the others could begin no round.
+        self.bodies.open(&self.copies).await.ok();
         let earlier_copies = self.copies.count_earlier().await;
         self.report.send_modify(|report| {
             (report.state, report.flaw, report.earlier_copies) = (State::Stopped(disk), flaw, earlier_copies);
@@ -220,7 +220,10 @@ impl Guard {
     }
 
     async fn wait_for_others(&self) -> Clearance {
-        persist("cannot copy the waiting bodies yet", || self.bodies.catch_up()).await;
+        // Only one member may be out at a time, so the slow part comes first if it can.
+        if self.bodies.is_open() {
+            self.copy_bodies().await;
+        }
         let clear = || persist("cannot join the other members yet", || rejoin::clear(&self.peers, self.me));
         let clearance = clear().await;
         let Report { failures, trouble, .. } = self.report.borrow().clone();
@@ -265,12 +268,13 @@ impl Guard {
         tracing::info!("the others work; joining them as a new member");
         self.report.send_modify(|report| report.state = State::Learning);
         let id = rejoin::enrol(&self.peers, self.me, clearance).await?;
-        self.copies.keep_as_previous().await?;
+        self.keep_as_previous().await?;
         self.note_replacement();
         if let Err(error) = self.copies.thin_previous(&self.ledger, clearance.source.shared_flaw.as_deref()).await {
             tracing::warn!(%error, "cannot delete the copies of earlier attempts");
         }
         self.follow(clearance.source.recovery).await?;
+        self.copy_bodies().await;
         let dir = self.copies.in_use();
         self.learn_until(promotion::wait_until_enrolled(&dir, id), &Birth::join_all(&self.options), etcd).await?;
         while !promotion::promote(&self.peers, &clearance.working, id).await {
@@ -315,12 +319,13 @@ impl Guard {
         let detour = Detour::open(&self.peers.members, self.me, round).await?;
         let birth = match &round.starts[self.me] {
             Start::Founder => {
-                self.copies.keep_as_previous().await?;
+                self.keep_as_previous().await?;
                 self.follow(round.recovery).await?;
                 Birth::Found(round.sessions[0])
             }
             Start::FromDisk => {
                 self.copies.forget_flaw().await?;
+                self.bodies.open(&self.copies).await?;
                 self.bodies.take_from_copy().await?;
                 self.follow(round.recovery).await?;
                 // This fails if the disk has gone.
@@ -359,7 +364,7 @@ impl Guard {
         etcd: &mut Option<Etcd>,
     ) -> Result<Infallible, Error> {
         self.report.send_modify(|report| report.state = State::Learning);
-        self.copies.keep_as_previous().await?;
+        self.keep_as_previous().await?;
         self.note_replacement();
         self.follow(round.recovery).await?;
         // etcd ends if it cannot get the list of members, and its partner may need a while to read its log.
@@ -382,6 +387,18 @@ impl Guard {
         }
         self.report.send_modify(|report| report.state = State::Voting);
         self.tend(etcd).await
+    }
+
+    async fn copy_bodies(&self) {
+        if !self.report.borrow().has_bodies {
+            persist("cannot copy the waiting bodies yet", || self.bodies.catch_up()).await;
+        }
+    }
+
+    /// Makes room for a new copy. The old one takes its bodies along.
+    async fn keep_as_previous(&self) -> std::io::Result<()> {
+        self.bodies.open(&self.copies).await?;
+        self.copies.keep_as_previous().await
     }
 
     async fn follow(&self, recovery: Recovery) -> Result<(), Error> {
