@@ -147,7 +147,7 @@ async fn later_writes_do_not_hide_that_a_member_has_skipped_one() {
     commit(&reader, Transaction::default().put("TEST/1", "old".into())).await;
     signal("STOP", rig.guard_pid(0));
     overwrite(&rig, 0, VALUE, FLIPPED).await;
-    write_fenced(&reader, "TEST/1").await;
+    write_fenced(&other, "TEST/1").await; // A client that sees the member skip the write distrusts the member.
     // A sound member may answer first in any one round.
     for _ in 0..50 {
         make_leader(&rig, 0).await;
