@@ -1,13 +1,15 @@
 """One bad bit amid other faults: in a ledger member's database, or in the leader's memory. See also `bits.py`."""
 
+import os
 import re
 import signal
+from contextlib import suppress
 from pathlib import Path
 
 import database
 from batches import Batch
 from clients import RECOVERY_S_MAX
-from cluster import kill, start
+from cluster import Node, kill, start
 
 WINDOW_BYTES = 32
 
@@ -24,6 +26,18 @@ def flip_in_database(member, random):
         file.write(bytes([content[at] ^ 1 << random.randrange(8)]))
     member.signal(signal.SIGCONT)
     return entry.key.decode(errors="replace")
+
+
+def flip_in_file(path: Path, at: int, bit: int) -> None:
+    with open(path, "r+b", buffering=0) as file:
+        os.pwrite(file.fileno(), bytes([os.pread(file.fileno(), 1, at)[0] ^ 1 << bit]), at)
+
+
+def flip_in_body(member: Node, body: bytes) -> None:
+    """Leaves a member with no sound copy of this body."""
+    for path in member.chunks_of(body):
+        with suppress(FileNotFoundError):  # It was from a try that got no id.
+            flip_in_file(path, path.stat().st_size // 2, 0)
 
 
 def in_ledger(dealer):

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Flips one bit in one ledger member's database, sends more batches, and restarts the members: many times, on many clusters.
+"""Flips one bit in one ledger member's database or bodies, sends more batches, and restarts the members, many times over.
 
 Each cluster's clients are recorded, and the record is judged against every promise. Exits 0 only if all hold.
 """
@@ -20,6 +20,7 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from random import Random
 
+import bad_bits
 import batches
 import check
 import database
@@ -30,7 +31,7 @@ import promises
 import record
 from api import Api
 from clients import RECOVERY_S_MAX, Clients
-from cluster import Cluster, kill, start
+from cluster import CHECKSUM_BYTES, Cluster, Node, kill, start
 from history import History
 
 ROOT = Path(__file__).resolve().parent.parent
@@ -42,12 +43,14 @@ FLAGS = [
     "--coordinator-flag=--no-archive",  # A replay would hide a write that the guards have lost.
 ]
 PARTS = {"value": 4, "key": 2, "counters": 1, "revision": 1, "element": 1}
+CHUNK_PARTS = ["bytes", "bytes", "checksum", "name"]
+CHUNK_SHARE = 0.2
 # "guard asleep" lets the damage act for longer: until the restarts begin.
 MOMENTS = {"running": 3, "guard asleep": 2, "all stopped": 1}
 RESTARTS = {"when all work": 2, "hastily": 1, "together": 1}
 # The frozen verifier takes seconds for each proof, so it gets only the last few of each cluster.
 PROOFS_VERIFIED = 3
-FINDING = re.compile(r"copy is damaged|holds a damaged copy")
+FINDING = re.compile(r"copy is damaged|(holds|replaced) a damaged copy")
 COLUMNS = "trial kind part member moment leader_killed restarts order found_s passed".split()
 
 
@@ -57,6 +60,7 @@ def main():
     parser.add_argument("--first", type=int, default=0, help="the first trial's number, which is its seed")
     parser.add_argument("--each", type=int, default=25, help="trials on one cluster")
     parser.add_argument("--jobs", type=int, default=max(1, len(os.sched_getaffinity(0)) // 2), help="clusters at once")
+    parser.add_argument("--chunk-share", type=float, default=CHUNK_SHARE, help="the share of flips that hit a body's file")
     parser.add_argument("--tutti", type=Path, default=ROOT / "target/release/tutti")
     parser.add_argument("--out", type=Path, help="for trials.tsv, and the records and logs of clusters that fail")
     parser.add_argument("--one-cluster", action="store_true", help=argparse.SUPPRESS)
@@ -73,6 +77,7 @@ def run_all(options):
         folder = out.resolve() / str(first)
         folder.mkdir(parents=True)
         flags = [f"--first={first}", f"--trials={min(options.each, end - first)}", f"--tutti={options.tutti.resolve()}"]
+        flags.append(f"--chunk-share={options.chunk_share}")
         with open(folder / "output", "w") as output:
             command = [sys.executable, __file__, "--one-cluster", f"--out={folder}", *flags]
             has_passed = subprocess.run(command, stdout=output, stderr=output).returncode == 0
@@ -109,7 +114,7 @@ def run_cluster(options):
     cluster = Cluster(options.tutti, options.out / "cluster", FLAGS, notes, isolated=False)
     try:
         cluster.adopt(members=3)
-        exercise(cluster, range(options.first, options.first + options.trials))
+        exercise(cluster, range(options.first, options.first + options.trials), options.chunk_share)
     finally:
         cluster.stop()
     history = History(record.read(options.out / "record.jsonl"))
@@ -124,7 +129,7 @@ def run_cluster(options):
     return 1 if violations else 0
 
 
-def exercise(cluster, numbers):
+def exercise(cluster, numbers, chunk_share):
     notes, keys, seed = cluster.record, cluster.folder / "keys", numbers[0]
     notes.write(
         "run", seed=seed, urls=cluster.urls, key=(keys / "verifying-key.hex").read_text().strip(), local=True,
@@ -142,7 +147,7 @@ def exercise(cluster, numbers):
     for number in numbers:
         dealer.name, dealer.random = f"trial {number}", Random(number)
         if not notes.stuck:
-            trial(dealer, number)
+            trial(dealer, number, chunk_share)
     notes.enter("healed")
     clients.finish()
 
@@ -154,19 +159,24 @@ def write_rare_records(dealer):
     operations.ask_until(dealer, "keys", "/v1/keys/smaller/add", 204)
 
 
-def trial(dealer, number):
+def trial(dealer, number, chunk_share):
     cluster, clients, random = dealer.cluster, dealer.clients, dealer.random
     draw = lambda weights: random.choices(list(weights), list(weights.values()))[0]
     member, order = random.choice(cluster.ledgers), random.sample(cluster.ledgers, len(cluster.ledgers))
     part, moment, restarts = draw(PARTS), draw(MOMENTS), draw(RESTARTS)
     leader_killed, batches_first = random.random() < 0.3, random.randrange(3)
 
-    with faults.held_batch(dealer):  # So that there is a body.
+    with faults.held_batch(dealer) as (batch, _):
+        is_in_chunk = faults.demand_copies(dealer, batch.body) and random.random() < chunk_share
         time.sleep(0.3)  # etcd writes its database a tenth of a second after its log.
         if moment == "all stopped":
             kill(cluster.ledgers)
         member.signal(signal.SIGSTOP)
-        kind, damage = flip(member, number, part, random)
+        if is_in_chunk:
+            kind, part = "chunk file", random.choice(CHUNK_PARTS)
+            damage = flip_in_chunk(member, batch.body, part, random)
+        else:
+            kind, damage = flip(member, number, part, random)
         finding = Finding(member, clients)
         member.signal(signal.SIGCONT)
         if moment == "guard asleep":
@@ -177,6 +187,9 @@ def trial(dealer, number):
             kill(leader)
             start(leader)
         start(cluster.ledgers)
+        if is_in_chunk and moment != "guard asleep":  # Once the batch is proven its files go, mended or not.
+            is_mended = lambda: member.chunks_of(batch.body) and damage not in member.chunks().items()
+            dealer.record.demand("copies", f"the chunk is replaced in {dealer.name}", is_mended, RECOVERY_S_MAX)
     for _ in range(batches_first):
         clients.demand_progress("P8", f"after the flip of {dealer.name}")
     member.signal(signal.SIGCONT)
@@ -212,12 +225,26 @@ def flip(member, number, part, random):
     return kind, (key, value) if part in ("key", "value") else None
 
 
+def flip_in_chunk(member: Node, body: bytes, part: str, random: Random) -> tuple[Path, bytes] | None:
+    """Flips a bit in one of a body's files, or in its name. Returns the file and its content, if that has changed."""
+    paths = member.chunks_of(body)
+    path = random.choice([path for path in paths if path.stem == paths[-1].stem])  # Earlier tries got no id.
+    if part == "name":
+        name = os.fsencode(path.name)
+        flips = (name[:at] + bytes([name[at] ^ 1 << bit]) + name[at + 1 :] for at in range(len(name)) for bit in range(8))
+        path.rename(path.with_name(os.fsdecode(random.choice([flip for flip in flips if b"/" not in flip]))))
+        return None
+    places = range(CHECKSUM_BYTES) if part == "checksum" else range(CHECKSUM_BYTES, path.stat().st_size)
+    bad_bits.flip_in_file(path, random.choice(places), random.randrange(8))
+    return path, path.read_bytes()
+
+
 def holds(member, damage):
-    """Whether a member's database has this key and value among its live entries, or cannot be read now."""
+    """Whether a member has this damage among its live entries or its chunks, or cannot be read now."""
     member.signal(signal.SIGSTOP)
     try:
         entries = database.live_entries(database_of(member).read_bytes())
-        return any((entry.key, entry.value) == damage for entry in entries)
+        return any((entry.key, entry.value) == damage for entry in entries) or damage in member.chunks().items()
     except (OSError, ValueError, LookupError, struct.error):
         return True
     finally:

@@ -7,6 +7,7 @@ import shutil
 import signal
 import subprocess
 import time
+from contextlib import suppress
 from itertools import islice
 from pathlib import Path
 
@@ -15,6 +16,7 @@ import network
 START_S_MAX = 600
 FIRST_GROUP = 61000
 FIRST_SPARE_PORT = 9100
+CHECKSUM_BYTES = 4  # At the start of a chunk's file.
 
 
 class Cluster:
@@ -162,21 +164,20 @@ class Node:
         subprocess.run(["cp", "-a", "--sparse=always", self.disk, self.old_disk], check=True)
         self.signal(signal.SIGCONT)
 
-    def flip_bit(self, text):
-        """Flips the last bit of `text` wherever a running member's database holds it. Says if only bad copies are left."""
-        flipped = text[:-1] + bytes([text[-1] ^ 1])
-        # A running etcd could reuse a page between the read and the write, and then another byte would change.
-        children = [pid for pid, group in process_groups().items() if group == self.pid and pid != self.pid]
-        for pid in children:
-            os.kill(pid, signal.SIGSTOP)
-        with open(self.disk / "etcd/member/snap/db", "r+b", buffering=0) as file:
-            database = file.read()
-            for found in re.finditer(re.escape(text), database):
-                file.seek(found.end() - 1)
-                file.write(flipped[-1:])
-        for pid in children:
-            os.kill(pid, signal.SIGCONT)
-        return text not in database and flipped in database
+    def chunks(self) -> dict[Path, bytes]:
+        """The files in which a member keeps bodies, each with what it holds."""
+        files = {}
+        for path in sorted(self.disk.glob("bodies/body.*")):
+            with suppress(FileNotFoundError):
+                files[path] = path.read_bytes()
+        return files
+
+    def chunks_of(self, body: bytes) -> list[Path]:
+        """The files in which a member has this body whole, if it has."""
+        uploads: dict[str, dict[Path, bytes]] = {}
+        for path, content in self.chunks().items():
+            uploads.setdefault(path.stem, {})[path] = content[CHECKSUM_BYTES:]
+        return [path for files in uploads.values() if b"".join(files.values()) == body for path in files]
 
     def set_disk_aside(self):
         shutil.rmtree(self.disk_aside, ignore_errors=True)

@@ -482,22 +482,40 @@ def held_batch(dealer):
         clients.sending.set()
 
 
-def flip_bit(dealer):
-    """A bit flips in one member's copy of a waiting batch, and then the leader dies, so that the copy has to be read.
+def demand_copies(dealer: Dealer, body: bytes) -> bool:
+    """A member that was not among the first to save a body must get it too."""
+    all_have_it = lambda: all(member.chunks_of(body) for member in dealer.cluster.ledgers)
+    return dealer.record.demand("copies", "every member has the waiting body", all_have_it, RECOVERY_S_MAX)
 
-    Each member has a turn, since clients cannot know which one the coordinators read. Its guard sleeps meanwhile, or it
-    would replace the copy before anything had to read it.
+
+def flip_bit(dealer):
+    """A bit flips in one member's copy of a waiting batch, and the status must tell of it. Each member has a turn.
+
+    Then the bit flips again and the coordinators die, so that the copy has to be read. The other guards sleep at first, so
+    the bad copy is the only one on offer, and cannot be replaced. Then its own guard sleeps, until the batch is proven.
     """
     cluster, demand = dealer.cluster, partial(dealer.record.demand, "copies", within_s=RECOVERY_S_MAX)
-    for place, member in enumerate(dealer.strike(cluster.ledgers)):
+    for member in dealer.strike(cluster.ledgers):
+        others = [other for other in cluster.ledgers if other is not member]
         with held_batch(dealer) as (batch, batch_id):
-            os.kill(member.pid, signal.SIGSTOP)
-            demand(f"a bit flips on {member.name}", lambda: member.flip_bit(batch.body[:4096]))
-            finding = f"member {place} has a damaged copy of the body of batch {batch_id}"
-            demand(f"the ledger's status says: {finding}", lambda: finding in cluster.ledger("status").stdout)
-            leader = dealer.leader()
-            kill(leader)
-            start(leader)
+            finding = f"replaced a damaged copy (the body of batch {batch_id} "
+
+            def is_named() -> bool:
+                bad_bits.flip_in_body(member, batch.body)  # Each time, since a late chunk from the leader may undo it.
+                return any(member.name in line and finding in line for line in cluster.ledger("status").stdout.splitlines())
+
+            demand(f"the ledger's status says that {member.name} {finding}…)", is_named)
+            demand_copies(dealer, batch.body)
+            for other in others:
+                os.kill(other.pid, signal.SIGSTOP)
+            bad_bits.flip_in_body(member, batch.body)
+            kill(cluster.coordinators)
+            start(cluster.coordinators)
+            demand("a new leader answers", dealer.clients.status)
+        time.sleep(2)  # The workers are awake, and need their inputs.
+        os.kill(member.pid, signal.SIGSTOP)
+        for other in others:
+            os.kill(other.pid, signal.SIGCONT)
         demand(f"batch {batch_id} is proven from the good copies", lambda: dealer.clients.last_finished >= batch_id)
         os.kill(member.pid, signal.SIGCONT)
         demand("no copy is damaged any more", cluster.ledger_is_whole)
