@@ -3,6 +3,7 @@
 //! `cargo test --release -p tutti-guard -- --ignored --nocapture NAME` runs the soak, or one of `measure`'s figures.
 
 mod bits;
+mod bodies;
 mod copies;
 mod disks;
 mod five;
