@@ -30,7 +30,7 @@ const REPLACEMENT_NEWS_TIME: Duration = Duration::from_secs(24 * 3600);
 pub struct MemberStatus {
     /// Where it is.
     pub address: Address,
-    /// Whether it votes and can commit, and its copy has no known flaw.
+    /// Whether it votes and can commit, its copy has no known flaw, and it has the waiting bodies and takes more.
     pub works: bool,
     /// Whether its guard has lately replaced a damaged copy. [`MemberStatus::detail`] tells of it.
     pub was_mended: bool,
@@ -49,7 +49,7 @@ pub struct MemberStatus {
     /// What its guard says; `None` if the guard does not answer.
     state: Option<State>,
     /// Whether it votes and can commit.
-    commits: bool,
+    pub commits: bool,
 }
 
 impl fmt::Display for MemberStatus {
@@ -217,8 +217,8 @@ async fn survey(peers: &Peers) -> Vec<MemberStatus> {
         let is_crowded = report.as_ref().is_ok_and(Report::is_crowded);
         let state = report.as_ref().ok().map(|report| report.state.clone());
         let release = report.as_ref().ok().map(|report| report.release.clone());
-        let works = commits
-            && !report.as_ref().is_ok_and(|report| report.flaw.is_some() || !report.has_bodies || report.lacks_room);
+        let is_fit = |report: &Report| report.flaw.is_none() && report.has_bodies && report.refuses_bodies.is_none();
+        let works = commits && report.as_ref().is_ok_and(is_fit);
         let was_mended = report.as_ref().is_ok_and(|report| replacement_news(report).is_some());
         let detail = match report {
             Ok(report) => {
@@ -251,8 +251,10 @@ fn activity(report: &Report, commits: bool, objection: Option<String>, advice: &
         let next = if commits { "runs until the others have a better one to give" } else { advice };
         return format!("has a damaged copy ({flaw}), and {next}");
     }
+    if let Some(why) = report.refuses_bodies.as_ref().filter(|_| commits) {
+        return format!("votes, but takes no bodies ({why}); free some space on its disk, or mend the disk");
+    }
     match &report.state {
-        _ if report.lacks_room => "has no room for the body of a waiting batch; free some space on its disk".into(),
         _ if commits && !report.has_bodies => "is catching up on the bodies of waiting batches".into(),
         _ if commits => "works".into(),
         State::Voting => "runs, but has no quorum".into(),

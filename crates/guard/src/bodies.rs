@@ -18,9 +18,9 @@ use async_trait::async_trait;
 use futures::FutureExt;
 use tokio::sync::watch;
 use tokio::time::sleep;
-use tutti_ledger::bodies::{BodyFiles, Chunk, Holder, Keeper};
+use tutti_ledger::Ledger;
+use tutti_ledger::bodies::{BodyFiles, Chunk, Findings, Holder, Keeper};
 use tutti_ledger::store::{Key, StoreError};
-use tutti_ledger::{BatchId, Ledger};
 
 use crate::copies::Copies;
 use crate::plan::Report;
@@ -75,54 +75,46 @@ impl Bodies {
         self.with_copy.move_into(&self.files).await
     }
 
-    /// Copies every waiting body that this member lacks from the others, which must work.
+    /// Copies the waiting bodies that this member lacks from the others, which must work. A body that cannot be had or
+    /// kept is no error, since the member's vote is needed all the same. The report tells of such a body.
     pub async fn catch_up(&self) -> Result<(), Error> {
         self.catch_up_with(&mut self.keeper()).await
     }
 
-    /// Copies, checks and deletes bodies for ever.
-    pub async fn keep(&self) -> Infallible {
-        let (mut copier, deleter) = (self.keeper(), self.keeper());
-        let copying = async {
-            loop {
-                if let Err(error) = self.catch_up_with(&mut copier).await {
-                    tracing::debug!(%error, "cannot copy the waiting bodies now");
-                }
-                let has_bodies = self.report.borrow().has_bodies;
-                sleep(if has_bodies { KEEPING_PERIOD } else { RETRY_PAUSE }).await;
+    /// Copies and checks bodies for ever.
+    pub async fn keep_copying(&self) -> Infallible {
+        let mut keeper = self.keeper();
+        loop {
+            let is_starting = self.catch_up_with(&mut keeper).await.is_err() && !self.report.borrow().has_bodies;
+            sleep(if is_starting { RETRY_PAUSE } else { KEEPING_PERIOD }).await;
+        }
+    }
+
+    /// Deletes old bodies for ever. A member takes bodies even while it waits to join, so this must go on then too.
+    pub async fn keep_deleting(&self) -> Infallible {
+        let keeper = self.keeper();
+        loop {
+            sleep(KEEPING_PERIOD).await;
+            if self.is_open()
+                && let Err(error) = keeper.delete_garbage().boxed().await
+            {
+                tracing::debug!(%error, "cannot delete old bodies now");
             }
-        };
-        let deleting = async {
-            loop {
-                sleep(KEEPING_PERIOD).await;
-                if let Err(error) = deleter.delete_garbage().boxed().await {
-                    tracing::debug!(%error, "cannot delete old bodies now");
-                }
-            }
-        };
-        tokio::select! {
-            never = copying => never,
-            never = deleting => never,
         }
     }
 
     async fn catch_up_with(&self, keeper: &mut Keeper) -> Result<(), Error> {
-        let note_damage = |queue: &str, id: BatchId| {
-            let flaw = format!("the body of batch {id} of `{queue}`");
-            tracing::error!(flaw, "replaced a damaged copy; test this machine's disk and memory");
-            self.report.send_modify(|report| report.note_replacement(flaw, SystemTime::now()));
-        };
-        let result = keeper.catch_up(note_damage).boxed().await;
-        let is_full = result == Err(tutti_ledger::Error::Full);
+        let Findings { mended, lacking, disk_fault } = keeper.catch_up().boxed().await.map_err(Error::Ledger)?;
         self.report.send_modify(|report| {
-            report.has_bodies |= result.is_ok();
-            report.lacks_room = is_full;
+            for (queue, id) in mended {
+                let flaw = format!("the body of batch {id} of `{queue}`");
+                tracing::error!(flaw, "replaced a damaged copy; test this machine's disk and memory");
+                report.note_replacement(flaw, SystemTime::now());
+            }
+            report.has_bodies |= lacking.is_empty();
+            report.refuses_bodies = disk_fault.map(|fault| fault.to_string());
         });
-        if is_full {
-            keeper.delete_garbage().boxed().await.map_err(Error::Ledger)?;
-            sleep(KEEPING_PERIOD).await; // Each try fetches the bodies again.
-        }
-        result.map_err(Error::Ledger)
+        Ok(())
     }
 
     fn keeper(&self) -> Keeper {

@@ -56,6 +56,7 @@ pub async fn run_until(options: Options, stop: impl Future<Output = ()>) -> Resu
     tokio::select! {
         () = peers::serve(listener, tls, move |request| answering.answer(request), guard.bodies.clone(), place) => {}
         () = guard.live() => {}
+        never = guard.bodies.keep_deleting() => match never {},
         () = async {
             stop.await;
             if guard.report.borrow().state == State::Voting {
@@ -115,7 +116,7 @@ impl Guard {
             replaced: None,
             earlier_copies: 0,
             has_bodies: false,
-            lacks_room: false,
+            refuses_bodies: None,
         };
         let copies = Copies::new(&options.data_dir);
         let (report, order) = (watch::Sender::new(report), watch::Sender::new(None));
@@ -426,7 +427,7 @@ impl Guard {
                 upkeep::hand_over(peers, *me).await.ok();
                 Err(Error::Flaw(flaw))
             }
-            never = self.bodies.keep() => match never {},
+            never = self.bodies.keep_copying() => match never {},
             never = upkeep::keep(peers, *me, self.options.quota_mib << 20) => match never {},
         }
     }

@@ -97,7 +97,6 @@ impl Inspection<'_> {
             let comparisons = self.compare_with(self.peers.others(self.me), depth).await;
             let differs = comparisons.iter().any(|order| order.is_ne());
             let damage = self.report.borrow().flaw.clone();
-            let has_bodies = self.report.borrow().has_bodies;
             match damage {
                 Some(damage) if differs || self.can_be_replaced().await => return damage,
                 Some(_) => {}
@@ -108,7 +107,7 @@ impl Inspection<'_> {
                         return damage.unwrap_or_else(|| OTHER_WRITES.into());
                     }
                 }
-                None if depth == Depth::Counts && !comparisons.is_empty() && has_bodies => {
+                None if depth == Depth::Counts && !comparisons.is_empty() => {
                     counted = scrubbed;
                     self.settle_previous_copies().await;
                 }

@@ -57,8 +57,8 @@ pub struct Report {
     pub earlier_copies: usize,
     /// Whether it has been seen to have every waiting body, in this session.
     pub has_bodies: bool,
-    /// Whether its disk is too full for a waiting body.
-    pub lacks_room: bool,
+    /// Why its disk takes no bodies, if it does not.
+    pub refuses_bodies: Option<String>,
 }
 
 /// A guard numbers its scrubs from 1 in each session.
@@ -481,7 +481,7 @@ mod tests {
             replaced: None,
             earlier_copies: 0,
             has_bodies: false,
-            lacks_room: false,
+            refuses_bodies: None,
         }
     }
 

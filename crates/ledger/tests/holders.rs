@@ -144,10 +144,11 @@ impl Replicated {
         Keeper::new(self.ledger(), self.members[member].files.clone())
     }
 
-    /// Returns the ids of the bodies that were damaged.
-    async fn catch_up(self: &Arc<Self>, member: usize) -> Result<Vec<BatchId>, Error> {
-        let mut mended = Vec::new();
-        self.keeper(member).catch_up(|_, id| mended.push(id)).await.map(|()| mended)
+    /// Returns the ids of the bodies that were damaged, or else of those that the member still lacks.
+    async fn catch_up(self: &Arc<Self>, member: usize) -> Result<Vec<BatchId>, Vec<BatchId>> {
+        let found = self.keeper(member).catch_up().await.unwrap();
+        let [mended, lacking] = [found.mended, found.lacking].map(|all| Vec::from_iter(all.iter().map(|it| it.1)));
+        if lacking.is_empty() { Ok(mended) } else { Err(lacking) }
     }
 
     /// Saves a batch of three chunks on members 0 and 1 only.
@@ -276,7 +277,7 @@ async fn a_body_is_not_called_lost_while_a_member_that_may_have_it_is_silent() {
     store.members[0].wipe();
     store.members[1].is(Health::Down);
     assert!(matches!(ledger.body(QUEUE, 1).await, Err(Error::Unavailable(_))));
-    assert!(store.catch_up(0).await.is_err());
+    assert_eq!(store.catch_up(0).await, Err(vec![1]));
     store.members[1].wipe();
     store.members[1].is(Health::Well);
     assert_eq!(ledger.body(QUEUE, 1).await, Err(Error::BodyLost(QUEUE.into(), 1)));

@@ -66,7 +66,7 @@ async fn without_guards_an_old_disk_loses_an_acknowledged_write() {
         ]);
         command.stderr(std::process::Stdio::null()).kill_on_drop(true).spawn().unwrap()
     });
-    until("the two make a quorum", async || rig.working().await == [false, true, true]).await;
+    until("the two make a quorum", async || rig.committing().await == [false, true, true]).await;
     let ledger = rig.ledger();
     assert_eq!(answer(async || ledger.batch(QUEUE, 1).await).await, Ok(None));
 }

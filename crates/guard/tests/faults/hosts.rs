@@ -165,7 +165,7 @@ async fn a_disk_that_fills_under_all_three_heals_when_space_returns() {
     let mut filler = fs::File::create(disk.join("filler")).unwrap();
     until("etcd has run out of space", async || {
         std::io::copy(&mut std::io::repeat(0), &mut filler).unwrap_err();
-        rig.working().await == [false; 3]
+        rig.committing().await == [false; 3]
     })
     .await;
     filler.set_len(0).unwrap();

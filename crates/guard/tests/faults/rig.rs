@@ -250,6 +250,11 @@ impl Rig {
         tutti_guard::status(&self.cluster).await.unwrap().iter().map(|member| member.works).collect()
     }
 
+    /// Which members' etcd can commit, whatever their guards say.
+    pub async fn committing(&self) -> Vec<bool> {
+        tutti_guard::status(&self.cluster).await.unwrap().iter().map(|member| member.commits).collect()
+    }
+
     /// Waits until all the members vote.
     pub async fn healed(&self) {
         until("all the members work", async || !self.working().await.contains(&false)).await;
@@ -259,7 +264,7 @@ impl Rig {
     pub async fn stays_shut(&self) {
         let end = Instant::now() + Duration::from_secs(4);
         while Instant::now() < end {
-            assert_eq!(self.working().await, vec![false; self.guards.len()]);
+            assert_eq!(self.committing().await, vec![false; self.guards.len()]);
             sleep(Duration::from_millis(200)).await;
         }
     }

@@ -95,14 +95,23 @@ impl BodyFiles {
         self.on_disk(move |files| if_present(fs::remove_file(files.path_of(&key)?)).map(drop)).await
     }
 
-    fn write(&self, chunk: &Chunk) -> io::Result<()> {
-        let path = self.path_of(&chunk.key)?;
+    /// Checks that a chunk could be put now.
+    pub async fn check_writable(&self) -> Result<(), StoreError> {
+        self.on_disk(|files| files.new_partial().map(drop)).await.map_err(|error| self.explain(error))
+    }
+
+    fn new_partial(&self) -> io::Result<NamedTempFile> {
         self.make_folder()?;
         let disk = rustix::fs::statvfs(&*self.folder)?;
-        if disk.f_bavail.saturating_mul(disk.f_frsize) < RESERVE_BYTES + chunk.bytes.len() as u64 {
+        if disk.f_bavail.saturating_mul(disk.f_frsize) < RESERVE_BYTES {
             return Err(ErrorKind::StorageFull.into());
         }
-        let mut partial = NamedTempFile::with_prefix_in(PARTIAL_PREFIX, &self.folder)?;
+        NamedTempFile::with_prefix_in(PARTIAL_PREFIX, &self.folder)
+    }
+
+    fn write(&self, chunk: &Chunk) -> io::Result<()> {
+        let path = self.path_of(&chunk.key)?;
+        let mut partial = self.new_partial()?;
         partial.write_all(&chunk.checksum.to_le_bytes())?;
         partial.write_all(&chunk.bytes)?;
         // The check follows the write, so that it covers all the time for which the chunk was in a process's memory.

@@ -9,6 +9,7 @@ use tokio::time::Instant;
 
 use super::{BodyFiles, Chunk, Holder};
 use crate::schema::{BINDING, Binding, HALT, Record, SEAT, Seat, Upload, decode, encode};
+use crate::store::StoreError;
 use crate::{BatchId, Digest, Error, Ledger, QueueName};
 
 /// A body is checked again after this long, and a second more for each chunk. So checks read about 1 MB/s of each.
@@ -21,6 +22,17 @@ pub struct Keeper {
     files: BodyFiles,
     /// When each waiting body is next to be checked.
     due: BTreeMap<(QueueName, Upload, Digest), Instant>,
+}
+
+/// What [`Keeper::catch_up`] has found.
+#[derive(Debug, Default, PartialEq, Eq)]
+pub struct Findings {
+    /// The batches whose bodies were damaged here, and are sound again.
+    pub mended: Vec<(QueueName, BatchId)>,
+    /// The waiting batches whose bodies this member still lacks, though another member may have them.
+    pub lacking: Vec<(QueueName, BatchId)>,
+    /// Why this member's disk takes no chunks, if it does not.
+    pub disk_fault: Option<StoreError>,
 }
 
 /// What the ledger's records say of the bodies.
@@ -37,35 +49,34 @@ impl Keeper {
         Self { ledger, files, due: BTreeMap::new() }
     }
 
-    /// Copies each waiting body that this member lacks or has damaged, and tells `mended` of each damaged one. If it
-    /// succeeds, the member has every body that was saved before the call, unless no member has that body.
-    pub async fn catch_up(&mut self, mut mended: impl FnMut(&str, BatchId)) -> Result<(), Error> {
+    /// Copies each waiting body that this member lacks or has damaged. It is an error if the ledger cannot be read.
+    pub async fn catch_up(&mut self) -> Result<Findings, Error> {
         let Backlog { waiting, .. } = self.backlog().await?;
-        let (before, mut result) = (std::mem::take(&mut self.due), Ok(()));
+        let (before, mut findings) = (std::mem::take(&mut self.due), Findings::default());
+        findings.disk_fault = self.files.check_writable().await.err();
         for (queue, id, record) in waiting {
             let name = (queue.clone(), record.upload, record.batch.digest);
             if let Some(&due) = before.get(&name).filter(|&&due| due > Instant::now()) {
                 self.due.insert(name, due);
                 continue;
             }
-            match self.complete(&queue, id, record).await {
-                Ok(was_damaged) => {
-                    let rest = RECHECK_AFTER_MIN + Duration::from_secs(record.chunks.into());
-                    self.due.insert(name, Instant::now() + rest.min(RECHECK_AFTER_MAX));
-                    if was_damaged {
-                        mended(&queue, id);
-                    }
-                }
-                Err(error) => result = Err(error),
+            if self.complete(&queue, id, record, &mut findings).await {
+                let rest = RECHECK_AFTER_MIN + Duration::from_secs(record.chunks.into());
+                self.due.insert(name, Instant::now() + rest.min(RECHECK_AFTER_MAX));
+            } else {
+                findings.lacking.push((queue, id));
             }
         }
-        result
+        Ok(findings)
     }
 
-    /// Gives this member a sound copy of a body, if there is one, and says whether that has replaced a damaged chunk.
-    async fn complete(&self, queue: &str, id: BatchId, record: Record) -> Result<bool, Error> {
+    /// Says whether this member has a sound copy of a body now, or else needs none.
+    async fn complete(&self, queue: &str, id: BatchId, record: Record, findings: &mut Findings) -> bool {
         if matches!(self.ledger.chunks_of(&self.files, queue, record).await, Ok(Some(_))) {
-            return Ok(false);
+            return true;
+        }
+        if findings.disk_fault.is_some() {
+            return false;
         }
         let found = match self.ledger.chunks_around(&self.files, queue, record).await {
             Ok(Some(chunks)) => Ok(Some(chunks)),
@@ -73,8 +84,8 @@ impl Keeper {
         };
         let chunks = match found {
             Ok(Some(chunks)) => chunks,
-            Ok(None) | Err(Error::BodyLost(..)) => return Ok(false),
-            Err(error) => return Err(error),
+            Ok(None) | Err(Error::BodyLost(..)) => return true,
+            Err(_) => return false,
         };
         let replace = |(index, bytes): (u32, Bytes)| async move {
             let sound = Chunk::new(record.upload.chunk(queue, index), bytes);
@@ -82,10 +93,14 @@ impl Keeper {
             if own != Ok(Some(sound.clone())) {
                 self.files.put(sound).await?;
             }
-            Ok::<_, Error>(!own.is_ok_and(|own| own.is_none_or(|own| own.is_intact())))
+            Ok::<_, StoreError>(!own.is_ok_and(|own| own.is_none_or(|own| own.is_intact())))
         };
         let replaced = stream::iter((0..).zip(chunks)).map(replace).buffered(self.ledger.options.chunks_in_flight);
-        Ok(replaced.try_collect::<Vec<bool>>().await?.contains(&true))
+        match replaced.try_collect::<Vec<bool>>().await {
+            Ok(were_damaged) => findings.mended.extend(were_damaged.contains(&true).then(|| (queue.into(), id))),
+            Err(fault) => findings.disk_fault = Some(fault),
+        }
+        findings.disk_fault.is_none()
     }
 
     /// Deletes the chunks that no waiting batch names, and that no batch can come to name: those that the leader has

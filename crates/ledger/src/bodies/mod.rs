@@ -21,7 +21,7 @@ use std::ops::Range;
 use async_trait::async_trait;
 use bytes::Bytes;
 pub use files::BodyFiles;
-pub use keeper::Keeper;
+pub use keeper::{Findings, Keeper};
 pub(crate) use remote::Remote;
 pub use remote::{PROTOCOL, Place, serve, tune};
 pub(crate) use send::{CutBody, Lane, Offers, damaged_in_saving};

@@ -121,11 +121,13 @@ impl Command {
                 init(&ledger, archive.open()?, new_archive).await?;
             }
             Command::Status { quick, cluster } => {
-                status(&cluster).await?;
+                let members = tutti_guard::status(&cluster).await?;
+                members.iter().for_each(|member| println!("{member}"));
                 let ledger = Ledger::etcd(&cluster.members, &cluster.credentials)?;
-                if !quick {
+                if !quick && members.iter().all(|member| member.commits) {
                     check_copies(&ledger).await?;
                 }
+                check_members(&members)?;
                 ledger.all_progress().await?; // An error if the ledger is halted.
             }
             Command::Repair(cluster) => {
@@ -290,13 +292,11 @@ fn of_queue(queue: &str) -> String {
     if queue == DEFAULT_QUEUE { String::new() } else { format!(" of `{queue}`") }
 }
 
-async fn status(cluster: &Cluster) -> Result<()> {
-    let members = tutti_guard::status(cluster).await?;
-    members.iter().for_each(|member| println!("{member}"));
-    if let Some(outage) = tutti_guard::outage(&members) {
+fn check_members(members: &[tutti_guard::MemberStatus]) -> Result<()> {
+    if let Some(outage) = tutti_guard::outage(members) {
         bail!(outage);
     }
-    ensure!(tutti_guard::spare_members(&members) > 0, "not every member works, so stop no other");
+    ensure!(tutti_guard::spare_members(members) > 0, "not every member works, so stop no other");
     ensure!(members.iter().all(|member| member.works), "not every member works, though the ledger can spare one more");
     Ok(())
 }

@@ -107,6 +107,8 @@ async fn the_status_names_a_bad_copy_and_it_is_repaired() {
     let published = cluster.proof(id).await.state;
     let State::Published { proof, .. } = &published else { unreachable!() };
 
+    let members = Vec::from_iter(cluster.flag("ledger-0", "--members").split(',').map(|it| it.parse().unwrap()));
+    let ledger = tutti_ledger::Ledger::etcd(&members, &cluster.dir().join("credentials")).unwrap();
     // With two bad copies of an outcome, reading it is still right, whichever member is asked.
     for good in 0..3 {
         for member in (0..3).filter(|&member| member != good) {
@@ -115,8 +117,10 @@ async fn the_status_names_a_bad_copy_and_it_is_repaired() {
         fails_once_answered(&mut cluster.ledger("status"), "has a damaged copy of outcome/");
         assert_eq!(cluster.client.batch(id).await.unwrap().state, published);
         succeeds(&mut cluster.ledger("repair"));
-        succeeds_once_answered(&mut cluster.ledger("status"));
+        eventually("a scrub finds nothing", async || ledger.scrub().await == Ok(Vec::new())).await;
     }
+    signal_guards(&cluster, Signal::CONT);
+    eventually("the status succeeds", async || cluster.ledger("status").output().unwrap().status.success()).await;
 }
 
 async fn both_statuses_tell(cluster: &Cluster, member: &str, words: &str) {
