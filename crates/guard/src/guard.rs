@@ -392,7 +392,11 @@ impl Guard {
 
     async fn copy_bodies(&self) {
         if !self.report.borrow().has_bodies {
-            persist("cannot copy the waiting bodies yet", || self.bodies.catch_up()).await;
+            let copy = async || {
+                rejoin::working_quorum(&self.peers, self.me).await?;
+                self.bodies.catch_up().await
+            };
+            persist("cannot join the other members yet", copy).await;
         }
     }
 

@@ -112,7 +112,7 @@ pub async fn is_listening(url: &str) -> bool {
 }
 
 /// The first quorum of the others to show that they can commit. They have applied all that came before the call.
-async fn working_quorum(peers: &Peers, me: usize) -> Result<Vec<usize>, Error> {
+pub async fn working_quorum(peers: &Peers, me: usize) -> Result<Vec<usize>, Error> {
     let quorum = quorum(peers.members.len());
     let probe = async |place| peers.works(place).await.then_some(place);
     let probes: FuturesUnordered<_> = peers.others(me).map(probe).collect();

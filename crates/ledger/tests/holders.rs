@@ -242,12 +242,17 @@ async fn the_seal_sends_only_what_each_member_lacks_by_then() {
 }
 
 #[tokio::test]
-async fn chunks_that_were_sent_ahead_are_not_used_unless_they_are_the_bodys() {
-    let (store, ledger, term) = leading().await;
-    let (new, other) = (batch(1, 550, None), NewBatch { job: 1, ..batch(2, 550, None) });
-    let _arriving = store.send_ahead(&term, &other).await;
-    assert_eq!(term.accept(new.clone()).await, Ok(Accepted::New(1)));
-    assert_eq!(ledger.body(QUEUE, 1).await, Ok(Some(new.body)));
+async fn a_body_that_changed_before_it_got_its_digest_gets_no_id() {
+    let (store, _, term) = leading().await;
+    for at in [0, 549] {
+        let new = batch(1, 550, None);
+        let (mut arriving, mut body) = (term.arriving_body(QUEUE, 1), new.body.to_vec());
+        arriving.push(&body);
+        body[at] ^= 1;
+        let changed = NewBatch { digest: digest(&body), body: body.into(), ..new };
+        assert!(matches!(term.accept(changed).await, Err(Error::Unavailable(_))));
+    }
+    store.is_swept_to(0, 0).await;
 }
 
 #[tokio::test]

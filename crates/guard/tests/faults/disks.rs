@@ -41,6 +41,12 @@ pub async fn save(rig: &Rig, job: u64) {
     .await;
 }
 
+/// Also waits until the members that the save did not wait for have the batch.
+pub async fn save_everywhere(rig: &Rig, job: u64) {
+    save(rig, job).await;
+    until("every member has the batch", async || rig.ledger().scrub().await == Ok(Vec::new())).await;
+}
+
 pub async fn assert_saved(rig: &Rig, job: u64) {
     rig.healed().await;
     let ledger = rig.ledger();
@@ -256,7 +262,7 @@ fn at_other_ports(old: &Address) -> Address {
 /// Loses a quorum of the members, from the first, and replaces each at the address that `replace` gives for its old one.
 pub async fn recover_at_new_addresses(rig: &mut Rig, replace: impl Fn(&Address) -> Address) {
     let lost = rig.cluster.members.len() / 2 + 1;
-    save(rig, 1).await;
+    save_everywhere(rig, 1).await;
     // Once the survivor has a snapshot, it must reach an empty member to send it that. A log can be fetched.
     let (etcd, snapshots) = (rig.etcd(lost), rig.data_dir(lost).join("etcd/member/snap"));
     until("the survivor has a snapshot", async || {
@@ -282,7 +288,7 @@ pub async fn recover_at_new_addresses(rig: &mut Rig, replace: impl Fn(&Address) 
 #[tokio::test]
 async fn a_recovery_outlasts_guards_that_forget_its_order() {
     let mut rig = Rig::running().await;
-    save(&rig, 1).await;
+    save_everywhere(&rig, 1).await;
     rig.healed().await;
     rig.kill_all();
     (0..2).for_each(|member| rig.wipe(member));
@@ -306,7 +312,7 @@ async fn a_recovery_outlasts_guards_that_forget_its_order() {
 #[tokio::test]
 async fn a_recovery_waits_for_a_slow_guard_and_names_one_that_is_down() {
     let mut rig = Rig::running().await;
-    save(&rig, 1).await;
+    save_everywhere(&rig, 1).await;
     rig.healed().await;
     rig.kill_all();
     (0..2).for_each(|member| rig.wipe(member));

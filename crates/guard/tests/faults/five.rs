@@ -11,7 +11,7 @@ use tutti_ledger::etcd::Client;
 use tutti_ledger::etcd::messages::MemberList;
 use tutti_ledger::store::{EtcdStore, Store, Transaction, only};
 
-use crate::disks::{assert_saved, save};
+use crate::disks::{assert_saved, save, save_everywhere};
 use crate::load::Load;
 use crate::rig::{Rig, signal, until};
 
@@ -144,7 +144,7 @@ async fn two_bad_disks_and_two_lagging_ones_wait_for_the_write() {
 #[tokio::test]
 async fn three_lost_disks_take_a_command() {
     let mut rig = Rig::five_running().await;
-    save(&rig, 1).await;
+    save_everywhere(&rig, 1).await;
     rig.healed().await;
     rig.kill_all();
     (0..3).for_each(|member| rig.wipe(member));
@@ -158,7 +158,7 @@ async fn three_lost_disks_take_a_command() {
 #[tokio::test]
 async fn a_recovery_starts_its_two_empty_members_in_turn() {
     let mut rig = Rig::five_running().await;
-    save(&rig, 1).await;
+    save_everywhere(&rig, 1).await;
     rig.healed().await;
     rig.kill_all();
     (0..3).for_each(|member| rig.wipe(member));

@@ -11,7 +11,7 @@ use bytes::{Bytes, BytesMut};
 use super::NewBatch;
 use super::writer::Writer;
 use crate::archive::{BodyName, Offered, Parts};
-use crate::bodies::{CutBody, Offers};
+use crate::bodies::{CutBody, Offers, damaged_in_saving};
 use crate::{Digest, Error};
 
 /// Chunks are sent before the seal only while the store has this much to spare. Those that wait take up to 64 MiB.
@@ -28,12 +28,12 @@ pub struct ArrivingBody {
     /// `None` if there is no archive, or it is behind.
     parts: Option<Arc<Parts>>,
     arrived: Arc<Mutex<Arrived>>,
-    next_chunk: BytesMut,
 }
 
-/// What is known of the whole chunks that have come.
+/// What is known of the whole chunks that have come, and the bytes since the last.
 #[derive(Default)]
 pub struct Arrived {
+    next_chunk: BytesMut,
     hasher: blake3::Hasher,
     sums: Vec<u32>,
     /// The digest of each, if they were offered to the archive.
@@ -60,19 +60,20 @@ impl ArrivingBody {
     /// Takes the body's next bytes. It never waits.
     pub fn push(&mut self, mut piece: &[u8]) {
         let chunk_bytes = self.writer.ledger.options.chunk_bytes;
+        let mut arrived = lock(&self.arrived);
         while !piece.is_empty() {
-            let (now, later) = piece.split_at(piece.len().min(chunk_bytes - self.next_chunk.len()));
-            self.next_chunk.extend_from_slice(now);
-            if self.next_chunk.len() == chunk_bytes {
-                let chunk = std::mem::replace(&mut self.next_chunk, BytesMut::with_capacity(chunk_bytes));
-                self.send(chunk.freeze());
+            let (now, later) = piece.split_at(piece.len().min(chunk_bytes - arrived.next_chunk.len()));
+            arrived.next_chunk.extend_from_slice(now);
+            if arrived.next_chunk.len() == chunk_bytes {
+                let chunk = std::mem::replace(&mut arrived.next_chunk, BytesMut::with_capacity(chunk_bytes));
+                self.send(&mut arrived, chunk.freeze());
             }
             piece = later;
         }
     }
 
-    fn send(&self, chunk: Bytes) {
-        let (writer, queue, mut arrived) = (&self.writer, &self.name.queue, lock(&self.arrived));
+    fn send(&self, arrived: &mut Arrived, chunk: Bytes) {
+        let (writer, queue) = (&self.writer, &self.name.queue);
         let (index, sum) = (arrived.sums.len() as u32, crc32c::crc32c(&chunk));
         arrived.sums.push(sum);
         arrived.parts.extend(self.parts.as_ref().map(|parts| parts.offer(chunk.clone())));
@@ -111,25 +112,25 @@ impl Writer {
         arrivals.insert(name.clone(), Arc::downgrade(&arrived));
         drop(arrivals);
         let parts = self.archived_parts(name.clone());
-        ArrivingBody { writer: self.clone(), name, parts, arrived, next_chunk: BytesMut::new() }
+        ArrivingBody { writer: self.clone(), name, parts, arrived }
     }
 
-    /// Checks a body against its digest. What was hashed as it arrived is not hashed again.
+    /// Checks a body against its digest, and against the bytes that arrived under its job. Those are not hashed again.
     pub(super) fn check_body(&self, new: &NewBatch) -> Result<CheckedBody, Error> {
-        let chunk_bytes = self.ledger.options.chunk_bytes;
-        let check = |arrived: Arc<Mutex<Arrived>>| {
-            let known = lock(&arrived);
-            let rest = new.body.get(known.sums.len() * chunk_bytes..)?;
-            let cut = CutBody::new(new.body.clone(), chunk_bytes, known.sums.clone());
-            let digest = known.hasher.clone().update(rest).finalize();
-            let in_archive = Offered { part_bytes: chunk_bytes, digests: known.parts.clone() };
-            (digest == new.digest).then(|| CheckedBody { cut, in_archive, arrived: arrived.clone() })
+        let (chunk_bytes, name) =
+            (self.ledger.options.chunk_bytes, BodyName { queue: new.queue.clone(), job: new.job });
+        let (arrived, mismatch) = match lock(&self.arrivals).get(&name).and_then(Weak::upgrade) {
+            Some(arrived) => (arrived, damaged_in_saving()),
+            None => (Arc::default(), Error::Refused("the digest is not that of the body".into())),
         };
-        let name = BodyName { queue: new.queue.clone(), job: new.job };
-        let arrived = lock(&self.arrivals).get(&name).and_then(Weak::upgrade);
-        // If the chunks that were sent ahead are not this body's, the body is saved as if none had been.
-        let checked = arrived.and_then(check).or_else(|| check(Arc::default()));
-        checked.ok_or_else(|| Error::Refused("the digest is not that of the body".into()))
+        let known = lock(&arrived);
+        let cut = CutBody::new(new.body.clone(), chunk_bytes, known.sums.clone());
+        let rest = new.body.get(known.sums.len() * chunk_bytes..).filter(|rest| rest.starts_with(&known.next_chunk));
+        if rest.is_none_or(|rest| known.hasher.clone().update(rest).finalize() != new.digest) {
+            return Err(mismatch);
+        }
+        let in_archive = Offered { part_bytes: chunk_bytes, digests: known.parts.clone() };
+        Ok(CheckedBody { cut, in_archive, arrived: arrived.clone() })
     }
 }
 
