@@ -144,10 +144,11 @@ impl Replicated {
         Keeper::new(self.ledger(), self.members[member].files.clone())
     }
 
-    /// Returns the ids of the bodies that were damaged.
-    async fn catch_up(self: &Arc<Self>, member: usize) -> Result<Vec<BatchId>, Error> {
-        let mut mended = Vec::new();
-        self.keeper(member).catch_up(|_, id| mended.push(id)).await.map(|()| mended)
+    /// Returns the ids of the bodies that were damaged, or else of those that the member still lacks.
+    async fn catch_up(self: &Arc<Self>, member: usize) -> Result<Vec<BatchId>, Vec<BatchId>> {
+        let found = self.keeper(member).catch_up().await.unwrap();
+        let [mended, lacking] = [found.mended, found.lacking].map(|all| Vec::from_iter(all.iter().map(|it| it.1)));
+        if lacking.is_empty() { Ok(mended) } else { Err(lacking) }
     }
 
     /// Saves a batch of three chunks on members 0 and 1 only.
@@ -241,12 +242,17 @@ async fn the_seal_sends_only_what_each_member_lacks_by_then() {
 }
 
 #[tokio::test]
-async fn chunks_that_were_sent_ahead_are_not_used_unless_they_are_the_bodys() {
-    let (store, ledger, term) = leading().await;
-    let (new, other) = (batch(1, 550, None), NewBatch { job: 1, ..batch(2, 550, None) });
-    let _arriving = store.send_ahead(&term, &other).await;
-    assert_eq!(term.accept(new.clone()).await, Ok(Accepted::New(1)));
-    assert_eq!(ledger.body(QUEUE, 1).await, Ok(Some(new.body)));
+async fn a_body_that_changed_before_it_got_its_digest_gets_no_id() {
+    let (store, _, term) = leading().await;
+    for at in [0, 549] {
+        let new = batch(1, 550, None);
+        let (mut arriving, mut body) = (term.arriving_body(QUEUE, 1), new.body.to_vec());
+        arriving.push(&body);
+        body[at] ^= 1;
+        let changed = NewBatch { digest: digest(&body), body: body.into(), ..new };
+        assert!(matches!(term.accept(changed).await, Err(Error::Unavailable(_))));
+    }
+    store.is_swept_to(0, 0).await;
 }
 
 #[tokio::test]
@@ -276,7 +282,7 @@ async fn a_body_is_not_called_lost_while_a_member_that_may_have_it_is_silent() {
     store.members[0].wipe();
     store.members[1].is(Health::Down);
     assert!(matches!(ledger.body(QUEUE, 1).await, Err(Error::Unavailable(_))));
-    assert!(store.catch_up(0).await.is_err());
+    assert_eq!(store.catch_up(0).await, Err(vec![1]));
     store.members[1].wipe();
     store.members[1].is(Health::Well);
     assert_eq!(ledger.body(QUEUE, 1).await, Err(Error::BodyLost(QUEUE.into(), 1)));
