@@ -85,11 +85,13 @@ impl Ledger {
     }
 
     /// The body, checked against its digest; `None` if there is no such batch, or its outcome is published. If the
-    /// store has no sound copy, the archive's serves.
+    /// store gives no sound copy, the archive's serves.
     pub async fn body(&self, queue: &str, id: BatchId) -> Result<Option<Bytes>, Error> {
         let Some(record) = self.queue_entry::<Record>(queue, &schema::batch(queue, id)).await? else { return Ok(None) };
         let found = self.stored_body(queue, id, record).await;
-        let (Err(Error::BodyLost(..)), Some(archive)) = (&found, &self.archive) else { return found };
+        let (Err(Error::BodyLost(..) | Error::Unavailable(_)), Some(archive)) = (&found, &self.archive) else {
+            return found;
+        };
         match archive.shelf(self.id_and_restore().await?.0).body(queue, &record.batch).await {
             Ok((_, body)) => Ok(Some(body)),
             Err(Fault::Damaged(_)) if self.progress(queue).await?.last_published >= id => Ok(None),

@@ -55,7 +55,10 @@ impl BodyFiles {
     pub async fn link_into(&self, other: &Self) -> io::Result<()> {
         self.transfer(other, |from, to| match fs::hard_link(from, to) {
             Err(error) if error.kind() == ErrorKind::AlreadyExists => Ok(()),
-            linked => linked,
+            Err(_) if fs::read(from).is_err() => Ok(()), // A chunk that cannot be read is of no use to keep.
+            linked => {
+                linked.map_err(|error| io::Error::new(error.kind(), format!("cannot link {}: {error}", to.display())))
+            }
         })
         .await
     }
@@ -97,21 +100,23 @@ impl BodyFiles {
 
     /// Checks that a chunk could be put now.
     pub async fn check_writable(&self) -> Result<(), StoreError> {
-        self.on_disk(|files| files.new_partial().map(drop)).await.map_err(|error| self.explain(error))
+        let probe = |files: &Self| files.check_room().and_then(|()| tempfile::tempfile_in(&files.folder)).map(drop);
+        self.on_disk(probe).await.map_err(|error| self.explain(error))
     }
 
-    fn new_partial(&self) -> io::Result<NamedTempFile> {
+    fn check_room(&self) -> io::Result<()> {
         self.make_folder()?;
         let disk = rustix::fs::statvfs(&*self.folder)?;
         if disk.f_bavail.saturating_mul(disk.f_frsize) < RESERVE_BYTES {
             return Err(ErrorKind::StorageFull.into());
         }
-        NamedTempFile::with_prefix_in(PARTIAL_PREFIX, &self.folder)
+        Ok(())
     }
 
     fn write(&self, chunk: &Chunk) -> io::Result<()> {
         let path = self.path_of(&chunk.key)?;
-        let mut partial = self.new_partial()?;
+        self.check_room()?;
+        let mut partial = NamedTempFile::with_prefix_in(PARTIAL_PREFIX, &self.folder)?;
         partial.write_all(&chunk.checksum.to_le_bytes())?;
         partial.write_all(&chunk.bytes)?;
         // The check follows the write, so that it covers all the time for which the chunk was in a process's memory.

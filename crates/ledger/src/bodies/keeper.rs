@@ -129,12 +129,13 @@ impl Keeper {
             return Ok(());
         }
         let needed = BTreeSet::from_iter(waiting.iter().map(|(queue, _, record)| (&**queue, record.upload)));
+        let mut result = Ok(());
         for (key, name @ (queue, _)) in ended {
             if !needed.contains(&name) && !unread.contains(queue) {
-                self.files.delete(key.clone()).await.map_err(|error| self.files.explain(error))?;
+                result = self.files.delete(key.clone()).await.and(result);
             }
         }
-        Ok(())
+        Ok(result.map_err(|error| self.files.explain(error))?)
     }
 
     async fn backlog(&self) -> Result<Backlog, Error> {

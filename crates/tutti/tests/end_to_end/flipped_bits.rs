@@ -84,18 +84,21 @@ async fn restart_coordinators(cluster: &mut Cluster) {
 #[tokio::test]
 async fn a_new_leader_proves_a_batch_from_the_good_copy() {
     let mut cluster = start(NO_ARCHIVE).await;
+    let logs = |cluster: &Cluster| String::from_iter(cluster.names("coordinator").iter().map(|name| cluster.log(name)));
+    let complaints = |cluster: &Cluster| logs(cluster).matches("cannot read a saved").count();
     for (seed, damaged) in (0..).zip([[0, 1], [0, 2], [1, 2]]) {
-        let (id, body) = save_and_flip(&cluster, seed, &damaged).await;
+        let (id, _) = save_and_flip(&cluster, seed, &damaged).await;
+        let before = complaints(&cluster);
         restart_coordinators(&mut cluster).await;
+        // No guard can mend its copy while the one with the good copy sleeps.
+        damaged.iter().for_each(|member| signal(cluster.pid(&format!("ledger-{member}")), Signal::CONT));
+        eventually("a leader has met the damage", async || complaints(&cluster) > before).await;
         signal_guards(&cluster, Signal::CONT);
-        for member in damaged {
-            file_of(&cluster, member, &body).await;
-        }
         cluster.signal_workers(Signal::CONT);
         cluster.proof(id).await;
     }
-    let logs: String = cluster.names("coordinator").iter().map(|name| cluster.log(name)).collect();
-    assert!(!logs.contains("backup"), "{logs}");
+    let logs = logs(&cluster);
+    assert!(!logs.contains("backup") && !logs.contains("tutti cancel"), "{logs}");
 }
 
 #[tokio::test]
@@ -137,9 +140,10 @@ async fn both_statuses_tell(cluster: &Cluster, member: &str, words: &str) {
 #[tokio::test]
 async fn a_guard_that_is_awake_mends_its_copy_and_both_statuses_tell_of_it() {
     let cluster = start("").await;
-    let (id, _) = save_and_flip(&cluster, 1, &[1]).await;
+    let (id, body) = save_and_flip(&cluster, 1, &[1]).await;
     signal_guards(&cluster, Signal::CONT);
     both_statuses_tell(&cluster, "ledger-1", "replaced a damaged copy (the body of batch 1").await;
+    file_of(&cluster, 1, &body).await;
     cluster.signal_workers(Signal::CONT);
     let State::Published { proof, .. } = cluster.proof(id).await.state else { unreachable!() };
     signal_guards(&cluster, Signal::STOP);
@@ -183,6 +187,11 @@ async fn with_no_good_copy_the_log_advises_a_cancel_and_that_frees_the_queue() {
     let (cluster, id) = with_no_good_copy(NO_ARCHIVE).await;
     let advises = async || cluster.names("coordinator").iter().any(|name| cluster.log(name).contains("tutti cancel 1"));
     eventually("the log says what to do", advises).await;
+    eventually("the ledger's status names the body", async || {
+        let said = cluster.ledger("status").output().unwrap().stdout;
+        String::from_utf8_lossy(&said).contains("member 1 has a damaged copy of the body of batch 1")
+    })
+    .await;
     succeeds(&mut cluster.tutti(&format!("cancel {id}")));
     cluster.prove(7).await;
 }
