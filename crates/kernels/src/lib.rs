@@ -6,7 +6,7 @@
 //! | Modules | |
 //! |---|---|
 //! | `msm`, `domain`, `formula`, `solver`, `scan`, `reduce`, `column`, `points`, `secret` | the algorithms and their threads |
-//! | `backend` | the choice of a backend |
+//! | `backend`, `threads` | the choice of a backend, and how many threads to count on |
 //! | `portable`, `fma`, `ifma` | the backends |
 //! | `interface` | the trait that a backend implements, and the jobs that it is handed |
 //! | `element`, `buffer` | scalars and points in memory |
@@ -54,6 +54,7 @@ mod reduce;
 mod scan;
 mod secret;
 mod solver;
+mod threads;
 
 pub use backend::{Backend, BackendError, Group, Scalar};
 pub use buffer::{advise_huge_pages, release_free_heap, share_one_heap_between_threads, unmap_large_blocks_when_freed};
@@ -68,3 +69,4 @@ pub use reduce::{dot, evaluate_at};
 pub use scan::{batch_invert, divide_by_linear, running_product};
 pub use secret::Secret;
 pub use solver::Solver;
+pub use threads::IdleThreads;

@@ -37,7 +37,9 @@ pub(super) fn recode<V: Vector, F: Scalar>(scalars: &[F], bias: BigInt<4>, block
 
 /// Lists the additions of one window. These are plain loops, which the compiler puts into lanes.
 pub(super) fn list<V: Vector>(window: &Window, first_source: usize, first_target: usize, list: &mut Vec<Addition>) {
-    let &Window { low, high, shift, bits } = window;
+    let &Window { low, high, shift, bits, ref band } = window;
+    let (lowest, band_len) = (band.start as u32 + 1, band.len() as u32);
+    let in_band = move |digit: i32| digit.unsigned_abs().wrapping_sub(lowest);
     let digit = move |(&low, &high): (&u32, &u32)| {
         let field = low >> shift | high << 1 << (31 - shift);
         (field & ((1 << bits) - 1)) as i32 - (1 << (bits - 1))
@@ -47,20 +49,21 @@ pub(super) fn list<V: Vector>(window: &Window, first_source: usize, first_target
     list.resize(start + low.len(), bytemuck::Zeroable::zeroed());
     let listed = &mut list[start..];
     let len = in_lanes!(V, {
-        let mut zeros = 0u32;
+        let mut strays = 0u32;
         for (index, (addition, digit)) in listed.iter_mut().zip(digits()).enumerate() {
-            let target = (first_target as u32 + digit.unsigned_abs()).wrapping_sub(1);
+            let target = (first_target as u32).wrapping_add(in_band(digit));
             *addition = Addition::new(target as usize, first_source + index, digit < 0);
-            zeros += u32::from(digit == 0);
+            strays += u32::from(in_band(digit) >= band_len);
         }
-        if zeros > 0 && (zeros as usize) < listed.len() {
+        if strays > 0 && (strays as usize) < listed.len() {
             let mut kept = 0;
-            for (index, digit) in digits().enumerate() {
-                listed[kept] = listed[index];
-                kept += usize::from(digit != 0);
+            for index in 0..listed.len() {
+                let addition = listed[index];
+                listed[kept] = addition;
+                kept += usize::from((addition.target() as u32).wrapping_sub(first_target as u32) < band_len);
             }
         }
-        listed.len() - zeros as usize
+        listed.len() - strays as usize
     });
     list.truncate(start + len);
 }

@@ -99,8 +99,9 @@ ifma! {
             let field = _mm512_or_si512(low, _mm512_sllv_epi32(load(high), splat(32 - window.shift)));
             let field = _mm512_and_si512(field, splat((1 << window.bits) - 1));
             let digits = _mm512_sub_epi32(field, splat(1 << (window.bits - 1)));
-            let live = _mm512_test_epi32_mask(digits, digits);
-            let targets = _mm512_add_epi32(_mm512_abs_epi32(digits), splat(first_target.wrapping_sub(1)));
+            let in_band = _mm512_sub_epi32(_mm512_abs_epi32(digits), splat(window.band.start + 1));
+            let live = _mm512_cmplt_epu32_mask(in_band, splat(window.band.len()));
+            let targets = _mm512_add_epi32(in_band, splat(first_target));
             let signed = _mm512_or_si512(sources, _mm512_and_si512(digits, splat(1 << 31)));
             let kept = (_mm512_maskz_compress_epi32(live, targets), _mm512_maskz_compress_epi32(live, signed));
             each!(half in 0..2 => {

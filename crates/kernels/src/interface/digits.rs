@@ -1,5 +1,7 @@
 //! Scalars that are recoded for reading their signed digits in bulk.
 
+use std::ops::Range;
+
 use super::batch::BATCH_LEN;
 
 /// The scalars in a block: one batch fetches the rows that the next will read.
@@ -17,4 +19,6 @@ pub struct Window<'a> {
     pub high: &'a [u32],
     pub shift: usize,
     pub bits: usize,
+    /// Digit d belongs in bucket `|d| - 1`. Only the digits of these buckets are listed, and the first is the first target.
+    pub band: Range<usize>,
 }

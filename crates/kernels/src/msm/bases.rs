@@ -11,7 +11,7 @@ use super::multiples::Multiplier;
 use super::{msm, plain_plan, sums};
 use crate::buffer::Buffer;
 use crate::interface::digits::BLOCK_LEN;
-use crate::{Column, Group};
+use crate::{Column, Group, threads};
 
 /// Points of G1, laid out for the kernels. Their bytes are the same on every backend and processor.
 pub struct Bases<G: Group> {
@@ -138,8 +138,6 @@ impl<G: Group> Bases<G> {
     /// # Panics
     /// If a scalar other than zero has no point.
     pub fn msm(&self, scalars: &[G::ScalarField]) -> Projective<G> {
-        msm(&self.points, self.len(), scalars, |len, are_long| {
-            plain_plan::<G>(len, are_long, rayon::current_num_threads())
-        })
+        msm(&self.points, self.len(), scalars, |len, are_long| plain_plan::<G>(len, are_long, threads::share()))
     }
 }

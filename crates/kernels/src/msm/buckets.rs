@@ -10,6 +10,7 @@
 use std::mem::{replace, swap};
 use std::sync::{Mutex, PoisonError};
 
+use ark_ec::scalar_mul::double_and_add;
 use ark_ec::short_weierstrass::Projective;
 use ark_ff::AdditiveGroup;
 
@@ -89,10 +90,22 @@ impl Workspace {
         bases: &'a [G::Point],
         kernels: &'static dyn Kernels<G>,
     ) -> Buckets<'a, G> {
+        self.buckets_in(None, count, bases, kernels)
+    }
+
+    /// The same, in the caller's `memory` if there is any.
+    pub(crate) fn buckets_in<'a, G: Group>(
+        &'a mut self,
+        memory: Option<&'a mut [Line]>,
+        count: usize,
+        bases: &'a [G::Point],
+        kernels: &'static dyn Kernels<G>,
+    ) -> Buckets<'a, G> {
         let (scratch_len, sums_len) = Self::lines(count, kernels);
-        self.lines.take_if(|lines| lines.len() < scratch_len + sums_len);
-        let lines = self.lines.get_or_insert_with(|| Buffer::zeroed(scratch_len + sums_len));
-        let (scratch, sums) = lines.split_at_mut(scratch_len);
+        let own_len = if memory.is_some() { scratch_len } else { scratch_len + sums_len };
+        self.lines.take_if(|lines| lines.len() < own_len);
+        let (scratch, rest) = self.lines.get_or_insert_with(|| Buffer::zeroed(own_len)).split_at_mut(scratch_len);
+        let sums = memory.unwrap_or(rest);
         let sums = bytemuck::cast_slice_mut(&mut sums[..sums_len]);
 
         let lists = &mut self.lists;
@@ -241,8 +254,8 @@ impl<G: Group> Buckets<'_, G> {
         }
     }
 
-    /// Finishes every addition. Then gives, for each set of 2^bits buckets, the sum of bucket i times i + 1.
-    pub(crate) fn weighted_sums(mut self, bits: usize) -> Vec<Projective<G>> {
+    /// Finishes every addition. Then gives, for each set of 2^bits buckets, the sum of bucket i times `first + i + 1`.
+    pub(crate) fn weighted_sums(mut self, bits: usize, first: usize) -> Vec<Projective<G>> {
         self.finish_additions();
         let sets = (0..self.lists.tags.len()).step_by(1 << bits);
         for level in (0..bits).rev() {
@@ -254,7 +267,7 @@ impl<G: Group> Buckets<'_, G> {
         }
         let weighted_sum = |set: usize| {
             let by_bits = (0..bits).rev().fold(Projective::ZERO, |sum, bit| self.plus(sum.double(), set + (1 << bit)));
-            self.plus(by_bits, set)
+            by_bits + double_and_add(&self.plus(Projective::ZERO, set), [first as u64 + 1])
         };
         sets.map(weighted_sum).collect()
     }

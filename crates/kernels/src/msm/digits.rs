@@ -30,6 +30,8 @@ pub(crate) struct Digits<F: Scalar> {
     /// The blocks. A column is only their memory, so that the two share a pool.
     memory: Column<F>,
     windows: Windows,
+    /// The bits of each window, in a block.
+    spans: Vec<Range<usize>>,
     len: usize,
     kernels: &'static dyn Kernels<F::Group>,
 }
@@ -45,7 +47,12 @@ impl<F: Scalar> Digits<F> {
     /// Recodes the first `len` scalars. The memory is for all of them, since the pool has columns of that size.
     pub(crate) fn new(scalars: &[F], len: usize, windows: Windows, kernels: &'static dyn Kernels<F::Group>) -> Self {
         let (memory, scalars) = (Column::stale(scalars.len().next_multiple_of(BLOCK_LEN)), &scalars[..len]);
-        let (mut digits, bias) = (Self { memory, windows, len: scalars.len(), kernels }, windows.bias());
+        let span = |window: usize| {
+            let (first, span) = (window / windows.count * HALF_BITS, windows.span(window % windows.count));
+            first + span.start..first + span.end
+        };
+        let spans = (0..windows.passes() * windows.count).map(span).collect();
+        let (mut digits, bias) = (Self { memory, windows, spans, len: scalars.len(), kernels }, windows.bias());
         let splitter = windows.is_split.then(|| Splitter::new::<F::Group>(bias));
         digits.blocks_mut().par_iter_mut().zip(scalars.par_chunks(BLOCK_LEN)).for_each(|(block, scalars)| {
             match &splitter {
@@ -65,24 +72,37 @@ impl<F: Scalar> Digits<F> {
         self.len
     }
 
+    /// The length of the column that they are in.
+    pub(crate) fn column_len(&self) -> usize {
+        self.memory.len()
+    }
+
     /// The scalars of some blocks, in runs of at most `run_len`, a power of two from [`RUN_LEN`] to [`BLOCK_LEN`].
     pub(crate) fn runs(&self, blocks: Range<usize>, run_len: usize) -> impl Iterator<Item = Range<usize>> + use<F> {
         let end = self.len.next_multiple_of(RUN_LEN).min(blocks.end * BLOCK_LEN);
         (blocks.start * BLOCK_LEN..end).step_by(run_len).map(move |start| start..end.min(start + run_len))
     }
 
-    /// Lists an addition for each scalar of a run whose digit d in `window` is not zero. Its source is `first.source`
-    /// plus the scalar's index, and its target `first.target + |d| - 1`.
-    pub(crate) fn list(&self, run: Range<usize>, window: usize, first: Offsets, list: &mut Vec<Addition>) {
-        let (block, span) = (&self.blocks()[run.start / BLOCK_LEN], self.span(window));
+    /// Lists an addition for each scalar of a run whose digit d in `window` has its bucket, `|d| - 1`, in `band`. Its source
+    /// is `first.source` plus the scalar's index, and its target `first.target` plus the bucket's place in the band.
+    pub(crate) fn list(
+        &self,
+        run: Range<usize>,
+        window: usize,
+        band: Range<usize>,
+        first: Offsets,
+        list: &mut Vec<Addition>,
+    ) {
+        let (block, span) = (&self.blocks()[run.start / BLOCK_LEN], &self.spans[window]);
         let row = |bit: usize| &block[bit / 32][run.start % BLOCK_LEN..][..run.len()];
-        let window = Window { low: row(span.start), high: row(span.end - 1), shift: span.start % 32, bits: span.len() };
+        let window =
+            Window { low: row(span.start), high: row(span.end - 1), shift: span.start % 32, bits: span.len(), band };
         self.kernels.list_digits(&window, first.source + run.start, first.target, list);
     }
 
     /// The rows that `window` reads in a block, or nothing past the last block.
     pub(crate) fn rows(&self, block: usize, window: usize) -> &[u32] {
-        let span = self.span(window);
+        let span = &self.spans[window];
         self.blocks().get(block).map_or(&[], |block| block[span.start / 32..span.end.div_ceil(32)].as_flattened())
     }
 
@@ -90,12 +110,6 @@ impl<F: Scalar> Digits<F> {
     pub(crate) fn wipe(mut self) {
         self.blocks_mut().par_iter_mut().for_each(|block| block.as_flattened_mut().fill(0));
         std::hint::black_box(&self);
-    }
-
-    /// The bits of a window, in a block.
-    fn span(&self, window: usize) -> Range<usize> {
-        let (first, span) = (window / self.windows.count * HALF_BITS, self.windows.span(window % self.windows.count));
-        first + span.start..first + span.end
     }
 
     fn blocks(&self) -> &[Block] {

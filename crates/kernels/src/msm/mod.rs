@@ -10,14 +10,12 @@ mod buckets;
 mod digits;
 mod multiples;
 mod plan;
+mod sharing;
 mod shifted;
 mod sums;
 mod task;
 #[cfg(test)]
 mod tests;
-
-use std::iter;
-use std::sync::atomic::{AtomicUsize, Ordering};
 
 use ark_ec::short_weierstrass::Projective;
 use ark_ff::{AdditiveGroup, PrimeField};
@@ -25,7 +23,6 @@ pub use bases::Bases;
 use buckets::Workspace;
 use digits::Digits;
 use plan::{Plan, Windows};
-use rayon::prelude::*;
 pub use shifted::{ShiftedBases, Shifting};
 use task::Task;
 
@@ -83,18 +80,8 @@ fn msm<G: Group>(
     let plan = plan(len, digits::are_long(&scalars[..len]));
     let kernels = backend::kernels::<G>();
     let digits = Digits::new(scalars, len, plan.windows, kernels);
-    let tasks: Vec<_> = plan.tasks.iter().map(|sets| Task::new(sets.clone(), plan.sets, &digits)).collect();
-
-    // A thread takes tasks that nobody has begun, and then joins the one that has the most left, while that pays.
-    let next_task = AtomicUsize::new(0);
-    let work = |_thread| {
-        let fresh = iter::from_fn(|| tasks.get(next_task.fetch_add(1, Ordering::Relaxed)));
-        let joined = iter::from_fn(|| tasks.iter().filter(|task| task.wants_help()).max_by_key(|task| task.left()));
-        fresh.chain(joined).flat_map(|task| task.sets.clone().zip(task.work(points, copy_len, kernels)))
-    };
-    let parts: Vec<_> = (0..rayon::current_num_threads()).into_par_iter().with_max_len(1).flat_map_iter(work).collect();
-    let mut sums = vec![Projective::ZERO; plan.sets];
-    parts.into_iter().for_each(|(set, sum)| sums[set] += sum);
+    let task = |(sets, band)| Task::new(sets, band, plan.sets, &digits, points, copy_len);
+    let sums = sharing::sums_of_sets(&Vec::from_iter(plan.tasks().map(task)), plan.sets);
     tail + sums.iter().enumerate().rev().fold(Projective::ZERO, |higher, (set, sum)| {
         plan.windows.span(set).fold(higher, |higher, _| higher.double()) + sum
     })

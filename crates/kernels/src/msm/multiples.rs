@@ -87,7 +87,13 @@ fn list_from_table<F: crate::Scalar>(
 ) {
     list.clear();
     if window < windows.count {
-        digits.list(run, window, Offsets { source: 0, target: window << windows.bucket_bits() }, list);
+        digits.list(
+            run,
+            window,
+            0..1 << windows.bucket_bits(),
+            Offsets { source: 0, target: window << windows.bucket_bits() },
+            list,
+        );
     }
     for addition in list {
         *addition = Addition::new(addition.source() % BLOCK_LEN, addition.target(), addition.subtracts());

@@ -11,7 +11,7 @@ use super::plan::{Plan, Windows};
 use super::{Bases, msm, plain_plan, sums};
 use crate::buffer::Buffer;
 use crate::interface::points::{JOB_POINTS_MAX, PointJob};
-use crate::{Group, backend};
+use crate::{Backend, Group, backend, threads};
 
 /// The vector kernels reach a point by an offset of 32 bits.
 const BYTES_MAX: usize = 1 << 32;
@@ -35,7 +35,11 @@ impl<G: Group> Shifting<G> {
     /// Starts on the best table of at most `copies_max` copies of `len` points. Its memory is taken as it is filled.
     pub fn new(len: usize, copies_max: usize) -> Self {
         let copies_max = copies_max.min(BYTES_MAX / (len.max(1) * Bases::<G>::POINT_BYTES)).max(1);
-        let plans = Windows::even(G::ScalarField::MODULUS_BIT_SIZE as usize, len)
+        let bits = G::ScalarField::MODULUS_BIT_SIZE as usize;
+        // With eight lanes, waiting for a wide window's buckets takes as long as the additions that it saves.
+        let wide = Windows::wide(bits, len).filter(|_| !matches!(Backend::current(), Backend::Ifma | Backend::Avx512));
+        let plans = Windows::even(bits, len)
+            .chain(wide)
             .map(|windows| Plan::shifted(windows, windows.count.div_ceil(copies_max), 1));
         let Plan { windows, sets, .. } = plans.min_by_key(|plan| plan.additions(len, 1)).expect("there are windows");
         let points = Buffer::zeroed(len * windows.count.div_ceil(sets));
@@ -76,7 +80,7 @@ impl<G: Group> ShiftedBases<G> {
 
     /// As [`Bases::msm`].
     pub fn msm(&self, scalars: &[G::ScalarField]) -> Projective<G> {
-        let threads = rayon::current_num_threads();
+        let threads = threads::share();
         // Each thread folds buckets of its own, so with many threads or few scalars the copies are no help.
         let plan = |len, are_long| {
             let plans = [Plan::shifted(self.windows, self.sets, threads), plain_plan::<G>(len, are_long, threads)];

@@ -7,7 +7,7 @@ use rayon::prelude::*;
 
 use crate::buffer::prefetch_all;
 use crate::interface::batch::{Addition, Ahead, BATCH_LEN, Batch, pad, reduce, scratch};
-use crate::{Group, backend};
+use crate::{Group, backend, threads};
 
 /// How many sets are summed side by side.
 const SETS_PER_TASK: usize = 2 * BATCH_LEN;
@@ -15,7 +15,9 @@ const SETS_PER_TASK: usize = 2 * BATCH_LEN;
 /// Writes the sum of each set, with coordinates below p. Set `k` is `members[bounds[k]..bounds[k + 1]]`.
 pub(super) fn of_sets<G: Group>(bases: &[G::Point], bounds: &[u32], members: &[u32], sums: &mut [G::Point]) {
     let kernels = backend::kernels::<G>();
-    sums.par_chunks_mut(SETS_PER_TASK).enumerate().for_each_init(
+    // Each job takes new memory for its scratch.
+    let tasks_per_job = sums.len() / SETS_PER_TASK / (4 * threads::share());
+    sums.par_chunks_mut(SETS_PER_TASK).with_min_len(tasks_per_job).enumerate().for_each_init(
         || scratch(kernels),
         |scratch, (task, sums)| {
             let bounds = &bounds[task * SETS_PER_TASK..][..=sums.len()];

@@ -169,7 +169,7 @@ fn buckets_are_right_under_changing_skews_and_after_their_tags_wrap() {
             buckets.queue().extend(batch);
             buckets.advance(&[]);
         }
-        assert_eq!(buckets.weighted_sums(BITS), [expected], "{backend}");
+        assert_eq!(buckets.weighted_sums(BITS, 0), [expected], "{backend}");
     }
 }
 
@@ -202,4 +202,29 @@ fn check_halves_at_their_largest<G: Group>() {
 fn the_largest_halves_fit_in_windows_of_every_width() {
     check_halves_at_their_largest::<Bn254>();
     check_halves_at_their_largest::<Bls12_381>();
+}
+
+#[test]
+fn digits_at_the_edges_of_bands_count_once() {
+    check_bands(Windows::even(255, 1 << 17).last().unwrap(), 8, 13);
+    check_bands(Windows::wide(255, 1 << 20).unwrap(), 1, 18);
+}
+
+fn check_bands(windows: Windows, threads: usize, band_bits: usize) {
+    type Fr = ark_bls12_381::Fr;
+    let digits = (0..=16).flat_map(|band| [-1, 0, 1, 2].map(|offset| Fr::from((band << band_bits) + offset)));
+    let in_windows =
+        |digit: Fr| [0, 1, 8, 14].map(|window| digit * Fr::from(2).pow([windows.span(0).len() as u64 * window]));
+    let scalars = Vec::from_iter(digits.flat_map(in_windows));
+    let rng = &mut StdRng::seed_from_u64(0);
+    let logarithms = Vec::from_iter(scalars.iter().map(|_| Fr::rand(rng)));
+    let bases = Bases::<Bls12_381>::multiples_of_generator(&logarithms);
+    let expected = Bls12_381::GENERATOR * scalars.iter().zip(&logarithms).map(|(a, b)| *a * b).sum::<Fr>();
+
+    let plan = |_, _| Plan::shifted(windows, windows.count, threads);
+    assert!(plan(0, true).tasks().all(|(_, band)| band.len() == 1 << band_bits));
+    for &backend in Backend::available() {
+        let sum = backend.run(3, || super::msm::<Bls12_381>(&bases.points, bases.len(), &scalars, plan));
+        assert_eq!(sum, expected, "{backend}");
+    }
 }

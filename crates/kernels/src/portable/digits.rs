@@ -23,6 +23,10 @@ pub(crate) fn list(window: &Window, first_source: usize, first_target: usize, li
     list.extend(window.low.iter().zip(window.high).zip(first_source..).filter_map(|((&low, &high), source)| {
         let field = (u64::from(high) << 32 | u64::from(low)) >> window.shift & ((1 << window.bits) - 1);
         let digit = field as isize - (1 << (window.bits - 1));
-        (digit != 0).then(|| Addition::new(first_target + digit.unsigned_abs() - 1, source, digit < 0))
+        let bucket = digit.unsigned_abs().wrapping_sub(1);
+        window
+            .band
+            .contains(&bucket)
+            .then(|| Addition::new(first_target + bucket - window.band.start, source, digit < 0))
     }));
 }
