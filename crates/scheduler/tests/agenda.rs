@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use tutti_protocol::{Ability, Assignment, JobId, KeyId, Order, Report, RunId, SliceId, SrsId, Usage};
-use tutti_scheduler::{Agenda, KeyAction, TaskResult};
+use tutti_scheduler::{Agenda, KeyAction, TaskResult, Work};
 
 fn assign(job: u64, slice: SliceId) -> Order {
     let (run, input, tasks) = (RunId { job: JobId(job), slice }, Some(Bytes::new()), common::table().replies());
@@ -29,12 +29,16 @@ fn obey(agenda: &mut Agenda<()>, orders: impl IntoIterator<Item = Order>) -> Vec
     reports
 }
 
+fn finish(agenda: &mut Agenda<()>, mut work: Work<()>) {
+    work.state = Some(());
+    agenda.finish(work, TaskResult::Done(Bytes::new(), Duration::ZERO), Usage::default, &mut Vec::new());
+}
+
 /// Runs every task that can be run, and returns how many there were.
 fn work(agenda: &mut Agenda<()>) -> usize {
     let mut tasks = 0;
-    while let Some(mut work) = agenda.next_work() {
-        work.state = Some(());
-        agenda.finish(work, TaskResult::Done(Bytes::new(), Duration::ZERO), Usage::default, &mut Vec::new());
+    while let Some(work) = agenda.next_work() {
+        finish(agenda, work);
         tasks += 1;
     }
     tasks
@@ -49,6 +53,28 @@ fn a_gap_is_filled_unless_its_challenge_is_about_to_come() {
     assert_eq!(work(&mut agenda), 0);
     obey(&mut agenda, [Order::Expect(None)]);
     assert!(work(&mut agenda) > 0);
+}
+
+#[test]
+fn a_slice_that_comes_first_does_not_keep_the_next_waiting() {
+    let mut agenda = common::agenda_with_cores(8, 0, [0, 1]);
+    obey(&mut agenda, [Order::Batches(vec![JobId(1)]), assign(1, 0)]);
+    assert_eq!(agenda.next_work().map(|work| work.cores), Some(8));
+    obey(&mut agenda, [assign(1, 1)]);
+    assert_eq!(agenda.next_work().map(|work| work.cores), Some(4));
+}
+
+#[test]
+fn free_cores_help_an_urgent_task_and_start_no_later_batch() {
+    let mut agenda = common::agenda_with_cores(8, 0, [0]);
+    obey(&mut agenda, [Order::Batches(vec![JobId(1), JobId(2)]), assign(1, 0), assign(2, 0)]);
+    let witness = agenda.next_work().unwrap();
+    finish(&mut agenda, witness);
+    assert_eq!(agenda.next_work().map(|work| work.run.job), Some(JobId(1)));
+    assert!(!agenda.has_work());
+    // A batch that has become the more urgent one waits for no running task.
+    obey(&mut agenda, [Order::Batches(vec![JobId(2), JobId(1)])]);
+    assert_eq!(agenda.next_work().map(|work| work.run.job), Some(JobId(2)));
 }
 
 #[test]

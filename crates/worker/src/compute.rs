@@ -6,24 +6,32 @@ use bytes::Bytes;
 use tracing::{debug, debug_span};
 use tutti_protocol::RunId;
 use tutti_prover::Task;
-use tutti_scheduler::{Agenda, TaskResult};
+use tutti_scheduler::TaskResult;
 
 use crate::Worker;
+use crate::crew::Crew;
 use crate::shared::Work;
 
 /// The pause after a failure, so that a leader that asks again at once causes no tight loop.
 const FAILURE_PAUSE: Duration = Duration::from_secs(1);
 
-/// One compute thread's loop. It is the only thread of its own rayon pool.
-pub(crate) fn serve(worker: &Worker) -> ! {
+/// One compute thread's loop.
+pub(crate) fn serve(worker: &Worker, crew: &Crew) -> ! {
     loop {
-        let mut work = worker.shared.wait_for(Agenda::next_work);
+        let Some(mut work) = worker.shared.next_work() else {
+            // The task is taken only once this thread has stopped helping, since another may be free sooner.
+            crew.help_until(|| worker.shared.wait_for(|agenda| agenda.has_work().then_some(())));
+            continue;
+        };
         let (RunId { job, slice }, task, cores) = (work.run, Task::ALL[work.task.index()], work.cores);
         let span = debug_span!("round", job = job.0, round = ?task.round()).entered();
         debug!(slice, task = task.name(), cores, "computing");
         let started = Instant::now();
-        let result = match worker.pools.run(cores as usize, || run(worker, task, &mut work)) {
-            Ok(reply) => TaskResult::Done(reply, started.elapsed()),
+        let (result, core_time) = crew.timed(|| run(worker, task, &mut work));
+        let result = match result {
+            // Nobody can help an executor.
+            Ok(reply) if task == Task::Witness => TaskResult::Done(reply, core_time.min(started.elapsed() * cores)),
+            Ok(reply) => TaskResult::Done(reply, core_time),
             Err(result) => result,
         };
         debug!(slice, task = task.name(), ms = started.elapsed().as_millis(), "computed");

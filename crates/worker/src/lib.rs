@@ -41,6 +41,7 @@
 //! ```
 
 mod compute;
+mod crew;
 mod fault;
 mod fetcher;
 mod key_thread;
@@ -74,12 +75,13 @@ use tutti_protocol::{Hello, KeySetId, SrsId};
 use tutti_prover::Budget;
 use tutti_scheduler::{Agenda, Machine};
 
+use crate::crew::Crew;
 pub use crate::fault::Fault;
 use crate::fault::FaultInjector;
 use crate::loaded::LoadedKeys;
-pub use crate::memory::{default_mib, fixed_slack_mib, machine_mib, prover_bytes, useful_mib};
+pub use crate::memory::{default_mib, fixed_slack_mib, machine_mib, mib_with_slack, prover_bytes, useful_mib};
 pub use crate::options::Options;
-use crate::pools::{Pools, new_pool};
+use crate::pools::new_pool;
 use crate::seniority::Seniority;
 use crate::sets::OpenSet;
 use crate::shared::SharedAgenda;
@@ -147,7 +149,6 @@ struct Worker {
     loaded: Arc<LoadedKeys>,
     /// A set is put here before the agenda hears that it is open, and taken out after the agenda has closed it.
     open_sets: Mutex<BTreeMap<KeySetId, Arc<OpenSet>>>,
-    pools: Pools,
     fault_injector: Option<FaultInjector>,
 }
 
@@ -170,7 +171,6 @@ impl Worker {
             budget: Budget::new(memory::budget_bytes(threads, memory_mib), threads),
             seniority: Mutex::new(Seniority::new(threads, memory_mib)),
             open_sets: Mutex::default(),
-            pools: Pools::default(),
             options,
             catalog,
             threads,
@@ -178,12 +178,8 @@ impl Worker {
             cache,
             loaded,
         });
-        // Each compute thread is a rayon pool of one thread. A pool's handle can be dropped, since a pool lives until
-        // its job returns. A panic in the job stops the process.
-        for _ in 0..threads {
-            let for_thread = worker.clone();
-            new_pool("prove", 1, worker.options.nice)?.spawn(move || compute::serve(&for_thread));
-        }
+        let for_crew = worker.clone();
+        Crew::start(threads, worker.options.nice, move |crew| compute::serve(&for_crew, crew))?;
         let for_thread = worker.clone();
         key_pool.spawn(move || key_thread::serve(&for_thread));
         Ok(worker)

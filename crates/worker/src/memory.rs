@@ -41,10 +41,18 @@ pub fn default_mib(threads: usize) -> Result<usize> {
 /// The least budget in which a worker holds `runs` slices at once, and the most that makes it any faster.
 pub fn useful_mib<C: Curve>(shape: &Shape, footprint: Footprint, runs: usize, threads: usize) -> RangeInclusive<usize> {
     let bytes = Prover::<C>::memory_bytes_useful(shape, footprint, runs, threads);
-    let bare = |bytes: usize| bytes.div_ceil(1 << 20) + PROCESS_MIB;
-    let with_slack = |bytes| ((bare(bytes) + fixed_slack_mib(threads)) * 100).div_ceil(100 - SLACK_PERCENT);
-    let least = if runs <= RUNS_BEFORE_SLACK { bare(*bytes.start()) } else { with_slack(*bytes.start()) };
-    least..=with_slack(*bytes.end())
+    let (least, most) = bytes.into_inner();
+    let least = if runs <= RUNS_BEFORE_SLACK { bare_mib(least) } else { mib_with_slack(least, threads) };
+    least..=mib_with_slack(most, threads)
+}
+
+/// The budget that leaves so many bytes to the provers.
+pub fn mib_with_slack(bytes: usize, threads: usize) -> usize {
+    ((bare_mib(bytes) + fixed_slack_mib(threads)) * 100).div_ceil(100 - SLACK_PERCENT)
+}
+
+fn bare_mib(bytes: usize) -> usize {
+    bytes.div_ceil(1 << 20) + PROCESS_MIB
 }
 
 /// The part of a budget of `memory_mib` that one circuit's runs may fill.
@@ -63,7 +71,7 @@ pub(crate) fn budget_bytes(threads: usize, memory_mib: usize) -> usize {
 
 /// The least `--memory` in which each of these provers can have a run while the others are idle.
 pub(crate) fn least_mib_together(provers: &[Needs], threads: usize) -> usize {
-    Needs::bytes_min_together(provers, threads).div_ceil(1 << 20) + PROCESS_MIB
+    bare_mib(Needs::bytes_min_together(provers, threads))
 }
 
 /// How many of a circuit's runs a worker holds even if they take its slack. It is an error if not even one fits.

@@ -34,7 +34,7 @@ pub struct Options {
     // disk".
     #[arg(long, value_name = "DIR")]
     pub shared_dir: Option<PathBuf>,
-    /// Threads for proving. Each runs a slice of its own, while there are enough to go round [default: one for each core]
+    /// Threads for proving. Each runs a slice of its own, or else helps the others [default: one for each core]
     #[arg(long)]
     pub threads: Option<usize>,
     /// Lower those threads' priority by this much, so that on a crowded host whatever must answer in time goes first

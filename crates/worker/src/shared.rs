@@ -67,6 +67,10 @@ impl SharedAgenda {
         result
     }
 
+    pub fn next_work(&self) -> Option<Work> {
+        self.lock().agenda.next_work()
+    }
+
     /// Gives a task back to the agenda.
     pub fn finish(&self, work: Work, result: TaskResult) {
         let mut state = self.lock();

@@ -6,6 +6,7 @@
 //! over [`Agenda::next_fetch`]. A call by any of them may give the others work, so the daemon wakes them after it.
 //! Reports go to the leader in the order in which they were made, or nowhere if there is no leader.
 
+mod cores;
 mod keys;
 mod memory;
 mod run;
@@ -25,6 +26,7 @@ use self::keys::{Keys, Prepared};
 use self::memory::{Room, RunSize};
 use self::run::Run;
 use crate::Tuning;
+use crate::next_task::NextTask;
 
 /// What a worker's machine has.
 #[derive(Clone, Copy, Debug)]
@@ -49,7 +51,11 @@ struct OpenSet {
 #[derive(Clone, Copy, Debug)]
 struct Running {
     serial: u64,
-    cores: u32,
+    job: JobId,
+    /// Whether a round was waiting for it when it began.
+    is_due: bool,
+    /// The most cores that it can use.
+    cores_max: u32,
     size: RunSize,
 }
 
@@ -70,7 +76,7 @@ pub struct Work<S> {
     pub input: Bytes,
     /// The slice's challenges: at least those that the task needs.
     pub challenges: Vec<Bytes>,
-    /// How many cores it may use.
+    /// Its share of the cores as it starts. A witness is built on so many threads, and any other task gets all that are idle.
     pub cores: u32,
     /// The time that the circuit's code may take, if the task builds the witness.
     pub witness_time_max: Duration,
@@ -84,7 +90,7 @@ pub struct Work<S> {
 /// How [`Work`] ended.
 #[derive(Clone, Debug, PartialEq)]
 pub enum TaskResult {
-    /// The task succeeded, with this reply and after this long.
+    /// The task succeeded, with this reply and after this much time of the cores: that by the clock, times its share of them.
     Done(Bytes, Duration),
     /// The input has no valid witness.
     Refused,
@@ -216,23 +222,20 @@ impl<S> Agenda<S> {
 
     /// The task that a compute thread should run now, if any. It must be given back to [`Agenda::finish`].
     pub fn next_work(&mut self) -> Option<Work<S>> {
-        let free_cores = self.machine.cores - self.running.iter().map(|running| running.cores).sum::<u32>();
-        if free_cores == 0 {
-            return None;
-        }
-        let runnable = self.runnable();
-        let &(index, task) = runnable.first()?;
-        // With fewer runs than cores, each task gets several threads. Rounding down to a power of two limits how many
-        // sizes of thread pool the worker keeps.
-        let share = (free_cores / runnable.len() as u32).max(1);
-        let cores = if share == self.machine.cores { share } else { 1 << share.ilog2() };
+        let (index, NextTask { task, is_due }, cores) = self.next_start()?;
         let size = self.size_of(&self.runs[index]);
         if !self.runs[index].is_in_memory() {
             self.make_room(size);
         }
         self.serial += 1;
-        self.running.push(Running { serial: self.serial, cores, size });
+        let cores_max = if task == TaskId::WITNESS { cores } else { self.machine.cores };
+        self.running.push(Running { serial: self.serial, job: self.runs[index].id.job, is_due, cores_max, size });
         Some(self.runs[index].start_task(task, cores, self.serial))
+    }
+
+    /// Whether [`Agenda::next_work`] has a task.
+    pub fn has_work(&self) -> bool {
+        self.next_start().is_some()
     }
 
     /// Takes back a task that has ended. `usage` is called if its report should carry the process's usage.
@@ -249,8 +252,7 @@ impl<S> Agenda<S> {
         }
         let Some(index) = self.runs.iter().position(|run| run.is_running_as(work.serial)) else { return };
         match result {
-            TaskResult::Done(reply, time) => {
-                let busy = time * work.cores;
+            TaskResult::Done(reply, busy) => {
                 let cost = self.runs[index].table[work.task].cost;
                 let pace = self.keys.entry(work.key.srs).or_default().pace.get_or_insert(busy.as_secs_f32() / cost);
                 let past_cost = Tuning::default().usual_pace_tasks;
@@ -396,9 +398,18 @@ impl<S> Agenda<S> {
         }
     }
 
+    /// The task to start now, with its run's index and its share of the cores.
+    fn next_start(&self) -> Option<(usize, NextTask, u32)> {
+        let runnable = self.has_free_core().then(|| self.runnable())?;
+        let &(index, next) = runnable.first()?;
+        let cores = self.cores_left_for((self.place(&self.runs[index]), !next.is_due));
+        let even_share = self.machine.cores / (self.running.len() + runnable.len()) as u32;
+        (cores > 0).then(|| (index, next, even_share.clamp(1, cores)))
+    }
+
     /// The tasks that could start now for the most urgent batch that has any, each with its run's index. Those that a
     /// round is waiting for come first, then those that need evict no other run.
-    fn runnable(&self) -> Vec<(usize, TaskId)> {
+    fn runnable(&self) -> Vec<(usize, NextTask)> {
         let mut is_most_urgent = true;
         for (place, &job) in self.batches.iter().enumerate() {
             let wanted = self.runs.iter().enumerate().filter(|(_, run)| run.id.job == job && run.is_wanted());
@@ -410,12 +421,12 @@ impl<S> Agenda<S> {
                 let room = if run.is_in_memory() { Room::Free } else { room };
                 // A run pushes out another that is still needed only if the most urgent round is waiting for it.
                 if room == Room::Free || (room == Room::ByEviction && next.is_due && is_most_urgent) {
-                    runnable.push((!next.is_due, room, index, next.task));
+                    runnable.push((room, index, next));
                 }
             }
             if !runnable.is_empty() || self.expected == Some(job) {
-                runnable.sort_unstable();
-                return runnable.into_iter().map(|(.., index, task)| (index, task)).collect();
+                runnable.sort_unstable_by_key(|&(room, index, next)| (!next.is_due, room, index));
+                return runnable.into_iter().map(|(_, index, next)| (index, next)).collect();
             }
             is_most_urgent = false;
         }
@@ -424,7 +435,11 @@ impl<S> Agenda<S> {
 
     /// The place of a run's batch in the order.
     fn place(&self, run: &Run<S>) -> usize {
-        self.batches.iter().position(|&job| job == run.id.job).unwrap_or(usize::MAX)
+        self.place_of(run.id.job)
+    }
+
+    fn place_of(&self, job: JobId) -> usize {
+        self.batches.iter().position(|&other| other == job).unwrap_or(usize::MAX)
     }
 }
 

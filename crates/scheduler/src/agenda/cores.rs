@@ -1,0 +1,24 @@
+//! How a worker's cores are shared. Each running task has one of its own, and the others help whichever tasks are running.
+//!
+//! So a free core starts a task only if no more urgent one could use its help. A witness is the exception: it is built in
+//! another process, on as many threads as it was given at its start.
+
+use super::Agenda;
+
+/// The place of a task's batch in the order, and whether no round is waiting for the task. Less is more urgent.
+pub(super) type Urgency = (usize, bool);
+
+impl<S> Agenda<S> {
+    pub(super) fn has_free_core(&self) -> bool {
+        self.running.len() < self.machine.cores as usize
+    }
+
+    /// The cores that are left for new tasks of this urgency.
+    pub(super) fn cores_left_for(&self, urgency: Urgency) -> u32 {
+        let taken = self.running.iter().map(|running| {
+            let is_more_urgent = (self.place_of(running.job), !running.is_due) < urgency;
+            if is_more_urgent { running.cores_max } else { 1 }
+        });
+        self.machine.cores.saturating_sub(taken.sum())
+    }
+}
