@@ -26,7 +26,10 @@ pub(super) struct Computing {
     pub run: RunId,
     /// Whether its run has been dropped since it began, so that its result is not kept.
     pub is_dropped: bool,
-    began_at: Duration,
+    /// When its present step began, and the cores that it has for that step.
+    step: (Duration, f64),
+    /// The time of its earlier steps by the clock, times their cores.
+    core_time: Duration,
     /// In MSMs, by its true cost.
     left: f64,
     /// For a witness: the time that it has had of the worker's cores.
@@ -69,16 +72,20 @@ impl World<'_> {
         self.referee.batch_of(work.run.job).work += nominal;
         self.computing += 1;
         self.tasks_begun += 1;
-        let (number, began_at) = (self.tasks_begun, self.now);
-        self.process(index)
-            .tasks
-            .insert(number, Computing { run: work.run, work, is_dropped: false, began_at, left, used: Duration::ZERO });
+        let (number, step, core_time) = (self.tasks_begun, (self.now, 1.0), Duration::ZERO);
+        self.process(index).tasks.insert(
+            number,
+            Computing { run: work.run, work, is_dropped: false, step, core_time, left, used: Duration::ZERO },
+        );
         self.begin_step(index, number);
     }
 
     /// Returns whether that was the task's last step.
     pub(super) fn end_step(&mut self, index: u32, number: u64) -> bool {
-        let process = self.process(index);
+        let (now, process) = (self.now, self.process(index));
+        let Computing { step: (began_at, cores), core_time, .. } =
+            process.tasks.get_mut(&number).expect("it is running");
+        *core_time += (now - *began_at).mul_f64(*cores);
         let Computing { work, left, used, .. } = &process.tasks[&number];
         // Only a witness can be stopped half way, since it is built in another process.
         let is_overrun = work.task == TaskId::WITNESS && *used > work.witness_time_max;
@@ -87,11 +94,11 @@ impl World<'_> {
             self.begin_step(index, number);
             return false;
         }
-        let Computing { work, run, is_dropped, began_at, .. } =
+        let Computing { work, run, is_dropped, core_time, .. } =
             self.process(index).tasks.remove(&number).expect("it was just seen");
         self.computing -= 1;
         let finish = if work.task != TaskId::WITNESS {
-            TaskResult::Done(self.reply(index, run, &work, is_dropped), self.now - began_at)
+            TaskResult::Done(self.reply(index, run, &work, is_dropped), core_time)
         } else if is_stopped || Input::of(&work.input) == Input::Fatal {
             // A sound witness is also stopped when its batch has ended, which is no crash.
             let is_poisoned = matches!(Input::of(&work.input), Input::Fatal | Input::Endless);
@@ -102,7 +109,7 @@ impl World<'_> {
         } else if self.lies(index, |lie| lie == Lie::Refusal) || Input::of(&work.input) == Input::Invalid {
             TaskResult::Refused
         } else {
-            TaskResult::Done(Bytes::new(), self.now - began_at)
+            TaskResult::Done(Bytes::new(), core_time)
         };
         if !is_dropped {
             self.process(index).note_result(run, work.task, &finish);
@@ -116,14 +123,15 @@ impl World<'_> {
     fn begin_step(&mut self, index: u32, number: u64) {
         let job = self.process(index).tasks[&number].work.run.job;
         let (msm, slice_size) = (self.scenario.machines.msm, self.scenario.keys[self.keys_of(job)].slice_size);
+        let share = f64::from(self.workers[index as usize].threads) / self.process(index).tasks.len() as f64;
         let computing = self.process(index).tasks.get_mut(&number).expect("a step is part of a task");
         let msms = computing.left.min(STEP_MSMS);
         computing.left -= msms;
-        let cores = computing.work.cores;
+        let cores = if computing.work.task == TaskId::WITNESS { share.min(computing.work.cores.into()) } else { share };
         // Waiting for a core does not count, so this leaves out what slows the worker down.
         computing.used += msm.mul_f64(msms * slice_size);
-        let time = self.time_for(index, msms * slice_size / f64::from(cores).powf(THREAD_SCALING));
-        self.referee.batch_of(job).busy += time * cores;
+        let time = self.time_for(index, msms * slice_size / cores.powf(THREAD_SCALING));
+        self.referee.batch_of(job).busy += time.mul_f64(cores);
         self.after_for_worker(time, index, WorkerStep::Stepped(number));
     }
 
