@@ -81,6 +81,16 @@ impl<C: Curve> Prover<C> {
         sizes.bytes_min(slices.max(1))..=sizes.bytes_with_all_caches(slices.max(1))
     }
 
+    /// The budgets from which [`Prover::precompute`] has some room, to that in which it has all that it can use.
+    pub fn memory_bytes_to_precompute(
+        shape: &Shape,
+        footprint: Footprint,
+        slices: usize,
+        threads: usize,
+    ) -> RangeInclusive<usize> {
+        Sizes::new::<C>(shape, footprint, threads).bytes_for_shifted_keys(slices.max(1))
+    }
+
     /// What a prover for such a circuit needs of a budget that it shares.
     pub fn needs(shape: &Shape, footprint: Footprint, threads: usize) -> Needs {
         Sizes::new::<C>(shape, footprint, threads).needs()
@@ -123,10 +133,8 @@ impl<C: Curve> Prover<C> {
         let active = slices.iter().copied().filter(|&slice| slice < shape.active);
         let slices: Vec<_> = active.take(self.runs_max()).collect();
         expected.store(slices.len(), Ordering::Relaxed);
-        // A fast worker is given about half as many slices again as it expects.
-        let usual_bytes = sizes.batch_bytes(slices.len()) + slices.len().div_ceil(2) * sizes.stand_in_bytes();
         let mut state = self.slices();
-        state.forecast = Some(budget.forecast(usual_bytes));
+        state.forecast = Some(budget.forecast(sizes.usual_batch_bytes(slices.len())));
         state.expected = slices.iter().map(|&slice| (slice, state.get(slice))).collect();
         drop(state);
 

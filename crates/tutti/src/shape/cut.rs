@@ -4,7 +4,7 @@ use std::ops::RangeInclusive;
 
 use ark_ff::PrimeField;
 use tutti_circuit::{Circuit, Footprint, Shape};
-use tutti_prover::{Bls12_381, Bn254};
+use tutti_prover::{Bls12_381, Bn254, Prover};
 
 use crate::CurveName;
 
@@ -29,6 +29,16 @@ impl Cut {
             CurveName::Bn254 => tutti_worker::useful_mib::<Bn254>(&self.shape, self.footprint, runs, threads),
             CurveName::Bls12_381 => tutti_worker::useful_mib::<Bls12_381>(&self.shape, self.footprint, runs, threads),
         }
+    }
+
+    /// The memory from which a worker with `runs` slices begins to keep shifted copies of their keys, to that for all.
+    pub fn shifted_keys_mib(&self, runs: usize, threads: usize) -> RangeInclusive<usize> {
+        let bytes_for = match self.curve {
+            CurveName::Bn254 => Prover::<Bn254>::memory_bytes_to_precompute,
+            CurveName::Bls12_381 => Prover::<Bls12_381>::memory_bytes_to_precompute,
+        };
+        let bytes = bytes_for(&self.shape, self.footprint, runs, threads);
+        tutti_worker::mib_with_slack(*bytes.start(), threads)..=tutti_worker::mib_with_slack(*bytes.end(), threads)
     }
 }
 

@@ -38,6 +38,11 @@ const NO_RUN_CACHES_COST: f64 = 0.08;
 /// What a slice costs more if there is no room for it at all, so that it is built again for each round.
 const REBUILDING_COST: f64 = 0.5;
 
+/// What a slice costs less with all the shifted copies of its key.
+const SHIFTED_KEYS_SAVING: f64 = 0.08;
+/// What a slice costs more for each doubling of the threads that share it.
+const SHARING_COST: f64 = 0.05;
+
 /// What to expect of a proof while no machine fails.
 #[derive(Clone, Copy, Debug)]
 pub struct Forecast {
@@ -60,15 +65,31 @@ impl Forecast {
     pub fn wait(&self) -> Duration {
         let Fleet { workers, threads, cores, .. } = self.fleet;
         let slices = f64::from(self.cut.shape.active);
-        let balanced = self.cpu_seconds() / f64::from(cores);
-        let slice_seconds = self.cpu_seconds() / slices;
+        let cpu_seconds = self.cpu_seconds() * self.shifted_keys_cost() * self.sharing_cost();
+        let balanced = cpu_seconds / f64::from(cores);
+        let slice_seconds = cpu_seconds / slices;
         // A lone worker waits for no other.
         let tail_slices = if workers == 1 { 0.0 } else { TAIL_SLICES };
         let tail = tail_slices * slice_seconds / f64::from(threads.min(cores.div_ceil(workers)));
         Duration::from_secs_f64(balanced + tail + slices * COMBINING_SECONDS)
     }
 
-    /// What a batch takes, on all the workers together.
+    /// How many times as long a slice takes once its worker has had the idle time to make the shifted copies that fit.
+    fn shifted_keys_cost(&self) -> f64 {
+        let (none, all) = self.shifted_keys_mib().into_inner();
+        let kept = 1.0 - missing(self.fleet.memory_mib as f64 - none as f64, (all - none) as f64);
+        // The first copies save the most.
+        1.0 - SHIFTED_KEYS_SAVING * kept.sqrt()
+    }
+
+    /// How many times as long the work takes because the slices that do not go round a worker's threads are shared by them.
+    fn sharing_cost(&self) -> f64 {
+        let (slices, threads) = (self.share().ceil(), f64::from(self.fleet.threads));
+        let left_over = slices % threads;
+        if left_over == 0.0 { 1.0 } else { 1.0 + SHARING_COST * (threads / left_over).log2() * left_over / slices }
+    }
+
+    /// What a batch takes, on all the workers together, with one thread for a slice and no shifted keys.
     fn cpu_seconds(&self) -> f64 {
         let Cut { shape, plain_slices, .. } = self.cut;
         let slices = f64::from(shape.active) - f64::from(plain_slices) * f64::from(1.0 - PLAIN_SLICE_COST);
@@ -112,7 +133,7 @@ impl Forecast {
     /// From the memory that holds a worker's share with some slack, to the most that makes the busiest worker faster.
     pub fn memory_mib(&self) -> RangeInclusive<usize> {
         let least = *self.mib(self.slices_of(MEMORY_SHARES)).start();
-        least..=*self.mib(self.slices_of(BUSIEST_SHARES)).end()
+        least..=*self.mib(self.slices_of(BUSIEST_SHARES)).end().max(self.shifted_keys_mib().end())
     }
 
     /// The memory without which a worker cannot hold another's slice beside one of its own.
@@ -162,6 +183,10 @@ impl Forecast {
             if *self.mib(middle as usize).start() <= self.fleet.memory_mib { held = middle } else { too_many = middle }
         }
         held
+    }
+
+    fn shifted_keys_mib(&self) -> RangeInclusive<usize> {
+        self.cut.shifted_keys_mib(self.share().ceil() as usize, self.fleet.threads as usize)
     }
 
     fn mib(&self, slices: usize) -> RangeInclusive<usize> {

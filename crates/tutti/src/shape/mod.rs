@@ -75,6 +75,7 @@ mod tests {
             ("as few on the stronger curve", &stronger, small_machines(128), (19, 1779)),
             ("an eighth of them may send twice the bytes", &real, small_machines(64), (19, 1779)),
             ("bytes count by the machine", &real, Fleet::of_machines(64, 8, 26_000), (20, 890)),
+            ("each thread gets a slice", &rows(1 << 22), Fleet::of_machines(1, 8, 26_000), (19, 8)),
             ("a slice holds a whole payment", &payments(4, Bn254), small_machines(16), (15, 4)),
             ("every row in use", &rows(1 << 30), small_machines(512), (18, 4096)),
             ("a tiny circuit", &rows(100), small_machines(4), (10, 1)),

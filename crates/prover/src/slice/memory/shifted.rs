@@ -7,6 +7,7 @@
 use std::sync::{Arc, Mutex, MutexGuard, OnceLock, PoisonError, Weak};
 
 use ark_ec::short_weierstrass::Projective;
+use tracing::debug;
 use tutti_kernels::{Bases, Group, Scalar, ShiftedBases, Shifting};
 
 use super::loaded::LoadedSlice;
@@ -133,6 +134,7 @@ impl<G: Group> ShiftedKey<G> {
         let shifting = Shifting::new(rows, count_max.min(COPIES_MAX));
         let count = shifting.copies();
         let room = claim(slice, count * rows * Bases::<G>::POINT_BYTES)?;
+        debug!(slice = slice.fixed.id, count, "making shifted copies of a key");
         let copies = Arc::new(Copies { count, unfinished: Mutex::new(Some(shifting)), finished: OnceLock::new() });
         *place = Some(room.keep(copies.clone(), worth::SHIFTED_KEY));
         Some(copies)

@@ -1,5 +1,7 @@
 //! What things take in memory. The unit is mostly a *column*: one scalar for each row.
 
+use std::ops::RangeInclusive;
+
 use tutti_circuit::{Footprint, Shape};
 use tutti_kernels::msm_thread_bytes;
 
@@ -31,6 +33,9 @@ const GATE_BYTES: usize = 2 * 7 * 32;
 const LINK_BYTES: usize = 64;
 /// What the allocator keeps of freed memory, for each row and each task that runs at once.
 const ALLOCATOR_ROW_BYTES: usize = 4;
+
+/// All 15 shifted copies of a key, with the wires' sums, which add up to 1.6 keys to each.
+const SHIFTED_KEYS: usize = 39;
 
 /// No worker holds more runs than this, however small they are.
 const RUNS_MAX: usize = 1 << 12;
@@ -98,6 +103,19 @@ impl Sizes {
         (2..=RUNS_MAX).take_while(|&runs| self.bytes_min(runs) <= budget_bytes).last().unwrap_or(1)
     }
 
+    /// The budgets from which the keys of `slices` slices begin to get shifted copies, to that in which they have all.
+    pub fn bytes_for_shifted_keys(&self, slices: usize) -> RangeInclusive<usize> {
+        let template = self.template_bytes(self.footprint.gates as usize) + self.column_bytes(FIXED_COLUMNS);
+        let lasting = slices * self.key_bytes + self.templates(slices) * template + self.threads * self.thread_bytes;
+        let without = lasting + self.usual_batch_bytes(slices) + OVERHEAD_BYTES + SLACK_BYTES;
+        without..=without + slices * SHIFTED_KEYS * self.key_bytes
+    }
+
+    /// [`Sizes::batch_bytes`] for a worker that expects `runs`. A fast one is given about half as many again.
+    pub fn usual_batch_bytes(&self, runs: usize) -> usize {
+        self.batch_bytes(runs) + runs.div_ceil(2) * self.stand_in_bytes()
+    }
+
     /// What a batch of `runs` takes with every cache, not counting what outlasts it.
     pub fn batch_bytes(&self, runs: usize) -> usize {
         runs * self.witness_bytes() + self.column_bytes(self.batch_columns(runs))
@@ -109,7 +127,7 @@ impl Sizes {
     }
 
     /// What standing in for one more slice adds to a batch.
-    pub fn stand_in_bytes(&self) -> usize {
+    fn stand_in_bytes(&self) -> usize {
         let own_template = self.footprint.own_templates.then(|| self.template_bytes(self.footprint.gates as usize));
         self.key_bytes + own_template.unwrap_or(0) + self.run_bytes() + self.column_bytes(PARTS_COLUMNS)
     }
