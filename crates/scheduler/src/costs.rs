@@ -10,6 +10,9 @@ use crate::rounds::ProvingBatch;
 /// A report counts as at most this many times slower or faster than its forecast. A task that was paused says little
 /// about its worker's speed.
 pub(crate) const TIME_RATIO_MAX: f32 = 4.0;
+/// The most by which a report is taken to be closer to what its task cost when the batch began. It outweighs the bias of
+/// noise, and not a real error of a cost.
+const ANCHOR_PULL_MAX: f32 = 1.05;
 /// The cost of a task with nothing to do. It is not zero, since times are divided by costs.
 const EMPTY_TASK_COST: f32 = 0.01;
 /// A witness may take this many times as long as is expected, and at least the time below. A limit that is too short
@@ -24,6 +27,8 @@ const WITNESS_LIMIT_DECAY: f32 = 0.9;
 pub(crate) struct Costs {
     pub workload: Workload,
     by_task: Vec<f32>,
+    /// The same when a batch last ended.
+    anchors: Vec<f32>,
     /// For each task, the summed cost of the slices in which it has something to do.
     slices_by_task: Vec<f32>,
     /// The time for a witness that recent proofs have shown to be needed.
@@ -34,12 +39,13 @@ pub(crate) struct Costs {
 
 impl Costs {
     pub fn new(workload: Workload) -> Costs {
-        let by_task = workload.tasks.tasks().iter().map(|task| task.cost).collect();
+        let by_task = Vec::from_iter(workload.tasks.tasks().iter().map(|task| task.cost));
         let slices_with = |task| {
             let slices = workload.slice_costs.iter().zip(&*workload.empty_tasks);
             slices.filter(|(_, empty)| !empty.contains(task)).map(|(cost, _)| cost).sum()
         };
         Costs {
+            anchors: by_task.clone(),
             by_task,
             slices_by_task: workload.tasks.select(|_| true).iter().map(slices_with).collect(),
             witness_limit_learned: Duration::ZERO,
@@ -98,7 +104,11 @@ impl Costs {
         if self.workload.empty_tasks[slice as usize].contains(task) {
             return;
         }
-        self.by_task[task.index()] *= time_ratio.clamp(1.0 / TIME_RATIO_MAX, TIME_RATIO_MAX).powf(rate);
+        // A report shows only the product of a cost and a pace. With no anchor, noise pushes the costs down and the paces
+        // up, the further the more reports a worker sends.
+        let (cost, anchor) = (&mut self.by_task[task.index()], self.anchors[task.index()]);
+        let pull = (anchor / *cost).sqrt().clamp(1.0 / ANCHOR_PULL_MAX, ANCHOR_PULL_MAX);
+        *cost *= (pull * time_ratio.clamp(1.0 / TIME_RATIO_MAX, TIME_RATIO_MAX)).powf(rate);
     }
 
     /// Scales the learned costs so that their sum is again the sum of the prover's figures, and returns the factor that
@@ -111,6 +121,7 @@ impl Costs {
         let nominal: f32 = run.iter().map(|task| table[task].cost).sum();
         let drift = self.of_ordinary_slice(run) / nominal;
         run.iter().for_each(|task| self.by_task[task.index()] /= drift);
+        self.anchors.clone_from(&self.by_task);
         drift
     }
 
@@ -149,9 +160,13 @@ impl Costs {
 
 #[cfg(test)]
 mod tests {
+    use rand::{Rng, SeedableRng};
+    use rand_chacha::ChaCha8Rng;
     use tutti_protocol::{Reuse, Task, TaskTable};
 
     use super::*;
+    use crate::Tuning;
+    use crate::workers::Pace;
 
     const HIGH: TaskId = TaskId(1);
     const OPENING: TaskId = TaskId(2);
@@ -187,6 +202,23 @@ mod tests {
         }
         let cost = costs.of(0, OPENING.into());
         assert!((cost - 4.0).abs() < 0.01, "{cost}");
+    }
+
+    /// 64 workers of eight cores report on one batch.
+    #[test]
+    fn noise_does_not_push_a_cost_down() {
+        let (mut costs, tuning, mut rng) = (costs(), Tuning::default(), ChaCha8Rng::seed_from_u64(0));
+        let cost_of_witness = |costs: &Costs| costs.of(0, TaskId::WITNESS.into());
+        let mut paces = [Pace::steady(1.0); 64];
+        for _ in 0..1000 {
+            for pace in &mut paces {
+                let (cost, seconds) = (cost_of_witness(&costs), rng.random_range(0.65..1.35));
+                costs.learn(0, TaskId::WITNESS, seconds / (cost * pace.recent), tuning.cost_learning_rate);
+                *pace = pace.after(cost, seconds, &tuning);
+            }
+        }
+        let cost = cost_of_witness(&costs);
+        assert!((0.9..1.1).contains(&cost), "{cost}");
     }
 
     #[test]

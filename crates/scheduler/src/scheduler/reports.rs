@@ -179,9 +179,8 @@ impl Scheduler {
         let cost = costs.after(slice, done.task.into(), run.done);
         let seconds = done.busy_us as f32 / 1e6;
         let was_unmeasured = self.workers.typical_pace(batch.srs).is_none();
-        let pace = self.workers.pace(id, batch.srs);
         let time_ratio = self.workers.observe(id, batch.srs, cost, seconds, tuning);
-        costs.learn(slice, done.task, pace.anchored(time_ratio), tuning.cost_learning_rate);
+        costs.learn(slice, done.task, time_ratio, tuning.cost_learning_rate);
         if was_unmeasured {
             self.tick_soon();
         }

@@ -14,7 +14,8 @@ use tutti_protocol::{Hello, Inventory, KeySetId, NamedKeys, Order, SrsId};
 
 pub(crate) use self::detector::{Activity, TimeScale};
 use self::detector::{Contact, RoundTrips};
-use self::speed::{PACE_RANGE, Pace};
+use self::speed::PACE_RANGE;
+pub(crate) use self::speed::Pace;
 use self::worker::Quarantine;
 pub(crate) use self::worker::{Health, Offence, Running, Worker};
 use crate::event::Outbox;

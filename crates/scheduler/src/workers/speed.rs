@@ -63,7 +63,7 @@ impl Workers {
         for pace in self.list.iter_mut().filter_map(|worker| worker.paces.get_mut(&srs)) {
             let forgiven = if pace.is_fresh { 0.0 } else { tuning.unused_pace_decay };
             let aged = |pace: f32| (pace + (typical - pace) * forgiven) * scale;
-            *pace = Pace { recent: aged(pace.recent), ..Pace::steady(aged(pace.usual)) };
+            *pace = Pace { recent: aged(pace.recent), usual: aged(pace.usual), is_fresh: false };
         }
         self.update_typical_pace(srs);
     }
@@ -76,15 +76,13 @@ pub(crate) struct Pace {
     pub recent: f32,
     /// Over its last batch or so.
     pub usual: f32,
-    /// The usual pace when a batch last ended.
-    settled: f32,
     /// Whether it has finished a task since a batch last ended.
     is_fresh: bool,
 }
 
 impl Pace {
     pub fn steady(seconds_per_cost: f32) -> Pace {
-        Pace { recent: seconds_per_cost, usual: seconds_per_cost, settled: seconds_per_cost, is_fresh: false }
+        Pace { recent: seconds_per_cost, usual: seconds_per_cost, is_fresh: false }
     }
 
     /// The pace once a task of this cost has taken this long.
@@ -93,15 +91,7 @@ impl Pace {
         let seconds = seconds.clamp(expected / TIME_RATIO_MAX, expected * TIME_RATIO_MAX);
         let averaged = |pace, past_cost| in_range(average(pace, past_cost, cost, seconds));
         let recent = averaged(self.recent, tuning.recent_pace_tasks);
-        Pace { recent, usual: averaged(self.usual, tuning.usual_pace_tasks), is_fresh: true, ..self }
-    }
-
-    /// What a task's cost should learn from a report that took `time_ratio` times as long as this pace forecast.
-    ///
-    /// A report shows only the product of a cost and a pace. If each learned from the other alone, noise would push the
-    /// costs down and the paces up all through a batch. So a cost goes by a pace halfway to the one that the batch began with.
-    pub fn anchored(self, time_ratio: f32) -> f32 {
-        time_ratio * (self.recent / self.settled).sqrt()
+        Pace { recent, usual: averaged(self.usual, tuning.usual_pace_tasks), is_fresh: true }
     }
 
     /// The recent pace, given that a task of this cost has been running for this long without ending. That can only
@@ -118,34 +108,4 @@ fn average(pace: f32, past_cost: f32, cost: f32, seconds: f32) -> f32 {
 
 fn in_range(pace: f32) -> f32 {
     pace.clamp(PACE_RANGE.0, PACE_RANGE.1)
-}
-
-#[cfg(test)]
-mod tests {
-    use rand::{Rng, SeedableRng};
-    use rand_chacha::ChaCha8Rng;
-    use tutti_protocol::{Task, TaskId, TaskSet, TaskTable};
-
-    use super::*;
-    use crate::Workload;
-    use crate::costs::Costs;
-
-    /// 64 workers of eight cores report on one batch. Each task takes a second on average.
-    #[test]
-    fn noise_does_not_push_costs_down_and_paces_up() {
-        let (tuning, mut rng, needs) = (Tuning::default(), ChaCha8Rng::seed_from_u64(0), TaskSet::NONE);
-        let task = Task { name: "", round: 0, challenges: 0, needs, needs_key: false, cost: 1.0, reply_bytes: 1 };
-        let mut costs = Costs::new(Workload::even(TaskTable::new(vec!["only"], vec![task]), 1));
-        let mut paces = [Pace::steady(1.0); 64];
-        for _ in 0..1000 {
-            for pace in &mut paces {
-                let (cost, seconds) = (costs.whole_slice(), rng.random_range(0.65..1.35));
-                let time_ratio = pace.anchored(seconds / (cost * pace.recent));
-                costs.learn(0, TaskId::WITNESS, time_ratio, tuning.cost_learning_rate);
-                *pace = pace.after(cost, seconds, &tuning);
-            }
-        }
-        let usual = paces.iter().map(|pace| pace.usual).sum::<f32>() / 64.0;
-        assert!((0.9..1.1).contains(&usual), "the pace is {usual}, and the cost {}", costs.whole_slice());
-    }
 }
