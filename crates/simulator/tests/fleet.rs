@@ -106,6 +106,16 @@ fn machines_of_different_sizes_and_speeds_each_get_their_due() {
 }
 
 #[test]
+fn machines_of_eight_cores_are_kept_busy_with_few_slices() {
+    let machines = Machines { kinds: &[Kind { threads: 8, slowness: 1.0 }], ..STEADY };
+    for share in [9, 14] {
+        let scenario = Scenario::calm(0, 16 * share, 16, machines, 3);
+        let imbalance = wait(&run(&scenario).unwrap(), 2) / ideal_wait(&scenario, 128.0);
+        assert!(imbalance < 1.2, "{imbalance} times the ideal wait with {share} slices each");
+    }
+}
+
+#[test]
 fn one_placement_serves_a_quarter_of_the_fleet() {
     let scenario = with(Scenario::calm(0, 224, 32, STEADY, 4), 1, 3.0, (8..32).map(|worker| kill(worker, 400.0)));
     let record = run(&scenario).unwrap();

@@ -121,13 +121,14 @@ impl World<'_> {
     }
 
     fn begin_step(&mut self, index: u32, number: u64) {
-        let job = self.process(index).tasks[&number].work.run.job;
+        let (now, job) = (self.now, self.process(index).tasks[&number].work.run.job);
         let (msm, slice_size) = (self.scenario.machines.msm, self.scenario.keys[self.keys_of(job)].slice_size);
         let share = f64::from(self.workers[index as usize].threads) / self.process(index).tasks.len() as f64;
         let computing = self.process(index).tasks.get_mut(&number).expect("a step is part of a task");
         let msms = computing.left.min(STEP_MSMS);
         computing.left -= msms;
         let cores = if computing.work.task == TaskId::WITNESS { share.min(computing.work.cores.into()) } else { share };
+        computing.step = (now, cores);
         // Waiting for a core does not count, so this leaves out what slows the worker down.
         computing.used += msm.mul_f64(msms * slice_size);
         let time = self.time_for(index, msms * slice_size / cores.powf(THREAD_SCALING));
