@@ -94,7 +94,7 @@ is 5% more additions.
 **Wrong guess: that even shares end together.** With fixed shares (`85b71e8`) eight threads were only 5 times faster than
 one on an otherwise idle Zen 3 guest (portable, 2^19), where key generation, whose threads steal work, was 7 to 8 times.
 Now a thread claims a window's points a few thousand at a time, and when it is done it joins the window that has the most
-left, with buckets of its own. That also replaced the planning for more threads than windows.
+left, with buckets of its own. That also replaced the planning for more threads than windows. Threads that become idle later [join in too](many-cores.md).
 
 We could time that only on the Xeon while it was busy with other work. In the last five alternate pairs of runs at 2^21 on
 eight threads, fixed shares had medians of 184 to 390 ms and joining 145 to 257, the better in each pair. Five earlier
