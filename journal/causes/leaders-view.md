@@ -48,3 +48,4 @@ Other broken promises:
 - [A batch was refused in the moment that a new leader's last worker joined](../bugs/refused-as-the-last-worker-joined.md)
 - [A queue that was removed and added again during a save passed its backlog's limit](../bugs/returning-queue-passed-its-backlog.md)
 - [Names that had been replaced counted as holders of keys](../bugs/replaced-names-held-keys.md)
+- [Costs and paces drifted apart within a batch](../bugs/costs-drifted-within-a-batch.md)
