@@ -159,11 +159,6 @@ fn an_honest_worker_whose_link_keeps_breaking_is_not_quarantined() {
     }
 }
 
-/// Runs one scenario with each seed for its timing, since a change of the scheduler moves a rare bug to other seeds.
-fn first_violation(scenario: Scenario, mut seeds: Range<u64>) -> Option<Violation> {
-    seeds.find_map(|seed| run(&Scenario { seed, ..scenario.clone() }).err())
-}
-
 /// One worker of three is always wrong, and has a part in four tries of one batch.
 #[test]
 #[should_panic(expected = "known issue: one wrong worker causes a ninth replay")]
