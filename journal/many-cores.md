@@ -40,11 +40,14 @@ Three things go with that.
 | Change | Measured | Before | After |
 |---|---|---|---|
 | One pool, with every thread busy | CPU s for 8 slices of 2^16 on 4 threads, old and new at the same time | 11.7, 10.9, 11.0, 11.2 | 11.6, 10.9, 11.3, 11.4 |
+| | a worker of one thread, a slice of 2^17, on BN254 and BLS12-381 | 1.6 and 2.7 | 1.6 and 2.7 |
 | Threads share a set of buckets by *bands* | CPU ms of an MSM of 2^18 with 15 copies on 8 threads, IFMA | 483, 403 | 471, 404 |
 | | the same with AVX2 | 1,203 | 1,175 |
 | | its best time by the clock, ms | 180 | 151 |
 | Windows of 20 bits, for slices of 2^20 rows or more without AVX-512 | CPU ms of an MSM with AVX2, best and median of three | 3,949, 4,200 | 3,712, 3,782 |
 | All copies against none, which is not new | CPU ms of MSMs of 2^19 and 2^20, eight side by side | 823, 1,444 | 761, 1,327 |
+
+For 16 slices of 2^15 rows, one worker of eight threads took 11.0 to 11.6 s of CPU, and eight workers of one 11.7 to 11.8.
 
 With all its copies an MSM has one set of buckets. Eight threads that each fold the whole set do 17% more additions. With a band each they
 all read every digit, which we counted as 4%. On one thread, eight bands measured 7 to 10%. So the bands' gain is within this host's noise.
@@ -58,8 +61,8 @@ The simulator's wait over the balanced time, on 64 steady machines of eight core
 
 ## Memory and the shape
 
-By the budget's own count, a worker of eight cores and 32 GiB keeps all 15 copies up to 2^19 rows a thread. At 2^20 it keeps eight or more for `random`, and five to eight
-for payments. In slices of 2^19 rows, eight copies leave 1.2% more additions than 15, and five 2.5%. So we left the budget alone.
+By the budget's own count, a worker of eight cores and 32 GiB keeps all 15 copies up to 2^19 rows a thread. At 2^20, a real one gave 11 of its 16 keys eight copies,
+and the rest 15. Payments would get five to eight. In slices of 2^19 rows, eight copies leave 1.2% more additions than 15, and five 2.5%. So we left the budget alone.
 
 The forecast has two new terms: 8% less with all copies, and 5% more for each doubling of the threads that share a slice. Both come from the MSMs' times above.
 A lone worker now gets a slice or two for each thread, and `tutti size` shows the memory that the copies take. The large fleets that we tried keep their shapes,
