@@ -60,3 +60,6 @@ Flags could not say that rollups differ, or that faults overlap. A scenario make
 hundred slots of the largest rollup are gigabytes. That takes CPU from a local cluster, and the summary counts batches that were
 made too late. On one host a zone is lost by freezing its processes, which needs no root. Their kernel still answers, so links stay
 open where a real cut would break them. `--calm` leaves the faults out, for a cluster on other machines.
+
+The shipped scenario, cut to two minutes and scaled by 0.001, verified all 64 proofs on a host with a load of 200 to 300. Its six
+workers could not keep up there: the median wait was 65 s, and the worst 202 s, with 34 refusals. So that run tests only the tool.

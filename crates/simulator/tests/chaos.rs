@@ -1,9 +1,10 @@
 //! Random clusters with random faults keep every promise, and the checks can fail.
 
+use std::ops::Range;
 use std::time::Duration;
 
 use rayon::prelude::*;
-use tutti_simulator::{Defect, Fault, Lie, Machines, Scenario, Target, When, run};
+use tutti_simulator::{Defect, Fault, Lie, Machines, Scenario, Target, Violation, When, run};
 
 /// Each of these once broke a promise. journal/simulator.md says how.
 const SEEDS_THAT_FAILED: [u64; 14] =
@@ -135,6 +136,11 @@ fn late_replies_count_against_their_own_batch() {
     assert_eq!(run(&Scenario::mayhem(51_003_348)).err(), None);
 }
 
+/// Runs one scenario with each seed for its timing, since a change of the scheduler moves a rare bug to other seeds.
+fn first_violation(scenario: Scenario, mut seeds: Range<u64>) -> Option<Violation> {
+    seeds.find_map(|seed| run(&Scenario { seed, ..scenario.clone() }).err())
+}
+
 /// One worker of three is always wrong, and had a part of its slices done by the others, who were then doubted as much.
 #[test]
 fn a_wrong_worker_cannot_hide_by_sharing_slices_with_sound_ones() {
@@ -157,7 +163,7 @@ fn an_honest_worker_whose_link_keeps_breaking_is_not_quarantined() {
 #[test]
 #[should_panic(expected = "known issue: one wrong worker causes a ninth replay")]
 fn one_wrong_worker_causes_at_most_eight_replays() {
-    if let Err(violation) = run(&Scenario::rollups(8_310_461)) {
+    if let Some(violation) = first_violation(Scenario::rollups(8_310_461), 7..200) {
         assert!(violation.what.contains("replayed 9 times for 1 liars"), "{violation}");
         panic!("known issue: one wrong worker causes a ninth replay");
     }
@@ -167,8 +173,8 @@ fn one_wrong_worker_causes_at_most_eight_replays() {
 #[test]
 #[should_panic(expected = "known issue: reports of keys pass the byte budget")]
 fn fetching_many_keys_takes_no_worker_past_its_byte_budget() {
-    if let Err(violation) = run(&Scenario::rollups(9_335_120)) {
-        assert!(violation.what.contains("worker 1 wrote"), "{violation}");
+    if let Some(violation) = first_violation(Scenario::rollups(9_335_120), 84..400) {
+        assert!(violation.what.contains(" wrote "), "{violation}");
         panic!("known issue: reports of keys pass the byte budget");
     }
 }
