@@ -113,25 +113,9 @@ pub enum PackError {
     Steps,
     #[error(r#"the inputs are not {{"step_in": [...], "steps": [{{"signal": value, ...}}, ...]}}: {0}"#)]
     Json(serde_json::Error),
-    #[error("cannot keep the steps that do not fit in {}: it holds something else; name another file", .0.display())]
-    NotLeftOver(PathBuf),
     #[error(
-        "{} has {steps} steps that were not among this batch's, so it was not sealed; put them first, or empty that file",
-        .path.display()
+        "a batch holds 1 to {capacity} steps, not {steps}, so none was packed; send several batches, or make keys with more --steps"
     )]
-    LeftOut { path: PathBuf, steps: usize },
-    #[error(
-        "the steps in {} were not this batch's first, in their order, so it was not sealed; put them first, or empty that file",
-        .path.display()
-    )]
-    LeftOverNotFirst { path: PathBuf },
-    #[error(
-        "the steps in {} were left over by a batch that did not end where this one starts, so this one was not sealed; \
-         give it a file of its own. Or, if you mean them to go first in it, delete {}",
-        .path.display(), .origin.display()
-    )]
-    LeftByAnother { path: PathBuf, origin: PathBuf },
-    #[error("a batch holds 1 to {capacity} steps, not {steps}; send several batches, or make keys with more --steps")]
     StepCount { steps: usize, capacity: u32 },
     #[error("{place} is {value}; give an integer below the field's order, with no fraction or exponent")]
     Number { place: String, value: String },

@@ -60,5 +60,5 @@ pub use error::{PackError, SetupError, StepError};
 pub use files::Files;
 pub use setup::Lowered;
 pub use slice::HintCounts;
-pub use steps::{BatchStart, Filling, Limits, StepPacker, Steps};
+pub use steps::{BatchStart, Limits, StepPacker, Steps};
 pub use tutti_files::Sink;

@@ -48,7 +48,6 @@ mod shape;
 mod splitter;
 mod steps;
 mod template;
-mod timer;
 
 pub use batch_values::{Accumulator, BatchValues};
 pub use builder::Builder;
@@ -69,5 +68,4 @@ pub use shape::{Shape, ShapeError};
 pub use splitter::{AtTheEnd, Splitter, split_in_pieces};
 pub use steps::{Ports, Step, Steps};
 pub use template::{Cell, Row, Template, UNUSED, Variable};
-pub use timer::Timer;
 pub use tutti_protocol::SliceId;

@@ -23,18 +23,13 @@ pub enum Access {
 /// Replaces a file in one step, durably. A link to the file stays a link. Anything but a file is refused.
 pub fn replace(path: &Path, bytes: &[u8], access: Access) -> io::Result<()> {
     let path = follow_links(path);
-    write_successor(&path, &path, bytes, access)
-}
-
-/// Writes `path` in one step, durably, as the file that is to take the place of `old`.
-pub(crate) fn write_successor(path: &Path, old: &Path, bytes: &[u8], access: Access) -> io::Result<()> {
-    let old = match old.metadata() {
+    let old = match path.metadata() {
         Ok(old) if old.is_file() => Some(old.permissions()),
         Ok(_) => return Err(io::Error::other("it is not a regular file")),
         Err(error) if error.kind() == io::ErrorKind::NotFound => None,
         Err(error) => return Err(error),
     };
-    write_in_one_step(path, bytes, access, old.filter(|_| access == Access::Usual))
+    write_in_one_step(&path, bytes, access, old.filter(|_| access == Access::Usual))
 }
 
 /// Writes a private file that belongs to the program, in one step, durably, and makes its folder if need be. Unlike

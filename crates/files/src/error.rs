@@ -17,15 +17,6 @@ pub enum Error {
     WouldDestroy { output: PathBuf, what: String },
     #[error("another output goes to {} too, so nothing was changed; name another file", .0.display())]
     SharedFile(PathBuf),
-    #[error("another packer is using {}; let it end, and then put what it leaves over first", .0.display())]
-    LeftOverInUse(PathBuf),
-    #[error(
-        "a packer died at its seal. If its batch was saved, move {} over {}. Otherwise delete it, and pack its input again",
-        .sealing.display(), .left_over.display()
-    )]
-    DiedSealing { left_over: PathBuf, sealing: PathBuf },
-    #[error("the batch was written, but {} could not be replaced with what did not fit: {error}", .path.display())]
-    LeftOverBehind { path: PathBuf, error: io::Error },
 }
 
 pub(crate) fn cannot_write(path: &Path) -> impl FnOnce(io::Error) -> Error {

@@ -4,7 +4,7 @@
 //! |---|---|
 //! | write to a name that the user gave, which may be a file, a pipe or the standard output | [`Output`] |
 //! | refuse names that lead to one file, before anything is changed | [`check_apart`] |
-//! | write a batch together with the inputs that did not fit in it | [`Transaction`] |
+//! | write a batch in parts, to a file or a pipe | [`Transaction`] |
 //! | write a file that the program named | [`replace`], or [`replace_own`] for a secret or a cached copy |
 //! | read JSON that a person or another program wrote | [`json`] |
 //!
@@ -41,4 +41,4 @@ pub use durable::{Access, create_folder, rename, replace, replace_own, sync_fold
 pub use error::Error;
 pub use names::{folder_of, follow_links, place_of};
 pub use output::{Output, is_standard_output_discarded};
-pub use transaction::{LeftOverFiles, Sink, Transaction};
+pub use transaction::{Sink, Transaction};

@@ -21,10 +21,6 @@ fn names_in(dir: &Path) -> Vec<String> {
     names
 }
 
-fn begin<'a>(out: &'a Path, left_over: &Path) -> Result<Transaction<'a>, Error> {
-    Transaction::begin(Sink::File(out), Some(left_over), &[], Access::Usual)
-}
-
 #[test]
 fn a_replaced_file_keeps_its_links_and_its_mode_unless_it_must_be_private() {
     let (_folder, dir) = folder();
@@ -77,50 +73,20 @@ fn a_folder_that_is_not_made_yet_is_kept_by_any_of_its_names() {
 }
 
 #[test]
-fn a_batch_never_goes_to_a_working_file_by_any_name() {
+fn a_batchs_file_changes_only_at_the_seal() {
     let (_folder, dir) = folder();
-    let [left, link] = ["left", "link"].map(|name| dir.join(name));
-    fs::write(&left, "earlier").unwrap();
-    for name in ["left", "left.sealing", "left.origin", "left.lock"] {
-        symlink(name, &link).unwrap();
-        for out in [&dir.join(name), &link] {
-            assert!(matches!(begin(out, &left), Err(Error::WouldDestroy { .. })), "{out:?}, for {name}");
-        }
-        fs::remove_file(&link).unwrap();
-    }
-    assert_eq!(names_in(&dir), ["left"]);
-}
-
-#[test]
-fn what_is_left_over_changes_only_with_a_batch_that_is_written() {
-    let (_folder, dir) = folder();
-    let [out, nowhere, left] = ["batch", "missing/batch", "left"].map(|name| dir.join(name));
-    let mut first = begin(&out, &left).unwrap();
-    first.write(b"start, ").unwrap();
-    assert!(matches!(begin(&out, &left), Err(Error::LeftOverInUse(_))));
-    assert!(!out.exists());
-    assert_eq!(first.seal(b"end", b"one", Some(b"first")).unwrap(), fs::read(&out).unwrap());
+    let out = dir.join("batch");
+    let begin = || {
+        let mut transaction = Transaction::begin(Sink::File(&out), &[], Access::Usual).unwrap();
+        transaction.write(b"start, ").unwrap();
+        transaction
+    };
+    drop(begin());
+    assert_eq!(names_in(&dir), [""; 0]);
+    assert_eq!(begin().seal(b"end").unwrap(), b"start, end");
     assert_eq!(fs::read(&out).unwrap(), b"start, end");
-
-    begin(&nowhere, &left).unwrap().seal(b"end", b"two", Some(b"second")).unwrap_err();
-    assert_eq!(names_in(&dir), ["batch", "left", "left.origin"]);
-    let last = begin(&out, &left).unwrap();
-    assert_eq!((last.earlier(), last.origin()), (&b"one"[..], Some(&b"first"[..])));
-
-    last.seal(b"end", b"", Some(b"third")).unwrap();
-    assert_eq!(fs::read(&left).unwrap(), b"");
-    assert_eq!(names_in(&dir), ["batch", "left"]);
-}
-
-#[test]
-fn a_users_files_with_the_names_of_working_files_stay() {
-    let (_folder, dir) = folder();
-    let theirs = ["left.lock", "left.origin"].map(|name| dir.join(name));
-    theirs.iter().for_each(|path| fs::write(path, "theirs").unwrap());
-    for left_over in [&b"one"[..], b"", b""] {
-        begin(&dir.join("batch"), &dir.join("left")).unwrap().seal(b"end", left_over, None).unwrap();
-    }
-    assert_eq!(theirs.map(|path| fs::read_to_string(path).unwrap()), ["theirs"; 2]);
+    let over_an_input = Transaction::begin(Sink::File(&out), std::slice::from_ref(&out), Access::Usual);
+    assert!(matches!(over_an_input, Err(Error::WouldDestroy { .. })));
 }
 
 #[test]

@@ -1,10 +1,8 @@
 //! The packer's files: payments and a state in, a batch and the next state out.
 
-use std::collections::HashSet;
 use std::fs;
 use std::io::{self, Read};
 use std::path::{Path, PathBuf};
-use std::time::Instant;
 
 use bytes::Bytes;
 use tutti_circuit::batch::{Word, to_word};
@@ -14,7 +12,7 @@ use crate::json::{self, Settings};
 use crate::pipe::Arrivals;
 use crate::{
     BlobError, Blobs, CheckpointWords, Invalid, PackError, Packing, Payment, PaymentField, Sealed, Snapshot, State,
-    StateFile, Target, Timer, UndoLog, batch,
+    StateFile, Target, UndoLog, batch,
 };
 
 type Bn254 = ark_bn254::Fr;
@@ -30,11 +28,6 @@ pub struct PackFiles<'a> {
     pub payments: Source<'a>,
     /// Where the batch goes.
     pub out: Sink<'a>,
-    /// Where the payments go that do not fit in the batch, one on each line. Without it, they are an error.
-    /// Those that the file has already stay in it, until they have been packed.
-    pub left_over: Option<&'a Path>,
-    /// When to pad, counting from when the state has been read.
-    pub timer: Option<Timer>,
 }
 
 /// Where payments come from.
@@ -50,10 +43,6 @@ pub enum Source<'a> {
 pub struct Packed {
     /// How many payments.
     pub payments: usize,
-    /// How many slots the timer padded.
-    pub padding: usize,
-    /// How many payments are in the file of those that did not fit.
-    pub left_over: usize,
     /// The batch's length.
     pub bytes: usize,
     /// The public inputs that its proof will have.
@@ -97,8 +86,6 @@ pub enum FileError {
     StateExists(PathBuf),
     #[error("another command is changing {}; wait until it has ended", .0.display())]
     InUse(PathBuf),
-    #[error("writing {} would destroy something other than left-over payments; name another file", .0.display())]
-    NotLeftOver(PathBuf),
     #[error("there is no curve `{0}`; choose bn254 or bls12-381")]
     Curve(String),
     #[error("{} has accounts on {found}, and this program is built for {expected}", .path.display())]
@@ -110,6 +97,8 @@ pub enum FileError {
          with `tutti payments rewind`"
     )]
     NonceUsed(PackError),
+    #[error("{0}. This one was not sealed, so none of its payments was packed")]
+    TooMany(PackError),
     #[error("{} is damaged; restore it from a copy", .0.display())]
     DamagedUndo(PathBuf),
     #[error(
@@ -272,11 +261,9 @@ fn pack<F: PaymentField>(
     admit: impl FnOnce(&Bytes) -> Result<(), String>,
 ) -> Result<Packed, FileError> {
     let inputs = files.kept();
-    let PackFiles { payments, out, left_over: left_over_file, timer, .. } = files;
+    let PackFiles { payments, out, .. } = files;
     let batch_file = if let Sink::File(path) = out { Some(path) } else { None };
-    let mut out = Transaction::begin(out, left_over_file, &inputs, Access::Usual)?;
-    let earlier = |path: &Path| json::parse_payments(out.earlier()).map_err(|_| FileError::NotLeftOver(path.into()));
-    let earlier: Vec<Payment<F>> = left_over_file.map(earlier).transpose()?.unwrap_or_default();
+    let mut out = Transaction::begin(out, &inputs, Access::Usual)?;
     let keeps_payments = matches!(payments, Source::Pipe(_)) && !packing.unchecked;
     let (arrivals, packing): (Box<dyn Iterator<Item = _>>, _) = match payments {
         Source::File(path) => {
@@ -295,45 +282,30 @@ fn pack<F: PaymentField>(
         log.keep_genesis(&state.to_bytes())?;
     }
     let (before, first) = (state.snapshot(), state.checkpoint());
-    // The file may have the only copy of an earlier left-over payment, unless that comes again.
-    let mut awaited: HashSet<_> = earlier.iter().filter(|payment| !payment.is_spent(&before.funds)).collect();
 
-    let opened = Instant::now();
     let mut packer = state.packer(packing);
-    let (mut packed_json, mut left_over) = (String::new(), Vec::new());
+    let mut packed_json = String::new();
+    // The header opens the upload, so it does not wait for a payment.
+    out.write(&packer.take())?;
     for payments in arrivals {
-        let mut payments = payments.map_err(FileError::PipedJson)?;
-        if left_over_file.is_some() {
-            payments.iter().for_each(|payment| _ = awaited.remove(payment));
-            left_over.extend(payments.split_off(payments.len().min(packer.room())));
-        }
+        let payments = payments.map_err(FileError::PipedJson)?;
         packer.extend(&payments).map_err(explain)?;
-        if let Some(timer) = timer {
-            packer.pad_on_timer(timer, opened.elapsed());
-        }
         out.write(&packer.take())?;
         if keeps_payments {
             packed_json.extend(payments.iter().map(Payment::to_json_line));
         }
     }
-    left_over.extend(earlier.iter().filter(|payment| awaited.contains(payment)));
-    let (payments, padding) = (packer.payments(), packer.slots() as usize - packer.payments());
+    let payments = packer.payments();
     let Sealed { bytes: end, checkpoint: last, blobs } = packer.seal();
 
-    // Payments from a pipe cannot be read again. So before the batch is sealed, they are saved, in it or not, and
+    // Payments from a pipe cannot be read again. So before the batch is sealed, they are saved, and
     // so are its blobs, and the record that can take the state to its end. The state and the openings would hold the seal up.
     let blobs = blobs.map(|blobs| save_blobs(&blobs, files.state, batch_file).map(|path| (path, blobs))).transpose()?;
     let kept = (!packed_json.is_empty())
         .then(|| log.keep_payments(&before, state.checkpoint_words(), &packed_json))
         .transpose()?;
     log.record(&before, &state)?;
-    let left_over_json = String::from_iter(left_over.iter().map(Payment::to_json_line));
-    let batch = out.seal(&end, left_over_json.as_bytes(), None).map_err(|error| match error {
-        tutti_files::Error::LeftOverBehind { path, error } => {
-            FileError::StateBehind { error: FileError::Write { path, error }.into() }
-        }
-        error => error.into(),
-    })?;
+    let batch = out.seal(&end)?;
     if !packing.unchecked {
         replace(files.state, &state.to_bytes()).map_err(|error| FileError::StateBehind { error: error.into() })?;
         log.forget_genesis();
@@ -344,7 +316,7 @@ fn pack<F: PaymentField>(
         public_inputs.extend([blobs.point(), blobs.value(), to_word(F::from(payments as u64))]);
     }
     let blobs = blobs.map(|(path, _)| path);
-    Ok(Packed { payments, padding, left_over: left_over.len(), bytes: batch.len(), public_inputs, blobs, kept })
+    Ok(Packed { payments, bytes: batch.len(), public_inputs, blobs, kept })
 }
 
 impl PackFiles<'_> {
@@ -369,6 +341,7 @@ fn explain(error: PackError) -> FileError {
         PackError::Invalid { why: Invalid::Nonce { nonce, expected }, .. } if nonce < expected => {
             FileError::NonceUsed(error)
         }
+        PackError::Full { .. } => FileError::TooMany(error),
         error => error.into(),
     }
 }

@@ -66,7 +66,6 @@ pub use signature::{Point, Signature};
 pub use state::{STATE_MAGIC, State};
 pub use state_file::StateFile;
 pub use traffic::{Filled, Flaw, Traffic, generate, generate_over_time, generate_sealed};
-pub use tutti_circuit::Timer;
 pub use tutti_files::Sink;
 pub use undo::{CheckpointWords, Snapshot, Target, UndoLog};
 

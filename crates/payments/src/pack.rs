@@ -1,7 +1,6 @@
 //! The packer: from signed payments to a batch, a section at a time.
 
 use std::collections::{BTreeMap, HashMap};
-use std::time::Duration;
 
 use bytes::Bytes;
 use rayon::prelude::*;
@@ -12,9 +11,7 @@ use crate::field::{hash, hash_all};
 use crate::gadgets::{Checked, slot_step};
 use crate::record::RECORDS_MAX;
 use crate::tree::{self, History, ROOT, Write};
-use crate::{
-    Blobs, CHAIN_ID_DEFAULT, Checkpoint, DEPTH, Funds, Invalid, Payment, PaymentField, State, Timer, encode_blobs,
-};
+use crate::{Blobs, CHAIN_ID_DEFAULT, Checkpoint, DEPTH, Funds, Invalid, Payment, PaymentField, State, encode_blobs};
 
 /// Up to this many payments, a batch is taken to be for slices of 2^16 rows.
 const SMALL_BATCH_PAYMENTS_MAX: usize = 4096;
@@ -30,7 +27,7 @@ pub struct Packing {
     /// How many payments the cluster puts in a slice. It is only a hint: the batch suits any cluster that has room for
     /// it, but one that it matches gets smaller inputs. By default it is guessed from the size of the batch.
     pub per_slice: Option<u32>,
-    /// The key's capacity. With it, the packer refuses a payment that would not fit, and can pad on a timer.
+    /// The key's capacity. With it, the packer refuses a payment that would not fit.
     pub capacity: Option<u32>,
     /// Whether the key binds each batch to blobs. [`Packer::seal`] then gives them too.
     // Off, since keys without blobs refuse such a batch. Turn it on exactly when the key has them. It has no gain of
@@ -163,12 +160,6 @@ impl<F: PaymentField> Packer<'_, F> {
         }
         self.extend_as_they_are(payments);
         Ok(())
-    }
-
-    /// Pads as far as `timer` asks, `elapsed` after the batch was opened. Call it every few tens of milliseconds.
-    /// Without a [capacity](Packing::capacity) it does nothing.
-    pub fn pad_on_timer(&mut self, timer: Timer, elapsed: Duration) {
-        self.pad_to(timer.slots_due(elapsed, self.capacity.unwrap_or(0), self.per_slice));
     }
 
     /// Adds padding until this many slots are filled, or all that the key has.

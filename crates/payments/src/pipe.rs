@@ -1,15 +1,12 @@
 //! Packing payments as they come down a pipe.
 
 use std::io::Read;
-use std::sync::mpsc::{Receiver, RecvTimeoutError, sync_channel};
-use std::time::Duration;
+use std::sync::mpsc::{Receiver, sync_channel};
 
 use crate::{Payment, PaymentField, json};
 
 /// How many payments may have been read and not yet packed.
 const PAYMENTS_WAITING_MAX: usize = 4096;
-/// How often a quiet pipe lets the timer run.
-const TICK: Duration = Duration::from_millis(20);
 
 /// Payments that a thread of its own reads, so that packing never waits for a line while there is other work.
 pub(crate) struct Arrivals<F>(Receiver<serde_json::Result<Payment<F>>>);
@@ -27,15 +24,12 @@ impl<F: PaymentField> Arrivals<F> {
     }
 }
 
-/// Gives all the payments that have come, so that they are checked on all cores. After a quiet tick it gives none.
+/// Gives all the payments that have come, so that they are checked on all cores.
 impl<F> Iterator for Arrivals<F> {
     type Item = serde_json::Result<Vec<Payment<F>>>;
 
     fn next(&mut self) -> Option<Self::Item> {
-        match self.0.recv_timeout(TICK) {
-            Ok(first) => Some([first].into_iter().chain(self.0.try_iter().take(PAYMENTS_WAITING_MAX)).collect()),
-            Err(RecvTimeoutError::Timeout) => Some(Ok(Vec::new())),
-            Err(RecvTimeoutError::Disconnected) => None,
-        }
+        let first = self.0.recv().ok()?;
+        Some([first].into_iter().chain(self.0.try_iter().take(PAYMENTS_WAITING_MAX)).collect())
     }
 }

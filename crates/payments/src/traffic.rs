@@ -12,9 +12,7 @@ use tutti_circuit::batch::to_word;
 use crate::field::Exponent;
 use crate::pack::Overlay;
 use crate::signature::{derive_exponent, multiples_of_base};
-use crate::{
-    Account, DEPTH, Funds, Packer, Packing, Payment, PaymentField, Payments, Point, Sealed, Signature, State, Timer,
-};
+use crate::{Account, DEPTH, Funds, Packer, Packing, Payment, PaymentField, Payments, Point, Sealed, Signature, State};
 
 const BALANCE_AT_GENESIS: u64 = 1 << 48;
 const AMOUNT_MAX: u64 = 1 << 32;
@@ -78,33 +76,30 @@ pub fn generate_sealed<F: PaymentField>(state: &mut State<F>, circuit: &Payments
 pub struct Filled {
     /// The batch's bytes, each part with the time since the opening at which it was written. The last is at the seal.
     pub parts: Vec<(Duration, Bytes)>,
-    /// How many payments came when padding had taken their room. They are not in the batch.
-    pub pushed_out: u32,
 }
 
-/// [`generate`] for a batch that fills over time, and is padded on `timer`. `share_by` says what share of its payments
+/// [`generate`] for a batch that fills over `fill_time`. `share_by` says what share of its payments
 /// have come by each time. The clock is made up, so this does not wait.
 pub fn generate_over_time<F: PaymentField>(
     state: &mut State<F>,
     circuit: &Payments<F>,
     traffic: Traffic,
-    timer: Timer,
+    fill_time: Duration,
     share_by: impl Fn(Duration) -> f64,
 ) -> Filled {
     const TICKS: u32 = 1000;
     let (payments, mut packer) = start(state, circuit, traffic, Some(circuit.capacity()));
     let mut parts = vec![(Duration::ZERO, packer.take())];
-    for now in (1..=TICKS).map(|tick| timer.fill_time * tick / TICKS) {
+    for now in (1..=TICKS).map(|tick| fill_time * tick / TICKS) {
         let arrived = (share_by(now).clamp(0.0, 1.0) * payments.len() as f64).round() as usize;
         let waiting = payments.get(packer.payments()..arrived).unwrap_or_default();
-        packer.extend_as_they_are(&waiting[..waiting.len().min(packer.room())]);
-        packer.pad_on_timer(timer, now);
+        packer.extend_as_they_are(waiting);
         parts.push((now, packer.take()));
     }
     parts.retain(|(_, part)| !part.is_empty());
-    let pushed_out = (payments.len() - packer.payments()) as u32;
-    parts.push((timer.fill_time, packer.finish()));
-    Filled { parts, pushed_out }
+    packer.extend_as_they_are(&payments[packer.payments()..]);
+    parts.push((fill_time, packer.finish()));
+    Filled { parts }
 }
 
 fn start<'a, F: PaymentField>(

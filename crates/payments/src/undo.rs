@@ -46,7 +46,7 @@ pub enum Target {
 /// As much of a state as it takes to work out, later, what a batch has changed.
 pub struct Snapshot {
     checkpoint: CheckpointWords,
-    pub(crate) funds: Vec<Funds>,
+    funds: Vec<Funds>,
 }
 
 /// The way from one checkpoint to another: back to the last that they have in common, and forward from there.

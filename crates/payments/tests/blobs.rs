@@ -17,14 +17,7 @@ fn fixture(curve: &str, name: &str) -> PathBuf {
 /// Packs a curve's fixtures from their genesis.
 fn pack(curve: &str, state: &Path, out: Sink) -> Result<Packed, FileError> {
     let [genesis, payments] = ["accounts.json", "payments.json"].map(|name| fixture(curve, name));
-    let files = PackFiles {
-        state,
-        genesis: Some(&genesis),
-        payments: Source::File(&payments),
-        out,
-        left_over: None,
-        timer: None,
-    };
+    let files = PackFiles { state, genesis: Some(&genesis), payments: Source::File(&payments), out };
     pack_files(files, PACKING, |_| Ok(()))
 }
 

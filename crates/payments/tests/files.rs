@@ -37,8 +37,6 @@ impl Folder {
             genesis: genesis.and(Some(&accounts)),
             payments: Source::File(&json),
             out: Sink::File(&out),
-            left_over: None,
-            timer: None,
         };
         pack_files(files, packing, |_| Ok(())).map_err(|error| error.to_string())
     }

@@ -1,7 +1,7 @@
 //! Batches that are packed and split while their payments are still arriving.
 
 use std::io::{Read, Write};
-use std::path::{Path, PathBuf};
+use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -105,26 +105,17 @@ fn padding_counts_against_the_capacity_as_soon_as_it_arrives() {
     assert!(matches!(grouped().splitter().advance(&packer.take()), Err(BatchError::TooLarge(_))));
 }
 
-/// How many slices wait for the seal, and how many payments were pushed out.
-fn late_and_pushed(payments: u32, pad_over: u64, share_by: impl Fn(f64) -> f64) -> (usize, u32) {
-    let circuit = grouped();
-    let timer = Timer { fill_time: Duration::from_secs(90), pad_over: Duration::from_secs(pad_over) };
-    let traffic = Traffic { payments: Some(payments), ..Traffic::default() };
-    let share_by = |elapsed: Duration| share_by(elapsed.as_secs_f64() / 90.0);
-    let Filled { parts, pushed_out } = generate_over_time(&mut genesis(), &circuit, traffic, timer, share_by);
-    let body = Bytes::from_iter(parts.iter().flat_map(|(_, part)| part.clone()));
-    assert_eq!(check(&*circuit, &circuit.split(&body).unwrap()), Ok(()));
-    let before_seal = parts.iter().filter(|(at, _)| *at < timer.fill_time).map(|(_, part)| part.len()).sum();
-    (8 - circuit.splitter().advance(&body[..before_seal]).unwrap().len(), pushed_out)
-}
-
 #[test]
-fn a_timer_leaves_only_the_first_and_last_slices_to_the_seal_and_spends_room_for_it() {
-    assert_eq!(late_and_pushed(9, 0, |time| time), (5, 0));
-    assert_eq!(late_and_pushed(9, 30, |time| time), (3, 0));
-    let all_at_the_seal = |time| if time < 1.0 { 0.0 } else { 1.0 };
-    assert_eq!(late_and_pushed(18, 0, all_at_the_seal), (8, 0));
-    assert_eq!(late_and_pushed(18, 30, all_at_the_seal), (3, 15));
+fn a_batch_that_fills_over_time_is_the_one_that_is_made_at_once() {
+    let (circuit, fill_time) = (grouped(), Duration::from_secs(90));
+    let traffic = Traffic { payments: Some(10), ..Traffic::default() };
+    for (share_by_the_seal, count) in [(1.0, 5), (0.0, 2)] {
+        let share_by = |elapsed: Duration| share_by_the_seal * elapsed.div_duration_f64(fill_time);
+        let Filled { parts } = generate_over_time(&mut genesis(), &circuit, traffic, fill_time, share_by);
+        assert_eq!(parts.len(), count);
+        let body = Bytes::from_iter(parts.into_iter().flat_map(|(_, part)| part));
+        assert_eq!(body, generate(&mut genesis(), &circuit, traffic));
+    }
 }
 
 /// Also, a damaged batch gets the same error however it is cut.
@@ -151,8 +142,6 @@ fn pack_pipes(folder: &Path, talk: impl FnOnce(std::io::PipeWriter, std::io::Pip
             genesis: None,
             payments: Source::Pipe(Box::new(input)),
             out: Sink::Pipe(Box::new(output)),
-            left_over: Some(&folder.join("left-over")),
-            timer: None,
         };
         let packing = Packing { unchecked: false, per_slice: Some(2), capacity: Some(4), blobs: false };
         pack_files(files, packing, |_| Ok(())).map_err(|error| error.to_string())
@@ -179,81 +168,33 @@ fn a_pipe_of_lines_or_of_a_list_is_packed_as_it_comes_and_loses_no_payment() {
         let folder = tempfile::tempdir().unwrap();
         let path = folder.path().join("state");
         genesis().save(&path, &genesis().snapshot()).unwrap();
-        let talk = |ending: String, expected: &[u8]| {
-            pack_pipes(folder.path(), |mut to_packer, mut from_packer| {
+        let talk = |ending: String| {
+            let mut later = Vec::new();
+            let packed = pack_pipes(folder.path(), |mut to_packer, mut from_packer| {
                 write!(to_packer, "{open}{}", json(&payments[..2])).unwrap();
                 let mut read = vec![0; first_slice.len()];
                 from_packer.read_exact(&mut read).unwrap();
                 assert_eq!(read, first_slice);
                 write!(to_packer, "{between}{ending}").unwrap();
                 drop(to_packer);
-                read.clear();
-                from_packer.read_to_end(&mut read).unwrap();
-                assert_eq!(read, expected);
-            })
+                from_packer.read_to_end(&mut later).unwrap();
+            });
+            // Only a batch that was packed has its end.
+            assert!(rest.starts_with(&later));
+            assert_eq!(later == rest, packed.is_ok());
+            packed
         };
 
         // A producer that dies in the middle of a payment leaves a batch with no end, and the state as it was.
-        assert!(talk("{\"from\": 1".into(), &[]).unwrap_err().starts_with("the payments from the pipe"));
+        assert!(talk("{\"from\": 1".into()).unwrap_err().starts_with("the payments from the pipe"));
         assert_eq!(State::load(&path).unwrap(), genesis());
 
-        let packed = talk(json(&payments[2..]) + close, &rest).unwrap();
-        assert_eq!((packed.payments, packed.left_over), (4, 1));
-        assert_eq!(read_payments::<Fr>(&folder.path().join("left-over")).unwrap(), payments[4..]);
+        // So does one payment too many.
+        assert!(talk(json(&payments[2..]) + close).unwrap_err().contains("none of its payments was packed"));
+        assert_eq!(State::load(&path).unwrap(), genesis());
+
+        let packed = talk(json(&payments[2..4]) + close).unwrap();
+        assert_eq!(read_payments::<Fr>(&packed.kept.unwrap()).unwrap(), payments[..4]);
         assert_eq!(State::load(&path).unwrap(), state);
     }
-}
-
-/// A reader that goes away just before the seal, which is when the left-over payments are written. With `kills`, the
-/// packer does not get to clean up.
-struct GoneAtTheSeal {
-    left_over: PathBuf,
-    earlier: String,
-    kills: bool,
-}
-
-impl Write for GoneAtTheSeal {
-    fn write(&mut self, bytes: &[u8]) -> std::io::Result<usize> {
-        let is_sealing = self.left_over.with_added_extension("sealing").exists()
-            || std::fs::read_to_string(&self.left_over)? != self.earlier;
-        assert!(!(is_sealing && self.kills), "the packer is killed");
-        if is_sealing { Err(std::io::ErrorKind::BrokenPipe.into()) } else { Ok(bytes.len()) }
-    }
-
-    fn flush(&mut self) -> std::io::Result<()> {
-        Ok(())
-    }
-}
-
-#[test]
-fn a_batch_that_cannot_be_sealed_leaves_the_last_ones_left_over_payments_in_their_file() {
-    let lines = Vec::from_iter(genesis().make_up_payments(1, 5, None).iter().map(Payment::to_json_line));
-    let folder = tempfile::tempdir().unwrap();
-    let [state, left_over, sealing] = ["state", "left-over", "left-over.sealing"].map(|name| folder.path().join(name));
-    genesis().save(&state, &genesis().snapshot()).unwrap();
-    std::fs::write(&left_over, &lines[0]).unwrap();
-    let pack = |kills: bool| {
-        let files = PackFiles {
-            state: &state,
-            genesis: None,
-            payments: Source::Pipe(Box::new(std::io::Cursor::new(lines.concat()))),
-            out: Sink::Pipe(Box::new(GoneAtTheSeal { left_over: left_over.clone(), earlier: lines[0].clone(), kills })),
-            left_over: Some(&left_over),
-            timer: None,
-        };
-        let packing = Packing { unchecked: false, per_slice: Some(2), capacity: Some(4), blobs: false };
-        pack_files(files, packing, |_| Ok(()))
-    };
-    let assert_nothing_changed = || {
-        assert_eq!(std::fs::read_to_string(&left_over).unwrap(), lines[0]);
-        assert_eq!(State::load(&state).unwrap(), genesis());
-    };
-    assert!(matches!(pack(false), Err(FileError::Output(tutti_files::Error::Pipe(_)))));
-    assert_nothing_changed();
-    assert!(std::panic::catch_unwind(|| pack(true)).is_err());
-    assert_nothing_changed();
-
-    // It might as well have been killed just after the seal, so the next does not guess.
-    assert!(pack(false).unwrap_err().to_string().contains("left-over.sealing"));
-    assert_eq!(std::fs::read_to_string(&sealing).unwrap(), lines[4]);
 }

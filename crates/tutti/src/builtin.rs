@@ -75,7 +75,9 @@ impl<F: PaymentField> Known<F> {
         match self {
             Known::Payments(circuit) => {
                 let generate = |state: &mut State<F>, circuit: &Payments<F>, traffic| {
-                    payments::generate_over_time(state, circuit, traffic, filling.timer, |now| filling.share_by(now))
+                    payments::generate_over_time(state, circuit, traffic, filling.fill_time, |now| {
+                        filling.share_by(now)
+                    })
                 };
                 next_payments(&circuit, state, traffic, generate, |_| Ok(()))
             }

@@ -5,7 +5,7 @@ use std::io::Read;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Result, bail, ensure};
-use tutti_files::{Error, LeftOverFiles, Output, check_apart, folder_of, json};
+use tutti_files::{Error, Output, check_apart, folder_of, json};
 use tutti_payments::STATE_MAGIC;
 
 /// How much of a file is read to tell what it is. A certificate and its key fit.
@@ -19,19 +19,9 @@ pub fn check(outputs: &[PathBuf], kept: &[PathBuf]) -> Result<()> {
     check_all(&Vec::from_iter(outputs.iter().map(|path| Output::new(path))), kept)
 }
 
-/// [`check`], for all that a packer writes: the batch, any blobs, and what is left over, with its working files.
-pub fn check_packed(batch: &Output, has_blobs: bool, left_over: Option<&Path>, kept: &[PathBuf]) -> Result<()> {
-    ensure!(left_over != Some(Path::new("-")), "what is left over is read again, so --left-over must name a file");
-    let mut outputs = left_over.map(LeftOverFiles::outputs).unwrap_or_default();
-    outputs.extend(of_batch(batch, has_blobs));
-    check_all(&outputs, kept)?;
-    if let Some(left_over) = left_over {
-        let is_shared = batch.is_standard_output() && Output::new(left_over).is_standard_output();
-        ensure!(!is_shared, "only one output can go to the standard output, so nothing was changed; name a file");
-        if batch.is_redirected_to(left_over) {
-            bail!("the batch goes to {} too, so nothing was changed; name another file", left_over.display());
-        }
-    }
+/// [`check`], for all that a packer writes: the batch, and any blobs.
+pub fn check_packed(batch: &Output, has_blobs: bool, kept: &[PathBuf]) -> Result<()> {
+    check_all(&of_batch(batch, has_blobs), kept)?;
     check_not_json(batch)
 }
 

@@ -1,43 +1,28 @@
 //! From one block to a saved batch. The batch is sent while the mempool is still writing the block.
 //!
-//! A block that is sent again under the same id must give the same bytes. Padding on a timer depends on
-//! when the payments came. So where it went is saved before the seal, and is put in the same places after a crash.
+//! A block that is sent again under the same id must give the same bytes. They depend on the [`Packing`], so a block
+//! that is in flight when that changes is proven again.
 
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use anyhow::{Result, bail};
-use serde::{Deserialize, Serialize};
 use tokio_util::task::AbortOnDropHandle;
 use tracing::{info, warn};
 use tutti_client::{BatchWriter, Client, Error, Rewind, Submitted};
-use tutti_payments::{Blobs, Packer, Packing, PaymentField, State, Timer, read_payments};
+use tutti_payments::{Blobs, Packer, Packing, PaymentField, State, read_payments};
 
-use crate::folder::{Folder, OpenBlock, read_json, write_json};
+use crate::folder::{Folder, OpenBlock};
 
 const POLL_PERIOD: Duration = Duration::from_millis(20);
-
-/// How to pack. The bytes depend on `packing`, so a block that is in flight when that changes is proven again.
-#[derive(Clone, Copy)]
-pub struct Settings {
-    pub packing: Packing,
-    pub timer: Option<Timer>,
-}
 
 /// One block, and how its batch is to be submitted.
 pub struct Filling {
     pub client: Client,
     pub folder: Folder,
-    pub settings: Settings,
+    pub packing: Packing,
     pub block: u64,
     pub batch_id: u64,
     pub rewind: Rewind,
-}
-
-/// After this many payments, the batch was padded until it filled this many slots.
-#[derive(Clone, Copy, Serialize, Deserialize)]
-struct Padding {
-    payments: usize,
-    slots: u32,
 }
 
 type Upload = AbortOnDropHandle<Result<Submitted, Error>>;
@@ -82,32 +67,16 @@ impl Filling {
     /// Follows the block until it is closed, and seals its batch. `None` if it must be sent whole instead.
     async fn pack_open<F: PaymentField>(&self, state: &mut State<F>, mut open: OpenBlock) -> Result<Option<Sent>> {
         let (mut writer, upload) = self.open_batch();
-        let mut packer = state.packer(self.settings.packing);
-        let mut padding = Vec::new();
-        let opened = Instant::now();
+        let mut packer = state.packer(self.packing);
         info!(block = self.block, "open");
         loop {
             let Some((payments, is_closed)) = open.read()? else {
                 warn!(block = self.block, "it was closed with other contents than it had, so it will be sent whole");
                 return Ok(None);
             };
-            if payments.len() > packer.room() && !padding.is_empty() {
-                warn!(block = self.block, "its payments came too late for the timer, so it will be sent whole");
-                return Ok(None);
-            }
             packer.extend(&payments)?;
             if is_closed {
                 break;
-            }
-            let slots = packer.slots();
-            if let Some(timer) = self.settings.timer {
-                packer.pad_on_timer(timer, opened.elapsed());
-            }
-            if packer.slots() > slots {
-                if padding.is_empty() {
-                    info!(block = self.block, payments = packer.payments(), "behind its timer, so it is being padded");
-                }
-                padding.push(Padding { payments: packer.payments(), slots: packer.slots() });
             }
             writer.write(packer.take());
             if upload.is_finished() {
@@ -116,27 +85,18 @@ impl Filling {
             }
             tokio::time::sleep(POLL_PERIOD).await;
         }
-        if !padding.is_empty() {
-            write_json(&self.folder.padding(self.block, self.batch_id), &padding)?;
-        }
         let blobs = self.seal(packer, writer)?;
         Ok(Some(Sent { upload, blobs }))
     }
 
-    /// Packs the whole block at once, with any padding that it was sealed with before.
+    /// Packs the whole block at once.
     async fn pack_closed<F: PaymentField>(&self, state: &mut State<F>) -> Result<Sent> {
         while !self.folder.block(self.block).exists() {
             tokio::time::sleep(POLL_PERIOD).await;
         }
         let payments = read_payments(&self.folder.block(self.block))?;
-        let padding_file = self.folder.padding(self.block, self.batch_id);
-        let padding: Vec<Padding> = if padding_file.exists() { read_json(&padding_file)? } else { Vec::new() };
-        let mut packer = state.packer(self.settings.packing);
-        for Padding { payments: count, slots } in padding {
-            packer.extend(payments.get(packer.payments()..count).unwrap_or_default())?;
-            packer.pad_to(slots);
-        }
-        packer.extend(&payments[packer.payments()..])?;
+        let mut packer = state.packer(self.packing);
+        packer.extend(&payments)?;
         let (writer, upload) = self.open_batch();
         let blobs = self.seal(packer, writer)?;
         Ok(Sent { upload, blobs })

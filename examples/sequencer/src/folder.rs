@@ -49,7 +49,7 @@ impl OpenBlock {
 
 impl Folder {
     pub fn create(path: PathBuf) -> Result<Self> {
-        for name in ["blobs", "blocks", "padding", "receipts"] {
+        for name in ["blobs", "blocks", "receipts"] {
             fs::create_dir_all(path.join(name)).with_context(|| format!("cannot write in {}", path.display()))?;
         }
         Ok(Folder(path))
@@ -65,10 +65,6 @@ impl Folder {
 
     pub fn open_block(&self, block: u64) -> PathBuf {
         self.0.join(format!("blocks/{block}.open"))
-    }
-
-    pub fn padding(&self, block: u64, batch_id: u64) -> PathBuf {
-        self.0.join(format!("padding/{block}.{batch_id}.json"))
     }
 
     pub fn blobs(&self, block: u64) -> PathBuf {
@@ -123,18 +119,6 @@ impl Folder {
             }
         }
         Ok(())
-    }
-
-    /// Deletes the padding of the blocks up to this one, of any attempt.
-    pub fn delete_padding(&self, last_block: u64) -> Result<()> {
-        for entry in fs::read_dir(self.0.join("padding"))? {
-            let path = entry?.path();
-            let block = path.file_prefix().and_then(|name| name.to_str()?.parse::<u64>().ok());
-            if block.is_some_and(|block| block <= last_block) {
-                fs::remove_file(path)?;
-            }
-        }
-        Ok(tutti_files::sync_folder(&self.0.join("padding"))?)
     }
 
     pub fn has_receipts(&self) -> Result<bool> {

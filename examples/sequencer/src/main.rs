@@ -15,9 +15,8 @@ use anyhow::{Context, Result, ensure};
 use clap::{Parser, Subcommand, ValueEnum};
 use tutti_client::api::parse_state;
 use tutti_client::{Client, Url};
-use tutti_payments::{Blobs, CheckpointWords, Packing, PaymentField, Timer};
+use tutti_payments::{Blobs, CheckpointWords, Packing, PaymentField};
 
-use crate::filling::Settings;
 use crate::folder::Folder;
 use crate::receipt::PinnedKeys;
 use crate::sequencer::Sequencer;
@@ -71,12 +70,6 @@ enum Command {
         /// The most payments that the key has room for
         #[arg(long, value_name = "COUNT")]
         capacity: Option<u32>,
-        /// How long a block stays open. One that falls behind is padded early, so that it waits no longer than a full one
-        #[arg(long, value_name = "SECONDS", value_parser = seconds, requires_all = ["capacity", "payments_per_slice"])]
-        fill_time: Option<Duration>,
-        /// Spread that padding over this last part of the time [default: a third of it]
-        #[arg(long, value_name = "SECONDS", value_parser = seconds, requires = "fill_time")]
-        pad_over: Option<Duration>,
         /// Exit once this block is proven
         #[arg(long, value_name = "BLOCK")]
         until: Option<u64>,
@@ -131,19 +124,7 @@ async fn main() -> Result<()> {
 /// `F` is the scalar field of the cluster's curve.
 async fn execute<F: PaymentField>(folder: Folder, command: Command) -> Result<()> {
     match command {
-        Command::Run {
-            url,
-            queue,
-            token_file,
-            ca,
-            key,
-            blobs,
-            payments_per_slice,
-            capacity,
-            fill_time,
-            pad_over,
-            until,
-        } => {
+        Command::Run { url, queue, token_file, ca, key, blobs, payments_per_slice, capacity, until } => {
             if blobs {
                 ensure!(F::NAME == ark_bls12_381::Fr::NAME, "--blobs needs --curve bls12-381");
                 Blobs::prepare();
@@ -151,12 +132,9 @@ async fn execute<F: PaymentField>(folder: Folder, command: Command) -> Result<()
             let token = std::fs::read_to_string(token_file).context("cannot read --token-file")?;
             let ca_pem = ca.map(std::fs::read).transpose().context("cannot read --ca")?;
             let client = Client::new(url, &token, ca_pem.as_deref())?;
-            let settings = Settings {
-                packing: Packing { unchecked: false, per_slice: payments_per_slice, capacity, blobs },
-                timer: fill_time.map(|fill_time| Timer::new(fill_time, pad_over)),
-            };
+            let packing = Packing { unchecked: false, per_slice: payments_per_slice, capacity, blobs };
             let keys = PinnedKeys::read(&key)?;
-            Sequencer::<F>::open(folder)?.run(client, &queue, &keys, settings, until.unwrap_or(u64::MAX)).await
+            Sequencer::<F>::open(folder)?.run(client, &queue, &keys, packing, until.unwrap_or(u64::MAX)).await
         }
         Command::Rewind { block, chain_end, queue } => Sequencer::<F>::open(folder)?.rewind(block, chain_end, &queue),
         Command::MakeUp { blocks, payments, seed, fill_time } => {

@@ -19,9 +19,9 @@ use serde::{Deserialize, Serialize};
 use tracing::{info, warn};
 use tutti_client::api::spell_state;
 use tutti_client::{Batch, Client, Error, Rewind, Status};
-use tutti_payments::{CheckpointWords, PaymentField, State, UndoLog};
+use tutti_payments::{CheckpointWords, Packing, PaymentField, State, UndoLog};
 
-use crate::filling::{Filling, Saved, Settings};
+use crate::filling::{Filling, Saved};
 use crate::folder::{Folder, read_json, write_json};
 use crate::receipt::{PinnedKeys, Receipt};
 
@@ -115,7 +115,7 @@ impl<F: PaymentField> Sequencer<F> {
         client: Client,
         queue: &str,
         keys: &PinnedKeys,
-        settings: Settings,
+        packing: Packing,
         last_block: u64,
     ) -> Result<()> {
         let client = &client.for_queue(queue);
@@ -132,7 +132,7 @@ impl<F: PaymentField> Sequencer<F> {
             if may_submit && let Some(state) = self.state.take() {
                 let (batch_id, rewind) = self.next_batch(client).await?;
                 let (client, folder) = (self.knowing_ids(client), self.folder.clone());
-                let block = Filling { client, folder, settings, block: next_block, batch_id, rewind };
+                let block = Filling { client, folder, packing, block: next_block, batch_id, rewind };
                 filling = Some(Box::pin(block.submit(state)));
             }
             // One block fills at a time, since each needs the accounts after the last. Receipts are kept meanwhile.
@@ -190,8 +190,7 @@ impl<F: PaymentField> Sequencer<F> {
         if chain_end.is_some() {
             self.progress.taking_over = Some(queue.into());
         }
-        self.begin_attempt(block, checkpoint, next)?;
-        self.folder.delete_padding(u64::MAX)
+        self.begin_attempt(block, checkpoint, next)
     }
 
     /// The id of the next batch to be sent, and whether it rewinds.
@@ -294,7 +293,6 @@ impl<F: PaymentField> Sequencer<F> {
             taking_over: None,
         };
         write_json(&self.folder.progress(), &self.progress)?;
-        self.folder.delete_padding(block)?;
         UndoLog::of(&self.folder.state()).prune(end, REWIND_BLOCKS_MAX)?;
         info!(block, batch_id, "proven");
         Ok(())

@@ -33,7 +33,7 @@ fn main() -> ExitCode {
         another_client_moves_the_chain(&rollup);
         blocks_are_replaced(&rollup);
         the_keys_change(&rollup);
-        open_blocks_are_padded_and_survive_a_crash(&rollup);
+        open_blocks_survive_a_crash(&rollup);
         a_cluster_that_has_lost_its_ledger_stops_it(&rollup);
         receipts_outlive_the_progress(&rollup);
         Ok(())
@@ -562,7 +562,7 @@ fn the_keys_change(rollup: &Rollup) {
 }
 
 /// Blocks 11 and 12, which this test writes line by line, as a mempool would.
-fn open_blocks_are_padded_and_survive_a_crash(rollup: &Rollup) {
+fn open_blocks_survive_a_crash(rollup: &Rollup) {
     let path = |name: &str| rollup.dir.path().join("rollup").join(name);
     succeeds(rollup.sequencer("make-up --blocks 1 --payments 1"));
     succeeds(rollup.sequencer("make-up --blocks 1 --payments 2"));
@@ -571,28 +571,27 @@ fn open_blocks_are_padded_and_survive_a_crash(rollup: &Rollup) {
         fs::remove_file(path(name)).unwrap();
         lines
     });
-    // The timer is over at once, so the first of the two slots is padded as soon as a block is open.
-    let flags = "keys/v2/verifying-key.hex --capacity 2 --payments-per-slice 1 --fill-time 0.001";
-    let fill = |block: u64, lines: &str| {
+    let flags = "keys/v2/verifying-key.hex --capacity 2 --payments-per-slice 1";
+    let fill = |block: u64, lines: &str, name: &str| {
         fs::write(path(&format!("blocks/{block}.open")), "").unwrap();
         let mut running = Running(rollup.run_until(block, flags).stderr(Stdio::piped()).spawn().unwrap());
         let mut log = BufReader::new(running.0.stderr.take().unwrap()).lines();
-        assert!(log.any(|line| line.unwrap().contains("padded")));
-        fs::write(path(&format!("blocks/{block}.open")), lines).unwrap();
-        fs::rename(path(&format!("blocks/{block}.open")), path(&format!("blocks/{block}.json"))).unwrap();
+        assert!(log.any(|line| line.unwrap().contains("open")));
+        fs::write(path(name), lines).unwrap();
+        fs::rename(path(name), path(&format!("blocks/{block}.json"))).unwrap();
         (running, log)
     };
 
-    // The sequencer dies before the proof. So its next run must send the same bytes, padding and all.
+    // The sequencer dies before the proof. So its next run must send the same bytes.
     let id = rollup.status()["last_accepted"].as_u64().unwrap() + 1;
-    let (running, mut log) = fill(11, &one);
+    let (running, mut log) = fill(11, &one, "blocks/11.open");
     assert!(log.any(|line| line.unwrap().contains("saved")));
     drop(running);
     succeeds(rollup.run_until(11, flags));
     assert_eq!(read_json(&rollup.receipt(11))["batch_id"], id);
 
-    // Two payments do not fit beside the padding, and neither is lost.
-    let (_running, mut log) = fill(12, &two);
+    // A block is closed with two payments that it never had while it was open, and neither is lost.
+    let (_running, mut log) = fill(12, &two, "other");
     assert!(log.any(|line| line.unwrap().contains("sent whole")));
     eventually("block 12 is proven", || rollup.receipt(12).exists());
     assert_eq!(read_json(&rollup.receipt(12))["batch_id"], id + 1);

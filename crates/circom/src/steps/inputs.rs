@@ -135,7 +135,7 @@ fn inputs<F: PrimeField>(index: usize, step: &Map<String, Value>, signals: &Sign
 }
 
 /// Whether this is the name of something that a step gives, and not of something that it takes.
-pub(super) fn is_output(name: &str) -> bool {
+fn is_output(name: &str) -> bool {
     STATE_OUT_NAMES.contains(&name) || name == ACCUMULATORS_OUT
 }
 

@@ -21,7 +21,6 @@
 mod calculator;
 mod inputs;
 mod json;
-mod left_over;
 mod order;
 mod pack;
 mod step;
@@ -32,7 +31,6 @@ use ark_ff::PrimeField;
 use serde::{Deserialize, Serialize};
 
 pub use self::calculator::Limits;
-pub use self::json::Filling;
 pub use self::pack::{BatchStart, StepPacker};
 pub(crate) use self::step::Step;
 use crate::SetupError;

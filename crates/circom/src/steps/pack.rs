@@ -5,18 +5,16 @@
 //! each step's wires. The wires wait in a temporary file, since they may not fit in memory.
 //!
 //! Slices take the steps in order, so a slice's input can be written as soon as its own steps have run.
-//! Any slot after the first may be padding, so a batch that falls behind can be padded before its end.
 
 use std::ops::Range;
 use std::os::unix::fs::FileExt;
-use std::time::Duration;
 
 use ark_ff::{BigInteger, PrimeField};
 use bytes::Bytes;
 use rayon::prelude::*;
 use serde_json::{Map, Value};
+use tutti_circuit::SliceId;
 use tutti_circuit::batch::put_streamed_input;
-use tutti_circuit::{SliceId, Timer};
 
 use super::calculator::Calculation;
 use super::inputs::{self, Inputs};
@@ -57,10 +55,8 @@ impl<F: PrimeField> Circom<F> {
             first,
             constants,
             first_step: None,
-            spare_step: None,
             count: 0,
-            slots: 0,
-            padding: Vec::new(),
+            padding: 0..0,
             unsent: self.header.to_vec(),
             next_slice: 1,
             next_slice_needs: None,
@@ -85,13 +81,10 @@ pub struct StepPacker<'a, F> {
     constants: Vec<F>,
     /// The signals that the first step named, and its values for them.
     first_step: Option<(Signals, Vec<F>)>,
-    /// The wires of the step that padding runs, once there has been any.
-    spare_step: Option<Vec<F>>,
-    /// How many steps there are, and how many slots they and the padding fill.
+    /// How many steps there are.
     count: usize,
-    slots: u32,
-    /// The runs of slots that are padding, in order. A run's slots have the same values, so only its first is written.
-    padding: Vec<Range<u32>>,
+    /// The slots after the last step, once the batch has ended. They have the same values, so only the first is written.
+    padding: Range<u32>,
     unsent: Vec<u8>,
     /// The first slice whose input is not written, and how many slots that takes, once this has been looked up.
     next_slice: SliceId,
@@ -111,8 +104,7 @@ impl<F: PrimeField> StepPacker<'_, F> {
     pub fn extend(&mut self, steps: &[Map<String, Value>]) -> Result<(), PackError> {
         let count = self.count + steps.len();
         if steps.len() > self.room() {
-            let room = self.count + self.room();
-            return Err(PackError::StepCount { steps: count, capacity: room as u32 });
+            return Err(PackError::StepCount { steps: count, capacity: self.steps.capacity });
         }
         let Some(first) = steps.first() else { return Ok(()) };
         let signals = match &self.first_step {
@@ -127,46 +119,13 @@ impl<F: PrimeField> StepPacker<'_, F> {
         // In order, so that of several bad stretches the first is named.
         self.state = ends.into_iter().collect::<Result<Vec<_>, _>>()?.pop().expect("the first step starts a stretch");
         self.count = count;
-        self.slots += steps.len() as u32;
         self.first_step.get_or_insert_with(|| (signals, inputs.steps[0].private.clone()));
-        Ok(())
-    }
-
-    /// Pads as far as `timer` asks, `elapsed` after the batch was opened. Call it every few tens of milliseconds.
-    pub fn pad_on_timer(&mut self, timer: Timer, elapsed: Duration) -> Result<(), PackError> {
-        self.pad_to(timer.slots_due(elapsed, self.steps.capacity, 1))
-    }
-
-    /// Adds padding until this many slots are filled, or all that the key has. Padding needs some valid step, and runs
-    /// the batch's first one again. So this does nothing until there is one.
-    pub fn pad_to(&mut self, slots: u32) -> Result<(), PackError> {
-        let end = slots.min(self.steps.capacity);
-        let Some((signals, private)) = self.first_step.as_ref().filter(|_| end > self.slots) else { return Ok(()) };
-        match self.padding.last_mut() {
-            Some(run) if run.end == self.slots => run.end = end,
-            _ => {
-                let step = match self.spare_step.take() {
-                    Some(step) => step,
-                    None => self.read_wires(self.run(0, self.first.clone(), signals, private)?)?,
-                };
-                let slot = self.steps.slot_values(step.clone(), false, &self.state, self.count as u32);
-                self.write(self.steps.first_wire(self.slots), &slot)?;
-                self.spare_step = Some(step);
-                self.padding.push(self.slots..end);
-            }
-        }
-        self.slots = end;
         Ok(())
     }
 
     /// How many more steps fit.
     pub fn room(&self) -> usize {
-        (self.steps.capacity - self.slots) as usize
-    }
-
-    /// The state before the first step, and after the latest.
-    pub(super) fn states(&self) -> [Vec<F>; 2] {
-        [&self.first, &self.state].map(|carried| carried[..self.steps.state_length as usize].to_vec())
+        self.steps.capacity as usize - self.count
     }
 
     /// The next bytes of the batch: the inputs of the slices that the steps so far have filled.
@@ -177,7 +136,7 @@ impl<F: PrimeField> StepPacker<'_, F> {
                 Some(needs) => needs,
                 None => self.slots_needed(self.next_slice)?,
             };
-            if needs > self.slots.into() {
+            if needs > self.count as u64 {
                 self.next_slice_needs = Some(needs);
                 break;
             }
@@ -193,10 +152,15 @@ impl<F: PrimeField> StepPacker<'_, F> {
     /// Ends the batch, and gives the rest of its bytes.
     pub fn finish(mut self) -> Result<Bytes, PackError> {
         let (steps, count) = (self.steps, self.count as u32);
-        if count == 0 {
+        let Some((signals, private)) = &self.first_step else {
             return Err(PackError::StepCount { steps: 0, capacity: steps.capacity });
+        };
+        if count < steps.capacity {
+            // Padding needs some valid step, and runs the batch's first one again.
+            let step = self.read_wires(self.run(0, self.first.clone(), signals, private)?)?;
+            self.write(steps.first_wire(count), &steps.slot_values(step, false, &self.state, count))?;
+            self.padding = count..steps.capacity;
         }
-        self.pad_to(steps.capacity)?;
         self.write(0, &steps.head_values(&self.first, &self.state, &self.constants, count))?;
 
         let mut unsent = std::mem::take(&mut self.unsent);
@@ -211,14 +175,9 @@ impl<F: PrimeField> StepPacker<'_, F> {
 
     /// The values of some of the circuit's wires.
     fn gather(&self, wires: Vec<u64>) -> Result<Vec<F>, PackError> {
-        let first_wire = |slot| self.steps.first_wire(slot);
-        let written = |wire: u64| {
-            let runs_before = self.padding.partition_point(|run| first_wire(run.end) <= wire);
-            match self.padding.get(runs_before).map(|run| first_wire(run.start)) {
-                Some(start) if start <= wire => start + (wire - start) % u64::from(self.steps.slot_wires()),
-                _ => wire,
-            }
-        };
+        let padding = self.steps.first_wire(self.padding.start)..self.steps.first_wire(self.padding.end);
+        let in_first_slot = |wire| padding.start + (wire - padding.start) % u64::from(self.steps.slot_wires());
+        let written = |wire: u64| if padding.contains(&wire) { in_first_slot(wire) } else { wire };
         self.wires.gather(wires.into_iter().map(written))
     }
 
@@ -270,8 +229,7 @@ impl<F: PrimeField> StepPacker<'_, F> {
                 return Err(at(index)(StepError::Failed(self.circuit.explain(run, position))));
             }
         }
-        let padding_before = self.slots - self.count as u32;
-        self.write(self.steps.first_wire(index as u32 + padding_before), &slot)
+        self.write(self.steps.first_wire(index as u32), &slot)
     }
 
     fn write(&self, first_wire: u64, values: &[F]) -> Result<(), PackError> {

@@ -1,9 +1,8 @@
 //! Step circuits: what a batch claims, and what is refused with which words.
 
-use std::io::{Cursor, Read, Write};
-use std::path::{Path, PathBuf};
+use std::io::{Cursor, Write};
+use std::path::PathBuf;
 use std::sync::{Arc, LazyLock};
-use std::time::Duration;
 
 use ark_bn254::Fr;
 use ark_ff::{BigInteger, PrimeField};
@@ -12,8 +11,8 @@ use proptest::prelude::*;
 use rayon::prelude::*;
 use serde_json::{Value, json};
 use tempfile::TempDir;
-use tutti_circom::{BatchStart, Circom, Files, Filling, Limits, Lowered, PackError, SetupError, Sink};
-use tutti_circuit::{Broken, Circuit, Split, Timer, check, split_in_pieces};
+use tutti_circom::{BatchStart, Circom, Files, Limits, Lowered, PackError, SetupError, Sink};
+use tutti_circuit::{Broken, Circuit, Split, check, split_in_pieces};
 use tutti_testing::damaged;
 
 use crate::{assert_says, assert_slices_cannot_be_swapped, compiler, is_the_batchs_fault, setup};
@@ -102,7 +101,7 @@ fn steps_may_follow_one_another_in_a_pipe() {
     let lines = format!("{{\"step_in\": [100]}}{}", format!("\n{}", inputs["steps"][0]).repeat(5));
     for json in [lines, inputs.to_string()] {
         let mut written = Vec::new();
-        let batch = PURSE.stream_steps(Cursor::new(json.clone()), &mut written, None, LIMITS).unwrap();
+        let batch = PURSE.stream_steps(Cursor::new(json.clone()), &mut written, LIMITS).unwrap();
         assert_eq!(batch, pack(&inputs).unwrap());
         assert_eq!(batch, written);
         assert_eq!(batch, PURSE.pack_steps(json.as_bytes(), LIMITS).unwrap());
@@ -110,112 +109,18 @@ fn steps_may_follow_one_another_in_a_pipe() {
 }
 
 #[test]
-fn padding_anywhere_after_the_first_step_fills_slices_early_and_proves_the_same() {
-    let circuit = Arc::new(setup::<Fr>(&FILES.r1cs, Some(CAPACITY), 7).unwrap());
-    let inputs = inputs(30, 3);
-    let step = [inputs["steps"][0].as_object().unwrap().clone()];
-    for slots in [[0, 1, 8], [0, 4, 5], [0, 3, 7], [5, 6, 8]] {
-        let mut packer = circuit.step_packer(&start(&inputs), LIMITS).unwrap();
-        let mut body = Vec::new();
-        for slot in slots {
-            // In two parts, as a timer would.
-            for end in [slot.max(1) - 1, slot] {
-                packer.pad_to(end).unwrap();
-                body.extend(packer.take().unwrap());
-            }
-            packer.extend(&step).unwrap();
-        }
-        packer.pad_to(8).unwrap();
-        body.extend(packer.take().unwrap());
-        let early = circuit.clone().splitter().advance(&body).unwrap().len();
-        assert!(early + 3 >= circuit.shape().active as usize, "{early} slices were early");
-        assert_says(packer.extend(&[step.clone(), step.clone()].concat()), "not 5");
+fn one_step_too_many_fails_the_whole_batch_from_a_file_or_a_pipe() {
+    let json = inputs(1000, CAPACITY as usize).to_string() + &inputs(1000, 1)["steps"][0].to_string();
+    assert_says(PURSE.pack_steps(json.as_bytes(), LIMITS), "not 10, so none was packed");
 
-        body.extend(packer.finish().unwrap());
-        let split = circuit.split(&body.into()).unwrap();
-        assert_eq!(split.public_inputs, [30, 0, 3].map(Fr::from));
-        check(&*circuit, &split).unwrap();
-    }
-}
+    let mut written = Vec::new();
+    assert_says(PURSE.stream_steps(Cursor::new(json.clone()), &mut written, LIMITS), "not 10, so none was packed");
+    assert!(PURSE.split(&written.into()).is_err());
 
-/// A pipe's writer, which says each time that it gets a slice's input.
-struct Telling(std::sync::mpsc::Sender<()>, usize);
-
-impl Write for Telling {
-    fn write(&mut self, bytes: &[u8]) -> std::io::Result<usize> {
-        self.1 += bytes.len();
-        if self.1 > tutti_circuit::batch::HEADER_BYTES {
-            let _ = self.0.send(());
-        }
-        Ok(bytes.len())
-    }
-
-    fn flush(&mut self) -> std::io::Result<()> {
-        Ok(())
-    }
-}
-
-#[test]
-fn a_timer_pads_a_quiet_pipe_and_the_steps_that_it_pushes_out_are_kept() {
     let dir = TempDir::new().unwrap();
-    let (reader, mut writer) = std::io::pipe().unwrap();
-    let (tell, told) = std::sync::mpsc::channel();
-    let step = inputs(100, 1)["steps"][0].take();
-    let line = format!("{step}\n");
-    let producer = std::thread::spawn(move || {
-        writeln!(writer, "{}", inputs(100, 1)).unwrap();
-        // One step fills no slice but slice 0, so this waits for the padding.
-        told.recv().unwrap();
-        writeln!(writer, "{step}{}{step}", changed(step.clone(), |step| step["step_out"] = json!([70]))).unwrap();
-    });
-    let timer = Some(Timer { fill_time: Duration::from_nanos(1), pad_over: Duration::from_nanos(1) });
-    let filling = Filling { timer, left_over: &dir.path().join("left-over") };
-    let batch = PURSE.stream_steps(reader, Telling(tell, 0), Some(filling), LIMITS).unwrap();
-    producer.join().unwrap();
-
-    let split = PURSE.split(&batch).unwrap();
-    assert_eq!(split.public_inputs, [100, 80, 2].map(Fr::from));
-    check(&*PURSE, &split).unwrap();
-    assert_eq!(std::fs::read_to_string(filling.left_over).unwrap(), line.repeat(2));
-}
-
-#[test]
-fn a_batch_that_cannot_be_sealed_leaves_the_last_ones_left_over_steps_in_their_file() {
-    /// A reader that goes away just before the seal, which is when the left-over steps are written. With `kills`, the
-    /// packer does not get to clean up.
-    struct GoneAtTheSeal<'a> {
-        left_over: &'a Path,
-        earlier: &'a str,
-        kills: bool,
-    }
-    impl Write for GoneAtTheSeal<'_> {
-        fn write(&mut self, bytes: &[u8]) -> std::io::Result<usize> {
-            let is_sealing = self.left_over.with_added_extension("sealing").exists()
-                || std::fs::read_to_string(self.left_over)? != self.earlier;
-            assert!(!(is_sealing && self.kills), "the packer is killed");
-            if is_sealing { Err(std::io::ErrorKind::BrokenPipe.into()) } else { Ok(bytes.len()) }
-        }
-
-        fn flush(&mut self) -> std::io::Result<()> {
-            Ok(())
-        }
-    }
-    let dir = TempDir::new().unwrap();
-    let (left_over, earlier) = (&dir.path().join("left-over"), &format!("{}\n", inputs(100, 1)["steps"][0]));
-    std::fs::write(left_over, earlier).unwrap();
-    let pack = |kills: bool| {
-        let (steps, out) = (Cursor::new(inputs(100, 1).to_string()), GoneAtTheSeal { left_over, earlier, kills });
-        PURSE.stream_steps(steps, out, Some(Filling { timer: None, left_over }), LIMITS)
-    };
-    assert!(pack(false).unwrap_err().to_string().contains("broken pipe"));
-    assert_eq!(&std::fs::read_to_string(left_over).unwrap(), earlier);
-    assert!(std::panic::catch_unwind(|| pack(true)).is_err());
-    assert_eq!(&std::fs::read_to_string(left_over).unwrap(), earlier);
-
-    // It might as well have been killed just after the seal, and the next would then run those steps again.
-    assert_says(pack(false), "left-over.sealing");
-    std::fs::remove_file(left_over.with_added_extension("sealing")).unwrap();
-    pack_leaving_over(piped(100, 1), left_over).unwrap();
+    let file = dir.path().join("batch");
+    assert_says(PURSE.stream_steps_to(Cursor::new(json), Sink::File(&file), LIMITS), "none was packed");
+    assert!(!file.exists());
 }
 
 #[test]
@@ -357,122 +262,6 @@ fn a_circuit_that_is_compiled_again_during_setup_keeps_its_own_hash() {
 }
 
 #[test]
-fn left_over_steps_replace_only_steps_that_have_come_again() {
-    let dir = TempDir::new().unwrap();
-    let (filling, json) = (Filling { timer: None, left_over: &dir.path().join("file") }, inputs(100, 1).to_string());
-    let replaces = |text: &str| {
-        std::fs::write(filling.left_over, text).unwrap();
-        let packed = PURSE.stream_steps(Cursor::new(json.clone()), Vec::new(), Some(filling), LIMITS);
-        assert_eq!(std::fs::read_to_string(filling.left_over).unwrap(), if packed.is_ok() { "" } else { text });
-        packed.is_ok()
-    };
-    let step = format!("{}\n", inputs(100, 1)["steps"][0]);
-    assert_eq!([&json, "0x1234\n", "{\"spin\": 3}\n", &step.repeat(2)].map(replaces), [false; 4]);
-    assert!(replaces(&step));
-}
-
-#[test]
-fn left_over_steps_go_where_a_link_leads_though_nothing_is_there_yet() {
-    let dir = TempDir::new().unwrap();
-    let link = &dir.path().join("link");
-    std::os::unix::fs::symlink("volume/left-over", link).unwrap();
-    assert!(pack_leaving_over(piped(1000, CAPACITY + 1), link).is_err(), "the volume is missing");
-    std::fs::create_dir(dir.path().join("volume")).unwrap();
-    pack_leaving_over(piped(1000, CAPACITY + 1), link).unwrap();
-    assert!(link.is_symlink());
-    assert_eq!(count_lines(&dir.path().join("volume/left-over")), 1);
-}
-
-fn pack_leaving_over(json: impl Read + Send + 'static, left_over: &Path) -> Result<Bytes, PackError> {
-    PURSE.stream_steps(json, Vec::new(), Some(Filling { timer: None, left_over }), LIMITS)
-}
-
-fn piped(balance: u32, steps: u32) -> Cursor<String> {
-    Cursor::new(inputs(balance, steps as usize).to_string())
-}
-
-fn count_lines(path: &Path) -> usize {
-    std::fs::read_to_string(path).unwrap().lines().count()
-}
-
-#[test]
-fn packers_that_overlap_lose_no_left_over_step() {
-    /// A pipe that says when the packer first waits for it, which is after the packer has read its left-over file.
-    struct Awaited(std::io::PipeReader, std::sync::mpsc::Sender<()>);
-    impl Read for Awaited {
-        fn read(&mut self, bytes: &mut [u8]) -> std::io::Result<usize> {
-            let _ = self.1.send(());
-            self.0.read(bytes)
-        }
-    }
-    let dir = TempDir::new().unwrap();
-    let left_over = &dir.path().join("left-over");
-    std::thread::scope(|scope| {
-        let ((reader, mut writer), (tell, told)) = (std::io::pipe().unwrap(), std::sync::mpsc::channel());
-        let last_to_seal = scope.spawn(|| pack_leaving_over(Awaited(reader, tell), left_over));
-        told.recv().unwrap();
-        let is_sealed = pack_leaving_over(piped(1000, CAPACITY + 1), left_over).is_ok();
-        assert!(!is_sealed || count_lines(left_over) == 1);
-
-        write!(writer, "{}", inputs(910, 0)).unwrap();
-        write!(writer, "{}", changed(inputs(910, 1)["steps"][0].take(), |step| step["spin"] = json!(2))).unwrap();
-        drop(writer);
-        let _ = last_to_seal.join().unwrap(); // Either packer may refuse.
-        assert!(!is_sealed || count_lines(left_over) == 1, "the other packer's left-over step is lost");
-    });
-}
-
-#[test]
-fn an_earlier_batch_that_is_packed_again_loses_no_left_over_step() {
-    let dir = TempDir::new().unwrap();
-    let left_over = &dir.path().join("left-over");
-    pack_leaving_over(piped(1000, CAPACITY), left_over).unwrap();
-    pack_leaving_over(piped(910, CAPACITY + 1), left_over).unwrap();
-    assert_eq!(count_lines(left_over), 1);
-
-    let _ = pack_leaving_over(piped(1000, CAPACITY), left_over); // It may refuse.
-    assert_eq!(count_lines(left_over), 1, "an earlier batch's step passes for the left-over one");
-
-    pack_leaving_over(piped(820, 1), left_over).unwrap();
-    assert_eq!(count_lines(left_over), 0);
-}
-
-#[test]
-fn left_over_steps_come_again_only_in_their_own_input_or_first_in_the_next() {
-    let dir = TempDir::new().unwrap();
-    let left_over = &dir.path().join("left-over");
-    let pack = |inputs: Value| pack_leaving_over(Cursor::new(inputs.to_string()), left_over);
-    for _ in 0..2 {
-        pack(inputs(1000, CAPACITY as usize + 1)).unwrap();
-        assert_eq!(count_lines(left_over), 1);
-    }
-    assert_says(pack(changed(inputs(910, 2), |v| v["steps"][0]["spin"] = json!(2))), "put them first");
-
-    // A batch that is not sealed does not become their origin.
-    let (filling, nowhere) = (Some(Filling { timer: None, left_over }), dir.path().join("missing/batch"));
-    assert_says(PURSE.stream_steps_to(piped(910, 1), Sink::File(&nowhere), filling, LIMITS), "missing/batch");
-    assert_says(pack(inputs(900, 1)), "left-over.origin");
-    pack(inputs(910, CAPACITY as usize + 2)).unwrap();
-    assert_eq!(count_lines(left_over), 2);
-
-    // After a reorg they follow another state.
-    assert_says(pack(inputs(500, 2)), "left-over.origin");
-    std::fs::remove_file(left_over.with_added_extension("origin")).unwrap();
-    pack(inputs(500, 2)).unwrap();
-    assert_eq!(count_lines(left_over), 0);
-}
-
-#[test]
-fn a_left_over_steps_large_integer_is_not_rounded() {
-    let dir = TempDir::new().unwrap();
-    let left_over = &dir.path().join("left-over");
-    let full = inputs(1000, CAPACITY as usize);
-    let json = format!(r#"{full} {{"spends": [{{"amount": 100000000000000000001}}]}}"#);
-    pack_leaving_over(Cursor::new(json), left_over).unwrap();
-    assert_eq!(std::fs::read_to_string(left_over).unwrap(), "{\"spends\":[{\"amount\":\"100000000000000000001\"}]}\n");
-}
-
-#[test]
 fn the_count_of_steps_cannot_be_another() {
     let batch = pack(&inputs(100, 5)).unwrap();
     let count_at = batch.len() - PURSE.split(&batch).unwrap().inputs[0].len() + 3 * 32 - 1;
@@ -550,7 +339,7 @@ fn pack_edited(from: &str, to: &str) -> [Result<Bytes, PackError>; 3] {
                 json.replacen(from, to, 1)
             },
         );
-    let piped = PURSE.stream_steps(Cursor::new(lines.clone()), Vec::new(), None, LIMITS);
+    let piped = PURSE.stream_steps(Cursor::new(lines.clone()), Vec::new(), LIMITS);
     [PURSE.pack_steps(listed.as_bytes(), LIMITS), PURSE.pack_steps(lines.as_bytes(), LIMITS), piped]
 }
 

@@ -27,7 +27,6 @@ use tokio_util::sync::CancellationToken;
 use trial::{Record, Trial};
 use tutti_client::Client;
 use tutti_ledger::DEFAULT_QUEUE;
-use tutti_payments::Timer;
 use upload::Upload;
 use usage::Usage;
 
@@ -70,9 +69,6 @@ pub struct Options {
     #[arg(long, value_name = "whole|PERCENT", value_delimiter = ',', value_parser = Upload::parse)]
     #[arg(default_value = "whole,100", requires = "fill_time")]
     fill: Vec<Upload>,
-    /// Pad payments on a timer over this last part of --fill-time; 0 leaves all padding to the seal [default: a third]
-    #[arg(long, value_name = "SECONDS", value_parser = seconds, requires = "fill_time")]
-    pad_over: Option<Duration>,
     /// Send or open the first timed batch at this Unix time, to keep step with faults that other machines inject
     #[arg(long, value_name = "SECONDS", value_parser = seconds, requires = "every")]
     start_at: Option<Duration>,
@@ -241,9 +237,9 @@ impl Options {
 
     /// How the `k`th batch fills, unless it is sent whole. Warm-ups are.
     fn filling(&self, k: usize, seed: u64) -> Option<(Upload, Filling)> {
-        let timer = Timer::new(self.fill_time?, self.pad_over);
+        let fill_time = self.fill_time?;
         let upload = self.fill[k.checked_sub(self.warmups)? % self.fill.len()];
-        (upload != Upload::Whole).then(|| (upload, Filling::new(timer, seed)))
+        (upload != Upload::Whole).then(|| (upload, Filling::new(fill_time, seed)))
     }
 
     /// Sends to all the queues at once, each as if it were alone.

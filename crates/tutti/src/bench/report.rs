@@ -51,7 +51,6 @@ struct Kind {
     waits: Waits,
     waits_by_fault: BTreeMap<Fault, Waits>,
     cpu_ms_median: f64,
-    pushed_out: u32,
 }
 
 impl Kind {
@@ -65,7 +64,6 @@ impl Kind {
             waits: Waits::of_records(records.iter().copied()),
             waits_by_fault: by_fault.into_iter().map(|(fault, waits)| (fault, Waits::of(waits))).collect(),
             cpu_ms_median: median(&mut Vec::from_iter(records.iter().filter_map(|record| stat(record, "/cpu_ms")))),
-            pushed_out: records.iter().map(|record| record.pushed_out).sum(),
         }
     }
 
@@ -78,12 +76,6 @@ impl Kind {
         if let Some(whole) = whole {
             let (wait, cpu) = (self.waits.median_ms / whole.waits.median_ms, self.cpu_ms_median / whole.cpu_ms_median);
             println!("              {wait:.2} times a whole upload's wait, with {cpu:.2} times its CPU (medians)");
-        }
-        if self.pushed_out > 0 {
-            println!(
-                "pushed out    {} payments in all, which came after padding had taken their room",
-                self.pushed_out
-            );
         }
     }
 }

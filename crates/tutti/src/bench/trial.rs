@@ -20,7 +20,6 @@ pub struct Trial {
     /// Its bytes, each part with the time since the opening at which it is written. A whole upload has one part.
     parts: Vec<(Duration, Bytes)>,
     upload: Upload,
-    pushed_out: u32,
     public_inputs: Vec<String>,
     /// Whether it may start anywhere, and not only where the cluster's last proof ended.
     pub rewinds: bool,
@@ -36,8 +35,6 @@ pub struct Record {
     pub upload: Upload,
     /// How long it was open before that.
     pub filling_ms: f64,
-    /// How many of its payments found no room, because of padding on the timer.
-    pub pushed_out: u32,
     pub started_unix_ms: u128,
     pub saved_ms: f64,
     pub wait_ms: f64,
@@ -67,13 +64,13 @@ impl Record {
 impl Trial {
     /// A batch to send all at once.
     pub fn new(keys: &Keys, body: Bytes) -> Result<Self> {
-        Trial::filled(keys, Upload::Whole, Filled { parts: vec![(Duration::ZERO, body)], pushed_out: 0 })
+        Trial::filled(keys, Upload::Whole, Filled { parts: vec![(Duration::ZERO, body)] })
     }
 
-    pub fn filled(keys: &Keys, upload: Upload, Filled { parts, pushed_out }: Filled) -> Result<Self> {
+    pub fn filled(keys: &Keys, upload: Upload, Filled { parts }: Filled) -> Result<Self> {
         let body = Vec::from_iter(parts.iter().map(|(_, part)| &part[..])).concat();
         let public_inputs = keys.public_inputs(&body.into())?;
-        Ok(Trial { parts, upload, pushed_out, public_inputs, rewinds: false, next_keys: None })
+        Ok(Trial { parts, upload, public_inputs, rewinds: false, next_keys: None })
     }
 
     /// From its opening to its seal.
@@ -134,7 +131,6 @@ impl Saved<'_> {
             bytes: self.trial.parts.iter().map(|(_, part)| part.len()).sum(),
             upload: self.trial.upload,
             filling_ms: self.trial.fill_time().as_secs_f64() * 1e3,
-            pushed_out: self.trial.pushed_out,
             started_unix_ms: started.as_millis(),
             saved_ms: self.after.as_secs_f64() * 1e3,
             wait_ms: wait.as_secs_f64() * 1e3,

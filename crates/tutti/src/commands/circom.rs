@@ -2,19 +2,17 @@
 
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use ark_ff::PrimeField;
 use bytes::Bytes;
-use tutti_circom::{Circom, Files, Filling, Limits, Lowered};
-use tutti_circuit::{Recipe, Timer};
+use tutti_circom::{Circom, Files, Limits, Lowered};
+use tutti_circuit::Recipe;
 use tutti_files::{Access, Output, Sink, Transaction};
 
 use crate::blocking::blocking;
 use crate::circuits::curve_compiled_for;
 use crate::keys::{self, Keys};
-use crate::words::seconds;
 use crate::{Circuits, CurveName, circom, files, outputs, pipes};
 
 #[derive(clap::Subcommand)]
@@ -38,20 +36,6 @@ pub enum Command {
         /// Where to write the batch. With - each slice goes to the standard output as it fills
         #[arg(long, value_name = "FILE")]
         out: PathBuf,
-        /// How long the pipe of steps will stay open. A batch that falls behind is then padded before its end, so that it
-        /// waits no longer than a full one. Steps that come after that may not fit
-        // Pads before the seal, so that a part-filled batch waits no longer than a full one. Off, since only the
-        // client knows when it will seal, and late steps may no longer fit. Turn it on for a pipe that closes on a
-        // schedule and seldom fills. The gain was not measured: journal/circom.md, "Part-filled batches".
-        #[arg(long, value_name = "SECONDS", value_parser = seconds, requires = "left_over")]
-        fill_time: Option<Duration>,
-        /// Spread that padding over this last part of the time [default: a third of it]
-        #[arg(long, value_name = "SECONDS", value_parser = seconds, requires = "fill_time")]
-        pad_over: Option<Duration>,
-        /// Write the steps from a pipe that do not fit to this file, to go first in the next batch. Otherwise they are
-        /// an error
-        #[arg(long, value_name = "FILE")]
-        left_over: Option<PathBuf>,
         /// The most wasm instructions that one step may run
         #[arg(long, value_name = "COUNT", default_value_t = Limits::default().fuel_max)]
         step_fuel: u64,
@@ -71,61 +55,46 @@ impl Command {
                     curve @ CurveName::Bls12_381 => info::<ark_bls12_381::Fr>(curve, &files, steps),
                 }
             }
-            Command::Pack { keys, witness, out, fill_time, pad_over, left_over, step_fuel, step_memory } => {
-                ensure!(
-                    left_over.is_none() || witness == Path::new("-"),
-                    "--left-over is for steps from a pipe; give - as the input"
-                );
+            Command::Pack { keys, witness, out, step_fuel, step_memory } => {
                 let out = Output::new(&out);
-                outputs::check_packed(&out, false, left_over.as_deref(), std::slice::from_ref(&witness))?;
+                outputs::check_packed(&out, false, std::slice::from_ref(&witness))?;
                 let keys = keys.open(circuits).await?;
                 let limits = Limits { fuel_max: step_fuel, memory_mib_max: step_memory };
-                let timer = fill_time.map(|fill_time| Timer::new(fill_time, pad_over));
-                blocking(move || {
-                    let filling = left_over.as_deref().map(|left_over| Filling { timer, left_over });
-                    pack_to(&keys, &witness, &out, filling, limits)
-                })
-                .await
+                blocking(move || pack_to(&keys, &witness, &out, limits)).await
             }
         }
     }
 }
 
 /// Writes the batch, and prints what it claims.
-fn pack_to(keys: &Keys, witness: &Path, out: &Output, filling: Option<Filling>, limits: Limits) -> Result<()> {
-    let batch = pack(keys, witness, out.open_for_batch()?, filling, limits)?;
+fn pack_to(keys: &Keys, witness: &Path, out: &Output, limits: Limits) -> Result<()> {
+    let batch = pack(keys, witness, out.open_for_batch()?, limits)?;
     let public_inputs = keys.public_inputs(&batch)?;
     println!("{}", serde_json::json!({ "bytes": batch.len(), "public_inputs": public_inputs }));
     Ok(())
 }
 
 /// A batch from a `.wtns` file, or from steps in JSON if the keys are for those. It goes to `out` too.
-pub fn pack(keys: &Keys, witness: &Path, out: Sink, filling: Option<Filling>, limits: Limits) -> Result<Bytes> {
+pub fn pack(keys: &Keys, witness: &Path, out: Sink, limits: Limits) -> Result<Bytes> {
     ensure!(keys.recipe().kind == tutti_circom::KIND, "these keys are for {keys}, not a circom circuit");
     match keys.curve() {
-        CurveName::Bn254 => pack_over::<ark_bn254::Fr>(keys.recipe(), witness, out, filling, limits),
-        CurveName::Bls12_381 => pack_over::<ark_bls12_381::Fr>(keys.recipe(), witness, out, filling, limits),
+        CurveName::Bn254 => pack_over::<ark_bn254::Fr>(keys.recipe(), witness, out, limits),
+        CurveName::Bls12_381 => pack_over::<ark_bls12_381::Fr>(keys.recipe(), witness, out, limits),
     }
 }
 
-fn pack_over<F: PrimeField>(
-    recipe: &Recipe,
-    witness: &Path,
-    out: Sink,
-    filling: Option<Filling>,
-    limits: Limits,
-) -> Result<Bytes> {
+fn pack_over<F: PrimeField>(recipe: &Recipe, witness: &Path, out: Sink, limits: Limits) -> Result<Bytes> {
     let circuit = Circom::<F>::new(recipe)?;
     let is_wtns = witness.extension() == Some("wtns".as_ref());
     let batch = if is_wtns || circuit.params().steps.is_none() {
         ensure!(witness != Path::new("-"), "only steps can come from a pipe; give a .wtns file");
         circuit.pack_witness(witness)?
     } else if let Some(pipe) = pipes::reader(witness)? {
-        return Ok(circuit.stream_steps_to(pipe, out, filling, limits)?);
+        return Ok(circuit.stream_steps_to(pipe, out, limits)?);
     } else {
         circuit.pack_steps(&files::read(witness)?, limits)?
     };
-    Transaction::begin(out, None, &[], Access::Private)?.seal(&batch, &[], None)?;
+    Transaction::begin(out, &[], Access::Private)?.seal(&batch)?;
     Ok(batch)
 }
 

@@ -313,19 +313,18 @@ mod tests {
 
     #[test]
     fn the_files_flags_require_and_conflict_as_those_on_a_command_line_do() {
-        let pack = "payments pack --state state - --out batch";
         for (file, line, words) in [
             ("part = '1/2'", "setup", "give --ceremony too"),
-            ("fill-time = 90", pack, "give --left-over too"),
+            ("start-at = 90", "bench", "give --every too"),
             ("ceremony = 'c'\ninsecure-test-keys = true", "setup", "cannot be used with"),
             ("to = 1\nback = 3", "payments rewind --state state", "cannot be used with"),
         ] {
             let error = format!("{:#}", parse(file, line).expect_err(file));
             assert!(error.contains(words), "{error}");
         }
-        assert_eq!(flags_taken("left-over = 'file'", &format!("{pack} --fill-time 90")), ["left-over"]);
+        assert_eq!(flags_taken("every = 5", "bench --start-at 90"), ["every"]);
         parse("ceremony = 'c'\ninsecure-test-keys = false", "setup").unwrap();
-        parse("url = 'http://fleet/'", &format!("{pack} --fill-time 90")).unwrap_err();
+        parse("url = 'http://fleet/'", "bench --start-at 90").unwrap_err();
     }
 
     #[test]

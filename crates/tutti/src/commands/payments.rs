@@ -3,7 +3,6 @@
 
 use std::path::PathBuf;
 use std::sync::Arc;
-use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use bytes::Bytes;
@@ -11,15 +10,14 @@ use serde_json::json;
 use tutti_client::{Batch, Client, State};
 use tutti_files::Output;
 use tutti_payments::{
-    Blobs, CheckpointWords, KIND, PackFiles, Packed, Packing, Rewound, Source, StateFile, Target, Timer, UndoLog,
-    pack_files, rebuild_files,
+    Blobs, CheckpointWords, KIND, PackFiles, Packed, Packing, Rewound, Source, StateFile, Target, UndoLog, pack_files,
+    rebuild_files,
 };
 
 use crate::blocking::blocking;
 use crate::connection::{BRIEFLY, Connection, PATIENTLY};
 use crate::keys::{self, Keys};
 use crate::receipt::{Receipt, from_hex, to_hex};
-use crate::words::seconds;
 use crate::{Circuits, files, outputs, pipes, progress};
 
 #[derive(clap::Subcommand)]
@@ -73,20 +71,6 @@ pub struct Pack {
     // with blobs, when no keys are at hand to say so. Five blobs take 0.2 s at the seal: journal/blobs.md.
     #[arg(long)]
     blobs: bool,
-    /// How long the pipe of payments will stay open. A batch that falls behind is then padded before its end, so that it
-    /// waits no longer than a full one. Payments that come after that may not fit
-    // Pads before the seal. In a model of 64 machines, a half-full batch of payments then waits 45 s and not 59 s.
-    // Off, since only the client knows when it will seal, and in a late rush payments may no longer fit. Turn it on
-    // for a pipe that closes on a schedule and seldom fills: journal/batch-format.md, "A batch that does not fill".
-    #[arg(long, value_name = "SECONDS", value_parser = seconds, requires = "left_over", conflicts_with = "unchecked")]
-    fill_time: Option<Duration>,
-    /// Spread that padding over this last part of the time [default: a third of it]
-    #[arg(long, value_name = "SECONDS", value_parser = seconds, requires = "fill_time")]
-    pad_over: Option<Duration>,
-    /// Write the payments that do not fit to this file, to go first in the next batch. Otherwise they are an error.
-    /// Those that it has already stay in it until they are packed
-    #[arg(long, value_name = "FILE", conflicts_with = "unchecked")]
-    left_over: Option<PathBuf>,
     /// The signed payments. With - they are packed as they come on the standard input, until it ends, and are kept
     /// in STATE.undo
     #[arg(value_name = "PAYMENTS.json")]
@@ -107,15 +91,11 @@ impl Pack {
         if self.unchecked {
             keys = None;
         }
-        ensure!(
-            keys.is_some() || self.left_over.is_none(),
-            "--left-over needs the key's capacity: give --dir or --keys"
-        );
         let out = Output::new(&self.out);
         let mut kept = StateFile::paths(&self.state);
         kept.extend(self.genesis.clone());
         kept.push(self.payments.clone());
-        outputs::check_packed(&out, self.blobs, self.left_over.as_deref(), &kept)?;
+        outputs::check_packed(&out, self.blobs, &kept)?;
         blocking(move || self.pack(keys, &out)).await
     }
 
@@ -132,24 +112,18 @@ impl Pack {
             genesis: self.genesis.as_deref(),
             payments: pipes::reader(&self.payments)?.map_or(Source::File(&self.payments), Source::Pipe),
             out: out.open_for_batch()?,
-            left_over: self.left_over.as_deref(),
-            timer: self.fill_time.map(|fill_time| Timer::new(fill_time, self.pad_over)),
         };
         // The very check that a coordinator makes of the curve and the chain id.
         let admit = |batch: &Bytes| match &keys {
             Some(keys) => keys.public_inputs(batch).map(drop).map_err(|error| error.to_string()),
             None => Ok(()),
         };
-        let Packed { payments, padding, left_over, bytes, public_inputs, blobs, kept } =
-            pack_files(files, packing, admit)?;
+        let Packed { payments, bytes, public_inputs, blobs, kept } = pack_files(files, packing, admit)?;
         if keys.is_none() && !self.unchecked {
             eprintln!("The batch was not checked against a key's capacity: give --dir or --keys for that.");
         }
         let public_inputs: Vec<_> = public_inputs.iter().map(|word| to_hex(word)).collect();
-        let mut packed = json!({
-            "payments": payments, "padding": padding, "left_over": left_over, "bytes": bytes,
-            "public_inputs": public_inputs,
-        });
+        let mut packed = json!({ "payments": payments, "bytes": bytes, "public_inputs": public_inputs });
         for (name, path) in [("blobs", blobs), ("kept", kept)] {
             if let Some(path) = path {
                 packed[name] = path.display().to_string().into();

@@ -57,7 +57,7 @@ impl Options {
         let keys = self.keys(&r1cs, &dir, circuits).await?;
 
         let spinner = progress::spinner("Proving");
-        let batch = pack(&keys, &self.witness, Sink::Pipe(Box::new(std::io::sink())), None, Limits::default())?;
+        let batch = pack(&keys, &self.witness, Sink::Pipe(Box::new(std::io::sink())), Limits::default())?;
         let receipt = keys.prove(self.batch_id, &batch).await?;
         drop(spinner);
         let json = serde_json::to_string(&receipt)?;

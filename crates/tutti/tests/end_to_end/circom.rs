@@ -280,21 +280,6 @@ fn an_audit_passes_only_for_the_bytes_whose_hash_it_has_printed() {
     fails_saying(&mut audit(), "have changed");
 }
 
-#[test]
-fn a_batch_that_cannot_be_saved_leaves_the_last_ones_left_over_steps_in_their_file() {
-    const EARLIER: &str = "{\"amount\":1}\n";
-    let dir = Folder::new();
-    let run = |args: &str| tutti(dir.path(), args);
-    compiler::compile("fees", "bn128", "--O1", dir.path());
-    succeeds(&mut run("setup --circuit fees.r1cs --steps 2 --insecure-test-keys"));
-    let [piped, left_over] = ["piped", "left-over"].map(|name| dir.path().join(name));
-    std::fs::write(&left_over, EARLIER).unwrap();
-    std::fs::write(&piped, format!(r#"{{"step_in": [50], "batch_constants": [3, 10]}} {EARLIER}"#)).unwrap();
-    let mut pack = run("circom pack - --out no-such-folder/batch --left-over left-over");
-    fails_saying(pack.stdin(std::fs::File::open(piped).unwrap()), "no-such-folder/batch");
-    assert_eq!(std::fs::read_to_string(left_over).unwrap(), EARLIER);
-}
-
 #[tokio::test]
 async fn a_step_circuit_is_proven_on_bn254() {
     prove_steps("poseidon", "bn254", "bn128", 9).await;
@@ -343,23 +328,22 @@ async fn prove_steps(name: &str, curve: &str, prime: &str, rows_log2: u32) {
 }
 
 #[tokio::test]
-async fn steps_have_values_that_belong_to_one_batch_and_a_pipe_keeps_those_that_do_not_fit() {
+async fn steps_have_values_that_belong_to_one_batch() {
     let dir = Folder::new();
     compiler::compile("fees", "bn128", "--O1", dir.path());
     let cluster = Cluster::start_in(dir, "--circuit fees.r1cs --steps 2 --rows-log2 4 --workers 2").await;
     let words = |values: [u32; 7]| json!(values.map(|value| format!("{value:#066x}")));
 
-    let piped = r#"{"step_in": [50], "batch_constants": [3, 10]} {"amount": 1} {"amount": 2} {"amount": 4}"#;
+    let piped = r#"{"step_in": [50], "batch_constants": [3, 10]} {"amount": 1} {"amount": 2}"#;
     std::fs::write(cluster.dir().join("piped"), piped).unwrap();
-    let mut piping = cluster.tutti("circom pack - --out batch --fill-time 600 --left-over left-over");
+    let mut piping = cluster.tutti("circom pack - --out batch");
     succeeds(piping.stdin(std::fs::File::open(cluster.dir().join("piped")).unwrap()));
     succeeds(&mut cluster.tutti("submit batch"));
     cluster.proof(1).await;
     assert_eq!(json!(receipt(&cluster, 1).public_inputs), words([50, 53, 2, 3, 10, 9, 12]));
 
     // Only the state carries over.
-    let left_over: Value = serde_json::from_slice(&std::fs::read(cluster.dir().join("left-over")).unwrap()).unwrap();
-    pack(&cluster, &json!({"step_in": [53], "batch_constants": [5, 7], "steps": [left_over]}));
+    pack(&cluster, &json!({"step_in": [53], "batch_constants": [5, 7], "steps": [{"amount": 4}]}));
     succeeds(&mut cluster.tutti("submit batch"));
     cluster.proof(2).await;
     assert_eq!(json!(receipt(&cluster, 2).public_inputs), words([53, 57, 1, 5, 7, 20, 4]));

@@ -107,16 +107,11 @@ fn no_output_replaces_an_input_a_state_or_a_key() {
         "payments pack --state state p1 --out p1",
         "payments pack --state state p1 --out p2",
         "payments pack --state state p1 --out accounts",
-        "payments pack --state state p1 --out batch --left-over accounts",
         "payments pack --state state p1 --out state.undo/record",
         "payments pack --state state p1 --out generator.state",
-        "payments pack --state state p1 --out batch --left-over batch",
-        "payments pack --state state p1 --out batch --left-over state",
-        "payments pack --state state p1 --out batch --left-over p1",
         "payments pack --state new --genesis accounts p0 --out ./new",
         "payments pack --state new --genesis accounts p0 --out accounts",
         "payments pack --state new --genesis accounts p0 --out new.undo/genesis",
-        "payments pack --state left.sealing --genesis accounts p0 --out batch --left-over left",
         "payments pack --state state p1 --out marked",
         "payments open batch batch.json",
         "generate --seed 2 --out generator.state",
@@ -133,34 +128,6 @@ fn no_output_replaces_an_input_a_state_or_a_key() {
     ] {
         fails_saying(&mut run(args), "would destroy");
         assert!(contents(dir.path()) == before, "`{args}` has changed a file");
-    }
-}
-
-#[test]
-fn no_packer_writes_its_batch_to_one_of_its_own_working_files() {
-    let dir = folder_with_a_state();
-    let path = |name: &str| dir.path().join(name);
-    crate::circom::compiler::compile("fees", "bn128", "--O1", dir.path());
-    succeeds(&mut tutti(dir.path(), "setup --curve bn254 --slices 1 --rows-log2 15 --insecure-test-keys"));
-    succeeds(&mut tutti(dir.path(), "setup --dir circom --circuit fees.r1cs --steps 1 --insecure-test-keys"));
-    fs::write(path("steps"), r#"{"step_in": [50], "batch_constants": [3, 10]} {"amount": 1} {"amount": 2}"#).unwrap();
-    joined(dir.path(), &["p1", "p2"]);
-    for (packer, input) in [("payments pack --state state", "joined"), ("circom pack --dir circom", "steps")] {
-        let pack = |out: &str| redirected(dir.path(), &format!("{packer} - --left-over left --out {out} <{input}"));
-        fs::write(path("left"), "").unwrap();
-        let before = contents(dir.path());
-        for name in ["left", "left.sealing", "left.origin", "left.lock"] {
-            symlink(name, path("link")).unwrap();
-            for out in [name, "link"] {
-                fails_saying(&mut pack(out), "would destroy");
-            }
-            fs::remove_file(path("link")).unwrap();
-            assert!(contents(dir.path()) == before, "`{packer} --out {name}` has changed a file");
-        }
-        fails_saying(&mut pack("- >left.origin"), "another output goes to");
-        fs::remove_file(path("left.origin")).unwrap();
-        succeeds(&mut pack("batch"));
-        assert_eq!(fs::read_to_string(path("left")).unwrap().lines().count(), 1);
     }
 }
 
@@ -209,10 +176,6 @@ fn the_standard_output_gets_only_the_batch_by_any_of_its_names() {
     let file = dir.path().join("redirected");
     succeeds(run("payments pack --state state --unchecked p1 --out /dev/fd/1").stdout(File::create(&file).unwrap()));
     assert!(fs::read(file).unwrap() == batch);
-
-    succeeds(&mut run("setup --curve bn254 --slices 1 --rows-log2 15 --insecure-test-keys"));
-    let mut both = run("payments pack --state state - --out - --left-over /dev/fd/1");
-    fails_saying(both.stdin(joined(dir.path(), &["p1", "p2"])), "only one output");
 }
 
 #[test]
@@ -253,14 +216,6 @@ fn a_redirected_standard_output_loses_nothing_that_was_written_to_it() {
     succeeds(run(both).stdout(shared.try_clone().unwrap()));
     std::io::Write::write_all(&mut shared, b"later output").unwrap();
     assert!(fs::read(&file).unwrap().starts_with(&piped), "later output has spoilt a contract");
-
-    let mut pack = run("payments pack --state state - --out - --left-over redirected");
-    pack.stdin(joined(dir.path(), &["p1", "p2"])).stdout(File::create(&file).unwrap());
-    fails_saying(&mut pack, "another output goes to redirected too");
-    let mut pack = run("payments pack --state state - --out /dev/stderr --left-over redirected");
-    pack.stdin(joined(dir.path(), &["p1", "p2"])).stderr(File::create(&file).unwrap());
-    assert!(!pack.status().unwrap().success());
-    assert!(fs::read_to_string(&file).unwrap().contains("another output goes to redirected too"));
 }
 
 /// A command with a shell's redirections.
@@ -347,7 +302,6 @@ fn a_redirected_stream_spoils_no_state_and_no_other_output() {
         ("export-verifier --force --out /dev/stdout >>state", "would destroy"),
         ("payments pack --state state p1 --out /proc/self/fd/3 3>>state", "would destroy"),
         ("payments pack --state state p1 --out - >>p1", "would destroy"),
-        ("payments pack --state state p1 --out /dev/fd/3 --left-over /dev/fd/3 3>both", "the batch goes to"),
     ] {
         fails_saying(&mut redirected(dir.path(), line), words);
         assert!(contents(dir.path()) == before, "`{line}` has changed a file");
@@ -387,7 +341,6 @@ fn a_dash_names_the_standard_output_and_never_a_file() {
     assert!(succeeds(&mut run("prove --dir circom multiply.r1cs multiply.wtns --out -")).contains("public_inputs"));
     let generated = run("generate --seed 1 --accounts 10 --out -").output().unwrap();
     assert!(generated.status.success() && !generated.stdout.is_empty());
-    fails_saying(&mut run("payments pack --state state p1 --out batch --left-over -"), "must name a file");
     assert!(!dir.path().join("-").exists());
 }
 
@@ -406,7 +359,7 @@ fn a_file_named_as_the_standard_output_does_not_stop_a_packer() {
 }
 
 #[test]
-fn left_over_payments_can_go_before_a_list() {
+fn lines_and_lists_of_payments_can_be_mixed() {
     let dir = folder_with_a_state();
     let run = |args: &str| tutti(dir.path(), &format!("payments {args} --state state"));
     let read = |name: &str| fs::read_to_string(dir.path().join(name)).unwrap();
@@ -582,26 +535,6 @@ fn joined(dir: &Path, names: &[&str]) -> File {
     let list = |name: &&str| serde_json::from_slice::<Vec<Value>>(&fs::read(dir.join(name)).unwrap()).unwrap();
     fs::write(dir.join("joined"), Value::from_iter(names.iter().flat_map(list)).to_string()).unwrap();
     File::open(dir.join("joined")).unwrap()
-}
-
-#[test]
-fn left_over_payments_stay_in_their_file_while_an_undone_batch_is_packed_again() {
-    let dir = folder_with_a_state();
-    let run = |args: &str| tutti(dir.path(), &format!("payments {args} --state state"));
-    let left_over = |name: &str| fs::read_to_string(dir.path().join(name)).unwrap().lines().count();
-    succeeds(&mut tutti(dir.path(), "setup --curve bn254 --slices 1 --rows-log2 15 --insecure-test-keys"));
-    succeeds(run("pack - --out batch --left-over one").stdin(joined(dir.path(), &["p1", "p2"])));
-    assert_eq!(left_over("one"), 1);
-
-    let undone = files_named_by(&mut run("rewind --back 1")).remove(0);
-    succeeds(&mut run(&format!("pack {undone} --out batch --left-over one")));
-    assert_eq!(left_over("one"), 1, "the payment that was left over is lost");
-
-    // It leaves the file once it is packed, in this batch or in an earlier one.
-    fs::copy(dir.path().join("one"), dir.path().join("two")).unwrap();
-    succeeds(run("pack - --out batch --left-over one").stdin(File::open(dir.path().join("two")).unwrap()));
-    succeeds(&mut run("pack - --out batch --left-over two"));
-    assert_eq!(["one", "two"].map(left_over), [0, 0]);
 }
 
 #[test]

@@ -69,28 +69,27 @@ async fn made_up_traffic_goes_back_to_the_last_proof() {
 }
 
 #[tokio::test]
-async fn payments_go_down_two_pipes_and_those_that_padding_pushed_out_go_in_the_next_batch() {
+async fn payments_go_down_two_pipes_and_a_benchmark_fills_batches_over_time() {
     let cluster = Cluster::start("--circuit payments --slices 2 --rows-log2 15 --workers 1").await;
     write_payments(&cluster);
-    let through_pipes = |flags: &str, payments: &str, bytes_first: usize| {
+    let through_pipes = |flags: &str, payments: &str| {
         let mut pack = cluster.tutti(&format!("payments pack --state state {flags} - --out -"));
         let mut pack = pack.stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap();
         let mut submit = cluster.tutti("submit - --wait");
         let mut submit = submit.stdin(Stdio::piped()).stdout(Stdio::piped()).spawn().unwrap();
         let (mut from_pack, mut to_submit) = (pack.stdout.take().unwrap(), submit.stdin.take().unwrap());
-        std::io::copy(&mut (&mut from_pack).take(bytes_first as u64), &mut to_submit).unwrap();
+        // The payments come only after the header and the first checkpoint.
+        std::io::copy(&mut (&mut from_pack).take(32 + 64), &mut to_submit).unwrap();
         pack.stdin.take().unwrap().write_all(&std::fs::read(cluster.dir().join(payments)).unwrap()).unwrap();
         std::io::copy(&mut from_pack, &mut to_submit).unwrap();
         drop(to_submit);
         let packed: Value = serde_json::from_slice(&pack.wait_with_output().unwrap().stderr).unwrap();
         let receipt: Value = serde_json::from_slice(&submit.wait_with_output().unwrap().stdout).unwrap();
         assert_eq!(receipt["public_inputs"], packed["public_inputs"]);
-        ["payments", "padding", "left_over"].map(|name| packed[name].as_u64().unwrap())
+        packed["payments"].as_u64().unwrap()
     };
-    // The payments come only after the header, the first checkpoint and the padding of one of the two slots.
-    let timer = "--genesis accounts.json --fill-time 0.001 --left-over left";
-    assert_eq!(through_pipes(timer, "0-3.json", 32 + 64 + 8), [1, 1, 2]);
-    assert_eq!(through_pipes("", "left", 32 + 64), [2, 0, 0]);
+    assert_eq!(through_pipes("--genesis accounts.json", "0-2.json"), 2);
+    assert_eq!(through_pipes("", "2-3.json"), 1);
 
     let bench = "bench --token-file credentials/token --keys keys --warmups 0 --batches 3 --out out";
     let filling = "--every 0.2 --fill-time 0.2 --fill whole,100,50";

@@ -8,6 +8,8 @@
 //!
 //! Batch N has the idempotency key `key-N`, and the name `stolen` is revoked. The replicated ledger is from etcd 3.4.
 
+mod left_over;
+
 use std::fs::File;
 use std::path::Path;
 use std::process::Command;
