@@ -11,6 +11,7 @@ use tutti_kernels::Scalar;
 
 use crate::DEPTH;
 use crate::poseidon::Poseidon;
+use crate::signature::Curve;
 
 /// The scalar field of BN254 or of BLS12-381.
 pub trait PaymentField: Scalar {
@@ -56,6 +57,8 @@ pub struct Constants<F: PaymentField> {
     pub(crate) empty: [F; DEPTH + 1],
     /// Multiples of the curve's base point.
     pub(crate) base: BatchMulPreprocessing<Projective<F::Curve>>,
+    /// The curve, for vector lanes.
+    pub(crate) curve: Curve<F>,
 }
 
 impl<F: PaymentField> Constants<F> {
@@ -65,14 +68,17 @@ impl<F: PaymentField> Constants<F> {
         for height in 0..DEPTH {
             empty[height + 1] = poseidon2.hash(&[empty[height]; 2]);
         }
-        // A thread that waits for the shared pool runs its other tasks, and one that wanted these constants would then
-        // wait for itself. The library may use rayon, so it gets a thread and a pool of its own.
         let table = || BatchMulPreprocessing::new(<F::Curve as TECurveConfig>::GENERATOR.into(), 1 << 12);
-        let pool = rayon::ThreadPoolBuilder::new().num_threads(1).build().expect("a thread can be started");
-        let base = std::thread::scope(|scope| scope.spawn(|| pool.install(table)).join())
-            .expect("making the table does not panic");
-        Constants { poseidon2, poseidon5: Poseidon::new(partial_rounds_of_5), empty, base }
+        let (base, curve) = on_threads_of_its_own(1, || (table(), Curve::new()));
+        Constants { poseidon2, poseidon5: Poseidon::new(partial_rounds_of_5), empty, base, curve }
     }
+}
+
+/// Works out a static value whose making may use rayon. A thread that waits for the shared pool runs that pool's other
+/// tasks, and one that wanted the same value would then wait for itself.
+pub(crate) fn on_threads_of_its_own<T: Send>(threads: usize, make: impl FnOnce() -> T + Send) -> T {
+    let pool = rayon::ThreadPoolBuilder::new().num_threads(threads).build().expect("threads can be started");
+    std::thread::scope(|scope| scope.spawn(|| pool.install(make)).join()).expect("making a constant does not panic")
 }
 
 /// Poseidon of two inputs: the hash of keys, leaves, nodes and payments.

@@ -1,10 +1,17 @@
 //! EdDSA over Poseidon, as circomlib has it, outside the circuit.
 
+mod curve;
+mod many;
+
 use ark_ec::twisted_edwards::Affine;
 use ark_ec::{AffineRepr, CurveGroup};
 use ark_ff::{PrimeField, Zero};
 use tutti_circuit::batch::{from_word, to_word};
 
+pub(crate) use self::curve::Curve;
+#[cfg(test)]
+pub(crate) use self::many::verify_in_lanes;
+pub(crate) use self::many::{Statement, multiples_of_base_in_lanes, sign_all, verify_all};
 use crate::field::Exponent;
 use crate::{Invalid, PaymentField};
 
@@ -39,11 +46,20 @@ impl<F: PaymentField> Signature<F> {
 
     /// Signs with the key `secret·B8`. The nonce comes from the secret and the message.
     pub(crate) fn new(secret: Exponent<F>, key: Point<F>, message: F) -> Self {
-        let nonce = derive_exponent::<F>("tutti/v1/payments/nonce", [to_word(secret), to_word(message)].as_flattened());
+        let nonce = nonce(secret, message);
         let r8 = multiples_of_base(&[nonce])[0];
-        let s = nonce + Exponent::<F>::from(8) * reduced(challenge(r8, key, message)) * secret;
+        Self::answer(secret, nonce, r8, challenge(r8, key, message))
+    }
+
+    /// The signature that answers the challenge `h`, where `r8` is `nonce·B8`.
+    fn answer(secret: Exponent<F>, nonce: Exponent<F>, r8: Point<F>, h: F) -> Self {
+        let s = nonce + Exponent::<F>::from(8) * reduced(h) * secret;
         Signature { r8, s: from_word(&to_word(s)).expect("the subgroup is smaller than the field") }
     }
+}
+
+fn nonce<F: PaymentField>(secret: Exponent<F>, message: F) -> Exponent<F> {
+    derive_exponent::<F>("tutti/v1/payments/nonce", [to_word(secret), to_word(message)].as_flattened())
 }
 
 /// `h`.
@@ -66,4 +82,14 @@ pub(crate) fn derive_exponent<F: PaymentField>(context: &str, material: &[u8]) -
     let mut bytes = [0; 48];
     blake3::Hasher::new_derive_key(context).update(material).finalize_xof().fill(&mut bytes);
     Exponent::<F>::from_le_bytes_mod_order(&bytes)
+}
+
+/// All eight.
+#[cfg(test)]
+pub(crate) fn small_order_points<F: PaymentField>() -> std::collections::BTreeSet<Point<F>> {
+    let points = (2u64..).filter_map(|y| Affine::<F::Curve>::get_point_from_y_unchecked(y.into(), true));
+    let torsion = points.map(|point| point.mul_bigint(Exponent::<F>::MODULUS).into_affine());
+    let multiples =
+        |point: Affine<F::Curve>| (0..8).map(|k| point.mul_bigint([k]).into_affine()).map(|p| [p.x, p.y]).collect();
+    torsion.map(multiples).find(|points: &std::collections::BTreeSet<_>| points.len() == 8).unwrap()
 }

@@ -11,7 +11,7 @@ use tutti_circuit::batch::to_word;
 
 use crate::field::Exponent;
 use crate::pack::Overlay;
-use crate::signature::{derive_exponent, multiples_of_base};
+use crate::signature::{Statement, derive_exponent, multiples_of_base_in_lanes, sign_all};
 use crate::{Account, DEPTH, Funds, Packer, Packing, Payment, PaymentField, Payments, Point, Sealed, Signature, State};
 
 const BALANCE_AT_GENESIS: u64 = 1 << 48;
@@ -138,8 +138,12 @@ impl<F: PaymentField> State<F> {
             (payment, chain_id)
         };
         let drafts: Vec<_> = (0..count).map(draft).collect();
-        let signed = |(draft, chain_id): (Payment<F>, _)| sign(draft, self.accounts[draft.from as usize].key, chain_id);
-        drafts.into_par_iter().map(signed).collect()
+        let statement = |&(draft, chain_id): &(Payment<F>, _)| {
+            let key = self.accounts[draft.from as usize].key;
+            (Statement { key, message: draft.message(chain_id) }, test_secret::<F>(draft.from))
+        };
+        let signatures = sign_all(&drafts.par_iter().map(statement).collect::<Vec<_>>());
+        drafts.into_iter().zip(signatures).map(|((draft, _), signature)| Payment { signature, ..draft }).collect()
     }
 }
 
@@ -162,5 +166,5 @@ pub(crate) fn test_secret<F: PaymentField>(account: u32) -> Exponent<F> {
 }
 
 pub(crate) fn test_keys<F: PaymentField>(accounts: Range<u32>) -> Vec<Point<F>> {
-    multiples_of_base(&accounts.map(test_secret::<F>).collect::<Vec<_>>())
+    multiples_of_base_in_lanes(&accounts.map(test_secret::<F>).collect::<Vec<_>>())
 }
