@@ -10,6 +10,7 @@ use crate::batch::{Entry, Owner, SECTION_PAYMENTS_MAX, Section, Writer};
 use crate::field::{hash, hash_all};
 use crate::gadgets::{Checked, slot_step};
 use crate::record::RECORDS_MAX;
+use crate::signature::{Statement, verify_all};
 use crate::tree::{self, History, ROOT, Write};
 use crate::{Blobs, CHAIN_ID_DEFAULT, Checkpoint, DEPTH, Funds, Invalid, Payment, PaymentField, State, encode_blobs};
 
@@ -230,10 +231,12 @@ impl<F: PaymentField> Packer<'_, F> {
             Some((index, why?))
         });
         let funded = &payments[..unfunded.map_or(payments.len(), |(index, _)| index)];
-        let unsigned = funded.par_iter().enumerate().find_map_first(|(index, payment)| {
+        let signed = funded.iter().map(|payment| {
             let key = self.state.accounts[payment.from as usize].key;
-            Some((index, payment.signature.verify(key, payment.message(self.state.chain_id)).err()?))
+            (Statement { key, message: payment.message(self.state.chain_id) }, payment.signature)
         });
+        let verdicts = verify_all(&Vec::from_iter(signed));
+        let unsigned = verdicts.into_iter().enumerate().find_map(|(index, verdict)| Some((index, verdict.err()?)));
         match unsigned.or(unfunded) {
             Some((index, why)) => Err(PackError::Invalid { index: self.payments() + index, why }),
             None => Ok(()),

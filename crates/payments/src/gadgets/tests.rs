@@ -14,7 +14,7 @@ use tutti_circuit::{Builder, Gate, Row, Step, Template, UNUSED, Variable, Witnes
 use super::{Bits, Checked, Leg, Slot, SlotInputs, curve, signature_step, slot_step};
 use crate::field::{Exponent, hash};
 use crate::payment::{domain, shifted};
-use crate::signature::{challenge, multiples_of_base, reduced};
+use crate::signature::{Statement, challenge, multiples_of_base, reduced, small_order_points, verify_in_lanes};
 use crate::traffic::{test_keys, test_secret};
 use crate::tree::{self, ROOT, Tree};
 use crate::{Checkpoint, DEPTH, Funds, Invalid, Payment, PaymentField, Point, Signature};
@@ -227,7 +227,10 @@ impl<F: PaymentField> Forgery<F> {
             fits.then_some(Slot { signature: Signature { r8, s }, challenge, ..slot })
         };
         let slot = (1..).find_map(attempt).unwrap();
-        (bench.broken(&slot).into_iter().map(String::from).collect(), slot.signature.verify(self.key, message(&slot)))
+        let verdict = slot.signature.verify(self.key, message(&slot));
+        let statement = Statement { key: self.key, message: message(&slot) };
+        assert_eq!(verify_in_lanes(&[(statement, slot.signature)])[0], verdict);
+        (bench.broken(&slot).into_iter().map(String::from).collect(), verdict)
     }
 }
 
@@ -249,15 +252,6 @@ fn the_gates_and_the_packer_agree_on_odd_signatures<F: PaymentField>() {
     let (broken, packer) = Forgery { key: [5, 6].map(F::from), ..honest() }.verdicts();
     assert!(broken.contains(&"signature: key on the curve".into()));
     assert_eq!(packer, Err(Invalid::KeyOffCurve));
-}
-
-/// All eight.
-fn small_order_points<F: PaymentField>() -> BTreeSet<Point<F>> {
-    let points = (2u64..).filter_map(|y| Affine::<F::Curve>::get_point_from_y_unchecked(y.into(), true));
-    let torsion = points.map(|point| point.mul_bigint(Exponent::<F>::MODULUS).into_affine());
-    let multiples =
-        |point: Affine<F::Curve>| (0..8).map(|k| point.mul_bigint([k]).into_affine()).map(|p| [p.x, p.y]).collect();
-    torsion.map(multiples).find(|points: &BTreeSet<_>| points.len() == 8).unwrap()
 }
 
 fn paths_must_be_those_of_the_root<F: PaymentField>() {
