@@ -102,7 +102,7 @@ fn the_blobs_are_saved_before_the_seal_and_opened_after_it() {
     let packed = pack("bls12-381", &folder.path().join("state"), Sink::Pipe(Box::new(pipe))).unwrap();
     assert_eq!(writes.iter().last().unwrap(), ["blobs"]);
 
-    // With one blob, the value that c-kzg finds is the polynomial's.
+    // With one blob, the value of its opening is the polynomial's.
     let openings = fs::read(packed.blobs.unwrap().with_added_extension("json")).unwrap();
     let openings: serde_json::Value = serde_json::from_slice(&openings).unwrap();
     assert_eq!(openings["point"], format!("0x{}", hex::encode(packed.public_inputs[4])));

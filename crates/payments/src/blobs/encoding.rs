@@ -12,8 +12,8 @@ use tutti_circuit::batch::{WORD_BYTES, from_word, to_word};
 use crate::record::{AMOUNT_SHIFT, BLOBS_MAX, RECORD_BITS, RECORD_MARK, RECORDS_PER_BLOB, words};
 
 /// A blob's length.
-pub const BLOB_BYTES: usize = c_kzg::BYTES_PER_BLOB;
-const BLOB_WORDS: usize = c_kzg::FIELD_ELEMENTS_PER_BLOB;
+pub const BLOB_BYTES: usize = BLOB_WORDS * WORD_BYTES;
+pub(super) const BLOB_WORDS: usize = 4096;
 /// A record's sender, receiver and amount take its lowest bits.
 const PAYMENT_BITS: u32 = AMOUNT_SHIFT + u64::BITS;
 
@@ -64,7 +64,7 @@ pub(super) fn words_of(bytes: &[u8]) -> Result<Vec<Fr>, BlobError> {
 }
 
 /// Each blob's field elements, as they stand in it.
-pub(super) fn evaluations(bytes: &[u8]) -> Result<Vec<Vec<Fr>>, BlobError> {
+fn evaluations(bytes: &[u8]) -> Result<Vec<Vec<Fr>>, BlobError> {
     let (blobs, rest) = bytes.as_chunks::<BLOB_BYTES>();
     if !rest.is_empty() || blobs.len() > BLOBS_MAX as usize {
         return Err(BlobError::Length { bytes: bytes.len() });
@@ -76,7 +76,7 @@ pub(super) fn evaluations(bytes: &[u8]) -> Result<Vec<Vec<Fr>>, BlobError> {
     blobs.iter().enumerate().map(read).collect()
 }
 
-fn blob(coefficients: &[Fr]) -> Vec<u8> {
+pub(super) fn blob(coefficients: &[Fr]) -> Vec<u8> {
     bit_reversed(&domain().fft(coefficients)).into_iter().flat_map(to_word).collect()
 }
 

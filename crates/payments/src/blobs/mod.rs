@@ -4,6 +4,7 @@
 //! come before the seal. The openings at that point are needed only once there is a proof, so they come after.
 
 mod encoding;
+mod kzg;
 mod rebuild;
 
 use std::path::{Path, PathBuf};
@@ -11,7 +12,6 @@ use std::sync::Once;
 
 use ark_bls12_381::Fr;
 use ark_ff::{AdditiveGroup, PrimeField};
-use c_kzg::{Blob, Bytes48, KzgSettings};
 use rayon::prelude::*;
 use serde_json::{Value, json};
 use sha2::{Digest as _, Sha256};
@@ -19,37 +19,39 @@ use sha3::{Digest as _, Keccak256};
 use tutti_circuit::batch::{Word, to_word};
 use tutti_files::{Access, Output, follow_links};
 
+use self::encoding::BLOB_WORDS;
 pub use self::encoding::{BLOB_BYTES, BlobError, decode_blobs, encode_blobs};
+use self::kzg::PointBytes;
 pub use self::rebuild::rebuild_files;
 use crate::FileError;
 use crate::files::create_folder;
 
 /// The first byte of a blob's versioned hash.
 const KZG_VERSION: u8 = 1;
-const CHECKED: &str = "a blob whose words are in the field has a commitment and openings";
 
 /// One batch's blobs, committed to.
 #[derive(Clone, Debug)]
 pub struct Blobs {
     bytes: Vec<u8>,
-    commitments: Vec<Bytes48>,
+    /// The coefficients of each blob's polynomial in turn.
+    words: Vec<Fr>,
+    commitments: Vec<PointBytes>,
     point: Word,
 }
 
 impl Blobs {
-    /// Starts to load Ethereum's trusted setup, which takes a few seconds, on a thread of its own. Call it well before
+    /// Starts to load Ethereum's trusted setup, which takes about a tenth of a second, on a thread of its own. Call it well before
     /// the first seal, which would otherwise wait for that.
     pub fn prepare() {
         static STARTED: Once = Once::new();
-        STARTED.call_once(|| drop(std::thread::spawn(trusted_setup)));
+        STARTED.call_once(|| drop(std::thread::spawn(kzg::load)));
     }
 
-    /// Commits to blobs, a thread for each, for the batch that goes from the first payments hash to the second. It does
+    /// Commits to blobs, on all threads, for the batch that goes from the first payments hash to the second. It does
     /// not check that they hold payments.
     pub fn commit(bytes: Vec<u8>, payments_hashes: [Word; 2]) -> Result<Self, BlobError> {
-        encoding::evaluations(&bytes)?;
-        let commit = |blob| trusted_setup().blob_to_kzg_commitment(&as_blob(blob)).expect(CHECKED).to_bytes();
-        let commitments: Vec<_> = bytes.par_chunks(BLOB_BYTES).map(commit).collect();
+        let words = encoding::words_of(&bytes)?;
+        let commitments: Vec<_> = words.par_chunks(BLOB_WORDS).map(kzg::commit).collect();
 
         // contracts/BlobSettlement.sol does the same.
         let mut hasher = Keccak256::new();
@@ -58,7 +60,7 @@ impl Blobs {
             hasher.update(versioned_hash(commitment));
         }
         let point = to_word(Fr::from_be_bytes_mod_order(&hasher.finalize()));
-        Ok(Blobs { bytes, commitments, point })
+        Ok(Blobs { bytes, words, commitments, point })
     }
 
     /// The blobs, one after another. An empty batch has none.
@@ -78,28 +80,26 @@ impl Blobs {
 
     /// The value there of the polynomial that has all the blobs' words as its coefficients.
     pub fn value(&self) -> Word {
-        let words = encoding::words_of(&self.bytes).expect("`commit` read these blobs");
         let point = Fr::from_be_bytes_mod_order(&self.point);
-        to_word(words.iter().rev().fold(Fr::ZERO, |sum, word| sum * point + word))
+        to_word(self.words.iter().rev().fold(Fr::ZERO, |sum, word| sum * point + word))
     }
 
     /// Each blob's commitment and its opening at the point, for the contract, and its cell proofs (EIP-7594), without
     /// which a node does not take it.
     pub fn openings(&self) -> Value {
         let hex = |bytes: &[u8]| format!("0x{}", hex::encode(bytes));
-        let open = |(blob, commitment): (&[u8], &Bytes48)| {
-            let blob = as_blob(blob);
-            let (proof, value) = trusted_setup().compute_kzg_proof(&blob, &self.point.into()).expect(CHECKED);
-            let (_, cell_proofs) = trusted_setup().compute_cells_and_kzg_proofs(&blob).expect(CHECKED);
+        let open = |(words, commitment): (&[Fr], &PointBytes)| {
+            let (value, proof) = kzg::open(words, Fr::from_be_bytes_mod_order(&self.point));
+            let cell_proofs = kzg::cell_proofs(words);
             json!({
                 "versioned_hash": hex(&versioned_hash(commitment)),
                 "commitment": hex(commitment.as_slice()),
-                "value": hex(value.as_slice()),
+                "value": hex(&to_word(value)),
                 "proof": hex(proof.as_slice()),
                 "cell_proofs": Vec::from_iter(cell_proofs.iter().map(|proof| hex(proof.as_slice()))),
             })
         };
-        let blobs: Vec<_> = self.bytes.par_chunks(BLOB_BYTES).zip(&self.commitments).map(open).collect();
+        let blobs: Vec<_> = self.words.par_chunks(BLOB_WORDS).zip(&self.commitments).map(open).collect();
         json!({ "point": hex(&self.point), "blobs": blobs })
     }
 
@@ -124,17 +124,8 @@ impl Blobs {
     }
 }
 
-fn trusted_setup() -> &'static KzgSettings {
-    // No tables: they would take longer to make than they save on one batch's cell proofs.
-    c_kzg::ethereum_kzg_settings(0)
-}
-
-fn as_blob(bytes: &[u8]) -> Box<Blob> {
-    Box::new(Blob::from_bytes(bytes).expect("the bytes were cut into blobs"))
-}
-
 /// What the EVM's `blobhash` gives.
-fn versioned_hash(commitment: &Bytes48) -> Word {
+fn versioned_hash(commitment: &PointBytes) -> Word {
     let mut hash: Word = Sha256::digest(commitment.as_slice()).into();
     hash[0] = KZG_VERSION;
     hash
