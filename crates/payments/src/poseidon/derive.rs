@@ -4,6 +4,7 @@ use ark_crypto_primitives::sponge::poseidon::find_poseidon_ark_and_mds;
 use ark_ff::PrimeField;
 use tutti_circuit::fifth_power;
 
+use super::native::rescale;
 use super::{FULL_ROUNDS, Poseidon, SBOXES_MAX, Sum};
 
 impl<F: PrimeField, const T: usize> Poseidon<F, T> {
@@ -27,7 +28,8 @@ impl<F: PrimeField, const T: usize> Poseidon<F, T> {
                 inputs.push((!full).then_some(input));
             }
         }
-        Poseidon { first_constants: std::array::from_fn(|lane| constants[0][lane]), sums }
+        let (native_sums, digest_scale) = rescale(&sums);
+        Poseidon { first_constants: std::array::from_fn(|lane| constants[0][lane]), sums, native_sums, digest_scale }
     }
 }
 

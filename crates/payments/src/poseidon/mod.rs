@@ -6,24 +6,25 @@
 //! The same sums are the quick way to hash outside the circuit, so both use them.
 
 mod derive;
+mod native;
 
 use ark_ff::PrimeField;
-use rayon::prelude::*;
-use tutti_circuit::{Builder, Gate, UNUSED, Variable, fifth_power};
-use tutti_kernels::{Backend, Formula, Scalar};
+use tutti_circuit::{Builder, Gate, UNUSED, Variable};
+
+use self::native::NativeSum;
 
 const FULL_ROUNDS: usize = 8;
 /// A hash of five inputs has 48 S-boxes in its full rounds, and at most 60 in the others. The digest counts as one.
 const SBOXES_MAX: usize = 109;
-
-/// Below this many hashes, compiling a formula costs more than it saves.
-const FORMULA_ROWS_MIN: usize = 16;
 
 /// The hash of `T − 1` inputs: lane 0 of the permutation of `[0, inputs..]`, as in circomlib.
 pub(crate) struct Poseidon<F, const T: usize> {
     first_constants: [F; T],
     /// Each S-box input after the first round's, and last the digest.
     sums: Vec<Sum<F, T>>,
+    /// The same for hashing outside the circuit. The last of these, times the scale, is the digest.
+    native_sums: Vec<NativeSum<F>>,
+    digest_scale: F,
 }
 
 /// `constant + Σ linear[i]·x[first + i] + fifth[i]·x[first + i]^5`, over the S-box inputs `x`.
@@ -43,21 +44,6 @@ pub(crate) fn input<F: PrimeField>(variable: Variable) -> Input<F> {
 }
 
 impl<F: PrimeField, const T: usize> Poseidon<F, T> {
-    pub fn hash(&self, inputs: &[F]) -> F {
-        assert_eq!(inputs.len(), T - 1);
-        let (mut x, mut x5) = ([F::ZERO; SBOXES_MAX], [F::ZERO; SBOXES_MAX]);
-        for (lane, &input) in (1..).zip(inputs) {
-            x5[lane] = fifth_power(input + self.first_constants[lane]);
-        }
-        for (index, sum) in (T..).zip(&self.sums) {
-            let dot = |scales, x: &[F]| F::sum_of_products(scales, x[sum.first..].first_chunk().expect("a window"));
-            x[index] =
-                sum.constant + sum.linear.as_ref().map_or(F::ZERO, |linear| dot(linear, &x)) + dot(&sum.fifth, &x5);
-            x5[index] = fifth_power(x[index]);
-        }
-        x[T + self.sums.len() - 1]
-    }
-
     pub fn gadget(&self, builder: &mut Builder<F>, inputs: &[Input<F>]) -> Variable {
         assert_eq!(inputs.len(), T - 1);
         // Lane 0 starts from a constant, which the sums have absorbed.
@@ -79,34 +65,11 @@ impl<F: PrimeField, const T: usize> Poseidon<F, T> {
     }
 }
 
-impl<F: Scalar, const T: usize> Poseidon<F, T> {
-    /// The hash of each row, given a column for each input. It uses all threads, and vector lanes if there are any.
-    pub fn hash_columns(&self, columns: &[&[F]]) -> Vec<F> {
-        let rows = columns[0].len();
-        if rows < FORMULA_ROWS_MIN || Backend::current() == Backend::Portable {
-            let inputs = |row| columns.iter().map(|column| column[row]).collect::<Vec<F>>();
-            return (0..rows).into_par_iter().map(|row| self.hash(&inputs(row))).collect();
-        }
-        let formula = Formula::new(rows);
-        let zero = formula.constant(F::ZERO);
-        let inputs =
-            columns.iter().zip(&self.first_constants[1..]).map(|(column, &constant)| formula.column(column) + constant);
-        let mut sboxes: Vec<_> = [zero].into_iter().chain(inputs).map(|x| (x, x.pow5())).collect();
-        for Sum { first, linear, fifth, constant } in &self.sums {
-            let terms = sboxes[*first..].iter().zip(linear.unwrap_or([F::ZERO; T])).zip(fifth);
-            let x = terms.fold(formula.constant(*constant), |sum, ((&(x, x5), q), &q5)| sum + x * q + x5 * q5);
-            sboxes.push((x, x.pow5()));
-        }
-        let mut digests = vec![F::ZERO; rows];
-        sboxes[sboxes.len() - 1].0.store(&mut digests);
-        digests
-    }
-}
-
 #[cfg(test)]
 mod tests {
     use ark_crypto_primitives::sponge::poseidon::{PoseidonConfig, PoseidonSponge};
     use ark_crypto_primitives::sponge::{CryptographicSponge, FieldBasedCryptographicSponge};
+    use tutti_kernels::{Backend, Scalar};
 
     use super::derive::reference_constants;
     use super::*;
