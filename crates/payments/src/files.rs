@@ -1,6 +1,6 @@
 //! The packer's files: payments and a state in, a batch and the next state out.
 
-use std::fs;
+use std::fs::File;
 use std::io::{self, Read};
 use std::path::{Path, PathBuf};
 
@@ -10,6 +10,7 @@ use tutti_files::{Access, Sink, Transaction};
 
 use crate::json::{self, Settings};
 use crate::pipe::Arrivals;
+use crate::state::large_vec;
 use crate::{
     BlobError, Blobs, CheckpointWords, Invalid, PackError, Packing, Payment, PaymentField, Sealed, Snapshot, State,
     StateFile, Target, UndoLog, batch,
@@ -375,7 +376,11 @@ impl<F: PaymentField> State<F> {
 }
 
 pub(crate) fn read(path: &Path) -> Result<Vec<u8>, FileError> {
-    fs::read(path).map_err(|error| FileError::Read { path: path.into(), error })
+    let read = |mut file: File| {
+        let mut bytes = large_vec(file.metadata()?.len() as usize);
+        file.read_to_end(&mut bytes).map(|_| bytes)
+    };
+    File::open(path).and_then(read).map_err(|error| FileError::Read { path: path.into(), error })
 }
 
 pub(crate) fn replace(path: &Path, bytes: &[u8]) -> Result<(), FileError> {

@@ -64,7 +64,7 @@ pub(crate) fn shifted<F: PaymentField>(value: u64, bits: u32) -> F {
 }
 
 /// An account.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Account<F> {
     /// Its owner's public key. If that is no valid key, the account can receive but never spend.
     pub key: Point<F>,

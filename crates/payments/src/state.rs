@@ -7,9 +7,12 @@
 //!
 //! The nodes are stored because hashing them again would take longer than packing a batch.
 
+use std::sync::atomic::{AtomicBool, Ordering};
+
 use bytes::BufMut;
 use rayon::prelude::*;
 use tutti_circuit::batch::{Reader, WORD_BYTES, from_word, to_word};
+use tutti_kernels::advise_huge_pages;
 
 use crate::field::hash_all;
 use crate::tree::{ROOT, Tree};
@@ -57,7 +60,7 @@ impl<F: PaymentField> State<F> {
 
     /// The state's file.
     pub fn to_bytes(&self) -> Vec<u8> {
-        let mut bytes = Vec::with_capacity(2048 + self.accounts.len() * (ACCOUNT_BYTES + 2 * WORD_BYTES));
+        let mut bytes = large_vec(2048 + self.accounts.len() * (ACCOUNT_BYTES + 2 * WORD_BYTES));
         bytes.extend(Self::prefix());
         bytes.put_u64(self.chain_id);
         bytes.put_u32(self.accounts.len() as u32);
@@ -104,10 +107,25 @@ fn put_records<T: Sync>(bytes: &mut Vec<u8>, items: &[T], record_bytes: usize, p
     bytes[start..].par_chunks_mut(record_bytes).zip(items).for_each(|(record, item)| put(record, item));
 }
 
-fn read_records<T: Send, const N: usize>(
+fn read_records<T: Default + Send, const N: usize>(
     reader: &mut Reader,
     count: usize,
     read: impl Fn(&[u8; N]) -> Option<T> + Send + Sync,
 ) -> Option<Vec<T>> {
-    reader.bytes(count * N).ok()?.as_chunks().0.par_iter().map(read).collect()
+    let records = reader.bytes(count * N).ok()?.as_chunks().0.par_iter();
+    // Collecting into an `Option` would make the items in pieces, and then copy them.
+    let (mut items, is_damaged) = (large_vec(count), AtomicBool::new(false));
+    let stand_in = || {
+        is_damaged.store(true, Ordering::Relaxed);
+        T::default()
+    };
+    records.map(|record| read(record).unwrap_or_else(stand_in)).collect_into_vec(&mut items);
+    (!is_damaged.into_inner()).then_some(items)
+}
+
+/// An empty vector with room for this many items, in huge pages. A state's small pages cost more to touch than to fill.
+pub(crate) fn large_vec<T>(capacity: usize) -> Vec<T> {
+    let mut vector = Vec::with_capacity(capacity);
+    advise_huge_pages(&mut vector);
+    vector
 }
