@@ -2,34 +2,52 @@
 
 use std::io::Read;
 use std::sync::mpsc::{Receiver, sync_channel};
+use std::time::Duration;
 
 use crate::{Payment, PaymentField, json};
 
 /// How many payments may have been read and not yet packed.
 const PAYMENTS_WAITING_MAX: usize = 4096;
+/// How long a payment waits for others, so that a trickle, too, fills the vector lanes. The pipe's end cuts the wait short.
+const GATHERING_TIME: Duration = Duration::from_millis(100);
+/// This many payments end the wait too. With more, there would be more work between the last payment and the seal.
+const PAYMENTS_ENOUGH: usize = 256;
 
 /// Payments that a thread of its own reads, so that packing never waits for a line while there is other work.
-pub(crate) struct Arrivals<F>(Receiver<serde_json::Result<Payment<F>>>);
+pub(crate) struct Arrivals<F> {
+    payments: Receiver<serde_json::Result<Payment<F>>>,
+    /// Rings after every [`PAYMENTS_ENOUGH`] payments, and is closed at the pipe's end.
+    bell: Receiver<()>,
+}
 
 impl<F: PaymentField> Arrivals<F> {
     pub fn new(pipe: Box<dyn Read + Send>) -> Self {
-        let (sender, receiver) = sync_channel(PAYMENTS_WAITING_MAX);
+        let ((sender, payments), (ringer, bell)) = (sync_channel(PAYMENTS_WAITING_MAX), sync_channel(1));
         std::thread::spawn(move || {
-            let read = json::each_payment(pipe, |payment| sender.send(Ok(payment)).is_ok());
+            let mut count = 0;
+            let read = json::each_payment(pipe, |payment| {
+                let is_wanted = sender.send(Ok(payment)).is_ok();
+                count += 1;
+                if count % PAYMENTS_ENOUGH == 0 {
+                    let _ = ringer.try_send(());
+                }
+                is_wanted
+            });
             if let Err(error) = read {
                 let _ = sender.send(Err(error));
             }
         });
-        Arrivals(receiver)
+        Arrivals { payments, bell }
     }
 }
 
-/// Gives all the payments that have come, so that they are checked on all cores.
+/// Gives all the payments that have come, so that they are checked together.
 impl<F> Iterator for Arrivals<F> {
     type Item = serde_json::Result<Vec<Payment<F>>>;
 
     fn next(&mut self) -> Option<Self::Item> {
-        let first = self.0.recv().ok()?;
-        Some([first].into_iter().chain(self.0.try_iter().take(PAYMENTS_WAITING_MAX)).collect())
+        let first = self.payments.recv().ok()?;
+        let _ = self.bell.recv_timeout(GATHERING_TIME);
+        Some([first].into_iter().chain(self.payments.try_iter().take(PAYMENTS_WAITING_MAX)).collect())
     }
 }
