@@ -4,14 +4,17 @@ use std::sync::{Arc, OnceLock};
 
 use ark_ff::PrimeField;
 
-use crate::{Layout, Port, Shape, ShapeError, SliceId, Step, Steps, Variable, connect};
+use crate::{
+    Layout, Link, Port, Shape, ShapeError, Size, SizedLayouts, Sizes, SliceId, Step, Steps, Variable, connect,
+};
 
 /// A step, repeated through every active slice. The public inputs are the first state, the last, and then any
 /// [`BatchValues`](crate::BatchValues).
 pub struct Chain<F> {
     steps: Steps<F>,
     shape: Shape,
-    layouts: OnceLock<Vec<Layout<F>>>,
+    sizes: Sizes,
+    layouts: OnceLock<SizedLayouts<F>>,
 }
 
 impl<F: PrimeField> Chain<F> {
@@ -29,7 +32,14 @@ impl<F: PrimeField> Chain<F> {
         assert_eq!(step.batch.reserved, 0, "a chain would tie reserved public inputs to nothing");
         let steps = Steps::new(step, steps_per_slice);
         let shape = Shape { rows_log2, slices, active, public_inputs: steps.public_inputs() }.checked()?;
-        Ok(Chain { steps: steps.within(rows_log2)?, shape, layouts: OnceLock::new() })
+        let sizes = Sizes::one(size(&steps, active));
+        Ok(Chain { steps: steps.within(rows_log2)?, shape, sizes, layouts: OnceLock::new() })
+    }
+
+    /// The same chain with `count` sizes. A size may end after any slice, and its capacity counts steps.
+    pub fn with_sizes(self, count: u32) -> Result<Self, ShapeError> {
+        let sizes = Sizes::choose((1..=self.shape.active).map(|active| size(&self.steps, active)), count)?;
+        Ok(Chain { sizes, layouts: OnceLock::new(), ..self })
     }
 
     /// For [`Circuit::shape`](crate::Circuit::shape).
@@ -39,7 +49,17 @@ impl<F: PrimeField> Chain<F> {
 
     /// For [`Circuit::layout`](crate::Circuit::layout).
     pub fn layout(&self, slice: SliceId) -> Layout<F> {
-        self.layouts.get_or_init(|| self.lay_out())[slice as usize].clone()
+        self.layouts().layout(slice)
+    }
+
+    /// For [`Circuit::sizes`](crate::Circuit::sizes).
+    pub fn sizes(&self) -> &Sizes {
+        &self.sizes
+    }
+
+    /// For [`Circuit::links_at`](crate::Circuit::links_at).
+    pub fn links_at(&self, active: u32, slice: SliceId) -> Option<Vec<Link>> {
+        self.layouts().links_at(active, slice)
     }
 
     /// The steps of each slice, which make its witness.
@@ -47,12 +67,20 @@ impl<F: PrimeField> Chain<F> {
         &self.steps
     }
 
-    fn lay_out(&self) -> Vec<Layout<F>> {
-        let (template, ports) = self.steps.lay_out();
-        let copies = (0..ports.first.len()).flat_map(|k| ports.copies(k, self.shape.active));
-        let template = Arc::new(template);
-        connect(&vec![template; self.shape.active as usize], &copies.collect::<Vec<_>>())
+    fn layouts(&self) -> &SizedLayouts<F> {
+        self.layouts.get_or_init(|| {
+            let (template, ports) = self.steps.lay_out();
+            let template = Arc::new(template);
+            SizedLayouts::new(&self.sizes, |active| {
+                let copies = (0..ports.first.len()).flat_map(|k| ports.copies(k, active));
+                connect(&vec![template.clone(); active as usize], &copies.collect::<Vec<_>>())
+            })
+        })
     }
+}
+
+fn size<F: PrimeField>(steps: &Steps<F>, active: u32) -> Size {
+    Size { active, capacity: u64::from(active) * u64::from(steps.count()) }
 }
 
 /// The copies that carry one value from slice 0's `first`, through each slice's `enters` and `leaves`, to its `last`

@@ -5,12 +5,13 @@ use std::collections::HashMap;
 use ark_ff::PrimeField;
 use rayon::prelude::*;
 
-use crate::{Cell, Circuit, Layout, Link, NoWitness, Refusal, SliceId, Split, Unavailable, Witness};
+use crate::{AtSize, Cell, Circuit, Layout, Link, NoWitness, Refusal, SliceId, Split, Unavailable, Witness};
 
-/// Checks every constraint of a batch, with as many slices' witnesses in memory as the ambient pool has threads.
+/// Checks every constraint of a batch at its size, with as many slices' witnesses in memory as the ambient pool has threads.
 pub fn check<F: PrimeField>(circuit: &dyn Circuit<F>, split: &Split<F>) -> Result<(), Broken> {
+    let circuit = &AtSize::new(circuit, split.inputs.len()).ok_or(Broken::Split)?;
     let shape = circuit.shape();
-    if (split.inputs.len(), split.public_inputs.len()) != (shape.active as usize, shape.public_inputs as usize) {
+    if split.public_inputs.len() != shape.public_inputs as usize {
         return Err(Broken::Split);
     }
     let slices: Vec<SliceId> = (0..shape.active).collect();
@@ -104,7 +105,7 @@ pub enum Broken {
     Copy { from: (SliceId, Cell), to: (SliceId, Cell) },
     #[error("slice {slice}: the witness has {actual} values for {expected} variables; fix the circuit's `witness`")]
     WitnessLength { slice: SliceId, expected: u32, actual: usize },
-    #[error("the numbers of inputs and public inputs are not those of the shape; fix the circuit's `split`")]
+    #[error("the numbers of inputs and public inputs are not those of any size; fix the circuit's `split`")]
     Split,
     /// The check could not be made, so nothing is known about the batch.
     #[error(transparent)]

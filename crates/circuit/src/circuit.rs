@@ -6,7 +6,7 @@ use ark_ff::PrimeField;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::{AtTheEnd, Footprint, Layout, Shape, SliceId, Splitter, Variable};
+use crate::{AtTheEnd, Footprint, Layout, Link, Shape, Size, Sizes, SliceId, Splitter, Variable};
 
 /// The exit code of a process that gives up through no fault of the batch: `EX_TEMPFAIL` of sysexits.h.
 pub const MACHINE_TROUBLE_EXIT_CODE: i32 = 75;
@@ -16,7 +16,7 @@ pub const PLAIN_SLICE_COST: f32 = 0.75;
 
 /// A circuit, and the way from its batches to its witnesses. Every method is deterministic.
 pub trait Circuit<F: PrimeField>: Send + Sync {
-    /// The circuit's size.
+    /// The circuit's dimensions, at its largest size.
     fn shape(&self) -> Shape;
 
     /// The gates and copies of an active slice. Alike slices should share one template.
@@ -24,6 +24,23 @@ pub trait Circuit<F: PrimeField>: Send + Sync {
     /// A circuit whose slices have [templates of their own](Footprint::own_templates) reads one from its assets at
     /// every call, so a node should ask only for those that it needs.
     fn layout(&self, slice: SliceId) -> Result<Layout<F>, Unavailable>;
+
+    /// The capacities at which the circuit can be proven. By default there is one, counted in slices.
+    ///
+    /// With more, [`Circuit::split`] picks a batch's size, and [`Circuit::links_at`] closes the circuit at each.
+    fn sizes(&self) -> Sizes {
+        let active = self.shape().active;
+        Sizes::one(Size { active, capacity: active.into() })
+    }
+
+    /// All of a slice's links at the smaller size that has `active` slices. `None` if they are those of its
+    /// [layout](Circuit::layout), as they should be for nearly all slices, and then the answer should be quick.
+    ///
+    /// At each size the cells must form a permutation, with no link to an idle slice. A verifier trusts every size's key,
+    /// so each size must be sound by itself.
+    fn links_at(&self, _active: u32, _slice: SliceId) -> Result<Option<Vec<Link>>, Unavailable> {
+        Ok(None)
+    }
 
     /// About how long an active slice takes to prove, where 1 is a full slice. It reads nothing.
     /// Leave out what a plain slice saves: the scheduler knows which tasks it skips.
@@ -53,7 +70,9 @@ pub trait Circuit<F: PrimeField>: Send + Sync {
     /// No batch for this circuit is longer.
     fn batch_bytes_max(&self) -> usize;
 
-    /// Cuts a batch into one input for each active slice. The coordinator runs this while the client waits, so it
+    /// Cuts a batch into one input for each slice of the smallest [size](Circuit::sizes) that holds it.
+    ///
+    /// The coordinator runs this while the client waits, so it
     /// should only check the batch's form, and leave the rest to [`Circuit::witness`]. It runs on one thread of a child
     /// process. If it crashes, loops or eats memory on a batch, that batch is refused.
     fn split(&self, batch: &Bytes) -> Result<Split<F>, BatchError>;
@@ -103,7 +122,7 @@ pub enum Example {
 pub struct Split<F> {
     /// What the batch claims.
     pub public_inputs: Vec<F>,
-    /// One input for each active slice.
+    /// One input for each active slice. Their count names the batch's [size](Circuit::sizes).
     pub inputs: Vec<Bytes>,
 }
 

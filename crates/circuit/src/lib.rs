@@ -7,6 +7,7 @@
 //! To write one, make a [`Program`] with a [`Builder`]. Then either repeat it in a [`Chain`], which passes a state from
 //! step to step and from slice to slice, or [`connect`] the slices yourself, with copies between any variables.
 //! A step may also have public [`BatchValues`], which belong to one batch and do not pass to the next.
+//! A circuit with several [`Sizes`] proves a part-full batch with only its first slices.
 //! [`batch`] has a ready-made batch format, and [`check()`] names the constraint that a batch breaks.
 //!
 //! This crate knows nothing of curves, commitments or networks: only a prime field of at most 256 bits.
@@ -45,6 +46,7 @@ mod recent;
 mod recipe;
 mod rewire;
 mod shape;
+mod sizes;
 mod splitter;
 mod steps;
 mod template;
@@ -66,6 +68,7 @@ pub use program::{Program, RowSolver, Unsatisfied};
 pub use recent::RecentTemplates;
 pub use recipe::{AssetHash, AssetSource, Assets, Recipe, is_slice_asset, slice_asset};
 pub use shape::{Shape, ShapeError};
+pub use sizes::{AtSize, SIZES_MAX, Size, SizedLayouts, Sizes};
 pub use splitter::{AtTheEnd, Splitter, split_in_pieces};
 pub use steps::{Ports, Step, Steps};
 pub use template::{Cell, Row, Template, UNUSED, Variable};

@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-/// A circuit's size.
+/// A circuit's dimensions.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Shape {
     /// A slice has `T = 2^rows_log2` rows.
@@ -53,4 +53,8 @@ pub enum ShapeError {
         .needed.next_power_of_two().ilog2()
     )]
     TooFewRows { needed: usize, rows_log2: u32 },
+    #[error(
+        "with these slices the circuit can have 1 to {count_max} sizes, not {count}; use fewer sizes, or smaller slices"
+    )]
+    Sizes { count: u32, count_max: u32 },
 }

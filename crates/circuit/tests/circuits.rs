@@ -34,7 +34,7 @@ impl Sum {
             batch: BatchValues::default(),
             shared: vec![],
         };
-        Sum { chain: Chain::new(step, 3, 6, 4, 3).unwrap(), addend }
+        Sum { chain: Chain::new(step, 3, 6, 4, 3).unwrap().with_sizes(3).unwrap(), addend }
     }
 
     fn header() -> Header {
@@ -42,7 +42,7 @@ impl Sum {
     }
 
     /// Each input is the state that enters the slice, then its addends.
-    fn check(&self, public_inputs: [u64; 4], inputs: [[u64; 5]; 3]) -> Result<(), Broken> {
+    fn check<const SLICES: usize>(&self, public_inputs: [u64; 4], inputs: [[u64; 5]; SLICES]) -> Result<(), Broken> {
         let inputs = inputs.map(|input| input.map(|value| batch::to_word(Fr::from(value))).concat());
         check(self, &self.split(&Self::header().pack(&public_inputs.map(Fr::from), &inputs)).unwrap())
     }
@@ -61,8 +61,16 @@ impl Circuit<Fr> for Sum {
         batch::container_bytes_max(self.shape(), 5 * batch::WORD_BYTES)
     }
 
+    fn sizes(&self) -> Sizes {
+        self.chain.sizes().clone()
+    }
+
+    fn links_at(&self, active: u32, slice: SliceId) -> Result<Option<Vec<Link>>, Unavailable> {
+        Ok(self.chain.links_at(active, slice))
+    }
+
     fn split(&self, batch: &Bytes) -> Result<Split<Fr>, BatchError> {
-        Self::header().split(batch, self.shape())
+        Self::header().split_at_its_size(batch, self.shape(), self.chain.sizes())
     }
 
     fn witness(&self, slice: SliceId, input: &[u8]) -> Result<Witness<Fr>, NoWitness> {
@@ -105,6 +113,38 @@ fn a_chain_binds_each_public_input_and_each_boundary() {
     );
     let forgets = [GOOD[0], [16, 8, 4, 5, 6], GOOD[2]];
     assert!(matches!(sum.check([10, 7, 286, 7], forgets), Err(Broken::Copy { .. })));
+}
+
+#[test]
+fn each_size_of_a_chain_binds_the_public_inputs_to_its_own_last_slice() {
+    let sum = Sum::new();
+    let (one, two) = ([GOOD[0]], [GOOD[0], GOOD[1]]);
+    assert_eq!(sum.check([10, 7, 16, 7], one), Ok(()));
+    assert_eq!(sum.check([10, 7, 31, 7], two), Ok(()));
+    for index in 0..4 {
+        let raised = |mut public_inputs: [u64; 4]| {
+            public_inputs[index] += 1;
+            public_inputs
+        };
+        assert!(matches!(sum.check(raised([10, 7, 16, 7]), one), Err(Broken::Copy { .. })), "public input {index}");
+        assert!(matches!(sum.check(raised([10, 7, 31, 7]), two), Err(Broken::Copy { .. })), "public input {index}");
+    }
+    assert!(matches!(sum.check([10, 7, 16, 7], two), Err(Broken::Copy { .. })));
+}
+
+#[test]
+fn sizes_grow_as_squares_and_are_all_different() {
+    let choose = |slices: u32, count| {
+        let sizes = Sizes::choose((1..=slices).map(|active| Size { active, capacity: 10 * u64::from(active) }), count);
+        sizes.map(|sizes| Vec::from_iter(sizes.iter().map(|size| size.active)))
+    };
+    assert_eq!(choose(100, 1), Ok(vec![100]));
+    assert_eq!(choose(100, 4), Ok(vec![7, 25, 57, 100]));
+    assert_eq!(choose(5, 5), Ok(vec![1, 2, 3, 4, 5]));
+    assert_eq!(choose(5, 6), Err(ShapeError::Sizes { count: 6, count_max: 5 }));
+    assert_eq!(choose(5, 0), Err(ShapeError::Sizes { count: 0, count_max: 5 }));
+    let fits = [0, 3, 4, 9, 10].map(|steps| Sum::new().sizes().smallest_for(steps).map(|size| size.active));
+    assert_eq!(fits, [Some(1), Some(1), Some(2), Some(3), None]);
 }
 
 /// Takes a fee from each amount, at the batch's own rate. The state is the total of the amounts.

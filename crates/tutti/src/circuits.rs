@@ -5,7 +5,7 @@ use std::path::Path;
 use anyhow::{Result, bail};
 use bytes::Bytes;
 use tutti_ceremony::Header;
-use tutti_circuit::Recipe;
+use tutti_circuit::{Recipe, SIZES_MAX};
 use tutti_keys::{Catalog, CurveName};
 use tutti_payments::Blobs;
 
@@ -96,6 +96,13 @@ pub struct Request {
     /// A slice has 2^K rows [default: given --workers and the circuit's size, the best for them; otherwise 16]
     #[arg(long, value_name = "K")]
     pub rows_log2: Option<u32>,
+    /// How many capacities the keys have, up to the full one, each with a verifying key. A batch is proven at the
+    /// smallest that holds it [default: 1]
+    // With twelve, a batch that is a tenth full costs about an eighth of a full one. One is the default, since a verifier
+    // must then trust a list of keys, and a chain needs a contract for each. Raise it if batches are seldom full:
+    // journal/sizes.md.
+    #[arg(long, value_name = "K", value_parser = clap::value_parser!(u32).range(1..=i64::from(SIZES_MAX)))]
+    pub sizes: Option<u32>,
     /// The size of a random circuit in all, such as 2^30. It is rounded up to a power of two
     #[arg(long, value_name = "COUNT", value_parser = count, help_heading = RANDOM)]
     pub rows: Option<u64>,
@@ -158,6 +165,11 @@ impl Request {
         self.slices.or(needed).unwrap_or(SLICES_DEFAULT)
     }
 
+    /// `--sizes`, or the default.
+    pub fn sizes(&self) -> u32 {
+        self.sizes.unwrap_or(1)
+    }
+
     /// `--rows-log2`, or what suits `--rows`, or the default.
     pub fn rows_log2(&self) -> u32 {
         let rows = self.rows.map(u64::next_power_of_two);
@@ -193,6 +205,7 @@ impl Request {
             curve: self.curve.or(earlier.curve),
             slices: self.slices.or(earlier.slices),
             rows_log2: self.rows_log2.or(earlier.rows_log2),
+            sizes: self.sizes.or(earlier.sizes),
             rows: self.rows.or(earlier.rows),
             payments: self.payments.or(earlier.payments),
             payments_per_slice: self.payments_per_slice.or(earlier.payments_per_slice),

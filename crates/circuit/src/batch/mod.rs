@@ -16,7 +16,7 @@ use bytes::{BufMut, Bytes};
 
 pub use self::encoding::{Reader, WORD_BYTES, Word, from_word, malformed, to_word};
 pub use self::stream::{StreamSplitter, put_streamed_input};
-use crate::{BatchError, Shape, SliceId, Split};
+use crate::{BatchError, Shape, Sizes, SliceId, Split};
 
 /// The length of the header.
 pub const HEADER_BYTES: usize = 32;
@@ -97,6 +97,18 @@ impl Header {
         let inputs = inputs.collect::<Result<Vec<_>, BatchError>>()?;
         reader.finish()?;
         Ok(Split { public_inputs: open_input(shape, 0, &inputs[0])?.0, inputs })
+    }
+
+    /// As [`Header::split`], for a batch that was packed with inputs for the slices of any one of `sizes`.
+    pub fn split_at_its_size<F: PrimeField>(
+        &self,
+        batch: &Bytes,
+        shape: Shape,
+        sizes: &Sizes,
+    ) -> Result<Split<F>, BatchError> {
+        let count = self.open(batch)?.u32()?;
+        let active = if sizes.position(count as usize).is_some() { count } else { shape.active };
+        self.split(batch, Shape { active, ..shape })
     }
 
     fn kind(&self) -> String {
