@@ -112,6 +112,10 @@ pub struct Request {
     /// How many payments each slice takes, unless it has only signatures; fuller slices mean fewer to prove
     #[arg(long, value_name = "COUNT", help_heading = PAYMENTS)]
     pub payments_per_slice: Option<u32>,
+    /// Payments can name only the first N accounts, rounded up to a power of two. Fewer make a large batch cheaper to
+    /// prove [default: 2^24]
+    #[arg(long, value_name = "N", value_parser = accounts, help_heading = PAYMENTS)]
+    pub accounts_max: Option<u32>,
     /// The chain that payments' signatures must name. Real keys need one [default: for test keys, 7]
     #[arg(long, value_name = "ID", help_heading = PAYMENTS)]
     pub chain_id: Option<u64>,
@@ -141,6 +145,13 @@ fn count(text: &str) -> Result<u64, &'static str> {
         None => text.parse().ok(),
     };
     count.filter(|count| (1..=1 << 48).contains(count)).ok_or("give a number, or a power of two such as 2^30")
+}
+
+fn accounts(text: &str) -> Result<u32, String> {
+    let accounts = count(text).ok().filter(|accounts| (1..=1 << tutti_payments::DEPTH).contains(accounts));
+    accounts
+        .map(|accounts| accounts as u32)
+        .ok_or_else(|| format!("give a number from 1 to 2^{}", tutti_payments::DEPTH))
 }
 
 impl Request {
@@ -209,6 +220,7 @@ impl Request {
             rows: self.rows.or(earlier.rows),
             payments: self.payments.or(earlier.payments),
             payments_per_slice: self.payments_per_slice.or(earlier.payments_per_slice),
+            accounts_max: self.accounts_max.or(earlier.accounts_max),
             chain_id: self.chain_id.or(earlier.chain_id),
             blobs: self.blobs || earlier.blobs,
             steps: self.steps.or(earlier.steps),

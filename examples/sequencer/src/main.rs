@@ -152,7 +152,7 @@ async fn execute<F: PaymentField>(folder: Folder, command: Command) -> Result<()
             let ca_pem = ca.map(std::fs::read).transpose().context("cannot read --ca")?;
             let client = Client::new(url, &token, ca_pem.as_deref())?;
             let settings = Settings {
-                packing: Packing { unchecked: false, per_slice: payments_per_slice, capacity, blobs },
+                packing: Packing { unchecked: false, per_slice: payments_per_slice, capacity, blobs, cut: None },
                 timer: fill_time.map(|fill_time| Timer::new(fill_time, pad_over)),
             };
             let keys = PinnedKeys::read(&key)?;

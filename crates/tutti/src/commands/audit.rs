@@ -131,7 +131,12 @@ impl Options {
             rows_log2: Some(shape.rows_log2),
             ..Request::default()
         };
-        let recipe = circuits.recipe(&self.circuit.clone().or(of_key))?;
+        let request = self.circuit.clone().or(of_key);
+        // The same flags describe payments' keys with a cut tree, and older keys with none.
+        if set.recipe.kind == tutti_payments::KIND && circuits.is_for(&set.recipe, &request)? {
+            return Ok(set.recipe.clone());
+        }
+        let recipe = circuits.recipe(&request)?;
         #[cfg(feature = "circom")]
         if let Some(shown) = shown.filter(|_| recipe.kind == tutti_circom::KIND) {
             let is_as_shown = tutti_circom::Params::of(&recipe)?.source == shown;

@@ -126,6 +126,7 @@ impl Pack {
             per_slice: self.payments_per_slice.or(params.and_then(|params| params.per_slice)),
             capacity: params.and_then(|params| params.capacity),
             blobs: self.blobs,
+            cut: params.and_then(|params| params.cut),
         };
         let files = PackFiles {
             state: &self.state,

@@ -45,8 +45,8 @@ mod tests {
     fn payments(capacity: u32, curve: CurveName) -> Vec<Cut> {
         let params = tutti_payments::Params::new(0, 1 << 20, Some(capacity));
         match curve {
-            Bn254 => payments_cuts::<ark_bn254::Fr>(curve, params),
-            Bls12_381 => payments_cuts::<ark_bls12_381::Fr>(curve, params),
+            Bn254 => payments_cuts::<ark_bn254::Fr>(curve, params, None),
+            Bls12_381 => payments_cuts::<ark_bls12_381::Fr>(curve, params, None),
         }
     }
 
@@ -127,7 +127,7 @@ mod tests {
     #[test]
     fn blobs_leave_the_real_batch_its_shape_and_its_wait() {
         let params = tutti_payments::Params { blobs: true, ..tutti_payments::Params::new(0, 1 << 20, Some(40_000)) };
-        let cuts = [payments(40_000, Bls12_381), payments_cuts::<ark_bls12_381::Fr>(Bls12_381, params)];
+        let cuts = [payments(40_000, Bls12_381), payments_cuts::<ark_bls12_381::Fr>(Bls12_381, params, None)];
         for workers in [64, 128, 512] {
             let [without, with] = cuts.each_ref().map(|cuts| forecast(cuts, small_machines(workers)));
             assert_eq!(with.cut.shape.rows_log2, without.cut.shape.rows_log2, "on {workers}");

@@ -37,7 +37,7 @@ async fn batches_settle_up_to_and_past_a_blobs_end() {
     let slice_keys = [SliceKey::generate(&secrets, &SHAPE, 0)];
     let prove = |batch_id: u64, batch: Bytes| {
         let Split { inputs, public_inputs, .. } = circuit.split(&batch).unwrap();
-        for slice in 0..circuit.arrangement().binding_slices {
+        for slice in 0..circuit.arrangement().unwrap().binding_slices {
             check_slice(&circuit, slice, &inputs[slice as usize], &public_inputs).unwrap();
         }
         let statement = stand_in.header.pack(&public_inputs, &[Vec::new()]);
