@@ -1,4 +1,4 @@
-//! Which slice proves what.
+//! Which slice proves what, when the tree is not [cut](crate::Cut).
 //!
 //! A quarter of a payment's rows check its signature on the curve, and have no fifth power. A slice with only such
 //! rows is *plain*, and about a quarter cheaper to prove. So the slices come in *groups*: a few *hash slices*, which
@@ -22,7 +22,6 @@ use std::ops::Range;
 use tutti_circuit::{PLAIN_SLICE_COST, SliceId, Step};
 
 use crate::gadgets::{Checked, binding_step, signature_step, slot_step};
-use crate::record::RECORDS_MAX;
 use crate::{Params, PaymentField};
 
 /// How a circuit spreads payments over its slices.
@@ -180,15 +179,14 @@ impl Arrangement {
         self.capacity.div_ceil(self.per_slice)
     }
 
-    fn cost(&self) -> f32 {
+    pub(crate) fn cost(&self) -> f32 {
         self.slices_with_slots() as f32 + (self.plain_slices() + self.binding_slices) as f32 * PLAIN_SLICE_COST
     }
 }
 
 /// As many payments as were asked for, or as these slices hold. Blobs may hold fewer.
 fn capacity(params: Params, per_slice: u32, slices_with_slots: u32) -> u32 {
-    let capacity_max = if params.blobs { RECORDS_MAX } else { u32::MAX };
-    params.capacity.unwrap_or(per_slice.saturating_mul(slices_with_slots).min(capacity_max))
+    params.capacity.unwrap_or(per_slice.saturating_mul(slices_with_slots).min(params.capacity_max()))
 }
 
 /// As many slots as were asked for, or as fit.

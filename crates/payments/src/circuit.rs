@@ -1,26 +1,31 @@
 //! The payment circuit. A *slot* is the rows that prove one payment. Each slot passes a *checkpoint* on to the next:
 //! the root of the accounts' tree, and the hash of the payments so far. An [`Arrangement`] puts the slots in slices.
+//! With a [`Cut`], the slots pass on no root, and other slices hash the top of the tree.
 
 use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
 use rayon::prelude::*;
-use serde::{Deserialize, Serialize};
 use tutti_circuit::{
-    BatchError, Circuit, Example, Footprint, Layout, NoWitness, RareSlices, Refusal, Shape, ShapeError, SliceId, Split,
-    Splitter, Steps, Unavailable, Witness,
+    BatchError, Circuit, Example, Footprint, Layout, Link, NoWitness, RareSlices, Refusal, Shape, Size, Sizes, SliceId,
+    Split, Splitter, Steps, Unavailable, Witness,
 };
 
 use crate::batch::{self, BindingInput, Entry, Input, Owner, PaymentsSplitter, Section, Sent};
+use crate::cut::memory::Access;
+use crate::cut::{CutKinds, LateSlices, Map};
 use crate::gadgets::{
-    Checked, SHARED_PER_SLOT, SignatureInputs, Signed, Slot, SlotInputs, binding_step, signature_step, slot_step,
+    Checked, SHARED_PER_SLOT, SignatureInputs, Signed, Slot, SlotInputs, Timing, binding_step, cut_slot_step,
+    signature_step, slot_step,
 };
 use crate::layout::{Kind, Kinds};
-use crate::record::RECORDS_MAX;
-use crate::replay::Replay;
+use crate::replay::{Replay, entry_values};
 use crate::signature::challenge;
+use crate::slices::Slices;
 use crate::traffic::{Traffic, generate, sign, test_keys};
-use crate::{Arrangement, BLOBS_MAX, CHAIN_ID_DEFAULT, Checkpoint, Funds, Payment, PaymentField, State, lanes, tree};
+use crate::{
+    Arrangement, Checkpoint, Cut, Funds, Params, ParamsError, Payment, PaymentField, Role, State, lanes, tree,
+};
 
 /// The root and the payments hash each enter a slice, and leave it.
 const CHECKPOINT_LINKS: u32 = 4;
@@ -29,64 +34,8 @@ const BINDING_OTHER_LINKS_MAX: u32 = 7 + 4 + 2 * 5;
 /// How many made-up accounts pay each other in [`Circuit::example`].
 const EXAMPLE_ACCOUNTS: u32 = 1024;
 
-/// What a payment circuit's key fixes.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Params {
-    /// A slice has `2^rows_log2` rows.
-    pub rows_log2: u32,
-    /// How many slices there are. Those that the capacity does not need are idle.
-    pub slices: u32,
-    /// The most payments in a batch. By default, as many as the slices hold.
-    pub capacity: Option<u32>,
-    /// How many payments each slice has slots for, unless it is plain. By default, as many as fit.
-    pub per_slice: Option<u32>,
-    /// How many slices share one plain slice for their signatures, or 0 if each checks its own. By default, the best.
-    pub hash_slices: Option<u32>,
-    /// The chain that signatures must name.
-    pub chain_id: u64,
-    /// Whether a proof binds its batch to EIP-4844 blobs. That needs BLS12-381.
-    // Makes a batch settle only with its payments published. Off, since it needs BLS12-381, and costs 17 rows a
-    // payment and about 53,000 gas a blob. Turn it on for a rollup that keeps its data on Ethereum: journal/blobs.md.
-    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
-    pub blobs: bool,
-}
-
-impl Params {
-    /// Slices as full as they can be, on the default chain, and without blobs.
-    pub fn new(rows_log2: u32, slices: u32, capacity: Option<u32>) -> Self {
-        Params {
-            rows_log2,
-            slices,
-            capacity,
-            per_slice: None,
-            hash_slices: None,
-            chain_id: CHAIN_ID_DEFAULT,
-            blobs: false,
-        }
-    }
-}
-
-/// Why no payment circuit has these parameters.
-#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
-#[allow(missing_docs, reason = "the messages say it all")]
-pub enum ParamsError {
-    #[error(transparent)]
-    Shape(#[from] ShapeError),
-    #[error("a batch and a slice must have room for at least one payment")]
-    NoRoom,
-    #[error(
-        "{capacity} payments at {per_slice} a slice need {needed} slices, and there are {slices}; \
-         use more slices, larger ones, or a lower capacity"
-    )]
-    Capacity { capacity: u32, per_slice: u32, needed: u64, slices: u32 },
-    #[error("blobs need the curve bls12-381, since they are made of its field's elements; give --curve bls12-381")]
-    BlobsOnAnotherCurve,
-    #[error(
-        "{capacity} payments do not fit in the {BLOBS_MAX} blobs that one transaction can carry; \
-         lower the capacity to {RECORDS_MAX} or less"
-    )]
-    TooManyBlobs { capacity: u32 },
-}
+/// A slot's values. Its timing counts only if the tree is cut.
+type TimedSlot<F> = (Slot<F>, Timing<F>);
 
 /// The payment circuit. Its public inputs are the old root, the old payments hash, the new root and the new hash.
 ///
@@ -94,7 +43,7 @@ pub enum ParamsError {
 /// the count of payments.
 pub struct Payments<F: PaymentField> {
     shape: Shape,
-    arrangement: Arrangement,
+    slices: Slices,
     chain_id: u64,
     slots: (Steps<F>, SlotInputs),
     /// The steps of a plain slice, if there are any.
@@ -102,27 +51,29 @@ pub struct Payments<F: PaymentField> {
     /// The steps of a binding slice, if there are blobs.
     binding: Option<Steps<F>>,
     kinds: OnceLock<Kinds<F>>,
+    /// If the tree is cut. Its collectors then have the binding.
+    late: Option<LateSlices<F>>,
+    cut_kinds: OnceLock<CutKinds<F>>,
     padding: Slot<F>,
     checks_early: bool,
 }
 
 impl<F: PaymentField> Payments<F> {
-    /// The circuit. It builds one slot now, and whole slices' rows on first use.
+    /// The circuit. It builds one step of each kind now, and whole slices' rows on first use.
     pub fn new(params: Params) -> Result<Self, ParamsError> {
+        params.check::<F>()?;
+        match params.cut {
+            Some(cut) => Self::with_cut(params, cut),
+            None if params.sizes > 1 => Err(ParamsError::SizesWithoutCut),
+            None => Self::uncut(params),
+        }
+    }
+
+    fn uncut(params: Params) -> Result<Self, ParamsError> {
         let Params { rows_log2, slices, chain_id, blobs, .. } = params;
-        Shape { rows_log2, slices, active: 1, public_inputs: 0 }.checked()?;
-        if params.capacity == Some(0) || params.per_slice == Some(0) {
-            return Err(ParamsError::NoRoom);
-        }
-        if blobs && F::NAME != ark_bls12_381::Fr::NAME {
-            return Err(ParamsError::BlobsOnAnotherCurve);
-        }
-        if let Some(capacity) = params.capacity.filter(|&capacity| blobs && capacity > RECORDS_MAX) {
-            return Err(ParamsError::TooManyBlobs { capacity });
-        }
         let arrangement = Arrangement::choose::<F>(params);
         let Arrangement { capacity, per_slice, hash_slices, .. } = arrangement;
-        let checked = if hash_slices == 0 { Checked::InTheSlot } else { Checked::InAPlainSlice };
+        let checked = Checked::of(hash_slices);
         let (slot, slot_inputs) = slot_step(chain_id, checked, blobs);
         let slots = Steps::new(slot, per_slice).within(rows_log2)?;
         let mut signatures = None;
@@ -142,35 +93,100 @@ impl<F: PaymentField> Payments<F> {
         let public_inputs = binding.as_ref().unwrap_or(&slots).public_inputs();
         Ok(Payments {
             shape: Shape { rows_log2, slices, active, public_inputs },
-            arrangement,
+            slices: Slices::Uncut(arrangement),
             chain_id,
             slots: (slots, slot_inputs),
             signatures,
             binding,
             kinds: OnceLock::new(),
+            late: None,
+            cut_kinds: OnceLock::new(),
             padding: padding(chain_id),
             checks_early: true,
         })
     }
 
-    /// The rows that one payment takes.
+    fn with_cut(params: Params, cut: Cut) -> Result<Self, ParamsError> {
+        let Params { rows_log2, slices, chain_id, blobs, .. } = params;
+        let (Some(capacity), Some(per_slice), true) = (params.capacity, params.per_slice, cut.is_possible()) else {
+            return Err(ParamsError::Cut);
+        };
+        let checked = Checked::of(params.hash_slices.unwrap_or(1));
+        let (slot, slot_inputs) = cut_slot_step(chain_id, checked, blobs, cut, crate::cut::time_bits(capacity));
+        let slots = Steps::new(slot, per_slice).within(rows_log2)?;
+        let mut signatures = None;
+        if checked == Checked::InAPlainSlice {
+            let (signature, inputs) = signature_step();
+            let count = signature.count_max(rows_log2);
+            signatures = Some((Steps::new(signature, count).within(rows_log2)?, inputs));
+        }
+        let per_plain = signatures.as_ref().map(|(steps, _)| steps.count());
+        let values = entry_values(&padding_section(chain_id), cut);
+        let accesses = [0, 1].map(|k| Access { entry: 0, gap: 0, old: values[k][0], new: values[k][1] });
+        let (late, map) = LateSlices::new(params, cut, [capacity, per_slice], per_plain, accesses)?;
+        let (active, public_inputs) = (map.counts.active() as u32, late.head.0.public_inputs());
+        Ok(Payments {
+            shape: Shape { rows_log2, slices, active, public_inputs },
+            slices: Slices::Cut(Arc::new(map)),
+            chain_id,
+            slots: (slots, slot_inputs),
+            signatures,
+            binding: None,
+            kinds: OnceLock::new(),
+            late: Some(late),
+            cut_kinds: OnceLock::new(),
+            padding: padding(chain_id),
+            checks_early: true,
+        })
+    }
+
+    /// The rows that one payment takes, if the tree is not cut.
     pub fn payment_rows(chain_id: u64) -> usize {
         slot_step::<F>(chain_id, Checked::InTheSlot, false).0.program.template().rows.len()
     }
 
-    /// Which slice proves what.
-    pub fn arrangement(&self) -> Arrangement {
-        self.arrangement
+    /// Which slice proves what, unless the tree is cut.
+    pub fn arrangement(&self) -> Option<Arrangement> {
+        if let Slices::Uncut(arrangement) = self.slices { Some(arrangement) } else { None }
+    }
+
+    /// Where the tree is cut.
+    pub fn cut(&self) -> Option<Cut> {
+        self.slices.map().map(|map| map.cut)
+    }
+
+    /// What an active slice proves. A binding slice counts as a collector.
+    pub fn role(&self, slice: SliceId) -> Role {
+        self.slices.role(slice)
+    }
+
+    /// The gates and copies of a slice in one of the sizes, which count from the smallest.
+    pub(crate) fn layout_in(&self, size: usize, slice: SliceId) -> Layout<F> {
+        let plain = self.signatures.as_ref().map(|(steps, _)| steps);
+        if let Some((map, late)) = self.cut_parts() {
+            let kinds = self.cut_kinds.get_or_init(|| CutKinds::new(late, &self.slots.0, plain));
+            return kinds.layout(map, &late.head.1, size, slice);
+        }
+        let kinds = self.kinds.get_or_init(|| Kinds {
+            slots: Kind::new(&self.slots.0),
+            plain: plain.map(Kind::new),
+            binding: self.binding.as_ref().map(Kind::new),
+        });
+        kinds.layout(&self.arrangement().expect("the tree is not cut"), slice)
+    }
+
+    fn cut_parts(&self) -> Option<(&Map, &LateSlices<F>)> {
+        Some((self.slices.map()?, self.late.as_ref()?))
     }
 
     /// The most payments in a batch.
     pub fn capacity(&self) -> u32 {
-        self.arrangement.capacity
+        self.slices.capacity()
     }
 
     /// How many payments each slice has slots for, unless it is plain.
     pub fn per_slice(&self) -> u32 {
-        self.arrangement.per_slice
+        self.slots.0.count()
     }
 
     /// The chain that signatures must name.
@@ -180,7 +196,7 @@ impl<F: PaymentField> Payments<F> {
 
     /// Whether a proof binds its batch to blobs.
     pub fn has_blobs(&self) -> bool {
-        self.binding.is_some()
+        self.slices.has_blobs()
     }
 
     /// For tests: the same circuit, but it makes a witness of any input that can be decoded. So only the gates and the
@@ -192,13 +208,14 @@ impl<F: PaymentField> Payments<F> {
     /// The witness of a slice that has slots.
     fn slots_witness(&self, slice: SliceId, input: &[u8]) -> Result<Witness<F>, NoWitness> {
         let (steps, inputs) = &self.slots;
-        let input = Input::read(slice, self.arrangement.payments(slice), input)?;
+        let input = Input::read(slice, self.slices.slots(slice), self.cut().is_some(), input)?;
         let slots = self.slots(slice, &input)?;
 
         let public_inputs = input.last.map(|last| batch::public_inputs(input.checkpoints[0], last));
         let mut witness = steps.blank(&public_inputs.unwrap_or_default());
-        for (values, slot) in steps.values_mut(&mut witness).zip(&slots) {
+        for (values, (slot, timing)) in steps.values_mut(&mut witness).zip(&slots) {
             inputs.assign(values, slot);
+            inputs.accesses.iter().for_each(|accesses| accesses.assign(values, *timing));
         }
         self.solved(slice, steps, witness)
     }
@@ -210,7 +227,7 @@ impl<F: PaymentField> Payments<F> {
         (steps, inputs): &(Steps<F>, SignatureInputs),
         input: &[u8],
     ) -> Result<Witness<F>, NoWitness> {
-        let sent = batch::read_plain_input::<F>(self.arrangement.payments(slice), input)?;
+        let sent = batch::read_plain_input::<F>(self.slices.slots(slice), input)?;
         let signed = sent.par_iter().map(|sent| {
             let Some(Sent { payment, key }) = *sent else { return self.padding.signed() };
             let challenge = challenge(payment.signature.r8, key, payment.message(self.chain_id)).into_bigint();
@@ -229,7 +246,7 @@ impl<F: PaymentField> Payments<F> {
 
     /// The witness of a binding slice. Any records satisfy its gates: it is the copies that make them the slots' own.
     fn binding_witness(&self, slice: SliceId, steps: &Steps<F>, input: &[u8]) -> Result<Witness<F>, NoWitness> {
-        let slots = self.arrangement.payments(slice);
+        let slots = self.slices.slots(slice);
         let input = BindingInput::read(self.shape, slice, slots.end - slots.start, input)?;
         let mut witness = steps.blank(&input.public_inputs);
         for (values, records) in steps.values_mut(&mut witness).zip(input.records.chunks(self.per_slice() as usize)) {
@@ -246,7 +263,7 @@ impl<F: PaymentField> Payments<F> {
     fn solved(&self, slice: SliceId, steps: &Steps<F>, mut witness: Witness<F>) -> Result<Witness<F>, NoWitness> {
         match lanes::solve(steps, &mut witness) {
             Err(broken) if self.checks_early => {
-                let slot = self.arrangement.payments(slice).start + broken.instance as u64;
+                let slot = self.slices.slots(slice).start + broken.instance as u64;
                 Err(Refusal(format!("the payment in slot {slot} breaks the constraint `{}`", broken.label)).into())
             }
             _ => Ok(witness),
@@ -254,26 +271,36 @@ impl<F: PaymentField> Payments<F> {
     }
 
     /// All of a slice's slots: its payments, and padding wherever it has none.
-    fn slots(&self, slice: SliceId, input: &Input<F>) -> Result<Vec<Slot<F>>, Refusal> {
-        let slots = self.arrangement.payments(slice);
-        let sections = input.sections.par_iter().zip(input.checkpoints.par_windows(2));
-        let replayed = sections.map(|(section, claims)| {
-            let replay = Replay::new(section, claims[0], &slots, self.chain_id());
+    fn slots(&self, slice: SliceId, input: &Input<F>) -> Result<Vec<TimedSlot<F>>, Refusal> {
+        let slots = self.slices.slots(slice);
+        let replayed = input.sections.par_iter().enumerate().map(|(k, section)| {
+            let replay = Replay::new(section, input.checkpoints[k], &slots, self.chain_id());
             if self.checks_early {
-                replay.check(&[claims[0], claims[1]])?;
+                replay.check(&[input.checkpoints[k], input.checkpoints[k + 1]], self.cut())?;
             }
-            Ok(replay.slots())
+            let mut timings = Vec::new();
+            if let Some(cut) = self.cut() {
+                timings = replay.timings(&input.accesses[k], input.clocks[k]);
+                if self.checks_early {
+                    replay.check_note(cut, &input.accesses[k], &timings, input.clocks[k + 1])?;
+                }
+            }
+            let timings = timings.into_iter().chain(std::iter::repeat(Timing::default()));
+            Ok(Vec::from_iter(replay.slots().into_iter().zip(timings)))
         });
         // Collected in order first, so that the refusal is the same however the threads ran.
         let replayed: Result<Vec<_>, Refusal> = replayed.collect::<Vec<_>>().into_iter().collect();
 
-        let padding = |before| Slot { before, ..self.padding };
+        let padding = |k: usize| {
+            let timing = Timing { before: input.clocks.get(k).copied().unwrap_or_default(), gaps: [0; 2] };
+            (Slot { before: input.checkpoints[k], ..self.padding }, timing)
+        };
         let mut all = Vec::new();
-        for ((section, &before), real) in input.sections.iter().zip(&input.checkpoints).zip(replayed?) {
-            all.resize(section.first.saturating_sub(slots.start) as usize, padding(before));
+        for (k, (section, real)) in input.sections.iter().zip(replayed?).enumerate() {
+            all.resize(section.first.saturating_sub(slots.start) as usize, padding(k));
             all.extend(real);
         }
-        all.resize((slots.end - slots.start) as usize, padding(input.checkpoints[input.sections.len()]));
+        all.resize((slots.end - slots.start) as usize, padding(input.sections.len()));
         Ok(all)
     }
 }
@@ -284,16 +311,27 @@ impl<F: PaymentField> Circuit<F> for Payments<F> {
     }
 
     fn layout(&self, slice: SliceId) -> Result<Layout<F>, Unavailable> {
-        let kinds = self.kinds.get_or_init(|| Kinds {
-            slots: Kind::new(&self.slots.0),
-            plain: self.signatures.as_ref().map(|(steps, _)| Kind::new(steps)),
-            binding: self.binding.as_ref().map(Kind::new),
-        });
-        Ok(kinds.layout(&self.arrangement, slice))
+        Ok(self.layout_in(self.slices.map().map_or(0, |map| map.sizes.len() - 1), slice))
+    }
+
+    fn sizes(&self) -> Sizes {
+        let capacity = self.capacity().into();
+        let Some(map) = self.slices.map() else { return Sizes::one(Size { active: self.shape.active, capacity }) };
+        let sizes = map.sizes.iter().map(|size| Size { active: size.active, capacity: size.slots.min(capacity) });
+        Sizes::choose(sizes, map.counts.sizes).expect("the map has as many sizes as it was asked for")
+    }
+
+    fn links_at(&self, active: u32, slice: SliceId) -> Result<Option<Vec<Link>>, Unavailable> {
+        let size = self.slices.map().and_then(|map| map.sizes.iter().position(|size| size.active == active));
+        let may_differ = matches!(self.role(slice), Role::Head | Role::Collector);
+        let Some(size) = size.filter(|_| may_differ) else { return Ok(None) };
+        let links = self.layout_in(size, slice).links;
+        Ok((links != self.layout(slice)?.links).then_some(links))
     }
 
     fn plain_slices(&self) -> u32 {
-        self.arrangement.plain_slices() + self.arrangement.binding_slices
+        (0..self.shape.active).filter(|&slice| matches!(self.role(slice), Role::Collector | Role::Signatures)).count()
+            as u32
     }
 
     fn footprint(&self) -> Footprint {
@@ -304,10 +342,20 @@ impl<F: PaymentField> Circuit<F> for Payments<F> {
             footprint.links = footprint.links.max(shared(signatures));
         }
         if let Some(binding) = &self.binding {
-            let links = self.arrangement.binding_slices * (shared(binding) + BINDING_OTHER_LINKS_MAX);
+            let links = self.slices.first_early() * (shared(binding) + BINDING_OTHER_LINKS_MAX);
             footprint.rare = Some(RareSlices { links });
             footprint.links = footprint.links.max(shared(&self.slots.0) + CHECKPOINT_LINKS);
             footprint.variables = footprint.variables.max(binding.variables());
+        }
+        if let Some((map, LateSlices { head: (head, _), collector, tree: (tree, _), .. })) = self.cut_parts() {
+            let links = |steps: &Steps<F>| shared(steps) + 2 * steps.public_inputs();
+            // The tree slices' template and the head's are counted as if they were common.
+            footprint.templates += 2;
+            footprint.rare = Some(RareSlices { links: map.counts.collectors * links(collector) + links(head) });
+            footprint.links = footprint.links.max(links(&self.slots.0)).max(links(tree));
+            for steps in [head, collector, tree, &self.slots.0] {
+                footprint.variables = footprint.variables.max(steps.variables());
+            }
         }
         footprint
     }
@@ -319,14 +367,15 @@ impl<F: PaymentField> Circuit<F> for Payments<F> {
 
     fn batch_bytes_max(&self) -> usize {
         batch::bytes_max(self.capacity(), self.has_blobs())
+            + self.cut().map_or(0, |_| batch::notes_bytes_max(self.capacity()))
     }
 
     fn split(&self, batch: &Bytes) -> Result<Split<F>, BatchError> {
-        Box::new(PaymentsSplitter::new(self.arrangement, self.chain_id)).finish(batch)
+        Box::new(PaymentsSplitter::new(self.slices.clone(), self.chain_id)).finish(batch)
     }
 
     fn splitter(self: Arc<Self>) -> Box<dyn Splitter<F>> {
-        Box::new(PaymentsSplitter::new(self.arrangement, self.chain_id))
+        Box::new(PaymentsSplitter::new(self.slices.clone(), self.chain_id))
     }
 
     fn splits_early(&self) -> bool {
@@ -334,30 +383,35 @@ impl<F: PaymentField> Circuit<F> for Payments<F> {
     }
 
     fn witness(&self, slice: SliceId, input: &[u8]) -> Result<Witness<F>, NoWitness> {
-        match (&self.binding, &self.signatures) {
-            (Some(binding), _) if self.arrangement.is_binding(slice) => self.binding_witness(slice, binding, input),
-            (_, Some(signatures)) if self.arrangement.is_plain(slice) => {
-                self.signatures_witness(slice, signatures, input)
-            }
+        match (self.role(slice), self.cut_parts(), &self.binding, &self.signatures) {
+            (Role::Head, Some((map, late)), ..) => late.head_witness(map, self.shape, input),
+            (Role::Tree, Some((map, late)), ..) => late.tree_witness(map, slice, input),
+            (Role::Collector, Some((map, late)), ..) => late.collector_witness(map, slice, input),
+            (Role::Collector, _, Some(binding), _) => self.binding_witness(slice, binding, input),
+            (Role::Signatures, _, _, Some(signatures)) => self.signatures_witness(slice, signatures, input),
             _ => self.slots_witness(slice, input),
         }
     }
 
     fn example(&self, _: SliceId) -> Result<Example, Unavailable> {
-        Ok(Example::Batch(generate(&mut State::for_tests(EXAMPLE_ACCOUNTS, self.chain_id), self, Traffic::default())))
+        let accounts = self.cut().map_or(EXAMPLE_ACCOUNTS, |cut| cut.accounts_max().min(EXAMPLE_ACCOUNTS));
+        Ok(Example::Batch(generate(&mut State::for_tests(accounts, self.chain_id), self, Traffic::default())))
     }
 }
 
-/// A valid payment of nothing, in a tree of one account.
 fn padding<F: PaymentField>(chain_id: u64) -> Slot<F> {
+    let start = Checkpoint { root: F::ZERO, payments_hash: F::ZERO };
+    Slot { real: F::ZERO, ..Replay::new(&padding_section(chain_id), start, &(0..1), chain_id).slots()[0] }
+}
+
+/// A valid payment of nothing, in a tree of one account.
+fn padding_section<F: PaymentField>(chain_id: u64) -> Section<F> {
     let key = test_keys(0..1)[0];
-    let section = Section {
+    Section {
         first: 0,
         padding_before: 0,
         payments: vec![sign(Payment::default(), key, chain_id)],
         accounts: [(0, Entry { owner: Owner::Key(key), funds: Funds::default() })].into(),
         multiproof: tree::path(0).map(|place| (place, F::constants().empty[place.0])).to_vec(),
-    };
-    let start = Checkpoint { root: F::ZERO, payments_hash: F::ZERO };
-    Slot { real: F::ZERO, ..Replay::new(&section, start, &(0..1), chain_id).slots()[0] }
+    }
 }

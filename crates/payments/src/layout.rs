@@ -14,9 +14,9 @@ use crate::{Arrangement, PaymentField};
 
 /// What all the slices of one kind have in common.
 pub(crate) struct Kind<F> {
-    template: Arc<Template<F>>,
-    ports: Ports,
-    ends: BTreeMap<Variable, Ends>,
+    pub template: Arc<Template<F>>,
+    pub ports: Ports,
+    pub ends: BTreeMap<Variable, Ends>,
 }
 
 impl<F: PaymentField> Kind<F> {

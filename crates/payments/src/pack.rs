@@ -7,13 +7,14 @@ use bytes::Bytes;
 use rayon::prelude::*;
 use tutti_circuit::batch::to_word;
 
-use crate::batch::{Entry, Owner, SECTION_PAYMENTS_MAX, Section, Writer};
+use crate::batch::{Entry, Notes, Owner, SECTION_PAYMENTS_MAX, Section, Writer};
 use crate::field::{hash, hash_all};
 use crate::gadgets::{Checked, slot_step};
 use crate::record::RECORDS_MAX;
+use crate::replay::writes_of;
 use crate::tree::{self, History, ROOT, Write};
 use crate::{
-    Blobs, CHAIN_ID_DEFAULT, Checkpoint, DEPTH, Funds, Invalid, Payment, PaymentField, State, Timer, encode_blobs,
+    Blobs, CHAIN_ID_DEFAULT, Checkpoint, Cut, DEPTH, Funds, Invalid, Payment, PaymentField, State, Timer, encode_blobs,
 };
 
 /// Up to this many payments, a batch is taken to be for slices of 2^16 rows.
@@ -36,6 +37,9 @@ pub struct Packing {
     // Off, since keys without blobs refuse such a batch. Turn it on exactly when the key has them. It has no gain of
     // its own to measure: journal/blobs.md.
     pub blobs: bool,
+    /// The key's [cut](crate::Params::cut). With it, the batch gets notes that spare the cluster's leader some hashing,
+    /// and the packer refuses a payment whose account the key has no room for. The batch still suits any other key.
+    pub cut: Option<Cut>,
 }
 
 /// A batch that has been ended.
@@ -91,6 +95,7 @@ impl<F: PaymentField> State<F> {
             writer: Writer::new(self.chain_id, packing.blobs, self.checkpoint()),
             first: self.checkpoint(),
             records: packing.blobs.then(Vec::new),
+            notes: packing.cut.filter(|cut| cut.is_possible()).map(|cut| Notes::new(cut, &self.tree)),
             undo: Some(Undo { payments_hash: self.payments_hash, funds: HashMap::new() }),
             state: self,
             unchecked: packing.unchecked,
@@ -132,6 +137,7 @@ pub struct Packer<'a, F: PaymentField> {
     first: Checkpoint<F>,
     /// Those of all the payments so far, if there are blobs.
     records: Option<Vec<u128>>,
+    notes: Option<Notes<F>>,
     /// The payments that wait for their section to fill.
     pending: Vec<Payment<F>>,
     /// How many slots are written, and how many of them are padding.
@@ -222,6 +228,9 @@ impl<F: PaymentField> Packer<'_, F> {
             Blobs::commit(encode_blobs(records), payments_hashes).expect("the records fit in a transaction's blobs")
         });
         let point = blobs.as_ref().map(|blobs| F::from_be_bytes_mod_order(&blobs.point()));
+        if let Some(notes) = &self.notes {
+            self.writer.put_note(notes.cut(), notes.before_end(&self.state.tree));
+        }
         self.writer.put_end(point);
         if !self.unchecked {
             self.undo = None;
@@ -235,6 +244,7 @@ impl<F: PaymentField> Packer<'_, F> {
         self.pending.iter().for_each(|payment| funds.apply(payment));
         let unfunded = payments.iter().enumerate().find_map(|(index, payment)| {
             let why = payment.check_funds(funds.get(payment.from), funds.get(payment.to)).err();
+            let why = why.or_else(|| self.notes.as_ref()?.cut().check(payment).err());
             funds.apply(payment);
             Some((index, why?))
         });
@@ -265,8 +275,8 @@ impl<F: PaymentField> Packer<'_, F> {
 
     /// Writes the first `count` pending payments, and advances the state past them. Sections end where slices do.
     ///
-    /// In the tree's history, all of section `k`, from 0, happens at time `k + 1`. So each node is hashed once for each
-    /// section that changes it, not once for each payment.
+    /// In the tree's history, each payment takes two ticks. All of a section happens at its last, so a node is hashed once
+    /// for each section that changes it, not once for each payment. Only below a cut does each tick count.
     fn write(&mut self, count: usize) {
         if count == 0 {
             return;
@@ -283,8 +293,13 @@ impl<F: PaymentField> Packer<'_, F> {
         let key_hashes = hash_all(funds.par_iter().map(|&(index, _)| state.accounts[index as usize].key.into()));
         let key_hashes = funds.iter().map(|&(index, _)| index).zip(key_hashes).collect();
 
-        let (history, payments_hashes) =
-            rayon::join(|| state.history(&touched, &key_hashes), || state.payments_hashes(&runs));
+        let cut = self.notes.as_ref().map(Notes::cut);
+        let mut times = vec![0];
+        runs.iter().enumerate().for_each(|(k, payments)| times.push(times[k] + 2 * payments.len() as u32));
+        let (history, payments_hashes) = rayon::join(
+            || state.history(&payments, &touched, &times, &key_hashes, cut),
+            || state.payments_hashes(&runs),
+        );
         let node = |place, time| history.node(place, time).unwrap_or_else(|| state.tree.node(place));
         let sections = runs.par_iter().zip(&touched).enumerate().map(|(k, (payments, touched))| {
             let named = Section::named(payments);
@@ -300,11 +315,17 @@ impl<F: PaymentField> Packer<'_, F> {
                 padding_before: self.padding.into(),
                 payments: payments.to_vec(),
                 accounts: touched.iter().map(entry).collect(),
-                multiproof: multiproof.map(|place| (place, node(place, k as u32))).collect(),
+                multiproof: multiproof.map(|place| (place, node(place, times[k]))).collect(),
             }
         });
-        for (time, section) in (1..).zip(sections.collect::<Vec<_>>()) {
-            let end = Checkpoint { root: node(ROOT, time), payments_hash: payments_hashes[time as usize] };
+        let notes = || self.notes.as_mut().map(|notes| notes.before_sections(&payments, &times, node));
+        let (sections, notes) = rayon::join(|| sections.collect::<Vec<_>>(), notes);
+        let mut notes = notes.into_iter().flatten();
+        for (k, section) in (1..).zip(sections) {
+            if let Some((cut, words)) = cut.zip(notes.next()) {
+                self.writer.put_note(cut, words);
+            }
+            let end = Checkpoint { root: node(ROOT, times[k]), payments_hash: payments_hashes[k] };
             self.writer.put_section(&section, end);
         }
         self.written += count as u32;
@@ -330,11 +351,26 @@ impl<F: PaymentField> Drop for Packer<'_, F> {
 }
 
 impl<F: PaymentField> State<F> {
-    fn history(&self, touched: &[Touched], key_hashes: &HashMap<u32, F>) -> History<F> {
-        let writes = (1..)
-            .zip(touched)
-            .flat_map(|(time, touched)| touched.iter().map(move |(&index, &[_, funds])| Write { index, time, funds }));
-        History::new(writes.collect(), key_hashes, |place| self.tree.node(place))
+    /// `times` has the time before each section, and after the last.
+    fn history(
+        &self,
+        payments: &[Payment<F>],
+        touched: &[Touched],
+        times: &[u32],
+        key_hashes: &HashMap<u32, F>,
+        cut: Option<Cut>,
+    ) -> History<F> {
+        let before = |place| self.tree.node(place);
+        let Some(cut) = cut else {
+            let writes = times[1..].iter().zip(touched).flat_map(|(&time, touched)| {
+                touched.iter().map(move |(&index, &[_, funds])| Write { index, time, funds })
+            });
+            return History::new(writes.collect(), key_hashes, before);
+        };
+        let mut funds = key_hashes.keys().map(|&index| (index, self.accounts[index as usize].funds)).collect();
+        History::of_leaves(writes_of(payments, &mut funds), key_hashes)
+            .up_to(cut.height.into(), before, |time| time)
+            .up_to(DEPTH, before, |time| times[times.partition_point(|&end| end < time)])
     }
 
     /// The payments hash before each section, and after the last.

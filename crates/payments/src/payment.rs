@@ -113,6 +113,8 @@ pub struct Checkpoint<F> {
 pub enum Invalid {
     #[error("there is no account {index}")]
     NoAccount { index: u32 },
+    #[error("it names account {index}, and the keys were made with --accounts-max {accounts_max}")]
+    BeyondTheKeys { index: u32, accounts_max: u32 },
     #[error("its nonce is {nonce}, and the sender's is {expected}")]
     Nonce { nonce: u32, expected: u32 },
     #[error("the sender has used its last nonce")]

@@ -7,12 +7,13 @@ use rayon::prelude::*;
 use tutti_circuit::Refusal;
 
 use crate::batch::Section;
+use crate::cut::memory::{self, Access, Clock};
 use crate::field::hash;
-use crate::gadgets::{Leg, Slot};
+use crate::gadgets::{Leg, Slot, Timing};
 use crate::payment::shifted;
 use crate::signature::challenge;
 use crate::tree::{self, History, Place, ROOT, Write};
-use crate::{Checkpoint, Funds, Invalid, Payment, PaymentField};
+use crate::{Checkpoint, Cut, Funds, Invalid, Payment, PaymentField};
 
 /// The part of a section that falls in one slice, played out. It is played to the end even if it is invalid.
 ///
@@ -66,7 +67,7 @@ impl<'a, F: PaymentField> Replay<'a, F> {
 
     /// Names the first payment at fault, given the checkpoints that the batch claims on either side of the section.
     /// A claim is checked by the slice that has the payment next to it.
-    pub fn check(&self, [start, end]: &[Checkpoint<F>; 2]) -> Result<(), Refusal> {
+    pub fn check(&self, [start, end]: &[Checkpoint<F>; 2], cut: Option<Cut>) -> Result<(), Refusal> {
         let slots = self.section.range();
         let [first, last, own] = [slots.start, slots.end - 1, self.first].map(|slot| self.section.index(slot));
         if self.first == slots.start && self.checkpoints[0] != *start {
@@ -75,7 +76,7 @@ impl<'a, F: PaymentField> Replay<'a, F> {
             )));
         }
         let faults =
-            self.moves.par_iter().enumerate().find_map_first(|(k, played)| Some((k, self.judge(played).err()?)));
+            self.moves.par_iter().enumerate().find_map_first(|(k, played)| Some((k, self.judge(played, cut).err()?)));
         if let Some((k, why)) = faults {
             return Err(Refusal(format!("payment {} is invalid: {why}", own + k as u64)));
         }
@@ -85,20 +86,58 @@ impl<'a, F: PaymentField> Replay<'a, F> {
         Ok(())
     }
 
+    /// Checks what a section's note claims: its `accesses`, and the clock at its `end`. The `timings` are this replay's.
+    pub fn check_note(
+        &self,
+        cut: Cut,
+        accesses: &[[Access<F>; 2]],
+        timings: &[Timing<F>],
+        end: Clock<F>,
+    ) -> Result<(), Refusal> {
+        let own = self.own();
+        let values = memory::values(cut, &self.section.payments[own.clone()], |place, time| self.node(place, time));
+        let mut claims = accesses[own.clone()].as_flattened().iter().zip(values);
+        let wrong_value = claims.position(|(access, values)| [access.old, access.new] != values).map(|k| k / 2);
+        let wrong_digest = (own.end == accesses.len() && timings[own.len()].before != end).then(|| own.len() - 1);
+        match wrong_value.or(wrong_digest).map(|k| self.section.index(self.first + k as u64)) {
+            Some(index) => Err(Refusal(format!("the note on payment {index} is wrong"))),
+            None => Ok(()),
+        }
+    }
+
+    /// One for each payment, and one for padding after them, given the section's `accesses` and the clock at its `start`.
+    pub fn timings(&self, accesses: &[[Access<F>; 2]], start: Clock<F>) -> Vec<Timing<F>> {
+        let own = self.own();
+        let clocks = [start].into_iter().chain(start.after_each(&self.section.payments[..own.end], accesses));
+        let gaps = accesses[..own.end].iter().map(|accesses| accesses.map(|access| access.gap)).chain([[0; 2]]);
+        clocks.zip(gaps).skip(own.start).map(|(before, gaps)| Timing { before, gaps }).collect()
+    }
+
+    /// Which of the section's payments are played.
+    fn own(&self) -> Range<usize> {
+        let start = (self.first - self.section.first) as usize;
+        start..start + self.moves.len()
+    }
+
+    fn node(&self, place: Place, time: u32) -> F {
+        self.history.node(place, time).unwrap_or_else(|| proven(self.section, place))
+    }
+
     /// One for each payment.
     pub fn slots(&self) -> Vec<Slot<F>> {
         self.moves.par_iter().enumerate().map(|(k, played)| self.slot(k, played)).collect()
     }
 
-    fn judge(&self, &Move { payment, sender, receiver }: &Move<F>) -> Result<(), Invalid> {
+    fn judge(&self, &Move { payment, sender, receiver }: &Move<F>, cut: Option<Cut>) -> Result<(), Invalid> {
         payment.check_funds(sender, receiver)?;
+        cut.map_or(Ok(()), |cut| cut.check(payment))?;
         payment.signature.verify(self.section.key(payment.from), payment.message(self.chain_id))
     }
 
     fn slot(&self, k: usize, &Move { payment, sender, receiver }: &Move<F>) -> Slot<F> {
-        let leg = |index: u32, time: usize| {
-            let sibling = |place| self.history.node(place, time as u32).unwrap_or_else(|| proven(self.section, place));
-            Leg { index: index.into(), siblings: tree::path(index).map(sibling) }
+        let leg = |index: u32, time: usize| Leg {
+            index: index.into(),
+            siblings: tree::path(index).map(|place| self.node(place, time as u32)),
         };
         let (amount, sender_key) = (F::from(payment.amount), self.section.key(payment.from));
         Slot {
@@ -131,6 +170,26 @@ impl<'a, F> Move<'a, F> {
         let sender = change(payment.from, now + 1, Funds::debit);
         Move { payment, sender, receiver: change(payment.to, now + 2, Funds::credit) }
     }
+}
+
+/// The [`memory::values`] of a section's accesses. It hashes only up to the cut.
+pub(crate) fn entry_values<F: PaymentField>(section: &Section<F>, cut: Cut) -> Vec<[F; 2]> {
+    let mut funds: BTreeMap<_, _> = section.accounts.iter().map(|(&index, entry)| (index, entry.funds)).collect();
+    let mut writes: Vec<_> = funds.iter().map(|(&index, &funds)| Write { index, time: 0, funds }).collect();
+    writes.extend(writes_of(&section.payments, &mut funds));
+    let before = |place| proven(section, place);
+    let history = History::of_leaves(writes, &section.key_hashes()).up_to(cut.height.into(), before, |time| time);
+    let node = |place, time| history.node(place, time).unwrap_or_else(|| before(place));
+    memory::values(cut, &section.payments, node).collect()
+}
+
+/// Applies `payments` to `accounts`, and gives each debit and each credit a time of its own, from 1.
+pub(crate) fn writes_of<F>(payments: &[Payment<F>], accounts: &mut BTreeMap<u32, Funds>) -> Vec<Write> {
+    let mut writes = Vec::new();
+    for (k, payment) in (0..).zip(payments) {
+        Move::play(payment, 2 * k, accounts, &mut writes);
+    }
+    writes
 }
 
 /// A node of the multiproof. Only the path of an account that does not exist asks for another, and gets zero.

@@ -117,7 +117,7 @@ fn start<'a, F: PaymentField>(
     let flaw = traffic.flaw.filter(|&(index, _)| index < count);
     let payments = state.make_up_payments(traffic.seed, count, flaw);
     let (per_slice, blobs) = (Some(circuit.per_slice()), circuit.has_blobs());
-    (payments, state.packer(Packing { unchecked: flaw.is_some(), per_slice, capacity, blobs }))
+    (payments, state.packer(Packing { unchecked: flaw.is_some(), per_slice, capacity, blobs, cut: circuit.cut() }))
 }
 
 impl<F: PaymentField> State<F> {

@@ -67,23 +67,32 @@ struct Level<F> {
 
 impl<F: PaymentField> History<F> {
     /// No account may be written twice at one time. `before` gives a node that has not been written yet.
-    pub fn new(mut writes: Vec<Write>, key_hashes: &HashMap<u32, F>, before: impl Fn(Place) -> F + Sync) -> Self {
+    pub fn new(writes: Vec<Write>, key_hashes: &HashMap<u32, F>, before: impl Fn(Place) -> F + Sync) -> Self {
+        Self::of_leaves(writes, key_hashes).up_to(DEPTH, before, |time| time)
+    }
+
+    /// The same for the leaves alone.
+    pub fn of_leaves(mut writes: Vec<Write>, key_hashes: &HashMap<u32, F>) -> Self {
         writes.sort_unstable_by_key(|write| (write.index, write.time));
         let values = hash_all(writes.par_iter().map(|write| (key_hashes[&write.index], write.funds.word())));
         let moments = writes.iter().map(|write| (write.index, write.time)).collect();
-        let mut history = History { levels: vec![Level { moments, values }] };
-        for height in 0..DEPTH {
+        History { levels: vec![Level { moments, values }] }
+    }
+
+    /// Adds the levels up to `top`. In those, a write counts from the time that `round_up` gives, which saves hashes.
+    pub fn up_to(mut self, top: usize, before: impl Fn(Place) -> F + Sync, round_up: impl Fn(u32) -> u32) -> Self {
+        for height in self.levels.len() - 1..top {
             let mut moments: Vec<_> =
-                history.levels[height].moments.iter().map(|&(index, time)| (index / 2, time)).collect();
+                self.levels[height].moments.iter().map(|&(index, time)| (index / 2, round_up(time))).collect();
             moments.sort();
             moments.dedup();
-            let child = |index, time| history.node((height, index), time).unwrap_or_else(|| before((height, index)));
+            let child = |index, time| self.node((height, index), time).unwrap_or_else(|| before((height, index)));
             let children =
                 moments.par_iter().map(|&(index, time)| (child(2 * index, time), child(2 * index + 1, time)));
             let values = hash_all(children);
-            history.levels.push(Level { moments, values });
+            self.levels.push(Level { moments, values });
         }
-        history
+        self
     }
 
     /// A node once the writes at `time` are done, if it has been written by then.

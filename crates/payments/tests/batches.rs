@@ -27,7 +27,7 @@ fn verdict<F: PaymentField>(circuit: &Payments<F>, batch: &Bytes) -> Result<(), 
 fn batches_follow_on<F: PaymentField>() {
     // Two groups: three hash slices and a plain one, then two and a plain one.
     let (circuit, mut state) = (Payments::<F>::new(Params::new(16, 8, Some(14))).unwrap(), genesis::<F>(5));
-    assert_eq!(circuit.arrangement().plain_slices(), 2);
+    assert_eq!(circuit.arrangement().unwrap().plain_slices(), 2);
     for payments in [None, Some(3), Some(0), Some(4), Some(9), Some(10), None] {
         let before = state.checkpoint();
         let batch = generate(&mut state, &circuit, Traffic { seed: 1, payments, flaw: None });
@@ -56,7 +56,7 @@ fn any_packing_suits_any_slicing_and_gives_the_same_witness() {
         let witnesses = [None, Some(1), Some(3), Some(91)].map(|per_slice| {
             let batch = genesis
                 .clone()
-                .pack(&payments, Packing { unchecked: false, per_slice, capacity: None, blobs: false })
+                .pack(&payments, Packing { unchecked: false, per_slice, capacity: None, blobs: false, cut: None })
                 .unwrap();
             assert!(batch.len() <= circuit.batch_bytes_max());
             let split = circuit.split(&batch).unwrap();
@@ -71,11 +71,11 @@ fn any_packing_suits_any_slicing_and_gives_the_same_witness() {
 fn the_key_fixes_the_capacity() {
     fn sizes<F: PaymentField>(params: Params) -> Result<[u32; 4], String> {
         let circuit = Payments::<F>::new(params).map_err(|error| error.to_string())?;
-        let Arrangement { capacity, per_slice, hash_slices, .. } = circuit.arrangement();
+        let Arrangement { capacity, per_slice, hash_slices, .. } = circuit.arrangement().unwrap();
         // The keys spell the choices out, and must get the same circuit back.
         let spelled = [capacity, per_slice, hash_slices].map(Some);
         let again = Params { capacity: spelled[0], per_slice: spelled[1], hash_slices: spelled[2], ..params };
-        assert_eq!(Payments::<F>::new(again).unwrap().arrangement(), circuit.arrangement());
+        assert_eq!(Payments::<F>::new(again).unwrap().arrangement().unwrap(), circuit.arrangement().unwrap());
         Ok([capacity, per_slice, hash_slices, circuit.shape().active])
     }
     let real = Params::new(21, 512, Some(40_000));
@@ -124,7 +124,10 @@ fn an_invalid_payment_is_named_and_the_gates_alone_refuse_it() {
 
         for per_slice in [2, 7] {
             let batch = state
-                .pack(&payments, Packing { unchecked: true, per_slice: Some(per_slice), capacity: None, blobs: false })
+                .pack(
+                    &payments,
+                    Packing { unchecked: true, per_slice: Some(per_slice), capacity: None, blobs: false, cut: None },
+                )
                 .unwrap();
             let broken = verdict(&circuit, &batch).unwrap_err().to_string();
             assert!(broken.starts_with(&format!("slice 1: payment 5 is invalid: {reason}")), "{broken}");
@@ -147,7 +150,8 @@ fn the_first_slice_to_refuse_a_payment_that_was_changed_after_packing_names_it()
     let payments = genesis.make_up_payments(1, 6, None);
     for (rows_log2, per_section) in [(15, 3), (16, 3), (16, 6)] {
         let circuit = Payments::<Fr>::new(Params::new(rows_log2, 8, Some(6))).unwrap();
-        let packing = Packing { unchecked: false, per_slice: Some(per_section as u32), capacity: None, blobs: false };
+        let packing =
+            Packing { unchecked: false, per_slice: Some(per_section as u32), capacity: None, blobs: false, cut: None };
         let good = genesis.clone().pack(&payments, packing).unwrap();
         for (index, payment) in payments.iter().enumerate() {
             let r8_x = tutti_circuit::batch::to_word(payment.signature.r8[0]);
@@ -190,10 +194,11 @@ fn slices_that_are_each_valid_must_agree_at_their_boundary() {
 fn the_input_of_each_slice_but_the_first_depends_on_no_later_payment() {
     let (circuit, genesis) = (circuit::<Fr>(8), genesis::<Fr>(20));
     let payments = genesis.make_up_payments(1, circuit.capacity(), None);
-    let packing = Packing { unchecked: false, per_slice: Some(circuit.per_slice()), capacity: None, blobs: false };
+    let packing =
+        Packing { unchecked: false, per_slice: Some(circuit.per_slice()), capacity: None, blobs: false, cut: None };
     let inputs = |payments| circuit.split(&genesis.clone().pack(payments, packing).unwrap()).unwrap().inputs;
     let of_all = inputs(&payments);
-    let ends = Vec::from_iter((0..8).map(|slice| circuit.arrangement().payments(slice).end as usize));
+    let ends = Vec::from_iter((0..8).map(|slice| circuit.arrangement().unwrap().payments(slice).end as usize));
     assert_eq!(ends, [3, 6, 9, 9, 12, 15, 18, 18]);
     for slice in 1..8 {
         assert_eq!(inputs(&payments[..ends[slice]])[slice], of_all[slice]);
@@ -248,7 +253,7 @@ fn mutated_batches_never_panic_and_never_pass() {
     let good = state
         .pack(
             &state.make_up_payments(1, 4, None),
-            Packing { unchecked: false, per_slice: Some(3), capacity: None, blobs: false },
+            Packing { unchecked: false, per_slice: Some(3), capacity: None, blobs: false, cut: None },
         )
         .unwrap();
     let inputs = circuit.split(&good).unwrap().inputs;

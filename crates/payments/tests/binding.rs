@@ -206,7 +206,7 @@ fn ties(circuit: &Payments<Fr>) -> BTreeSet<BTreeSet<Port>> {
     let mut successors = BTreeMap::new();
     let (mut cut_off, mut led_to, mut next) = (BTreeSet::new(), BTreeSet::new(), BTreeMap::new());
     for (slice, layout) in (0..).zip(&layouts) {
-        if circuit.arrangement().is_binding(slice) {
+        if circuit.arrangement().unwrap().is_binding(slice) {
             rare_links += layout.links.len() as u32;
         } else {
             assert_eq!(footprint.covering(layout), footprint);
@@ -239,7 +239,7 @@ fn ties(circuit: &Payments<Fr>) -> BTreeSet<BTreeSet<Port>> {
 #[test]
 fn each_record_is_tied_to_its_slot_or_to_zero_and_nothing_else_is_tied() {
     for (circuit, spare_slots) in [(grouped(), 0), (whole(), 0), (long(), 2)] {
-        let arrangement = circuit.arrangement();
+        let arrangement = circuit.arrangement().unwrap();
         let binding = Vec::from_iter((0..arrangement.binding_slices).map(|slice| ports(&circuit, slice)));
         let rows = &circuit.layout(0).unwrap().template.rows;
         let head = |slice: usize, row: usize| (slice as u32, rows[row].wires[2]);
@@ -287,7 +287,7 @@ fn each_record_is_tied_to_its_slot_or_to_zero_and_nothing_else_is_tied() {
 #[test]
 fn the_evaluation_passes_through_several_binding_slices() {
     let circuit = long();
-    let arrangement = circuit.arrangement();
+    let arrangement = circuit.arrangement().unwrap();
     assert_eq!([0, 1, 2].map(|slice| arrangement.payments(slice)), [0..1834, 1834..3668, 3668..5500]);
     let slots = [0, 5, 1833, 1834, 3667, 3668, 5499];
     let (batch, records) = pack_in_slots(&circuit, &slots);
@@ -356,11 +356,11 @@ fn a_mutated_input_never_panics() {
 fn the_binding_takes_few_slices_and_at_most_six_blobs() {
     let sizes = |params: Params| {
         let circuit = Payments::<Fr>::new(params)?;
-        let Arrangement { capacity, per_slice, hash_slices, binding_slices } = circuit.arrangement();
+        let Arrangement { capacity, per_slice, hash_slices, binding_slices } = circuit.arrangement().unwrap();
         // The keys spell the choices out, and must get the same circuit back.
         let [spelled_capacity, spelled_per_slice, hash_slices] = [capacity, per_slice, hash_slices].map(Some);
         let again = Params { capacity: spelled_capacity, per_slice: spelled_per_slice, hash_slices, ..params };
-        assert_eq!(Payments::<Fr>::new(again)?.arrangement(), circuit.arrangement());
+        assert_eq!(Payments::<Fr>::new(again)?.arrangement().unwrap(), circuit.arrangement().unwrap());
         // Every worker plans its memory by the largest witness.
         assert!(circuit.footprint().variables <= Footprint::typical(&circuit.shape()).variables);
         Ok([capacity, per_slice, binding_slices, circuit.shape().active])

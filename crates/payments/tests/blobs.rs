@@ -8,7 +8,7 @@ use ark_bls12_381::Fr;
 use tempfile::TempDir;
 use tutti_payments::*;
 
-const PACKING: Packing = Packing { unchecked: false, per_slice: Some(2), capacity: None, blobs: true };
+const PACKING: Packing = Packing { unchecked: false, per_slice: Some(2), capacity: None, blobs: true, cut: None };
 
 fn fixture(curve: &str, name: &str) -> PathBuf {
     Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/fixtures").join(curve).join(name)

@@ -115,7 +115,7 @@ impl Forced<'_> {
 
 /// Puts a payment in each of these slots, and gives the value and the count that the rows then force.
 fn forced_value_and_count(circuit: &Payments<Fr>, split: &Split<Fr>, slots: &[u32]) -> [Fr; 2] {
-    let (arrangement, cycles) = (circuit.arrangement(), Cycles::new(circuit));
+    let (arrangement, cycles) = (circuit.arrangement().unwrap(), Cycles::new(circuit));
     let mut forced = Forced { cycles: &cycles, values: HashMap::new() };
 
     // Slices with only padding make the same records, so one witness does for them all.
@@ -146,7 +146,7 @@ fn forced_value_and_count(circuit: &Payments<Fr>, split: &Split<Fr>, slots: &[u3
 /// Tries an empty batch, and one with payments at the ends of each binding slice and of the first slices with slots.
 fn assert_determined(params: Params, binding_slices: u32) {
     let circuit = Payments::<Fr>::new(Params { blobs: true, ..params }).unwrap();
-    let arrangement = circuit.arrangement();
+    let arrangement = circuit.arrangement().unwrap();
     assert_eq!(arrangement.binding_slices, binding_slices);
     let last = circuit.capacity() - 1;
     let slices = (0..circuit.shape().active).take(binding_slices as usize + 2).map(|slice| arrangement.payments(slice));

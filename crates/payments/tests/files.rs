@@ -10,7 +10,7 @@ use tutti_circuit::batch::to_word;
 use tutti_circuit::{Circuit, check};
 use tutti_payments::*;
 
-const CHECKED: Packing = Packing { unchecked: false, per_slice: Some(2), capacity: None, blobs: false };
+const CHECKED: Packing = Packing { unchecked: false, per_slice: Some(2), capacity: None, blobs: false, cut: None };
 const UNCHECKED: Packing = Packing { unchecked: true, ..CHECKED };
 
 fn fixture(curve: &str, name: &str) -> String {

@@ -22,7 +22,13 @@ fn genesis() -> State<Fr> {
 }
 
 fn packing(circuit: &Payments<Fr>) -> Packing {
-    Packing { unchecked: false, per_slice: Some(circuit.per_slice()), capacity: Some(circuit.capacity()), blobs: false }
+    Packing {
+        unchecked: false,
+        per_slice: Some(circuit.per_slice()),
+        capacity: Some(circuit.capacity()),
+        blobs: false,
+        cut: None,
+    }
 }
 
 /// Puts each payment in the slot at the same place in `slots`.
@@ -154,7 +160,7 @@ fn pack_pipes(folder: &Path, talk: impl FnOnce(std::io::PipeWriter, std::io::Pip
             left_over: Some(&folder.join("left-over")),
             timer: None,
         };
-        let packing = Packing { unchecked: false, per_slice: Some(2), capacity: Some(4), blobs: false };
+        let packing = Packing { unchecked: false, per_slice: Some(2), capacity: Some(4), blobs: false, cut: None };
         pack_files(files, packing, |_| Ok(())).map_err(|error| error.to_string())
     };
     std::thread::scope(|scope| {
@@ -241,7 +247,7 @@ fn a_batch_that_cannot_be_sealed_leaves_the_last_ones_left_over_payments_in_thei
             left_over: Some(&left_over),
             timer: None,
         };
-        let packing = Packing { unchecked: false, per_slice: Some(2), capacity: Some(4), blobs: false };
+        let packing = Packing { unchecked: false, per_slice: Some(2), capacity: Some(4), blobs: false, cut: None };
         pack_files(files, packing, |_| Ok(()))
     };
     let assert_nothing_changed = || {

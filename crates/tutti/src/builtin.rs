@@ -100,8 +100,13 @@ impl Circuits for Builtin {
         let sized_by_payments = request.payments.or(request.payments_per_slice).is_some();
         ensure!(name == payments::KIND || !sized_by_payments, "--payments is only for the circuit `payments`");
         ensure!(name == payments::KIND || !request.blobs, "--blobs is only for the circuit `payments`");
+        ensure!(
+            name == payments::KIND || request.accounts_max.is_none(),
+            "--accounts-max is only for the circuit `payments`"
+        );
         let is_random = ["random", "random-plain"].contains(&name);
         ensure!(is_random || request.rows.is_none(), "--rows is only for the circuits `random` and `random-plain`");
+        ensure!(!is_random || request.sizes() == 1, "a random circuit has no part-full batches; drop --sizes");
         #[cfg(feature = "circom")]
         if let Some(path) = request.circom_path() {
             return circom::recipe(&Files::find(path), request);
@@ -109,8 +114,7 @@ impl Circuits for Builtin {
         ensure!(request.circom_path().is_none(), "{WITHOUT_CIRCOM}");
         ensure!(request.steps.is_none(), "--steps is only for circom circuits");
         match name {
-            payments::KIND if request.curve() == CurveName::Bn254 => payments_recipe::<ark_bn254::Fr>(request),
-            payments::KIND => payments_recipe::<ark_bls12_381::Fr>(request),
+            payments::KIND => payments_recipe(request, Tree::CutIfThatPays),
             _ if is_random => random_recipe(name, request),
             other => {
                 bail!("there is no circuit `{other}`; choose payments, random, random-plain or a .r1cs file's path")
@@ -118,12 +122,16 @@ impl Circuits for Builtin {
         }
     }
 
-    #[cfg(feature = "circom")]
     fn is_for(&self, recipe: &Recipe, request: &Request) -> Result<bool> {
-        match request.circom_path() {
-            Some(path) => circom::is_for(recipe, &Files::find(path), request),
-            None => Ok(self.recipe(request)? == *recipe),
+        #[cfg(feature = "circom")]
+        if let Some(path) = request.circom_path() {
+            return circom::is_for(recipe, &Files::find(path), request);
         }
+        let best = self.recipe(request)?;
+        // Earlier releases made keys with no cut from the same flags. Those keys prove the same statement.
+        let may_be_uncut = best.kind == payments::KIND && request.accounts_max.is_none();
+        Ok(best == *recipe
+            || (may_be_uncut && payments_recipe(request, Tree::Uncut).is_ok_and(|uncut| uncut == *recipe)))
     }
 
     fn is_built_in(&self, kind: &str) -> bool {
@@ -181,32 +189,61 @@ fn random_recipe(name: &str, request: &Request) -> Result<Recipe> {
     Ok(Recipe::new(name, &params))
 }
 
+/// What setup does with the tree of accounts.
+#[derive(Clone, Copy, PartialEq)]
+enum Tree {
+    CutIfThatPays,
+    Uncut,
+}
+
 /// Spells every default out, so that the keys stay good if a later version has other defaults.
-fn payments_recipe<F: PaymentField>(request: &Request) -> Result<Recipe> {
+fn payments_recipe(request: &Request, tree: Tree) -> Result<Recipe> {
+    let params = match request.curve() {
+        CurveName::Bn254 => payments_params::<ark_bn254::Fr>(request, tree),
+        CurveName::Bls12_381 => payments_params::<ark_bls12_381::Fr>(request, tree),
+    };
+    Ok(Recipe::new(payments::KIND, &params?))
+}
+
+fn payments_params<F: PaymentField>(request: &Request, tree: Tree) -> Result<payments::Params> {
     let fits_capacity = request.slices.is_none() && request.payments.is_some();
-    let slices = if fits_capacity { SLICES_MAX } else { request.slices() };
+    let slices_default =
+        if fits_capacity { SLICES_MAX } else { request.slices().saturating_mul(request.sizes().next_power_of_two()) };
+    let slices = request.slices.unwrap_or(slices_default);
     let chain_id = request.chain_id.unwrap_or(payments::CHAIN_ID_DEFAULT);
     let mut asked = payments::Params {
         per_slice: request.payments_per_slice,
         chain_id,
         blobs: request.blobs,
+        sizes: request.sizes(),
         ..payments::Params::new(request.rows_log2(), slices, request.payments)
     };
     let has_choice = request.fleet.is_some() || request.ceremony_header.is_some();
     if has_choice && request.payments.is_some() && !request.has_shape() {
-        asked.rows_log2 = request.best_of(&payments_cuts::<F>(request.curve(), asked), asked.rows_log2);
+        asked.rows_log2 =
+            request.best_of(&payments_cuts::<F>(request.curve(), asked, request.accounts_max), asked.rows_log2);
+    }
+    if tree == Tree::CutIfThatPays {
+        asked = asked.with_best_cut::<F>(request.accounts_max)?;
     }
     let circuit = Payments::<F>::new(asked)?;
     let slices = if fits_capacity { circuit.shape().active.next_power_of_two() } else { slices };
-    let payments::Arrangement { capacity, per_slice, hash_slices, .. } = circuit.arrangement();
+    let Some(payments::Arrangement { capacity, per_slice, hash_slices, .. }) = circuit.arrangement() else {
+        return Ok(payments::Params { slices, ..asked });
+    };
     let [capacity, per_slice, hash_slices] = [capacity, per_slice, hash_slices].map(Some);
-    Ok(Recipe::new(payments::KIND, &payments::Params { slices, capacity, per_slice, hash_slices, ..asked }))
+    Ok(payments::Params { slices, capacity, per_slice, hash_slices, ..asked })
 }
 
 /// The circuit in slices of each size that it allows, and in as few of them as it needs.
-pub(crate) fn payments_cuts<F: PaymentField>(curve: CurveName, params: payments::Params) -> Vec<Cut> {
+pub(crate) fn payments_cuts<F: PaymentField>(
+    curve: CurveName,
+    params: payments::Params,
+    accounts_max: Option<u32>,
+) -> Vec<Cut> {
     let cut = |rows_log2| {
-        let mut cut = Cut::of(curve, &Payments::<F>::new(payments::Params { rows_log2, ..params }).ok()?);
+        let params = payments::Params { rows_log2, ..params }.with_best_cut::<F>(accounts_max).ok()?;
+        let mut cut = Cut::of(curve, &Payments::<F>::new(params).ok()?);
         cut.shape.slices = cut.shape.active.next_power_of_two();
         Some(cut)
     };
@@ -228,7 +265,12 @@ fn next_payments<F: PaymentField, T>(
     if circuit.has_blobs() {
         Blobs::prepare();
     }
-    let accounts_default = capacity.saturating_mul(ACCOUNTS_PER_PAYMENT).max(ACCOUNTS_MIN);
+    let accounts_max = circuit.cut().map_or(1 << payments::DEPTH, payments::Cut::accounts_max);
+    let accounts_default = capacity.saturating_mul(ACCOUNTS_PER_PAYMENT).max(ACCOUNTS_MIN).min(accounts_max);
+    ensure!(
+        accounts.is_none_or(|accounts| accounts <= accounts_max),
+        "the keys have room for {accounts_max} accounts; lower --accounts"
+    );
     let _lock = StateFile::lock(state_file)?;
     let mut state = if state_file.exists() {
         State::load(state_file)?
@@ -239,6 +281,11 @@ fn next_payments<F: PaymentField, T>(
     ensure!(
         accounts.is_none_or(|accounts| accounts as usize == held),
         "the batches so far have {held} accounts; drop --accounts, or delete {} to start again",
+        state_file.display()
+    );
+    ensure!(
+        held <= accounts_max as usize,
+        "the batches so far have {held} accounts, and the keys have room for {accounts_max}; delete {} to start again",
         state_file.display()
     );
     let before = state.snapshot();

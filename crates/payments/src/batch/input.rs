@@ -5,7 +5,9 @@ use std::ops::Range;
 use tutti_circuit::batch::{Reader, WORD_BYTES, malformed};
 use tutti_circuit::{BatchError, SliceId};
 
+use super::late::read_accesses;
 use super::{Section, Sizes, read_checkpoint};
+use crate::cut::memory::{Access, Clock};
 use crate::{Checkpoint, Payment, PaymentField, Point};
 
 /// A slice's input, decoded.
@@ -16,20 +18,33 @@ pub(crate) struct Input<F> {
     pub checkpoints: Vec<Checkpoint<F>>,
     /// In order. Each overlaps the slice, and any slots between them are padding.
     pub sections: Vec<Section<F>>,
+    /// If the tree is cut, one for each checkpoint.
+    pub clocks: Vec<Clock<F>>,
+    /// If the tree is cut, those of each section's payments.
+    pub accesses: Vec<Vec<[Access<F>; 2]>>,
 }
 
 impl<F: PaymentField> Input<F> {
-    pub fn read(slice: SliceId, slots: Range<u64>, input: &[u8]) -> Result<Self, BatchError> {
+    pub fn read(slice: SliceId, slots: Range<u64>, is_cut: bool, input: &[u8]) -> Result<Self, BatchError> {
         let mut reader = Reader::new(input);
         let last = (slice == 0).then(|| read_checkpoint(&mut reader)).transpose()?;
-        let (mut checkpoints, mut sections) = (vec![read_checkpoint(&mut reader)?], Vec::<Section<F>>::new());
-        while !reader.rest().is_empty() {
+        let mut input = Input { last, checkpoints: vec![], sections: vec![], clocks: vec![], accesses: vec![] };
+        loop {
+            input.checkpoints.push(read_checkpoint(&mut reader)?);
+            if is_cut {
+                input.clocks.push(Clock { digest: reader.scalar()?, time: reader.u32()? });
+            }
+            if reader.rest().is_empty() {
+                return Ok(input);
+            }
             let section = read_section(&mut reader, Section::decode)?;
-            check_place(&section, sections.last(), &slots)?;
-            sections.push(section);
-            checkpoints.push(read_checkpoint(&mut reader)?);
+            check_place(&section, input.sections.last(), &slots)?;
+            if is_cut {
+                let accesses = section.payments.iter().map(|_| read_accesses(&mut reader));
+                input.accesses.push(accesses.collect::<Result<_, _>>()?);
+            }
+            input.sections.push(section);
         }
-        Ok(Input { last, checkpoints, sections })
     }
 }
 

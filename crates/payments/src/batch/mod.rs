@@ -20,16 +20,24 @@
 //!
 //! The words are keys and hashes. Many are the same in several sections, so the file has each once, and after that only
 //! its offset. Splitting writes them out again.
+//!
+//! A section, and the end, may each have a [note] before it. When the tree is cut, each checkpoint of an input is
+//! followed by the digest and the time, a u32, and each section by its accesses. The [late] slices have other inputs.
 
 mod binding;
 mod input;
+mod late;
+mod note;
 mod section;
 mod split;
+mod top;
 mod write;
 
 pub(crate) use binding::BindingInput;
 use bytes::BufMut;
 pub(crate) use input::{Input, Sent, read_plain_input};
+pub(crate) use late::{Collected, CollectorInput, HeadInput, TreeInput};
+pub(crate) use note::Notes;
 pub(crate) use section::{Entry, Owner, Section};
 pub(crate) use split::PaymentsSplitter;
 use tutti_circuit::BatchError;
@@ -46,6 +54,7 @@ const PLACE_BYTES: usize = 8;
 /// These stand where a section has its count of payments.
 const END: u32 = 0;
 const PADDING: u32 = u32::MAX;
+const NOTE: u32 = u32::MAX - 1;
 
 fn header<F: PaymentField>(chain_id: u64, blobs: bool) -> Header {
     let mut details = chain_id.to_be_bytes().to_vec();
@@ -65,6 +74,11 @@ pub(crate) fn bytes_max(payments: u32, blobs: bool) -> usize {
     let words = section::WORDS_PER_PAYMENT_MAX;
     let section = SIZES_BYTES + section::BODY_BYTES_PER_PAYMENT_MAX + words.div_ceil(8) + words * WORD_BYTES;
     HEADER_BYTES + end_bytes(blobs) + CHECKPOINT_BYTES + payments as usize * (section + CHECKPOINT_BYTES)
+}
+
+/// Nor are the notes of such a batch longer.
+pub(crate) fn notes_bytes_max(payments: u32) -> usize {
+    note::EMPTY_BYTES + payments as usize * note::BYTES_PER_PAYMENT_MAX
 }
 
 pub(crate) fn public_inputs<F>(first: Checkpoint<F>, last: Checkpoint<F>) -> Vec<F> {

@@ -120,11 +120,16 @@ impl<F: PaymentField> Section<F> {
 
     pub(super) fn decode(first: u64, count: u32, body: &[u8], words: &mut Reader) -> Result<Self, BatchError> {
         let mut section = Self::decode_without_multiproof(first, count, body, words)?;
-        for place in tree::multiproof(section.accounts.keys().copied()) {
-            section.multiproof.push((place, words.scalar()?));
-        }
-        words.clone().finish()?;
+        section.decode_multiproof(words.clone())?;
         Ok(section)
+    }
+
+    /// Reads the words that [`Section::decode_without_multiproof`] has left.
+    pub(super) fn decode_multiproof(&mut self, mut words: Reader) -> Result<(), BatchError> {
+        for place in tree::multiproof(self.accounts.keys().copied()) {
+            self.multiproof.push((place, words.scalar()?));
+        }
+        words.finish()
     }
 
     /// Reads only the words that are keys, or their hashes.

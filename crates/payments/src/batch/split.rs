@@ -3,22 +3,29 @@
 use std::ops::Range;
 
 use bytes::{BufMut, Bytes};
-use tutti_circuit::batch::{HEADER_BYTES, Header, Reader, WORD_BYTES, Word, malformed};
+use tutti_circuit::batch::{HEADER_BYTES, Header, Reader, WORD_BYTES, Word, malformed, to_word};
 use tutti_circuit::{BatchError, SliceId, Split, Splitter};
 
+use super::late::put_accesses;
 use super::section::{KEY_WORDS_PER_PAYMENT_MAX, read_records};
-use super::{CHECKPOINT_BYTES, END, PADDING, PLACE_BYTES, SIZES_BYTES, Sizes};
-use super::{binding, end_bytes, header, public_inputs, put_checkpoint, read_checkpoint};
-use crate::{Arrangement, Checkpoint, PaymentField};
+use super::top::Top;
+use super::{CHECKPOINT_BYTES, END, NOTE, PADDING, PLACE_BYTES, SIZES_BYTES, Section, Sizes};
+use super::{binding, end_bytes, header, note, public_inputs, put_checkpoint, read_checkpoint};
+use crate::slices::Slices;
+use crate::{Checkpoint, PaymentField, Role};
 
 pub(crate) struct PaymentsSplitter<F> {
-    arrangement: Arrangement,
+    slices: Slices,
+    /// If the tree is cut.
+    top: Option<Top<F>>,
     header: Header,
-    /// Where the next part starts: a section, padding, or the first checkpoint.
+    /// Where the next part starts: a section, padding, a note, or the first checkpoint.
     offset: usize,
     /// How long the body must be before it is worth trying that part again.
     wanted_bytes: usize,
     has_ended: bool,
+    /// Whether the last part was a note.
+    has_note: bool,
     /// The batch's first checkpoint, and then the one after each section.
     checkpoints: Vec<Checkpoint<F>>,
     /// The slots of each section.
@@ -30,11 +37,11 @@ pub(crate) struct PaymentsSplitter<F> {
     full: Pieces,
     /// Each section without most of its multiproof, if there are plain slices.
     plain: Pieces,
-    /// With blobs, the record in each slot that is filled, or zero for padding.
+    /// With blobs and no cut, the record in each slot that is filled, or zero for padding.
     records: Vec<u128>,
     /// With blobs, the point that the batch ends with.
     point: Option<F>,
-    /// The inputs of the slices from [`Self::first_early_slice`] on, as far as they are final.
+    /// The inputs of the slices from [`Slices::first_early`] on, as far as they are final.
     inputs: Vec<Bytes>,
 }
 
@@ -42,7 +49,7 @@ impl<F: PaymentField> Splitter<F> for PaymentsSplitter<F> {
     fn advance(&mut self, body: &[u8]) -> Result<Vec<(SliceId, Bytes)>, BatchError> {
         self.read(body)?;
         let given = self.inputs.len();
-        let first = self.first_early_slice() + given as SliceId;
+        let first = self.slices.first_early() + given as SliceId;
         self.make_final_inputs();
         Ok((first..).zip(self.inputs[given..].iter().cloned()).collect())
     }
@@ -55,9 +62,12 @@ impl<F: PaymentField> Splitter<F> for PaymentsSplitter<F> {
         }
         self.make_final_inputs();
         let (first, last) = (self.checkpoints[0], self.checkpoints[self.sections.len()]);
-        let mut split = match self.point {
-            Some(point) => binding::split(&self.arrangement, [first, last], point, &self.records),
-            None => {
+        let mut split = match (&self.top, &self.slices, self.point) {
+            (Some(top), _, point) => top.split([first, last], point, self.filled)?,
+            (_, Slices::Uncut(arrangement), Some(point)) => {
+                binding::split(arrangement, [first, last], point, &self.records)
+            }
+            _ => {
                 let mut input = Vec::new();
                 put_checkpoint(&mut input, last);
                 input.extend(self.input(0));
@@ -70,28 +80,25 @@ impl<F: PaymentField> Splitter<F> for PaymentsSplitter<F> {
 }
 
 impl<F: PaymentField> PaymentsSplitter<F> {
-    pub fn new(arrangement: Arrangement, chain_id: u64) -> Self {
+    pub fn new(slices: Slices, chain_id: u64) -> Self {
         PaymentsSplitter {
-            arrangement,
-            header: header::<F>(chain_id, arrangement.has_blobs()),
+            top: slices.map().cloned().map(Top::new),
+            header: header::<F>(chain_id, slices.has_blobs()),
+            slices,
             offset: HEADER_BYTES,
             wanted_bytes: 0,
             has_ended: false,
+            has_note: false,
             checkpoints: Vec::new(),
             sections: Vec::new(),
             filled: 0,
             padding: 0,
-            full: Pieces { overlap_bytes: CHECKPOINT_BYTES, ..Pieces::default() },
+            full: Pieces::default(),
             plain: Pieces::default(),
             records: Vec::new(),
             point: None,
             inputs: Vec::new(),
         }
-    }
-
-    /// The slices before this one need the batch's end: slice 0, and any other binding slices.
-    fn first_early_slice(&self) -> SliceId {
-        self.arrangement.binding_slices.max(1)
     }
 
     /// Reads each part that has arrived whole.
@@ -121,8 +128,9 @@ impl<F: PaymentField> PaymentsSplitter<F> {
         }
         match Reader::new(rest).u32() {
             Err(_) => return Ok(4),
-            Ok(END) => return Ok(end_bytes(self.arrangement.has_blobs())),
+            Ok(END) => return Ok(end_bytes(self.slices.has_blobs())),
             Ok(PADDING) => return Ok(8),
+            Ok(NOTE) => return Ok(note::START_BYTES + Reader::new(&rest[4..]).u32().unwrap_or(0) as usize),
             Ok(_) if rest.len() < SIZES_BYTES => return Ok(SIZES_BYTES),
             Ok(_) => {}
         }
@@ -137,12 +145,18 @@ impl<F: PaymentField> PaymentsSplitter<F> {
     fn read_part(&mut self, part: &mut Reader, body: &[u8]) -> Result<(), BatchError> {
         if self.checkpoints.is_empty() {
             self.checkpoints.push(read_checkpoint(part)?);
+            self.top.iter_mut().for_each(|top| top.start_at(to_word(self.checkpoints[0].root)));
+            self.full.start = self.state().into();
             return Ok(());
         }
-        match part.clone().u32()? {
+        let marker = part.clone().u32()?;
+        let follows_a_note = std::mem::replace(&mut self.has_note, marker == NOTE);
+        match marker {
+            NOTE | PADDING if follows_a_note => return Err(malformed("it has a note on nothing")),
+            NOTE => self.top.iter_mut().for_each(|top| top.read_note(&part.rest()[note::START_BYTES..])),
             END => {
                 part.u32()?;
-                if self.arrangement.has_blobs() {
+                if self.slices.has_blobs() {
                     self.point = Some(part.scalar()?);
                 }
                 self.has_ended = true;
@@ -163,7 +177,7 @@ impl<F: PaymentField> PaymentsSplitter<F> {
     }
 
     fn check_room(&self, slots: u32) -> Result<(), BatchError> {
-        let capacity = self.arrangement.capacity;
+        let capacity = self.slices.capacity();
         if slots <= capacity - self.filled {
             return Ok(());
         }
@@ -182,9 +196,9 @@ impl<F: PaymentField> PaymentsSplitter<F> {
             piece.extend(section_body);
         };
 
-        let words_start = CHECKPOINT_BYTES + PLACE_BYTES + SIZES_BYTES + body_bytes;
+        let words_start = self.full.start.len() + PLACE_BYTES + SIZES_BYTES + body_bytes;
         let mut piece = Vec::with_capacity(words_start + words * WORD_BYTES + CHECKPOINT_BYTES);
-        put_checkpoint(&mut piece, self.checkpoints[self.sections.len()]);
+        piece.extend(self.state());
         put_start(&mut piece, words);
         let repeats = part.bytes(words.div_ceil(8))?;
         for index in 0..words {
@@ -198,32 +212,47 @@ impl<F: PaymentField> PaymentsSplitter<F> {
             };
             piece.extend(word);
         }
-        let end = read_checkpoint(part)?;
-        put_checkpoint(&mut piece, end);
-
-        if self.arrangement.has_blobs() {
+        if let Some(top) = &mut self.top {
+            let mut words = Reader::new(&piece[words_start..]);
+            let section = Section::decode_without_multiproof(self.filled.into(), payments, section_body, &mut words)?;
+            let accesses = top.read_section(section, words, self.checkpoints[self.sections.len()].payments_hash)?;
+            piece.reserve_exact(size_of_val(&accesses[..]) + self.full.start.len());
+            put_accesses(&mut piece, accesses.as_flattened());
+        } else if self.slices.has_blobs() {
             self.records.resize(self.filled as usize, 0);
             self.records.extend(read_records(payments, section_body)?);
         }
-        if self.arrangement.hash_slices > 0 {
+        if self.slices.has_plain_slices() {
             let key_words = words.min(payments as usize * KEY_WORDS_PER_PAYMENT_MAX);
             let mut plain = Vec::new();
             put_start(&mut plain, key_words);
             plain.extend(&piece[words_start..][..key_words * WORD_BYTES]);
             self.plain.pieces.push(plain.into());
         }
+        self.checkpoints.push(read_checkpoint(part)?);
+        piece.extend(self.state());
         self.full.pieces.push(piece.into());
-        self.checkpoints.push(end);
         self.sections.push(self.filled.into()..(self.filled + payments).into());
         self.filled += payments;
         Ok(())
     }
 
+    /// The latest checkpoint, and the clock if the tree is cut, as an input has them.
+    fn state(&self) -> Vec<u8> {
+        let mut bytes = Vec::new();
+        put_checkpoint(&mut bytes, self.checkpoints[self.checkpoints.len() - 1]);
+        if let Some(clock) = self.top.as_ref().map(Top::clock) {
+            bytes.extend(to_word(clock.digest));
+            bytes.put_u32(clock.time);
+        }
+        bytes
+    }
+
     /// The early slices are numbered in the order in which they fill, so the final ones are the first.
     fn make_final_inputs(&mut self) {
-        let is_over = self.has_ended || self.filled == self.arrangement.capacity;
-        for slice in self.first_early_slice() + self.inputs.len() as SliceId..self.arrangement.active() as SliceId {
-            if !is_over && self.arrangement.payments(slice).end > self.filled.into() {
+        let is_over = self.has_ended || self.filled == self.slices.capacity();
+        for slice in self.slices.first_early() + self.inputs.len() as SliceId..self.slices.active_for(self.filled) {
+            if !is_over && self.slices.slots(slice).end > self.filled.into() {
                 return;
             }
             let input = self.input(slice);
@@ -233,18 +262,10 @@ impl<F: PaymentField> PaymentsSplitter<F> {
 
     /// The sections that overlap a slice.
     fn input(&mut self, slice: SliceId) -> Bytes {
-        let slots = self.arrangement.payments(slice);
+        let slots = self.slices.slots(slice);
         let from = self.sections.partition_point(|section| section.end <= slots.start);
         let to = self.sections.partition_point(|section| section.start < slots.end);
-        if self.arrangement.is_plain(slice) {
-            self.plain.join(from..to)
-        } else if from < to {
-            self.full.join(from..to)
-        } else {
-            let mut checkpoint = Vec::new();
-            put_checkpoint(&mut checkpoint, self.checkpoints[from]);
-            checkpoint.into()
-        }
+        if self.slices.role(slice) == Role::Signatures { self.plain.join(from..to) } else { self.full.join(from..to) }
     }
 }
 
@@ -256,19 +277,22 @@ fn is_repeated(repeats: &[u8], word: usize) -> bool {
 #[derive(Default)]
 struct Pieces {
     pieces: Vec<Bytes>,
-    /// How many bytes at the start of a piece are also the end of the one before.
-    overlap_bytes: usize,
+    /// The state that the first piece starts with. Each other piece starts with the state that ends the one before.
+    start: Bytes,
 }
 
 impl Pieces {
     /// The slices that lie inside one section share its bytes. So a section is copied only for the slices at its two
     /// ends, however many it spans.
     fn join(&self, range: Range<usize>) -> Bytes {
-        match &self.pieces[range] {
-            [] => Bytes::new(),
+        match &self.pieces[range.clone()] {
+            [] => {
+                let before = self.pieces[..range.start].last().unwrap_or(&self.start);
+                before.slice(before.len() - self.start.len()..)
+            }
             [only] => only.clone(),
             [first, others @ ..] => {
-                let others = others.iter().map(|piece| &piece[self.overlap_bytes..]);
+                let others = others.iter().map(|piece| &piece[self.start.len()..]);
                 Vec::from_iter([&first[..]].into_iter().chain(others)).concat().into()
             }
         }

@@ -5,8 +5,8 @@ use std::collections::HashMap;
 use bytes::{BufMut, Bytes};
 use tutti_circuit::batch::to_word;
 
-use super::{END, PADDING, Section, header, put_checkpoint};
-use crate::{Checkpoint, PaymentField};
+use super::{END, NOTE, PADDING, Section, header, note, put_checkpoint};
+use crate::{Checkpoint, Cut, PaymentField};
 
 pub(crate) struct Writer<F> {
     unsent: Vec<u8>,
@@ -40,6 +40,13 @@ impl<F: PaymentField> Writer<F> {
             }
         }
         put_checkpoint(file, end);
+    }
+
+    pub fn put_note(&mut self, cut: Cut, words: Vec<F>) {
+        let note = Vec::from_iter(note::name(cut).into_iter().chain(words.into_iter().flat_map(to_word)));
+        self.unsent.put_u32(NOTE);
+        self.unsent.put_u32(note.len() as u32);
+        self.unsent.extend(note);
     }
 
     pub fn put_padding(&mut self, slots: u32) {

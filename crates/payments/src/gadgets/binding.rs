@@ -48,13 +48,19 @@ impl<F: PaymentField> Evaluation<F> {
     }
 }
 
+impl Evaluation<Variable> {
+    pub(super) fn given<F: PaymentField>(builder: &mut Builder<F>) -> Self {
+        let [point, sum, count, weight, next] = [(); 5].map(|()| builder.input());
+        Evaluation { point, sum, count, weights: [weight, next] }
+    }
+}
+
 /// The rows for some consecutive slots. They have no fifth power. The step shares each slot's `real` and its record.
 ///
 /// Nothing here limits those two. Each must be a copy of a slot's own, or of zero.
 pub(crate) fn binding_step<F: PaymentField>(slots: u32) -> Step<F> {
     let mut builder = Builder::new();
-    let [point, sum, count, weight, next] = [(); 5].map(|()| builder.input());
-    let before = Evaluation { point, sum, count, weights: [weight, next] };
+    let before @ Evaluation { point, sum, count, weights: [weight, next] } = Evaluation::given(&mut builder);
     let mut after = before;
     let mut shared = Vec::new();
     for _ in 0..slots {
@@ -76,7 +82,7 @@ pub(crate) fn binding_step<F: PaymentField>(slots: u32) -> Step<F> {
 }
 
 /// Ten rows. Padding leaves everything as it was.
-fn add<F: PaymentField>(
+pub(super) fn add<F: PaymentField>(
     builder: &mut Builder<F>,
     Evaluation { point, sum, count, weights: [weight, next] }: Evaluation<Variable>,
     real: Variable,

@@ -1,22 +1,46 @@
 //! The gates of one payment. Soundness rests on these alone.
 
+mod access;
 mod binding;
+mod collector;
 mod curve;
 mod eddsa;
+mod rows;
 mod slot;
 #[cfg(test)]
 mod tests;
+mod top;
 
+pub(crate) use access::Timing;
 use ark_ff::BigInteger;
 pub(crate) use binding::{CARRIED_COUNT, Evaluation, SHARED_PER_SLOT, binding_step};
+pub(crate) use collector::{TUPLE_VALUES, collector_step};
 pub(crate) use eddsa::{SignatureInputs, Signed, signature_step};
-pub(crate) use slot::{Checked, Leg, Slot, SlotInputs, slot_step};
-use tutti_circuit::{Builder, Variable};
+pub(crate) use rows::Rows;
+pub(crate) use slot::{Checked, Leg, Slot, SlotInputs, cut_slot_step, slot_step};
+pub(crate) use top::{BranchInputs, Head, SLOT_STATE, branch_step, head_step};
+use tutti_circuit::{Builder, Gate, UNUSED, Variable};
 
 use crate::PaymentField;
+use crate::cut::memory::WORDS_PER_HASH;
+use crate::poseidon::{Input, input};
+
+fn hash<F: PaymentField>(builder: &mut Builder<F>, left: Input<F>, right: Input<F>) -> Variable {
+    F::constants().poseidon2.gadget(builder, &[left, right])
+}
+
+/// The hash of a list of words, which is not empty.
+fn absorb<F: PaymentField>(builder: &mut Builder<F>, words: &[Variable]) -> Variable {
+    let or_zero = |word: Option<Variable>| word.map_or((Gate::ZERO, UNUSED, UNUSED), input);
+    let hashed = words.chunks(WORDS_PER_HASH).fold(None, |so_far, words| {
+        let inputs = [so_far].into_iter().chain((0..WORDS_PER_HASH).map(|k| words.get(k).copied()));
+        Some(F::constants().poseidon5.gadget(builder, &Vec::from_iter(inputs.map(or_zero))))
+    });
+    hashed.expect("there is a word")
+}
 
 /// Inputs that are each constrained to be 0 or 1: the digits of a number, lowest first.
-struct Bits(Vec<Variable>);
+pub(crate) struct Bits(Vec<Variable>);
 
 impl Bits {
     /// `count` bits, and the number that they make.
@@ -29,7 +53,7 @@ impl Bits {
     }
 
     /// If `number` is too large, the top digit takes the excess, so the row that breaks is one of these bits' own.
-    fn assign<F: PaymentField>(&self, values: &mut [F], number: F::BigInt) {
+    pub fn assign<F: PaymentField>(&self, values: &mut [F], number: F::BigInt) {
         let (&top, lower) = self.0.split_last().expect("a number has at least one bit");
         for (index, &bit) in lower.iter().enumerate() {
             values[bit as usize] = if number.get_bit(index) { F::ONE } else { F::ZERO };

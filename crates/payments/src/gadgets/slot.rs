@@ -2,12 +2,13 @@
 
 use tutti_circuit::{BatchValues, Builder, Gate, Step, UNUSED, Variable};
 
-use super::Bits;
+use super::access::Accesses;
 use super::eddsa::{Claim, SignatureInputs, Signed};
+use super::{Bits, hash};
 use crate::payment::{domain, shifted};
 use crate::poseidon::{Input, input};
 use crate::record::{AMOUNT_SHIFT, TO_SHIFT};
-use crate::{Checkpoint, DEPTH, PaymentField, RECORD_MARK, Signature};
+use crate::{Checkpoint, Cut, DEPTH, PaymentField, RECORD_MARK, Signature};
 
 /// All that a prover chooses for a slot. Numbers are field elements, since nothing but the gates limits them.
 #[derive(Clone, Copy, Debug)]
@@ -59,6 +60,8 @@ pub(crate) struct SlotInputs {
     signature: Option<SignatureInputs>,
     /// The sender, the receiver and the amount, as numbers.
     published: [Variable; 3],
+    /// If the tree is cut, these stand in for the root.
+    pub accesses: Option<Accesses>,
 }
 
 /// Where a slot's signature is checked.
@@ -68,23 +71,57 @@ pub(crate) enum Checked {
     InAPlainSlice,
 }
 
+impl Checked {
+    /// Where [`Params::hash_slices`](crate::Params::hash_slices) puts it.
+    pub fn of(hash_slices: u32) -> Self {
+        if hash_slices == 0 { Checked::InTheSlot } else { Checked::InAPlainSlice }
+    }
+}
+
 /// The rows of a slot. Its state is the root, then the payments hash.
 ///
 /// It shares its signature's claim, if a plain slice checks that. With `blobs` it then shares `real`, and its record.
 pub(crate) fn slot_step<F: PaymentField>(chain_id: u64, checked: Checked, blobs: bool) -> (Step<F>, SlotInputs) {
+    step(chain_id, checked, blobs, None)
+}
+
+/// The rows of a slot that hashes only up to a cut. Its state is the payments hash, the digest and the time.
+///
+/// It shares its claim as above, then `real`, with `blobs` its record, and last its accesses' tuples.
+pub(crate) fn cut_slot_step<F: PaymentField>(
+    chain_id: u64,
+    checked: Checked,
+    blobs: bool,
+    cut: Cut,
+    time_bits: u32,
+) -> (Step<F>, SlotInputs) {
+    step(chain_id, checked, blobs, Some((cut, time_bits)))
+}
+
+fn step<F: PaymentField>(
+    chain_id: u64,
+    checked: Checked,
+    blobs: bool,
+    cut: Option<(Cut, u32)>,
+) -> (Step<F>, SlotInputs) {
     let mut builder = Builder::new();
-    let (inputs, after) = SlotInputs::new(&mut builder, chain_id, checked);
+    let (inputs, [state_in, state_out]) = SlotInputs::new(&mut builder, chain_id, checked, cut);
     let mut shared = if checked == Checked::InTheSlot { Vec::new() } else { inputs.claim.variables() };
-    if blobs {
-        let record = builder.labelled("record", |builder| inputs.record(builder));
-        shared.extend([inputs.real, record]);
-    }
-    let (state_in, state_out) = (inputs.before.to_vec(), after.to_vec());
+    shared.extend((blobs || cut.is_some()).then_some(inputs.real));
+    shared.extend(blobs.then(|| builder.labelled("record", |builder| inputs.record(builder))));
+    shared.extend(inputs.accesses.iter().flat_map(|accesses| &accesses.tuples));
     (Step { program: builder.finish(), state_in, state_out, batch: BatchValues::default(), shared }, inputs)
 }
 
 impl SlotInputs {
-    fn new<F: PaymentField>(builder: &mut Builder<F>, chain_id: u64, checked: Checked) -> (Self, [Variable; 2]) {
+    /// Also gives the slot's state, before it and after it.
+    fn new<F: PaymentField>(
+        builder: &mut Builder<F>,
+        chain_id: u64,
+        checked: Checked,
+        cut_and_time_bits: Option<(Cut, u32)>,
+    ) -> (Self, [Vec<Variable>; 2]) {
+        let (cut, time_bits) = cut_and_time_bits.unzip();
         let [root, payments_hash, real, key_x, key_y, receiver_key_hash] = [(); 6].map(|()| builder.input());
         let (amount_bits, amount) = Bits::with_number(builder, "amount of 64 bits", 64);
         let (nonce_bits, nonce) = Bits::with_number(builder, "nonce of 32 bits", 32);
@@ -100,15 +137,18 @@ impl SlotInputs {
             let balance = builder.add(left, amount);
             LegInputs::update(
                 builder,
+                cut,
                 key_hash,
                 [(sum.qb(two_32), nonce, balance), (sum.qb(two_32).qk(1), nonce, left)],
             )
         });
         let (receiver, credit) = builder.labelled("receiver", |builder| {
-            LegInputs::update(builder, receiver_key_hash, [(sum.qb(-two_32), word, amount), input(word)])
+            LegInputs::update(builder, cut, receiver_key_hash, [(sum.qb(-two_32), word, amount), input(word)])
         });
-        // Otherwise a payment to oneself could credit the balance from before the debit.
-        builder.labelled("credit follows debit", |builder| builder.assert_equal(debit.new_root, credit.old_root));
+        if cut.is_none() {
+            // Otherwise a payment to oneself could credit the balance from before the debit.
+            builder.labelled("credit follows debit", |builder| builder.assert_equal(debit.new_root, credit.old_root));
+        }
 
         // All four parts have been range-checked, so the sum names just one payment.
         let data = builder.labelled("data", |builder| {
@@ -123,13 +163,23 @@ impl SlotInputs {
         let extended = builder.labelled("payments hash", |builder| hash(builder, input(payments_hash), input(data)));
 
         builder.labelled("real or padding", |builder| builder.assert_bit(real));
-        builder.labelled("sender in the tree", |builder| {
-            let difference = builder.sub(debit.old_root, root);
-            builder.constrain(Gate::ZERO.qm(1), [real, difference, UNUSED]);
+        let accesses = time_bits.map(|time_bits| {
+            let changes = [&debit, &credit].map(|update| [update.entry, update.old_root, update.new_root]);
+            Accesses::new(builder, time_bits, [real, data], changes)
         });
-        let after = builder.labelled("checkpoint", |builder| {
-            [builder.select(real, root, credit.new_root), builder.select(real, payments_hash, extended)]
-        });
+        let state = if let Some(Accesses { before, after, .. }) = &accesses {
+            let next = builder.labelled("checkpoint", |builder| builder.select(real, payments_hash, extended));
+            [vec![payments_hash, before[0], before[1]], vec![next, after[0], after[1]]]
+        } else {
+            builder.labelled("sender in the tree", |builder| {
+                let difference = builder.sub(debit.old_root, root);
+                builder.constrain(Gate::ZERO.qm(1), [real, difference, UNUSED]);
+            });
+            let after = builder.labelled("checkpoint", |builder| {
+                vec![builder.select(real, root, credit.new_root), builder.select(real, payments_hash, extended)]
+            });
+            [vec![root, payments_hash], after]
+        };
         let inputs = SlotInputs {
             before: [root, payments_hash],
             real,
@@ -143,8 +193,9 @@ impl SlotInputs {
             claim,
             signature,
             published: [debit.index, credit.index, amount],
+            accesses,
         };
-        (inputs, after)
+        (inputs, state)
     }
 
     /// The payment's record, or zero for padding. Its three parts have been range-checked, so it names just one payment.
@@ -185,39 +236,50 @@ impl SlotInputs {
 
 struct LegInputs {
     index: Bits,
-    siblings: [Variable; DEPTH],
+    siblings: Vec<Variable>,
 }
 
 /// One leaf's change, as the rows see it.
 struct Update {
     index: Variable,
+    /// The index's bits above the cut, as a number. With no cut it is [`UNUSED`].
+    entry: Variable,
+    /// These are the entry's values, if there is a cut.
     old_root: Variable,
     new_root: Variable,
 }
 
 impl LegInputs {
     /// Hashes an account's old and new word up one path: both share the index's bits, and the siblings.
-    fn update<F: PaymentField>(builder: &mut Builder<F>, key_hash: Variable, words: [Input<F>; 2]) -> (Self, Update) {
-        let (bits, index) = Bits::with_number(builder, "index", DEPTH);
-        let siblings = [(); DEPTH].map(|()| builder.input());
+    fn update<F: PaymentField>(
+        builder: &mut Builder<F>,
+        cut: Option<Cut>,
+        key_hash: Variable,
+        words: [Input<F>; 2],
+    ) -> (Self, Update) {
+        let (height, depth) = cut.map_or((DEPTH, DEPTH), |cut| (cut.height.into(), cut.top_height()));
+        let (bits, entry, index) = builder.labelled("index", |builder| {
+            let bits = builder.input_bits(depth);
+            let entry = cut.map(|_| builder.pack(&bits[height..]));
+            // The entry is the index's top digit, so the sender has signed the very entry that is accessed.
+            let index = builder.pack(&[&bits[..height], entry.as_slice()].concat());
+            (Bits(bits), entry.unwrap_or(UNUSED), index)
+        });
+        let siblings = Vec::from_iter((0..height).map(|_| builder.input()));
         let [old_root, new_root] = words.map(|word| {
             let leaf = hash(builder, input(key_hash), word);
-            bits.0.iter().zip(siblings).fold(leaf, |node, (&is_right, sibling)| {
+            bits.0.iter().zip(&siblings).fold(leaf, |node, (&is_right, &sibling)| {
                 // The shift swaps the two, or is zero.
                 let difference = builder.sub(sibling, node);
                 let shift = builder.mul(is_right, difference);
                 hash(builder, (Gate::ZERO.qa(1).qb(1), node, shift), (Gate::ZERO.qa(1).qb(-1), sibling, shift))
             })
         });
-        (LegInputs { index: bits, siblings }, Update { index, old_root, new_root })
+        (LegInputs { index: bits, siblings }, Update { index, entry, old_root, new_root })
     }
 
     fn assign<F: PaymentField>(&self, values: &mut [F], leg: &Leg<F>) {
         self.index.assign(values, leg.index.into_bigint());
         self.siblings.iter().zip(leg.siblings).for_each(|(&variable, value)| values[variable as usize] = value);
     }
-}
-
-fn hash<F: PaymentField>(builder: &mut Builder<F>, left: Input<F>, right: Input<F>) -> Variable {
-    F::constants().poseidon2.gadget(builder, &[left, right])
 }

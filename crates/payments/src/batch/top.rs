@@ -1,0 +1,238 @@
+//! The leader's side of a cut tree: it follows the entries as sections arrive, and at the seal it draws the challenge
+//! and makes the inputs of the head, the collectors and the tree slices.
+//!
+//! The nodes from the entries up are numbered as in a heap: the top is 1, and the children of `n` are `2n` and `2n + 1`.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use rayon::prelude::*;
+use tutti_circuit::batch::{Reader, Word};
+use tutti_circuit::{BatchError, Split};
+
+use super::{Collected, CollectorInput, HeadInput, Section, TreeInput, note, public_inputs};
+use crate::cut::Map;
+use crate::cut::memory::{Access, Change, Clock, Memory, Products};
+use crate::field::{hash, hash_all};
+use crate::gadgets::{Evaluation, SLOT_STATE};
+use crate::replay::entry_values;
+use crate::{Checkpoint, DEPTH, PaymentField, tree};
+
+pub(super) struct Top<F> {
+    map: Arc<Map>,
+    memory: Memory<F>,
+    /// The words of the note that the next part has, if it has one for this cut.
+    note: Option<Vec<u8>>,
+    /// By number, the nodes that some multiproof had, or zeros. Only those that stay untouched are of use.
+    nodes: Vec<Word>,
+    /// The siblings of the path from the top to the root.
+    siblings: Vec<Word>,
+    /// Each slot that is filled. `None` is padding.
+    slots: Vec<Option<Collected<F>>>,
+    /// The slots' state at the end of each size that the batch has outgrown.
+    ends: Vec<[F; SLOT_STATE]>,
+}
+
+impl<F: PaymentField> Top<F> {
+    pub fn new(map: Arc<Map>) -> Self {
+        Top {
+            memory: Memory::new(map.cut),
+            note: None,
+            nodes: vec![Word::default(); 2 * map.cut.entries()],
+            siblings: vec![Word::default(); DEPTH - map.cut.top_height()],
+            slots: Vec::new(),
+            ends: Vec::new(),
+            map,
+        }
+    }
+
+    pub fn clock(&self) -> Clock<F> {
+        self.memory.clock
+    }
+
+    pub fn read_note(&mut self, note: &[u8]) {
+        self.note = note.strip_prefix(&note::name(self.map.cut)).map(<[u8]>::to_vec);
+    }
+
+    /// Gives the accesses of a section, which comes without its `multiproof`, and starts at `payments_hash`.
+    pub fn read_section(
+        &mut self,
+        mut section: Section<F>,
+        multiproof: Reader,
+        payments_hash: F,
+    ) -> Result<Vec<[Access<F>; 2]>, BatchError> {
+        self.keep_nodes(&section, multiproof.clone())?;
+        let before = self.clock();
+        let accesses = match self.note.take() {
+            Some(words) => note::play(&mut self.memory, &section.payments, Reader::new(&words))?,
+            None => {
+                section.decode_multiproof(multiproof)?;
+                self.memory.play(&section.payments, entry_values(&section, self.map.cut).into_iter()).0
+            }
+        };
+
+        // A size ends inside a section only if the packer did not know the slices.
+        while let Some(size) = self.map.sizes.get(self.ends.len()).filter(|size| size.slots < section.range().end) {
+            let inside = &section.payments[..size.slots.saturating_sub(section.first) as usize];
+            let payments_hash = inside.iter().fold(payments_hash, |so_far, payment| hash(so_far, payment.data()));
+            self.ends.push(state(payments_hash, before.after(inside, &accesses)));
+        }
+        self.slots.resize(section.first as usize, None);
+        let collected = section.payments.iter().zip(&accesses);
+        self.slots.extend(collected.map(|(payment, &accesses)| Some(Collected { record: payment.record(), accesses })));
+        Ok(accesses)
+    }
+
+    fn keep_nodes(&mut self, section: &Section<F>, mut multiproof: Reader) -> Result<(), BatchError> {
+        let (cut_height, top_height) = (usize::from(self.map.cut.height), self.map.cut.top_height());
+        for (height, index) in tree::multiproof(section.accounts.keys().copied()) {
+            let word = multiproof.array()?;
+            if height >= top_height && index == 1 {
+                self.siblings[height - top_height] = *word;
+            } else if (cut_height..top_height).contains(&height) && index >> (top_height - height) == 0 {
+                self.nodes[(1 << (top_height - height)) + index as usize] = *word;
+            }
+        }
+        multiproof.finish()
+    }
+
+    /// The batch's public inputs, and the inputs of the slices that wait for the seal.
+    pub fn split(
+        &self,
+        [first, last]: [Checkpoint<F>; 2],
+        point: Option<F>,
+        slots_filled: u32,
+    ) -> Result<Split<F>, BatchError> {
+        let (map, times) = (&self.map, self.sums_of_times());
+        let times_hashes = self.memory.times_hashes(map.time_bits());
+        let mut products = Products::start(self.clock().digest, [first.root, last.root], &times_hashes);
+        let mut evaluation = point.map(Evaluation::start);
+        let slots_fed = map.sizes[map.size_for(slots_filled.into())].slots;
+        let collectors = self.collectors(&mut products, &mut evaluation, slots_fed);
+        let tree_slices = self.tree_slices(&mut products, &times)?;
+
+        let mut public_inputs = public_inputs(first, last);
+        public_inputs.extend(evaluation.iter().flat_map(|end| [end.point, end.sum, end.count]));
+        let mut ends = self.ends.clone();
+        ends.resize(map.sizes.len(), state(last.payments_hash, self.clock()));
+        let of_branches =
+            self.roots_of_branches(&times)?.into_iter().zip(&times[map.cut.branches()..]).zip(times_hashes);
+        let branches = of_branches.flat_map(|(([old, new], &times), hash)| [old, new, times.into(), hash]).collect();
+        let nodes = (1..map.cut.branches()).map(|number| self.node(number)).collect::<Result<_, _>>()?;
+        let siblings: Vec<F> = Reader::new(self.siblings.as_flattened()).scalars(self.siblings.len())?;
+        // The parents on the path are untouched only in an empty batch. Then all that matters is the last, the root.
+        let path = siblings.into_iter().flat_map(|sibling| [sibling, first.root]).collect();
+        let head = HeadInput { public_inputs, ends: ends.concat(), branches, nodes, path };
+
+        let inputs = [head.to_bytes()].into_iter().chain(collectors).chain(tree_slices).map(Bytes::from).collect();
+        Ok(Split { public_inputs: head.public_inputs, inputs })
+    }
+
+    /// No multiproof has the top. It is untouched only in an empty batch, and matters only if it is the root.
+    pub fn start_at(&mut self, root: Word) {
+        self.nodes[1] = root;
+    }
+
+    fn collectors(&self, products: &mut Products<F>, evaluation: &mut Option<Evaluation<F>>, fed: u64) -> Vec<Vec<u8>> {
+        let mut time = 0;
+        let input = |slice| {
+            let slots = self.map.slots(slice);
+            let input = CollectorInput {
+                entering: products
+                    .carried()
+                    .into_iter()
+                    .chain(evaluation.iter().flat_map(Evaluation::carried))
+                    .collect(),
+                time,
+                slots_fed: (fed.clamp(slots.start, slots.end) - slots.start) as usize,
+                slots: self.slots.iter().take(slots.end as usize).skip(slots.start as usize).copied().collect(),
+            };
+            for &Collected { record, accesses } in input.slots.iter().flatten() {
+                products.multiply(&Access::tuples(accesses, time));
+                evaluation.iter_mut().for_each(|evaluation| evaluation.add(record));
+                time += 2;
+            }
+            input.to_bytes()
+        };
+        self.map.collectors().map(input).collect()
+    }
+
+    fn tree_slices(&self, products: &mut Products<F>, times: &[u64]) -> Result<Vec<Vec<u8>>, BatchError> {
+        let per_branch = self.map.cut.entries_per_branch();
+        let input = |slice| {
+            let branches = self.map.branches(slice);
+            let entries = branches.start * per_branch..branches.end * per_branch;
+            let entering = [&products.carried()[..], &[F::from(entries.start as u64)]].concat();
+            for entry in entries.filter(|&entry| self.memory.entries[entry].time > 0) {
+                products.multiply(&self.memory.entries[entry].tuples(entry as u32));
+            }
+            let branches = branches.map(|branch| self.branch(branch, times)).collect::<Result<_, _>>()?;
+            Ok(TreeInput { entering, branches }.to_bytes())
+        };
+        self.map.tree_slices().map(input).collect()
+    }
+
+    /// One of [`TreeInput::branches`].
+    fn branch(&self, branch: usize, times: &[u64]) -> Result<Vec<(usize, Change<F>)>, BatchError> {
+        let cut = self.map.cut;
+        let mut nodes = Vec::new();
+        for in_branch in 1..2 * cut.entries_per_branch() {
+            let number = ((cut.branches() + branch - 1) << in_branch.ilog2()) + in_branch;
+            if times[number] == 0 && (in_branch == 1 || times[number / 2] > 0) {
+                let value = self.node(number)?;
+                nodes.push((in_branch, Change { time: 0, old: value, new: value }));
+            } else if times[number] > 0 && number >= cut.entries() {
+                nodes.push((in_branch, self.memory.entries[number - cut.entries()]));
+            }
+        }
+        Ok(nodes)
+    }
+
+    /// The old root and the new of each branch.
+    fn roots_of_branches(&self, times: &[u64]) -> Result<Vec<[F; 2]>, BatchError> {
+        let cut = self.map.cut;
+        // The level of `width` nodes, given those that are touched.
+        let level = |width: usize, touched: &[F]| -> Result<Vec<[F; 2]>, BatchError> {
+            let mut touched = touched.as_chunks().0.iter();
+            let node = |number: usize| match times[number] {
+                0 => self.node(number).map(|value| [value; 2]),
+                _ => Ok(*touched.next().expect("each touched node has its values")),
+            };
+            (width..2 * width).map(node).collect()
+        };
+        if let Some(words) = &self.note {
+            let mut words = Reader::new(words);
+            let touched = words.scalars(2 * self.memory.touched_branches().count())?;
+            words.finish()?;
+            return level(cut.branches(), &touched);
+        }
+        let touched =
+            self.memory.entries.iter().filter(|entry| entry.time > 0).flat_map(|entry| [entry.old, entry.new]);
+        let mut nodes = level(cut.entries(), &Vec::from_iter(touched))?;
+        while nodes.len() > cut.branches() {
+            let width = nodes.len() / 2;
+            let touched = nodes.as_chunks().0.iter().zip(&times[width..]).filter(|&(_, &times)| times > 0);
+            let children = Vec::from_iter(touched.flat_map(|([left, right], _)| [0, 1].map(|k| (left[k], right[k]))));
+            nodes = level(width, &hash_all(children.into_par_iter()))?;
+        }
+        Ok(nodes)
+    }
+
+    /// By number, the sum of the last times of the entries below each node.
+    fn sums_of_times(&self) -> Vec<u64> {
+        let mut times = vec![0; self.memory.entries.len()];
+        times.extend(self.memory.entries.iter().map(|entry| u64::from(entry.time)));
+        for number in (1..self.memory.entries.len()).rev() {
+            times[number] = times[2 * number] + times[2 * number + 1];
+        }
+        times
+    }
+
+    fn node(&self, number: usize) -> Result<F, BatchError> {
+        Reader::new(&self.nodes[number]).scalar()
+    }
+}
+
+fn state<F: PaymentField>(payments_hash: F, Clock { digest, time }: Clock<F>) -> [F; SLOT_STATE] {
+    [payments_hash, digest, time.into()]
+}

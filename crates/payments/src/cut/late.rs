@@ -1,0 +1,108 @@
+//! The slices that wait for the seal: their steps, and their witnesses.
+//!
+//! None of them refuses a batch that the leader could split. Their gates hold for any such batch, and a false claim
+//! breaks only copies. So the refusal that a client sees is always that of the slice with the payment at fault.
+
+use tutti_circuit::{NoWitness, Shape, SliceId, Steps, Variable, Witness};
+
+use super::Map;
+use super::map::{Counts, time_bits};
+use super::memory::Access;
+use crate::batch::{Collected, CollectorInput, HeadInput, TreeInput};
+use crate::gadgets::{BranchInputs, Head, branch_step, collector_step, head_step};
+use crate::{Cut, Params, ParamsError, PaymentField};
+
+pub(crate) struct LateSlices<F> {
+    pub head: (Steps<F>, Head),
+    pub collector: Steps<F>,
+    pub tree: (Steps<F>, BranchInputs),
+    /// The accesses of a slot that is padding.
+    padding: [Access<F>; 2],
+}
+
+impl<F: PaymentField> LateSlices<F> {
+    /// Builds the steps, and maps the circuit: `[capacity, per_slice]` and `per_plain` are as in [`Counts`].
+    pub fn new(
+        params: Params,
+        cut: Cut,
+        [capacity, per_slice]: [u32; 2],
+        per_plain: Option<u32>,
+        padding: [Access<F>; 2],
+    ) -> Result<(Self, Map), ParamsError> {
+        let Params { rows_log2, slices, sizes, blobs, .. } = params;
+        let collector = collector_step(per_slice, blobs);
+        let (branch, branch_inputs) = branch_step(cut, time_bits(capacity));
+        let collectors = capacity.div_ceil(per_slice).div_ceil(collector.count_max(rows_log2).max(1));
+        let tree_slices = (cut.branches() as u32).div_ceil(branch.count_max(rows_log2).max(1));
+        let counts = Counts { capacity, sizes, per_slice, per_plain, collectors, tree_slices };
+        if counts.active() > slices.into() {
+            return Err(ParamsError::Capacity { capacity, per_slice, needed: counts.active(), slices });
+        }
+        let map = Map::new(cut, counts, blobs);
+        let (head, head_variables) = head_step(cut, sizes, blobs);
+        let late = LateSlices {
+            head: (Steps::new(head, 1).within(rows_log2)?, head_variables),
+            collector: Steps::new(collector, counts.steps_per_collector()).within(rows_log2)?,
+            tree: (Steps::new(branch, map.branches_per_slice() as u32).within(rows_log2)?, branch_inputs),
+            padding,
+        };
+        Ok((late, map))
+    }
+
+    pub fn head_witness(&self, map: &Map, shape: Shape, input: &[u8]) -> Result<Witness<F>, NoWitness> {
+        let ((steps, head), input) = (&self.head, HeadInput::<F>::read(map, shape, input)?);
+        let mut witness = steps.blank(&input.public_inputs);
+        let values = steps.values_mut(&mut witness).next().expect("the head is one step");
+        set(values, &head.claimed_roots, [input.public_inputs[0], input.public_inputs[2]]);
+        set(values, head.branches.as_flattened(), input.branches);
+        set(values, &head.nodes[1..], input.nodes);
+        set(values, head.path.as_flattened(), input.path);
+        // The sizes above the batch's own end as the batch does. So this witness serves for any size that fits.
+        for ([exit, back], end) in head.switchboard.iter().zip(input.ends.chunks(head.end.len())) {
+            [exit, back, &head.end].into_iter().for_each(|ports| set(values, ports, end.iter().copied()));
+        }
+        steps.run(&mut witness, &[])?;
+        Ok(witness)
+    }
+
+    pub fn collector_witness(&self, map: &Map, slice: SliceId, input: &[u8]) -> Result<Witness<F>, NoWitness> {
+        let (steps, slots) = (&self.collector, map.slots(slice));
+        let input = CollectorInput::read(steps.step().state_in.len(), slots.end - slots.start, input)?;
+        let mut time = input.time;
+        let mut shared = Vec::new();
+        for slot in input.slots.into_iter().chain(std::iter::repeat(None)).take(input.slots_fed) {
+            let Collected { record, accesses } = slot.unwrap_or(Collected { record: 0, accesses: self.padding });
+            shared.push(F::from(slot.is_some()));
+            shared.extend(map.blobs.then(|| F::from(record)));
+            shared.extend(Access::tuples(accesses, time).as_flattened());
+            time = time.wrapping_add(2 * u32::from(slot.is_some()));
+        }
+        let (mut witness, variables) = (steps.blank(&[]), &steps.step().shared);
+        for (values, shared) in steps.values_mut(&mut witness).zip(shared.chunks(variables.len())) {
+            set(values, variables, shared.iter().copied());
+        }
+        steps.run(&mut witness, &input.entering)?;
+        Ok(witness)
+    }
+
+    pub fn tree_witness(&self, map: &Map, slice: SliceId, input: &[u8]) -> Result<Witness<F>, NoWitness> {
+        let (steps, inputs) = &self.tree;
+        let input = TreeInput::<F>::read(map.cut, steps.step().state_in.len(), map.branches(slice).len(), input)?;
+        let mut witness = steps.blank(&[]);
+        for (values, nodes) in steps.values_mut(&mut witness).zip(input.branches) {
+            for (number, change) in nodes {
+                values[inputs.nodes[number] as usize] = change.old;
+                if let Some(entry) = number.checked_sub(inputs.entries.len()).map(|index| &inputs.entries[index]) {
+                    entry.time.assign(values, change.time.into());
+                    values[entry.change as usize] = change.new - change.old;
+                }
+            }
+        }
+        steps.run(&mut witness, &input.entering)?;
+        Ok(witness)
+    }
+}
+
+fn set<F>(values: &mut [F], variables: &[Variable], to: impl IntoIterator<Item = F>) {
+    variables.iter().zip(to).for_each(|(&variable, value)| values[variable as usize] = value);
+}

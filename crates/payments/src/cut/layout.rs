@@ -1,0 +1,228 @@
+//! The copies between slices, when the tree is cut.
+//!
+//! Ports that must be equal form a *cycle*, in which each links to the next. No port is in two cycles.
+//! Only the links of the head and of the collectors depend on the size, so every size shares the other slices' keys.
+
+use tutti_circuit::{Layout, Port, SliceId, Steps, Variable};
+
+use super::{LateSlices, Map, Role};
+use crate::PaymentField;
+use crate::gadgets::{Head, SLOT_STATE, TUPLE_VALUES};
+use crate::layout::Kind;
+
+const HEAD: SliceId = 0;
+
+type Cycle = Vec<Port>;
+
+/// A circuit's templates.
+pub(crate) struct CutKinds<F> {
+    head: Kind<F>,
+    collector: Kind<F>,
+    tree: Kind<F>,
+    slots: Kind<F>,
+    plain: Option<Kind<F>>,
+    /// Where the variables of the head's one step start, among those of its slice.
+    head_offset: Variable,
+}
+
+impl<F: PaymentField> CutKinds<F> {
+    pub fn new(late: &LateSlices<F>, slots: &Steps<F>, plain: Option<&Steps<F>>) -> Self {
+        let head = Kind::new(&late.head.0);
+        CutKinds {
+            head_offset: head.ports.shared[0][0] - late.head.0.step().shared[0],
+            head,
+            collector: Kind::new(&late.collector),
+            tree: Kind::new(&late.tree.0),
+            slots: Kind::new(slots),
+            plain: plain.map(Kind::new),
+        }
+    }
+
+    pub fn layout(&self, map: &Map, head: &Head, size: usize, slice: SliceId) -> Layout<F> {
+        let ends = |(slice, variable): Port| self.of(map.role(slice)).ends[&variable];
+        let mut links = Vec::new();
+        for cycle in (Wiring { kinds: self, map, head, size }).cycles(slice) {
+            let own = cycle.iter().zip(cycle.iter().cycle().skip(1)).filter(|(port, _)| port.0 == slice);
+            links.extend(own.map(|(&port, &next)| ends(port).link_to(next.0, ends(next))));
+        }
+        Layout { template: self.of(map.role(slice)).template.clone(), links }
+    }
+
+    pub fn of(&self, role: Role) -> &Kind<F> {
+        match role {
+            Role::Head => &self.head,
+            Role::Collector => &self.collector,
+            Role::Tree => &self.tree,
+            Role::Slots => &self.slots,
+            Role::Signatures => self.plain.as_ref().expect("the map has plain slices only if the circuit does"),
+        }
+    }
+}
+
+/// The cycles of one size.
+struct Wiring<'a, F> {
+    kinds: &'a CutKinds<F>,
+    map: &'a Map,
+    head: &'a Head,
+    size: usize,
+}
+
+impl<F: PaymentField> Wiring<'_, F> {
+    /// Each cycle that passes through a slice, once, and perhaps some others.
+    fn cycles(&self, slice: SliceId) -> Vec<Cycle> {
+        let slots = self.map.slots(slice);
+        let mut cycles = Vec::new();
+        match self.map.role(slice) {
+            Role::Head => {
+                cycles.extend(self.roots());
+                cycles.extend(self.carried_after_the_seal());
+                cycles.extend(self.map.tree_slices().flat_map(|slice| self.branches(slice)));
+                cycles.extend(self.state_before(0));
+                cycles.extend(self.map.sizes[..=self.size].iter().flat_map(|size| self.state_before(size.slots)));
+            }
+            Role::Collector => {
+                let fed = slots.start..self.map.sizes[self.size].slots.clamp(slots.start, slots.end);
+                cycles.extend(self.carried_after_the_seal());
+                cycles.push(self.unfed_slots(slice, (fed.end - fed.start) as usize));
+                cycles.extend(fed.flat_map(|slot| self.collected(slot)));
+            }
+            Role::Tree => {
+                cycles.extend(self.carried_after_the_seal());
+                cycles.extend(self.branches(slice));
+                cycles.push(self.spare_branches(slice));
+            }
+            Role::Slots => {
+                cycles.extend([slots.start, slots.end].into_iter().flat_map(|slot| self.state_before(slot)));
+                cycles.extend(slots.flat_map(|slot| self.claim(slot).into_iter().chain(self.collected(slot))));
+            }
+            Role::Signatures => cycles.extend(slots.flat_map(|slot| self.claim(slot))),
+        }
+        cycles.retain(|cycle| cycle.len() > 1);
+        cycles
+    }
+
+    /// Each root is a public input, is hashed from the branches, and is hashed into the challenge.
+    fn roots(&self) -> [Cycle; 2] {
+        let Head { roots, claimed_roots, .. } = self.head;
+        [0, 1].map(|k| vec![self.public(2 * k), self.in_head(roots[k]), self.in_head(claimed_roots[k])])
+    }
+
+    /// Carries the slots' state to a slot that starts a slice, or to the end of this size.
+    ///
+    /// Where some size ends, the slice before links to that size's exit, and the slice after to its return.
+    fn state_before(&self, slot: u64) -> [Cycle; SLOT_STATE] {
+        let ports = &self.kinds.slots.ports;
+        let [digest, time] = self.head.first_clock.map(|variable| self.in_head(variable));
+        let ending = self.map.sizes.iter().position(|size| size.slots == slot);
+        std::array::from_fn(|k| {
+            let entering = || (self.map.slice_of(slot), ports.entering[k]);
+            if slot == 0 {
+                return vec![[self.public(1), digest, time][k], entering()];
+            }
+            let leaving = (self.map.slice_of(slot - 1), ports.leaving[k]);
+            let Some(size) = ending else { return vec![leaving, entering()] };
+            let [exit, back] = self.head.switchboard[size].map(|ports| self.in_head(ports[k]));
+            if size < self.size {
+                return vec![leaving, exit, entering(), back];
+            }
+            let new_payments_hash = (k == 0).then(|| self.public(3));
+            [leaving, exit, self.in_head(self.head.end[k])].into_iter().chain(new_payments_hash).collect()
+        })
+    }
+
+    /// Carries the challenge and the products from the head through the collectors and the tree slices, the entries'
+    /// numbers through the tree slices, and the blobs' evaluation through the collectors.
+    fn carried_after_the_seal(&self) -> Vec<Cycle> {
+        let mut cycles = Vec::new();
+        // Gives the ports that have the value at the end, which are no cycle yet.
+        let mut carry = |k: usize, first: Port, slices: std::ops::Range<SliceId>| {
+            let mut equal = vec![first];
+            for slice in slices {
+                let ports = &self.kinds.of(self.map.role(slice)).ports;
+                equal.push((slice, ports.entering[k]));
+                if ports.leaving[k] != ports.entering[k] {
+                    cycles.push(std::mem::replace(&mut equal, vec![(slice, ports.leaving[k])]));
+                }
+            }
+            equal
+        };
+        let (collectors, tree_slices) = (self.map.collectors(), self.map.tree_slices());
+        let products = self.head.products.carried();
+        let [r, s, reads, writes] =
+            std::array::from_fn(|k| carry(k, self.in_head(products[k]), collectors.start..tree_slices.end));
+        let mut ends = vec![r, s, [reads, writes].concat()];
+        carry(products.len(), self.in_head(self.head.first_number), tree_slices);
+        if self.map.blobs {
+            ends.push(carry(products.len(), self.public(4), collectors.clone()));
+            let [sum, count, _, _] = std::array::from_fn(|k| {
+                carry(products.len() + 1 + k, self.in_head(self.head.evaluation[k]), collectors.clone())
+            });
+            ends.extend([[sum, vec![self.public(5)]].concat(), [count, vec![self.public(6)]].concat()]);
+        }
+        cycles.extend(ends);
+        cycles
+    }
+
+    /// Ties each branch of a tree slice to the head.
+    fn branches(&self, slice: SliceId) -> Vec<Cycle> {
+        let in_head = self.head.branches[self.map.branches(slice)].as_flattened();
+        let own = self.kinds.tree.ports.shared.iter().flatten();
+        own.zip(in_head).map(|(&own, &in_head)| vec![(slice, own), self.in_head(in_head)]).collect()
+    }
+
+    /// A tree slice's steps beyond the last branch are hashed into no challenge. So their entries must be untouched.
+    fn spare_branches(&self, slice: SliceId) -> Cycle {
+        let spare = &self.kinds.tree.ports.shared[self.map.branches(slice).len()..];
+        self.zeros(slice, spare.iter().map(|shared| shared[2]))
+    }
+
+    /// A collector's rows that no slot of this size feeds must be padding, and have no record.
+    fn unfed_slots(&self, slice: SliceId, fed: usize) -> Cycle {
+        let slots = self.kinds.collector.ports.shared.iter().flat_map(|step| step.chunks(self.collected_values()));
+        self.zeros(slice, slots.skip(fed).flat_map(|ports| &ports[..ports.len() - TUPLE_VALUES]).copied())
+    }
+
+    /// In any slice but the head, the gate of a public input's row holds its variable at zero.
+    fn zeros(&self, slice: SliceId, variables: impl Iterator<Item = Variable>) -> Cycle {
+        let zero = self.kinds.of(self.map.role(slice)).ports.public[0];
+        [zero].into_iter().chain(variables).map(|variable| (slice, variable)).collect()
+    }
+
+    /// Ties a slot to its collector.
+    fn collected(&self, slot: u64) -> Vec<Cycle> {
+        let (collector, per_step) = (self.map.collector_of(slot), self.map.counts.per_slice as usize);
+        let place = (slot - self.map.slots(collector).start) as usize;
+        let theirs = &self.kinds.collector.ports.shared[place / per_step][place % per_step * self.collected_values()..];
+        pairs((self.map.slice_of(slot), self.shared_by(slot).1), (collector, &theirs[..self.collected_values()]))
+    }
+
+    /// Ties a slot to the plain slice that checks its signature, if there is one.
+    fn claim(&self, slot: u64) -> Vec<Cycle> {
+        let Some(plain) = self.map.plain_slice_of(slot) else { return Vec::new() };
+        let theirs = &self.kinds.of(Role::Signatures).ports.shared[(slot - self.map.slots(plain).start) as usize];
+        pairs((self.map.slice_of(slot), self.shared_by(slot).0), (plain, theirs))
+    }
+
+    /// A slot's ports in its own slice: those for a plain slice, and those for a collector.
+    fn shared_by(&self, slot: u64) -> (&[Variable], &[Variable]) {
+        let shared = &self.kinds.slots.ports.shared[(slot % u64::from(self.map.counts.per_slice)) as usize];
+        shared.split_at(shared.len() - self.collected_values())
+    }
+
+    fn collected_values(&self) -> usize {
+        1 + usize::from(self.map.blobs) + TUPLE_VALUES
+    }
+
+    fn public(&self, index: usize) -> Port {
+        (HEAD, self.kinds.head.ports.public[index])
+    }
+
+    fn in_head(&self, variable: Variable) -> Port {
+        (HEAD, self.kinds.head_offset + variable)
+    }
+}
+
+fn pairs((slice, own): (SliceId, &[Variable]), (other, theirs): (SliceId, &[Variable])) -> Vec<Cycle> {
+    assert_eq!(own.len(), theirs.len(), "each port has a partner");
+    own.iter().zip(theirs).map(|(&own, &theirs)| vec![(slice, own), (other, theirs)]).collect()
+}

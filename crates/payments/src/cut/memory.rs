@@ -1,0 +1,219 @@
+//! The entries as a memory, outside the circuit: what the packer, the leader and a worker work out of it.
+//!
+//! The `k`th payment of a batch, from 0, debits at time `2k + 1` and credits at time `2k + 2`. Each of those is an
+//! *access*: it reads an entry as it was last written, and writes it again. The batch's start writes at time 0.
+
+use super::Cut;
+use crate::field::hash;
+use crate::payment::shifted;
+use crate::tree::Place;
+use crate::{DEPTH, Payment, PaymentField};
+
+/// A *tag* is `entry + 2^TIME_SHIFT·time`.
+pub(crate) const TIME_SHIFT: u32 = DEPTH as u32;
+/// No time, and so no gap, has more bits.
+pub(crate) const TIME_BITS_MAX: u32 = 32;
+/// The digest takes a payment's data, and above that its two gaps and the bit `real`.
+pub(crate) const GAPS_SHIFT: u32 = 160;
+pub(crate) const REAL_SHIFT: u32 = GAPS_SHIFT + 2 * TIME_BITS_MAX;
+/// How many words each hash of [`absorb`] takes, beside the hash before it.
+pub(crate) const WORDS_PER_HASH: usize = 4;
+
+/// How many times make a word. The word is below the field's order, so it has one reading.
+pub(crate) fn times_per_word<F: PaymentField>(time_bits: u32) -> usize {
+    ((F::MODULUS_BIT_SIZE - 1) / time_bits) as usize
+}
+
+/// What passes from one payment to the next, beside the payments hash.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(crate) struct Clock<F> {
+    /// A running hash of the batch's accesses.
+    pub digest: F,
+    /// That of the latest access.
+    pub time: u32,
+}
+
+impl<F: PaymentField> Clock<F> {
+    /// The clock after some payments, given the accesses of each.
+    pub fn after(self, payments: &[Payment<F>], accesses: &[[Access<F>; 2]]) -> Self {
+        self.after_each(payments, accesses).last().unwrap_or(self)
+    }
+
+    pub fn after_each(self, payments: &[Payment<F>], accesses: &[[Access<F>; 2]]) -> impl Iterator<Item = Self> {
+        let real = shifted::<F>(1, REAL_SHIFT);
+        let rows = payments.iter().zip(accesses).map(|(payment, [debit, credit])| {
+            let gaps = u64::from(debit.gap) | u64::from(credit.gap) << TIME_BITS_MAX;
+            [payment.data() + shifted::<F>(gaps, GAPS_SHIFT) + real, debit.old, debit.new, credit.old, credit.new]
+        });
+        hash_rows(&Vec::from_iter(rows)).into_iter().scan(self, |clock, of_payment| {
+            *clock = Clock { digest: hash(clock.digest, of_payment), time: clock.time.wrapping_add(2) };
+            Some(*clock)
+        })
+    }
+}
+
+/// A debit's or a credit's change to an entry.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(crate) struct Access<F> {
+    pub entry: u32,
+    /// How many times lie between the entry's last write and this one.
+    pub gap: u32,
+    pub old: F,
+    pub new: F,
+}
+
+impl<F: PaymentField> Access<F> {
+    /// The tag and the value of a payment's two reads and two writes, in turns. `time` is that before the payment.
+    pub fn tuples([debit, credit]: [Self; 2], time: u32) -> [[F; 2]; 4] {
+        let of = |access: Self, now: i64| {
+            let read = [tag(access.entry, now - i64::from(access.gap) - 1), access.old];
+            [read, [tag(access.entry, now), access.new]]
+        };
+        let ([a, b], [c, d]) = (of(debit, i64::from(time) + 1), of(credit, i64::from(time) + 2));
+        [a, b, c, d]
+    }
+}
+
+fn tag<F: PaymentField>(entry: u32, time: i64) -> F {
+    F::from(i64::from(entry) + (time << TIME_SHIFT))
+}
+
+/// The old value and the new of each access that `payments` make. `node` gives the tree at each time from their start.
+pub(crate) fn values<F: PaymentField>(
+    cut: Cut,
+    payments: &[Payment<F>],
+    node: impl Fn(Place, u32) -> F,
+) -> impl Iterator<Item = [F; 2]> {
+    let accounts = payments.iter().flat_map(|payment| [payment.from, payment.to]);
+    (0..).zip(accounts).map(move |(time, account)| [time, time + 1].map(|time| node(cut.entry_of(account), time)))
+}
+
+/// What a batch has done to an entry. If `time` is 0 the entry is *untouched*, and its values are not known.
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct Change<F> {
+    /// That of its last write.
+    pub time: u32,
+    pub old: F,
+    pub new: F,
+}
+
+impl<F: PaymentField> Change<F> {
+    /// The batch's end reads the last value, and its start wrote the first.
+    pub fn tuples(self, entry: u32) -> [[F; 2]; 2] {
+        [[tag(entry, self.time.into()), self.new], [tag(entry, 0), self.old]]
+    }
+}
+
+/// The entries, as far as a batch has come.
+pub(crate) struct Memory<F> {
+    pub cut: Cut,
+    pub entries: Vec<Change<F>>,
+    pub clock: Clock<F>,
+}
+
+impl<F: PaymentField> Memory<F> {
+    pub fn new(cut: Cut) -> Self {
+        Memory { cut, entries: vec![Change::default(); cut.entries()], clock: Clock::default() }
+    }
+
+    /// Makes the accesses of some payments, which have these [`values`], and gives the clock after each too.
+    pub fn play(
+        &mut self,
+        payments: &[Payment<F>],
+        mut values: impl Iterator<Item = [F; 2]>,
+    ) -> (Vec<[Access<F>; 2]>, Vec<Clock<F>>) {
+        let before = self.clock;
+        let mut access = |account| self.access(account, values.next().expect("each access has its values"));
+        let accesses = Vec::from_iter(payments.iter().map(|payment| [payment.from, payment.to].map(&mut access)));
+        let clocks = Vec::from_iter(before.after_each(payments, &accesses));
+        self.clock = clocks.last().copied().unwrap_or(before);
+        (accesses, clocks)
+    }
+
+    /// Makes the next access, and leaves the digest to the caller. `old` counts only if the entry is untouched.
+    pub fn access(&mut self, account: u32, [old, new]: [F; 2]) -> Access<F> {
+        let entry = self.index(account);
+        let change = &mut self.entries[entry];
+        if change.time == 0 {
+            (change.old, change.new) = (old, old);
+        }
+        let access = Access { entry: entry as u32, gap: self.clock.time - change.time, old: change.new, new };
+        self.clock.time += 1;
+        (change.time, change.new) = (self.clock.time, new);
+        access
+    }
+
+    pub fn has_touched(&self, account: u32) -> bool {
+        self.entries[self.index(account)].time > 0
+    }
+
+    /// The branches that have an entry which is touched.
+    pub fn touched_branches(&self) -> impl Iterator<Item = usize> {
+        let branches = self.entries.chunks(self.cut.entries_per_branch()).enumerate();
+        branches.filter(|(_, entries)| entries.iter().any(|entry| entry.time > 0)).map(|(branch, _)| branch)
+    }
+
+    /// For each branch, the hash of its entries' last times.
+    pub fn times_hashes(&self, time_bits: u32) -> Vec<F> {
+        let word = |entries: &[Change<F>]| {
+            let append = |word, entry: &Change<F>| word << time_bits | F::BigInt::from(entry.time);
+            F::from_bigint(entries.iter().fold(F::BigInt::default(), append)).expect("a word is below the order")
+        };
+        let words = |branch: &[Change<F>]| branch.chunks(times_per_word::<F>(time_bits)).map(word).collect();
+        absorb(&Vec::from_iter(self.entries.chunks(self.cut.entries_per_branch()).map(words)))
+    }
+
+    /// An account beyond the entries wraps round. Its payment is invalid, and it is for a worker to say so.
+    fn index(&self, account: u32) -> usize {
+        self.cut.entry_of(account).1 as usize % self.entries.len()
+    }
+}
+
+/// The challenge, and the products of the fingerprints so far: field elements, or the variables that have them.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Products<T> {
+    pub r: T,
+    pub s: T,
+    pub reads: T,
+    pub writes: T,
+}
+
+impl<T: Copy> Products<T> {
+    /// In the order in which a step carries them.
+    pub fn carried(&self) -> [T; 4] {
+        [self.r, self.s, self.reads, self.writes]
+    }
+}
+
+impl<F: PaymentField> Products<F> {
+    /// Draws a batch's challenge.
+    pub fn start(digest: F, [old_root, new_root]: [F; 2], times_hashes: &[F]) -> Self {
+        let r = absorb(&[[&[digest, old_root, new_root], times_hashes].concat()])[0];
+        Products { r, s: hash(r, r), reads: F::ONE, writes: F::ONE }
+    }
+
+    /// Takes in reads and writes, in turns.
+    pub fn multiply(&mut self, tuples: &[[F; 2]]) {
+        for &[read, write] in tuples.as_chunks().0 {
+            let [read, write] = [read, write].map(|[tag, value]| self.r + tag + self.s * value);
+            self.reads *= read;
+            self.writes *= write;
+        }
+    }
+}
+
+/// The hash of each list of words. The lists have one length, which the circuit fixes.
+fn absorb<F: PaymentField>(lists: &[Vec<F>]) -> Vec<F> {
+    (0..lists[0].len()).step_by(WORDS_PER_HASH).fold(vec![F::ZERO; lists.len()], |so_far, start| {
+        let row = |(list, so_far): (&Vec<F>, F)| {
+            let word = |k| list.get(start + k).copied().unwrap_or(F::ZERO);
+            [so_far, word(0), word(1), word(2), word(3)]
+        };
+        hash_rows(&Vec::from_iter(lists.iter().zip(so_far).map(row)))
+    })
+}
+
+fn hash_rows<F: PaymentField>(rows: &[[F; 5]]) -> Vec<F> {
+    let columns: [Vec<F>; 5] = std::array::from_fn(|k| rows.iter().map(|row| row[k]).collect());
+    F::constants().poseidon5.hash_columns(&columns.each_ref().map(Vec::as_slice))
+}
