@@ -22,7 +22,13 @@ fn genesis() -> State<Fr> {
 }
 
 fn packing(circuit: &Payments<Fr>) -> Packing {
-    Packing { unchecked: false, per_slice: Some(circuit.per_slice()), capacity: Some(circuit.capacity()), blobs: false }
+    Packing {
+        unchecked: false,
+        per_slice: Some(circuit.per_slice()),
+        capacity: Some(circuit.capacity()),
+        blobs: false,
+        cut: None,
+    }
 }
 
 /// Puts each payment in the slot at the same place in `slots`.
@@ -143,7 +149,7 @@ fn pack_pipes(folder: &Path, talk: impl FnOnce(std::io::PipeWriter, std::io::Pip
             payments: Source::Pipe(Box::new(input)),
             out: Sink::Pipe(Box::new(output)),
         };
-        let packing = Packing { unchecked: false, per_slice: Some(2), capacity: Some(4), blobs: false };
+        let packing = Packing { unchecked: false, per_slice: Some(2), capacity: Some(4), blobs: false, cut: None };
         pack_files(files, packing, |_| Ok(())).map_err(|error| error.to_string())
     };
     std::thread::scope(|scope| {

@@ -132,7 +132,7 @@ async fn execute<F: PaymentField>(folder: Folder, command: Command) -> Result<()
             let token = std::fs::read_to_string(token_file).context("cannot read --token-file")?;
             let ca_pem = ca.map(std::fs::read).transpose().context("cannot read --ca")?;
             let client = Client::new(url, &token, ca_pem.as_deref())?;
-            let packing = Packing { unchecked: false, per_slice: payments_per_slice, capacity, blobs };
+            let packing = Packing { unchecked: false, per_slice: payments_per_slice, capacity, blobs, cut: None };
             let keys = PinnedKeys::read(&key)?;
             Sequencer::<F>::open(folder)?.run(client, &queue, &keys, packing, until.unwrap_or(u64::MAX)).await
         }
