@@ -301,11 +301,10 @@ fn pack<F: PaymentField>(
 
     // Payments from a pipe cannot be read again. So before the batch is sealed, they are saved, and
     // so are its blobs, and the record that can take the state to its end. The state and the openings would hold the seal up.
-    let blobs = blobs.map(|blobs| save_blobs(&blobs, files.state, batch_file).map(|path| (path, blobs))).transpose()?;
-    let kept = (!packed_json.is_empty())
-        .then(|| log.keep_payments(&before, state.checkpoint_words(), &packed_json))
-        .transpose()?;
-    log.record(&before, &state)?;
+    let save_blobs = || blobs.map(|blobs| save_blobs(&blobs, files.state, batch_file).map(|path| (path, blobs)));
+    let keep = || (!packed_json.is_empty()).then(|| log.keep_payments(&before, state.checkpoint_words(), &packed_json));
+    let (kept, (blobs, recorded)) = rayon::join(keep, || rayon::join(save_blobs, || log.record(&before, &state)));
+    let (kept, blobs, ()) = (kept.transpose()?, blobs.transpose()?, recorded?);
     let batch = out.seal(&end)?;
     if !packing.unchecked {
         replace(files.state, &state.to_bytes()).map_err(|error| FileError::StateBehind { error: error.into() })?;
