@@ -64,7 +64,7 @@ pub(crate) fn shifted<F: PaymentField>(value: u64, bits: u32) -> F {
 }
 
 /// An account.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Account<F> {
     /// Its owner's public key. If that is no valid key, the account can receive but never spend.
     pub key: Point<F>,
@@ -113,6 +113,8 @@ pub struct Checkpoint<F> {
 pub enum Invalid {
     #[error("there is no account {index}")]
     NoAccount { index: u32 },
+    #[error("it names account {index}, and the keys were made with --accounts-max {accounts_max}")]
+    BeyondTheKeys { index: u32, accounts_max: u32 },
     #[error("its nonce is {nonce}, and the sender's is {expected}")]
     Nonce { nonce: u32, expected: u32 },
     #[error("the sender has used its last nonce")]

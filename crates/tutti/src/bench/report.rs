@@ -52,7 +52,6 @@ struct Kind {
     waits_by_fault: BTreeMap<Fault, Waits>,
     cpu_ms_median: f64,
     outside_arithmetic_ms_median: f64,
-    pushed_out: u32,
 }
 
 impl Kind {
@@ -69,7 +68,6 @@ impl Kind {
             outside_arithmetic_ms_median: median(&mut Vec::from_iter(
                 records.iter().copied().filter_map(outside_arithmetic_ms),
             )),
-            pushed_out: records.iter().map(|record| record.pushed_out).sum(),
         }
     }
 
@@ -87,12 +85,6 @@ impl Kind {
             "outside       {:.0} ms of the wait is not the workers' arithmetic (median)",
             self.outside_arithmetic_ms_median
         );
-        if self.pushed_out > 0 {
-            println!(
-                "pushed out    {} payments in all, which came after padding had taken their room",
-                self.pushed_out
-            );
-        }
     }
 }
 
@@ -255,16 +247,16 @@ pub fn finish_scenario(reports: &[Report], made_late: u32, out: Option<&Path>) -
     let summarise = |name: &str, reports: &[Report]| {
         let records = Vec::from_iter(reports.iter().flat_map(|report| &report.records));
         let (kind, refusals) = (Kind::of(&records), records.iter().map(|record| record.refusals).sum::<u32>());
-        let Kind { waits, outside_arithmetic_ms_median: outside, pushed_out, .. } = kind;
+        let Kind { waits, outside_arithmetic_ms_median: outside, .. } = kind;
         let [p50, p99, worst, outside_s] = [Some(waits.median_ms), waits.p99_ms, Some(waits.worst_ms), Some(outside)]
             .map(|ms| ms.map_or("-".into(), |ms| format!("{:.3}", ms / 1e3)));
         let batches = waits.batches;
-        println!("{name:<13} {batches:>7} {p50:>7} {p99:>7} {worst:>8} {outside_s:>10} {refusals:>9} {pushed_out:>11}");
-        json!({ "waits": waits, "outside_arithmetic_ms_median": outside, "refusals": refusals, "pushed_out": pushed_out })
+        println!("{name:<13} {batches:>7} {p50:>7} {p99:>7} {worst:>8} {outside_s:>10} {refusals:>9}");
+        json!({ "waits": waits, "outside_arithmetic_ms_median": outside, "refusals": refusals })
     };
     let proofs: usize = reports.iter().map(|report| report.records.len()).sum();
     println!("\nAll {proofs} proofs verified, each for its batch's public inputs. The waits from the seal:\n");
-    println!("queue         batches   p50 s   p99 s  worst s  outside s  refusals  pushed out");
+    println!("queue         batches   p50 s   p99 s  worst s  outside s  refusals");
     let named = reports.iter().filter_map(|report| report.label.zip(Some(std::slice::from_ref(report))));
     let by_queue = BTreeMap::from_iter(named.map(|(name, report)| (name, summarise(name, report))));
     let all = summarise("all queues", reports);

@@ -139,7 +139,6 @@ impl Options {
             senders.push(Sender {
                 cadence,
                 offset: if rollups.stagger { cadence * place / rollups.queues.len() as u32 } else { Duration::ZERO },
-                pad_over: self.pad_over,
                 state: generator_state(dir, &queue.name),
                 seed: seed.wrapping_add((senders.len() as u64) << 32),
                 first_id: queue.client.status().await?.last_accepted + 1,
