@@ -5,7 +5,7 @@ use std::path::Path;
 use anyhow::{Result, bail};
 use bytes::Bytes;
 use tutti_ceremony::Header;
-use tutti_circuit::Recipe;
+use tutti_circuit::{Recipe, SIZES_MAX};
 use tutti_keys::{Catalog, CurveName};
 use tutti_payments::Blobs;
 
@@ -96,6 +96,13 @@ pub struct Request {
     /// A slice has 2^K rows [default: given --workers and the circuit's size, the best for them; otherwise 16]
     #[arg(long, value_name = "K")]
     pub rows_log2: Option<u32>,
+    /// How many capacities the keys have, up to the full one, each with a verifying key. A batch is proven at the
+    /// smallest that holds it [default: 1]
+    // With twelve, a batch that is a tenth full costs about an eighth of a full one. One is the default, since a verifier
+    // must then trust a list of keys, and a chain needs a contract for each. Raise it if batches are seldom full:
+    // journal/sizes.md.
+    #[arg(long, value_name = "K", value_parser = clap::value_parser!(u32).range(1..=i64::from(SIZES_MAX)))]
+    pub sizes: Option<u32>,
     /// The size of a random circuit in all, such as 2^30. It is rounded up to a power of two
     #[arg(long, value_name = "COUNT", value_parser = count, help_heading = RANDOM)]
     pub rows: Option<u64>,
@@ -105,6 +112,10 @@ pub struct Request {
     /// How many payments each slice takes, unless it has only signatures; fuller slices mean fewer to prove
     #[arg(long, value_name = "COUNT", help_heading = PAYMENTS)]
     pub payments_per_slice: Option<u32>,
+    /// Payments can name only the first N accounts, rounded up to a power of two. Fewer make a large batch cheaper to
+    /// prove [default: 2^24]
+    #[arg(long, value_name = "N", value_parser = accounts, help_heading = PAYMENTS)]
+    pub accounts_max: Option<u32>,
     /// The chain that payments' signatures must name. Real keys need one [default: for test keys, 7]
     #[arg(long, value_name = "ID", help_heading = PAYMENTS)]
     pub chain_id: Option<u64>,
@@ -136,6 +147,13 @@ fn count(text: &str) -> Result<u64, &'static str> {
     count.filter(|count| (1..=1 << 48).contains(count)).ok_or("give a number, or a power of two such as 2^30")
 }
 
+fn accounts(text: &str) -> Result<u32, String> {
+    let accounts = count(text).ok().filter(|accounts| (1..=1 << tutti_payments::DEPTH).contains(accounts));
+    accounts
+        .map(|accounts| accounts as u32)
+        .ok_or_else(|| format!("give a number from 1 to 2^{}", tutti_payments::DEPTH))
+}
+
 impl Request {
     /// `--curve`, or the one that a circom circuit was compiled for, or the default.
     pub fn curve(&self) -> CurveName {
@@ -156,6 +174,11 @@ impl Request {
         let needed = |rows: u64| rows.div_ceil(1 << self.rows_log2().min(u32::BITS)).next_power_of_two();
         let needed = self.rows.map(|rows| u32::try_from(needed(rows)).unwrap_or(u32::MAX));
         self.slices.or(needed).unwrap_or(SLICES_DEFAULT)
+    }
+
+    /// `--sizes`, or the default.
+    pub fn sizes(&self) -> u32 {
+        self.sizes.unwrap_or(1)
     }
 
     /// `--rows-log2`, or what suits `--rows`, or the default.
@@ -193,9 +216,11 @@ impl Request {
             curve: self.curve.or(earlier.curve),
             slices: self.slices.or(earlier.slices),
             rows_log2: self.rows_log2.or(earlier.rows_log2),
+            sizes: self.sizes.or(earlier.sizes),
             rows: self.rows.or(earlier.rows),
             payments: self.payments.or(earlier.payments),
             payments_per_slice: self.payments_per_slice.or(earlier.payments_per_slice),
+            accounts_max: self.accounts_max.or(earlier.accounts_max),
             chain_id: self.chain_id.or(earlier.chain_id),
             blobs: self.blobs || earlier.blobs,
             steps: self.steps.or(earlier.steps),
