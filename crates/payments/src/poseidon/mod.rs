@@ -6,6 +6,7 @@
 //! The same sums are the quick way to hash outside the circuit, so both use them.
 
 mod derive;
+mod lazy;
 mod native;
 
 use ark_ff::PrimeField;

@@ -7,7 +7,7 @@ use rayon::prelude::*;
 use tutti_circuit::fifth_power;
 use tutti_kernels::{Backend, Formula, Scalar};
 
-use super::{Poseidon, SBOXES_MAX, Sum};
+use super::{Poseidon, SBOXES_MAX, Sum, lazy};
 
 /// Below this many hashes, compiling a formula costs more than it saves.
 const FORMULA_ROWS_MIN: usize = 16;
@@ -17,6 +17,8 @@ pub(super) struct NativeSum<F> {
     constant: F,
     unscaled: usize,
     scaled: Vec<(usize, F)>,
+    /// The constant and the factors again, times what [`lazy::sum`] divides them by.
+    lazy: (F, Vec<(usize, F)>),
 }
 
 /// The sums, and the `λ` of the last one.
@@ -29,7 +31,9 @@ pub(super) fn rescale<F: PrimeField, const T: usize>(sums: &[Sum<F, T>]) -> (Vec
         let (unscaled, scale) = scaled.pop().expect("no S-box after the first round has a constant input");
         let inverse = F::ONE / scale;
         scaled.iter_mut().for_each(|(_, factor)| *factor *= inverse);
-        rescaled.push(NativeSum { constant: inverse * constant, unscaled, scaled });
+        let (constant, extra) = (inverse * constant, F::from(1u128 << lazy::EXTRA_BITS));
+        let lazy = (constant * extra, scaled.iter().map(|&(index, factor)| (index, factor * extra)).collect());
+        rescaled.push(NativeSum { constant, unscaled, scaled, lazy });
         scales.extend([scale, fifth_power(scale)]);
     }
     (rescaled, scales[scales.len() - 2])
@@ -38,20 +42,18 @@ pub(super) fn rescale<F: PrimeField, const T: usize>(sums: &[Sum<F, T>]) -> (Vec
 impl<F: Scalar, const T: usize> Poseidon<F, T> {
     pub fn hash(&self, inputs: &[F]) -> F {
         assert_eq!(inputs.len(), T - 1);
-        let sbox = |x: F| {
-            let square = x.times(x);
-            [x, square.times(square).times(x)]
-        };
-        let mut sboxes = [[F::ZERO; 2]; SBOXES_MAX];
+        let mut sboxes = [[lazy::Words::default(); 2]; SBOXES_MAX];
         for (lane, &input) in (1..).zip(inputs) {
-            sboxes[lane] = sbox(input + self.first_constants[lane]);
+            let x = (input + self.first_constants[lane]).montgomery_words();
+            sboxes[lane] = [x, lazy::fifth_power::<F>(x)];
         }
-        for (next, NativeSum { constant, unscaled, scaled }) in (T..).zip(&self.native_sums) {
+        for (next, NativeSum { unscaled, lazy: (constant, scaled), .. }) in (T..).zip(&self.native_sums) {
             let values = sboxes.as_flattened();
-            let others = scaled.iter().fold(*constant, |sum, &(index, factor)| sum.plus(values[index].times(factor)));
-            sboxes[next] = sbox(others.plus(values[*unscaled]));
+            let terms = scaled.iter().map(|(index, factor)| [values[*index], factor.montgomery_words()]);
+            let x = lazy::sum::<F>(values[*unscaled], constant.montgomery_words(), terms);
+            sboxes[next] = [x, lazy::fifth_power::<F>(x)];
         }
-        sboxes[T + self.native_sums.len() - 1][0] * self.digest_scale
+        lazy::element::<F>(sboxes[T + self.native_sums.len() - 1][0]) * self.digest_scale
     }
 
     /// The hash of each row, given a column for each input. It uses all threads, and vector lanes if there are any.
@@ -68,7 +70,7 @@ impl<F: Scalar, const T: usize> Poseidon<F, T> {
             let x = formula.column(column) + constant;
             values.extend([x, x.pow5()]);
         }
-        for NativeSum { constant, unscaled, scaled } in &self.native_sums {
+        for NativeSum { constant, unscaled, scaled, .. } in &self.native_sums {
             let x =
                 scaled.iter().fold(values[*unscaled] + *constant, |sum, &(index, factor)| sum + values[index] * factor);
             values.extend([x, x.pow5()]);
