@@ -45,16 +45,16 @@ pub struct Payments<F: PaymentField> {
     shape: Shape,
     slices: Slices,
     chain_id: u64,
-    slots: (Steps<F>, SlotInputs),
+    pub(crate) slots: (Steps<F>, SlotInputs),
     /// The steps of a plain slice, if there are any.
-    signatures: Option<(Steps<F>, SignatureInputs)>,
+    pub(crate) signatures: Option<(Steps<F>, SignatureInputs)>,
     /// The steps of a binding slice, if there are blobs.
     binding: Option<Steps<F>>,
     kinds: OnceLock<Kinds<F>>,
     /// If the tree is cut. Its collectors then have the binding.
     late: Option<LateSlices<F>>,
-    cut_kinds: OnceLock<CutKinds<F>>,
-    padding: Slot<F>,
+    pub(crate) cut_kinds: OnceLock<CutKinds<F>>,
+    pub(crate) padding: Slot<F>,
     checks_early: bool,
 }
 
@@ -175,7 +175,7 @@ impl<F: PaymentField> Payments<F> {
         kinds.layout(&self.arrangement().expect("the tree is not cut"), slice)
     }
 
-    fn cut_parts(&self) -> Option<(&Map, &LateSlices<F>)> {
+    pub(crate) fn cut_parts(&self) -> Option<(&Map, &LateSlices<F>)> {
         Some((self.slices.map()?, self.late.as_ref()?))
     }
 

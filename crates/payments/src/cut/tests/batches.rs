@@ -208,15 +208,12 @@ fn setup_picks_the_cut() {
         Ok::<_, ParamsError>((cut, circuit.capacity(), circuit.shape().active))
     };
     let real = Params { blobs: true, ..Params::new(19, 4096, Some(49_152)) };
-    let picked = [
-        pick(real, None),
-        pick(real, Some(1 << 20)),
-        pick(Params { sizes: 12, ..real }, None),
-        pick(Params::new(18, 64, None), None),
-        pick(Params::new(16, 128, Some(255)), Some(1000)),
-        pick(Params { sizes: 3, ..Params::new(16, 8, Some(3)) }, None),
-    ];
-    assert_eq!(picked.map(Result::unwrap).to_vec(), []);
+    assert_eq!(pick(real, None), Ok((Some([8, 16]), 49_152, 1321)));
+    assert_eq!(pick(real, Some(1_000_000)), Ok((Some([4, 16]), 49_152, 1084)));
+    assert_eq!(pick(Params { sizes: 12, ..real }, None), Ok((Some([9, 15]), 49_152, 1364)));
+    assert_eq!(pick(Params::new(18, 64, None), None), Ok((Some([12, 12]), 900, 64)));
+    assert_eq!(pick(Params::new(16, 128, Some(255)), Some(1000)), Ok((None, 255, 114)));
+    assert_eq!(pick(Params { sizes: 3, ..Params::new(16, 8, Some(3)) }, None), Ok((Some([23, 1]), 3, 6)));
     assert_eq!(pick(real, Some(0)), Err(ParamsError::Accounts { accounts: 0 }));
     assert!(matches!(pick(Params { slices: 512, ..real }, None), Err(ParamsError::Capacity { .. })));
     assert!(matches!(pick(Params { sizes: 4, ..Params::new(16, 8, Some(3)) }, None), Err(ParamsError::Shape(_))));

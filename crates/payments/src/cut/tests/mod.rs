@@ -1,6 +1,9 @@
 //! Tests of the cut tree, all on the real layout in slices.
 
 mod batches;
+mod forger;
+mod rules;
+mod system;
 
 use ark_bls12_381::Fr;
 use tutti_circuit::Circuit;
