@@ -23,7 +23,7 @@ pub(super) fn fifth_power<F: Scalar>(x: Words) -> Words {
 #[inline(always)]
 pub(super) fn sum<F: Scalar>(addend: Words, constant: Words, terms: impl Iterator<Item = [Words; 2]>) -> Words {
     let mut total = [0; 9];
-    total[..4].copy_from_slice(&constant);
+    total[4..8].copy_from_slice(&constant); // A product has the radix 2^256 twice.
     for [a, b] in terms {
         total = add(total, product(a, b));
     }
