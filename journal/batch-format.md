@@ -96,6 +96,8 @@ Circom steps got a container with each input's length just before it, and slice 
 
 ## A batch that does not fill
 
+*The timer that this section chose has [given way to keys of several sizes](packer.md#no-timer-and-no-left-over-file).*
+
 Padding passes the checkpoint on, so padding at the end is unknown until the seal, and a half-full batch waits longer than a
 full one. There are two cures.
 

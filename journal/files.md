@@ -1,5 +1,7 @@
 # One crate writes a user's files
 
+*The left-over files of this page [have since been deleted](packer.md#no-timer-and-no-left-over-file).*
+
 ## The problem
 
 [Dozens of bugs](causes/writing-files.md) came of commands that wrote a user's files. Fourteen source files renamed or

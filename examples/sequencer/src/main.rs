@@ -61,7 +61,7 @@ enum Command {
         key: Vec<PathBuf>,
         /// The keys were made with --blobs. Each block's blobs and their openings go in blobs/
         // Writes the blobs that such keys bind a block to. Off, since other keys refuse that block. Turn it on for
-        // keys with blobs. Five blobs take 0.2 s at the seal: journal/blobs.md.
+        // keys with blobs. A blob takes 13 ms of CPU at the seal: journal/packer.md.
         #[arg(long)]
         blobs: bool,
         /// The key's payments for each slice, so that workers get the least to read

@@ -68,7 +68,7 @@ pub struct Pack {
     /// Pack for keys that were made with --blobs, and write STATE.blobs/POINT.blobs too, and for a file also FILE.blobs
     /// [default: as the keys were made]
     // Writes the blobs that such keys bind a batch to. Off, since other keys refuse that batch. Turn it on for keys
-    // with blobs, when no keys are at hand to say so. Five blobs take 0.2 s at the seal: journal/blobs.md.
+    // with blobs, when no keys are at hand to say so. A blob takes 13 ms of CPU at the seal: journal/packer.md.
     #[arg(long)]
     blobs: bool,
     /// The signed payments. With - they are packed as they come on the standard input, until it ends, and are kept
