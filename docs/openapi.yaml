@@ -245,7 +245,7 @@ paths:
   /v1/key:
     get:
       operationId: getKey
-      summary: The current verifying key, or an earlier one. A verifier should pin its own copy rather than trust this one
+      summary: The current verifying key of the largest size, or any other by its digest. A verifier should pin its own copy rather than trust this one
       parameters: &getKeyParameters
         - name: digest
           in: query
@@ -262,6 +262,22 @@ paths:
         "401": { $ref: "#/components/responses/Problem" }
         "403": { $ref: "#/components/responses/Forbidden" }
         "404": { $ref: "#/components/responses/Problem", description: "No key has this digest, or there is no such queue." }
+        "503": { $ref: "#/components/responses/Retry" }
+  /v1/verifying-keys:
+    get:
+      operationId: getVerifyingKeys
+      summary: The verifying key of each size of the current set, or of the set that has a key with this digest
+      parameters: *getKeyParameters
+      responses: &getVerifyingKeysResponses
+        "200":
+          description: One key to a line, the smallest size's first. Test keys come with a `Tutti-Warning` header.
+          content:
+            text/plain:
+              schema: { type: string, pattern: "^(0x([0-9a-f]{2})*\\n)+$" }
+        "400": { $ref: "#/components/responses/Problem" }
+        "401": { $ref: "#/components/responses/Problem" }
+        "403": { $ref: "#/components/responses/Forbidden" }
+        "404": { $ref: "#/components/responses/Problem", description: "No key has this digest, its set has left the key store, or there is no such queue." }
         "503": { $ref: "#/components/responses/Retry" }
   /v1/keys:
     get:
@@ -517,6 +533,13 @@ paths:
       summary: As GET /v1/key, for this queue
       parameters: *getKeyParameters
       responses: *getKeyResponses
+  /v1/queues/{queue}/verifying-keys:
+    parameters: *inQueue
+    get:
+      operationId: getVerifyingKeysInQueue
+      summary: As GET /v1/verifying-keys, for this queue
+      parameters: *getKeyParameters
+      responses: *getVerifyingKeysResponses
   /v1/queues/{queue}/keys:
     parameters: *inQueue
     get:

@@ -3,16 +3,37 @@
 use ark_ec::short_weierstrass::Projective;
 use ark_ec::{CurveGroup, PrimeGroup};
 use ark_ff::{AdditiveGroup, PrimeField};
-use tutti_circuit::Circuit;
+use tutti_circuit::{AtSize, Circuit};
 use tutti_kernels::dot;
 use tutti_prover::fixed_values;
-use tutti_verifier::VerifyingKey;
 use tutti_verifier::domain::{lagranges, powers};
 use tutti_verifier::encoding::Reader;
+use tutti_verifier::{Rejected, VerifyingKey};
 
 use crate::algebra::{challenge, keccak256};
 use crate::header::count_word;
 use crate::{Chain, Curve, Error, Hash, Invalid};
+
+/// Returns if `keys` has one key for each of the circuit's sizes and no other, the smallest first, and each passes its
+/// [`audit`]. One bad key in a verifier's list forges any batch. `certificates` has each key's in turn.
+pub fn audit_sizes<C: Curve>(
+    chain: &Chain<C>,
+    trusted: &[Hash],
+    circuit: &dyn Circuit<C::Scalar>,
+    keys: &[Vec<u8>],
+    certificates: &[u8],
+) -> Result<(), Error> {
+    let sizes = AtSize::all(circuit);
+    let wrong_count = Invalid::WrongKeyCount { keys: keys.len(), sizes: sizes.len() };
+    wrong_count.unless(keys.len() == sizes.len()).map_err(Error::Audit)?;
+    let malformed = |reason: Rejected| Error::Audit(reason.into());
+    let bytes_each = 2 * C::POINT_BYTES;
+    let mut certificates = Reader::new(certificates, sizes.len() * bytes_each, "the certificate").map_err(malformed)?;
+    for (size, key) in sizes.iter().zip(keys) {
+        audit(chain, trusted, &HashedCircuit::new(size)?, key, certificates.take(bytes_each).map_err(malformed)?)?;
+    }
+    Ok(())
+}
 
 /// Returns if the key is this circuit's, and its secrets include those behind each trusted fingerprint.
 ///

@@ -98,6 +98,10 @@ pub enum Invalid {
     Untrusted(Hash),
     #[error("the key has another shape than the circuit: its rows, slices or count of public inputs differ")]
     WrongShape,
+    #[error(
+        "the circuit's sizes number {sizes}, and its verifying keys {keys}; check --sizes, and trust none of the keys"
+    )]
+    WrongKeyCount { keys: usize, sizes: usize },
     #[error("the key is not this circuit's")]
     WrongCircuit,
 }

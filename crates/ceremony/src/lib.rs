@@ -67,7 +67,7 @@ mod store;
 mod table;
 
 use ark_ec::short_weierstrass::SWCurveConfig;
-pub use audit::{HashedCircuit, audit};
+pub use audit::{HashedCircuit, audit, audit_sizes};
 pub use ceremony::{Ceremony, curve_of, header_of};
 pub use chain::{Chain, Contribution, Secrets};
 pub use error::{Error, Invalid};

@@ -5,7 +5,7 @@ use ark_ff::{BigInteger, PrimeField};
 use crate::{Circuit, Layout, Link, RecentTemplates, Shape, Unavailable};
 
 /// A hash of the field, the verifying key's header, the count of slices in use, and each of those slices' gates, copies
-/// and links. Two circuits with the same digest have the same fixed columns.
+/// and links. Two circuits with the same digest have the same fixed columns, at each of their sizes.
 ///
 /// A template that slices share is hashed once, so this takes a second or so for 2^30 rows of payments.
 pub fn digest<F: PrimeField>(circuit: &dyn Circuit<F>) -> Result<[u8; 32], Unavailable> {
@@ -18,10 +18,22 @@ pub fn digest<F: PrimeField>(circuit: &dyn Circuit<F>) -> Result<[u8; 32], Unava
     for slice in 0..active {
         let Layout { template, links } = circuit.layout(slice)?;
         hasher.update(digests.get_or_insert_with(&template, || template.digest()));
-        hasher.update(&(links.len() as u64).to_le_bytes());
-        for Link { cell, successor: (to_slice, to) } in links {
-            hasher.update([cell.column, cell.row, to_slice, to.column, to.row].map(u32::to_le_bytes).as_flattened());
+        hash_links(&mut hasher, links);
+    }
+    for size in circuit.sizes().smaller() {
+        hasher.update(&size.active.to_le_bytes());
+        for slice in 0..size.active {
+            let links = circuit.links_at(size.active, slice)?;
+            hasher.update(&[links.is_some().into()]);
+            hash_links(&mut hasher, links.unwrap_or_default());
         }
     }
     Ok(hasher.finalize().into())
+}
+
+fn hash_links(hasher: &mut blake3::Hasher, links: Vec<Link>) {
+    hasher.update(&(links.len() as u64).to_le_bytes());
+    for Link { cell, successor: (to_slice, to) } in links {
+        hasher.update([cell.column, cell.row, to_slice, to.column, to.row].map(u32::to_le_bytes).as_flattened());
+    }
 }

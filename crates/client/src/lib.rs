@@ -349,6 +349,12 @@ impl Client {
         Ok(String::from_utf8_lossy(&answer.body).into())
     }
 
+    /// The verifying key of each size of the queue's current keys, the smallest first.
+    pub async fn verifying_keys(&self) -> Result<Vec<String>, Error> {
+        let answer = self.send_hedged(&Request::get(&self.in_queue("verifying-keys"))).await?;
+        Ok(String::from_utf8_lossy(&answer.body).lines().map(str::to_owned).collect())
+    }
+
     /// Has the workers fetch the keys in this folder of the key store, ahead of a switch.
     pub async fn add_keys(&self, name: &str) -> Result<(), Error> {
         self.change_keys(name, "add").await

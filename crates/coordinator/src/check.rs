@@ -175,7 +175,7 @@ impl Checker {
 
     /// Checks a control for a slice whose check has ended in this `crash`. The error says why none has passed.
     async fn run_control(&self, batch: &SplitBatch, slice: SliceId, crash: &str) -> Result<(), String> {
-        let proven = self.control.lock().clone();
+        let proven = self.control.lock().clone().filter(|proven| has_slice(proven, slice));
         if let Some(proven) = proven {
             return self.run(proven, Some(slice)).await.map_err(|failure| match failure {
                 Failure::Invalid(_) => "it finds fault with a proven batch; test its memory".into(),
@@ -202,7 +202,7 @@ impl Checker {
     async fn passes_example(&self, slice: SliceId) -> bool {
         let make = move |keys: &_, limits: Limits| tutti_executor::example(keys, slice, limits);
         match self.make_example(make).await {
-            Ok(SplitExample::Batch(batch)) => self.run(batch, Some(slice)).await.is_ok(),
+            Ok(SplitExample::Batch(batch)) => has_slice(&batch, slice) && self.run(batch, Some(slice)).await.is_ok(),
             Ok(SplitExample::DummyInputs(inputs)) => {
                 for input in inputs {
                     let run = move |keys: &_, limits: Limits| tutti_executor::dry_run(keys, slice, input, limits);
@@ -252,6 +252,11 @@ impl Checker {
             _ => Err(Failure::Trouble("its thread did not start, or panicked; see the log".into())),
         }
     }
+}
+
+/// A batch of a smaller size has no input for the later slices.
+fn has_slice(batch: &SplitBatch, slice: SliceId) -> bool {
+    (slice as usize) < batch.inputs.len()
 }
 
 /// A crash in words, with the flag that sets its limit if it has passed one.

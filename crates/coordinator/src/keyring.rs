@@ -186,6 +186,14 @@ impl Keyring {
         }
     }
 
+    /// The verifying key of a set's size that has so many slices.
+    pub async fn verifying_key_at(&self, set: &KeySetRecord, slices: usize) -> Result<Vec<u8>, tutti_keys::Error> {
+        let smaller =
+            if slices < set.slices as usize { self.manifest_of(set).await?.smaller_sizes } else { Vec::new() };
+        let size = smaller.into_iter().find(|size| size.active as usize == slices);
+        Ok(size.map_or_else(|| set.verifying_key.clone(), |size| size.verifying_key))
+    }
+
     /// A set, or why it could not be opened. `None` while the first attempt lasts.
     pub fn get(&self, set: &KeySetRecord) -> Option<Opened> {
         let sets = self.sets.lock();

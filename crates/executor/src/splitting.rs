@@ -40,9 +40,9 @@ impl<F: PrimeField> Splitting<F> {
 
     pub fn finish(mut self, body: &Bytes) -> Result<Step, BatchError> {
         let (split, shape) = (self.splitter.finish(body)?, self.circuit.shape());
-        let is_sound = split.inputs.len() == shape.active as usize
+        let is_sound = self.circuit.sizes().position(split.inputs.len()).is_some()
             && split.public_inputs.len() == shape.public_inputs as usize
-            && self.early.iter().all(|(slice, input)| split.inputs[*slice as usize] == input);
+            && self.early.iter().all(|(slice, input)| split.inputs.get(*slice as usize) == Some(input));
         if !is_sound {
             return Err(wrongly_split());
         }

@@ -1,5 +1,6 @@
 //! A set of keys, opened by a node.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use tutti_circuit::{Assets, Circuit, Recipe, SliceId};
@@ -79,9 +80,21 @@ impl KeySet {
         }
     }
 
-    /// The points with which a coordinator combines replies.
+    /// The points with which a coordinator combines replies, at the largest size.
     pub async fn coordinator_key<C: NamedCurve>(&self) -> Result<CoordinatorKey<C>, Error> {
-        let hash = self.manifest.coordinator_key;
+        self.read_coordinator_key(self.manifest.coordinator_key).await
+    }
+
+    /// The same for each size, by its count of active slices.
+    pub async fn coordinator_keys<C: NamedCurve>(&self) -> Result<BTreeMap<usize, Arc<CoordinatorKey<C>>>, Error> {
+        let mut keys = BTreeMap::new();
+        for size in self.manifest.sizes() {
+            keys.insert(size.active as usize, Arc::new(self.read_coordinator_key(size.coordinator_key).await?));
+        }
+        Ok(keys)
+    }
+
+    async fn read_coordinator_key<C: NamedCurve>(&self, hash: Hash) -> Result<CoordinatorKey<C>, Error> {
         CoordinatorKey::from_bytes(&self.store.shared_object(hash).await?)
             .map_err(|error| Error::damaged(self.store.describe(&object_name(hash)), error))
     }

@@ -3,7 +3,8 @@
 //!
 //! ```text
 //! manifest.json        the circuit's recipe, the verifying key, and the hash of every object
-//! verifying-key.hex    a copy of the verifying key, for `tutti verify`
+//! verifying-key.hex    a copy of the largest size's verifying key, for `tutti verify`
+//! verifying-keys.txt   a copy of every size's, one to a line, the smallest first
 //! objects/HASH         the coordinator's key, each slice's key, the circuit's files, and a ceremony's chain
 //! NAME/                a later set of keys for the same cluster, laid out in the same way
 //! ```
@@ -74,7 +75,7 @@ pub use error::Error;
 pub use hash::Hash;
 pub use key_set::KeySet;
 pub use location::{install_tls, open_object_store};
-pub use manifest::{CeremonyOrigin, Manifest, SliceKeys};
+pub use manifest::{CeremonyOrigin, Manifest, SizeKeys, SliceKeys, VERIFYING_KEY_FILE, VERIFYING_KEYS_FILE, key_lines};
 pub use publish::NewKeys;
 pub use setup::{Secrecy, is_test_key, setup};
 pub use slice_files::SliceFiles;

@@ -10,7 +10,10 @@ use tutti_protocol::SrsId;
 use crate::{CurveName, Error, Hash};
 
 pub(crate) const FILE: &str = "manifest.json";
-pub(crate) const VERIFYING_KEY_FILE: &str = "verifying-key.hex";
+/// The file of a key store that has the largest size's verifying key.
+pub const VERIFYING_KEY_FILE: &str = "verifying-key.hex";
+/// The file that has every size's, the smallest first.
+pub const VERIFYING_KEYS_FILE: &str = "verifying-keys.txt";
 const FORMAT: u64 = 2;
 /// A manifest has under 100 bytes for each slice, and under 300 if each has files of its own.
 pub(crate) const BYTES_MAX: usize = 32 << 20;
@@ -29,11 +32,11 @@ pub struct Manifest {
     pub params: serde_json::Value,
     /// The recipe's files, by name.
     pub assets: BTreeMap<String, Hash>,
-    /// The circuit's size.
+    /// The circuit's dimensions, at its largest size.
     pub shape: Shape,
     /// The digest of every slice's gates, copies and links, by which a node knows that it has built the same circuit.
     pub circuit_digest: Hash,
-    /// The verifying key of SPEC.md.
+    /// The verifying key of SPEC.md, for the largest size.
     #[serde(with = "hex")]
     pub verifying_key: Vec<u8>,
     /// The points that the coordinator needs.
@@ -42,6 +45,21 @@ pub struct Manifest {
     pub slice_keys: SliceKeys,
     /// What an audit needs, if a ceremony made the keys.
     pub ceremony: Option<CeremonyOrigin>,
+    /// The keys of the circuit's other sizes, the smallest first. Keys with one size leave it out of their digest.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub smaller_sizes: Vec<SizeKeys>,
+}
+
+/// What one size of a circuit has to itself.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SizeKeys {
+    /// How many slices are active at this size.
+    pub active: u32,
+    /// Its verifying key.
+    #[serde(with = "hex")]
+    pub verifying_key: Vec<u8>,
+    /// The points that the coordinator needs for it.
+    pub coordinator_key: Hash,
 }
 
 /// What ties keys to the ceremony that made them, by docs/protocol/CEREMONY.md.
@@ -51,7 +69,7 @@ pub struct CeremonyOrigin {
     pub contributions: u32,
     /// The chain, as an object.
     pub chain: Hash,
-    /// The two points that open the verifying key.
+    /// The two points that open the verifying key, for each size in turn, the smallest first.
     #[serde(with = "hex")]
     pub certificate: Vec<u8>,
 }
@@ -75,6 +93,21 @@ struct File {
 }
 
 impl Manifest {
+    /// Every size's keys, the smallest first.
+    pub fn sizes(&self) -> impl Iterator<Item = SizeKeys> {
+        let (verifying_key, coordinator_key) = (self.verifying_key.clone(), self.coordinator_key);
+        self.smaller_sizes.iter().cloned().chain([SizeKeys {
+            active: self.shape.active,
+            verifying_key,
+            coordinator_key,
+        }])
+    }
+
+    /// Every size's verifying key, the smallest first.
+    pub fn verifying_keys(&self) -> Vec<Vec<u8>> {
+        self.sizes().map(|size| size.verifying_key).collect()
+    }
+
     /// Whether these are test keys. If so, show [`INSECURE_WARNING`](crate::INSECURE_WARNING) beside them.
     pub fn is_insecure(&self) -> bool {
         self.kind() == KeyKind::Test
@@ -140,4 +173,9 @@ impl Manifest {
             serde_json::from_value(json).map_err(|error| Error::damaged(name, error))?;
         (manifest.digest() == digest).then_some(manifest).ok_or_else(|| Error::wrong_hash(name))
     }
+}
+
+/// Verifying keys as their files have them: one to a line, as 0x and hex.
+pub fn key_lines(keys: &[impl AsRef<[u8]>]) -> String {
+    keys.iter().map(|key| format!("0x{}\n", hex::encode(key))).collect()
 }

@@ -8,7 +8,7 @@ use bytes::Bytes;
 use tracing::warn;
 use tutti_circuit::Recipe;
 use tutti_kernels::Branchless;
-use tutti_prover::{Bls12_381, Bn254, CoordinatorKey, FixedColumns, Secrets, SliceKey};
+use tutti_prover::{Bls12_381, Bn254, CoordinatorKey, Secrets, SliceCommitments, SliceKey};
 use tutti_verifier::VerifyingKey;
 
 use crate::single_party::SingleParty;
@@ -73,7 +73,7 @@ async fn generate<C: NamedCurve<G2: SWCurveConfig<BaseField: Branchless, ZeroFla
     let shape = circuit.shape();
     let circuit_digest = compute(&circuit, |circuit| tutti_circuit::digest(&**circuit)).await?;
 
-    let (key, slice_keys) = if secrecy == Secrecy::Real {
+    let (by_size, slice_keys) = if secrecy == Secrecy::Real {
         let secrets = compute(&shape, |&shape| Arc::new(SingleParty::<C>::new(shape))).await;
         let (mut hashes, mut commitments) = (Vec::new(), Vec::new());
         for slice in 0..shape.active {
@@ -82,23 +82,28 @@ async fn generate<C: NamedCurve<G2: SWCurveConfig<BaseField: Branchless, ZeroFla
             let commit = compute(&circuit, move |circuit| {
                 let key = SliceKey::<C>::read(&shape, &bytes[..]).expect("it has a point for each row");
                 drop(bytes);
-                FixedColumns::new(&**circuit, slice).map(|columns| columns.commit(&key))
+                SliceCommitments::at_each_size(&**circuit, slice, &key)
             });
             commitments.push(commit.await?);
             progress(slice + 1, shape.active);
         }
-        let key = move |secrets: &Arc<SingleParty<C>>| {
-            CoordinatorKey::from_commitments(&shape, &commitments, &secrets.public_powers())
+        let keys = move |secrets: &Arc<SingleParty<C>>| {
+            CoordinatorKey::each_size_from_commitments(&*circuit, &commitments, &secrets.public_powers())
         };
-        (compute(&secrets, key).await, SliceKeys::Stored(hashes))
+        (compute(&secrets, keys).await, SliceKeys::Stored(hashes))
     } else {
         let secrets = Secrets::<C>::from_seed(TEST_SEED.as_bytes());
-        let key = compute(&circuit, move |circuit| CoordinatorKey::generate(&secrets, &**circuit)).await?;
-        (key, SliceKeys::InsecureTestSeed(TEST_SEED.into()))
+        let keys = compute(&circuit, move |circuit| CoordinatorKey::generate_each_size(&secrets, &**circuit)).await?;
+        (keys, SliceKeys::InsecureTestSeed(TEST_SEED.into()))
     };
 
-    let keys =
-        || NewKeys { recipe, circuit_digest, coordinator_key: &key, slice_keys: slice_keys.clone(), ceremony: None };
+    let keys = || NewKeys {
+        recipe,
+        circuit_digest,
+        coordinator_keys: &by_size,
+        slice_keys: slice_keys.clone(),
+        ceremony: None,
+    };
     retry_if(secrecy == Secrecy::Real, || store.publish(keys())).await
 }
 

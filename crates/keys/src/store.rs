@@ -174,14 +174,26 @@ impl KeyStore {
         read_manifest(std::slice::from_ref(self.own_copy.as_ref()?), name, is_wanted).await.ok()
     }
 
-    /// The copy of the verifying key that verifiers are given. No hash covers it.
+    /// The copy of the largest size's verifying key that verifiers are given. No hash covers it.
     pub async fn verifying_key(&self) -> Result<Vec<u8>, Error> {
+        let keys = self.keys_in(manifest::VERIFYING_KEY_FILE).await?;
+        let many = |_| Error::damaged(self.describe(manifest::VERIFYING_KEY_FILE), "it has more than one key");
+        <[_; 1]>::try_from(keys).map(|[key]| key).map_err(many)
+    }
+
+    /// The copy of every size's, which no hash covers either. Keys of one size may have none.
+    pub async fn verifying_keys(&self) -> Result<Vec<Vec<u8>>, Error> {
+        self.keys_in(manifest::VERIFYING_KEYS_FILE).await
+    }
+
+    pub(crate) async fn keys_in(&self, file: &str) -> Result<Vec<Vec<u8>>, Error> {
         let take = async |mut download: Download| {
             let text = download.whole().await?;
-            let key = text.trim_ascii().strip_prefix(b"0x").and_then(|digits| hex::decode(digits).ok());
-            key.ok_or_else(|| Error::damaged(download.place, "it is not 0x and hex"))
+            let key = |line: &[u8]| hex::decode(line.trim_ascii().strip_prefix(b"0x")?).ok();
+            let keys: Option<_> = text.trim_ascii().split(|&byte| byte == b'\n').map(key).collect();
+            keys.ok_or_else(|| Error::damaged(download.place, "it is not 0x and hex"))
         };
-        mirrors::read(&self.mirrors, manifest::VERIFYING_KEY_FILE, VERIFYING_KEY_BYTES_MAX, take).await
+        mirrors::read(&self.mirrors, file, VERIFYING_KEY_BYTES_MAX * tutti_circuit::SIZES_MAX as usize, take).await
     }
 
     /// A whole object, checked. A long one is read twice: for its length, and then for its bytes.

@@ -321,9 +321,16 @@ fn of_setups_that_end_at_once_only_one_leaves_keys() {
     let recipe = Recipe::new("random", &());
     let circuit = Only(false).bn254(&recipe).unwrap();
     let keys = [(); 8].map(|()| CoordinatorKey::<Bn254>::generate(&Secrets::random(), &*circuit).unwrap());
-    let publish = |coordinator_key| {
+    let publish = |key| {
+        let coordinator_keys = std::slice::from_ref(key);
         let slice_keys = SliceKeys::Stored(Vec::new());
-        store.publish(NewKeys { recipe: &recipe, circuit_digest: [0; 32], coordinator_key, slice_keys, ceremony: None })
+        store.publish(NewKeys {
+            recipe: &recipe,
+            circuit_digest: [0; 32],
+            coordinator_keys,
+            slice_keys,
+            ceremony: None,
+        })
     };
     let results = runtime.block_on(futures::future::join_all(keys.iter().map(publish)));
     let [manifest] = &Vec::from_iter(results.into_iter().flatten())[..] else { panic!("not just one has succeeded") };

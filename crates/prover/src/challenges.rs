@@ -36,12 +36,16 @@ pub(crate) struct AfterValues<F> {
 }
 
 impl<F: PrimeField> AfterWires<F> {
-    pub fn encode(self) -> Bytes {
-        encode([self.eta, self.gamma])
+    /// At one of a circuit's smaller sizes, a third word has its count of active slices.
+    pub fn encode(self, smaller_size: Option<u32>) -> Bytes {
+        encode([self.eta, self.gamma].into_iter().chain(smaller_size.map(F::from)))
     }
 
-    pub fn decode(bytes: &[u8]) -> Result<Self, Rejected> {
-        decode(bytes).map(|[eta, gamma]| AfterWires { eta, gamma })
+    pub fn decode(bytes: &[u8]) -> Result<(Self, Option<u32>), Rejected> {
+        let (challenges, size) = bytes.split_at(bytes.len().min(2 * WORD_BYTES));
+        let [eta, gamma] = decode(challenges)?;
+        let read_size = || Reader::new(size, WORD_BYTES, "a batch's size")?.count(1..=u32::MAX);
+        Ok((AfterWires { eta, gamma }, (!size.is_empty()).then(read_size).transpose()?))
     }
 }
 
@@ -78,6 +82,8 @@ pub(crate) fn decode<F: PrimeField, const N: usize>(bytes: &[u8]) -> Result<[F; 
 #[derive(Clone, Copy)]
 pub(crate) struct SliceChallenges<F> {
     pub after_wires: AfterWires<F>,
+    /// The count of active slices, unless the batch takes the whole circuit.
+    pub smaller_size: Option<u32>,
     pub after_product: AfterProduct<F>,
     /// The challenge after round 3.
     pub alpha: F,
@@ -92,8 +98,11 @@ impl<F: PrimeField> SliceChallenges<F> {
         if vanishing::<F>(rows_log2, alpha).is_zero() || (by_round.len() > 2 && alpha.is_zero()) {
             return Err(Rejected::ChallengeOnDomain);
         }
+        let (after_wires, smaller_size) =
+            by_round.first().map(|bytes| AfterWires::decode(bytes)).transpose()?.unwrap_or_default();
         Ok(SliceChallenges {
-            after_wires: by_round.first().map(|bytes| AfterWires::decode(bytes)).transpose()?.unwrap_or_default(),
+            after_wires,
+            smaller_size,
             after_product: by_round.get(1).map(|bytes| AfterProduct::decode(bytes)).transpose()?.unwrap_or_default(),
             alpha,
             after_values: by_round.get(3).map(|bytes| AfterValues::decode(bytes)).transpose()?.unwrap_or_default(),

@@ -1,6 +1,7 @@
 //! A slice's ten fixed columns. They are never stored: each pass looks them up from a few words a row.
 
 use std::array;
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use rayon::prelude::*;
@@ -112,7 +113,9 @@ impl<F: Scalar> Tables<F> {
 impl<F: Scalar> Relabelling<F> {
     pub fn new(shape: &Shape, slice: SliceId, layout: &Layout<F>, tables: &Tables<F>) -> Self {
         let (delta, mu) = (delta::<F>(), root_of_unity::<F>(shape.slices.ilog2()));
-        let offset_of = |slice: SliceId| delta * mu.pow([slice as u64]);
+        // A slice may have a hundred thousand links, to a few hundred slices.
+        let mut offsets = BTreeMap::new();
+        let mut offset_of = |slice: SliceId| *offsets.entry(slice).or_insert_with(|| delta * mu.pow([slice as u64]));
         let offset = offset_of(slice);
         let links = layout.links.iter().map(|link| {
             let (slice, successor) = link.successor;

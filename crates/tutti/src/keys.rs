@@ -13,9 +13,11 @@ use clap::parser::ValueSource;
 use clap::{ArgMatches, Command};
 use serde::Deserialize;
 use tutti_api::KeyRole;
-use tutti_circuit::{Recipe, Shape};
+use tutti_circuit::{Recipe, Shape, Sizes};
 use tutti_kernels::Backend;
-use tutti_keys::{FIRST_KEYS, INSECURE_WARNING, KeyKind, KeySet, KeyStore, Secrecy};
+use tutti_keys::{
+    FIRST_KEYS, INSECURE_WARNING, KeyKind, KeySet, KeyStore, Secrecy, VERIFYING_KEY_FILE, VERIFYING_KEYS_FILE,
+};
 use tutti_ledger::{DEFAULT_QUEUE, check_queue_name};
 
 use crate::connection::Api;
@@ -289,11 +291,12 @@ impl Keys {
     }
 
     /// Whether these keys are for the circuit that the flags ask for. If those give no shape, any will do, so that
-    /// keys go on serving a fleet that has changed. So will any curve or chain id, if they name none.
+    /// keys go on serving a fleet that has changed. So will any curve, chain id or count of sizes, if they name none.
     pub fn are_for(&self, request: &Request) -> Result<bool> {
         let mut request = request.clone();
         request.curve.get_or_insert(self.curve());
         request.chain_id = request.chain_id.or(self.payments_params().ok().map(|params| params.chain_id));
+        request.sizes = request.sizes.or(self.sizes());
         if !request.has_shape() {
             request.slices = Some(self.shape().slices);
             request.rows_log2 = Some(self.shape().rows_log2);
@@ -324,6 +327,21 @@ impl Keys {
         &self.set.manifest.verifying_key
     }
 
+    /// Each size's verifying key, the smallest first.
+    pub fn verifying_keys(&self) -> Vec<Vec<u8>> {
+        self.set.manifest.verifying_keys()
+    }
+
+    /// How many sizes the keys have, if more than one.
+    pub fn sizes(&self) -> Option<u32> {
+        Some(self.set.manifest.sizes().count() as u32).filter(|&count| count > 1)
+    }
+
+    /// The file of the key store that verifies every receipt.
+    pub fn file_for_verifiers(&self) -> &'static str {
+        if self.sizes().is_some() { VERIFYING_KEYS_FILE } else { VERIFYING_KEY_FILE }
+    }
+
     pub fn kind(&self) -> KeyKind {
         self.set.manifest.kind()
     }
@@ -341,6 +359,11 @@ impl Keys {
     /// What to expect of these keys on a fleet whose processors are of this machine's kind.
     pub fn forecast(&self, fleet: Fleet) -> Result<Forecast> {
         Ok(Forecast::new(self.cut()?, fleet, Speed::typical(Backend::current(), self.curve())))
+    }
+
+    /// What each size has room for.
+    pub fn capacities(&self) -> Result<Vec<u64>> {
+        Ok(sizes(self.curve(), self.recipe(), &*self.circuits)?.iter().map(|size| size.capacity).collect())
     }
 
     pub fn cut(&self) -> Result<Cut> {
@@ -368,16 +391,18 @@ impl Keys {
         };
         let receipt =
             receipt::Receipt { batch_id, public_inputs: self.public_inputs(batch)?, proof: receipt::to_hex(&proof) };
-        receipt.verify(self.verifying_key())?;
+        receipt.verify(&self.verifying_keys())?;
         Ok(receipt)
     }
 
     #[cfg(feature = "circom")]
     async fn prove_on<C: tutti_keys::NamedCurve>(&self, batch_id: u64, batch: &Bytes) -> Result<Bytes> {
         let circuit = self.set.checked_circuit::<C>(&*self.circuits)?;
-        let coordinator_key = self.set.coordinator_key::<C>().await?.into();
+        let slices = circuit.split(batch)?.inputs.len();
+        let coordinator_key =
+            self.set.coordinator_keys::<C>().await?.remove(&slices).context("the batch is of no size")?;
         let mut slice_keys = Vec::new();
-        for slice in 0..self.shape().active {
+        for slice in 0..slices as u32 {
             slice_keys.push(self.set.slice_key(slice).await?);
         }
         Ok(tutti_prover::prove(circuit, coordinator_key, &slice_keys, batch_id, batch)?.proof)
@@ -394,7 +419,8 @@ impl Keys {
 
 impl fmt::Display for Keys {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        f.write_str(&describe(self.curve(), self.recipe(), self.shape()))
+        f.write_str(&describe(self.curve(), self.recipe(), self.shape()))?;
+        self.sizes().map_or(Ok(()), |count| write!(f, ", at {count} sizes"))
     }
 }
 
@@ -419,5 +445,21 @@ pub async fn recipe(request: &Request, circuits: &Arc<dyn Circuits>) -> Result<R
     let _spinner = request.circom_path().map(|_| progress::spinner("Lowering the circuit, and cutting it into slices"));
     let request = request.clone();
     let circuits = circuits.clone();
-    tokio::task::spawn_blocking(move || circuits.recipe(&request)).await?
+    tokio::task::spawn_blocking(move || recipe_for_new_keys(&request, &*circuits)).await?
+}
+
+/// [`Circuits::recipe`], unless the circuit has passed over `--sizes`.
+pub fn recipe_for_new_keys(request: &Request, circuits: &dyn Circuits) -> Result<Recipe> {
+    let recipe = circuits.recipe(request)?;
+    let is_as_asked =
+        request.sizes() == 1 || sizes(request.curve(), &recipe, circuits)?.len() == request.sizes() as usize;
+    ensure!(is_as_asked, "the circuit `{}` cannot have {} sizes; drop --sizes", recipe.kind, request.sizes());
+    Ok(recipe)
+}
+
+fn sizes(curve: CurveName, recipe: &Recipe, circuits: &dyn Circuits) -> Result<Sizes> {
+    match curve {
+        CurveName::Bn254 => Ok(circuits.bn254(recipe)?.sizes()),
+        CurveName::Bls12_381 => Ok(circuits.bls12_381(recipe)?.sizes()),
+    }
 }

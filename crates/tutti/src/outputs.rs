@@ -85,7 +85,9 @@ fn irreplaceable(path: &Path) -> Option<&'static str> {
         Some("a token")
     } else if path.ends_with("coordinator/tokens") {
         Some("the list of tokens")
-    } else if path.ends_with("manifest.json") || path.ends_with("verifying-key.hex") || is_in_key_store(path) {
+    } else if ["manifest.json", "verifying-key.hex", "verifying-keys.txt"].iter().any(|file| path.ends_with(file))
+        || is_in_key_store(path)
+    {
         Some("a part of a set of keys")
     } else if CIRCOM_MAGICS.iter().any(|magic| head.starts_with(magic.as_bytes()))
         || path.extension().is_some_and(|extension| extension == "circom" || extension == "sym")

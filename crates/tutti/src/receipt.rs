@@ -51,9 +51,11 @@ impl Receipt {
         })
     }
 
-    /// Accepts the proof only if it is valid for exactly this key, batch id and public inputs.
-    pub fn verify(&self, key: &[u8]) -> Result<()> {
-        Ok(tutti_verifier::verify_bytes(key, self.batch_id, &self.input_words()?, &from_hex(&self.proof)?)?)
+    /// Accepts the proof only if it is valid for exactly this batch id and these public inputs, under one of the keys.
+    pub fn verify(&self, keys: &[Vec<u8>]) -> Result<()> {
+        let (inputs, proof) = (self.input_words()?, from_hex(&self.proof)?);
+        let verdicts = keys.iter().map(|key| tutti_verifier::verify_bytes(key, self.batch_id, &inputs, &proof));
+        Ok(verdicts.reduce(Result::or).context("there is no key")??)
     }
 
     /// The call that has an exported contract verify this receipt.
@@ -68,15 +70,15 @@ impl Receipt {
     }
 }
 
-/// Reads a verifying key from a file of 0x and hex.
-pub fn read_key(path: &Path) -> Result<Vec<u8>> {
+/// Reads one or more verifying keys from a file that has one to a line, as 0x and hex.
+pub fn read_keys(path: &Path) -> Result<Vec<Vec<u8>>> {
     // Python strips four separators too.
     let is_space = |c: char| c.is_whitespace() || ('\x1c'..='\x1f').contains(&c);
     let read = || {
         let mut text = String::new();
         std::fs::File::open(path)?.take(FILE_CHARS_MAX as u64 + 1).read_to_string(&mut text)?;
         ensure!(text.len() <= FILE_CHARS_MAX, "the file has more than {FILE_CHARS_MAX} bytes");
-        from_hex(text.trim_matches(is_space))
+        text.trim_matches(is_space).split('\n').map(|line| from_hex(line.trim_matches(is_space))).collect::<Result<_>>()
     };
     read().with_context(|| format!("cannot read a verifying key from {}", path.display()))
 }
@@ -176,7 +178,7 @@ mod tests {
             let mut bytes = RECEIPT.as_bytes().to_vec();
             bytes[rng.random_range(0..RECEIPT.len())] = rng.random();
             let receipt = Receipt::parse(&String::from_utf8_lossy(&bytes));
-            assert!(receipt.and_then(|receipt| receipt.verify(&[0; 1120])).is_err());
+            assert!(receipt.and_then(|receipt| receipt.verify(&[vec![0; 1120]])).is_err());
         }
     }
 }

@@ -6,14 +6,16 @@
 //! opening ─▶ slice 0 ─▶ slice 1 ─▶ … ─▶ the last slice ─▶ closing
 //! ```
 //!
+//! With several sizes, a batch of few entries takes only the first slices, and the last of those leads to `closing`.
+//!
 //! To stay short, the statement does not name the entries. A real one would also make their hash public.
 
 use ark_ff::PrimeField;
 use bytes::Bytes;
 use tutti_circuit::batch::{Header, container_bytes_max, open_input};
 use tutti_circuit::{
-    BatchError, Builder, Circuit, Example, Layout, NoWitness, Program, Refusal, Shape, ShapeError, SliceId, Split,
-    Unavailable, Variable, Witness, connect,
+    BatchError, Builder, Circuit, Example, Layout, Link, NoWitness, Program, Refusal, Shape, ShapeError, Size,
+    SizedLayouts, Sizes, SliceId, Split, Unavailable, Variable, Witness, connect,
 };
 
 pub const KIND: &str = "overdraft";
@@ -28,11 +30,12 @@ pub struct Overdraft<F> {
     program: Program<F>,
     /// The opening and closing balances, the balance that enters the slice, and then its entries.
     inputs: Vec<Variable>,
-    layouts: Vec<Layout<F>>,
+    sizes: Sizes,
+    layouts: SizedLayouts<F>,
 }
 
 impl<F: PrimeField> Overdraft<F> {
-    pub fn new(rows_log2: u32, slices: u32) -> Result<Self, ShapeError> {
+    pub fn new(rows_log2: u32, slices: u32, sizes: u32) -> Result<Self, ShapeError> {
         let shape = Shape { rows_log2, slices, active: slices, public_inputs: 2 }.checked()?;
         if shape.rows() < ROWS_MIN {
             return Err(ShapeError::TooFewRows { needed: ROWS_MIN, rows_log2 });
@@ -51,16 +54,33 @@ impl<F: PrimeField> Overdraft<F> {
         }
         let program = builder.finish();
 
-        // The wiring. A copy may join any variable of any slice to any other.
-        let mut copies = vec![[(0, opening), (0, entering)], [(slices - 1, balance), (0, closing)]];
-        copies.extend((1..slices).map(|slice| [(slice - 1, balance), (slice, entering)]));
-        let layouts = connect(&vec![program.template().clone(); slices as usize], &copies);
+        // A size may end after any slice.
+        let size = |active| Size { active, capacity: u64::from(active) * (shape.rows() / ROWS_PER_ENTRY) as u64 };
+        let sizes = Sizes::choose((1..=slices).map(size), sizes)?;
 
-        Ok(Overdraft { shape, header: Header::new::<F>(KIND, &rows_log2.to_be_bytes()), program, inputs, layouts })
+        // The wiring, at each size. A copy may join any variable of any slice to any other.
+        let layouts = SizedLayouts::new(&sizes, |slices| {
+            let mut copies = vec![[(0, opening), (0, entering)], [(slices - 1, balance), (0, closing)]];
+            copies.extend((1..slices).map(|slice| [(slice - 1, balance), (slice, entering)]));
+            connect(&vec![program.template().clone(); slices as usize], &copies)
+        });
+
+        Ok(Overdraft {
+            shape,
+            header: Header::new::<F>(KIND, &rows_log2.to_be_bytes()),
+            program,
+            inputs,
+            sizes,
+            layouts,
+        })
     }
 
-    /// A batch of the first entries, padded with zeros. Each slice is told its first balance, so none waits for another.
-    pub fn pack(&self, opening: i64, mut entries: impl Iterator<Item = i64>) -> Bytes {
+    /// A batch of the first entries, padded with zeros to the smallest size that holds them. Each slice is told its first
+    /// balance, so none waits for another.
+    pub fn pack(&self, opening: i64, entries: impl Iterator<Item = i64>) -> Bytes {
+        let mut entries =
+            Vec::from_iter(entries.take(self.shape.active as usize * self.entries_per_slice())).into_iter();
+        let size = self.sizes.smallest_for(entries.len() as u64).expect("the largest size holds them");
         let mut balance = opening;
         let mut pack_slice = |_| {
             let mut input = balance.to_be_bytes().to_vec();
@@ -70,7 +90,7 @@ impl<F: PrimeField> Overdraft<F> {
             }
             input
         };
-        let inputs: Vec<_> = (0..self.shape.active).map(&mut pack_slice).collect();
+        let inputs: Vec<_> = (0..size.active).map(&mut pack_slice).collect();
         self.header.pack(&[F::from(opening), F::from(balance)], &inputs)
     }
 
@@ -85,7 +105,15 @@ impl<F: PrimeField> Circuit<F> for Overdraft<F> {
     }
 
     fn layout(&self, slice: SliceId) -> Result<Layout<F>, Unavailable> {
-        Ok(self.layouts[slice as usize].clone())
+        Ok(self.layouts.layout(slice))
+    }
+
+    fn sizes(&self) -> Sizes {
+        self.sizes.clone()
+    }
+
+    fn links_at(&self, active: u32, slice: SliceId) -> Result<Option<Vec<Link>>, Unavailable> {
+        Ok(self.layouts.links_at(active, slice))
     }
 
     /// The balance. With this, the cluster fails a batch that does not open with the last proof's closing balance.
@@ -99,7 +127,7 @@ impl<F: PrimeField> Circuit<F> for Overdraft<F> {
 
     /// Runs on the coordinator.
     fn split(&self, batch: &Bytes) -> Result<Split<F>, BatchError> {
-        self.header.split(batch, self.shape)
+        self.header.split_at_its_size(batch, self.shape, &self.sizes)
     }
 
     /// Runs on a worker, for its own slice only.
@@ -126,7 +154,7 @@ mod tests {
 
     /// Checks a batch of two slices of two entries, with no cluster and no proof.
     fn check(entries: [i64; 4], tamper: impl FnOnce(&mut Vec<u8>)) -> Result<(), String> {
-        let circuit = Overdraft::<ark_bn254::Fr>::new(9, 2).unwrap();
+        let circuit = Overdraft::<ark_bn254::Fr>::new(9, 2, 1).unwrap();
         let mut batch = circuit.pack(10, entries.into_iter()).to_vec();
         tamper(&mut batch);
         tutti_circuit::check(&circuit, &circuit.split(&batch.into()).unwrap()).map_err(|broken| broken.to_string())
@@ -140,7 +168,7 @@ mod tests {
 
     #[test]
     fn an_account_cannot_open_below_zero() {
-        let circuit = Overdraft::<ark_bn254::Fr>::new(9, 2).unwrap();
+        let circuit = Overdraft::<ark_bn254::Fr>::new(9, 2, 1).unwrap();
         let split = circuit.split(&circuit.pack(-5, [10, 1].into_iter())).unwrap();
         assert!(tutti_circuit::check(&circuit, &split).unwrap_err().to_string().contains("overdrawn from the start"));
     }

@@ -11,7 +11,7 @@ use std::path::Path;
 use std::process::ExitCode;
 use std::sync::Arc;
 
-use anyhow::{Result, ensure};
+use anyhow::{Result, bail, ensure};
 use ark_ff::PrimeField;
 use bytes::Bytes;
 use circuit::{KIND, Overdraft};
@@ -29,8 +29,12 @@ struct Ours;
 /// Every node makes the circuit again from the recipe, which is stored with the keys.
 fn open<F: PrimeField>(recipe: &Recipe) -> Result<Arc<Overdraft<F>>> {
     ensure!(recipe.kind == KIND, "these keys are for `{}`, and this program knows only `{KIND}`", recipe.kind);
-    let (rows_log2, slices) = serde_json::from_value(recipe.params.clone())?;
-    Ok(Arc::new(Overdraft::new(rows_log2, slices)?))
+    let (rows_log2, slices, sizes) = match serde_json::from_value::<Vec<u32>>(recipe.params.clone())?[..] {
+        [rows_log2, slices] => (rows_log2, slices, 1),
+        [rows_log2, slices, sizes] => (rows_log2, slices, sizes),
+        _ => bail!("these keys have parameters that this program does not know"),
+    };
+    Ok(Arc::new(Overdraft::new(rows_log2, slices, sizes)?))
 }
 
 impl Catalog for Ours {
@@ -45,7 +49,9 @@ impl Catalog for Ours {
 
 impl Circuits for Ours {
     fn recipe(&self, request: &Request) -> Result<Recipe> {
-        Ok(Recipe::new(KIND, &(request.rows_log2(), request.slices())))
+        let mut params = vec![request.rows_log2(), request.slices()];
+        params.extend(request.sizes.filter(|&sizes| sizes > 1));
+        Ok(Recipe::new(KIND, &params))
     }
 
     /// The gates come from our code alone, so an audit can vouch for them.
@@ -55,10 +61,12 @@ impl Circuits for Ours {
 
     /// Only `generate` and `bench` need this. A real program would pack its real entries.
     fn generate(&self, curve: CurveName, recipe: &Recipe, state: &Path, traffic: Traffic) -> Result<Bytes> {
-        let mut rng = StdRng::seed_from_u64(traffic.only_seed()?);
+        let mut rng = StdRng::seed_from_u64(Traffic { fill: None, ..traffic }.only_seed()?);
+        let fill = traffic.fill.map_or(usize::MAX, |fill| fill as usize);
         let opening = if state.exists() { std::fs::read_to_string(state)?.parse()? } else { 1 << 40 };
         let mut closing: i64 = opening;
-        let entries = std::iter::repeat_with(|| rng.random_range(-1000..1000)).inspect(|entry| closing += entry);
+        let entries =
+            std::iter::repeat_with(|| rng.random_range(-1000..1000)).take(fill).inspect(|entry| closing += entry);
         let batch = match curve {
             CurveName::Bn254 => open::<ark_bn254::Fr>(recipe)?.pack(opening, entries),
             CurveName::Bls12_381 => open::<ark_bls12_381::Fr>(recipe)?.pack(opening, entries),

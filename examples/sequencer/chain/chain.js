@@ -7,13 +7,14 @@
 //
 // RPC_URL names the node. The first two commands sign with PRIVATE_KEY.
 import { mkdirSync, readFileSync, writeFileSync } from "node:fs";
-import { Contract, ContractFactory, JsonRpcProvider, Wallet, concat, getBytes, toBeHex } from "ethers";
+import { Contract, ContractFactory, JsonRpcProvider, Wallet, concat, getBytes, isError, toBeHex } from "ethers";
 
 const BLOB_BYTES = 131072;
 /** The form of a blob transaction that has cell proofs (EIP-7594), which nodes demand since Osaka. */
 const WITH_CELL_PROOFS = 1;
 const SETTLEMENT_ABI = [
   "function settle(uint64 batchId, uint256 newRoot, uint256 newPaymentsHash, uint32 payments, bytes openings, bytes proof)",
+  "function verifier() view returns (address)",
   "function root() view returns (uint256)",
   "function paymentsHash() view returns (uint256)",
   "event Settled(uint64 indexed batchId, uint256 root, uint256 paymentsHash)",
@@ -24,6 +25,7 @@ const SETTLEMENT_ABI = [
   "error WrongBlobCount(uint256 needed)",
   "error InvalidOpening(uint256 blob)",
   "error InvalidProof()",
+  "error UnknownKey()",
 ];
 
 // With a cache, a second transaction would get the first one's nonce.
@@ -33,27 +35,42 @@ const readJson = (path) => JSON.parse(readFileSync(path, "utf8"));
 
 /** The signer becomes both the governor and the operator, which will do only for a test chain. */
 async function deploy(verifierFile, settlementFile, genesisRoot) {
-  const verifier = await deployContract(verifierFile, "TuttiVerifier");
-  console.log(await deployContract(settlementFile, "BlobSettlement", verifier, signer().address, genesisRoot, 0));
+  const verifier = await deployVerifier(await compile(verifierFile));
+  const { BlobSettlement } = await compile(settlementFile);
+  console.log(await deployContract(BlobSettlement, verifier, signer().address, genesisRoot, 0));
 }
 
-async function deployContract(file, name, ...args) {
+/** Keys with several sizes have a verifier for each, and a router that stands for them all. */
+async function deployVerifier(contracts) {
+  if (!contracts.TuttiRouter) return deployContract(contracts.TuttiVerifier);
+  const verifiers = [];
+  for (let size = 0; contracts[`TuttiVerifier${size}`]; size++) {
+    verifiers.push(await deployContract(contracts[`TuttiVerifier${size}`]));
+  }
+  return deployContract(contracts.TuttiRouter, verifiers);
+}
+
+/** The file's contracts, by name. */
+async function compile(file) {
   const { default: solc } = await import("solc");
   const input = {
     language: "Solidity",
     sources: { [file]: { content: readFileSync(file, "utf8") } },
-    settings: { viaIR: true, optimizer: { enabled: true }, outputSelection: { "*": { [name]: ["abi", "evm.bytecode.object"] } } },
+    settings: { viaIR: true, optimizer: { enabled: true }, outputSelection: { "*": { "*": ["abi", "evm.bytecode.object"] } } },
   };
   const output = JSON.parse(solc.compile(JSON.stringify(input)));
   if (output.errors?.length) throw new Error(output.errors.map((error) => error.formattedMessage).join("\n"));
-  const { abi, evm } = output.contracts[file][name];
+  return output.contracts[file];
+}
+
+async function deployContract({ abi, evm }, ...args) {
   const contract = await new ContractFactory(abi, evm.bytecode.object, signer()).deploy(...args);
   await contract.waitForDeployment();
   return contract.target;
 }
 
 async function settle(address, receiptFile, blobsFile) {
-  const { batch_id, public_inputs, proof } = readJson(receiptFile);
+  const { batch_id, public_inputs, proof, key } = readJson(receiptFile);
   const [, , newRoot, newPaymentsHash, , , payments] = public_inputs;
   const bytes = readFileSync(blobsFile);
   const { blobs } = readJson(`${blobsFile}.json`);
@@ -73,12 +90,24 @@ async function settle(address, receiptFile, blobsFile) {
     }));
   }
   const settlement = new Contract(address, SETTLEMENT_ABI, signer());
-  const args = [batch_id, newRoot, newPaymentsHash, payments, openings, proof, transaction];
+  const routed = (await isRouter(await settlement.verifier())) ? concat([key, proof]) : proof;
+  const args = [batch_id, newRoot, newPaymentsHash, payments, openings, routed, transaction];
   // A trial call costs nothing, and names the contract's error if there is one.
   await settlement.settle.staticCall(...args);
   const sent = await settlement.settle(...args);
   const { gasUsed } = await sent.wait();
   console.log(`Settled batch ${batch_id}: payments ${BigInt(payments)}, blobs ${blobs.length}, gas ${gasUsed}`);
+}
+
+/** A verifier of one size has no `verifiers()`, so the call reverts. */
+async function isRouter(address) {
+  try {
+    await new Contract(address, ["function verifiers() view returns (address[])"], node).verifiers();
+    return true;
+  } catch (error) {
+    if (isError(error, "CALL_EXCEPTION") || isError(error, "BAD_DATA")) return false;
+    throw error;
+  }
 }
 
 /** A batch's blobs are all those of its transaction. This needs no key, and nothing from the sequencer or the cluster. */

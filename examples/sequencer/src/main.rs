@@ -57,7 +57,7 @@ enum Command {
         /// The authority to trust for https URLs [default: the system's]
         #[arg(long, value_name = "FILE")]
         ca: Option<PathBuf>,
-        /// A verifying key to trust. Give this twice while the cluster changes its keys
+        /// A file of verifying keys to trust, one to a line. Give this twice while the cluster changes its keys
         #[arg(long, required = true, value_name = "FILE")]
         key: Vec<PathBuf>,
         /// The keys were made with --blobs. Each block's blobs and their openings go in blobs/

@@ -36,9 +36,11 @@ pub struct PinnedKeys(Vec<Vec<u8>>);
 
 impl PinnedKeys {
     pub fn read(paths: &[PathBuf]) -> Result<Self> {
-        let read = |path: &PathBuf| from_hex(std::fs::read_to_string(path)?.trim());
+        let read = |path: &PathBuf| {
+            std::fs::read_to_string(path)?.split_whitespace().map(from_hex).collect::<Result<Vec<_>>>()
+        };
         let keys = paths.iter().map(|path| read(path).with_context(|| format!("cannot read {}", path.display())));
-        keys.collect::<Result<_>>().map(PinnedKeys)
+        Ok(PinnedKeys(keys.collect::<Result<Vec<_>>>()?.concat()))
     }
 
     pub fn verify(&self, Receipt { batch_id, public_inputs, proof, .. }: &Receipt) -> Result<()> {

@@ -47,8 +47,8 @@ fn admit(node: &Node, request: &Request) -> Answer<()> {
     authorize(request.extensions().get(), request.method(), request.uri().path())?;
     check_origin(request)?;
     let Some((_, route)) = split_path(request.uri().path()) else { return Ok(()) };
-    // `GET /v1/key` can give the first verifying key without the ledger. It makes this check itself for any other key.
-    if route != ["key"] {
+    // These routes can give the first verifying keys without the ledger. They make this check themselves for any others.
+    if !matches!(route[..], ["key" | "verifying-keys"]) {
         check_started(node)?;
     }
     // A coordinator whose ledger no worker serves neither gives out ids nor says what became of one, since the

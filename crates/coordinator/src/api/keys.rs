@@ -1,4 +1,4 @@
-//! A queue's keys: `GET /v1/key`, `GET /v1/keys`, and the three steps that change them.
+//! A queue's keys: `GET /v1/key`, `GET /v1/verifying-keys`, `GET /v1/keys`, and the three steps that change them.
 //!
 //! 204 means that the ledger has the change. A step may be repeated, and then changes nothing.
 
@@ -7,7 +7,7 @@ use axum::http::StatusCode;
 use axum::response::IntoResponse;
 use serde::Deserialize;
 use tutti_api::{KeyRole, KeySet, KeySets};
-use tutti_keys::INSECURE_WARNING;
+use tutti_keys::{INSECURE_WARNING, key_lines};
 use tutti_ledger::{Alternate, DEFAULT_QUEUE, KeyChange, KeySetRecord, QueueChange};
 
 use super::call::{Answer, Call, Leading};
@@ -27,28 +27,78 @@ struct Force {
     force: bool,
 }
 
-/// The current verifying key, or the one with a digest that an outcome gives. The first key needs no ledger.
+/// The current set's largest verifying key, or the key with a digest that an outcome gives.
 pub(super) async fn verifying_key(call: Call) -> Answer<impl IntoResponse> {
     let Which { digest } = call.query()?;
-    let first = &call.node.keyring.first.manifest;
-    let (key, is_insecure) = if *call.queue == *DEFAULT_QUEUE && digest == Some(key_digest(&first.verifying_key)) {
-        (first.verifying_key.clone(), call.node.keyring.first_is_insecure)
-    } else {
-        set_in_ledger(&call, digest).await.map(|set| (set.verifying_key, set.is_insecure))?
-    };
-    let warning = is_insecure.then_some([("tutti-warning", INSECURE_WARNING)]);
-    Ok((warning, format!("0x{}", hex::encode(key))))
+    let set = find_set(&call, digest.as_deref()).await?;
+    let key = digest.and_then(|digest| set.key_with(&digest)).or(set.keys.last()).expect("a set has a key");
+    Ok((set.warning(), format!("0x{}", hex::encode(key))))
 }
 
-async fn set_in_ledger(call @ Call { node, queue, .. }: &Call, digest: Option<String>) -> Answer<KeySetRecord> {
+/// Every size's verifying key, as in `verifying-keys.txt`: of the current set, or of the set that has a key with this digest.
+pub(super) async fn verifying_keys(call: Call) -> Answer<impl IntoResponse> {
+    let Which { digest } = call.query()?;
+    let mut set = find_set(&call, digest.as_deref()).await?;
+    if let Some(record) = &set.unread {
+        let gone = || Problem::not_found("the key store no longer has that set; /v1/key gives its largest size's key");
+        set.keys = keys_in_manifest(&call, record).await?.ok_or_else(gone)?;
+    }
+    Ok((set.warning(), key_lines(&set.keys)))
+}
+
+/// A set's verifying keys, the smallest size's first.
+struct SetKeys {
+    keys: Vec<Vec<u8>>,
+    is_insecure: bool,
+    /// The set, if `keys` has only the largest size's key, which is all that the ledger keeps.
+    unread: Option<KeySetRecord>,
+}
+
+impl SetKeys {
+    fn in_ledger(set: &KeySetRecord) -> SetKeys {
+        SetKeys { keys: vec![set.verifying_key.clone()], is_insecure: set.is_insecure, unread: Some(set.clone()) }
+    }
+
+    fn key_with(&self, digest: &str) -> Option<&Vec<u8>> {
+        self.keys.iter().find(|key| key_digest(key) == digest)
+    }
+
+    fn warning(&self) -> Option<[(&'static str, &'static str); 1]> {
+        self.is_insecure.then_some([("tutti-warning", INSECURE_WARNING)])
+    }
+}
+
+/// The current set, or one that has a key with this digest. The first keys need no ledger.
+async fn find_set(call @ Call { node, queue, .. }: &Call, digest: Option<&str>) -> Answer<SetKeys> {
+    let keys = node.keyring.first.manifest.verifying_keys();
+    let first = SetKeys { keys, is_insecure: node.keyring.first_is_insecure, unread: None };
+    if **queue == *DEFAULT_QUEUE && digest.is_some_and(|digest| first.key_with(digest).is_some()) {
+        return Ok(first);
+    }
     check_started(node)?;
     call.read(node.ledger.progress(queue)).await?; // A ledger that has gone back may lack a change of keys.
     let sets = call.read(node.ledger.queue(queue)).await?.sets;
-    let set = match digest {
-        Some(digest) => sets.all.iter().find(|set| key_digest(&set.verifying_key) == digest),
-        None => Some(&sets[sets.current]),
-    };
-    set.cloned().ok_or_else(|| Problem::not_found("no key has this digest; /v1/keys lists them"))
+    let Some(digest) = digest else { return Ok(SetKeys::in_ledger(&sets[sets.current])) };
+    if let Some(set) = sets.all.iter().rfind(|set| key_digest(&set.verifying_key) == digest) {
+        return Ok(SetKeys::in_ledger(set));
+    }
+    for set in sets.all.iter().rev() {
+        let keys = keys_in_manifest(call, set).await?.unwrap_or_default();
+        let set = SetKeys { keys, is_insecure: set.is_insecure, unread: None };
+        if set.key_with(digest).is_some() {
+            return Ok(set);
+        }
+    }
+    Err(Problem::not_found("no key has this digest; /v1/keys lists the sets"))
+}
+
+/// `None` if the set has left both the service and the key store.
+async fn keys_in_manifest(call: &Call, set: &KeySetRecord) -> Answer<Option<Vec<Vec<u8>>>> {
+    match call.node.keyring.manifest_of(set).await {
+        Ok(manifest) if manifest.digest().0 == set.manifest => Ok(Some(manifest.verifying_keys())),
+        Err(tutti_keys::Error::Missing(_) | tutti_keys::Error::Replaced(_)) => Ok(None),
+        _ => Err(Problem::unavailable(format!("this coordinator cannot read the manifest of the keys `{}`", set.name))),
+    }
 }
 
 pub(super) async fn list(Call { node, queue, .. }: Call, leader: Leading) -> Answer<Json<KeySets>> {

@@ -78,6 +78,7 @@ fn routes_of_a_queue(prefix: &str, node: &Arc<Node>) -> Router<Arc<Node>> {
         .route(&at("/outcomes"), get(outcomes::list))
         .route(&at("/outcomes/stream"), get(outcomes::stream))
         .route(&at("/key"), get(keys::verifying_key))
+        .route(&at("/verifying-keys"), get(keys::verifying_keys))
 }
 
 /// Lets a page of any origin read `/v1`, so that a dashboard from one coordinator can go on reading from another. That

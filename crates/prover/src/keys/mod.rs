@@ -2,6 +2,7 @@
 
 mod coordinator;
 mod public;
+mod sizes;
 
 use std::io::{self, Read, Write};
 

@@ -170,7 +170,7 @@ impl<C: Curve> Prover<C> {
         }
         let lease = Lease::new(self.load(slice).map_err(NoWitness::from)?);
         let slice = Slice::new(lease.slice.fixed.clone(), witness()?).map_err(NoWitness::from)?;
-        Ok(SliceRun::new(slice, lease))
+        Ok(SliceRun::new(self.circuit.clone(), slice, lease))
     }
 
     /// Loads the data that no batch changes. If two threads load it at once, the first one wins.

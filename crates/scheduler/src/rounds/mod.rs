@@ -125,6 +125,10 @@ pub(crate) enum Effect {
     Rewound {
         kept: TaskSet,
     },
+    /// The batch is sealed at a smaller size, so a run that a worker claims to have beyond these slices is of no use.
+    Shrunk {
+        slices: u32,
+    },
     /// The worker must drop its run of this slice.
     Discard(WorkerId, SliceId),
     /// The worker has been proven wrong, for this reason.
@@ -195,6 +199,12 @@ impl ProvingBatch {
     }
 
     pub fn on_sealed(&mut self, now: Duration) {
+        // The slices beyond the batch's size have had no input, so each was still open.
+        let slices = self.slices.iter().rposition(|slice| slice.input.is_some()).map_or(1, |last| last + 1);
+        if slices < self.slices.len() {
+            self.slices_open -= self.slices.drain(slices..).len();
+            self.effects.push(Effect::Shrunk { slices: slices as u32 });
+        }
         assert!(self.slices.iter().all(|slice| slice.input.is_some()), "a sealed batch has every slice's input");
         self.is_open = false;
         self.stats.work_before_seal = self.stats.work;

@@ -120,11 +120,13 @@ impl Scheduler {
                 continue;
             };
             let has_key = self.key_sets.placement_of(set).held_by(id).contains(&run.slice);
+            let slices =
+                self.queues.batch(run.job).map_or(self.key_sets[set].slices, |batch| batch.slices.len() as u32);
             // A worker in doubt may have missed the order to discard a disputed slice.
             let is_disputed = |batch: &ProvingBatch| batch.doubts_of(id) > 0 && batch.disputed.contains(&run.slice);
             if self.queues.batch(run.job).is_some_and(is_disputed) {
                 self.out.send(&self.workers[id], Order::Discard(run));
-            } else if has_key && run.slice < self.key_sets[set].slices {
+            } else if has_key && run.slice < slices {
                 self.assignments.adopt(id, run, done);
             }
         }

@@ -99,6 +99,7 @@ impl<'a> Report<'a> {
             anyhow::ensure!(!is_key_store, "{} holds keys; give --out another folder", dir.display());
             ["receipts", "timelines"].iter().try_for_each(|name| files::create_dir(&dir.join(name)))?;
             files::replace(&dir.join("verifying-key.hex"), (to_hex(keys.verifying_key()) + "\n").as_ref())?;
+            files::replace(&dir.join("verifying-keys.txt"), tutti_keys::key_lines(&keys.verifying_keys()).as_ref())?;
             let lines = File::create(dir.join("batches.jsonl"))?;
             Ok((dir, lines))
         };

@@ -122,13 +122,15 @@ impl Saved<'_> {
             state => bail!("batch {batch_id} has no outcome: it is {state:?}"),
         };
         let digest = outcome.key.unwrap_or_default();
-        let is_named = |keys: &&Keys| to_hex(&tutti_verifier::key_digest(keys.verifying_key())) == digest;
-        let Some(keys) = std::iter::once(keys).chain(&self.trial.next_keys).find(is_named) else {
+        let is_named = |key: &Vec<u8>| to_hex(&tutti_verifier::key_digest(key)) == digest;
+        let Some(key) =
+            std::iter::once(keys).chain(&self.trial.next_keys).flat_map(Keys::verifying_keys).find(is_named)
+        else {
             bail!("batch {batch_id} was proven under the key {digest}, which is not the one in the key store");
         };
         ensure!(public_inputs == self.trial.public_inputs, "batch {batch_id} came back with other public inputs");
         let receipt = Receipt { batch_id, public_inputs, proof };
-        receipt.verify(keys.verifying_key()).with_context(|| format!("the proof of batch {batch_id} is invalid"))?;
+        receipt.verify(&[key]).with_context(|| format!("the proof of batch {batch_id} is invalid"))?;
         Ok(Record {
             batch_id,
             bytes: self.trial.parts.iter().map(|(_, part)| part.len()).sum(),

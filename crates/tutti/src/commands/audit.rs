@@ -2,21 +2,17 @@
 
 use std::path::PathBuf;
 use std::sync::Arc;
-use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
-use serde_json::{Value, json};
-use tutti_ceremony::{Chain, Curve, Hash, HashedCircuit, audit};
+use tutti_ceremony::{Chain, Curve, Hash, audit_sizes};
 use tutti_circuit::Recipe;
 use tutti_keys::{KeySet, KeyStore};
 use tutti_prover::{Bls12_381, Bn254};
 
+use super::audit_contract;
 use super::ceremony::show;
-use crate::receipt::{read_key, to_hex};
+use crate::receipt::{read_keys, to_hex};
 use crate::{Circuits, CurveName, Request, files, keys, progress};
-
-const RPC_TIME_MAX: Duration = Duration::from_secs(30);
-const RPC_ANSWER_BYTES_MAX: usize = 1 << 16;
 
 #[derive(clap::Args)]
 pub struct Options {
@@ -25,10 +21,10 @@ pub struct Options {
     /// A fingerprint that you got from a contributor whom you trust. Give as many as you like
     #[arg(long, value_name = "FINGERPRINT", value_delimiter = ',')]
     trust: Vec<Hash>,
-    /// The key that a verifier uses: as 0x and hex, or an exported .sol file [default: the store's verifying-key.hex]
+    /// The keys that a verifier uses: one to a line as 0x and hex, or an exported .sol file [default: the store's copies]
     #[arg(long, value_name = "FILE")]
     key: Option<PathBuf>,
-    /// A deployed verifier, which must hold this key
+    /// A deployed verifier, or with several sizes their router, which must hold just these keys
     #[arg(long, value_name = "ADDRESS", requires = "rpc")]
     contract: Option<String>,
     /// A JSON-RPC endpoint of that contract's chain
@@ -45,22 +41,10 @@ impl Options {
         let Some(origin) = &set.manifest.ceremony else {
             bail!("no ceremony made these keys, so there is nothing to audit them by. {}", set.manifest.kind());
         };
-        let key = match &self.key {
-            Some(path) if path.extension().is_some_and(|extension| extension == "sol") => {
-                let key = tutti_solidity::key_of(&String::from_utf8_lossy(&files::read(path)?));
-                key.with_context(|| {
-                    format!("{} is not what `tutti export-verifier` writes for any key", path.display())
-                })?
-            }
-            Some(path) => read_key(path)?,
-            None => store.verifying_key().await?,
-        };
-        ensure!(key == set.manifest.verifying_key, "the audit failed: this key is not the one in the store's manifest");
+        let keys = set.manifest.verifying_keys();
+        self.check_copies(&store, &keys).await?;
         if let Some((contract, rpc)) = self.contract.as_ref().zip(self.rpc.as_ref()) {
-            let digest =
-                key_digest(contract, rpc).await.with_context(|| format!("cannot ask {contract} for its key"))?;
-            let is_ours = digest.eq_ignore_ascii_case(&to_hex(&tutti_verifier::key_digest(&key)));
-            ensure!(is_ours, "the audit failed: the contract at {contract} holds another key, or is no verifier");
+            audit_contract::check(contract, rpc, &keys).await?;
         }
 
         // Such gates can only be compared with their source. The hash of it that the store names proves nothing.
@@ -86,9 +70,12 @@ impl Options {
             set.recipe.params
         );
 
-        println!("The audit has passed: the key {} is this circuit's.", to_hex(&tutti_verifier::key_digest(&key)));
+        for key in &keys {
+            println!("The audit has passed: the key {} is this circuit's.", to_hex(&tutti_verifier::key_digest(key)));
+        }
         if let Some(contract) = &self.contract {
-            println!("The contract at {contract} says that it holds this key. Its code was not examined.");
+            let held = if keys.len() == 1 { "this key" } else { "just these keys, in its verifiers" };
+            println!("The contract at {contract} says that it holds {held}. Its code was not examined.");
         }
         if has_store_gates {
             println!(
@@ -108,7 +95,38 @@ impl Options {
         Ok(())
     }
 
-    /// The circuit that the flags ask for. The curve and the slices' size are the key's unless they are given.
+    /// Returns if what verifiers are given has the manifest's `keys`, and no other.
+    async fn check_copies(&self, store: &KeyStore, keys: &[Vec<u8>]) -> Result<()> {
+        let copies = match &self.key {
+            Some(path) if path.extension().is_some_and(|extension| extension == "sol") => {
+                let keys = tutti_solidity::keys_of(&String::from_utf8_lossy(&files::read(path)?));
+                vec![keys.with_context(|| {
+                    format!("{} is not what `tutti export-verifier` writes for any key", path.display())
+                })?]
+            }
+            Some(path) => vec![read_keys(path)?],
+            None => match store.verifying_keys().await {
+                Err(tutti_keys::Error::Missing(_)) if keys.len() == 1 => vec![vec![store.verifying_key().await?]],
+                list => vec![vec![store.verifying_key().await?], list?],
+            },
+        };
+        for copy in copies {
+            match &copy[..] {
+                [key] => {
+                    ensure!(keys.contains(key), "the audit failed: this key is not the one in the store's manifest")
+                }
+                list => ensure!(
+                    list == keys,
+                    "the audit failed: this list of {} keys is not the one in the store's manifest, which has {}",
+                    list.len(),
+                    keys.len()
+                ),
+            }
+        }
+        Ok(())
+    }
+
+    /// The circuit that the flags ask for. The curve, the shape and the count of sizes are the key's unless they are given.
     fn recipe(&self, set: &KeySet, circuits: &Arc<dyn Circuits>) -> Result<Recipe> {
         if self.circuit == Request::default() {
             return Ok(set.recipe.clone());
@@ -129,6 +147,7 @@ impl Options {
             curve: Some(curve),
             slices: Some(shape.slices),
             rows_log2: Some(shape.rows_log2),
+            sizes: Some(set.manifest.sizes().count() as u32).filter(|&count| count > 1),
             ..Request::default()
         };
         let recipe = circuits.recipe(&self.circuit.clone().or(of_key))?;
@@ -174,23 +193,6 @@ impl Subject<'_> {
         println!("The circuit is `{}` with {}.", recipe.kind.escape_debug(), recipe.params);
         let _spinner = progress::spinner("Building the circuit");
         let circuit = C::circuit(&**circuits, recipe)?;
-        let key = &self.set.manifest.verifying_key;
-        Ok(audit(&chain, self.trusted, &HashedCircuit::new(&*circuit)?, key, self.certificate)?)
+        Ok(audit_sizes(&chain, self.trusted, &*circuit, &self.set.manifest.verifying_keys(), self.certificate)?)
     }
-}
-
-/// What the contract's `keyDigest()` returns, as 0x and hex.
-async fn key_digest(contract: &str, rpc: &str) -> Result<String> {
-    let call = json!({ "to": contract, "data": to_hex(&tutti_solidity::key_digest_call()) });
-    let request = json!({ "jsonrpc": "2.0", "id": 1, "method": "eth_call", "params": [call, "latest"] });
-    tutti_keys::install_tls();
-    let request = reqwest::Client::new().post(rpc).header("content-type", "application/json").body(request.to_string());
-    let mut answer = request.timeout(RPC_TIME_MAX).send().await?.error_for_status()?;
-    let mut body = Vec::new();
-    while let Some(chunk) = answer.chunk().await? {
-        body.extend(chunk);
-        ensure!(body.len() <= RPC_ANSWER_BYTES_MAX, "the answer is too long; check --rpc");
-    }
-    let answer: Value = serde_json::from_slice(&body).context("the answer is no JSON; check --rpc")?;
-    answer["result"].as_str().map(str::to_owned).with_context(|| format!("the call failed: {}", answer["error"]))
 }

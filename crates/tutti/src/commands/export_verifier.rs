@@ -1,12 +1,12 @@
-//! `tutti export-verifier`: a key's verifier, in Solidity.
+//! `tutti export-verifier`: a key's verifier in Solidity, or each size's with their router.
 
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use anyhow::{Result, ensure};
-use tutti_keys::{KeyKind, KeyStore, is_test_key};
+use tutti_keys::{KeyKind, KeyStore, Manifest, VERIFYING_KEYS_FILE, is_test_key};
 
-use crate::receipt::read_key;
+use crate::receipt::read_keys;
 use crate::{Circuits, files, keys, outputs};
 
 const UNKNOWN_KIND: &str = "Keys of unknown origin: not test keys, but only `tutti audit` can tie them to a ceremony";
@@ -15,7 +15,7 @@ const UNKNOWN_KIND: &str = "Keys of unknown origin: not test keys, but only `tut
 pub struct Options {
     #[command(flatten)]
     keys: keys::Location,
-    /// A verifying key as 0x and hex, instead of a key store
+    /// A file of verifying keys, one to a line as 0x and hex, instead of a key store
     #[arg(long, value_name = "KEY_FILE")]
     key: Option<PathBuf>,
     /// Where to write the contract. docs/on-chain.md says how to use it
@@ -36,21 +36,26 @@ impl Options {
     pub async fn run(self, circuits: &Arc<dyn Circuits>) -> Result<()> {
         let written = Vec::from_iter([self.out.clone()].into_iter().chain(self.settlement.clone()));
         outputs::check(&written, self.key.as_slice())?;
-        let (key, kind) = match &self.key {
+        let (keys, kind) = match &self.key {
             Some(file) => {
-                let key = read_key(file)?;
-                let beside = kind_beside(file, &key).await;
-                (key, beside)
+                let keys = read_keys(file)?;
+                let beside = manifest_beside(file, &keys).await;
+                if beside.as_ref().is_some_and(|manifest| manifest.sizes().count() > keys.len()) {
+                    eprintln!(
+                        "warning: this contract refuses the batches of the other sizes; give {VERIFYING_KEYS_FILE} for all."
+                    );
+                }
+                (keys, beside.map(|manifest| manifest.kind()))
             }
-            None => self.keys.open(circuits).await.map(|keys| (keys.verifying_key().to_vec(), Some(keys.kind())))?,
+            None => self.keys.open(circuits).await.map(|keys| (keys.verifying_keys(), Some(keys.kind())))?,
         };
-        let kind = if is_test_key(&key) { Some(KeyKind::Test) } else { kind };
+        let kind = if keys.iter().any(|key| is_test_key(key)) { Some(KeyKind::Test) } else { kind };
         let kind_text = kind.map_or(UNKNOWN_KIND.to_owned(), |kind| kind.to_string());
         ensure!(
             kind != Some(KeyKind::Test) || self.force,
             "{kind_text}. Make real keys with `tutti setup`, or give --force for a test chain"
         );
-        let source = format!("// {kind_text}.\n{}", tutti_solidity::verifier(&key)?);
+        let source = format!("// {kind_text}.\n{}", tutti_solidity::verifiers(&keys)?);
         eprintln!("{kind_text}.");
         if let Some(path) = &self.settlement {
             let has_blobs = self.keys.open(circuits).await?.payments_params()?.blobs;
@@ -59,13 +64,17 @@ impl Options {
         }
         files::replace(&self.out, source.as_bytes())?;
         eprintln!("Wrote {}. Compile it with `solc --via-ir --optimize`.", self.out.display());
+        if let last @ 1.. = keys.len() - 1 {
+            eprintln!("Deploy TuttiVerifier0 to TuttiVerifier{last}, and then TuttiRouter with their addresses.");
+        }
         Ok(())
     }
 }
 
-/// The kind of key that the manifest in the same folder says this is, if there is one and it has this key.
-async fn kind_beside(file: &Path, key: &[u8]) -> Option<KeyKind> {
+/// The manifest in the same folder, if there is one and it has all of these keys.
+async fn manifest_beside(file: &Path, keys: &[Vec<u8>]) -> Option<Manifest> {
     let folder = std::path::absolute(file).ok()?.parent()?.to_owned();
     let manifest = KeyStore::open(folder.to_str()?).ok()?.manifest().await.ok()?;
-    (manifest.verifying_key == key).then(|| manifest.kind())
+    let known = manifest.verifying_keys();
+    keys.iter().all(|key| known.contains(key)).then_some(manifest)
 }

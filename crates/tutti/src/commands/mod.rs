@@ -1,6 +1,7 @@
 //! The commands, one to a file.
 
 mod audit;
+mod audit_contract;
 mod ceremony;
 #[cfg(feature = "circom")]
 mod circom;

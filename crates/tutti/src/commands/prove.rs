@@ -71,9 +71,13 @@ impl Options {
             eprintln!("{}", real_keys::caution(keys.curve()));
         }
         let shown = dir.display();
-        eprintln!("\n  Check it    tutti verify --key {shown}/keys/verifying-key.hex RECEIPT");
+        eprintln!("\n  Check it    tutti verify --key {shown}/keys/{} RECEIPT", keys.file_for_verifiers());
         // As with `export-verifier`, a contract that anyone could fool is never written unasked.
         if keys.kind() == KeyKind::Test {
+            return Ok(());
+        }
+        if keys.sizes().is_some() {
+            eprintln!("  On chain    tutti export-verifier --dir {shown}");
             return Ok(());
         }
         // Nor is one on the weak curve. A folder that has a contract already must not be left with stale call data.

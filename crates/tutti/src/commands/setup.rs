@@ -102,10 +102,13 @@ impl Options {
             let shared = if is_shared { ", so those that were signed for any test cluster are valid here" } else { "" };
             println!("Payments are signed for the chain id {chain_id}{shared}.");
         }
+        if keys.sizes().is_some() {
+            println!("A batch is proven at the smallest of these capacities that holds it: {:?}.", keys.capacities()?);
+        }
         #[cfg(feature = "circom")]
         crate::circom::advice(keys.recipe()).iter().for_each(|advice| println!("{advice}"));
         println!("\n  keys           {store}  (public; every node reads them)");
-        println!("  verifying key  {store}/verifying-key.hex  (give it to verifiers)");
+        println!("  verifying key  {store}/{}  (give it to verifiers)", keys.file_for_verifiers());
         println!("  credentials    {}  (secret; docs/production.md says which node gets what)", credentials.display());
         match fleet {
             Some(fleet) => {
@@ -132,7 +135,7 @@ impl Options {
     /// Blocks.
     fn make_from_table(self, ceremony: Store, store: &str, circuits: &dyn Circuits) -> Result<()> {
         let curve = self.circuit.curve();
-        let recipe = circuits.recipe(&self.circuit)?;
+        let recipe = keys::recipe_for_new_keys(&self.circuit, circuits)?;
         let machines = Machines { part: self.sharing.part, threads: self.sharing.setup_threads };
         machines.run(|runner| match curve {
             CurveName::Bn254 => Ceremony::<Bn254>::open(ceremony)?.make_keys(store, &recipe, circuits, runner),

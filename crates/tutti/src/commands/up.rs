@@ -95,7 +95,7 @@ impl Options {
             None => eprintln!("  A batch     tutti generate --dir {dir} --seed 1 --out batch"),
         }
         eprintln!("  Its proof   tutti submit --dir {dir} batch --wait > receipt.json");
-        eprintln!("  Check it    tutti verify --key {store}/verifying-key.hex receipt.json");
+        eprintln!("  Check it    tutti verify --key {store}/{} receipt.json", keys.file_for_verifiers());
         let stop = if self.detach { format!("`tutti down --dir {dir}`") } else { "Ctrl-C".into() };
         eprintln!("\nThe nodes' logs are in {dir}/logs. {stop} stops the cluster.");
         Ok(())

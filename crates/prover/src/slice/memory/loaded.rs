@@ -156,6 +156,13 @@ impl<F: Scalar> Lease<F> {
         let z = budget.require_for_run(sizes.columns(1), sizes.task_bytes(), sizes.thread_bytes);
         Lease { _rooms: [witness, z], slice }
     }
+
+    /// Keeps the room, for the same slice with other links.
+    pub fn move_to(&mut self, slice: Arc<LoadedSlice<F>>) {
+        slice.caches.fixed.readers.fetch_add(1, Ordering::Relaxed);
+        self.slice.caches.fixed.readers.fetch_sub(1, Ordering::Relaxed);
+        self.slice = slice;
+    }
 }
 
 impl<F: Scalar> Drop for Lease<F> {

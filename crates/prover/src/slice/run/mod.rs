@@ -1,6 +1,7 @@
 //! One slice of one batch under way: what each task needs, and what is kept from one task to the next.
 
 mod quotient;
+mod size;
 
 use std::sync::Arc;
 
@@ -8,9 +9,11 @@ use ark_ec::CurveGroup;
 use ark_ec::short_weierstrass::Projective;
 use bytes::Bytes;
 use tracing::debug_span;
+use tutti_circuit::{Circuit, Unavailable};
 use tutti_verifier::Rejected;
 
 use self::quotient::{Of, Quotient, residue_at_alpha};
+use self::size::RunSize;
 use super::memory::at_alpha::AtAlpha;
 use super::memory::loaded::Lease;
 use super::rounds::basis::OnDomain;
@@ -29,6 +32,7 @@ pub struct SliceRun<C: Curve> {
     product: Option<Product<C::Scalar>>,
     quotient: Quotient<C::Scalar>,
     at_alpha: Option<Arc<AtAlpha<C::Scalar>>>,
+    size: RunSize<C::Scalar>,
     /// This field is declared last so that it is dropped last: the columns above must be freed before the lease gives
     /// up their room.
     lease: Lease<C::Scalar>,
@@ -44,11 +48,16 @@ pub enum ComputeError {
     MalformedChallenge(#[from] Rejected),
     #[error("{task:?} needs this slice's key; fetch it first")]
     MissingKey { task: Task },
+    #[error("this slice is in no size of {active} slices; check that the coordinator has the same keys")]
+    UnknownSize { active: u32 },
+    #[error("this slice's links at the batch's size cannot be loaded: {0}")]
+    MissingLinks(#[from] Unavailable),
 }
 
 impl<C: Curve> SliceRun<C> {
-    pub(super) fn new(slice: Slice<C::Scalar>, lease: Lease<C::Scalar>) -> Self {
-        SliceRun { slice, product: None, quotient: Quotient::default(), at_alpha: None, lease }
+    pub(super) fn new(circuit: Arc<dyn Circuit<C::Scalar>>, slice: Slice<C::Scalar>, lease: Lease<C::Scalar>) -> Self {
+        let size = RunSize::whole(circuit, lease.slice.clone());
+        SliceRun { slice, product: None, quotient: Quotient::default(), at_alpha: None, size, lease }
     }
 
     /// Runs any task, after whatever it [needs](Task::needs) that is missing, and returns its reply.
@@ -67,6 +76,7 @@ impl<C: Curve> SliceRun<C> {
             key.clone()?;
         }
         if needed > 0 {
+            self.set_size(challenges.smaller_size)?;
             self.make_product(challenges);
         }
         let of = Of { slice: &self.slice, loaded: &self.lease.slice };
