@@ -50,7 +50,6 @@ mod sizes;
 mod splitter;
 mod steps;
 mod template;
-mod timer;
 
 pub use batch_values::{Accumulator, BatchValues};
 pub use builder::Builder;
@@ -72,5 +71,4 @@ pub use sizes::{AtSize, SIZES_MAX, Size, SizedLayouts, Sizes};
 pub use splitter::{AtTheEnd, Splitter, split_in_pieces};
 pub use steps::{Ports, Step, Steps};
 pub use template::{Cell, Row, Template, UNUSED, Variable};
-pub use timer::Timer;
 pub use tutti_protocol::SliceId;
