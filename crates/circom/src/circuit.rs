@@ -1,5 +1,6 @@
 //! A circuit that setup has stored, as the nodes see it.
 
+use std::collections::BTreeSet;
 use std::marker::PhantomData;
 use std::sync::Arc;
 
@@ -8,12 +9,12 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tutti_circuit::batch::{Header, StreamSplitter, container_bytes_max, open_input};
 use tutti_circuit::{
-    Assets, AtTheEnd, BatchError, Circuit, Example, Footprint, Layout, NoWitness, Recipe, Shape, SliceId, Split,
-    Splitter, Unavailable, Witness, slice_asset,
+    Assets, AtTheEnd, BatchError, Circuit, Example, Footprint, Layout, Link, NoWitness, Recipe, Shape, Size, Sizes,
+    SliceId, Split, Splitter, Unavailable, Witness, slice_asset,
 };
 
 use crate::encoding::load;
-use crate::slice::{Slice, StoredLayout};
+use crate::slice::{Slice, StoredLayout, links_by_size};
 use crate::{HintCounts, SetupError, Steps};
 
 /// The [`Recipe::kind`] of circom circuits.
@@ -42,9 +43,25 @@ pub struct Params {
     pub(crate) footprint: Footprint,
     /// The slices that have no fifth power, in order.
     pub(crate) plain_slices: Vec<SliceId>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub(crate) several_sizes: Option<SeveralSizes>,
+}
+
+/// The sizes of a circuit of steps that has more than one.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct SeveralSizes {
+    pub sizes: Sizes,
+    /// Each smaller size's count of active slices, with each slice whose links it changes.
+    pub relinked: BTreeSet<(u32, SliceId)>,
 }
 
 impl Params {
+    /// The capacities at which the circuit can be proven.
+    pub fn sizes(&self) -> Sizes {
+        let whole = Size { active: self.shape.active, capacity: self.steps.map_or(1, |steps| steps.capacity.into()) };
+        self.several_sizes.as_ref().map_or(Sizes::one(whole), |several| several.sizes.clone())
+    }
+
     /// The parameters in a recipe of this [`KIND`].
     pub fn of(recipe: &Recipe) -> Result<Self, SetupError> {
         let params = Params::deserialize(&recipe.params).ok();
@@ -80,7 +97,7 @@ impl<F: PrimeField> Circom<F> {
     }
 
     fn step_splitter(&self) -> Box<dyn Splitter<F>> {
-        Box::new(StreamSplitter::new(self.header, self.shape(), self.batch_bytes_max()))
+        Box::new(StreamSplitter::new(self.header, self.shape(), self.batch_bytes_max()).with_sizes(&self.sizes()))
     }
 }
 
@@ -91,6 +108,19 @@ impl<F: PrimeField> Circuit<F> for Circom<F> {
 
     fn layout(&self, slice: SliceId) -> Result<Layout<F>, Unavailable> {
         load::<StoredLayout<F>>(&self.assets, &slice_asset(slice)).map(Layout::from)
+    }
+
+    fn sizes(&self) -> Sizes {
+        self.params.sizes()
+    }
+
+    fn links_at(&self, active: u32, slice: SliceId) -> Result<Option<Vec<Link>>, Unavailable> {
+        if self.params.several_sizes.as_ref().is_none_or(|several| !several.relinked.contains(&(active, slice))) {
+            return Ok(None);
+        }
+        let name = slice_asset(slice);
+        let links = links_by_size(&self.assets.read(&name)?).and_then(|mut by_size| by_size.remove(&active));
+        links.map(Some).ok_or_else(|| Unavailable(format!("the circuit's file `{name}` lacks the links of a size")))
     }
 
     fn footprint(&self) -> Footprint {

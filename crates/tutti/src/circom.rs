@@ -27,7 +27,8 @@ pub fn recipe(files: &Files, request: &Request) -> Result<Recipe> {
 }
 
 fn cut<F: PrimeField>(files: &Files, request: &Request) -> Result<Recipe> {
-    let lowered = Lowered::<F>::new(files, request.steps)?;
+    ensure!(request.sizes() == 1 || request.steps.is_some(), "a circom circuit has several sizes only with --steps");
+    let lowered = Lowered::<F>::new(files, request.steps)?.with_sizes(request.sizes());
     let public_inputs = lowered.public_inputs();
     check_public_inputs(public_inputs)?;
     let rows_log2 = match (request.rows_log2, request.slices) {
@@ -37,7 +38,11 @@ fn cut<F: PrimeField>(files: &Files, request: &Request) -> Result<Recipe> {
             let size = Size { own_templates: true, ..Size::rows(lowered.rows()) };
             let without_fleet = smallest_rows_log2(&lowered, SLICES_DEFAULT_MAX).min(ROWS_LOG2_DEFAULT_MAX);
             // The public inputs must all be in the first slice.
-            request.best_rows_log2(size, without_fleet).max(public_inputs.next_power_of_two().ilog2())
+            let least = public_inputs.next_power_of_two().ilog2();
+            let best = request.best_rows_log2(size, without_fleet).max(least);
+            let has_sizes =
+                |&rows_log2: &u32| lowered.shape(rows_log2, None).and_then(|shape| lowered.sizes(shape)).is_ok();
+            (least..=best).rfind(has_sizes).unwrap_or(best)
         }
     };
     Ok(lowered.cut(rows_log2, request.slices)?)
@@ -63,9 +68,12 @@ pub fn is_for(recipe: &Recipe, files: &Files, request: &Request) -> Result<bool>
     if recipe.kind != KIND {
         return Ok(false);
     }
-    let Params { shape, steps, source, .. } = Params::of(recipe)?;
+    let params = Params::of(recipe)?;
+    let sizes = params.sizes().len();
+    let Params { shape, steps, source, .. } = params;
     Ok(request.rows_log2.is_none_or(|rows_log2| rows_log2 == shape.rows_log2)
         && request.slices.is_none_or(|slices| slices == shape.slices)
+        && request.sizes() as usize == sizes
         && request.steps == steps.map(|steps| steps.capacity)
         && files.digest(steps.is_some())? == source)
 }

@@ -4,9 +4,11 @@
 mod assemble;
 mod link;
 mod scratch;
+mod sizes;
 #[cfg(test)]
 mod tests;
 
+use std::collections::BTreeMap;
 use std::marker::PhantomData;
 use std::sync::atomic::{AtomicU8, Ordering::Relaxed};
 
@@ -17,14 +19,14 @@ use tutti_circuit::{Footprint, Recipe, Shape, SliceId, slice_asset};
 use self::assemble::{Assembled, Piece};
 use self::link::Crossing;
 use self::scratch::Scratch;
-use crate::circuit::FORMAT;
+use crate::circuit::{FORMAT, SeveralSizes};
 use crate::encoding::encode;
 use crate::files::r1cs::R1cs;
 use crate::files::{Extent, source_hasher, sym, unreadable};
 use crate::lower::{Lowering, Rows};
 use crate::run::{self, Run, RunBuilder};
-use crate::slice::Slice;
 use crate::slice::plan::Plan;
+use crate::slice::{LinksBySize, Slice};
 use crate::steps::{self, Step};
 use crate::sum::Wire;
 use crate::{Files, HintCounts, KIND, Limits, Params, SetupError, Steps, bn254_gadgets, pack};
@@ -39,6 +41,8 @@ pub struct Lowered<F> {
     source: String,
     r1cs: R1cs,
     steps: Option<Steps>,
+    /// How many sizes it is to have.
+    sizes: u32,
     /// The public inputs' rows, and for steps the constraints on their count.
     head: Vec<LoweredRun>,
     /// The `.r1cs`. For steps it is repeated.
@@ -65,6 +69,12 @@ impl<F: PrimeField> Lowered<F> {
         Ok(Lowered { source: source.finalize().to_string(), ..lowered })
     }
 
+    /// The same circuit of steps, to be cut with `count` sizes.
+    #[must_use]
+    pub fn with_sizes(self, count: u32) -> Self {
+        Lowered { sizes: count, ..self }
+    }
+
     fn lower(
         files: &Files,
         r1cs: R1cs,
@@ -73,8 +83,16 @@ impl<F: PrimeField> Lowered<F> {
         run_constraints_max: usize,
     ) -> Result<Self, SetupError> {
         let lowering = Lowering::new();
-        let mut lowered =
-            Lowered { scratch, source: String::new(), r1cs, steps, head: vec![], body: vec![], field: PhantomData };
+        let mut lowered = Lowered {
+            scratch,
+            source: String::new(),
+            r1cs,
+            steps,
+            sizes: 1,
+            head: vec![],
+            body: vec![],
+            field: PhantomData,
+        };
 
         let keep_names = || sym::compress(&files.sym, |name, bytes| lowered.scratch.keep(name, bytes).map(drop));
         let (body, names) = rayon::join(|| lowered.lower_body(run_constraints_max, &lowering), keep_names);
@@ -161,14 +179,21 @@ impl<F: PrimeField> Lowered<F> {
     /// Fills the slices with the rows in order, ties them together, and plans how to solve each.
     pub fn cut(self, rows_log2: u32, slices: Option<u32>) -> Result<Recipe, SetupError> {
         let shape = self.shape(rows_log2, slices)?;
+        let sizes = self.sizes(shape)?;
         let pieces = self.pieces(shape);
         // A slice is assembled twice, since its links depend on all the others, and they do not fit in memory together.
         let ports = |(slice, pieces): (usize, &Vec<Piece>)| Ok(link::ports(slice, &self.assemble(pieces)?));
-        let ports = pieces.par_iter().enumerate().map(ports).collect::<Result<_, SetupError>>()?;
+        let ports: Vec<_> = pieces.par_iter().enumerate().map(ports).collect::<Result<_, SetupError>>()?;
+        let crossings = link::connect(&ports, &BTreeMap::new());
+        let other_links = self.other_links(&sizes, &ports, &crossings);
+        drop(ports);
+        let relinked =
+            (0..).zip(&other_links).flat_map(|(slice, links)| links.keys().map(move |&active| (active, slice)));
+        let several_sizes = (sizes.len() > 1).then(|| SeveralSizes { sizes, relinked: relinked.collect() });
         let finish = |(slice, (pieces, crossings)): (usize, (&Vec<Piece>, _))| {
-            self.finish_slice(slice as SliceId, self.assemble(pieces)?, crossings)
+            self.finish_slice(slice as SliceId, self.assemble(pieces)?, crossings, &other_links[slice])
         };
-        let finished = pieces.par_iter().zip(link::connect(ports)).enumerate().with_max_len(1).map(finish);
+        let finished = pieces.par_iter().zip(crossings).enumerate().with_max_len(1).map(finish);
         let finished = finished.collect::<Result<Vec<_>, _>>()?;
 
         let most = |count: fn(&Finished) -> usize| finished.iter().map(count).max().unwrap_or(0);
@@ -190,6 +215,7 @@ impl<F: PrimeField> Lowered<F> {
                 rare: None,
             },
             plain_slices: (0..shape.active).filter(|&slice| finished[slice as usize].is_plain).collect(),
+            several_sizes,
             source: self.source,
         };
         Ok(Recipe { assets: self.scratch.into_assets(), ..Recipe::new(KIND, &params) })
@@ -200,6 +226,7 @@ impl<F: PrimeField> Lowered<F> {
         slice: SliceId,
         assembled: Assembled<F>,
         crossings: Vec<Crossing>,
+        other_links: &LinksBySize,
     ) -> Result<Finished, SetupError> {
         let public_inputs = if slice == 0 { self.public_inputs() } else { 0 };
         let plan = Plan::new(&assembled.template, public_inputs, self.by_preference(&assembled, &crossings));
@@ -210,9 +237,10 @@ impl<F: PrimeField> Lowered<F> {
         let variables = assembled.template.variables as usize;
         let gates = assembled.template.gates.len();
         let stored = Slice::new(assembled.template, crossings.iter().map(|crossing| crossing.link).collect(), plan);
-        let extent = self.scratch.keep(slice_asset(slice), &encode(&stored))?;
+        let extent = self.scratch.keep(slice_asset(slice), &stored.to_asset(other_links))?;
         let solving_bytes = extent.bytes as usize + stored.memory_bytes();
-        Ok(Finished { variables, gates, links: crossings.len(), solving_bytes, hints: hints.counts(), is_plain })
+        let links = other_links.values().map(Vec::len).fold(crossings.len(), usize::max);
+        Ok(Finished { variables, gates, links, solving_bytes, hints: hints.counts(), is_plain })
     }
 }
 

@@ -4,6 +4,7 @@ pub(crate) mod bits;
 mod dummy;
 pub(crate) mod plan;
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use ark_ff::{PrimeField, serial_batch_inversion_and_mul};
@@ -12,7 +13,16 @@ use tutti_circuit::{Cell, Gate, Layout, Link, Refusal, Row, Template, Variable, 
 
 use self::bits::{BitReader, VALUE_BITS_MAX};
 use self::plan::{Action, Plan};
-use crate::encoding::gates;
+use crate::encoding::{encode, gates};
+
+/// A slice's links at each smaller size that changes them, by the size's count of active slices.
+pub(crate) type LinksBySize = BTreeMap<u32, Vec<Link>>;
+
+/// The links that [`Slice::to_asset`] has put at an asset's end.
+pub(crate) fn links_by_size(asset: &[u8]) -> Option<LinksBySize> {
+    let (rest, start) = asset.split_last_chunk()?;
+    postcard::from_bytes(rest.get(u64::from_le_bytes(*start) as usize..)?).ok()
+}
 
 /// The asset `slice-N`. In slice 0, variable `k + 1` is public input `k`.
 #[derive(Serialize, Deserialize)]
@@ -59,6 +69,17 @@ impl HintSource for BitReader<'_> {
 impl<F: PrimeField> Slice<F> {
     pub fn new(Template { gates, rows, variables, labels }: Template<F>, links: Vec<Link>, plan: Plan<F>) -> Self {
         Slice { layout: StoredLayout { gates, rows, variables, labels, links }, plan }
+    }
+
+    /// The slice, and then any `other_links` with their offset, so that they can be read without decoding the slice.
+    pub fn to_asset(&self, other_links: &LinksBySize) -> Vec<u8> {
+        let mut asset = encode(self);
+        if !other_links.is_empty() {
+            let start = asset.len() as u64;
+            asset.extend(encode(other_links));
+            asset.extend(start.to_le_bytes());
+        }
+        asset
     }
 
     /// About what the slice takes while it is decoded and solved.

@@ -159,6 +159,12 @@ impl Steps {
         }
     }
 
+    /// The pairs of the circuit's wires that must be equal for a batch to end after this slot: the slot's, and the head's.
+    pub(crate) fn wires_that_end_a_batch_at(self, slot: u32) -> impl Iterator<Item = (u64, u64)> {
+        let next = self.slot_states().start + self.carried() + 1;
+        (0..=self.carried()).map(move |k| (self.circuit_wire(slot, next + k), self.head_last(k).into()))
+    }
+
     fn first_wire(&self, slot: u32) -> u64 {
         u64::from(self.head_wires()) + u64::from(slot) * u64::from(self.slot_wires())
     }

@@ -14,7 +14,7 @@ use bytes::Bytes;
 use rayon::prelude::*;
 use serde_json::{Map, Value};
 use tutti_circuit::SliceId;
-use tutti_circuit::batch::put_streamed_input;
+use tutti_circuit::batch::{put_end_of_smaller_size, put_streamed_input};
 
 use super::calculator::Calculation;
 use super::inputs::{self, Inputs};
@@ -131,7 +131,8 @@ impl<F: PrimeField> StepPacker<'_, F> {
     /// The next bytes of the batch: the inputs of the slices that the steps so far have filled.
     pub fn take(&mut self) -> Result<Bytes, PackError> {
         let start = self.next_slice;
-        while self.next_slice < self.circuit.params.shape.active {
+        let active = self.active_slices();
+        while self.next_slice < active {
             let needs = match self.next_slice_needs {
                 Some(needs) => needs,
                 None => self.slots_needed(self.next_slice)?,
@@ -165,12 +166,21 @@ impl<F: PrimeField> StepPacker<'_, F> {
 
         let mut unsent = std::mem::take(&mut self.unsent);
         let gather = |wires| self.gather(wires);
-        for input in self.circuit.pack_inputs(self.next_slice..self.circuit.params.shape.active, gather)? {
+        let active = self.active_slices();
+        for input in self.circuit.pack_inputs(self.next_slice..active, gather)? {
             put_streamed_input::<F>(&mut unsent, &[], &input);
+        }
+        if active < self.circuit.params.shape.active {
+            put_end_of_smaller_size(&mut unsent);
         }
         let public_inputs = gather((1..=steps.public_inputs().into()).collect())?;
         put_streamed_input(&mut unsent, &public_inputs, &self.circuit.pack_inputs(0..1, gather)?[0]);
         Ok(unsent.into())
+    }
+
+    /// Those of the smallest size that holds the steps so far.
+    fn active_slices(&self) -> u32 {
+        self.circuit.params.sizes().smallest_for(self.count as u64).expect("the steps fit the capacity").active
     }
 
     /// The values of some of the circuit's wires.

@@ -96,6 +96,39 @@ fn steps_that_come_one_at_a_time_fill_slices_early_and_make_the_same_batch() {
 }
 
 #[test]
+fn a_batch_takes_the_smallest_size_that_holds_it_and_no_size_ends_anywhere_else() {
+    // With the larger slices, the smallest size is slice 0 alone. With the smaller, a step spans several.
+    for (rows_log2, count) in [(8, 3), (5, 4), (5, CAPACITY)] {
+        let recipe =
+            Lowered::<Fr>::new(&FILES, Some(CAPACITY)).unwrap().with_sizes(count).cut(rows_log2, None).unwrap();
+        let circuit = Arc::new(Circom::<Fr>::new(&recipe).unwrap());
+        assert_eq!(circuit.sizes().len(), count as usize);
+        for steps in 1..=CAPACITY {
+            let inputs = inputs(100, steps as usize);
+            let (mut packer, mut body) = (circuit.step_packer(&start(&inputs), LIMITS).unwrap(), Vec::new());
+            for step in inputs["steps"].as_array().unwrap() {
+                packer.extend(&[step.as_object().unwrap().clone()]).unwrap();
+                body.extend(packer.take().unwrap());
+            }
+            body.extend(packer.finish().unwrap());
+            let split = split_in_pieces(circuit.clone().splitter(), &body.clone().into(), vec![3; body.len()]).unwrap();
+            assert_eq!(split.inputs.len() as u32, circuit.sizes().smallest_for(steps.into()).unwrap().active);
+            assert_eq!(split.public_inputs, [100, 100 - 10 * steps, steps].map(Fr::from));
+            check(&*circuit, &split).unwrap();
+
+            for index in 0..3 {
+                let (mut forged, mut first_input) = (split.clone(), split.inputs[0].to_vec());
+                forged.public_inputs[index] += Fr::from(1);
+                first_input[32 * index + 31] += 1;
+                forged.inputs[0] = first_input.into();
+                let broken = check(&*circuit, &forged).unwrap_err();
+                assert!(matches!(broken, Broken::Copy { .. } | Broken::Gate { .. }), "{steps} steps: {broken}");
+            }
+        }
+    }
+}
+
+#[test]
 fn steps_may_follow_one_another_in_a_pipe() {
     let inputs = inputs(100, 5);
     let lines = format!("{{\"step_in\": [100]}}{}", format!("\n{}", inputs["steps"][0]).repeat(5));

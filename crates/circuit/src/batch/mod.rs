@@ -15,7 +15,7 @@ use ark_ff::{BigInteger, PrimeField};
 use bytes::{BufMut, Bytes};
 
 pub use self::encoding::{Reader, WORD_BYTES, Word, from_word, malformed, to_word};
-pub use self::stream::{StreamSplitter, put_streamed_input};
+pub use self::stream::{StreamSplitter, put_end_of_smaller_size, put_streamed_input};
 use crate::{BatchError, Shape, Sizes, SliceId, Split};
 
 /// The length of the header.

@@ -4,13 +4,16 @@
 //! header   for slices 1, 2 and on, and then for slice 0:   the input's length, u32   the input
 //! ```
 //!
-//! Slice 0 comes last because its input starts with the public inputs, which are seldom known before the end.
+//! Slice 0 comes last because its input starts with the public inputs, which are seldom known before the end. A batch of
+//! a smaller size has `u32::MAX` before slice 0's length, to say that no other slice follows.
 
 use ark_ff::PrimeField;
 use bytes::{BufMut, Bytes};
 
 use super::{HEADER_BYTES, Header, Reader, WORD_BYTES, malformed, open_input, to_word};
-use crate::{BatchError, Shape, SliceId, Split, Splitter};
+use crate::{BatchError, Shape, Sizes, SliceId, Split, Splitter};
+
+const SMALLER_SIZE_MARK: u32 = u32::MAX;
 
 /// Adds the next slice's input to a batch that started with [`Header::to_vec`]. Only slice 0 has `public_inputs`.
 pub fn put_streamed_input<F: PrimeField>(batch: &mut Vec<u8>, public_inputs: &[F], input: &[u8]) {
@@ -19,10 +22,18 @@ pub fn put_streamed_input<F: PrimeField>(batch: &mut Vec<u8>, public_inputs: &[F
     batch.extend(input);
 }
 
+/// Ends a batch at one of its circuit's smaller sizes. Only slice 0's input may follow.
+pub fn put_end_of_smaller_size(batch: &mut Vec<u8>) {
+    batch.put_u32(SMALLER_SIZE_MARK);
+}
+
 /// Splits what [`put_streamed_input`] wrote. Read each input with [`open_input`].
 pub struct StreamSplitter {
     header: Header,
+    /// The whole circuit's, until the batch names a smaller size.
     shape: Shape,
+    /// The active slices of each size that the batch may still name.
+    smaller_sizes: Vec<u32>,
     bytes_max: usize,
     /// Where the next input's length is.
     offset: usize,
@@ -33,7 +44,13 @@ pub struct StreamSplitter {
 impl StreamSplitter {
     /// A splitter for a batch of at most `bytes_max`. [`container_bytes_max`](super::container_bytes_max) gives a bound.
     pub fn new(header: Header, shape: Shape, bytes_max: usize) -> Self {
-        StreamSplitter { header, shape, bytes_max, offset: HEADER_BYTES, inputs: Vec::new() }
+        StreamSplitter { header, shape, smaller_sizes: Vec::new(), bytes_max, offset: HEADER_BYTES, inputs: Vec::new() }
+    }
+
+    /// The same splitter, for a batch of any of these sizes.
+    #[must_use]
+    pub fn with_sizes(self, sizes: &Sizes) -> Self {
+        StreamSplitter { smaller_sizes: sizes.smaller().iter().map(|size| size.active).collect(), ..self }
     }
 
     /// Keeps each whole input before that of slice 0. Returns that one too, if it is there.
@@ -44,6 +61,13 @@ impl StreamSplitter {
         loop {
             let mut reader = Reader::new(&body[self.offset..]);
             let Ok(length) = reader.u32() else { return Ok(None) };
+            let active = self.inputs.len() as u32 + 1;
+            if length == SMALLER_SIZE_MARK && self.smaller_sizes.contains(&active) {
+                self.shape.active = active;
+                self.smaller_sizes.clear();
+                self.offset += 4;
+                continue;
+            }
             let end = self.offset + 4 + length as usize;
             if end > self.bytes_max {
                 return Err(BatchError::TooLarge(format!("its inputs have more than {} bytes", self.bytes_max)));
