@@ -24,11 +24,11 @@ const WITNESS_LIMIT_DECAY: f32 = 0.9;
 pub(crate) struct Costs {
     pub workload: Workload,
     by_task: Vec<f32>,
-    /// For each task, the summed cost of the slices in which it has something to do.
-    slices_by_task: Vec<f32>,
+    /// For each task and each count of slices: the summed cost of those among so many in which it has something to do.
+    slices_by_task: Vec<Vec<f32>>,
     /// The time for a witness that recent proofs have shown to be needed.
     witness_limit_learned: Duration,
-    /// The seconds that one core would take for a batch, by each of the last two proofs. The latest comes first.
+    /// The seconds that one core would take for a full batch, by each of the last two proofs. The latest comes first.
     batch_seconds: [Option<f32>; 2],
 }
 
@@ -37,7 +37,11 @@ impl Costs {
         let by_task = workload.tasks.tasks().iter().map(|task| task.cost).collect();
         let slices_with = |task| {
             let slices = workload.slice_costs.iter().zip(&*workload.empty_tasks);
-            slices.filter(|(_, empty)| !empty.contains(task)).map(|(cost, _)| cost).sum()
+            let mut sums = vec![0.0];
+            for (slice, (cost, empty)) in slices.enumerate() {
+                sums.push(if empty.contains(task) { sums[slice] } else { sums[slice] + cost });
+            }
+            sums
         };
         Costs {
             by_task,
@@ -87,10 +91,15 @@ impl Costs {
         self.of(slice, self.workload.tasks.with_needs(self.workload.tasks.replies())) / self.whole_slice()
     }
 
-    /// The cost of all the work on a batch.
+    /// The cost of all the work on a batch of the largest size.
     pub fn whole_batch(&self) -> f32 {
+        self.batch(self.slices() as usize)
+    }
+
+    /// The cost of all the work on a batch of so many slices.
+    pub fn batch(&self, slices: usize) -> f32 {
         let tasks = self.workload.tasks.with_needs(self.workload.tasks.replies());
-        tasks.iter().map(|task| self.by_task[task.index()] * self.slices_by_task[task.index()]).sum()
+        tasks.iter().map(|task| self.by_task[task.index()] * self.slices_by_task[task.index()][slices]).sum()
     }
 
     /// Corrects a task's cost, given that it took `time_ratio` times as long as was forecast for this slice.
@@ -106,7 +115,7 @@ impl Costs {
     /// costs could rise for ever while the paces fell. Tasks that the circuit never runs learn nothing, and are left out.
     pub fn normalise(&mut self) -> f32 {
         let table = &self.workload.tasks;
-        let is_run = |task: &TaskId| self.slices_by_task[task.index()] > 0.0;
+        let is_run = |task: &TaskId| self.slices_by_task[task.index()][self.slices() as usize] > 0.0;
         let run = TaskSet::from_iter(table.with_needs(table.replies()).iter().filter(is_run));
         let nominal: f32 = run.iter().map(|task| table[task].cost).sum();
         let drift = self.of_ordinary_slice(run) / nominal;
@@ -129,7 +138,7 @@ impl Costs {
 
     pub fn learn_from_proof(&mut self, proven: &ProvingBatch) {
         // If an earlier leader had most of the reports, the rest are too few to go by.
-        if proven.work > self.whole_batch() / 2.0 {
+        if proven.work > self.batch(proven.slices.len()) / 2.0 {
             let seconds = proven.work_seconds / proven.work * self.whole_batch();
             self.batch_seconds = [Some(seconds), self.batch_seconds[0]];
         }

@@ -25,6 +25,8 @@ pub struct Workload {
     pub slice_costs: Arc<[f32]>,
     /// For each of those slices, the tasks that have nothing to do in it. They are run all the same.
     pub empty_tasks: Arc<[TaskSet]>,
+    /// How many of those slices each of the circuit's smaller sizes has, the smallest first.
+    pub smaller_sizes: Arc<[u32]>,
     /// The size of one slice's key on a worker's disk.
     pub key_bytes: u64,
     /// The size of a task of cost 1, as the points of a BN254 MSM that would take as long. It gives a first guess at
@@ -37,7 +39,14 @@ impl Workload {
     pub fn even(tasks: TaskTable, slices: u32) -> Workload {
         let slice_costs = vec![1.0; slices as usize].into();
         let empty_tasks = vec![TaskSet::NONE; slices as usize].into();
-        Workload { tasks: Arc::new(tasks), slice_costs, empty_tasks, key_bytes: 64 << 18, msm_points: (1 << 18) as f32 }
+        Workload {
+            tasks: Arc::new(tasks),
+            slice_costs,
+            empty_tasks,
+            smaller_sizes: [].into(),
+            key_bytes: 64 << 18,
+            msm_points: (1 << 18) as f32,
+        }
     }
 
     /// How many slices need a worker.
@@ -108,6 +117,7 @@ impl KeySets {
         for set in self.list.iter().rev() {
             if let (Some(costs), Some(placement)) = (&set.costs, self.placements.get_mut(&set.keys.srs)) {
                 placement.set_costs((0..costs.slices()).map(|slice| costs.against_ordinary(slice)));
+                placement.smaller_sizes = costs.workload.smaller_sizes.to_vec();
             }
         }
     }

@@ -45,6 +45,7 @@ mod leftovers;
 mod next_task;
 mod placement;
 mod queue;
+mod recent_sizes;
 mod refusal;
 mod rounds;
 mod scheduler;

@@ -249,7 +249,9 @@ impl Attempt<'_> {
                 if !state.jobs.contains_key(&job) {
                     return Err(NotSaved::Ledger(Error::KeysChanged));
                 }
-                let Err(refused) = state.scheduler.admission(&upload.queue, loaded.keys.id()) else {
+                let Err(refused) =
+                    state.scheduler.admission_at(&upload.queue, loaded.keys.id(), loaded.batch.inputs.len() as u32)
+                else {
                     let inputs = (0..).zip(loaded.batch.inputs.clone()).collect();
                     loaded.start_second_split();
                     state.job(job).loaded = Some(loaded);

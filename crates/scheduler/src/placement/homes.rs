@@ -3,8 +3,12 @@
 //! Each worker should get work in proportion to its speed, and slices may differ in cost. The other holders of an overloaded worker's slices may all
 //! be busy enough already. Then each of a chain of workers passes one slice on to the next, up to one that has time for
 //! it: an augmenting path, as in bipartite matching.
+//!
+//! A small batch has only the first slices, so every size must be even too. The slices that a size adds to the one before
+//! are its *band*. Bands are placed from the lowest, each on top of the load of those below, which it never moves.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::ops::Range;
 
 use tutti_protocol::SliceId;
 
@@ -29,13 +33,18 @@ impl Placement {
                 self.former_homes[slice].get_or_insert(FormerHome { home, absent: home });
             }
         }
-        let slices = self.home_slices();
-        let costs = slices.iter().map(|slices| self.cost_of(slices)).collect();
-        let mut loads = Loads { placement: self, workers, slices, costs };
-        loads.assign_missing_homes();
-        loads.restore_former_homes();
-        if may_even_out {
-            loads.even_out(tuning.home_gain_min);
+        let sizes = Vec::from_iter(
+            self.smaller_sizes.iter().copied().filter(|&size| size < self.slices()).chain([self.slices()]),
+        );
+        let (slices, costs) = (vec![Vec::new(); self.disks.len()], vec![0.0; self.disks.len()]);
+        let mut loads = Loads { placement: self, workers, band: 0..0, slices, costs };
+        for size in sizes {
+            loads.add_band(size);
+            loads.assign_missing_homes();
+            loads.restore_former_homes();
+            if may_even_out {
+                loads.even_out(tuning.home_gain_min);
+            }
         }
     }
 
@@ -47,15 +56,28 @@ impl Placement {
 struct Loads<'a> {
     placement: &'a mut Placement,
     workers: &'a Workers,
-    /// By worker: the slices that start on it.
+    /// The slices that may move.
+    band: Range<SliceId>,
+    /// By worker: the slices that start on it, up to the end of the band.
     slices: Vec<Vec<SliceId>>,
     /// By worker: the cost of those.
     costs: Vec<f32>,
 }
 
 impl Loads<'_> {
+    /// Goes on to the band that ends before this slice.
+    fn add_band(&mut self, end: SliceId) {
+        self.band = self.band.end..end;
+        for slice in self.band.clone() {
+            if let Some(home) = self.placement.homes[slice as usize] {
+                self.slices[home.index()].push(slice);
+                self.costs[home.index()] += self.placement.cost_of(&[slice]);
+            }
+        }
+    }
+
     fn assign_missing_homes(&mut self) {
-        for slice in 0..self.placement.homes.len() as SliceId {
+        for slice in self.band.clone() {
             if self.placement.homes[slice as usize].is_none()
                 && let Some(home) = self.soonest_done(self.staying_holders(slice), |_| slice)
             {
@@ -66,7 +88,7 @@ impl Loads<'_> {
 
     /// When a worker is back, every move that its absence caused is undone. So a restart leaves the cluster as it was.
     fn restore_former_homes(&mut self) {
-        for slice in 0..self.placement.homes.len() as SliceId {
+        for slice in self.band.clone() {
             if let Some(FormerHome { home, absent }) = self.placement.former_homes[slice as usize]
                 && self.is_staying(absent)
                 && self.staying_holders(slice).any(|holder| holder == home)
@@ -95,7 +117,7 @@ impl Loads<'_> {
         let mut givers = VecDeque::from([start]);
         while let Some(giver) = givers.pop_front() {
             let mut reached = Vec::new();
-            for &slice in &self.slices[giver.index()] {
+            for &slice in self.slices[giver.index()].iter().filter(|slice| self.band.contains(slice)) {
                 if let Some(&(taken, _)) = takes.get(&giver)
                     && !self.can_swap(giver, slice, taken, time_max)
                 {

@@ -27,6 +27,8 @@ pub(crate) struct Placement {
     pub holders: Vec<Vec<WorkerId>>,
     /// By slice: how long it takes, where 1 is an ordinary slice.
     costs: Vec<f32>,
+    /// How many slices each smaller size has, the smallest first. Each is spread evenly, as the whole is.
+    pub smaller_sizes: Vec<u32>,
     /// By slice: the holder that is given it when a batch starts.
     pub homes: Vec<Option<WorkerId>>,
     /// By slice: the home that it had until some worker went away, and goes back to if that worker returns.

@@ -6,8 +6,9 @@ use rand_chacha::ChaCha8Rng;
 use tutti_protocol::{HeldKeys, Inventory, SrsId};
 
 use super::Placement;
-use crate::Tuning;
+use crate::event::Outbox;
 use crate::workers::{WorkerId, Workers};
+use crate::{Config, Tuning};
 
 const SLICES: u32 = 16;
 const WORKERS: u32 = 20;
@@ -72,5 +73,42 @@ fn slices_of_unlike_cost_are_spread_by_cost_and_so_is_every_prefix_of_them() {
     for (home, cost) in placement.homes.iter().zip(costs) {
         loads[home.unwrap().index()] += cost;
         assert!(loads.iter().all(|most| loads.iter().all(|least| most - least <= 1.0)), "{loads:?}");
+    }
+}
+
+/// Machines come and go under new names, so that keys are copied and homes move.
+#[test]
+fn every_size_stays_evenly_spread_while_machines_are_replaced() {
+    const SIZES: [u32; 12] = [41, 71, 116, 181, 266, 371, 491, 631, 791, 966, 1161, 1376];
+    const MACHINES: u32 = 128;
+    let (config, now, rng) = (Config::new(MACHINES), Duration::ZERO, &mut ChaCha8Rng::seed_from_u64(1));
+    let (mut placement, mut workers) = (Placement::new(SrsId(0), 0), Workers::default());
+    placement.resize(SIZES[11]);
+    placement.smaller_sizes = SIZES[..11].to_vec();
+    for number in 0..2 * MACHINES {
+        if number >= MACHINES {
+            let lost = workers.live_ids().choose(rng).unwrap();
+            workers.disconnect(lost, now);
+            workers[lost].boot = None;
+        }
+        let id = workers.add(&number.to_string(), now, now);
+        placement.add_worker(id);
+        workers[id].host = number.to_string().into();
+        workers.on_inventory(id, &Inventory { cores: 8, ..Inventory::default() }, now);
+        if number + 1 < MACHINES {
+            continue;
+        }
+        placement.replicate_keys(&workers, &[], &config, now, &mut Outbox::default());
+        for id in workers.ids() {
+            placement.disks[id.index()].to_fetch.clone().into_iter().for_each(|slice| placement.on_key_held(id, slice));
+        }
+        placement.choose_homes(&workers, true, &config.tuning);
+        let busiest = |size: u32| {
+            let counts =
+                placement.home_slices().into_iter().map(|slices| slices.partition_point(|&slice| slice < size));
+            counts.max().unwrap() as u32
+        };
+        let is_even = SIZES.iter().all(|&size| busiest(size) <= size.div_ceil(MACHINES) + 1);
+        assert!(is_even && busiest(SIZES[0]) == 1, "after machine {number}: {:?}", SIZES.map(busiest));
     }
 }

@@ -91,7 +91,8 @@ impl Queue {
             return;
         };
         let work = oldest.proving().map_or(0.0, |batch| batch.work);
-        let work_max = sets.costs(oldest.set).map_or(f32::MAX, |costs| costs.whole_batch() * OVERRUN_MAX);
+        let cost = sets.costs(oldest.set).zip(oldest.proving()).map(|(costs, batch)| costs.batch(batch.slices.len()));
+        let work_max = cost.map_or(f32::MAX, |cost| cost * OVERRUN_MAX);
         let is_tiny = oldest.proving().is_none_or(|batch| batch.core_time < OVERRUN_CORE_TIME_MIN);
         holder.take_if(|holder| holder.job != oldest.job || (work - holder.work_before > work_max && !is_tiny));
         // An upload may yet be withdrawn, or be passed by another, and would then have used the reservation up.

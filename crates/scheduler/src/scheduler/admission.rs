@@ -5,7 +5,9 @@ use std::time::Duration;
 use tutti_protocol::KeySetId;
 
 use super::Scheduler;
+use super::capacity::ANY_SIZE;
 use crate::queue::Queue;
+use crate::recent_sizes::RecentSizes;
 use crate::rounds::ProvingBatch;
 use crate::workers::{Activity, WorkerId};
 use crate::{Refused, Shortage};
@@ -33,11 +35,13 @@ pub(crate) struct History {
     proof_times: [Duration; 4],
     /// The share of the last proof's work that was done before its seal. It is near 0 for a whole upload.
     pub early_share: f32,
+    pub sizes: RecentSizes,
 }
 
 impl History {
     pub fn on_proof(&mut self, batch: &ProvingBatch, now: Duration) {
         self.early_share = (batch.stats.work_before_seal / batch.stats.work.max(1.0)) as f32;
+        self.sizes.push(batch.set, batch.slices.len() as u32);
         self.proof_times.rotate_right(1);
         self.proof_times[0] = now.saturating_sub(batch.started_at.max(self.proven_at));
         self.proven_at = now;
@@ -50,9 +54,15 @@ impl Scheduler {
     /// # Panics
     /// Unless the queue is in service with these keys.
     pub fn admission(&self, queue: &str, set: KeySetId) -> Result<(), Refused> {
+        self.admission_at(queue, set, ANY_SIZE)
+    }
+
+    /// The same for a batch that is known to have `size` slices. A fleet that is too small for the queue's usual batches
+    /// still admits one that it can keep up with.
+    pub fn admission_at(&self, queue: &str, set: KeySetId, size: u32) -> Result<(), Refused> {
         let queue = self.queues.named(queue).expect("the caller has looked the queue up");
-        let (alive, slices) = self.workers_and_unserved_slices(set, |_| true);
-        let needed = self.workers_needed(queue);
+        let (alive, slices) = self.workers_and_unserved_slices(set, size, |_| true);
+        let needed = self.workers_needed_at(queue, size);
         let slices = if needed == 0 { 0 } else { slices };
         let batches = self.queues.places_taken(queue) as u32;
         let are_some_to_come =
@@ -80,16 +90,17 @@ impl Scheduler {
         }
         let needed = self.queues.named(queue).map_or(0, |queue| self.workers_needed(queue));
         let is_heard = |id| !self.workers.is_long_unheard(id, self.now, &self.config.tuning);
-        let (heard, unserved) = self.workers_and_unserved_slices(set, is_heard);
+        let (heard, unserved) = self.workers_and_unserved_slices(set, ANY_SIZE, is_heard);
         needed > 0 && (heard < needed || unserved > 0)
     }
 
-    /// How many of the workers that pass a test count for a new batch with these keys, and how many slices none of them holds.
-    fn workers_and_unserved_slices(&self, set: KeySetId, is_meant: impl Fn(WorkerId) -> bool) -> (u32, u32) {
+    /// How many of the workers that pass a test count for a new batch with these keys, and how many of the first
+    /// `size` slices none of them holds.
+    fn workers_and_unserved_slices(&self, set: KeySetId, size: u32, is_meant: impl Fn(WorkerId) -> bool) -> (u32, u32) {
         let counts =
             |id| self.workers[id].counts_for_admission(self.now) && self.workers[id].is_able(set) && is_meant(id);
         let counts = Vec::from_iter(self.workers.ids().map(counts));
-        let holders = &self.key_sets.placement_of(set).holders[..self.key_sets[set].slices as usize];
+        let holders = &self.key_sets.placement_of(set).holders[..self.key_sets[set].slices.min(size) as usize];
         let unserved = holders.iter().filter(|holders| !holders.iter().any(|id| counts[id.index()]));
         (counts.iter().filter(|&&counts| counts).count() as u32, unserved.count() as u32)
     }
@@ -99,7 +110,7 @@ impl Scheduler {
         let needed_max = self.config.workers_expected.max(self.config.workers_min);
         let is_short = |queue: &Queue| {
             let able = self.able_workers(queue);
-            able < needed_max && able < self.workers_needed_as_measured(queue)
+            able < needed_max && able < self.workers_needed_as_measured(queue, ANY_SIZE)
         };
         let shortages = Vec::from_iter(self.queues.iter().map(is_short));
         for (queue, is_short) in self.queues.list.iter_mut().zip(shortages) {
@@ -114,7 +125,11 @@ impl Scheduler {
 
     /// The fewest live workers with which a queue admits a new batch now.
     pub(super) fn workers_needed(&self, queue: &Queue) -> u32 {
-        let measured = self.workers_needed_as_measured(queue);
+        self.workers_needed_at(queue, ANY_SIZE)
+    }
+
+    fn workers_needed_at(&self, queue: &Queue, size: u32) -> u32 {
+        let measured = self.workers_needed_as_measured(queue, size);
         if self.able_workers(queue) >= measured {
             measured
         } else if self.time_until_remeasuring(queue).is_zero() {

@@ -4,6 +4,9 @@
 //! can fall due within it must fit, even if every queue sends a batch at the same instant. A queue that is alone is held
 //! only to its cadence. Where batches are sent while they fill, only the work after the seal counts against the
 //! deadline. Background queues reserve nothing.
+//!
+//! With keys of several sizes, a queue's demand follows the sizes that its batches have lately had. Only the test of a new
+//! queue takes every queue at its largest.
 
 use std::collections::BTreeMap;
 
@@ -17,12 +20,19 @@ use crate::queue::Queue;
 use crate::workers::WorkerId;
 use crate::{Settings, Workload};
 
+/// As a bound on a batch's slices, it bounds nothing.
+pub(super) const ANY_SIZE: u32 = u32::MAX;
+
 /// Which way a count of workers may err.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Estimate {
     /// So many will do. It goes by the workers' present speeds, with a margin, and gives each worker whole slices.
+    /// It takes the largest of the recent batches.
     Enough,
+    /// As `Enough`, even if every batch is full.
+    EnoughWhenFull,
     /// Fewer will not do. It goes only by the speed that a proof has measured, and assumes perfect balance.
+    /// It takes the mean of the recent batches.
     Least,
 }
 
@@ -45,12 +55,13 @@ impl Scheduler {
     /// Whether the fleet could serve its queues if the one of this name were added, or changed, to be like this.
     pub fn fit(&self, name: &str, settings: &QueueSettings, keys: &KeySetRecord, workload: &Workload) -> Fit {
         let others = self.queues.iter().filter(|queue| **queue.name() != *name);
-        let mut demands = Vec::from_iter(others.filter_map(|queue| self.demand_of(queue, Estimate::Enough)));
+        let mut demands =
+            Vec::from_iter(others.filter_map(|queue| self.demand_of(queue, Estimate::EnoughWhenFull, ANY_SIZE)));
         let keys = NamedKeys { name: keys.name.clone(), manifest: keys.manifest, srs: SrsId(keys.srs) };
         let learned = self.key_sets.costs(keys.id()).cloned();
         let costs = learned.unwrap_or_else(|| Costs::new(workload.clone()));
         let early_share = self.queues.named(name).map_or(0.0, |queue| queue.history.early_share);
-        let own = self.demand(&self.config.settings(settings), &keys, &costs, Estimate::Enough);
+        let own = self.demand(&self.config.settings(settings), &keys, &costs, costs.slices(), Estimate::EnoughWhenFull);
         demands.extend(own.map(|demand| Demand { early_share, ..demand }));
 
         let (workers, workers_needed) = (self.workers.alive(), workers_for(&demands).max(1));
@@ -62,36 +73,44 @@ impl Scheduler {
 
     /// The workers that a queue needs, going by their speed. It is capped at the expected number, so a cluster with all
     /// its workers admits batches even if it is too slow for its cadence. The backlog's limit protects it.
-    pub(super) fn workers_needed_as_measured(&self, queue: &Queue) -> u32 {
+    ///
+    /// The queue's batches count as having at most `slices_max` slices.
+    pub(super) fn workers_needed_as_measured(&self, queue: &Queue, slices_max: u32) -> u32 {
         if self.config.workers_min == 0 {
             return 0;
         }
-        let measured = self.workers_up_to(queue, Estimate::Least).unwrap_or(0);
+        let measured = self.workers_up_to(queue, Estimate::Least, slices_max).unwrap_or(0);
         measured.min(self.config.workers_expected).max(self.config.workers_min)
     }
 
     /// How many workers like the live ones it takes to serve this queue and the older ones, once that is known.
     pub(super) fn workers_for_cadence(&self, queue: &Queue) -> Option<u32> {
-        self.workers_up_to(queue, Estimate::Enough)
+        self.workers_up_to(queue, Estimate::Enough, ANY_SIZE)
     }
 
     /// What a queue asks of the fleet, if it has a deadline and its keys' pace has been measured.
     pub(super) fn measured_demand(&self, queue: &Queue, estimate: Estimate) -> Option<Demand> {
+        self.measured_demand_up_to(queue, estimate, ANY_SIZE)
+    }
+
+    fn measured_demand_up_to(&self, queue: &Queue, estimate: Estimate, slices_max: u32) -> Option<Demand> {
         self.workers.typical_pace(self.key_sets[queue.current_set()].keys.srs)?;
-        self.demand_of(queue, estimate)
+        self.demand_of(queue, estimate, slices_max)
     }
 
     /// A queue counts the older ones and not the newer, so when workers are lost, the newest queues are refused first.
-    fn workers_up_to(&self, queue: &Queue, estimate: Estimate) -> Option<u32> {
-        let own = self.measured_demand(queue, estimate)?;
+    fn workers_up_to(&self, queue: &Queue, estimate: Estimate, slices_max: u32) -> Option<u32> {
+        let own = self.measured_demand_up_to(queue, estimate, slices_max)?;
         let older = self.queues.iter().filter(|other| other.record.rank < queue.record.rank);
         let demands = Vec::from_iter(older.filter_map(|other| self.measured_demand(other, estimate)).chain([own]));
         Some(workers_for(&demands))
     }
 
-    fn demand_of(&self, queue: &Queue, estimate: Estimate) -> Option<Demand> {
+    fn demand_of(&self, queue: &Queue, estimate: Estimate, slices_max: u32) -> Option<Demand> {
         let set = &self.key_sets[queue.current_set()];
-        let demand = self.demand(&queue.settings, &set.keys, set.costs.as_ref()?, estimate)?;
+        let costs = set.costs.as_ref()?;
+        let slices = recent_slices(queue, estimate).unwrap_or(costs.slices()).min(slices_max);
+        let demand = self.demand(&queue.settings, &set.keys, costs, slices, estimate)?;
         Some(Demand { early_share: queue.history.early_share, ..demand })
     }
 
@@ -109,30 +128,38 @@ impl Scheduler {
         self.key_sets.list.iter().filter_map(|set| Some((set.keys.srs, &set.costs.as_ref()?.workload)))
     }
 
-    fn demand(&self, settings: &Settings, keys: &NamedKeys, costs: &Costs, estimate: Estimate) -> Option<Demand> {
+    fn demand(
+        &self,
+        settings: &Settings,
+        keys: &NamedKeys,
+        costs: &Costs,
+        slices: u32,
+        estimate: Estimate,
+    ) -> Option<Demand> {
         let proven_pace = if estimate == Estimate::Least { Some(costs.proven_pace()?) } else { None };
         let (cadence, deadline) = (settings.cadence.as_secs_f32(), settings.deadline?.as_secs_f32());
-        let slices = costs.slices() as f32;
-        let margin = if estimate == Estimate::Enough { self.config.tuning.cadence_margin } else { 1.0 };
-        let keys_per_core_max = self.config.keys_per_core_max(costs.slices()) as f32;
-        let whole_batch = costs.whole_batch();
+        let (batch_cost, slices) = (costs.batch(slices as usize), slices as f32);
+        let margin = if estimate == Estimate::Least { 1.0 } else { self.config.tuning.cadence_margin };
+        // A fleet that is enough holds the keys of the largest size too, so only a part of a worker's are in this batch.
+        let keys_in_use = if estimate == Estimate::Least { 1.0 } else { slices / costs.slices() as f32 };
+        let keys_per_core_max = self.config.keys_per_core_max(costs.slices()) as f32 * keys_in_use;
         let (mut alive, mut cost_per_second, mut core_pace, mut slices_per_cadence) = (0.0, 0.0, 0.0, 0.0);
         for id in self.workers.live_ids() {
             let (cores, runs_max) = (self.workers[id].cores as f32, self.workers[id].runs_max(keys.id()) as f32);
             let pace = proven_pace.unwrap_or_else(|| self.likely_pace(id, keys.srs, &costs.workload));
-            let by_speed = cadence / margin * cores / pace / (whole_batch / slices);
+            let by_speed = cadence / margin * cores / pace / (batch_cost / slices);
             // Slices that do not all fit in memory take about twice as long.
             let by_memory = by_speed.min(runs_max).max(by_speed / 2.0);
             let served = by_memory.min(keys_per_core_max * cores).max(1.0);
             alive += 1.0;
             cost_per_second += cores / pace;
             core_pace += pace;
-            slices_per_cadence += if estimate == Estimate::Enough { served.floor() } else { served };
+            slices_per_cadence += if estimate == Estimate::Least { served } else { served.floor() };
         }
         (alive > 0.0).then(|| Demand {
             cadence,
             deadline,
-            worker_time: margin * whole_batch / (cost_per_second / alive),
+            worker_time: margin * batch_cost / (cost_per_second / alive),
             early_share: 0.0,
             longest_task: costs.longest_task() * core_pace / alive,
             workers_alone: (slices / (slices_per_cadence / alive)).ceil() as u32,
@@ -151,6 +178,18 @@ impl Scheduler {
         let copies = self.config.tuning.key_copies.min(alive.clone().count()) as u64;
         let least = alive.map(|worker| worker.disk_bytes / u64::from(worker.cores)).min().unwrap_or(0);
         (least, (by_srs.values().sum::<u64>() * copies).div_ceil(cores.max(1)))
+    }
+}
+
+/// The slices of a batch of this queue, by those that were lately proven or are sealed. `None` means the largest size.
+fn recent_slices(queue: &Queue, estimate: Estimate) -> Option<u32> {
+    let set = queue.current_set();
+    let sealed = queue.proving().filter(|batch| !batch.is_open && batch.set == set);
+    let sizes = Vec::from_iter(queue.history.sizes.with(set).chain(sealed.map(|batch| batch.slices.len() as u32)));
+    match estimate {
+        Estimate::Enough => sizes.into_iter().max(),
+        Estimate::EnoughWhenFull => None,
+        Estimate::Least => sizes.iter().sum::<u32>().checked_div(sizes.len() as u32),
     }
 }
 

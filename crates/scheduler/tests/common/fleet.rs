@@ -152,6 +152,10 @@ impl Fleet {
         self.scheduler.admission(super::QUEUE, super::set())
     }
 
+    pub fn admission_at(&self, slices: u32) -> Result<(), Refused> {
+        self.scheduler.admission_at(super::QUEUE, super::set(), slices)
+    }
+
     fn finish(&mut self, worker: usize, mut work: Work<()>, result: TaskResult) {
         let mut reports = Vec::new();
         work.state = Some(());
@@ -180,13 +184,13 @@ impl Fleet {
 
     fn combine(&self, round: usize, replies: &[SliceReplies]) -> Verdict {
         if round + 1 < super::ROUNDS {
-            return Verdict::Next(vec![Bytes::new(); self.slices as usize]);
+            return Verdict::Next(vec![Bytes::new(); replies.len()]);
         }
         if replies.iter().flatten().flatten().any(|&byte| byte == MISFIT) {
             return Verdict::Inconsistent;
         }
         let is_wrong = |&slice: &SliceId| replies[slice as usize].iter().flatten().any(|&byte| byte != RIGHT);
-        let suspects = Vec::from_iter((0..self.slices).filter(is_wrong));
+        let suspects = Vec::from_iter((0..replies.len() as u32).filter(is_wrong));
         if suspects.is_empty() { Verdict::Proven(Bytes::new()) } else { Verdict::Suspect(suspects) }
     }
 
