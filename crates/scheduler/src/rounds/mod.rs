@@ -39,7 +39,10 @@ use crate::{Action, Note, Outcome, Stats, Workload};
 #[derive(Debug, Default)]
 pub(crate) struct ProvingBatch {
     pub job: JobId,
+    /// `None` until the batch is saved.
     pub id: Option<u64>,
+    /// The id that the proof is made for. If the client has named it, it is known from the seal on.
+    pub proof_id: Option<u64>,
     pub set: KeySetId,
     pub srs: SrsId,
     pub table: Arc<TaskTable>,
@@ -144,6 +147,7 @@ impl ProvingBatch {
         let mut batch = ProvingBatch {
             job,
             id,
+            proof_id: id,
             set: keys.id(),
             srs: keys.srs,
             slices: (0..workload.slices()).map(|slice| SliceState::new(RunId { job, slice }, &table)).collect(),
@@ -198,7 +202,7 @@ impl ProvingBatch {
         }
     }
 
-    pub fn on_sealed(&mut self, now: Duration) {
+    pub fn on_sealed(&mut self, named_id: Option<u64>, now: Duration) {
         // The slices beyond the batch's size have had no input, so each was still open.
         let slices = self.slices.iter().rposition(|slice| slice.input.is_some()).map_or(1, |last| last + 1);
         if slices < self.slices.len() {
@@ -212,10 +216,13 @@ impl ProvingBatch {
         self.started_at = now;
         self.round_started_at = now;
         self.plan_at = now;
+        self.proof_id = self.id.or(named_id);
+        self.close_round(now);
     }
 
     pub fn on_saved(&mut self, id: u64, now: Duration) {
         self.id = Some(id);
+        self.proof_id = Some(id);
         for &slice in self.checks.keys() {
             self.effects.push(Effect::Act(Action::Check { job: self.job, slice }));
         }
@@ -318,7 +325,9 @@ impl ProvingBatch {
 
     /// Calls the combiner, if the round has all that it needs.
     fn close_round(&mut self, now: Duration) {
-        let Some(id) = self.id.filter(|_| self.phase == Phase::Collecting && self.slices_open == 0) else { return };
+        let Some(id) = self.proof_id.filter(|_| self.phase == Phase::Collecting && self.slices_open == 0) else {
+            return;
+        };
         self.attempt += 1;
         self.phase = Phase::Combining { since: now };
         let replies = self.slices.iter().map(|slice| slice.replies.clone()).collect();
