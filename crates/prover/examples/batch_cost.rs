@@ -7,7 +7,6 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use ark_bls12_381::Fr;
 use ark_ff::Field;
 use bytes::Bytes;
 use clap::Parser;
@@ -15,6 +14,8 @@ use tutti_circuit::batch::to_word;
 use tutti_circuit::{Circuit, SliceId};
 use tutti_payments::{Params, Payments, Role, State, Traffic};
 use tutti_prover::{Bls12_381, Budget, Prover, Secrets, SliceKey, Task};
+
+type Fr = <Bls12_381 as tutti_verifier::Curve>::Scalar;
 
 const ACCOUNTS: u32 = 1 << 18;
 const MEMORY_BYTES: usize = 3200 << 20;

@@ -296,3 +296,23 @@ fn next_payments<F: PaymentField, T>(
     state.save(state_file, &state.snapshot())?;
     Ok(batch)
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn flags_describe_keys_with_their_own_cut_and_older_keys_with_none() {
+        let flags = Request { payments: Some(1024), slices: Some(512), rows_log2: Some(16), ..Request::default() };
+        let fewer_accounts = Request { accounts_max: Some(5000), ..flags.clone() };
+        let older = serde_json::json!({
+            "capacity": 1024, "chain_id": 7, "hash_slices": 3, "per_slice": 3, "rows_log2": 16, "slices": 512,
+        });
+        let [cut, smaller] = [&flags, &fewer_accounts].map(|flags| Builtin.recipe(flags).unwrap());
+        let recipes = [Recipe::new(payments::KIND, &older), cut, smaller];
+        assert_ne!(recipes[0], recipes[1]);
+        let described_by = |flags| recipes.each_ref().map(|recipe| Builtin.is_for(recipe, flags).unwrap());
+        assert_eq!(described_by(&flags), [true, true, false]);
+        assert_eq!(described_by(&fewer_accounts), [false, false, true]);
+    }
+}

@@ -20,6 +20,7 @@ mod commands;
 mod constant_time;
 mod credentials;
 mod crowd;
+mod cut_tree;
 mod dashboard;
 mod files;
 mod five_members;

@@ -220,3 +220,19 @@ fn setup_picks_the_cut() {
     let too_deep = Some(Cut { height: 19, ..CUT });
     assert_eq!(Payments::<Fr>::new(Params { cut: too_deep, ..params() }).err(), Some(ParamsError::Cut));
 }
+
+/// Keys hold their circuit's parameters and its digest. These are from keys that were made before there were cuts.
+#[test]
+fn keys_with_no_cut_keep_their_circuit() {
+    fn digest<F: crate::PaymentField>(recipe: &str) -> String {
+        let params: Params = serde_json::from_str(recipe).unwrap();
+        assert_eq!(serde_json::to_value(params).unwrap(), serde_json::from_str::<serde_json::Value>(recipe).unwrap());
+        hex::encode(tutti_circuit::digest(&Payments::<F>::new(params).unwrap()).unwrap())
+    }
+    let whole = r#"{"capacity":2,"chain_id":7,"hash_slices":0,"per_slice":1,"rows_log2":15,"slices":2}"#;
+    assert_eq!(digest::<ark_bn254::Fr>(whole), "813e940663ae2aff229ce21518f6722e429874f59c92dcd2c14a9a32f654975c");
+    let grouped = r#"{"capacity":7,"chain_id":7,"hash_slices":3,"per_slice":3,"rows_log2":16,"slices":4}"#;
+    assert_eq!(digest::<ark_bn254::Fr>(grouped), "6e3c37532ef77611b4a63fafd31f13e654f18f52098853017ad650d91f3a659a");
+    let blobs = r#"{"blobs":true,"capacity":7,"chain_id":7,"hash_slices":3,"per_slice":3,"rows_log2":16,"slices":8}"#;
+    assert_eq!(digest::<Fr>(blobs), "9b4629c1543cbfa004b20312e7cdd60902bf2a16d75d1c6d1c255814347ff3e8");
+}
