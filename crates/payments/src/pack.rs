@@ -1,7 +1,6 @@
 //! The packer: from signed payments to a batch, a section at a time.
 
 use std::collections::{BTreeMap, HashMap};
-use std::time::Duration;
 
 use bytes::Bytes;
 use rayon::prelude::*;
@@ -12,9 +11,10 @@ use crate::field::{hash, hash_all};
 use crate::gadgets::{Checked, slot_step};
 use crate::record::RECORDS_MAX;
 use crate::replay::writes_of;
+use crate::signature::{Statement, verify_all};
 use crate::tree::{self, History, ROOT, Write};
 use crate::{
-    Blobs, CHAIN_ID_DEFAULT, Checkpoint, Cut, DEPTH, Funds, Invalid, Payment, PaymentField, State, Timer, encode_blobs,
+    Blobs, CHAIN_ID_DEFAULT, Checkpoint, Cut, DEPTH, Funds, Invalid, Payment, PaymentField, State, encode_blobs,
 };
 
 /// Up to this many payments, a batch is taken to be for slices of 2^16 rows.
@@ -31,7 +31,7 @@ pub struct Packing {
     /// How many payments the cluster puts in a slice. It is only a hint: the batch suits any cluster that has room for
     /// it, but one that it matches gets smaller inputs. By default it is guessed from the size of the batch.
     pub per_slice: Option<u32>,
-    /// The key's capacity. With it, the packer refuses a payment that would not fit, and can pad on a timer.
+    /// The key's capacity. With it, the packer refuses a payment that would not fit.
     pub capacity: Option<u32>,
     /// Whether the key binds each batch to blobs. [`Packer::seal`] then gives them too.
     // Off, since keys without blobs refuse such a batch. Turn it on exactly when the key has them. It has no gain of
@@ -171,12 +171,6 @@ impl<F: PaymentField> Packer<'_, F> {
         Ok(())
     }
 
-    /// Pads as far as `timer` asks, `elapsed` after the batch was opened. Call it every few tens of milliseconds.
-    /// Without a [capacity](Packing::capacity) it does nothing.
-    pub fn pad_on_timer(&mut self, timer: Timer, elapsed: Duration) {
-        self.pad_to(timer.slots_due(elapsed, self.capacity.unwrap_or(0), self.per_slice));
-    }
-
     /// Adds padding until this many slots are filled, or all that the key has.
     pub fn pad_to(&mut self, slots: u32) {
         let padding = slots.min(self.slots_max()).saturating_sub(self.slots());
@@ -249,10 +243,12 @@ impl<F: PaymentField> Packer<'_, F> {
             Some((index, why?))
         });
         let funded = &payments[..unfunded.map_or(payments.len(), |(index, _)| index)];
-        let unsigned = funded.par_iter().enumerate().find_map_first(|(index, payment)| {
+        let signed = funded.iter().map(|payment| {
             let key = self.state.accounts[payment.from as usize].key;
-            Some((index, payment.signature.verify(key, payment.message(self.state.chain_id)).err()?))
+            (Statement { key, message: payment.message(self.state.chain_id) }, payment.signature)
         });
+        let verdicts = verify_all(&Vec::from_iter(signed));
+        let unsigned = verdicts.into_iter().enumerate().find_map(|(index, verdict)| Some((index, verdict.err()?)));
         match unsigned.or(unfunded) {
             Some((index, why)) => Err(PackError::Invalid { index: self.payments() + index, why }),
             None => Ok(()),
