@@ -51,6 +51,7 @@ abstract contract SettlementBase {
     }
 
     /// The operator calls this when an outcome's `key` is not that of the one before. It is the verifier's `keyDigest()`.
+    /// One router serves the keys of all the sizes of a set.
     function changeVerifier(ITuttiVerifier verifier_) external {
         if (msg.sender != operator) revert NotOperator();
         if (!isAllowed[verifier_]) revert NotAllowed();

@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # The whole loop on one machine: a sequencer fills batches, a cluster proves them, a chain settles them, and a stranger
-# rebuilds the state from the chain's blobs. README.md says what to install. Usage: loop.sh NEW_FOLDER
+# rebuilds the state from the chain's blobs. README.md says what to install. Usage: loop.sh NEW_FOLDER [SIZES]
 set -euo pipefail
 example=$(dirname "$(realpath "$0")")
 mkdir "$1"
@@ -12,7 +12,7 @@ chain() { node "$example/chain/chain.js" "$@"; }
 wait_for() { until grep -qs "$1" "$2"; do kill -0 $!; sleep 0.1; done; }
 
 echo "== A cluster, with room for 6 payments in a batch, and a chain"
-tutti up --dir cluster --curve bls12-381 --blobs --slices 4 --rows-log2 16 --workers 2 --threads 2 &
+tutti up --dir cluster --curve bls12-381 --blobs --payments 6 --sizes "${2:-1}" --rows-log2 16 --workers 2 --threads 2 &
 wait_for urls cluster/cluster.json
 "$example/chain/node_modules/.bin/anvil" --hardfork osaka --port 0 --config-out anvil.json >anvil.log &
 wait_for "Listening on" anvil.log
@@ -24,7 +24,7 @@ export RPC_URL PRIVATE_KEY
 echo "== The sequencer has three blocks proven while they fill: a full one, an empty one and a part-full one"
 sequencer rollup --curve bls12-381 make-up --blocks 0 --payments 0 # This writes only the genesis.
 sequencer rollup --curve bls12-381 run --blobs --until 3 \
-    --url "$cluster_url" --token-file cluster/credentials/token --key cluster/keys/verifying-key.hex &
+    --url "$cluster_url" --token-file cluster/credentials/token --key cluster/keys/verifying-keys.txt &
 for payments in 6 0 3; do
     sequencer rollup --curve bls12-381 make-up --blocks 1 --payments $payments --fill-time 1
 done

@@ -10,7 +10,7 @@ const input = {
     evmVersion: "cancun",
     viaIR: true,
     optimizer: { enabled: true, runs: 200 },
-    outputSelection: { "*": { "*": ["evm.bytecode.object"] } },
+    outputSelection: { "*": { [process.argv[2]]: ["evm.bytecode.object"] } },
   },
 };
 const output = JSON.parse(solc.compile(JSON.stringify(input)));

@@ -7,6 +7,7 @@ use std::os::unix::fs::PermissionsExt;
 use std::os::unix::process::ExitStatusExt;
 use std::path::Path;
 use std::process::{Command, Stdio};
+use std::time::{Duration, Instant};
 
 use rustix::process::Signal;
 use serde_json::{Value, json};
@@ -21,12 +22,28 @@ fn fingerprint(command: &mut Command) -> String {
     succeeds(command).split_whitespace().last().unwrap().to_owned()
 }
 
-/// Runs `command` against a JSON-RPC server that answers one `eth_call` from `chain`, and says whether it succeeded.
-fn with_rpc(chain: &mut Chain, mut command: Command) -> bool {
+/// Runs `command` against a JSON-RPC server that answers each `eth_call` from `chain`, and says whether it succeeded.
+pub fn with_rpc(chain: &mut Chain, mut command: Command) -> bool {
     let listener = TcpListener::bind("127.0.0.1:0").unwrap();
     command.arg(format!("--rpc=http://{}", listener.local_addr().unwrap()));
     let mut client = Running(command.stdout(Stdio::null()).stderr(Stdio::null()).spawn().unwrap());
-    let mut connection = BufReader::new(listener.accept().unwrap().0);
+    listener.set_nonblocking(true).unwrap();
+    let start = Instant::now();
+    loop {
+        if let Some(status) = client.0.try_wait().unwrap() {
+            return status.success();
+        }
+        assert!(start.elapsed() < PATIENCE, "{command:?} has not ended");
+        match listener.accept() {
+            Ok((connection, _)) => answer_call(chain, connection),
+            Err(_) => std::thread::sleep(Duration::from_millis(20)),
+        }
+    }
+}
+
+fn answer_call(chain: &mut Chain, connection: TcpStream) {
+    connection.set_read_timeout(Some(PATIENCE)).unwrap();
+    let mut connection = BufReader::new(connection);
     let head: Vec<_> = connection.by_ref().lines().map(Result::unwrap).take_while(|line| !line.is_empty()).collect();
     let length = head.iter().find_map(|line| line.strip_prefix("content-length: ")).unwrap().parse().unwrap();
     let request: Value = serde_json::from_reader(connection.by_ref().take(length)).unwrap();
@@ -34,8 +51,12 @@ fn with_rpc(chain: &mut Chain, mut command: Command) -> bool {
     let [to, data] = ["to", "data"].map(|field| request["params"][0][field].as_str().unwrap());
     let result = format!("0x{}", hex::encode(chain.read(to.parse().unwrap(), &unhex(data))));
     let body = json!({ "jsonrpc": "2.0", "id": request["id"], "result": result }).to_string();
-    write!(connection.get_mut(), "HTTP/1.1 200 OK\r\ncontent-length: {}\r\n\r\n{body}", body.len()).unwrap();
-    client.0.wait().unwrap().success()
+    write!(
+        connection.get_mut(),
+        "HTTP/1.1 200 OK\r\nconnection: close\r\ncontent-length: {}\r\n\r\n{body}",
+        body.len()
+    )
+    .unwrap();
 }
 
 async fn from_the_start_to_the_evm(curve: &str, circuit: &str, other_circuit: &str) {

@@ -56,6 +56,7 @@ mod settings;
 mod shape;
 mod shares;
 mod shortage;
+mod sizes;
 mod splitting;
 mod stalls;
 mod stored;

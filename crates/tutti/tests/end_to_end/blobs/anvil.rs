@@ -16,6 +16,7 @@ const GAS_LIMIT: &str = "0x500000";
 sol! {
     function settle(uint64 batchId, uint256 newRoot, uint256 newPaymentsHash, uint32 payments, bytes openings, bytes proof);
     error NotOperator();
+    error UnknownKey();
     error TooManyPayments();
     error WrongBlobCount(uint256 needed);
     error InvalidOpening(uint256 blob);
@@ -30,6 +31,7 @@ pub enum Refused {
     WrongBlobCount,
     InvalidOpening,
     InvalidProof,
+    UnknownKey,
 }
 
 /// A call of `settle`, and the blobs that go with it.
@@ -87,7 +89,7 @@ impl Anvil {
 
         let accounts = node.ask("eth_accounts", json!([])).await.unwrap();
         node.accounts = accounts.as_array().unwrap().iter().map(address_in).collect();
-        let verifier = node.deploy(&compile(verifier, "TuttiVerifier")).await;
+        let verifier = node.deploy_verifier(verifier).await;
         let arguments = (verifier, node.accounts[0], root, U256::ZERO).abi_encode();
         node.settlement = node.deploy(&[compile(settlement, "BlobSettlement"), arguments].concat()).await;
         node
@@ -118,6 +120,19 @@ impl Anvil {
             Ok(_) => Ok(u64::from_str_radix(&receipt["gasUsed"].as_str().unwrap()[2..], 16).unwrap()),
             Err(error) => Err(refusal(&error)),
         }
+    }
+
+    /// Deploys the only verifier, or else each size's and then their router.
+    async fn deploy_verifier(&self, source: &str) -> Address {
+        let sizes = tutti_solidity::keys_of(source).unwrap().len();
+        if sizes == 1 {
+            return self.deploy(&compile(source, "TuttiVerifier")).await;
+        }
+        let mut verifiers = Vec::new();
+        for size in 0..sizes {
+            verifiers.push(self.deploy(&compile(source, &format!("TuttiVerifier{size}"))).await);
+        }
+        self.deploy(&[compile(source, "TuttiRouter"), verifiers.abi_encode()].concat()).await
     }
 
     async fn deploy(&self, code: &[u8]) -> Address {
@@ -154,6 +169,7 @@ fn refusal(error: &Value) -> Refused {
         Some(&WrongBlobCount::SELECTOR) => Refused::WrongBlobCount,
         Some(&InvalidOpening::SELECTOR) => Refused::InvalidOpening,
         Some(&InvalidProof::SELECTOR) => Refused::InvalidProof,
+        Some(&UnknownKey::SELECTOR) => Refused::UnknownKey,
         _ => panic!("an error that no test expects: {error}"),
     }
 }

@@ -3,7 +3,7 @@
 //! Such an operator can have its batch proven again at whatever point the other data gives. So the tests do that too:
 //! then the point is right, the openings are right and the proof is valid, and only the binding stands in the way.
 
-mod anvil;
+pub mod anvil;
 mod forged;
 mod large;
 
