@@ -116,7 +116,8 @@ fn a_batch_takes_the_smallest_size_that_holds_it_and_no_size_ends_anywhere_else(
             assert_eq!(split.public_inputs, [100, 100 - 10 * steps, steps].map(Fr::from));
             check(&*circuit, &split).unwrap();
 
-            for index in 0..3 {
+            // The end and the count. A higher start would be a true claim, with a larger private spend.
+            for index in [1, 2] {
                 let (mut forged, mut first_input) = (split.clone(), split.inputs[0].to_vec());
                 forged.public_inputs[index] += Fr::from(1);
                 first_input[32 * index + 31] += 1;

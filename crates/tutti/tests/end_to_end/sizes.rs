@@ -41,7 +41,7 @@ async fn a_ceremonys_sizes_pass_their_audit_and_each_proves_the_steps_that_fit_i
     let dir = Folder::new();
     let run = |args: &str| tutti(dir.path(), args);
     compiler::compile("quintic", "bn128", "--O1", dir.path());
-    succeeds(&mut run("ceremony new c --curve bn254 --slices 32 --rows-log2 6"));
+    succeeds(&mut run("ceremony new c --curve bn254 --slices 64 --rows-log2 6"));
     succeeds(&mut run("ceremony contribute c --name Ada"));
     fails_saying(&mut run(&format!("setup --ceremony c {STEPS} --sizes 25")), "use fewer sizes");
     succeeds(&mut run(&format!("setup --ceremony c {STEPS} --sizes 3")));
