@@ -15,7 +15,7 @@ use anyhow::{Context, Result, ensure};
 use clap::{Parser, Subcommand, ValueEnum};
 use tutti_client::api::parse_state;
 use tutti_client::{Client, Url};
-use tutti_payments::{Blobs, CheckpointWords, Packing, PaymentField};
+use tutti_payments::{Blobs, CheckpointWords, Cut, Packing, PaymentField};
 
 use crate::folder::Folder;
 use crate::receipt::PinnedKeys;
@@ -67,6 +67,9 @@ enum Command {
         /// The key's payments for each slice, so that workers get the least to read
         #[arg(long, value_name = "COUNT")]
         payments_per_slice: Option<u32>,
+        /// The key's cut, as JSON from the circuit's parameters in /v1/status. It spares the cluster's leader some hashing
+        #[arg(long, value_name = "JSON", value_parser = |text: &str| serde_json::from_str::<Cut>(text))]
+        cut: Option<Cut>,
         /// The most payments that the key has room for
         #[arg(long, value_name = "COUNT")]
         capacity: Option<u32>,
@@ -124,7 +127,7 @@ async fn main() -> Result<()> {
 /// `F` is the scalar field of the cluster's curve.
 async fn execute<F: PaymentField>(folder: Folder, command: Command) -> Result<()> {
     match command {
-        Command::Run { url, queue, token_file, ca, key, blobs, payments_per_slice, capacity, until } => {
+        Command::Run { url, queue, token_file, ca, key, blobs, payments_per_slice, cut, capacity, until } => {
             if blobs {
                 ensure!(F::NAME == ark_bls12_381::Fr::NAME, "--blobs needs --curve bls12-381");
                 Blobs::prepare();
@@ -132,7 +135,7 @@ async fn execute<F: PaymentField>(folder: Folder, command: Command) -> Result<()
             let token = std::fs::read_to_string(token_file).context("cannot read --token-file")?;
             let ca_pem = ca.map(std::fs::read).transpose().context("cannot read --ca")?;
             let client = Client::new(url, &token, ca_pem.as_deref())?;
-            let packing = Packing { unchecked: false, per_slice: payments_per_slice, capacity, blobs, cut: None };
+            let packing = Packing { unchecked: false, per_slice: payments_per_slice, capacity, blobs, cut };
             let keys = PinnedKeys::read(&key)?;
             Sequencer::<F>::open(folder)?.run(client, &queue, &keys, packing, until.unwrap_or(u64::MAX)).await
         }
