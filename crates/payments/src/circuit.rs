@@ -13,10 +13,10 @@ use tutti_circuit::{
 
 use crate::batch::{self, BindingInput, Entry, Input, Owner, PaymentsSplitter, Section, Sent};
 use crate::cut::memory::Access;
-use crate::cut::{CutKinds, LateSlices, Map};
+use crate::cut::{Counts, CutKinds, LateSlices, Map};
 use crate::gadgets::{
-    Checked, SHARED_PER_SLOT, SignatureInputs, Signed, Slot, SlotInputs, Timing, binding_step, cut_slot_step,
-    signature_step, slot_step,
+    Checked, Rows, SHARED_PER_SLOT, SignatureInputs, Signed, Slot, SlotInputs, Timing, binding_step, cut_slot_step,
+    public_inputs, signature_step, slot_step,
 };
 use crate::layout::{Kind, Kinds};
 use crate::replay::{Replay, entry_values};
@@ -52,14 +52,16 @@ pub struct Payments<F: PaymentField> {
     binding: Option<Steps<F>>,
     kinds: OnceLock<Kinds<F>>,
     /// If the tree is cut. Its collectors then have the binding.
-    late: Option<LateSlices<F>>,
+    late: OnceLock<LateSlices<F>>,
     pub(crate) cut_kinds: OnceLock<CutKinds<F>>,
     pub(crate) padding: Slot<F>,
+    /// The old value and the new of each of padding's accesses, if the tree is cut.
+    padding_entries: Vec<[F; 2]>,
     checks_early: bool,
 }
 
 impl<F: PaymentField> Payments<F> {
-    /// The circuit. It builds one step of each kind now, and whole slices' rows on first use.
+    /// The circuit. It builds one slot now, and whole slices' rows on first use.
     pub fn new(params: Params) -> Result<Self, ParamsError> {
         params.check::<F>()?;
         match params.cut {
@@ -98,8 +100,9 @@ impl<F: PaymentField> Payments<F> {
             slots: (slots, slot_inputs),
             signatures,
             binding,
+            padding_entries: Vec::new(),
             kinds: OnceLock::new(),
-            late: None,
+            late: OnceLock::new(),
             cut_kinds: OnceLock::new(),
             padding: padding(chain_id),
             checks_early: true,
@@ -120,20 +123,22 @@ impl<F: PaymentField> Payments<F> {
             let count = signature.count_max(rows_log2);
             signatures = Some((Steps::new(signature, count).within(rows_log2)?, inputs));
         }
-        let per_plain = signatures.as_ref().map(|(steps, _)| steps.count());
-        let values = entry_values(&padding_section(chain_id), cut);
-        let accesses = [0, 1].map(|k| Access { entry: 0, gap: 0, old: values[k][0], new: values[k][1] });
-        let (late, map) = LateSlices::new(params, cut, [capacity, per_slice], per_plain, accesses)?;
-        let (active, public_inputs) = (map.counts.active() as u32, late.head.0.public_inputs());
+        let counts = Counts::new(&Rows::<F>::new(chain_id, blobs), params, cut, [capacity, per_slice], checked)
+            .ok_or(ParamsError::Cut)?;
+        if counts.active() > slices.into() {
+            return Err(ParamsError::Capacity { capacity, per_slice, needed: counts.active(), slices });
+        }
+        let (active, public_inputs) = (counts.active() as u32, public_inputs(blobs));
         Ok(Payments {
             shape: Shape { rows_log2, slices, active, public_inputs },
-            slices: Slices::Cut(Arc::new(map)),
+            slices: Slices::Cut(Arc::new(Map::new(cut, counts, blobs))),
             chain_id,
             slots: (slots, slot_inputs),
             signatures,
             binding: None,
+            padding_entries: entry_values(&padding_section(chain_id), cut),
             kinds: OnceLock::new(),
-            late: Some(late),
+            late: OnceLock::new(),
             cut_kinds: OnceLock::new(),
             padding: padding(chain_id),
             checks_early: true,
@@ -176,7 +181,12 @@ impl<F: PaymentField> Payments<F> {
     }
 
     pub(crate) fn cut_parts(&self) -> Option<(&Map, &LateSlices<F>)> {
-        Some((self.slices.map()?, self.late.as_ref()?))
+        let map = self.slices.map()?;
+        let build = || {
+            let values = &self.padding_entries;
+            LateSlices::new(map, [0, 1].map(|k| Access { entry: 0, gap: 0, old: values[k][0], new: values[k][1] }))
+        };
+        Some((map, self.late.get_or_init(build)))
     }
 
     /// The most payments in a batch.
@@ -335,6 +345,9 @@ impl<F: PaymentField> Circuit<F> for Payments<F> {
     }
 
     fn footprint(&self) -> Footprint {
+        if let Some(map) = self.slices.map() {
+            return map.footprint(&self.shape);
+        }
         let shared = |steps: &Steps<F>| steps.count() * steps.step().shared.len() as u32;
         let mut footprint = Footprint::typical(&self.shape);
         if let Some((signatures, _)) = &self.signatures {
@@ -346,16 +359,6 @@ impl<F: PaymentField> Circuit<F> for Payments<F> {
             footprint.rare = Some(RareSlices { links });
             footprint.links = footprint.links.max(shared(&self.slots.0) + CHECKPOINT_LINKS);
             footprint.variables = footprint.variables.max(binding.variables());
-        }
-        if let Some((map, LateSlices { head: (head, _), collector, tree: (tree, _), .. })) = self.cut_parts() {
-            let links = |steps: &Steps<F>| shared(steps) + 2 * steps.public_inputs();
-            // The tree slices' template and the head's are counted as if they were common.
-            footprint.templates += 2;
-            footprint.rare = Some(RareSlices { links: map.counts.collectors * links(collector) + links(head) });
-            footprint.links = footprint.links.max(links(&self.slots.0)).max(links(tree));
-            for steps in [head, collector, tree, &self.slots.0] {
-                footprint.variables = footprint.variables.max(steps.variables());
-            }
         }
         footprint
     }

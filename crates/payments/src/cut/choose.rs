@@ -9,6 +9,8 @@ use crate::{Arrangement, DEPTH, Params, ParamsError, PaymentField, Payments};
 
 /// Below this capacity a cut saves a few slices at best, and adds three that wait for the seal.
 const CAPACITY_MIN: u32 = 256;
+/// Every node builds one branch's rows, and keeps them. This makes them about 100,000.
+const BRANCH_LOG2_MAX: u8 = 8;
 /// A slice that waits for the seal counts this many times. It costs no more than another, but adds twice as much to the wait.
 const LATE_SLICE_WEIGHT: f32 = 1.5;
 
@@ -73,7 +75,11 @@ impl<F: PaymentField> Search<F> {
         let cuts = (1..self.depth.min(ENTRIES_LOG2_MAX + 1)).flat_map(|entries_log2| {
             let height = self.depth - entries_log2;
             // Of two that cost the same, the first wins: larger branches leave the leader less to hash.
-            (1..=entries_log2).rev().map(move |branch_log2| Cut { height, entries_log2, branch_log2 })
+            (1..=entries_log2.min(BRANCH_LOG2_MAX)).rev().map(move |branch_log2| Cut {
+                height,
+                entries_log2,
+                branch_log2,
+            })
         });
         let is_allowed = |checked: &Checked| self.params.hash_slices.is_none_or(|count| Checked::of(count) == *checked);
         let places = [Checked::InTheSlot, Checked::InAPlainSlice].into_iter().filter(is_allowed);
@@ -84,24 +90,13 @@ impl<F: PaymentField> Search<F> {
 
     /// `None` if some step does not fit in a slice.
     fn weigh(&self, capacity: u32, cut: Cut, checked: Checked) -> Option<Candidate> {
-        let (Params { rows_log2, slices, sizes, .. }, bits) = (self.params, time_bits(capacity));
-        let slots_max = self.rows.slot(cut, bits, checked).count_max(rows_log2)?;
+        let Params { rows_log2, slices, sizes, .. } = self.params;
+        let slots_max = self.rows.slot(cut, time_bits(capacity), checked).count_max(rows_log2)?;
         let per_slice = self.params.per_slice.unwrap_or(slots_max).min(capacity / sizes);
         if per_slice > slots_max {
             return None;
         }
-        self.rows.head(cut, sizes).count_max(rows_log2)?;
-        let counts = Counts {
-            capacity,
-            sizes,
-            per_slice,
-            per_plain: match checked {
-                Checked::InTheSlot => None,
-                Checked::InAPlainSlice => Some(self.rows.signature.count_max(rows_log2)?),
-            },
-            collectors: capacity.div_ceil(per_slice).div_ceil(self.rows.collector(per_slice).count_max(rows_log2)?),
-            tree_slices: (cut.branches() as u32).div_ceil(self.rows.branch(cut, bits).count_max(rows_log2)?),
-        };
+        let counts = Counts::new(&self.rows, self.params, cut, [capacity, per_slice], checked)?;
         let cost_of = |[hash, plain]: [u64; 2]| hash as f32 + plain as f32 * PLAIN_SLICE_COST;
         let late = LATE_SLICE_WEIGHT * cost_of([1 + counts.tree_slices, counts.collectors].map(u64::from));
         let bands = counts.bands().zip((1..=sizes).rev());

@@ -6,11 +6,10 @@
 use tutti_circuit::{NoWitness, Shape, SliceId, Steps, Variable, Witness};
 
 use super::Map;
-use super::map::{Counts, time_bits};
 use super::memory::Access;
+use crate::PaymentField;
 use crate::batch::{Collected, CollectorInput, HeadInput, TreeInput};
 use crate::gadgets::{BranchInputs, Head, branch_step, collector_step, head_step};
-use crate::{Cut, Params, ParamsError, PaymentField};
 
 pub(crate) struct LateSlices<F> {
     pub head: (Steps<F>, Head),
@@ -21,32 +20,16 @@ pub(crate) struct LateSlices<F> {
 }
 
 impl<F: PaymentField> LateSlices<F> {
-    /// Builds the steps, and maps the circuit: `[capacity, per_slice]` and `per_plain` are as in [`Counts`].
-    pub fn new(
-        params: Params,
-        cut: Cut,
-        [capacity, per_slice]: [u32; 2],
-        per_plain: Option<u32>,
-        padding: [Access<F>; 2],
-    ) -> Result<(Self, Map), ParamsError> {
-        let Params { rows_log2, slices, sizes, blobs, .. } = params;
-        let collector = collector_step(per_slice, blobs);
-        let (branch, branch_inputs) = branch_step(cut, time_bits(capacity));
-        let collectors = capacity.div_ceil(per_slice).div_ceil(collector.count_max(rows_log2).max(1));
-        let tree_slices = (cut.branches() as u32).div_ceil(branch.count_max(rows_log2).max(1));
-        let counts = Counts { capacity, sizes, per_slice, per_plain, collectors, tree_slices };
-        if counts.active() > slices.into() {
-            return Err(ParamsError::Capacity { capacity, per_slice, needed: counts.active(), slices });
-        }
-        let map = Map::new(cut, counts, blobs);
-        let (head, head_variables) = head_step(cut, sizes, blobs);
-        let late = LateSlices {
-            head: (Steps::new(head, 1).within(rows_log2)?, head_variables),
-            collector: Steps::new(collector, counts.steps_per_collector()).within(rows_log2)?,
-            tree: (Steps::new(branch, map.branches_per_slice() as u32).within(rows_log2)?, branch_inputs),
+    /// Builds the steps, which the map has room for.
+    pub fn new(map: &Map, padding: [Access<F>; 2]) -> Self {
+        let (head, head_variables) = head_step(map.cut, map.counts.sizes, map.blobs);
+        let (branch, branch_inputs) = branch_step(map.cut, map.time_bits());
+        LateSlices {
+            head: (Steps::new(head, 1), head_variables),
+            collector: Steps::new(collector_step(map.counts.per_slice, map.blobs), map.counts.steps_per_collector()),
+            tree: (Steps::new(branch, map.branches_per_slice() as u32), branch_inputs),
             padding,
-        };
-        Ok((late, map))
+        }
     }
 
     pub fn head_witness(&self, map: &Map, shape: Shape, input: &[u8]) -> Result<Witness<F>, NoWitness> {

@@ -10,9 +10,11 @@
 
 use std::ops::Range;
 
-use tutti_circuit::SliceId;
+use tutti_circuit::{Footprint, RareSlices, Shape, SliceId};
 
 use super::Cut;
+use crate::gadgets::{Checked, Rows, SLOT_STATE, TUPLE_VALUES};
+use crate::{Params, PaymentField};
 
 /// What a slice proves.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -43,6 +45,29 @@ pub(crate) struct Counts {
 }
 
 impl Counts {
+    /// `None` if the head, or a step of a collector, a tree slice or a plain slice, does not fit in a slice.
+    pub fn new<F: PaymentField>(
+        rows: &Rows<F>,
+        params: Params,
+        cut: Cut,
+        [capacity, per_slice]: [u32; 2],
+        checked: Checked,
+    ) -> Option<Self> {
+        let Params { rows_log2, sizes, .. } = params;
+        rows.head(cut, sizes).count_max(rows_log2)?;
+        Some(Counts {
+            capacity,
+            sizes,
+            per_slice,
+            per_plain: match checked {
+                Checked::InTheSlot => None,
+                Checked::InAPlainSlice => Some(rows.signature.count_max(rows_log2)?),
+            },
+            collectors: capacity.div_ceil(per_slice).div_ceil(rows.collector(per_slice).count_max(rows_log2)?),
+            tree_slices: (cut.branches() as u32).div_ceil(rows.branch(cut, time_bits(capacity)).count_max(rows_log2)?),
+        })
+    }
+
     pub fn slices_with_slots(self) -> u32 {
         self.capacity.div_ceil(self.per_slice)
     }
@@ -124,6 +149,30 @@ impl Map {
         }
         let all = |wanted| (0..).zip(&slices).filter(|(_, (role, _))| *role == wanted).map(|(id, _)| id).collect();
         Map { cut, counts, blobs, sizes, with_slots: all(Role::Slots), plain: all(Role::Signatures), slices }
+    }
+
+    /// Bounds that need no rows to be built.
+    pub fn footprint(&self, shape: &Shape) -> Footprint {
+        /// No slice has more links for its public inputs, its constants and the values that it carries.
+        const OTHER_LINKS: u32 = 32;
+        const CLAIM_LINKS: u32 = 5;
+        const BRANCH_LINKS: u32 = 4;
+        /// What a slot shares with its collector. A collector's step has as many variables that are in no row.
+        const COLLECTED: u32 = 2 + TUPLE_VALUES as u32;
+        let Counts { sizes, per_slice, per_plain, collectors, .. } = self.counts;
+        let (typical, steps) = (Footprint::typical(shape), self.counts.steps_per_collector());
+        let of_head = self.cut.branches() as u32 * BRANCH_LINKS + 2 * SLOT_STATE as u32 * sizes + OTHER_LINKS;
+        let of_collector = steps * per_slice * COLLECTED + OTHER_LINKS;
+        let of_payments = (per_slice * (CLAIM_LINKS + COLLECTED)).max(per_plain.unwrap_or(0) * CLAIM_LINKS);
+        Footprint {
+            // The tree slices' template and the head's count as if they were common.
+            templates: 3 + u32::from(per_plain.is_some()),
+            // An entry and a node have a few more variables than their several hundred rows.
+            variables: typical.variables + (typical.variables / 64).max(steps * COLLECTED),
+            links: of_payments.max(self.branches_per_slice() as u32 * BRANCH_LINKS) + OTHER_LINKS,
+            rare: Some(RareSlices { links: collectors.saturating_mul(of_collector).saturating_add(of_head) }),
+            ..typical
+        }
     }
 
     pub fn time_bits(&self) -> u32 {

@@ -23,7 +23,7 @@ mod tests;
 pub(crate) use late::LateSlices;
 pub(crate) use layout::CutKinds;
 pub use map::Role;
-pub(crate) use map::{Map, time_bits};
+pub(crate) use map::{Counts, Map, time_bits};
 use serde::{Deserialize, Serialize};
 
 use crate::tree::Place;

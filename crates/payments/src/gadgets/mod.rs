@@ -18,7 +18,7 @@ pub(crate) use collector::{TUPLE_VALUES, collector_step};
 pub(crate) use eddsa::{SignatureInputs, Signed, signature_step};
 pub(crate) use rows::Rows;
 pub(crate) use slot::{Checked, Leg, Slot, SlotInputs, cut_slot_step, slot_step};
-pub(crate) use top::{BranchInputs, Head, SLOT_STATE, branch_step, head_step};
+pub(crate) use top::{BranchInputs, Head, SLOT_STATE, branch_step, head_step, public_inputs};
 use tutti_circuit::{Builder, Gate, UNUSED, Variable};
 
 use crate::PaymentField;

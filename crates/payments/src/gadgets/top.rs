@@ -107,6 +107,11 @@ pub(crate) struct Head {
     pub first_number: Variable,
 }
 
+/// Two checkpoints, and with blobs the point, the value and the count.
+pub(crate) fn public_inputs(blobs: bool) -> u32 {
+    if blobs { 7 } else { 4 }
+}
+
 /// The rows of slice 0. It reserves the public inputs, and shares all of the [`Head`] but its `nodes` and its `path`.
 pub(crate) fn head_step<F: PaymentField>(cut: Cut, sizes: u32, blobs: bool) -> (Step<F>, Head) {
     let mut builder = Builder::new();
@@ -148,7 +153,7 @@ pub(crate) fn head_step<F: PaymentField>(cut: Cut, sizes: u32, blobs: bool) -> (
         &evaluation,
         &[first_number],
     ];
-    let batch = BatchValues { reserved: if blobs { 7 } else { 4 }, ..BatchValues::default() };
+    let batch = BatchValues { reserved: public_inputs(blobs), ..BatchValues::default() };
     let step = Step { program: builder.finish(), state_in: vec![], state_out: vec![], batch, shared: shared.concat() };
     let head = Head {
         branches,

@@ -1,0 +1,91 @@
+# Cutting the tree of accounts
+
+**Decision.** A large payments circuit hashes the top of the tree twice a batch, and ties the payments to it with a memory argument. A full batch
+costs the workers 1.7 times less, or 2.1 times with room for 2^20 accounts. With twelve sizes, a batch that is a tenth full costs 13% of a full one.
+[docs/cut-tree.md](../docs/cut-tree.md) has the construction and the argument for soundness.
+
+## The problem, and the floor
+A payment took 22,797 rows on BLS12-381. Its four paths of 24 levels took 15,072 of them, at 628 rows a level. With 49,152 payments, each node of the top
+16 levels was hashed at least six times on average, and the root 196,608 times.
+
+A level costs 628 rows a payment below the cut. Above the cut it costs about 370 rows for each entry that it adds. Those are equal near 1.7 entries a payment, so
+the best cut has 2^16 or 2^17 entries. What no cut touches is about 7,700 rows a payment, of which 5,600 are the signature. So with a free tree the gain would be 3.4 times by cost.
+At 2^20 accounts the signatures are now 43% of the cost.
+
+## What each part gains by itself
+Workers' processor time for 49,152 payments on BLS12-381, with blobs, in slices of 2^19 rows. **No whole batch of this size was proven.**
+`cargo run --release -p tutti-prover --example batch_cost` proves one real slice of each kind three times, on one warm thread, and multiplies the medians.
+Each run had the uncut circuit beside it at the same moment, on the same prover. The machine had 32 cores with IFMA, and a load of 50 to 230.
+
+| | Entries | Hash, plain and late slices | CPU-seconds, three runs | The uncut circuit beside each | Times less |
+|---|---|---|---|---|---|
+| No cut | | 1,639, 547, 2 | | | 1 |
+| The cut | 2^16 | 734, 535, 52 | 9,867; 9,685; 9,588 | 16,921; 16,596; 16,906 | **1.71**; 1.71; 1.76 |
+| and `--accounts-max 2^20` | 2^16 | 497, 535, 52 | 7,417; 7,392; 7,343 | 15,841; 15,652; 16,029 | **2.14**; 2.12; 2.18 |
+| The cut, and `--sizes 12`: a full batch | 2^15 | 793, 542, 29 | 9,063; 9,708; 10,434 | 15,289; 16,206; 17,038 | 1.69; 1.67; 1.63 |
+| a batch that is 10% full | 2^15 | 89, 63, 29 | 1,212; 1,300; 1,396 | the same | 12.6; 12.5; 12.2 |
+| a day | 2^15 | | 3,715; 3,981; 4,278 | the same | **4.1**; 4.1; 4.0 |
+
+The day is assumed: a third of its batches are about 5% full, and the others about 51%, each spread log-normally with σ = 0.4. Its mean fill is 35%.
+The twelve sizes cost 3.1, 5.2, 8.6, 13.4, 19.5, 27.0, 35.7, 45.9, 57.5, 70.3, 84.5 and 100% of the largest.
+
+A hash slice took 7.3 to 8.4 s with a cut or without, and a plain slice 5.6 to 6.5 s. **No row is proven faster**, so the figures for 2^30 rows stand apart from these.
+
+## What it costs elsewhere
+@COSTS@
+
+## The options
+### Which entries a batch carries
+| Option | For | Against |
+|---|---|---|
+| Every entry, at the start of the file, with the cut in the header | The simplest circuit | 1 or 2 MiB even for one payment. A batch suits only one cut, so `pack` needs the keys, and batches that were packed before a change of keys are refused |
+| **Only the paths that sections already have** | Any batch suits any key, old files too | Three more rules, and about 11 rows an entry, which is 0.1% of the cost |
+
+The second needs nodes whose children the prover does not know. The first idea was a flag on each node, which selects a free value or a hash, in 7 rows. A shift that both trees share takes 4.
+
+**The obvious form of that is unsound.** It keeps every entry in both products, and only requires an untouched entry to keep its value, so that its two factors cancel. But below a shifted node the
+roots no longer fix that value. A prover picks it after the challenge, to make the factor zero, and then both products are zero. So untouched entries are in neither product.
+The test of rule 19 mints money in just that way. The spare branches of the last tree slice have the same weakness, and rule 21.
+
+### Who hashes the accesses
+The leader needs each access's values and the digest, and the old file has neither.
+
+| Option | The leader, for a full batch | The file |
+|---|---|---|
+| The leader works them out | seconds, on one thread | unchanged |
+| The packer must write them | a fifth of a second | suits one cut |
+| **Notes, which the packer writes if it knows the cut** | the first figure with no notes, and else the second | suits any key |
+
+### How slices are filled
+Groups of three hash slices and two plain ones suit one cut at one size of slice: 62 payments against 92 signatures. At 67 or 99 payments a slice they would waste 5% or more.
+So the two kinds fill independently, and meet only where a size ends. That wastes less than one plain slice a size: 7 of 1,364 with twelve sizes.
+
+### Which cut
+Setup counts rows for every cut, and takes the least mean cost over the sizes. By cost alone it chose 2^17 entries for one size, with 1,317 slices against 1,321. But that doubles the tree slices, which cannot start
+before the seal. So a slice that waits for the seal counts 1.5 times. That weight is a judgement, and no fleet has checked it.
+Below 256 payments there is no cut, unless there are several sizes. Sizes exist only with a cut, so that only one layout needs their ties.
+
+### The switchboard
+A size could close straight from its last hash slice to the head, since workers read no link before the first challenge. The switchboard costs 6 rows a size and one rule.
+In return no slice of payments ever has other links, so what a worker has cached for such a slice serves every size.
+
+### Copies, not gates, for the last comparisons
+A payment to no account spoils the top of the tree too. If a gate of the head compared the roots, the head could refuse the batch before the slice that can name the payment.
+So the roots and the products are compared by copies, and the slices that wait for the seal refuse nothing. The price is that a false note on a branch's root fails its batch as a broken copy, with no better name.
+
+### Hashing fewer values
+The test of rule 15 drops each operand of the digest in turn. It showed that an access's old value and its new one fix each other, since they share a path. Hashing only the new values would save
+189 rows a payment, or about 1.4% of the cost by count. The digest keeps all four, so that the argument does not lean on the leaves' layout.
+
+## Two larger ideas that are not built
+Their figures are counts and estimates from small models, and not timings of a fleet.
+
+**The wiring in the key.** The verifier never looks inside a key's commitments. So three selectors could hold secret terms that enforce linear constraints, as Groth16 does, in place of the permutation.
+Additions would take no rows, and a row would cost two MSM terms after the seal, and not five. By count that halves the cost again, and cuts the work after the seal by 4.8 times. The frozen verifier accepted a small model. It is not built, because:
+- **It has no proof of soundness**, and two weaker forms of it were forged. The existing argument would have to be written again and reviewed.
+- It needs a new ceremony, with a second phase that is repeated whenever a circuit's wiring changes. Today one ceremony serves every circuit.
+- It needs a gadget that is called many thousands of times, which an `.r1cs` file does not show. So it would not help circom.
+
+**A second version of the protocol**, with rows of 16 wires, gates that read the next row, and a shared opening. Sixteen S-boxes would share one quotient, for about 7 times less on payments, by a rough count, and the ceremony would stay universal.
+It is not built because **it changes the verifier**, which is frozen. It needs a new contract, a new machine-checked proof, a new argument for hiding and a new prover, and its proofs are longer.
+If the verifier may ever change, build this and not the wiring in the key.
