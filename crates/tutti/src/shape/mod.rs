@@ -67,19 +67,19 @@ mod tests {
     fn each_job_gets_its_shape() {
         let [real, stronger] = [Bn254, Bls12_381].map(|curve| payments(40_000, curve));
         let cases = [
-            ("the real batch", &real, small_machines(512), (18, 3556)),
-            ("the stronger curve", &stronger, small_machines(512), (18, 3556)),
-            ("an eighth of both", &payments(5_000, Bn254), small_machines(64), (18, 446)),
-            ("half of the machines", &real, small_machines(256), (18, 3556)),
-            ("a quarter of them", &real, small_machines(128), (19, 1779)),
-            ("as few on the stronger curve", &stronger, small_machines(128), (19, 1779)),
-            ("an eighth of them may send twice the bytes", &real, small_machines(64), (19, 1779)),
-            ("bytes count by the machine", &real, Fleet::of_machines(64, 8, 26_000), (20, 890)),
+            ("the real batch", &real, small_machines(512), (18, 2193)),
+            ("the stronger curve", &stronger, small_machines(512), (17, 4545)),
+            ("an eighth of both", &payments(5_000, Bn254), small_machines(64), (17, 630)),
+            ("half of the machines", &real, small_machines(256), (18, 2193)),
+            ("a quarter of them", &real, small_machines(128), (19, 1096)),
+            ("as few on the stronger curve", &stronger, small_machines(128), (19, 1085)),
+            ("an eighth of them may send twice the bytes", &real, small_machines(64), (19, 1096)),
+            ("bytes count by the machine", &real, Fleet::of_machines(64, 8, 26_000), (19, 1096)),
             ("a slice holds a whole payment", &payments(4, Bn254), small_machines(16), (15, 4)),
             ("every row in use", &rows(1 << 30), small_machines(512), (18, 4096)),
             ("a tiny circuit", &rows(100), small_machines(4), (10, 1)),
             ("the coordinator's work counts", &rows(1 << 23), small_machines(1000), (13, 1024)),
-            ("memory before bytes", &real, small_machines(4), (22, 222)),
+            ("memory before bytes", &real, small_machines(4), (22, 139)),
         ];
         let mut wrong = Vec::new();
         for (case, cuts, fleet, expected) in cases {

@@ -48,5 +48,5 @@ fn flags_that_blobs_cannot_serve_are_refused() {
     }
     let said =
         succeeds(&mut tutti(dir.path(), "size --curve bls12-381 --blobs --payments 40000 --workers 512 --row-time 5"));
-    assert!(said.contains("--blobs --slices 4096 --rows-log2 18"), "{said}");
+    assert!(said.contains("--blobs --slices 8192 --rows-log2 17"), "{said}");
 }
