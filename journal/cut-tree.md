@@ -77,6 +77,11 @@ So the roots and the products are compared by copies, and the slices that wait f
 The test of rule 15 drops each operand of the digest in turn. It showed that an access's old value and its new one fix each other, since they share a path. Hashing only the new values would save
 189 rows a payment, or about 1.4% of the cost by count. The digest keeps all four, so that the argument does not lean on the leaves' layout.
 
+### A port in two cycles
+When one branch was the whole tree, the head's roots were that branch's own ports. Each was then in two cycles, and the links left no permutation. Setup picks such a cut for tiny
+capacities with several sizes. `check` compares only the values at a link's ends, so it passed those circuits, and a real cluster blamed its workers for slice 0.
+The roots now have ports of their own, and laying out a slice asserts that no port has two links.
+
 ## Two larger ideas that are not built
 Their figures are counts and estimates from small models, and not timings of a fleet.
 

@@ -3,6 +3,8 @@
 //! Ports that must be equal form a *cycle*, in which each links to the next. No port is in two cycles.
 //! Only the links of the head and of the collectors depend on the size, so every size shares the other slices' keys.
 
+use std::collections::HashSet;
+
 use tutti_circuit::{Layout, Port, SliceId, Steps, Variable};
 
 use super::{LateSlices, Map, Role};
@@ -45,6 +47,8 @@ impl<F: PaymentField> CutKinds<F> {
             let own = cycle.iter().zip(cycle.iter().cycle().skip(1)).filter(|(port, _)| port.0 == slice);
             links.extend(own.map(|(&port, &next)| ends(port).link_to(next.0, ends(next))));
         }
+        let cells = HashSet::<_>::from_iter(links.iter().map(|link| link.cell));
+        assert_eq!(cells.len(), links.len(), "a port of slice {slice} is in two cycles");
         Layout { template: self.of(map.role(slice)).template.clone(), links }
     }
 

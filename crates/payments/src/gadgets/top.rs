@@ -141,7 +141,10 @@ pub(crate) fn head_step<F: PaymentField>(cut: Cut, sizes: u32, blobs: bool) -> (
     });
     let switchboard = Vec::from_iter((0..sizes).map(|_| [(); 2].map(|()| end.map(|_| builder.input()))));
 
-    let (roots, first_clock) = (top.values, [digest, time]);
+    // If one branch is the whole tree, `top` has that branch's ports. The roots need ports of their own.
+    let roots =
+        builder.labelled("node", |builder| top.values.map(|root| builder.compute(Gate::ZERO.qa(1), root, UNUSED)));
+    let first_clock = [digest, time];
     let shared = [
         branches.as_flattened(),
         &roots,

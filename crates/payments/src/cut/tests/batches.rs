@@ -1,5 +1,6 @@
 //! Honest batches hold, and bad ones are refused by name.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use ark_bls12_381::Fr;
@@ -8,6 +9,8 @@ use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use tutti_circuit::{Broken, Circuit, check, split_in_pieces};
 
+use super::forger::Target;
+use super::system::System;
 use super::{ACCOUNTS, CUT, capacities, genesis, packing, params, payments};
 use crate::{Cut, Flaw, Packing, Params, ParamsError, Payments, Role, State, Traffic, generate};
 
@@ -58,6 +61,22 @@ fn the_extreme_cuts_hold_on_the_other_curve_with_whole_payments() {
         for count in [2, 0] {
             let batch = generate(&mut state, &circuit, Traffic { payments: Some(count), ..Traffic::default() });
             assert_eq!(check(&circuit, &circuit.split(&batch).unwrap()), Ok(()), "{cut:?}, {count} payments");
+        }
+    }
+}
+
+#[test]
+fn the_links_of_the_extreme_cuts_leave_a_permutation() {
+    for [height, entries_log2, branch_log2] in [[1, 1, 1], [23, 1, 1], [20, 4, 1], [20, 4, 4]] {
+        let cut = Some(Cut { height, entries_log2, branch_log2 });
+        for (blobs, size) in [(false, 0), (true, 2)] {
+            let target = Target::new(
+                Params { rows_log2: 15, per_slice: Some(1), capacity: Some(3), blobs, cut, ..params() },
+                size,
+            );
+            let links = System::new(&target.layouts, &[]).links;
+            let [from, to] = [0, 1].map(|end| BTreeSet::from_iter(links.iter().map(|link| link[end])));
+            assert_eq!((from.len(), from), (links.len(), to));
         }
     }
 }
