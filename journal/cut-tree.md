@@ -32,7 +32,20 @@ The twelve sizes cost 3.1, 5.2, 8.6, 13.4, 19.5, 27.0, 35.7, 45.9, 57.5, 70.3, 8
 A hash slice took 7.3 to 8.4 s with a cut or without, and a plain slice 5.6 to 6.5 s. **No row is proven faster**, so the figures for 2^30 rows stand apart from these.
 
 ## What it costs elsewhere
-@COSTS@
+From `cargo run --release -p tutti-payments --example measure_cut`: 49,152 payments among 2^20 accounts, on one thread, with no signatures or blobs.
+Each cell has three runs' processor time, at a load of about 140.
+
+| | No cut | A cut, with notes | A cut, with no notes |
+|---|---|---|---|
+| The packer, as the batch fills | 5.4, 5.7, 5.4 s | 6.5, 6.6, 7.3 s | 5.7, 4.8, 5.2 s |
+| The leader, as it fills | 64, 32, 68 ms | 180, 144, 107 ms | **6.6, 7.2, 7.7 s** |
+| The leader, at the seal | 4, 0, 4 ms | 63, 48, 56 ms | 96, 80, 103 ms |
+| The batch | 34.9 MB | 36.0 MB | 32.7 MB |
+| Inputs that wait for the seal | none | 8.3 MB | 8.3 MB |
+
+The cut adds no hashing to the packer's seal: the last note only looks up at most 512 branches' roots. But the packer still hashes each section up to the root, which only keys with no cut need.
+That is the price of a batch that suits any key. A circuit also has five templates and not three, so a worker that holds every kind of slice has more to cache.
+The wait from the seal has not been measured on a fleet.
 
 ## The options
 ### Which entries a batch carries
@@ -53,7 +66,7 @@ The leader needs each access's values and the digest, and the old file has neith
 | Option | The leader, for a full batch | The file |
 |---|---|---|
 | The leader works them out | seconds, on one thread | unchanged |
-| The packer must write them | a fifth of a second | suits one cut |
+| The packer must write them | under a quarter of a second | suits one cut |
 | **Notes, which the packer writes if it knows the cut** | the first figure with no notes, and else the second | suits any key |
 
 ### How slices are filled
