@@ -68,7 +68,7 @@ impl SharedAgenda {
         result
     }
 
-    pub fn next_work(&self) -> Option<Work> {
+    pub(crate) fn next_work(&self) -> Option<Work> {
         self.lock().agenda.next_work()
     }
 
