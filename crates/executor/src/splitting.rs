@@ -43,9 +43,12 @@ impl<F: PrimeField> Splitting<F> {
         let (split, shape) = (self.splitter.finish(body)?, self.circuit.shape());
         spent.extend(split.inputs.iter().chain([body]).cloned());
         let is_same = |late: &[u8], early: &[u8]| std::ptr::eq(late, early) || late == early;
-        let is_sound = split.inputs.len() == shape.active as usize
+        let is_sound = self.circuit.sizes().position(split.inputs.len()).is_some()
             && split.public_inputs.len() == shape.public_inputs as usize
-            && self.early.iter().all(|(slice, input)| is_same(&split.inputs[*slice as usize], input));
+            && self
+                .early
+                .iter()
+                .all(|(slice, input)| split.inputs.get(*slice as usize).is_some_and(|late| is_same(late, input)));
         if !is_sound {
             return Err(wrongly_split());
         }

@@ -8,10 +8,12 @@ use std::time::{Duration, SystemTime};
 use tokio::sync::{Notify, watch};
 use tokio::time::{Instant, sleep};
 use tutti_ledger::Ledger;
+use tutti_ledger::bodies::Place;
 use tutti_ledger::credentials::Identity;
 use tutti_ledger::store::EtcdStore;
 use tutti_protocol::RELEASE;
 
+use crate::bodies::Bodies;
 use crate::copies::Copies;
 use crate::detour::{self, Detour};
 use crate::disk::{self, Disk};
@@ -49,10 +51,12 @@ pub async fn run_until(options: Options, stop: impl Future<Output = ()>) -> Resu
     let address = SocketAddr::new(guard.options.listen_ip(), guard.options.address().guard_port);
     let listener = tutti_net::listen(address);
     let listener = listener.map_err(|source| Error::Listen { address: address.to_string(), source })?;
-    let answering = guard.clone();
+    guard.bodies.tidy().await;
+    let (answering, place) = (guard.clone(), Place { member: guard.me, members: guard.peers.members.len() });
     tokio::select! {
-        () = peers::serve(listener, tls, move |request| answering.answer(request)) => {}
+        () = peers::serve(listener, tls, move |request| answering.answer(request), guard.bodies.clone(), place) => {}
         () = guard.live() => {}
+        never = guard.bodies.keep_deleting() => match never {},
         () = async {
             stop.await;
             if guard.report.borrow().state == State::Voting {
@@ -69,6 +73,7 @@ struct Guard {
     identity: Identity,
     peers: Peers,
     copies: Copies,
+    bodies: Arc<Bodies>,
     /// Only read, to see whether it has all that a previous copy has.
     ledger: Ledger,
     report: watch::Sender<Report>,
@@ -110,10 +115,13 @@ impl Guard {
             scrubs: Scrubs::default(),
             replaced: None,
             earlier_copies: 0,
+            has_bodies: false,
+            refuses_bodies: None,
         };
         let copies = Copies::new(&options.data_dir);
         let (report, order) = (watch::Sender::new(report), watch::Sender::new(None));
-        Ok(Self { options, me, identity, peers, copies, ledger, report, order, scrub_wanted: Notify::new() })
+        let bodies = Arc::new(Bodies::new(&options, &copies, ledger.clone(), report.clone()));
+        Ok(Self { options, me, identity, peers, copies, bodies, ledger, report, order, scrub_wanted: Notify::new() })
     }
 
     fn answer(&self, request: Request) -> Report {
@@ -136,7 +144,7 @@ impl Guard {
             self.report.send_modify(|report| {
                 (report.session, report.order) = (rand::random(), order.map(|(order, _)| order));
                 (report.state, report.pledge) = (State::Looking, None);
-                report.scrubs = Scrubs::default();
+                (report.scrubs, report.has_bodies) = (Scrubs::default(), false);
             });
             let mut etcd = None;
             let why = tokio::select! {
@@ -160,6 +168,7 @@ impl Guard {
     }
 
     async fn session(&self, etcd: &mut Option<Etcd>) -> Result<Infallible, Error> {
+        self.bodies.close();
         process::check_stopped(&self.options).await?;
         process::find_etcd(&self.options.etcd)?; // A guard that could not start its etcd must take no part in a round.
         self.wait_until_reachable().await;
@@ -169,6 +178,8 @@ impl Guard {
         if let Some(flaw) = &flaw {
             tracing::error!(flaw, "this member's disk holds a damaged copy; test this machine's disk and memory");
         }
+        // A disk that cannot be written must still be reported, or the others could begin no round.
+        self.bodies.open(&self.copies).await.ok();
         let earlier_copies = self.copies.count_earlier().await;
         self.report.send_modify(|report| {
             (report.state, report.flaw, report.earlier_copies) = (State::Stopped(disk), flaw, earlier_copies);
@@ -210,6 +221,10 @@ impl Guard {
     }
 
     async fn wait_for_others(&self) -> Clearance {
+        // Only one member may be out at a time, so the slow part comes first if it can.
+        if self.bodies.is_open() {
+            self.copy_bodies().await;
+        }
         let clear = || persist("cannot join the other members yet", || rejoin::clear(&self.peers, self.me));
         let clearance = clear().await;
         let Report { failures, trouble, .. } = self.report.borrow().clone();
@@ -254,12 +269,13 @@ impl Guard {
         tracing::info!("the others work; joining them as a new member");
         self.report.send_modify(|report| report.state = State::Learning);
         let id = rejoin::enrol(&self.peers, self.me, clearance).await?;
-        self.copies.keep_as_previous().await?;
+        self.keep_as_previous().await?;
         self.note_replacement();
         if let Err(error) = self.copies.thin_previous(&self.ledger, clearance.source.shared_flaw.as_deref()).await {
             tracing::warn!(%error, "cannot delete the copies of earlier attempts");
         }
         self.follow(clearance.source.recovery).await?;
+        self.copy_bodies().await;
         let dir = self.copies.in_use();
         self.learn_until(promotion::wait_until_enrolled(&dir, id), &Birth::join_all(&self.options), etcd).await?;
         while !promotion::promote(&self.peers, &clearance.working, id).await {
@@ -304,12 +320,14 @@ impl Guard {
         let detour = Detour::open(&self.peers.members, self.me, round).await?;
         let birth = match &round.starts[self.me] {
             Start::Founder => {
-                self.copies.keep_as_previous().await?;
+                self.keep_as_previous().await?;
                 self.follow(round.recovery).await?;
                 Birth::Found(round.sessions[0])
             }
             Start::FromDisk => {
                 self.copies.forget_flaw().await?;
+                self.bodies.open(&self.copies).await?;
+                self.bodies.take_from_copy().await?;
                 self.follow(round.recovery).await?;
                 // This fails if the disk has gone.
                 Birth::Join(vec![detour.old_url.clone().unwrap_or_else(|| self.options.address().peer_url())])
@@ -347,7 +365,7 @@ impl Guard {
         etcd: &mut Option<Etcd>,
     ) -> Result<Infallible, Error> {
         self.report.send_modify(|report| report.state = State::Learning);
-        self.copies.keep_as_previous().await?;
+        self.keep_as_previous().await?;
         self.note_replacement();
         self.follow(round.recovery).await?;
         // etcd ends if it cannot get the list of members, and its partner may need a while to read its log.
@@ -372,18 +390,33 @@ impl Guard {
         self.tend(etcd).await
     }
 
+    async fn copy_bodies(&self) {
+        if !self.report.borrow().has_bodies {
+            let copy = async || {
+                rejoin::working_quorum(&self.peers, self.me).await?;
+                self.bodies.catch_up().await
+            };
+            persist("cannot join the other members yet", copy).await;
+        }
+    }
+
+    /// Makes room for a new copy. The old one takes its bodies along.
+    async fn keep_as_previous(&self) -> std::io::Result<()> {
+        self.bodies.open(&self.copies).await?;
+        self.copies.keep_as_previous().await
+    }
+
     async fn follow(&self, recovery: Recovery) -> Result<(), Error> {
         self.copies.follow(recovery).await?;
         self.report.send_modify(|report| report.recovery = recovery);
         Ok(())
     }
 
-    /// The copy that had a flaw is out of use now. An operator should still hear of it, to test the machine.
+    /// The copy that had a flaw is out of use now.
     fn note_replacement(&self) {
-        let now = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs();
         self.report.send_modify(|report| {
             if let Some(flaw) = report.flaw.take() {
-                report.replaced = Some((flaw, now));
+                report.note_replacement(flaw, SystemTime::now());
             }
         });
     }
@@ -398,6 +431,7 @@ impl Guard {
                 upkeep::hand_over(peers, *me).await.ok();
                 Err(Error::Flaw(flaw))
             }
+            never = self.bodies.keep_copying() => match never {},
             never = upkeep::keep(peers, *me, self.options.quota_mib << 20) => match never {},
         }
     }

@@ -85,11 +85,13 @@ impl Ledger {
     }
 
     /// The body, checked against its digest; `None` if there is no such batch, or its outcome is published. If the
-    /// store has no sound copy, the archive's serves.
+    /// store gives no sound copy, the archive's serves.
     pub async fn body(&self, queue: &str, id: BatchId) -> Result<Option<Bytes>, Error> {
         let Some(record) = self.queue_entry::<Record>(queue, &schema::batch(queue, id)).await? else { return Ok(None) };
         let found = self.stored_body(queue, id, record).await;
-        let (Err(Error::BodyLost(..)), Some(archive)) = (&found, &self.archive) else { return found };
+        let (Err(Error::BodyLost(..) | Error::Unavailable(_)), Some(archive)) = (&found, &self.archive) else {
+            return found;
+        };
         match archive.shelf(self.id_and_restore().await?.0).body(queue, &record.batch).await {
             Ok((_, body)) => Ok(Some(body)),
             Err(Fault::Damaged(_)) if self.progress(queue).await?.last_published >= id => Ok(None),
@@ -100,11 +102,28 @@ impl Ledger {
 
     /// As [`Ledger::body`], from the store alone.
     pub(crate) async fn stored_body(&self, queue: &str, id: BatchId, record: Record) -> Result<Option<Bytes>, Error> {
-        let body = self.get_chunks(queue, record).await?.filter(|body| crate::digest(body) == record.batch.digest);
+        Ok(self.stored_chunks(queue, id, record).await?.map(|chunks| chunks.concat().into()))
+    }
+
+    /// As [`Ledger::stored_body`], in its chunks.
+    pub(crate) async fn stored_chunks(
+        &self,
+        queue: &str,
+        id: BatchId,
+        record: Record,
+    ) -> Result<Option<Vec<Bytes>>, Error> {
+        let (chunks, silence) = match self.held_chunks(queue, record).await {
+            Ok(Some(chunks)) => (Some(chunks), None),
+            lack => (self.chunks_in_store(queue, record).await?, lack.err()),
+        };
         if self.is_published(queue, id).await? {
             return Ok(None);
         }
-        if body.is_some() { Ok(body) } else { self.body_from_replicas(queue, id, record).await }
+        match (if chunks.is_some() { Ok(chunks) } else { self.chunks_from_replicas(queue, id, record).await }, silence)
+        {
+            (Err(Error::BodyLost(..)), Some(silence)) => Err(silence),
+            (found, _) => found,
+        }
     }
 
     /// The outcome of this id, once it is published. Once it is gone for good, that is an error.

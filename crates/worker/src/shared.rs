@@ -72,6 +72,10 @@ impl SharedAgenda {
         read(&self.lock().agenda)
     }
 
+    pub(crate) fn next_work(&self) -> Option<Work> {
+        self.lock().agenda.next_work()
+    }
+
     /// Gives a task back to the agenda.
     pub fn finish(&self, work: Work, result: TaskResult) {
         let mut state = self.lock();

@@ -15,9 +15,8 @@ use anyhow::{Context, Result, ensure};
 use clap::{Parser, Subcommand, ValueEnum};
 use tutti_client::api::parse_state;
 use tutti_client::{Client, Url};
-use tutti_payments::{Blobs, CheckpointWords, Packing, PaymentField, Timer};
+use tutti_payments::{Blobs, CheckpointWords, Cut, Packing, PaymentField};
 
-use crate::filling::Settings;
 use crate::folder::Folder;
 use crate::receipt::PinnedKeys;
 use crate::sequencer::Sequencer;
@@ -57,26 +56,23 @@ enum Command {
         /// The authority to trust for https URLs [default: the system's]
         #[arg(long, value_name = "FILE")]
         ca: Option<PathBuf>,
-        /// A verifying key to trust. Give this twice while the cluster changes its keys
+        /// A file of verifying keys to trust, one to a line. Give this twice while the cluster changes its keys
         #[arg(long, required = true, value_name = "FILE")]
         key: Vec<PathBuf>,
         /// The keys were made with --blobs. Each block's blobs and their openings go in blobs/
         // Writes the blobs that such keys bind a block to. Off, since other keys refuse that block. Turn it on for
-        // keys with blobs. Five blobs take 0.2 s at the seal: journal/blobs.md.
+        // keys with blobs. A blob takes 13 ms of CPU at the seal: journal/packer.md.
         #[arg(long)]
         blobs: bool,
         /// The key's payments for each slice, so that workers get the least to read
         #[arg(long, value_name = "COUNT")]
         payments_per_slice: Option<u32>,
+        /// The key's cut, as JSON from the circuit's parameters in /v1/status. It spares the cluster's leader some hashing
+        #[arg(long, value_name = "JSON", value_parser = |text: &str| serde_json::from_str::<Cut>(text))]
+        cut: Option<Cut>,
         /// The most payments that the key has room for
         #[arg(long, value_name = "COUNT")]
         capacity: Option<u32>,
-        /// How long a block stays open. One that falls behind is padded early, so that it waits no longer than a full one
-        #[arg(long, value_name = "SECONDS", value_parser = seconds, requires_all = ["capacity", "payments_per_slice"])]
-        fill_time: Option<Duration>,
-        /// Spread that padding over this last part of the time [default: a third of it]
-        #[arg(long, value_name = "SECONDS", value_parser = seconds, requires = "fill_time")]
-        pad_over: Option<Duration>,
         /// Exit once this block is proven
         #[arg(long, value_name = "BLOCK")]
         until: Option<u64>,
@@ -131,19 +127,7 @@ async fn main() -> Result<()> {
 /// `F` is the scalar field of the cluster's curve.
 async fn execute<F: PaymentField>(folder: Folder, command: Command) -> Result<()> {
     match command {
-        Command::Run {
-            url,
-            queue,
-            token_file,
-            ca,
-            key,
-            blobs,
-            payments_per_slice,
-            capacity,
-            fill_time,
-            pad_over,
-            until,
-        } => {
+        Command::Run { url, queue, token_file, ca, key, blobs, payments_per_slice, cut, capacity, until } => {
             if blobs {
                 ensure!(F::NAME == ark_bls12_381::Fr::NAME, "--blobs needs --curve bls12-381");
                 Blobs::prepare();
@@ -151,12 +135,9 @@ async fn execute<F: PaymentField>(folder: Folder, command: Command) -> Result<()
             let token = std::fs::read_to_string(token_file).context("cannot read --token-file")?;
             let ca_pem = ca.map(std::fs::read).transpose().context("cannot read --ca")?;
             let client = Client::new(url, &token, ca_pem.as_deref())?;
-            let settings = Settings {
-                packing: Packing { unchecked: false, per_slice: payments_per_slice, capacity, blobs },
-                timer: fill_time.map(|fill_time| Timer::new(fill_time, pad_over)),
-            };
+            let packing = Packing { unchecked: false, per_slice: payments_per_slice, capacity, blobs, cut };
             let keys = PinnedKeys::read(&key)?;
-            Sequencer::<F>::open(folder)?.run(client, &queue, &keys, settings, until.unwrap_or(u64::MAX)).await
+            Sequencer::<F>::open(folder)?.run(client, &queue, &keys, packing, until.unwrap_or(u64::MAX)).await
         }
         Command::Rewind { block, chain_end, queue } => Sequencer::<F>::open(folder)?.rewind(block, chain_end, &queue),
         Command::MakeUp { blocks, payments, seed, fill_time } => {

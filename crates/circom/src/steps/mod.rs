@@ -21,7 +21,6 @@
 mod calculator;
 mod inputs;
 mod json;
-mod left_over;
 mod order;
 mod pack;
 mod step;
@@ -32,7 +31,6 @@ use ark_ff::PrimeField;
 use serde::{Deserialize, Serialize};
 
 pub use self::calculator::Limits;
-pub use self::json::Filling;
 pub use self::pack::{BatchStart, StepPacker};
 pub(crate) use self::step::Step;
 use crate::SetupError;
@@ -159,6 +157,12 @@ impl Steps {
             Some(k) if is_last => self.head_last(k - n - 1).into(),
             _ => self.first_wire(slot) + u64::from(wire),
         }
+    }
+
+    /// The pairs of the circuit's wires that must be equal for a batch to end after this slot: the slot's, and the head's.
+    pub(crate) fn wires_that_end_a_batch_at(self, slot: u32) -> impl Iterator<Item = (u64, u64)> {
+        let next = self.slot_states().start + self.carried() + 1;
+        (0..=self.carried()).map(move |k| (self.circuit_wire(slot, next + k), self.head_last(k).into()))
     }
 
     fn first_wire(&self, slot: u32) -> u64 {

@@ -11,8 +11,10 @@ use tutti_guard::Error;
 use tutti_ledger::credentials::Identity;
 use tutti_ledger::etcd::messages::{Operation, Put, Status, Txn};
 use tutti_ledger::etcd::{Client, barrier, with_checksum};
+use tutti_ledger::store::{Store, StoreError, Transaction};
 use tutti_ledger::{Accepted, Address, BackupError};
 
+use crate::bits::store;
 use crate::load::{Load, batch};
 use crate::rig::{PATIENCE, QUEUE, Rig, answer, signal, until};
 
@@ -37,6 +39,12 @@ pub async fn save(rig: &Rig, job: u64) {
         matches!(ledger.campaign("a", "").await.accept(batch(job)).await, Ok(Accepted::New(_) | Accepted::Repeat(_)))
     })
     .await;
+}
+
+/// Also waits until the members that the save did not wait for have the batch.
+pub async fn save_everywhere(rig: &Rig, job: u64) {
+    save(rig, job).await;
+    until("every member has the batch", async || rig.ledger().scrub().await == Ok(Vec::new())).await;
 }
 
 pub async fn assert_saved(rig: &Rig, job: u64) {
@@ -64,7 +72,7 @@ async fn without_guards_an_old_disk_loses_an_acknowledged_write() {
         ]);
         command.stderr(std::process::Stdio::null()).kill_on_drop(true).spawn().unwrap()
     });
-    until("the two make a quorum", async || rig.working().await == [false, true, true]).await;
+    until("the two make a quorum", async || rig.committing().await == [false, true, true]).await;
     let ledger = rig.ledger();
     assert_eq!(answer(async || ledger.batch(QUEUE, 1).await).await, Ok(None));
 }
@@ -254,7 +262,7 @@ fn at_other_ports(old: &Address) -> Address {
 /// Loses a quorum of the members, from the first, and replaces each at the address that `replace` gives for its old one.
 pub async fn recover_at_new_addresses(rig: &mut Rig, replace: impl Fn(&Address) -> Address) {
     let lost = rig.cluster.members.len() / 2 + 1;
-    save(rig, 1).await;
+    save_everywhere(rig, 1).await;
     // Once the survivor has a snapshot, it must reach an empty member to send it that. A log can be fetched.
     let (etcd, snapshots) = (rig.etcd(lost), rig.data_dir(lost).join("etcd/member/snap"));
     until("the survivor has a snapshot", async || {
@@ -280,7 +288,7 @@ pub async fn recover_at_new_addresses(rig: &mut Rig, replace: impl Fn(&Address) 
 #[tokio::test]
 async fn a_recovery_outlasts_guards_that_forget_its_order() {
     let mut rig = Rig::running().await;
-    save(&rig, 1).await;
+    save_everywhere(&rig, 1).await;
     rig.healed().await;
     rig.kill_all();
     (0..2).for_each(|member| rig.wipe(member));
@@ -304,7 +312,7 @@ async fn a_recovery_outlasts_guards_that_forget_its_order() {
 #[tokio::test]
 async fn a_recovery_waits_for_a_slow_guard_and_names_one_that_is_down() {
     let mut rig = Rig::running().await;
-    save(&rig, 1).await;
+    save_everywhere(&rig, 1).await;
     rig.healed().await;
     rig.kill_all();
     (0..2).for_each(|member| rig.wipe(member));
@@ -393,7 +401,7 @@ async fn a_leader_knows_that_etcd_is_full() {
     rig.quota_mib = 16;
     let rig = rig.found().await;
     let ledger = rig.ledger();
-    let mut job = 0;
+    let (store, mut job) = (store(&rig), 0);
     until("a leader has no room", async || {
         // If a write is left in doubt the term ends, and the next cannot begin in a full store.
         let Ok(term) = tokio::time::timeout(Duration::from_secs(5), ledger.campaign("a", "")).await else {
@@ -401,7 +409,8 @@ async fn a_leader_knows_that_etcd_is_full() {
         };
         loop {
             job += 1;
-            match term.accept(crate::load::sized_batch(job, 1 << 20)).await {
+            store.commit(Transaction::default().put(format!("TEST/{job}"), vec![0; 1 << 20].into())).await.ok();
+            match term.accept(batch(job)).await {
                 Ok(_) => {}
                 Err(error) => return error == tutti_ledger::Error::Full && !term.has_room(QUEUE),
             }
@@ -416,15 +425,17 @@ async fn the_no_space_alarm_lifts_itself() {
     rig.quota_mib = 16;
     let rig = rig.found().await;
     let was_lifted = |member| fs::read_to_string(rig.log(member)).unwrap().contains("the ledger has space again");
-    // An upload may time out before it has filled the store. Its term lives on, to sweep again if the first sweep fails.
-    let ledger = rig.ledger();
+    let (ledger, store, mut index) = (rig.ledger(), store(&rig), 0);
     let mut term = ledger.campaign("a", "").await;
-    until("an upload fills the store", async || {
+    // They belong to no batch, so the term sweeps them.
+    until("chunks fill the store", async || {
         if term.lost().now_or_never().is_some() {
             term = tokio::time::timeout(PATIENCE, ledger.campaign("a", "")).await.expect("the store stays full");
         }
-        let error = term.accept(crate::load::sized_batch(9, 40 << 20)).await.unwrap_err();
-        error == tutti_ledger::Error::Full || (0..3).any(was_lifted)
+        index += 1;
+        let key = format!("body/{QUEUE}/{0:016x}/{0:016x}/{index:08x}", 0);
+        store.commit(Transaction::default().put(key, vec![0; 1 << 20].into())).await == Err(StoreError::Full)
+            || (0..3).any(was_lifted)
     })
     .await;
     until("an alarm is raised and lifted", async || (0..3).any(was_lifted)).await;

@@ -99,7 +99,7 @@ impl Scheduler {
         }
     }
 
-    fn decide(&self, &HeldSeal { job, named_id, wait, waits_until, .. }: &HeldSeal) -> Decision {
+    fn decide(&self, &HeldSeal { job, named_id, ref inputs, wait, waits_until }: &HeldSeal) -> Decision {
         let upload = self.queues.of(job).and_then(|queue| Some((queue, queue.keys_to_save_under(job)?)));
         let Some((queue, set)) = upload else { return Decision::Refuse(Refusal::Outdated) };
         let may_wait_for = |what| wait != what || self.now < waits_until;
@@ -110,7 +110,7 @@ impl Scheduler {
         if wait != Wait::Connecting && may_wait_for(Wait::RollCall) && self.needs_roll_call(queue.name(), set) {
             return Decision::Hold(Wait::RollCall);
         }
-        let Err(refused) = self.admission(queue.name(), set) else { return Decision::Save };
+        let Err(refused) = self.admission_at(queue.name(), set, inputs.len() as u32) else { return Decision::Save };
         let are_workers_coming = match refused.why {
             Shortage::Connecting { .. } => true,
             // Only a moment after it joins does a worker answer its first probe, and say which keys it holds.

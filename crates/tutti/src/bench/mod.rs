@@ -29,7 +29,6 @@ use tokio_util::sync::CancellationToken;
 use trial::{Record, Trial};
 use tutti_client::Client;
 use tutti_ledger::DEFAULT_QUEUE;
-use tutti_payments::Timer;
 use upload::Upload;
 use usage::Usage;
 
@@ -55,9 +54,9 @@ pub struct Options {
     #[arg(long, value_name = "SECONDS", value_parser = seconds)]
     every: Option<Duration>,
     /// Play the rollups and the faults in this file, such as bench/scenarios/sixteen-rollups.toml
-    #[arg(long, value_name = "FILE", group = "fills")]
+    #[arg(long, value_name = "FILE")]
     #[arg(conflicts_with_all = ["batches", "warmups", "every", "queue", "queues", "fill", "fault", "files"])]
-    #[arg(conflicts_with_all = ["circuit", "payments", "blobs"])]
+    #[arg(conflicts_with_all = ["fill_time", "circuit", "payments", "blobs"])]
     scenario: Option<PathBuf>,
     /// Multiply the scenario's payments and its workers by this
     #[arg(long, value_name = "FACTOR", default_value_t = 1.0, requires = "scenario")]
@@ -80,15 +79,12 @@ pub struct Options {
     // Measures batches that are sent while they fill, which wait 0.65 to 0.75 times as long from the end of their
     // upload. Off, so that figures are for whole uploads. Turn it on to model a sequencer that streams:
     // journal/streaming.md.
-    #[arg(long, value_name = "SECONDS", value_parser = seconds, group = "fills")]
+    #[arg(long, value_name = "SECONDS", value_parser = seconds)]
     fill_time: Option<Duration>,
     /// With --fill-time, what the batches are in turn: `whole`, a full one sent at once, or how full one gets, in percent
     #[arg(long, value_name = "whole|PERCENT", value_delimiter = ',', value_parser = Upload::parse)]
     #[arg(default_value = "whole,100", requires = "fill_time")]
     fill: Vec<Upload>,
-    /// Pad payments on a timer over this last part of --fill-time; 0 leaves all padding to the seal [default: a third]
-    #[arg(long, value_name = "SECONDS", value_parser = seconds, requires = "fills")]
-    pad_over: Option<Duration>,
     /// Send or open the first timed batch at this Unix time, to keep step with faults that other machines inject
     #[arg(long, value_name = "SECONDS", value_parser = seconds, requires = "keeps_time")]
     start_at: Option<Duration>,
@@ -267,9 +263,9 @@ impl Options {
 
     /// How the `k`th batch fills, unless it is sent whole. Warm-ups are.
     fn filling(&self, k: usize, seed: u64) -> Option<(Upload, Filling)> {
-        let timer = Timer::new(self.fill_time?, self.pad_over);
+        let fill_time = self.fill_time?;
         let upload = self.fill[k.checked_sub(self.warmups)? % self.fill.len()];
-        (upload != Upload::Whole).then(|| (upload, Filling::new(timer, seed)))
+        (upload != Upload::Whole).then(|| (upload, Filling::new(fill_time, seed)))
     }
 
     /// Sends to all the queues at once, each as if it were alone.

@@ -8,7 +8,6 @@ use futures::{SinkExt, StreamExt, TryStreamExt, stream};
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 use tokio::time::{Instant, sleep_until};
-use tutti_payments::Timer;
 
 use super::file::Scenario;
 use crate::bench::queue::Queue;
@@ -28,8 +27,6 @@ pub struct Sender {
     pub cadence: Duration,
     /// When its first batch opens.
     pub offset: Duration,
-    /// As `--pad-over`.
-    pub pad_over: Option<Duration>,
     /// The file of the accounts that its payments follow on from.
     pub state: PathBuf,
     /// A batch's seed is this plus its id.
@@ -89,7 +86,7 @@ impl Sender {
         let (least, most) = DEMAND_PERCENT;
         let is_full = scenario.full.contains(&(self.opening(turn + 1).as_secs() as u32));
         let demand = if is_full { most } else { least * (most / least).powf(rng.random()) };
-        let filling = Filling::new(Timer::new(self.cadence, self.pad_over), rng.random());
+        let filling = Filling::new(self.cadence, rng.random());
         self.make(id, Some((Upload::Filled { percent: (demand as u32).min(100) }, filling))).await
     }
 
