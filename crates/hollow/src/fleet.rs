@@ -82,12 +82,13 @@ async fn run_tasks(shared: Arc<SharedAgenda>, msm: Duration, replies: Arc<Replie
         let task = Task::ALL[work.task.index()];
         let speed = f64::from(work.cores).powf(SPEED_UP_EXPONENT) * rand::random_range(1.0 - JITTER..1.0 + JITTER);
         let time = msm.mul_f32(task.cost_msms()).div_f64(speed);
+        let core_time = time * work.cores;
         let (sleep, shared, replies) = (tokio::time::sleep(time), shared.clone(), replies.clone());
         tokio::spawn(async move {
             let reply = replies.of(work.run.slice, task, &work.input, &work.challenges);
             sleep.await;
             work.state = Some(Box::new(()));
-            let result = reply.map_or(TaskResult::Refused, |reply| TaskResult::Done(reply, time));
+            let result = reply.map_or(TaskResult::Refused, |reply| TaskResult::Done(reply, core_time));
             shared.update(|agenda, reports| agenda.finish(work, result, Usage::default, reports));
         });
     }

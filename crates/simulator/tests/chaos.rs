@@ -173,8 +173,8 @@ fn one_wrong_worker_causes_at_most_eight_replays() {
 #[test]
 #[should_panic(expected = "known issue: reports of keys pass the byte budget")]
 fn fetching_many_keys_takes_no_worker_past_its_byte_budget() {
-    if let Err(violation) = run(&Scenario::rollups(9_335_120)) {
-        assert!(violation.what.contains("worker 1 wrote"), "{violation}");
+    if let Some(violation) = first_violation(Scenario::rollups(9_335_120), 84..400) {
+        assert!(violation.what.contains(" wrote "), "{violation}");
         panic!("known issue: reports of keys pass the byte budget");
     }
 }

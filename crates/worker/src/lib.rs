@@ -41,6 +41,7 @@
 //! ```
 
 mod compute;
+mod crew;
 mod fault;
 mod fetcher;
 mod key_thread;
@@ -75,12 +76,13 @@ use tutti_protocol::{Hello, KeySetId, SrsId};
 use tutti_prover::Budget;
 use tutti_scheduler::{Agenda, Machine};
 
+use crate::crew::Crew;
 pub use crate::fault::Fault;
 use crate::fault::FaultInjector;
 use crate::loaded::LoadedKeys;
-pub use crate::memory::{default_mib, fixed_slack_mib, machine_mib, prover_bytes, useful_mib};
+pub use crate::memory::{default_mib, fixed_slack_mib, machine_mib, mib_with_slack, prover_bytes, useful_mib};
 pub use crate::options::Options;
-use crate::pools::{Pools, new_pool};
+use crate::pools::new_pool;
 use crate::seniority::Seniority;
 use crate::sets::OpenSet;
 pub use crate::shared::{RunState, SharedAgenda};
@@ -113,7 +115,13 @@ pub async fn run(options: Options, catalog: Arc<dyn Catalog>) -> anyhow::Result<
 
     let boot = restart::boot();
     let worker = Worker::start(options, catalog, boot)?;
-    dial(&worker.shared, &connector, &hello, &worker.options.coordinators, &worker.options.credentials);
+    dial(&worker.shared, &worker.options.coordinators, |address| Uplink {
+        address,
+        connector: connector.clone(),
+        credentials: worker.options.credentials.clone(),
+        hello: hello.clone(),
+        trust_poll_period: uplink::TRUST_POLL_PERIOD,
+    });
     let hang_limit = worker.options.hang_limit;
     tokio::select! {
         stopped = until_asked_to_stop(&worker.shared) => stopped,
@@ -129,7 +137,8 @@ pub async fn run(options: Options, catalog: Arc<dyn Catalog>) -> anyhow::Result<
 }
 
 /// Links an agenda to the coordinators, and does nothing else that a worker does. The caller opens the sets of keys,
-/// fetches keys and runs tasks. This is for benchmarks that put many workers into one process.
+/// fetches keys and runs tasks. This is for benchmarks that put many workers into one process. An open link does
+/// not notice a rotation of the credentials.
 pub fn link(
     agenda: Agenda<RunState>,
     hello: Hello,
@@ -137,7 +146,15 @@ pub fn link(
     credentials: &Path,
 ) -> anyhow::Result<Arc<SharedAgenda>> {
     let shared = Arc::new(SharedAgenda::new(agenda, Arc::default(), coordinators));
-    dial(&shared, &connector(credentials, &hello.name)?, &hello, coordinators, credentials);
+    let connector = connector(credentials, &hello.name)?;
+    dial(&shared, coordinators, |address| Uplink {
+        address,
+        connector: connector.clone(),
+        credentials: credentials.into(),
+        hello: hello.clone(),
+        // Each poll checks a signature, which for thousands of links takes whole cores.
+        trust_poll_period: Duration::MAX,
+    });
     Ok(shared)
 }
 
@@ -146,11 +163,9 @@ fn connector(credentials: &Path, name: &str) -> anyhow::Result<Connector> {
     Ok(Connector::reloading(move || workers::identity(&credentials, &name))?)
 }
 
-fn dial(shared: &Arc<SharedAgenda>, connector: &Connector, hello: &Hello, coordinators: &[String], credentials: &Path) {
-    for address in coordinators.iter().cloned() {
-        let credentials = credentials.to_owned();
-        let uplink = Uplink { address, connector: connector.clone(), credentials, hello: hello.clone() };
-        let shared = shared.clone();
+fn dial(shared: &Arc<SharedAgenda>, coordinators: &[String], uplink_to: impl Fn(String) -> Uplink) {
+    for address in coordinators {
+        let (uplink, shared) = (uplink_to(address.clone()), shared.clone());
         tokio::spawn(keep_running("dials a coordinator", move || uplink.clone().maintain(shared.clone())));
     }
 }
@@ -169,7 +184,6 @@ struct Worker {
     loaded: Arc<LoadedKeys>,
     /// A set is put here before the agenda hears that it is open, and taken out after the agenda has closed it.
     open_sets: Mutex<BTreeMap<KeySetId, Arc<OpenSet>>>,
-    pools: Pools,
     fault_injector: Option<FaultInjector>,
 }
 
@@ -192,7 +206,6 @@ impl Worker {
             budget: Budget::new(memory::budget_bytes(threads, memory_mib), threads),
             seniority: Mutex::new(Seniority::new(threads, memory_mib)),
             open_sets: Mutex::default(),
-            pools: Pools::default(),
             options,
             catalog,
             threads,
@@ -200,12 +213,8 @@ impl Worker {
             cache,
             loaded,
         });
-        // Each compute thread is a rayon pool of one thread. A pool's handle can be dropped, since a pool lives until
-        // its job returns. A panic in the job stops the process.
-        for _ in 0..threads {
-            let for_thread = worker.clone();
-            new_pool("prove", 1, worker.options.nice)?.spawn(move || compute::serve(&for_thread));
-        }
+        let for_crew = worker.clone();
+        Crew::start(threads, worker.options.nice, move |crew| compute::serve(&for_crew, crew))?;
         let for_thread = worker.clone();
         key_pool.spawn(move || key_thread::serve(&for_thread));
         Ok(worker)
