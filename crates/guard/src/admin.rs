@@ -40,6 +40,7 @@ pub struct MemberStatus {
     pub release: Option<String>,
     /// How much more its database can take before a quarter of its quota is left; `None` if it does not answer. That
     /// quarter is for uploads that pass the limit together: once etcd is over its quota, it takes no outcome and no leader.
+    /// It is 0 while most members take no bodies.
     pub free_bytes: Option<u64>,
     /// Whether it has as many entries as fit in its memory.
     pub is_crowded: bool,
@@ -209,10 +210,13 @@ async fn survey(peers: &Peers) -> Vec<MemberStatus> {
     };
     // While a member runs, the stopped ones do not show what the ledger is.
     let history = History::of(&reports).filter(|_| reports.len() == peers.members.len() && have_all_stopped(&reports));
+    let refusing = reports.iter().filter(|report| report.refuses_bodies.is_some()).count();
+    let takes_bodies = refusing < quorum(peers.members.len());
     let statuses = answers.into_iter().zip(sizes).zip(peers.members.clone());
     let statuses = statuses.map(|(((report, commits), size), address)| {
         let usage = report.as_ref().ok().zip(size.ok().map(|size| size.db_size_in_use));
         let free_bytes = usage.map(|(report, used_bytes)| report.room_bytes().saturating_sub(used_bytes));
+        let free_bytes = if takes_bodies { free_bytes } else { Some(0) };
         let fill_ratio = usage.map(|(report, used_bytes)| report.fill_ratio(used_bytes));
         let is_crowded = report.as_ref().is_ok_and(Report::is_crowded);
         let state = report.as_ref().ok().map(|report| report.state.clone());
