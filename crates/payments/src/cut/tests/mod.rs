@@ -4,6 +4,7 @@ mod batches;
 mod forger;
 mod rules;
 mod system;
+mod ties;
 
 use ark_bls12_381::Fr;
 use tutti_circuit::Circuit;
