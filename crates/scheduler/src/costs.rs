@@ -10,6 +10,9 @@ use crate::rounds::ProvingBatch;
 /// A report counts as at most this many times slower or faster than its forecast. A task that was paused says little
 /// about its worker's speed.
 pub(crate) const TIME_RATIO_MAX: f32 = 4.0;
+/// The most by which a report is taken to be closer to what its task cost when the batch began. It outweighs the bias of
+/// noise, and not a real error of a cost.
+const ANCHOR_PULL_MAX: f32 = 1.05;
 /// The cost of a task with nothing to do. It is not zero, since times are divided by costs.
 const EMPTY_TASK_COST: f32 = 0.01;
 /// A witness may take this many times as long as is expected, and at least the time below. A limit that is too short
@@ -24,22 +27,29 @@ const WITNESS_LIMIT_DECAY: f32 = 0.9;
 pub(crate) struct Costs {
     pub workload: Workload,
     by_task: Vec<f32>,
-    /// For each task, the summed cost of the slices in which it has something to do.
-    slices_by_task: Vec<f32>,
+    /// The same when a batch last ended.
+    anchors: Vec<f32>,
+    /// For each task and each count of slices: the summed cost of those among so many in which it has something to do.
+    slices_by_task: Vec<Vec<f32>>,
     /// The time for a witness that recent proofs have shown to be needed.
     witness_limit_learned: Duration,
-    /// The seconds that one core would take for a batch, by each of the last two proofs. The latest comes first.
+    /// The seconds that one core would take for a full batch, by each of the last two proofs. The latest comes first.
     batch_seconds: [Option<f32>; 2],
 }
 
 impl Costs {
     pub fn new(workload: Workload) -> Costs {
-        let by_task = workload.tasks.tasks().iter().map(|task| task.cost).collect();
+        let by_task = Vec::from_iter(workload.tasks.tasks().iter().map(|task| task.cost));
         let slices_with = |task| {
             let slices = workload.slice_costs.iter().zip(&*workload.empty_tasks);
-            slices.filter(|(_, empty)| !empty.contains(task)).map(|(cost, _)| cost).sum()
+            let mut sums = vec![0.0];
+            for (slice, (cost, empty)) in slices.enumerate() {
+                sums.push(if empty.contains(task) { sums[slice] } else { sums[slice] + cost });
+            }
+            sums
         };
         Costs {
+            anchors: by_task.clone(),
             by_task,
             slices_by_task: workload.tasks.select(|_| true).iter().map(slices_with).collect(),
             witness_limit_learned: Duration::ZERO,
@@ -87,10 +97,15 @@ impl Costs {
         self.of(slice, self.workload.tasks.with_needs(self.workload.tasks.replies())) / self.whole_slice()
     }
 
-    /// The cost of all the work on a batch.
+    /// The cost of all the work on a batch of the largest size.
     pub fn whole_batch(&self) -> f32 {
+        self.batch(self.slices() as usize)
+    }
+
+    /// The cost of all the work on a batch of so many slices.
+    pub fn batch(&self, slices: usize) -> f32 {
         let tasks = self.workload.tasks.with_needs(self.workload.tasks.replies());
-        tasks.iter().map(|task| self.by_task[task.index()] * self.slices_by_task[task.index()]).sum()
+        tasks.iter().map(|task| self.by_task[task.index()] * self.slices_by_task[task.index()][slices]).sum()
     }
 
     /// Corrects a task's cost, given that it took `time_ratio` times as long as was forecast for this slice.
@@ -98,7 +113,11 @@ impl Costs {
         if self.workload.empty_tasks[slice as usize].contains(task) {
             return;
         }
-        self.by_task[task.index()] *= time_ratio.clamp(1.0 / TIME_RATIO_MAX, TIME_RATIO_MAX).powf(rate);
+        // A report shows only the product of a cost and a pace. With no anchor, noise pushes the costs down and the paces
+        // up, the further the more reports a worker sends.
+        let (cost, anchor) = (&mut self.by_task[task.index()], self.anchors[task.index()]);
+        let pull = (anchor / *cost).sqrt().clamp(1.0 / ANCHOR_PULL_MAX, ANCHOR_PULL_MAX);
+        *cost *= (pull * time_ratio.clamp(1.0 / TIME_RATIO_MAX, TIME_RATIO_MAX)).powf(rate);
     }
 
     /// Scales the learned costs so that their sum is again the sum of the prover's figures, and returns the factor that
@@ -106,11 +125,12 @@ impl Costs {
     /// costs could rise for ever while the paces fell. Tasks that the circuit never runs learn nothing, and are left out.
     pub fn normalise(&mut self) -> f32 {
         let table = &self.workload.tasks;
-        let is_run = |task: &TaskId| self.slices_by_task[task.index()] > 0.0;
+        let is_run = |task: &TaskId| self.slices_by_task[task.index()][self.slices() as usize] > 0.0;
         let run = TaskSet::from_iter(table.with_needs(table.replies()).iter().filter(is_run));
         let nominal: f32 = run.iter().map(|task| table[task].cost).sum();
         let drift = self.of_ordinary_slice(run) / nominal;
         run.iter().for_each(|task| self.by_task[task.index()] /= drift);
+        self.anchors.clone_from(&self.by_task);
         drift
     }
 
@@ -129,7 +149,7 @@ impl Costs {
 
     pub fn learn_from_proof(&mut self, proven: &ProvingBatch) {
         // If an earlier leader had most of the reports, the rest are too few to go by.
-        if proven.work > self.whole_batch() / 2.0 {
+        if proven.work > self.batch(proven.slices.len()) / 2.0 {
             let seconds = proven.work_seconds / proven.work * self.whole_batch();
             self.batch_seconds = [Some(seconds), self.batch_seconds[0]];
         }
@@ -149,9 +169,13 @@ impl Costs {
 
 #[cfg(test)]
 mod tests {
+    use rand::{Rng, SeedableRng};
+    use rand_chacha::ChaCha8Rng;
     use tutti_protocol::{Reuse, Task, TaskTable};
 
     use super::*;
+    use crate::Tuning;
+    use crate::workers::Pace;
 
     const HIGH: TaskId = TaskId(1);
     const OPENING: TaskId = TaskId(2);
@@ -187,6 +211,23 @@ mod tests {
         }
         let cost = costs.of(0, OPENING.into());
         assert!((cost - 4.0).abs() < 0.01, "{cost}");
+    }
+
+    /// 64 workers of eight cores report on one batch.
+    #[test]
+    fn noise_does_not_push_a_cost_down() {
+        let (mut costs, tuning, mut rng) = (costs(), Tuning::default(), ChaCha8Rng::seed_from_u64(0));
+        let cost_of_witness = |costs: &Costs| costs.of(0, TaskId::WITNESS.into());
+        let mut paces = [Pace::steady(1.0); 64];
+        for _ in 0..1000 {
+            for pace in &mut paces {
+                let (cost, seconds) = (cost_of_witness(&costs), rng.random_range(0.65..1.35));
+                costs.learn(0, TaskId::WITNESS, seconds / (cost * pace.recent), tuning.cost_learning_rate);
+                *pace = pace.after(cost, seconds, &tuning);
+            }
+        }
+        let cost = cost_of_witness(&costs);
+        assert!((0.9..1.1).contains(&cost), "{cost}");
     }
 
     #[test]

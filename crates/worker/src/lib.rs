@@ -41,6 +41,7 @@
 //! ```
 
 mod compute;
+mod crew;
 mod fault;
 mod fetcher;
 mod key_thread;
@@ -59,6 +60,7 @@ mod uplink;
 mod usage;
 
 use std::collections::BTreeMap;
+use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -74,15 +76,16 @@ use tutti_protocol::{Hello, KeySetId, SrsId};
 use tutti_prover::Budget;
 use tutti_scheduler::{Agenda, Machine};
 
+use crate::crew::Crew;
 pub use crate::fault::Fault;
 use crate::fault::FaultInjector;
 use crate::loaded::LoadedKeys;
-pub use crate::memory::{default_mib, fixed_slack_mib, machine_mib, prover_bytes, useful_mib};
+pub use crate::memory::{default_mib, fixed_slack_mib, machine_mib, mib_with_slack, prover_bytes, useful_mib};
 pub use crate::options::Options;
-use crate::pools::{Pools, new_pool};
+use crate::pools::new_pool;
 use crate::seniority::Seniority;
 use crate::sets::OpenSet;
-use crate::shared::SharedAgenda;
+pub use crate::shared::{RunState, SharedAgenda};
 use crate::uplink::Uplink;
 
 /// How long a worker that was asked to stop waits for the leader to take its slices away.
@@ -100,8 +103,7 @@ const KEY_THREAD_NICENESS: i32 = 10;
 pub async fn run(options: Options, catalog: Arc<dyn Catalog>) -> anyhow::Result<()> {
     tutti_kernels::unmap_large_blocks_when_freed();
     let name = options.name.clone().or_else(|| workers::own_name(&options.credentials)).unwrap_or_else(host::name);
-    let (credentials, own_name) = (options.credentials.clone(), name.clone());
-    let connector = Connector::reloading(move || workers::identity(&credentials, &own_name))?;
+    let connector = connector(&options.credentials, &name)?;
     let hello = Hello {
         name,
         host: options.host.clone().unwrap_or_else(host::name),
@@ -113,12 +115,13 @@ pub async fn run(options: Options, catalog: Arc<dyn Catalog>) -> anyhow::Result<
 
     let boot = restart::boot();
     let worker = Worker::start(options, catalog, boot)?;
-    for address in worker.options.coordinators.clone() {
-        let credentials = worker.options.credentials.clone();
-        let uplink = Uplink { address, connector: connector.clone(), credentials, hello: hello.clone() };
-        let shared = worker.shared.clone();
-        tokio::spawn(keep_running("dials a coordinator", move || uplink.clone().maintain(shared.clone())));
-    }
+    dial(&worker.shared, &worker.options.coordinators, |address| Uplink {
+        address,
+        connector: connector.clone(),
+        credentials: worker.options.credentials.clone(),
+        hello: hello.clone(),
+        trust_poll_period: uplink::TRUST_POLL_PERIOD,
+    });
     let hang_limit = worker.options.hang_limit;
     tokio::select! {
         stopped = until_asked_to_stop(&worker.shared) => stopped,
@@ -130,6 +133,40 @@ pub async fn run(options: Options, catalog: Arc<dyn Catalog>) -> anyhow::Result<
         () = worker.shared.until_hung(hang_limit) => anyhow::bail!(
             "a task has hung for {hang_limit} s; start the worker again, or raise --hang-limit if it was only slow"
         ),
+    }
+}
+
+/// Links an agenda to the coordinators, and does nothing else that a worker does. The caller opens the sets of keys,
+/// fetches keys and runs tasks. This is for benchmarks that put many workers into one process. An open link does
+/// not notice a rotation of the credentials.
+pub fn link(
+    agenda: Agenda<RunState>,
+    hello: Hello,
+    coordinators: &[String],
+    credentials: &Path,
+) -> anyhow::Result<Arc<SharedAgenda>> {
+    let shared = Arc::new(SharedAgenda::new(agenda, Arc::default(), coordinators));
+    let connector = connector(credentials, &hello.name)?;
+    dial(&shared, coordinators, |address| Uplink {
+        address,
+        connector: connector.clone(),
+        credentials: credentials.into(),
+        hello: hello.clone(),
+        // Each poll checks a signature, which for thousands of links takes whole cores.
+        trust_poll_period: Duration::MAX,
+    });
+    Ok(shared)
+}
+
+fn connector(credentials: &Path, name: &str) -> anyhow::Result<Connector> {
+    let (credentials, name) = (credentials.to_owned(), name.to_owned());
+    Ok(Connector::reloading(move || workers::identity(&credentials, &name))?)
+}
+
+fn dial(shared: &Arc<SharedAgenda>, coordinators: &[String], uplink_to: impl Fn(String) -> Uplink) {
+    for address in coordinators {
+        let (uplink, shared) = (uplink_to(address.clone()), shared.clone());
+        tokio::spawn(keep_running("dials a coordinator", move || uplink.clone().maintain(shared.clone())));
     }
 }
 
@@ -147,7 +184,6 @@ struct Worker {
     loaded: Arc<LoadedKeys>,
     /// A set is put here before the agenda hears that it is open, and taken out after the agenda has closed it.
     open_sets: Mutex<BTreeMap<KeySetId, Arc<OpenSet>>>,
-    pools: Pools,
     fault_injector: Option<FaultInjector>,
 }
 
@@ -170,7 +206,6 @@ impl Worker {
             budget: Budget::new(memory::budget_bytes(threads, memory_mib), threads),
             seniority: Mutex::new(Seniority::new(threads, memory_mib)),
             open_sets: Mutex::default(),
-            pools: Pools::default(),
             options,
             catalog,
             threads,
@@ -178,12 +213,8 @@ impl Worker {
             cache,
             loaded,
         });
-        // Each compute thread is a rayon pool of one thread. A pool's handle can be dropped, since a pool lives until
-        // its job returns. A panic in the job stops the process.
-        for _ in 0..threads {
-            let for_thread = worker.clone();
-            new_pool("prove", 1, worker.options.nice)?.spawn(move || compute::serve(&for_thread));
-        }
+        let for_crew = worker.clone();
+        Crew::start(threads, worker.options.nice, move |crew| compute::serve(&for_crew, crew))?;
         let for_thread = worker.clone();
         key_pool.spawn(move || key_thread::serve(&for_thread));
         Ok(worker)

@@ -67,8 +67,7 @@ impl Fleet {
             events: VecDeque::new(),
         };
         (0..workers as usize).for_each(|worker| fleet.connect(worker));
-        fleet.events.extend(super::upload(job, vec![Bytes::new(); slices as usize]));
-        fleet.handle(super::saved(1, super::record(job)));
+        fleet.inherit(job);
         fleet
     }
 
@@ -123,8 +122,11 @@ impl Fleet {
         let workers = self.agendas.len();
         self.scheduler = super::scheduler_with(self.slices, Config::new(workers as u32));
         (0..workers).for_each(|worker| self.connect(worker));
-        self.events.extend(super::upload(job, vec![Bytes::new(); self.slices as usize]));
-        self.handle(super::saved(1, super::record(job)));
+        self.inherit(job);
+    }
+
+    fn inherit(&mut self, job: JobId) {
+        super::inherited(1, job, vec![Bytes::new(); self.slices as usize]).into_iter().for_each(|it| self.handle(it));
     }
 
     pub fn is_unaware_of_drain(&self, worker: usize) -> bool {
@@ -150,6 +152,10 @@ impl Fleet {
 
     pub fn admission(&self) -> Result<(), Refused> {
         self.scheduler.admission(super::QUEUE, super::set())
+    }
+
+    pub fn admission_at(&self, slices: u32) -> Result<(), Refused> {
+        self.scheduler.admission_at(super::QUEUE, super::set(), slices)
     }
 
     fn finish(&mut self, worker: usize, mut work: Work<()>, result: TaskResult) {
@@ -180,13 +186,13 @@ impl Fleet {
 
     fn combine(&self, round: usize, replies: &[SliceReplies]) -> Verdict {
         if round + 1 < super::ROUNDS {
-            return Verdict::Next(vec![Bytes::new(); self.slices as usize]);
+            return Verdict::Next(vec![Bytes::new(); replies.len()]);
         }
         if replies.iter().flatten().flatten().any(|&byte| byte == MISFIT) {
             return Verdict::Inconsistent;
         }
         let is_wrong = |&slice: &SliceId| replies[slice as usize].iter().flatten().any(|&byte| byte != RIGHT);
-        let suspects = Vec::from_iter((0..self.slices).filter(is_wrong));
+        let suspects = Vec::from_iter((0..replies.len() as u32).filter(is_wrong));
         if suspects.is_empty() { Verdict::Proven(Bytes::new()) } else { Verdict::Suspect(suspects) }
     }
 
