@@ -62,7 +62,7 @@ fn run(settings: &str) -> Result<Infallible, Error> {
     let Settings { clients, peers, tls } = serde_json::from_str(settings).map_err(io::Error::from)?;
     let identity = Identity::load_saved(&tls)?;
     let ports = ports(&identity).map_err(|error| Error::Tls(error.to_string()))?;
-    // With a thread for each port, no flood or large body on the clients' delays the members' heartbeats.
+    // With a thread for each port, no flood or large answer on the clients' delays the members' heartbeats.
     let (ended, first_to_end) = std::sync::mpsc::channel();
     for (port, address) in ports.into_iter().zip([clients, peers]) {
         let (runtime, ended) = (tokio::runtime::Builder::new_current_thread().enable_all().build()?, ended.clone());

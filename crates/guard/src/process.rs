@@ -27,7 +27,7 @@ const FIXED_FLAGS: [&str; 14] = [
     "--heartbeat-interval=50",
     "--election-timeout=500",
     "--pre-vote",
-    // etcd keeps its log, bodies and all, in memory and on disk until it takes a snapshot.
+    // etcd keeps its log in memory and on disk until it takes a snapshot.
     "--snapshot-count=500",
     "--max-wals=1",
     // The guard makes its own checks. etcd's would delay each rejoin by 5 s.

@@ -9,7 +9,7 @@ use tutti_ledger::etcd::{CallError, Client};
 use tutti_ledger::is_revision;
 
 const CALL_TIME_MAX: Duration = Duration::from_secs(10);
-/// A page of a body's chunks is then 8 MiB.
+/// A page of the chunks that an earlier release kept in etcd is then 8 MiB.
 const PAGE_ENTRIES_MAX: i64 = 64;
 /// How much of a damaged key is shown. A flipped length can make one very long.
 const KEY_BYTES_SHOWN_MAX: usize = 100;

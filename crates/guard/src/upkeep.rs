@@ -45,9 +45,9 @@ pub async fn keep(peers: &Peers, me: usize, quota_bytes: u64) -> Infallible {
     }
 }
 
-/// The ledger never reads the past, so deleted bodies can go at once. Compaction is replicated: one member asks.
+/// The ledger never reads the past, so deleted values can go at once. Compaction is replicated: one member asks.
 ///
-/// Each compaction walks every key, and each member queues them without limit. One that has a queue frees a body only
+/// Each compaction walks every key, and each member queues them without limit. One that has a queue frees a value only
 /// when it has worked through it. So the next is asked for only when all the members that work are done.
 async fn compact(peers: &Peers, me: usize, compacted: &mut i64) -> Result<(), CallError> {
     let etcd = &peers.etcd[me];

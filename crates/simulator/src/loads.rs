@@ -1,4 +1,4 @@
-//! The real batch, of 40,000 payments, as each machine sees it in a fleet of 512, 128 or 64.
+//! The real batch, of 40,000 payments with no cut, as each machine sees it in a fleet of 512, 128 or 64.
 
 use std::sync::Arc;
 use std::time::Duration;
