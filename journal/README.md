@@ -5,7 +5,7 @@ their numbers, what failed, and what we guessed wrong. [ARCHITECTURE.md](../ARCH
 [bench/results/figures.md](../bench/results/figures.md) has the present figures.
 
 Tutti cuts one Plonk circuit into *slices*, which *workers* prove and a *leader* adds up. It was designed for *the real batch*:
-40,000 payments, in 2^30 rows, proven within 60 s on ordinary machines that fail.
+40,000 payments, in 2^30 rows, proven within 60 s on ordinary machines that fail. [The cut tree](cut-tree.md) has since made those payments take fewer rows.
 
 ## The eleven decisions that matter most
 
@@ -46,6 +46,9 @@ Tutti cuts one Plonk circuit into *slices*, which *workers* prove and a *leader*
 | Circuits | Because | The price |
 |---|---|---|
 | [Payments keep only Poseidon's S-box inputs on wires, and signatures in slices of their own](payment-circuit.md) | 40,000 must fit in 2^30 rows | derived coefficients, and two templates to cache |
+| [A batch hashes the top of the accounts' tree twice, and a memory argument ties the payments to it](cut-tree.md) | a full batch then takes 1.7 times less work | more rules that nobody has audited, and notes in the batch |
+| [A batch is proven at the smallest size that holds it](sizes.md) | a batch of one payment cost what a full one did | a verifying key for each size, and a router on chain |
+| [The packer works in vector lanes, and never pads early](packer.md) | a full batch took 28 CPU-seconds to pack, and now takes 9 to 10 | a client must seal at the capacity |
 | [A batch is sections of payments, with each hash written once](batch-format.md) | it is 26 MB, not 70, and is split by copying | the packer must guess a slice's size |
 | [A batch is bound to its blobs in a few slices of their own](blobs.md) | the point is known only at the seal, and all other slices must start before it | BLS12-381 only, and a third template |
 | [circom's constraints are lowered by linear algebra](circom.md#circoms-constraints-are-lowered-by-linear-algebra) | Poseidon takes 164 rows, not 601, with no pattern to trust | soundness depends on a compiler |
@@ -59,6 +62,7 @@ Tutti cuts one Plonk circuit into *slices*, which *workers* prove and a *leader*
 | [The quotient is made coset by coset](quotient.md) | it takes 34 NTTs, not 140 | harder mathematics |
 | [A slice keeps four columns, and all else is a cache](slice-memory.md) | one prover must fit any budget, and several circuits | recomputing when memory is short |
 | [A slice does less work, but shares no MSM with another](slice-speed.md) | a slice must be moved or blamed alone | a speed-up of 1.1 to 1.2 forgone |
+| [A worker's idle threads help its running tasks](many-cores.md) | cores stood idle at the end of each round | an MSM that eight threads share takes 4 to 10% more CPU |
 
 | Scheduling | Because | The price |
 |---|---|---|
@@ -70,10 +74,13 @@ Tutti cuts one Plonk circuit into *slices*, which *workers* prove and a *leader*
 | [The verified proof decides who was wrong](wrong-replies.md) | of two workers that disagree, either may be | a batch with a wrong commitment takes twice as long |
 | [Keys change without a restart](changing-keys.md) | restarts made a proof of 0.4 s wait 12 s | workers keep several sets of keys open |
 | [A tick waits until the links have been read, and is followed by a rest](slow-ticks.md) | slow ticks crowded out reports, so sound workers looked dead | a busy leader finds a stopped worker later |
+| [One pure scheduler has its own thread, with the links and the combiner on others](leader-scale.md) | one thread did TLS, decoding and scheduling for every report | the leader's work is spread, and is no less |
+| [The scheduler decides each seal, a batch with a named id is proven during its save, and standbys read bodies ahead](seal.md) | the rounds waited for the save, and a new leader for the body | a failed save may waste a proof, and standbys need memory |
 | [Each of the scheduler's numbers has a test](simulator.md#each-of-the-schedulers-numbers-has-a-test) | otherwise nobody knows which matter | tuning again when the model changes |
 
 | The ledger | Because | The price |
 |---|---|---|
+| [Bodies are checked files on the members, and not values in etcd](bodies.md) | large bodies shared etcd's log and quota with small, urgent writes | the guards must copy, check and delete bodies themselves |
 | [A standby takes over after 1.2 s without a heartbeat, or sooner if the leader is plainly dead](failover.md) | a wrong takeover costs only time, but a crowded host must not cause them | a paused leader costs the full 1.2 s |
 | [A ledger that goes back further than its archive can mend is halted](rollback.md) | an id must never be given out twice | a sync for each change, and a restore by hand |
 | [Each member checks its own copy](damaged-copies.md) | one flipped bit could spread to every disk | slower restarts |
@@ -95,6 +102,7 @@ Tutti cuts one Plonk circuit into *slices*, which *workers* prove and a *leader*
 |---|---|---|
 | [Real clusters are judged from outside](fault-harness.md) | the simulator has no sockets or disks, and shares its authors' blind spots | few faults, which cannot be replayed |
 | [Every disk is lost at once, on many small clusters](disk-trials.md) | the archive must give back all that clients were told, on real processes | disks in memory, and no S3, slow archive or power loss |
+| [The leader is measured against workers that sleep, and whose proofs still verify](hollow-workers.md) | no one host can be a fleet of thousands | those workers share the leader's host |
 | [The code is read as an attacker and a newcomer would read it](reviews.md) | tests refuse only the cheats that we thought of | it is still not an audit |
 | [A gain is timed against an old commit, in turns](baseline.md) | shared hosts vary by nearly two times | old programs must be run again |
 | [The kernels are compiled as smaller functions, and CI's steps overlap](build-time.md) | a first build took about 50 minutes of CPU | it still takes 39, against an aim of 25 |

@@ -2,7 +2,9 @@
 
 *Begun on 2027-01-04, and last changed on 2027-01-05.*
 
-**Batches and outcomes are saved in etcd, bodies and all, and every write is a compare-and-set that checks who leads. A lone
+*The bodies, which this page keeps in etcd, [have since become files on the members](bodies.md).*
+
+**The records of batches and their outcomes are saved in etcd, and every write is a compare-and-set that checks who leads. A lone
 coordinator uses redb under the same logic.** So safety rests on no clock or lease, and on no consensus code of our own. The price
 is a second program to run, about 1 GiB of memory for each member, and [a guard](guard.md) that keeps an old or empty disk from
 voting.

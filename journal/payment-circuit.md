@@ -2,6 +2,8 @@
 
 *Begun on 2027-01-04, and last changed on 2027-01-05.*
 
+*These rows are those of a circuit with no cut. Large circuits [now cut the tree](cut-tree.md).*
+
 **A payment takes 22,993 rows, because a Poseidon round keeps only its S-box inputs on wires. Signatures, which need no fifth
 power, get cheaper slices of their own.** So 40,000 payments fit in 2^30 rows. The price is gadgets whose coefficients are derived
 and not copied from a specification, two templates of slices to cache, and constraints that nobody has audited.

@@ -49,3 +49,4 @@ Other broken promises:
 - [A queue that was removed and added again during a save passed its backlog's limit](../bugs/returning-queue-passed-its-backlog.md)
 - [Names that had been replaced counted as holders of keys](../bugs/replaced-names-held-keys.md)
 - [Costs and paces drifted apart within a batch](../bugs/costs-drifted-within-a-batch.md)
+- [The worst wait came after a zone had returned](../bugs/zone-return.md)
