@@ -13,6 +13,7 @@ use crate::fma::{Fma, vector::neon::Neon};
 #[cfg(target_arch = "x86_64")]
 use crate::ifma::Ifma;
 use crate::interface::Kernels;
+use crate::interface::form::Form;
 use crate::portable::Portable;
 
 /// The environment variable that forces a backend by its [name](Backend::name).
@@ -147,10 +148,15 @@ pub trait Scalar: FourWords {
 pub trait HasKernels: Stored {
     /// A backend's kernels, if the processor has their instructions.
     fn kernels(backend: Backend) -> Option<&'static dyn Kernels<Self>>;
+
+    /// The form in which a backend adds this curve's points faster than in the stored one, if it has any.
+    fn own_form(_backend: Backend) -> Option<&'static dyn Form<Self>> {
+        None
+    }
 }
 
 macro_rules! supported_curve {
-    ($curve:ident) => {
+    ($curve:ident $(, $own_form:item)?) => {
         impl Group for $curve::g1::Config {}
 
         impl Scalar for $curve::Fr {
@@ -175,11 +181,20 @@ macro_rules! supported_curve {
                     Backend::Neon => None,
                 }
             }
+
+            $($own_form)?
         }
     };
 }
 supported_curve!(ark_bn254);
-supported_curve!(ark_bls12_381);
+supported_curve!(
+    ark_bls12_381,
+    // Pairs would serve any vector of doubles, but only AVX2 has been timed, and each takes time to compile: journal/pairs.md.
+    #[cfg(target_arch = "x86_64")]
+    fn own_form(backend: Backend) -> Option<&'static dyn Form<Self>> {
+        Some(Fma::<Avx2>::detect().filter(|_| backend == Backend::Avx2)?)
+    }
+);
 
 #[cfg(test)]
 mod tests {

@@ -73,10 +73,14 @@ fn shifted<G: Group>(bases: &Bases<G>, copies_max: usize) -> ShiftedBases<G> {
 fn sums_are_right<G: Group>(len: usize, kinds_of_bases: usize, threads: &[usize]) {
     for (bases_kind, logarithms) in logarithms::<G::ScalarField>(len).into_iter().take(kinds_of_bases) {
         let bases = Bases::<G>::multiples_of_generator(&logarithms);
-        let shifted = [1, 4, 64].map(|copies_max| shifted(&bases, copies_max));
+        let tables = || [1, 4, 64].map(|copies_max| shifted(&bases, copies_max));
+        // A table that AVX2 begins may have its points in another form.
+        let of_avx2 = Backend::available().contains(&Backend::Avx2).then(|| Backend::Avx2.run(1, tables));
+        let stored = Backend::Portable.run(1, tables);
         for (kind, scalars) in skewed::<G::ScalarField>(len) {
             let expected = G::GENERATOR * scalars.iter().zip(&logarithms).map(|(a, b)| *a * b).sum::<G::ScalarField>();
             on_every_backend(threads, |how| {
+                let shifted = of_avx2.as_ref().filter(|_| Backend::current() == Backend::Avx2).unwrap_or(&stored);
                 let sums =
                     [bases.msm(&scalars), shifted[0].msm(&scalars), shifted[1].msm(&scalars), shifted[2].msm(&scalars)];
                 assert_eq!(sums, [expected; 4], "{len} {kind} scalars, {bases_kind} bases, {how}");
@@ -139,9 +143,9 @@ fn sets_add_up<G: Group>(len: usize) {
         let sums: Vec<_> = sets.iter().map(|set| set.iter().map(|&k| logarithms[k as usize]).sum()).collect();
         let expected = bytes(&Bases::<G>::multiples_of_generator(&sums));
         on_every_backend(&[2], |how| assert!(bytes(&bases.sums(&bounds, &sets.concat())) == expected, "{kind}, {how}"));
-        let shifted_sums = shifted(&bases, 3).sums(&bounds, &sets.concat());
+        let shifted_sums = || shifted(&bases, 3).sums(&bounds, &sets.concat());
         let expected = G::GENERATOR * sums.iter().map(|sum| sum.square()).sum::<G::ScalarField>();
-        on_every_backend(&[1], |how| assert_eq!(shifted_sums.msm(&sums), expected, "{kind}, {how}"));
+        on_every_backend(&[1], |how| assert_eq!(shifted_sums().msm(&sums), expected, "{kind}, {how}"));
     }
 }
 

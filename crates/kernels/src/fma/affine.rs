@@ -22,10 +22,10 @@ use crate::interface::batch::{Addition, Ahead, BATCH_LEN_MAX, Batch, LANES};
 type Point<const W: usize> = [[u64; W]; 2];
 
 /// Vectors take turns at this many chains of products, so that none waits for the one before.
-const CHAINS: usize = 2;
+pub(super) const CHAINS: usize = 2;
 
 /// Points are fetched into the first-level cache this many vectors before they are loaded.
-const LOAD_AHEAD: usize = 2;
+pub(super) const LOAD_AHEAD: usize = 2;
 
 /// A coordinate, as it is cut from its words.
 const COORDINATE: Bounds = Bounds { limb: 2001, value: 1001 };
@@ -39,18 +39,58 @@ const SLOPE: Bounds = Bounds { limb: 1001, value: 1300 };
 /// What each pass leaves for the next, for one vector of additions.
 #[derive(Clone, Copy)]
 #[repr(C)]
-struct Slot<V, const N: usize> {
-    x1: [V; N],
-    y1: [V; N],
-    dx: [V; N],
+pub(super) struct Slot<V, const N: usize> {
+    pub x1: [V; N],
+    pub y1: [V; N],
+    pub dx: [V; N],
     /// First dy, then dy times the dx before it in its lane, and then the slope.
-    rise: [V; N],
+    pub rise: [V; N],
 }
 
 // SAFETY: four arrays of vectors, with no padding.
 unsafe impl<V: Pod, const N: usize> Zeroable for Slot<V, N> {}
 // SAFETY: as above.
 unsafe impl<V: Pod, const N: usize> Pod for Slot<V, N> {}
+
+/// One of the two passes over a batch. They do the same arithmetic, so they share a loop, which is compiled once.
+pub(super) struct Pass<'a, const W: usize> {
+    is_backward: bool,
+    sums: &'a [Point<W>],
+    bases: &'a [Point<W>],
+    ahead: Ahead<'a>,
+}
+
+impl<'a, const W: usize> Pass<'a, W> {
+    /// Multiplies the dx together.
+    pub(super) fn forward() -> Self {
+        Self { is_backward: false, sums: &[], bases: &[], ahead: Ahead::default() }
+    }
+
+    /// Takes the inverses apart into slopes. This pass makes little use of memory, so it fetches for the next batch.
+    pub(super) fn backward(sums: &'a [Point<W>], bases: &'a [Point<W>], ahead: Ahead<'a>) -> Self {
+        Self { is_backward: true, sums, bases, ahead }
+    }
+
+    /// Does a turn's share of the fetching, and says which of `len` slots has that turn.
+    #[inline(always)]
+    pub(super) fn take_turn<V: Vector>(&self, turn: usize, len: usize) -> usize {
+        if let Some(later) = self.ahead.additions.get(turn * V::LANES..(turn + 1) * V::LANES) {
+            unroll!(lane in 0..V::LANES => Self::prefetch::<V>(self.bases, later[lane].source()));
+            unroll!(lane in 0..V::LANES => Self::prefetch::<V>(self.sums, later[lane].target()));
+        }
+        if let Some(word) = self.ahead.words.get(turn * (size_of::<Line>() / 4)) {
+            V::prefetch(word);
+        }
+        if self.is_backward { len - 1 - turn } else { turn }
+    }
+
+    #[inline(always)]
+    fn prefetch<V: Vector>(points: &[Point<W>], index: usize) {
+        for line in 0..size_of::<Point<W>>().div_ceil(size_of::<Line>()) {
+            V::prefetch(points.as_ptr().wrapping_add(index).wrapping_byte_add(line * size_of::<Line>()));
+        }
+    }
+}
 
 /// The additions on a curve over the field `F`, whose elements take `N` limbs and `W` words.
 pub(super) struct Adder<V, F, const N: usize, const W: usize>(PhantomData<(V, F)>);
@@ -71,10 +111,11 @@ impl<V: Vector, F: Modulus<N> + Coordinate<Words = [u64; W]>, const N: usize, co
         {
             return false;
         }
-        let Some(inverse) = Self::invert(Self::multiply(slots)) else {
+        let ones = in_lanes!(V, [Lanes::<V, F, N>::constant(F::JUMPS[0]).keep(FACTOR); CHAINS]);
+        let Some(inverses) = Self::invert(Self::multiply(slots, ones, Pass::forward())) else {
             return false;
         };
-        Self::find_slopes(slots, inverse, batch.sums, batch.bases, batch.ahead);
+        Self::multiply(slots, inverses, Pass::backward(batch.sums, batch.bases, batch.ahead));
         Self::finish::<FORM_BITS>(slots, additions, batch.sums);
         true
     }
@@ -118,20 +159,6 @@ impl<V: Vector, F: Modulus<N> + Coordinate<Words = [u64; W]>, const N: usize, co
         [Lanes::from_words(x, 0), Lanes::from_words(y, 0)]
     }
 
-    /// Multiplies each dy by the dx before it in its chain, and gives the product of all dx in each chain.
-    fn multiply(slots: &mut [Slot<V, N>]) -> [[V; N]; CHAINS] {
-        in_lanes!(V, {
-            let mut products = [Lanes::<V, F, N>::constant(F::JUMPS[0]).keep(FACTOR); CHAINS];
-            for (index, slot) in slots.iter_mut().enumerate() {
-                let product = &mut products[index % CHAINS];
-                let before = Lanes::<V, F, N>::recall(product, FACTOR).share();
-                *product = before.times(Lanes::recall(&slot.dx, FACTOR)).keep(FACTOR);
-                slot.rise = before.times(Lanes::recall(&slot.rise, RISE)).keep(SLOPE);
-            }
-            products
-        })
-    }
-
     /// R² over each product, for one inversion. None if any is zero.
     fn invert(mut chains: [[V; N]; CHAINS]) -> Option<[[V; N]; CHAINS]> {
         let words = &mut [[0; W]; CHAINS * LANES][..CHAINS * V::LANES];
@@ -165,36 +192,18 @@ impl<V: Vector, F: Modulus<N> + Coordinate<Words = [u64; W]>, const N: usize, co
         Some(chains)
     }
 
-    /// Takes the inverses apart into slopes. This pass makes little use of memory, so it fetches for the next batch.
-    fn find_slopes(
-        slots: &mut [Slot<V, N>],
-        mut inverses: [[V; N]; CHAINS],
-        sums: &[Point<W>],
-        bases: &[Point<W>],
-        ahead: Ahead,
-    ) {
+    /// Multiplies each rise by its chain, and then the chain by dx.
+    fn multiply(slots: &mut [Slot<V, N>], mut chains: [[V; N]; CHAINS], pass: Pass<W>) -> [[V; N]; CHAINS] {
         in_lanes!(V, {
-            let mut later = ahead.additions.chunks_exact(V::LANES);
-            let mut words = ahead.words.iter().step_by(size_of::<Line>() / 4);
-            for (index, slot) in slots.iter_mut().enumerate().rev() {
-                if let Some(later) = later.next() {
-                    unroll!(lane in 0..V::LANES => Self::prefetch(bases, later[lane].source()));
-                    unroll!(lane in 0..V::LANES => Self::prefetch(sums, later[lane].target()));
-                }
-                words.next().inspect(|&word| V::prefetch(word));
-                let inverse = &mut inverses[index % CHAINS];
-                let shared = Lanes::<V, F, N>::recall(inverse, FACTOR).share();
-                *inverse = shared.times(Lanes::recall(&slot.dx, FACTOR)).keep(FACTOR);
-                slot.rise = shared.times(Lanes::recall(&slot.rise, SLOPE)).keep(SLOPE);
+            for turn in 0..slots.len() {
+                let index = pass.take_turn::<V>(turn, slots.len());
+                let (slot, chain) = (&mut slots[index], &mut chains[index % CHAINS]);
+                let shared = Lanes::<V, F, N>::recall(chain, FACTOR).share();
+                *chain = shared.times(Lanes::recall(&slot.dx, FACTOR)).keep(FACTOR);
+                slot.rise = shared.times(Lanes::recall(&slot.rise, RISE)).keep(SLOPE);
             }
-        });
-    }
-
-    #[inline(always)]
-    fn prefetch(points: &[Point<W>], index: usize) {
-        for line in 0..size_of::<Point<W>>().div_ceil(size_of::<Line>()) {
-            V::prefetch(points.as_ptr().wrapping_add(index).wrapping_byte_add(line * size_of::<Line>()));
-        }
+            chains
+        })
     }
 
     /// Works out the sums from their slopes, and stores them with coordinates below p.

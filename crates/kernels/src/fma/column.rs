@@ -124,21 +124,33 @@ impl<V: Vector, const N: usize> Column<V, N> {
     /// Takes the carry from the column before. Gives the m for which m·p0 clears the sum's limb, and then the carry.
     #[inline(always)]
     pub(super) fn clear(mut self, carry: Carry<V, N>, p0: i64, inverse: i64) -> (Limb<V>, Carry<V, N>) {
+        let m = self.low_product(carry, inverse);
+        (m, self.cleared_by(m, p0))
+    }
+
+    /// Takes the carry from the column before, and gives the sum's limb times `factor`, modulo 2^B.
+    #[inline(always)]
+    pub(super) fn low_product(&mut self, carry: Carry<V, N>, factor: i64) -> Limb<V> {
         let size = self.low_size + carry.size;
-        if size <= EXACT_MAX && Self::high_size(size, inverse.abs()) < ROUNDER_REACH {
+        if size <= EXACT_MAX && Self::high_size(size, factor.abs()) < ROUNDER_REACH {
             self.add_carry(carry);
         } else {
             self.balance(carry);
         }
-        // m is the low half of a product whose high half nobody needs.
-        let (inverse_lanes, mut high) = (V::splat(inverse as f64), Self::new().first);
-        let reach = Self::high_size(self.low_size, inverse.abs());
-        let minus_high = high.move_to(self.low.mul_add(inverse_lanes, high.lanes), reach);
-        let m = self.low.mul_add(inverse_lanes, minus_high);
+        // This is the low half of a product whose high half nobody needs.
+        let (factor_lanes, mut high) = (V::splat(factor as f64), Self::new().first);
+        let reach = Self::high_size(self.low_size, factor.abs());
+        let minus_high = high.move_to(self.low.mul_add(factor_lanes, high.lanes), reach);
+        Limb::within(self.low.mul_add(factor_lanes, minus_high), Self::BALANCED)
+    }
+
+    /// Adds m·p0, which must clear the sum's limb, and gives the carry.
+    #[inline(always)]
+    pub(super) fn cleared_by(self, m: Limb<V>, p0: i64) -> Carry<V, N> {
         // m·p0 + low is a multiple of 2^B, so it has few enough bits for one FMA to give it exactly.
-        let cleared = m.mul_add(V::splat(p0 as f64), self.low);
-        let size = Self::high_size(Self::BALANCED, p0.abs()) + (self.low_size >> Self::BITS);
-        (Limb::within(m, Self::BALANCED), self.high_sum().plus(cleared, size))
+        let cleared = m.lanes.mul_add(V::splat(p0 as f64), self.low);
+        let size = Self::high_size(m.size(), p0.abs()) + (self.low_size >> Self::BITS);
+        self.high_sum().plus(cleared, size)
     }
 
     #[inline(always)]

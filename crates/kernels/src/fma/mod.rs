@@ -14,6 +14,8 @@ mod formula;
 mod limb;
 mod modulus;
 mod ntt;
+#[cfg(target_arch = "x86_64")]
+pub(crate) mod pairs;
 mod points;
 mod product;
 mod scalars;

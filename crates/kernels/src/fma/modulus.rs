@@ -34,8 +34,13 @@ impl<C: MontConfig<W>, const W: usize, const N: usize> Modulus<N> for Fp<MontBac
 }
 
 /// Five limbs need all the 51 bits that a double can round at. Eight have bits to spare, and so carry less often.
+/// Four are half of a [pair](super::pairs).
 pub(super) const fn limb_bits(limbs: usize) -> u32 {
-    if limbs == 5 { 51 } else { 48 }
+    match limbs {
+        4 => 49,
+        5 => 51,
+        _ => 48,
+    }
 }
 
 /// A number in little-endian words, with room for twice the largest prime.
@@ -61,14 +66,20 @@ pub(super) const fn power_of_two(p: Words, mut exponent: i32) -> Words {
         exponent -= 1;
     }
     while exponent < 0 {
-        let even = combine(x, 1, p, x[0] as i128 & 1);
-        let mut i = 0;
-        while i + 1 < x.len() {
-            x[i] = even[i] >> 1 | even[i + 1] << 63;
-            i += 1;
-        }
+        x = halve(combine(x, 1, p, x[0] as i128 & 1));
         exponent += 1;
     }
+    x
+}
+
+/// Half of an even number in two's complement.
+pub(super) const fn halve(mut x: Words) -> Words {
+    let mut i = 0;
+    while i + 1 < x.len() {
+        x[i] = x[i] >> 1 | x[i + 1] << 63;
+        i += 1;
+    }
+    x[i] = (x[i] as i64 >> 1) as u64;
     x
 }
 
@@ -78,7 +89,7 @@ pub(super) const fn nearest_zero<const N: usize>(x: Words, p: Words, bits: u32) 
 }
 
 /// The balanced limbs of a number in two's complement.
-const fn balanced<const N: usize>(words: Words, bits: u32) -> [i64; N] {
+pub(super) const fn balanced<const N: usize>(words: Words, bits: u32) -> [i64; N] {
     let mut limbs = [0; N];
     let mut carry = 0;
     let mut i = 0;
@@ -98,7 +109,7 @@ const fn balanced<const N: usize>(words: Words, bits: u32) -> [i64; N] {
 }
 
 /// `j a + k b`, in two's complement.
-const fn combine(a: Words, j: i128, b: Words, k: i128) -> Words {
+pub(super) const fn combine(a: Words, j: i128, b: Words, k: i128) -> Words {
     let mut sum = a;
     let mut carry = 0;
     let mut i = 0;
@@ -111,12 +122,12 @@ const fn combine(a: Words, j: i128, b: Words, k: i128) -> Words {
     sum
 }
 
-const fn is_negative(words: Words) -> bool {
+pub(super) const fn is_negative(words: Words) -> bool {
     (words[words.len() - 1] as i64) < 0
 }
 
 /// Newton's iteration, which doubles the number of right bits each time.
-const fn negated_inverse(odd: i64, bits: u32) -> i64 {
+pub(super) const fn negated_inverse(odd: i64, bits: u32) -> i64 {
     let mut inverse = 1i64;
     while odd.wrapping_mul(inverse) != 1 {
         inverse = inverse.wrapping_mul(2i64.wrapping_sub(odd.wrapping_mul(inverse)));

@@ -101,15 +101,22 @@ impl<P> Batch<'_, P> {
     where
         P: AsRef<[<G::BaseField as Coordinate>::Words]>,
     {
+        self.for_each_part(|part| {
+            // Damaged bases may be out of bounds, and then so may their sums.
+            let check = cfg!(debug_assertions) && part.is_in_bounds::<G>();
+            kernels.add_points(part);
+            assert!(!check || part.is_in_bounds::<G>(), "the coordinates of sums stay below 4p");
+        });
+    }
+
+    /// Cuts the batch into even parts of at most [`BATCH_LEN_MAX`] additions.
+    pub(super) fn for_each_part(self, mut work: impl FnMut(&mut Batch<P>)) {
         let Self { sums, bases, groups, mut base_groups, scratch, ahead } = self;
         let parts = groups.len().div_ceil(BATCH_LEN_MAX / LANES).max(1);
         for groups in groups.chunks(groups.len().div_ceil(parts).max(1)) {
             let mut part = Batch { sums, bases, groups, base_groups: base_groups.min(groups.len()), scratch, ahead };
             base_groups -= part.base_groups;
-            // Damaged bases may be out of bounds, and then so may their sums.
-            let check = cfg!(debug_assertions) && part.is_in_bounds::<G>();
-            kernels.add_points(&mut part);
-            assert!(!check || part.is_in_bounds::<G>(), "the coordinates of sums stay below 4p");
+            work(&mut part);
         }
     }
 

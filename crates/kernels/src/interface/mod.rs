@@ -7,6 +7,7 @@ pub(crate) mod assignment;
 pub(crate) mod batch;
 mod curve;
 pub(crate) mod digits;
+pub(crate) mod form;
 pub(crate) mod input;
 pub(crate) mod points;
 pub(crate) mod program;

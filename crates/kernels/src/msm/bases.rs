@@ -8,7 +8,7 @@ use rayon::prelude::*;
 use zeroize::Zeroize;
 
 use super::multiples::Multiplier;
-use super::{msm, plain_plan, sums};
+use super::{msm, plain_plan, stored_adder, sums};
 use crate::buffer::Buffer;
 use crate::interface::digits::BLOCK_LEN;
 use crate::{Column, Group, threads};
@@ -104,7 +104,7 @@ impl<G: Group> Bases<G> {
         assert!(bounds.is_sorted_by(|start, end| start < end), "no set is empty");
         let (mut memory, len) = (Column::stale(self.len()), bounds.len().saturating_sub(1));
         let points = bytemuck::cast_slice_mut(&mut memory.bytes_mut()[..len * Self::POINT_BYTES]);
-        sums::of_sets::<G>(&self.points, bounds, members, points);
+        sums::of_sets::<G>(&stored_adder(), &self.points, bounds, members, points);
         Self { points: Points::Pooled(memory, len) }
     }
 
@@ -138,6 +138,7 @@ impl<G: Group> Bases<G> {
     /// # Panics
     /// If a scalar other than zero has no point.
     pub fn msm(&self, scalars: &[G::ScalarField]) -> Projective<G> {
-        msm(&self.points, self.len(), scalars, |len, are_long| plain_plan::<G>(len, are_long, threads::share()))
+        let plan = |len, are_long| plain_plan::<G>(len, are_long, threads::share());
+        msm(&stored_adder(), &self.points, self.len(), scalars, plan)
     }
 }

@@ -16,8 +16,8 @@ use ark_ff::AdditiveGroup;
 
 use crate::Group;
 use crate::buffer::{Buffer, Line, prefetch_all};
-use crate::interface::Kernels;
 use crate::interface::batch::{Addition, Ahead, BATCH_LEN, Batch, LANES, pad};
+use crate::interface::form::Adder;
 
 /// The most additions that may be queued for one batch.
 pub(crate) const QUEUE_LEN_MAX: usize = BATCH_LEN + BATCH_LEN / 4;
@@ -59,7 +59,7 @@ struct Lists {
 
 /// Buckets, and the additions on their way into them.
 pub(crate) struct Buckets<'a, G: Group> {
-    kernels: &'static dyn Kernels<G>,
+    adder: &'a Adder<G>,
     bases: &'a [G::Point],
     /// The buckets, and then two sets of spares that batches use in turn.
     sums: &'a mut [G::Point],
@@ -88,9 +88,9 @@ impl Workspace {
         &'a mut self,
         count: usize,
         bases: &'a [G::Point],
-        kernels: &'static dyn Kernels<G>,
+        adder: &'a Adder<G>,
     ) -> Buckets<'a, G> {
-        self.buckets_in(None, count, bases, kernels)
+        self.buckets_in(None, count, bases, adder)
     }
 
     /// The same, in the caller's `memory` if there is any.
@@ -99,9 +99,9 @@ impl Workspace {
         memory: Option<&'a mut [Line]>,
         count: usize,
         bases: &'a [G::Point],
-        kernels: &'static dyn Kernels<G>,
+        adder: &'a Adder<G>,
     ) -> Buckets<'a, G> {
-        let (scratch_len, sums_len) = Self::lines(count, kernels);
+        let (scratch_len, sums_len) = Self::lines(count, adder);
         let own_len = if memory.is_some() { scratch_len } else { scratch_len + sums_len };
         self.lines.take_if(|lines| lines.len() < own_len);
         let (scratch, rest) = self.lines.get_or_insert_with(|| Buffer::zeroed(own_len)).split_at_mut(scratch_len);
@@ -115,20 +115,20 @@ impl Workspace {
         lists.owners.clear();
         lists.queue.clear();
         lists.waiting.clear();
-        Buckets { kernels, bases, sums, scratch, lists, base_groups: 0, tag: 1, spares: [count, count + SPARES_MAX] }
+        Buckets { adder, bases, sums, scratch, lists, base_groups: 0, tag: 1, spares: [count, count + SPARES_MAX] }
     }
 
     /// Takes and touches the memory for `count` buckets.
-    pub(crate) fn warm<G: Group>(&mut self, count: usize, kernels: &'static dyn Kernels<G>) {
-        let buckets = self.buckets::<G>(count, &[], kernels);
+    pub(crate) fn warm<G: Group>(&mut self, count: usize, adder: &Adder<G>) {
+        let buckets = self.buckets::<G>(count, &[], adder);
         bytemuck::fill_zeroes(buckets.scratch);
         bytemuck::fill_zeroes(buckets.sums);
     }
 
     /// The lines of scratch, and of buckets and spares.
-    pub(crate) fn lines<G: Group>(count: usize, kernels: &dyn Kernels<G>) -> (usize, usize) {
+    pub(crate) fn lines<G: Group>(count: usize, adder: &Adder<G>) -> (usize, usize) {
         let sums_len = (count + 2 * SPARES_MAX).next_multiple_of(2) * size_of::<G::Point>() / size_of::<Line>();
-        (kernels.scratch_lines(), sums_len)
+        (adder.scratch_lines(), sums_len)
     }
 }
 
@@ -161,7 +161,7 @@ impl<G: Group> Buckets<'_, G> {
         if self.lists.queue.len() * ADDITIONS_PER_COLLISION_MIN > self.lists.waiting.len() {
             while let Some(addition) = self.lists.queue.pop() {
                 if let Some(spare) = self.divert(addition) {
-                    addition.copy::<G>(self.bases, &mut self.sums[spare]);
+                    self.adder.copy(addition, self.bases, &mut self.sums[spare]);
                 }
             }
         }
@@ -195,7 +195,7 @@ impl<G: Group> Buckets<'_, G> {
                 if taken >> bit & 1 == 1 {
                     queue.push(addition);
                 } else {
-                    addition.copy::<G>(self.bases, &mut self.sums[addition.target()]);
+                    self.adder.copy(addition, self.bases, &mut self.sums[addition.target()]);
                 }
             }
         }
@@ -228,14 +228,14 @@ impl<G: Group> Buckets<'_, G> {
 
     fn run_waiting(&mut self, words: &[u32]) {
         pad(&mut self.lists.waiting);
-        let Self { bases, sums, scratch, lists, base_groups, .. } = self;
+        let Self { bases, sums, scratch, lists, base_groups, adder, .. } = self;
         let (groups, ahead) = (lists.waiting.as_chunks().0, Ahead { additions: &lists.queue, words });
         // A batch fetches for as many additions as it has, and it has lost some to copies and collisions.
         for addition in lists.queue.iter().skip(lists.waiting.len()) {
             prefetch_all(&bases[addition.source()]);
             prefetch_all(&sums[addition.target()]);
         }
-        Batch { sums, bases, groups, base_groups: *base_groups, scratch, ahead }.run(self.kernels);
+        adder.run(Batch { sums, bases, groups, base_groups: *base_groups, scratch, ahead });
         lists.waiting.clear();
     }
 
@@ -250,7 +250,7 @@ impl<G: Group> Buckets<'_, G> {
     pub(crate) fn rotate(&mut self) {
         self.finish_additions();
         if let Some(last) = self.lists.tags.iter().rposition(|&tag| tag != EMPTY) {
-            self.kernels.rotate_points(&mut self.sums[..=last]);
+            self.adder.rotate(&mut self.sums[..=last]);
         }
     }
 

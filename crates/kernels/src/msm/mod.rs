@@ -27,6 +27,7 @@ pub use shifted::{ShiftedBases, Shifting};
 use task::Task;
 
 use crate::buffer::Line;
+use crate::interface::form::Adder;
 use crate::{Group, backend};
 
 /// With this many equal scalars at the end, it pays to add up their points and multiply the sum.
@@ -35,12 +36,12 @@ const TAIL_LEN_MIN: usize = 1024;
 /// Takes and touches the memory that one thread needs for MSMs of `len` points.
 pub fn warm_msm<G: Group>(len: usize) {
     let buckets = buckets_max::<G>(len, rayon::current_num_threads());
-    Workspace::borrow(|workspace| workspace.warm(buckets, backend::kernels::<G>()));
+    Workspace::borrow(|workspace| workspace.warm(buckets, &stored_adder::<G>()));
 }
 
 /// About how much memory that is, for one thread of a pool of `threads`.
 pub fn msm_thread_bytes<G: Group>(len: usize, threads: usize) -> usize {
-    let (scratch, sums) = Workspace::lines(buckets_max::<G>(len, threads), backend::kernels::<G>());
+    let (scratch, sums) = Workspace::lines(buckets_max::<G>(len, threads), &stored_adder::<G>());
     (scratch + sums) * size_of::<Line>() * 9 / 8
 }
 
@@ -52,6 +53,10 @@ fn buckets_max<G: Group>(len: usize, threads: usize) -> usize {
     shifted.chain(plain).fold(0, usize::max)
 }
 
+fn stored_adder<G: Group>() -> Adder<G> {
+    Adder::of_stored(backend::kernels::<G>())
+}
+
 fn plain_plan<G: Group>(len: usize, may_split: bool, threads: usize) -> Plan {
     Plan::new(len, G::ScalarField::MODULUS_BIT_SIZE as usize, may_split, threads)
 }
@@ -60,6 +65,7 @@ fn plain_plan<G: Group>(len: usize, may_split: bool, threads: usize) -> Plan {
 ///
 /// `plan` is given the number of scalars, without the repeated ones at their end, and whether they are long.
 fn msm<G: Group>(
+    adder: &Adder<G>,
     points: &[G::Point],
     copy_len: usize,
     scalars: &[G::ScalarField],
@@ -73,14 +79,13 @@ fn msm<G: Group>(
         assert!(scalars.len() <= copy_len, "{} scalars for {copy_len} points", scalars.len());
         match scalars.len() - len {
             ..TAIL_LEN_MIN => len = scalars.len(),
-            _ => tail = sums::of_all::<G>(&points[len..scalars.len()]) * last,
+            _ => tail = sums::of_all(adder, &points[len..scalars.len()]) * last,
         }
     }
     assert!(len <= copy_len, "{len} scalars for {copy_len} points");
     let plan = plan(len, digits::are_long(&scalars[..len]));
-    let kernels = backend::kernels::<G>();
-    let digits = Digits::new(scalars, len, plan.windows, kernels);
-    let task = |(sets, band)| Task::new(sets, band, plan.sets, &digits, points, copy_len);
+    let digits = Digits::new(scalars, len, plan.windows, adder.kernels);
+    let task = |(sets, band)| Task::new(sets, band, plan.sets, &digits, points, copy_len, adder);
     let sums = sharing::sums_of_sets(&Vec::from_iter(plan.tasks().map(task)), plan.sets);
     tail + sums.iter().enumerate().rev().fold(Projective::ZERO, |higher, (set, sum)| {
         plan.windows.span(set).fold(higher, |higher, _| higher.double()) + sum

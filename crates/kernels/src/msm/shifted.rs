@@ -10,6 +10,7 @@ use rayon::prelude::*;
 use super::plan::{Plan, Windows};
 use super::{Bases, msm, plain_plan, sums};
 use crate::buffer::Buffer;
+use crate::interface::form::{Adder, Form};
 use crate::interface::points::{JOB_POINTS_MAX, PointJob};
 use crate::{Backend, Group, backend, threads};
 
@@ -23,6 +24,8 @@ pub struct ShiftedBases<G: Group> {
     len: usize,
     windows: Windows,
     sets: usize,
+    /// The form of the points, unless it is the stored one. The backend that begins a table picks it.
+    form: Option<&'static dyn Form<G>>,
 }
 
 /// [`ShiftedBases`] in the making. That takes as long as about ten MSMs, so it is done a part at a time.
@@ -43,7 +46,8 @@ impl<G: Group> Shifting<G> {
             .map(|windows| Plan::shifted(windows, windows.count.div_ceil(copies_max), 1));
         let Plan { windows, sets, .. } = plans.min_by_key(|plan| plan.additions(len, 1)).expect("there are windows");
         let points = Buffer::zeroed(len * windows.count.div_ceil(sets));
-        Shifting { shifted: ShiftedBases { points, len, windows, sets }, points_done: 0 }
+        let form = G::own_form(Backend::current());
+        Shifting { shifted: ShiftedBases { points, len, windows, sets, form }, points_done: 0 }
     }
 
     /// How many copies the table will have, which may be fewer than it was allowed.
@@ -56,7 +60,7 @@ impl<G: Group> Shifting<G> {
     /// # Panics
     /// If `bases` are not as many as [`Shifting::new`] was told.
     pub fn advance(mut self, bases: &Bases<G>, count: usize) -> Result<ShiftedBases<G>, Self> {
-        let ShiftedBases { ref mut points, len, windows, sets } = self.shifted;
+        let ShiftedBases { ref mut points, len, windows, sets, form } = self.shifted;
         assert_eq!(bases.len(), len, "every part is of the same points");
         let part = self.points_done..len.min(self.points_done.saturating_add(count));
         let doublings = sets * windows.span(0).len();
@@ -66,6 +70,11 @@ impl<G: Group> Shifting<G> {
             points.copy_within(start - len + part.start..start - len + part.end, start + part.start);
             let jobs = points[start..][part.clone()].par_chunks_mut(JOB_POINTS_MAX);
             jobs.for_each(|points| kernels.map_points(PointJob::Double(points, doublings)));
+        }
+        if let Some(form) = form {
+            for copy in points.chunks_mut(len.max(1)) {
+                copy[part.clone()].par_iter_mut().for_each(|point| *point = form.encode(point));
+            }
         }
         self.points_done = part.end;
         if part.end == len { Ok(self.shifted) } else { Err(self) }
@@ -78,6 +87,10 @@ impl<G: Group> ShiftedBases<G> {
         self.windows.count.div_ceil(self.sets)
     }
 
+    fn adder(&self) -> Adder<G> {
+        Adder { kernels: backend::kernels::<G>(), form: self.form }
+    }
+
     /// As [`Bases::msm`].
     pub fn msm(&self, scalars: &[G::ScalarField]) -> Projective<G> {
         let threads = threads::share();
@@ -86,7 +99,7 @@ impl<G: Group> ShiftedBases<G> {
             let plans = [Plan::shifted(self.windows, self.sets, threads), plain_plan::<G>(len, are_long, threads)];
             plans.into_iter().min_by_key(|plan| plan.additions(len, threads)).expect("there are two plans")
         };
-        msm(&self.points, self.len, scalars, plan)
+        msm(&self.adder(), &self.points, self.len, scalars, plan)
     }
 
     /// As [`Bases::sums`], for any number of sets, and with the sums' own shifted copies.
@@ -95,8 +108,8 @@ impl<G: Group> ShiftedBases<G> {
         let len = bounds.len().saturating_sub(1);
         let mut points = Buffer::zeroed(len * self.copies());
         for (sums, copy) in points.chunks_mut(len.max(1)).zip(self.points.chunks(self.len.max(1))) {
-            sums::of_sets::<G>(copy, bounds, members, sums);
+            sums::of_sets(&self.adder(), copy, bounds, members, sums);
         }
-        ShiftedBases { points, len, windows: self.windows, sets: self.sets }
+        ShiftedBases { points, len, windows: self.windows, sets: self.sets, form: self.form }
     }
 }

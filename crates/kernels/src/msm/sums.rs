@@ -6,19 +6,25 @@ use ark_ec::short_weierstrass::Affine;
 use rayon::prelude::*;
 
 use crate::buffer::prefetch_all;
-use crate::interface::batch::{Addition, Ahead, BATCH_LEN, Batch, pad, reduce, scratch};
-use crate::{Group, backend, threads};
+use crate::interface::batch::{Addition, Ahead, BATCH_LEN, Batch, pad};
+use crate::interface::form::Adder;
+use crate::{Group, threads};
 
 /// How many sets are summed side by side.
 const SETS_PER_TASK: usize = 2 * BATCH_LEN;
 
 /// Writes the sum of each set, with coordinates below p. Set `k` is `members[bounds[k]..bounds[k + 1]]`.
-pub(super) fn of_sets<G: Group>(bases: &[G::Point], bounds: &[u32], members: &[u32], sums: &mut [G::Point]) {
-    let kernels = backend::kernels::<G>();
+pub(super) fn of_sets<G: Group>(
+    adder: &Adder<G>,
+    bases: &[G::Point],
+    bounds: &[u32],
+    members: &[u32],
+    sums: &mut [G::Point],
+) {
     // Each job takes new memory for its scratch.
     let tasks_per_job = sums.len() / SETS_PER_TASK / (4 * threads::share());
     sums.par_chunks_mut(SETS_PER_TASK).with_min_len(tasks_per_job).enumerate().for_each_init(
-        || scratch(kernels),
+        || adder.scratch(),
         |scratch, (task, sums)| {
             let bounds = &bounds[task * SETS_PER_TASK..][..=sums.len()];
             let member = |set: usize, turn: u32| members[(bounds[set] + turn) as usize] as usize;
@@ -44,29 +50,28 @@ pub(super) fn of_sets<G: Group>(bases: &[G::Point], bounds: &[u32], members: &[u
                 swap(&mut additions, &mut next);
                 list(turn, &mut next);
                 let (groups, ahead) = (additions.as_chunks().0, Ahead { additions: &next, words: &[] });
-                Batch { sums, bases, groups, base_groups: groups.len(), scratch, ahead }.run(kernels);
+                adder.run(Batch { sums, bases, groups, base_groups: groups.len(), scratch, ahead });
             }
-            reduce::<G>(sums);
+            adder.reduce(sums);
         },
     );
 }
 
 /// The sum of all of these points, of which there is at least one.
-pub(super) fn of_all<G: Group>(bases: &[G::Point]) -> Affine<G> {
-    let kernels = backend::kernels::<G>();
+pub(super) fn of_all<G: Group>(adder: &Adder<G>, bases: &[G::Point]) -> Affine<G> {
     let (first, rest) = bases.split_at(bases.len().min(BATCH_LEN));
-    let (mut sums, scratch) = (first.to_vec(), &mut scratch(kernels));
+    let (mut sums, scratch) = (first.to_vec(), &mut adder.scratch());
     let mut add = |sums: &mut [G::Point], bases: &[G::Point]| {
         let mut additions = (0..bases.len()).map(|index| Addition::new(index, index, false)).collect();
         pad(&mut additions);
         let groups = additions.as_chunks().0;
-        Batch { sums, bases, groups, base_groups: groups.len(), scratch, ahead: Ahead::default() }.run(kernels);
+        adder.run(Batch { sums, bases, groups, base_groups: groups.len(), scratch, ahead: Ahead::default() });
     };
     rest.chunks(BATCH_LEN).for_each(|bases| add(&mut sums, bases));
     while sums.len() > 1 {
         let mut upper = sums.split_off(sums.len().div_ceil(2));
-        reduce::<G>(&mut upper);
+        adder.reduce(&mut upper);
         add(&mut sums, &upper);
     }
-    G::load(&sums[0])
+    adder.load(&sums[0])
 }

@@ -14,10 +14,10 @@ use ark_ec::short_weierstrass::Projective;
 use super::buckets::{QUEUE_LEN_MAX, Workspace};
 use super::digits::{Digits, Offsets};
 use super::plan::KEPT_BUCKETS_MAX;
-use crate::interface::Kernels;
 use crate::interface::batch::BATCH_LEN;
 use crate::interface::digits::BLOCK_LEN;
-use crate::{Column, Group, backend};
+use crate::interface::form::Adder;
+use crate::{Column, Group};
 
 /// The scalars whose digits are queued at a time. Windows that are filled side by side take turns this often.
 const TURN_LEN: usize = 256;
@@ -39,7 +39,7 @@ pub(super) struct Task<'a, G: Group> {
     /// Copies of `copy_len` points, end to end.
     bases: &'a [G::Point],
     copy_len: usize,
-    kernels: &'static dyn Kernels<G>,
+    adder: &'a Adder<G>,
     /// Counted over all passes.
     next_claim: AtomicUsize,
     /// How many threads have begun on it.
@@ -54,9 +54,9 @@ impl<'a, G: Group> Task<'a, G> {
         digits: &'a Digits<G::ScalarField>,
         bases: &'a [G::Point],
         copy_len: usize,
+        adder: &'a Adder<G>,
     ) -> Self {
-        let kernels = backend::kernels::<G>();
-        Self { sets, band, all_sets, digits, bases, copy_len, kernels, next_claim: 0.into(), threads: 0.into() }
+        Self { sets, band, all_sets, digits, bases, copy_len, adder, next_claim: 0.into(), threads: 0.into() }
     }
 
     /// Does blocks until none is unclaimed, and gives each set's sum over those. It calls `on_claim` before each few.
@@ -70,7 +70,7 @@ impl<'a, G: Group> Task<'a, G> {
         let mut column = (len > KEPT_BUCKETS_MAX).then(borrow);
         Workspace::borrow(|workspace| {
             let memory = column.as_mut().map(|column| bytemuck::cast_slice_mut(column.bytes_mut()));
-            let mut buckets = workspace.buckets_in::<G>(memory, len, self.bases, self.kernels);
+            let mut buckets = workspace.buckets_in::<G>(memory, len, self.bases, self.adder);
             // The half whose digits the buckets hold: 1 for the second.
             let mut half = 0;
             while let Some((next_half, blocks)) = self.claim() {

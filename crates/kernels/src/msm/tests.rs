@@ -9,10 +9,12 @@ use proptest::prelude::{ProptestConfig, proptest};
 
 use super::buckets::Workspace;
 use super::plan::{Plan, Windows};
+use super::stored_adder;
 use crate::backend::HasKernels;
 use crate::element::coordinate::Coordinate;
 use crate::element::stored::{Stored, Words};
 use crate::interface::batch::{Addition, Ahead, Batch, LANES, pad, scratch};
+use crate::interface::form::Adder;
 use crate::{Backend, Bases, Group};
 
 type Bn254 = ark_bn254::g1::Config;
@@ -65,6 +67,18 @@ fn check_batch<G: Group>(rng: &mut StdRng) {
         Batch { sums, bases: &bases, groups, base_groups, scratch, ahead: Ahead::default() }.run(kernels);
         assert_eq!(Vec::from_iter(sums[..len].iter().map(G::load)), expected, "{backend}");
         assert!(sums.iter().flat_map(AsRef::as_ref).all(|&words| G::BaseField::is_below(words, 4)), "{backend}");
+    }
+    for &backend in Backend::available() {
+        let Some(form) = G::own_form(backend) else { continue };
+        let adder = Adder { kernels: G::kernels(backend).unwrap(), form: Some(form) };
+        let [sums, bases] =
+            &mut [&sums, &bases].map(|points| Vec::from_iter(points.iter().map(|point| form.encode(point))));
+        let (groups, scratch) = (additions.as_chunks().0, &mut adder.scratch());
+        adder.run(Batch { sums, bases, groups, base_groups, scratch, ahead: Ahead::default() });
+        let loaded = |sums: &[G::Point]| Vec::from_iter(sums[..len].iter().map(|sum| adder.load(sum)));
+        assert_eq!(loaded(sums), expected, "{backend}, in its own form");
+        adder.rotate(sums);
+        assert_eq!(loaded(sums), Vec::from_iter(expected.iter().map(G::endomorphism_affine)), "{backend}, rotated");
     }
 }
 
@@ -163,8 +177,8 @@ fn buckets_are_right_under_changing_skews_and_after_their_tags_wrap() {
 
     for &backend in Backend::available() {
         let mut workspace = Workspace::default();
-        let kernels = Bn254::kernels(backend).unwrap();
-        let mut buckets = workspace.buckets::<Bn254>(1 << BITS, &bases.points, kernels);
+        let adder = Adder::of_stored(Bn254::kernels(backend).unwrap());
+        let mut buckets = workspace.buckets::<Bn254>(1 << BITS, &bases.points, &adder);
         for batch in &batches {
             buckets.queue().extend(batch);
             buckets.advance(&[]);
@@ -192,7 +206,7 @@ fn check_halves_at_their_largest<G: Group>() {
     for &backend in Backend::available() {
         for windows in Windows::all_split(G::ScalarField::MODULUS_BIT_SIZE as usize) {
             let plan = |_, _| Plan::shifted(windows, windows.count, 1);
-            let sum = backend.run(1, || super::msm::<G>(&bases.points, bases.len(), &scalars, plan));
+            let sum = backend.run(1, || super::msm::<G>(&stored_adder(), &bases.points, bases.len(), &scalars, plan));
             assert_eq!(sum, expected, "{backend}, {windows:?}");
         }
     }
@@ -224,7 +238,8 @@ fn check_bands(windows: Windows, threads: usize, band_bits: usize) {
     let plan = |_, _| Plan::shifted(windows, windows.count, threads);
     assert!(plan(0, true).tasks().all(|(_, band)| band.len() == 1 << band_bits));
     for &backend in Backend::available() {
-        let sum = backend.run(3, || super::msm::<Bls12_381>(&bases.points, bases.len(), &scalars, plan));
+        let sum =
+            backend.run(3, || super::msm::<Bls12_381>(&stored_adder(), &bases.points, bases.len(), &scalars, plan));
         assert_eq!(sum, expected, "{backend}");
     }
 }
