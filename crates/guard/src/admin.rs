@@ -30,7 +30,7 @@ const REPLACEMENT_NEWS_TIME: Duration = Duration::from_secs(24 * 3600);
 pub struct MemberStatus {
     /// Where it is.
     pub address: Address,
-    /// Whether it votes and can commit, and its copy has no known flaw.
+    /// Whether it votes and can commit, its copy has no known flaw, and it has the waiting bodies and takes more.
     pub works: bool,
     /// Whether its guard has lately replaced a damaged copy. [`MemberStatus::detail`] tells of it.
     pub was_mended: bool,
@@ -40,6 +40,7 @@ pub struct MemberStatus {
     pub release: Option<String>,
     /// How much more its database can take before a quarter of its quota is left; `None` if it does not answer. That
     /// quarter is for uploads that pass the limit together: once etcd is over its quota, it takes no outcome and no leader.
+    /// It is 0 while most members take no bodies.
     pub free_bytes: Option<u64>,
     /// Whether it has as many entries as fit in its memory.
     pub is_crowded: bool,
@@ -49,7 +50,7 @@ pub struct MemberStatus {
     /// What its guard says; `None` if the guard does not answer.
     state: Option<State>,
     /// Whether it votes and can commit.
-    commits: bool,
+    pub commits: bool,
 }
 
 impl fmt::Display for MemberStatus {
@@ -68,6 +69,7 @@ pub async fn init(cluster: &Cluster) -> Result<(), Error> {
             }
             sleep(POLL_PERIOD).await;
         }
+        wait_for_bodies(&peers).await;
     })
     .await
 }
@@ -92,8 +94,17 @@ pub async fn recover(cluster: &Cluster) -> Result<(), Error> {
         while works().await.contains(&false) {
             sleep(POLL_PERIOD).await;
         }
+        wait_for_bodies(&peers).await;
     })
     .await
+}
+
+async fn wait_for_bodies(peers: &Peers) {
+    for place in peers.places() {
+        while peers.report_of(place).await.is_ok_and(|report| !report.has_bodies) {
+            sleep(POLL_PERIOD).await;
+        }
+    }
 }
 
 /// Asks until each guard has answered, or is seen to be down or wrongly set up. A slow one is no reason to give up.
@@ -199,15 +210,19 @@ async fn survey(peers: &Peers) -> Vec<MemberStatus> {
     };
     // While a member runs, the stopped ones do not show what the ledger is.
     let history = History::of(&reports).filter(|_| reports.len() == peers.members.len() && have_all_stopped(&reports));
+    let refusing = reports.iter().filter(|report| report.refuses_bodies.is_some()).count();
+    let takes_bodies = refusing < quorum(peers.members.len());
     let statuses = answers.into_iter().zip(sizes).zip(peers.members.clone());
     let statuses = statuses.map(|(((report, commits), size), address)| {
         let usage = report.as_ref().ok().zip(size.ok().map(|size| size.db_size_in_use));
         let free_bytes = usage.map(|(report, used_bytes)| report.room_bytes().saturating_sub(used_bytes));
+        let free_bytes = if takes_bodies { free_bytes } else { Some(0) };
         let fill_ratio = usage.map(|(report, used_bytes)| report.fill_ratio(used_bytes));
         let is_crowded = report.as_ref().is_ok_and(Report::is_crowded);
         let state = report.as_ref().ok().map(|report| report.state.clone());
         let release = report.as_ref().ok().map(|report| report.release.clone());
-        let works = commits && !report.as_ref().is_ok_and(|report| report.flaw.is_some());
+        let is_fit = |report: &Report| report.flaw.is_none() && report.has_bodies && report.refuses_bodies.is_none();
+        let works = commits && report.as_ref().is_ok_and(is_fit);
         let was_mended = report.as_ref().is_ok_and(|report| replacement_news(report).is_some());
         let detail = match report {
             Ok(report) => {
@@ -240,7 +255,11 @@ fn activity(report: &Report, commits: bool, objection: Option<String>, advice: &
         let next = if commits { "runs until the others have a better one to give" } else { advice };
         return format!("has a damaged copy ({flaw}), and {next}");
     }
+    if let Some(why) = report.refuses_bodies.as_ref().filter(|_| commits) {
+        return format!("votes, but takes no bodies ({why}); free some space on its disk, or mend the disk");
+    }
     match &report.state {
+        _ if commits && !report.has_bodies => "is catching up on the bodies of waiting batches".into(),
         _ if commits => "works".into(),
         State::Voting => "runs, but has no quorum".into(),
         State::Learning => "is catching up".into(),

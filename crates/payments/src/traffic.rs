@@ -11,10 +11,8 @@ use tutti_circuit::batch::to_word;
 
 use crate::field::Exponent;
 use crate::pack::Overlay;
-use crate::signature::{derive_exponent, multiples_of_base};
-use crate::{
-    Account, DEPTH, Funds, Packer, Packing, Payment, PaymentField, Payments, Point, Sealed, Signature, State, Timer,
-};
+use crate::signature::{Statement, derive_exponent, multiples_of_base_in_lanes, sign_all};
+use crate::{Account, DEPTH, Funds, Packer, Packing, Payment, PaymentField, Payments, Point, Sealed, Signature, State};
 
 const BALANCE_AT_GENESIS: u64 = 1 << 48;
 const AMOUNT_MAX: u64 = 1 << 32;
@@ -78,33 +76,30 @@ pub fn generate_sealed<F: PaymentField>(state: &mut State<F>, circuit: &Payments
 pub struct Filled {
     /// The batch's bytes, each part with the time since the opening at which it was written. The last is at the seal.
     pub parts: Vec<(Duration, Bytes)>,
-    /// How many payments came when padding had taken their room. They are not in the batch.
-    pub pushed_out: u32,
 }
 
-/// [`generate`] for a batch that fills over time, and is padded on `timer`. `share_by` says what share of its payments
+/// [`generate`] for a batch that fills over `fill_time`. `share_by` says what share of its payments
 /// have come by each time. The clock is made up, so this does not wait.
 pub fn generate_over_time<F: PaymentField>(
     state: &mut State<F>,
     circuit: &Payments<F>,
     traffic: Traffic,
-    timer: Timer,
+    fill_time: Duration,
     share_by: impl Fn(Duration) -> f64,
 ) -> Filled {
     const TICKS: u32 = 1000;
     let (payments, mut packer) = start(state, circuit, traffic, Some(circuit.capacity()));
     let mut parts = vec![(Duration::ZERO, packer.take())];
-    for now in (1..=TICKS).map(|tick| timer.fill_time * tick / TICKS) {
+    for now in (1..=TICKS).map(|tick| fill_time * tick / TICKS) {
         let arrived = (share_by(now).clamp(0.0, 1.0) * payments.len() as f64).round() as usize;
         let waiting = payments.get(packer.payments()..arrived).unwrap_or_default();
-        packer.extend_as_they_are(&waiting[..waiting.len().min(packer.room())]);
-        packer.pad_on_timer(timer, now);
+        packer.extend_as_they_are(waiting);
         parts.push((now, packer.take()));
     }
     parts.retain(|(_, part)| !part.is_empty());
-    let pushed_out = (payments.len() - packer.payments()) as u32;
-    parts.push((timer.fill_time, packer.finish()));
-    Filled { parts, pushed_out }
+    packer.extend_as_they_are(&payments[packer.payments()..]);
+    parts.push((fill_time, packer.finish()));
+    Filled { parts }
 }
 
 fn start<'a, F: PaymentField>(
@@ -117,7 +112,7 @@ fn start<'a, F: PaymentField>(
     let flaw = traffic.flaw.filter(|&(index, _)| index < count);
     let payments = state.make_up_payments(traffic.seed, count, flaw);
     let (per_slice, blobs) = (Some(circuit.per_slice()), circuit.has_blobs());
-    (payments, state.packer(Packing { unchecked: flaw.is_some(), per_slice, capacity, blobs }))
+    (payments, state.packer(Packing { unchecked: flaw.is_some(), per_slice, capacity, blobs, cut: circuit.cut() }))
 }
 
 impl<F: PaymentField> State<F> {
@@ -143,8 +138,12 @@ impl<F: PaymentField> State<F> {
             (payment, chain_id)
         };
         let drafts: Vec<_> = (0..count).map(draft).collect();
-        let signed = |(draft, chain_id): (Payment<F>, _)| sign(draft, self.accounts[draft.from as usize].key, chain_id);
-        drafts.into_par_iter().map(signed).collect()
+        let statement = |&(draft, chain_id): &(Payment<F>, _)| {
+            let key = self.accounts[draft.from as usize].key;
+            (Statement { key, message: draft.message(chain_id) }, test_secret::<F>(draft.from))
+        };
+        let signatures = sign_all(&drafts.par_iter().map(statement).collect::<Vec<_>>());
+        drafts.into_iter().zip(signatures).map(|((draft, _), signature)| Payment { signature, ..draft }).collect()
     }
 }
 
@@ -167,5 +166,5 @@ pub(crate) fn test_secret<F: PaymentField>(account: u32) -> Exponent<F> {
 }
 
 pub(crate) fn test_keys<F: PaymentField>(accounts: Range<u32>) -> Vec<Point<F>> {
-    multiples_of_base(&accounts.map(test_secret::<F>).collect::<Vec<_>>())
+    multiples_of_base_in_lanes(&accounts.map(test_secret::<F>).collect::<Vec<_>>())
 }

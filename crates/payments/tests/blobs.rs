@@ -8,7 +8,7 @@ use ark_bls12_381::Fr;
 use tempfile::TempDir;
 use tutti_payments::*;
 
-const PACKING: Packing = Packing { unchecked: false, per_slice: Some(2), capacity: None, blobs: true };
+const PACKING: Packing = Packing { unchecked: false, per_slice: Some(2), capacity: None, blobs: true, cut: None };
 
 fn fixture(curve: &str, name: &str) -> PathBuf {
     Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/fixtures").join(curve).join(name)
@@ -17,14 +17,7 @@ fn fixture(curve: &str, name: &str) -> PathBuf {
 /// Packs a curve's fixtures from their genesis.
 fn pack(curve: &str, state: &Path, out: Sink) -> Result<Packed, FileError> {
     let [genesis, payments] = ["accounts.json", "payments.json"].map(|name| fixture(curve, name));
-    let files = PackFiles {
-        state,
-        genesis: Some(&genesis),
-        payments: Source::File(&payments),
-        out,
-        left_over: None,
-        timer: None,
-    };
+    let files = PackFiles { state, genesis: Some(&genesis), payments: Source::File(&payments), out };
     pack_files(files, PACKING, |_| Ok(()))
 }
 
@@ -109,7 +102,7 @@ fn the_blobs_are_saved_before_the_seal_and_opened_after_it() {
     let packed = pack("bls12-381", &folder.path().join("state"), Sink::Pipe(Box::new(pipe))).unwrap();
     assert_eq!(writes.iter().last().unwrap(), ["blobs"]);
 
-    // With one blob, the value that c-kzg finds is the polynomial's.
+    // With one blob, the value of its opening is the polynomial's.
     let openings = fs::read(packed.blobs.unwrap().with_added_extension("json")).unwrap();
     let openings: serde_json::Value = serde_json::from_slice(&openings).unwrap();
     assert_eq!(openings["point"], format!("0x{}", hex::encode(packed.public_inputs[4])));

@@ -10,7 +10,7 @@ use tutti_circuit::batch::to_word;
 use tutti_circuit::{Circuit, check};
 use tutti_payments::*;
 
-const CHECKED: Packing = Packing { unchecked: false, per_slice: Some(2), capacity: None, blobs: false };
+const CHECKED: Packing = Packing { unchecked: false, per_slice: Some(2), capacity: None, blobs: false, cut: None };
 const UNCHECKED: Packing = Packing { unchecked: true, ..CHECKED };
 
 fn fixture(curve: &str, name: &str) -> String {
@@ -37,8 +37,6 @@ impl Folder {
             genesis: genesis.and(Some(&accounts)),
             payments: Source::File(&json),
             out: Sink::File(&out),
-            left_over: None,
-            timer: None,
         };
         pack_files(files, packing, |_| Ok(())).map_err(|error| error.to_string())
     }

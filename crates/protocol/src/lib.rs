@@ -21,6 +21,7 @@
 //! assert_ne!(first_round.then(b"a challenge"), first_round.then(b"another challenge"));
 //! ```
 
+mod bundle;
 mod delta;
 mod keys;
 mod ledger;
@@ -32,13 +33,14 @@ mod version;
 
 use serde::{Deserialize, Serialize};
 
+pub use crate::bundle::Bundle;
 pub use crate::delta::{Delta, KnownTag, RecentReplies};
 pub use crate::keys::{KeyId, KeySetId, NamedKeys, SrsId};
 pub use crate::ledger::{LedgerConflict, LedgerId, LedgerIdentity};
 pub use crate::message::*;
 pub use crate::seed::Seed;
 pub use crate::task::{Reuse, Task, TaskId, TaskSet, TaskTable};
-pub use crate::verdict::{Challenges, SliceReplies, Verdict};
+pub use crate::verdict::{Challenges, EarlyReply, SliceReplies, Verdict};
 pub use crate::version::{PROTOCOL_VERSION, PROTOCOL_VERSION_MIN, RELEASE, common_version};
 
 /// A slice's index in its circuit.

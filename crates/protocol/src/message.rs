@@ -7,8 +7,8 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Delta, JobId, KeyId, KeySetId, KnownTag, LedgerConflict, LedgerIdentity, NamedKeys, RunId, SliceId, SrsId, TaskId,
-    TaskSet,
+    Bundle, Delta, JobId, KeyId, KeySetId, KnownTag, LedgerConflict, LedgerIdentity, NamedKeys, RunId, SliceId, SrsId,
+    TaskId, TaskSet,
 };
 
 /// A worker's first message to any coordinator. The worker's newest protocol version goes before it, in its own frame.
@@ -36,6 +36,8 @@ pub enum Down {
     /// This coordinator keeps this ledger. It is sent before each word of who leads, unless the coordinator has not yet
     /// been able to use any. A worker follows only the coordinators of one ledger.
     Ledger(LedgerIdentity),
+    /// Some [`Order::Assign`]s in fewer bytes.
+    Bundle(Bundle),
 }
 
 /// A message that goes up a link: from a worker to a coordinator.

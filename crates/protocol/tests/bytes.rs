@@ -46,6 +46,16 @@ fn from_a_coordinator() {
         tasks: tasks(),
         witness_ms_max: 5,
     };
+    let other = Assignment { challenges: vec!["c".into(), "d".into()], input: None, ..assignment.clone() };
+    let bundled = [assignment.clone(), other.clone(), other];
+    let bundle = Bundle::new(bundled.clone());
+    assert_eq!(bundle.clone().unpack(), bundled);
+    let entries = [
+        "07ac020101010101010101030102696e010901016382040500",
+        "07ac020101010101010101030001090200016482040501",
+        "07ac0201010101010101010300010902000082040503",
+    ];
+    check(&[(Down::Bundle(bundle), &format!("0303{}", entries.concat()))]);
     let ledger = LedgerIdentity { id: LedgerId { made_ms: 1, random: 2 }, restore_epoch: 3, is_embedded: true };
     let keys = NamedKeys { name: "n".into(), manifest: [1; 32], srs: SrsId(6) };
     check(&[

@@ -114,3 +114,19 @@ fn precomputing_comes_last_and_only_while_idle() {
         assert_eq!(agenda.next_key_action(), None);
     }
 }
+
+#[test]
+fn reports_may_be_held_only_until_the_last_that_a_round_waits_for() {
+    let mut agenda = common::agenda(0, [0, 1]);
+    obey(&mut agenda, [Order::Batches(vec![JobId(1)]), assign(1, 0), assign(1, 1)]);
+    let mut parts_done = Vec::new();
+    while let Some(mut work) = agenda.next_work() {
+        work.state = Some(());
+        agenda.finish(work, TaskResult::Done(Bytes::new(), Duration::ZERO), Usage::default, &mut Vec::new());
+        parts_done.push(agenda.parts_done());
+    }
+    // Each slice has three tasks in the round, and an early one for the next.
+    assert_eq!(parts_done, [0, 0, 0, 0, 0, 1, 1, 1]);
+    let echo = obey(&mut agenda, [Order::Probe(0)]);
+    assert_eq!(agenda.hold(&echo[0]), Duration::ZERO);
+}

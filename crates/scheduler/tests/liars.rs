@@ -97,7 +97,6 @@ impl Game {
     fn offer(&mut self) {
         let job = JobId(self.rng.random());
         self.loaded.insert(job);
-        self.offered.push(job);
         common::upload(job, inputs()).into_iter().for_each(|event| self.handle(event));
     }
 
@@ -253,9 +252,10 @@ impl Game {
                 Action::Load { job, .. } => self.events.push(common::all_inputs(job, inputs())),
                 Action::Unload { job } => assert!(self.loaded.remove(&job) || self.cancelled.contains(&job)),
                 Action::Forget { job } => _ = self.loaded.remove(&job),
+                Action::CombineAhead { .. } => {}
                 Action::Combine { job, attempt, round, replies, .. } => {
                     assert!(self.loaded.contains(&job));
-                    assert!(replies.iter().flatten().all(|reply| reply.len() <= REPLY_BYTES));
+                    assert!(replies.iter().flat_map(|slice| slice.iter()).all(|reply| reply.len() <= REPLY_BYTES));
                     let verdict = self.verdict(round);
                     self.events.push(Event::Combined { job, attempt, verdict });
                 }
@@ -277,6 +277,8 @@ impl Game {
                 }
                 Action::StepAside(why) => panic!("the leader steps aside, since {why}"),
                 Action::StopCheck { .. } => {}
+                Action::Save { job } => self.offered.push(job),
+                Action::Refuse { why, .. } => assert!(matches!(why, tutti_scheduler::Refusal::Shortage(_))),
                 Action::OpenKeys(_) | Action::Prune { .. } | Action::Disconnect(_) | Action::Note(_) => {}
             }
         }

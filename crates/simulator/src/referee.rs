@@ -49,6 +49,10 @@ pub struct Record {
     pub events: u64,
     /// The real time that they took. Nothing else here varies between runs of one scenario.
     pub scheduler_time: Duration,
+    /// The virtual time that leaders were [charged](crate::Scenario::leader_costs) for them.
+    pub leader_busy: Duration,
+    /// How often a leader called a worker silent or hung.
+    pub alarms: u32,
     /// A digest of every step, to show that a replay takes the same ones.
     pub trace: u64,
     /// The cluster at the end, as the first queue's clients see it.
@@ -292,7 +296,7 @@ impl Referee {
         let (next, statement) = (self.last_published(queue) + 1, self.statement(job).clone());
         self.require(id == next, "P3", || format!("id {id} was published before {next}"));
         self.require(statement.queue == queue, "P1", || format!("queue {queue} has another's batch as id {id}"));
-        let reason = self.judge(id, &statement, &outcome);
+        let reason = self.judge(id, job, &statement, &outcome);
         let record = &mut self.record.batches[statement.index];
         (record.reason, record.keys, record.wait) = (reason, statement.keys, self.now - record.submitted_at);
         self.record.queues[queue].deadlines_missed += u64::from(outcome[0] == LATE_PROOF);
@@ -300,7 +304,7 @@ impl Referee {
     }
 
     /// Checks that this is the outcome which the batch should have. Returns the reason, if it is a failure.
-    fn judge(&mut self, id: u64, statement: &Statement, outcome: &[u8]) -> Option<String> {
+    fn judge(&mut self, id: u64, job: JobId, statement: &Statement, outcome: &[u8]) -> Option<String> {
         let (batch, breaks_chain) = (statement.index, self.queues[statement.queue].breaks_chain(statement));
         let reason = String::from_utf8_lossy(&outcome[1..]).into_owned();
         if outcome[0] == CANCELLED {
@@ -316,7 +320,8 @@ impl Referee {
                 self.require(self.confirmed.contains(&batch), "P8", || format!("id {id} failed on workers' word"));
             }
             _ => {
-                let verifies = statement.flaw.is_none() && outcome[1..] == statement.proof(id);
+                let verifies =
+                    statement.flaw.is_none() && outcome[1..] == statement.proof(crate::model::with_seed(id, job));
                 self.require(verifies, "P2", || format!("the proof of id {id} does not verify"));
                 let is_cancelled = self.promised_to_fail.contains(&batch);
                 self.require(!is_cancelled, "cancel", || format!("batch {batch} was cancelled, and yet has a proof"));

@@ -1,7 +1,7 @@
 //! What a straggler costs on the virtual clock, which no load on the test's machine can disturb.
 
-use tutti_simulator::Machines;
 use tutti_simulator::studies::{Setup, Trouble, quantile};
+use tutti_simulator::{Kind, Machines};
 
 const SEEDS: u64 = 60;
 
@@ -60,5 +60,15 @@ fn the_real_batch_meets_its_minute() {
         for trial in Setup::new(440, 512, Machines::REAL).trials(trouble, 2).unwrap() {
             assert!(trial.batch.wait.as_secs() < 60, "{trouble:?}");
         }
+    }
+}
+
+#[test]
+fn even_workers_of_many_cores_are_left_alone() {
+    let kinds = &[Kind { threads: 8, slowness: 1.0 }];
+    let machines = Machines { kinds, spread: 0.0, noisy_share: 0.0, ..Machines::REAL };
+    for trial in Setup::new(256, 32, machines).trials(Trouble::Calm, 3).unwrap() {
+        let moves = trial.batch.stats.proving.stand_ins;
+        assert!(moves <= 8, "{moves} moves");
     }
 }

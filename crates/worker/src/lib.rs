@@ -60,6 +60,7 @@ mod uplink;
 mod usage;
 
 use std::collections::BTreeMap;
+use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -84,7 +85,7 @@ pub use crate::options::Options;
 use crate::pools::new_pool;
 use crate::seniority::Seniority;
 use crate::sets::OpenSet;
-use crate::shared::SharedAgenda;
+pub use crate::shared::{RunState, SharedAgenda};
 use crate::uplink::Uplink;
 
 /// How long a worker that was asked to stop waits for the leader to take its slices away.
@@ -102,8 +103,7 @@ const KEY_THREAD_NICENESS: i32 = 10;
 pub async fn run(options: Options, catalog: Arc<dyn Catalog>) -> anyhow::Result<()> {
     tutti_kernels::unmap_large_blocks_when_freed();
     let name = options.name.clone().or_else(|| workers::own_name(&options.credentials)).unwrap_or_else(host::name);
-    let (credentials, own_name) = (options.credentials.clone(), name.clone());
-    let connector = Connector::reloading(move || workers::identity(&credentials, &own_name))?;
+    let connector = connector(&options.credentials, &name)?;
     let hello = Hello {
         name,
         host: options.host.clone().unwrap_or_else(host::name),
@@ -115,12 +115,13 @@ pub async fn run(options: Options, catalog: Arc<dyn Catalog>) -> anyhow::Result<
 
     let boot = restart::boot();
     let worker = Worker::start(options, catalog, boot)?;
-    for address in worker.options.coordinators.clone() {
-        let credentials = worker.options.credentials.clone();
-        let uplink = Uplink { address, connector: connector.clone(), credentials, hello: hello.clone() };
-        let shared = worker.shared.clone();
-        tokio::spawn(keep_running("dials a coordinator", move || uplink.clone().maintain(shared.clone())));
-    }
+    dial(&worker.shared, &worker.options.coordinators, |address| Uplink {
+        address,
+        connector: connector.clone(),
+        credentials: worker.options.credentials.clone(),
+        hello: hello.clone(),
+        trust_poll_period: uplink::TRUST_POLL_PERIOD,
+    });
     let hang_limit = worker.options.hang_limit;
     tokio::select! {
         stopped = until_asked_to_stop(&worker.shared) => stopped,
@@ -132,6 +133,40 @@ pub async fn run(options: Options, catalog: Arc<dyn Catalog>) -> anyhow::Result<
         () = worker.shared.until_hung(hang_limit) => anyhow::bail!(
             "a task has hung for {hang_limit} s; start the worker again, or raise --hang-limit if it was only slow"
         ),
+    }
+}
+
+/// Links an agenda to the coordinators, and does nothing else that a worker does. The caller opens the sets of keys,
+/// fetches keys and runs tasks. This is for benchmarks that put many workers into one process. An open link does
+/// not notice a rotation of the credentials.
+pub fn link(
+    agenda: Agenda<RunState>,
+    hello: Hello,
+    coordinators: &[String],
+    credentials: &Path,
+) -> anyhow::Result<Arc<SharedAgenda>> {
+    let shared = Arc::new(SharedAgenda::new(agenda, Arc::default(), coordinators));
+    let connector = connector(credentials, &hello.name)?;
+    dial(&shared, coordinators, |address| Uplink {
+        address,
+        connector: connector.clone(),
+        credentials: credentials.into(),
+        hello: hello.clone(),
+        // Each poll checks a signature, which for thousands of links takes whole cores.
+        trust_poll_period: Duration::MAX,
+    });
+    Ok(shared)
+}
+
+fn connector(credentials: &Path, name: &str) -> anyhow::Result<Connector> {
+    let (credentials, name) = (credentials.to_owned(), name.to_owned());
+    Ok(Connector::reloading(move || workers::identity(&credentials, &name))?)
+}
+
+fn dial(shared: &Arc<SharedAgenda>, coordinators: &[String], uplink_to: impl Fn(String) -> Uplink) {
+    for address in coordinators {
+        let (uplink, shared) = (uplink_to(address.clone()), shared.clone());
+        tokio::spawn(keep_running("dials a coordinator", move || uplink.clone().maintain(shared.clone())));
     }
 }
 

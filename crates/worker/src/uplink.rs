@@ -6,6 +6,7 @@ use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
 use tokio::sync::mpsc;
+use tokio::time::{Instant, timeout_at};
 use tracing::{debug, error, info, warn};
 use tutti_net::credentials::{Certificate, workers};
 use tutti_net::{Connector, Error, Link};
@@ -19,8 +20,8 @@ const REDIAL_PAUSE: Duration = Duration::from_millis(400);
 /// The pause after a failed handshake, which does cost bytes, and will fail again until an operator steps in.
 const REFUSED_PAUSE: Duration = Duration::from_secs(5);
 /// How often a link's coordinator is compared with the authorities on disk.
-const TRUST_POLL_PERIOD: Duration = Duration::from_secs(2);
-/// An order holds at most one slice's input. A link outlives the sets of keys, so this allows for any circuit's: no
+pub(crate) const TRUST_POLL_PERIOD: Duration = Duration::from_secs(2);
+/// A message holds at most one large input. A link outlives the sets of keys, so this allows for any circuit's: no
 /// ledger takes a batch so large. A frame takes memory only as its bytes arrive.
 const FRAME_BYTES_MAX: usize = 4 << 30;
 
@@ -30,6 +31,7 @@ pub(crate) struct Uplink {
     pub connector: Connector,
     pub credentials: PathBuf,
     pub hello: Hello,
+    pub trust_poll_period: Duration,
 }
 
 impl Uplink {
@@ -85,26 +87,48 @@ impl Uplink {
                     Down::Leads(epoch) => {
                         shared.set_link(&self.address, Some(CoordinatorLink { epoch, outbox: outbox.clone() }));
                     }
-                    Down::Order(order) => {
-                        if let Order::Assign(Assignment { run, input: Some(input), .. }) = &order {
-                            debug!(job = run.job.0, slice = run.slice, bytes = input.len(), "got an input");
+                    Down::Order(order) => shared.on_orders(&outbox, [order]),
+                    Down::Bundle(bundle) => {
+                        let assignments = bundle.unpack();
+                        for Assignment { run, input, .. } in &assignments {
+                            if let Some(input) = input {
+                                debug!(job = run.job.0, slice = run.slice, bytes = input.len(), "got an input");
+                            }
                         }
-                        shared.on_order(&outbox, order);
+                        shared.on_orders(&outbox, assignments.into_iter().map(Order::Assign));
                     }
                 }
             }
         };
         let write = async {
             let (mut messages, mut recent_replies) = (Vec::new(), RecentReplies::default());
+            let (mut parts_done, mut flush_at) = (0, None);
             loop {
-                queue.recv_many(&mut messages, usize::MAX).await;
+                match flush_at {
+                    Some(at) => _ = timeout_at(at, queue.recv_many(&mut messages, usize::MAX)).await,
+                    None => _ = queue.recv_many(&mut messages, usize::MAX).await,
+                }
+                let now = Instant::now();
+                let hold = shared.view(|agenda| {
+                    // Reports are queued under this lock, so these are all that the count below stands for.
+                    messages.extend(std::iter::from_fn(|| queue.try_recv().ok()));
+                    let may_hold = std::mem::replace(&mut parts_done, agenda.parts_done()) == parts_done;
+                    let hold_of = |message: &Up| match message {
+                        Up::Report(report) if may_hold => agenda.hold(report),
+                        _ => Duration::ZERO,
+                    };
+                    messages.iter().map(hold_of).min()
+                });
+                flush_at = hold.map(|hold| now + hold).into_iter().chain(flush_at).min();
                 for message in messages.drain(..) {
                     match message {
                         Up::Report(report) => sender.queue(&recent_replies.encode(report))?,
                         other => sender.queue(&other)?,
                     }
                 }
-                sender.flush().await?;
+                if flush_at.take_if(|at| *at <= now).is_some() {
+                    sender.flush().await?;
+                }
             }
         };
         tokio::select! {
@@ -120,7 +144,7 @@ impl Uplink {
         // It takes two polls in a row, since one may read a file that is half copied.
         let mut polls = 0;
         while polls < 2 {
-            tokio::time::sleep(TRUST_POLL_PERIOD).await;
+            tokio::time::sleep(self.trust_poll_period).await;
             let is_distrusted = workers::has_stopped_trusting(&self.credentials, coordinator, accepted_at);
             polls = if is_distrusted { polls + 1 } else { 0 };
         }

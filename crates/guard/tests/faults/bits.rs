@@ -124,6 +124,8 @@ async fn a_member_that_skips_writes_is_named_and_mended_and_restarts_lose_nothin
     write_fenced(&store, "TEST/1").await;
     assert_eq!(answer(async || Ok(store.read(only("TEST/1"), 1).await?)).await.unwrap().len(), 1);
     load.advances().await;
+    // Others' writes have now carried the member's count of writes past any that this client has seen.
+    assert_eq!(answer(async || Ok(store.read(only("TEST/1"), 1).await?)).await.unwrap().len(), 1);
     signal("CONT", rig.guard_pid(0));
 
     rig.says(0, "TEST/entry fails its checksum").await;
@@ -145,7 +147,7 @@ async fn later_writes_do_not_hide_that_a_member_has_skipped_one() {
     commit(&reader, Transaction::default().put("TEST/1", "old".into())).await;
     signal("STOP", rig.guard_pid(0));
     overwrite(&rig, 0, VALUE, FLIPPED).await;
-    write_fenced(&reader, "TEST/1").await;
+    write_fenced(&other, "TEST/1").await; // A client that sees the member skip the write distrusts the member.
     // A sound member may answer first in any one round.
     for _ in 0..50 {
         make_leader(&rig, 0).await;

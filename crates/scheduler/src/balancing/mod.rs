@@ -17,7 +17,7 @@ use std::collections::{BTreeMap, BTreeSet, BinaryHeap};
 
 use tutti_protocol::{SliceId, TaskSet};
 
-pub(crate) use self::forecast::{Availability, Forecast};
+pub(crate) use self::forecast::{Availability, Forecast, Totals};
 use crate::Tuning;
 use crate::assignments::Run;
 use crate::costs::Costs;
@@ -30,6 +30,12 @@ const UNBUILT_COPIES_MAX: usize = 3;
 /// A crowded host slows all its workers alike. So the crowd does not explain one that is this many times slower than the
 /// typical worker, and its tasks move at the lower price even once the budget for that is spent.
 const STRAGGLER_SLOWNESS: f32 = 2.0;
+
+/// The most moves of choice in one plan, the latest workers' first. Each costs the leader time, in which more workers
+/// come to look late. The bound also keeps rounding from passing a task to and fro for ever.
+const MOVES_MAX: usize = 128;
+/// Of a late worker's runs, only this many are tried for one move: the last that anybody could take.
+const RUNS_TRIED_MAX: usize = 16;
 
 /// One batch and its workers, as balancing sees them.
 pub(crate) struct View<'a> {
@@ -154,6 +160,9 @@ impl Planner<'_> {
 
     /// Takes tasks from the worker that would end last, again and again, until no move gains enough.
     fn balance(&mut self) {
+        if self.view.forecasts.iter().all(|it| !it.can_take_more() || it.availability != Availability::Available) {
+            return;
+        }
         let is_working = |it: &Forecast| it.availability.is_working() && !it.runs.is_empty();
         let working = self.forecasts().filter(|(_, forecast)| is_working(forecast));
         let mut ends: Vec<_> = working.map(|(worker, forecast)| (ordered(forecast.end()), worker)).collect();
@@ -164,8 +173,7 @@ impl Planner<'_> {
         let Some(last) = paces.len().checked_sub(1) else { return };
         let typical_pace = *paces.select_nth_unstable_by(last / 2, f32::total_cmp).1;
         let mut latest = BinaryHeap::from(ends);
-        // No plan needs to move each task more than once. The bound keeps rounding from passing one to and fro for ever.
-        let moves_max = self.moves.len() + self.view.missing.iter().flat_map(|tasks| tasks.iter()).count();
+        let moves_max = self.moves.len() + MOVES_MAX;
         while self.moves.len() < moves_max
             && let Some((end, worker)) = latest.pop()
         {
@@ -190,13 +198,16 @@ impl Planner<'_> {
         let is_fit = |taker: &Forecast| {
             taker.availability == Availability::Available
                 && taker.doubts <= doubts_max
-                && taker.due_cost.is_none()
+                && taker.can_take_more()
                 && taker.free_in() < end_max
         };
         let mut best: Option<(f32, Move)> = None;
-        for run in giver.runs.iter().filter(|run| !(run.wanted & view.due).is_empty()) {
+        let takers = |run: &Run| self.candidates(run.id.slice).filter(|&to| to != from && is_fit(self.forecast(to)));
+        let movable =
+            giver.runs.iter().filter(|run| !(run.wanted & view.due).is_empty() && takers(run).next().is_some());
+        for run in Vec::from_iter(movable.rev().take(RUNS_TRIED_MAX)).into_iter().rev() {
             let slice = run.id.slice;
-            for to in self.candidates(slice).filter(|&to| to != from && is_fit(self.forecast(to))) {
+            for to in takers(run) {
                 let taker = self.forecast(to);
                 // A slow worker that has the slice in memory looks quicker than a stand-in that must build it first.
                 // If it took the slice back each time it ended a task, the stand-in would never finish building.
@@ -229,17 +240,16 @@ impl Planner<'_> {
         let view = &self.view;
         if !view.has_witness[run.id.slice as usize] {
             // A worker that was relieved of the slice while it was busy with another task will never begin on it.
-            let is_tried = |it: &Run| it.id.slice == run.id.slice && !(it.wanted | it.done).is_empty();
-            let is_trying = |forecast: &Forecast| forecast.runs.iter().any(is_tried);
+            let is_tried = |it: &Run| !(it.wanted | it.done).is_empty();
+            let is_trying = |forecast: &Forecast| forecast.run(run.id.slice).is_some_and(is_tried);
             let trying = self.candidates(run.id.slice).filter(|&worker| is_trying(self.forecast(worker))).count();
             return if is_trying(taker) || trying < UNBUILT_COPIES_MAX { vec![run.wanted] } else { Vec::new() };
         }
         // The tasks of later rounds go too, unless the taker has work of its own in those rounds, and would end them
         // later than the giver would have.
-        let has_own_work = taker.runs.iter().any(|other| !(other.wanted - view.due).is_empty());
         let is_too_much = |tasks| {
             let cost = taker.cost_of_taking(run.id.slice, tasks, view);
-            has_own_work && taker.end_of_proof(cost, view) > giver.end_of_proof(0.0, view)
+            taker.has_later_work() && taker.end_of_proof(cost, view) > giver.end_of_proof(0.0, view)
         };
         run.cuts(view.due).map(|tasks| if is_too_much(tasks) { tasks & view.due } else { tasks }).collect()
     }

@@ -24,9 +24,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use rustc_hash::FxHashMap;
 use tutti_api::ProvingStats;
 use tutti_protocol::{
-    Challenges, Done, JobId, KeySetId, NamedKeys, RunId, SliceId, SrsId, TaskId, TaskSet, TaskTable, Verdict,
+    Challenges, Done, EarlyReply, JobId, KeySetId, NamedKeys, RunId, SliceId, SrsId, Tag, TaskId, TaskSet, TaskTable,
+    Verdict,
 };
 
 use self::checks::{Check, Complaint};
@@ -36,10 +38,16 @@ pub(crate) use self::slice::SliceState;
 use crate::workers::{Author, WorkerId};
 use crate::{Action, Note, Outcome, Stats, Workload};
 
+/// The combiner is shown replies this many at a time: a few milliseconds of work.
+const EARLY_REPLIES_MIN: usize = 1024;
+
 #[derive(Debug, Default)]
 pub(crate) struct ProvingBatch {
     pub job: JobId,
+    /// `None` until the batch is saved.
     pub id: Option<u64>,
+    /// The id that the proof is made for. If the client has named it, it is known from the seal on.
+    pub proof_id: Option<u64>,
     pub set: KeySetId,
     pub srs: SrsId,
     pub table: Arc<TaskTable>,
@@ -82,6 +90,10 @@ pub(crate) struct ProvingBatch {
     pub slices_served: BTreeMap<WorkerId, BTreeSet<SliceId>>,
     /// What the scheduler must do because of this batch's changes. The scheduler empties this list after each event.
     pub effects: Vec<Effect>,
+    /// The slice of each tag that this batch has had.
+    slices_by_tag: FxHashMap<Tag, SliceId>,
+    /// The replies that the combiner has not been shown.
+    early_replies: Vec<EarlyReply>,
     complaints: Vec<Complaint>,
     /// The worker that may confirm a crash alone, since there is no second one even when all is well.
     lone_worker: Option<WorkerId>,
@@ -125,6 +137,10 @@ pub(crate) enum Effect {
     Rewound {
         kept: TaskSet,
     },
+    /// The batch is sealed at a smaller size, so a run that a worker claims to have beyond these slices is of no use.
+    Shrunk {
+        slices: u32,
+    },
     /// The worker must drop its run of this slice.
     Discard(WorkerId, SliceId),
     /// The worker has been proven wrong, for this reason.
@@ -140,10 +156,12 @@ impl ProvingBatch {
         let mut batch = ProvingBatch {
             job,
             id,
+            proof_id: id,
             set: keys.id(),
             srs: keys.srs,
             slices: (0..workload.slices()).map(|slice| SliceState::new(RunId { job, slice }, &table)).collect(),
             started_at: now,
+            slices_by_tag: (0..workload.slices()).map(|slice| (Tag::first(RunId { job, slice }), slice)).collect(),
             is_open: true,
             stats: ProvingStats { rounds_ms: vec![0.0; table.rounds().len()], ..ProvingStats::default() },
             table,
@@ -165,6 +183,12 @@ impl ProvingBatch {
 
     pub fn round_name(&self) -> &'static str {
         self.table.rounds()[self.round]
+    }
+
+    /// The slice that a report is about, unless the report is stale or for another batch.
+    pub fn slice_of(&self, done: &Done) -> Option<SliceId> {
+        let slice = *self.slices_by_tag.get(&done.tag)?;
+        (self.slices.get(slice as usize)?.tag(self.table.get(done.task)?) == Some(done.tag)).then_some(slice)
     }
 
     /// How often a worker's part in this batch has been in doubt.
@@ -194,7 +218,13 @@ impl ProvingBatch {
         }
     }
 
-    pub fn on_sealed(&mut self, now: Duration) {
+    pub fn on_sealed(&mut self, named_id: Option<u64>, now: Duration) {
+        // The slices beyond the batch's size have had no input, so each was still open.
+        let slices = self.slices.iter().rposition(|slice| slice.input.is_some()).map_or(1, |last| last + 1);
+        if slices < self.slices.len() {
+            self.slices_open -= self.slices.drain(slices..).len();
+            self.effects.push(Effect::Shrunk { slices: slices as u32 });
+        }
         assert!(self.slices.iter().all(|slice| slice.input.is_some()), "a sealed batch has every slice's input");
         self.is_open = false;
         self.stats.work_before_seal = self.stats.work;
@@ -202,10 +232,13 @@ impl ProvingBatch {
         self.started_at = now;
         self.round_started_at = now;
         self.plan_at = now;
+        self.proof_id = self.id.or(named_id);
+        self.close_round(now);
     }
 
     pub fn on_saved(&mut self, id: u64, now: Duration) {
         self.id = Some(id);
+        self.proof_id = Some(id);
         for &slice in self.checks.keys() {
             self.effects.push(Effect::Act(Action::Check { job: self.job, slice }));
         }
@@ -223,13 +256,18 @@ impl ProvingBatch {
             }
             return;
         }
-        state.replies[done.task.index()] = done.reply;
+        self.early_replies.push(EarlyReply { slice, task: done.task, bytes: done.reply.clone() });
+        Arc::make_mut(&mut state.replies)[done.task.index()] = done.reply;
         state.authors[done.task.index()] = author;
         state.missing -= done.task;
         if due.contains(done.task) && (state.missing & due).is_empty() {
             self.slices_open -= 1;
             self.note(Note::SliceDone { job: self.job, slice, round: self.round_name().into(), worker: name.clone() });
             self.close_round(now);
+        }
+        if let Some(id) = self.proof_id.filter(|_| self.early_replies.len() >= EARLY_REPLIES_MIN) {
+            let replies = std::mem::take(&mut self.early_replies);
+            self.effects.push(Effect::Act(Action::CombineAhead { job: self.job, id, replies }));
         }
         self.apply_check_results();
     }
@@ -308,8 +346,11 @@ impl ProvingBatch {
 
     /// Calls the combiner, if the round has all that it needs.
     fn close_round(&mut self, now: Duration) {
-        let Some(id) = self.id.filter(|_| self.phase == Phase::Collecting && self.slices_open == 0) else { return };
+        let Some(id) = self.proof_id.filter(|_| self.phase == Phase::Collecting && self.slices_open == 0) else {
+            return;
+        };
         self.attempt += 1;
+        self.early_replies.clear();
         self.phase = Phase::Combining { since: now };
         let replies = self.slices.iter().map(|slice| slice.replies.clone()).collect();
         let combine = Action::Combine { job: self.job, id, attempt: self.attempt, round: self.round, replies };
@@ -331,8 +372,8 @@ impl ProvingBatch {
             }
             None => {}
         }
-        for (slice, challenge) in self.slices.iter_mut().zip(&challenges) {
-            slice.set_challenge(self.round, challenge);
+        for ((slice, state), challenge) in (0..).zip(&mut self.slices).zip(&challenges) {
+            self.slices_by_tag.insert(state.set_challenge(self.round, challenge), slice);
         }
         self.challenges.truncate(self.round);
         self.challenges.push(challenges);

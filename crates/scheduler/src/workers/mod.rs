@@ -10,6 +10,7 @@ use std::ops::{Index, IndexMut};
 use std::sync::Arc;
 use std::time::Duration;
 
+use rustc_hash::FxHashMap;
 use tutti_protocol::{Hello, Inventory, KeySetId, NamedKeys, Order, SrsId};
 
 pub(crate) use self::detector::{Activity, TimeScale};
@@ -31,7 +32,7 @@ const SUSPENSION_DOUBLINGS_MAX: u32 = 9;
 const CORES_MAX: u32 = 1024;
 
 /// A worker's place in the list. A name keeps its place when it comes back.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub(crate) struct WorkerId(pub u32);
 
 impl WorkerId {
@@ -51,7 +52,7 @@ pub(crate) struct Author {
 pub(crate) struct Workers {
     list: Vec<Worker>,
     by_name: HashMap<Arc<str>, WorkerId>,
-    by_link: HashMap<LinkId, WorkerId>,
+    by_link: FxHashMap<LinkId, WorkerId>,
     round_trips: RoundTrips,
     /// By SRS: the median of the usual paces.
     typical_paces: BTreeMap<SrsId, f32>,

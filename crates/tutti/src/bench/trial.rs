@@ -4,10 +4,11 @@ use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, Result, bail, ensure};
 use bytes::Bytes;
+use futures::FutureExt;
 use serde::Serialize;
 use serde_json::Value;
 use tokio::time::{Instant, sleep_until};
-use tutti_client::{Client, State, Submitted};
+use tutti_client::{Client, Rewind, State, Submitted};
 
 use super::faults::Strike;
 use super::upload::Upload;
@@ -20,8 +21,9 @@ pub struct Trial {
     /// Its bytes, each part with the time since the opening at which it is written. A whole upload has one part.
     parts: Vec<(Duration, Bytes)>,
     upload: Upload,
-    pushed_out: u32,
     public_inputs: Vec<String>,
+    /// The id that it is sent under, unless the cluster is to give it the next.
+    pub id: Option<u64>,
     /// Whether it may start anywhere, and not only where the cluster's last proof ended.
     pub rewinds: bool,
     /// Other keys that it may be proven under, if its queue changes to them meanwhile.
@@ -36,8 +38,6 @@ pub struct Record {
     pub upload: Upload,
     /// How long it was open before that.
     pub filling_ms: f64,
-    /// How many of its payments found no room, because of padding on the timer.
-    pub pushed_out: u32,
     pub started_unix_ms: u128,
     pub saved_ms: f64,
     pub wait_ms: f64,
@@ -67,13 +67,13 @@ impl Record {
 impl Trial {
     /// A batch to send all at once.
     pub fn new(keys: &Keys, body: Bytes) -> Result<Self> {
-        Trial::filled(keys, Upload::Whole, Filled { parts: vec![(Duration::ZERO, body)], pushed_out: 0 })
+        Trial::filled(keys, Upload::Whole, Filled { parts: vec![(Duration::ZERO, body)] })
     }
 
-    pub fn filled(keys: &Keys, upload: Upload, Filled { parts, pushed_out }: Filled) -> Result<Self> {
+    pub fn filled(keys: &Keys, upload: Upload, Filled { parts }: Filled) -> Result<Self> {
         let body = Vec::from_iter(parts.iter().map(|(_, part)| &part[..])).concat();
         let public_inputs = keys.public_inputs(&body.into())?;
-        Ok(Trial { parts, upload, pushed_out, public_inputs, rewinds: false, next_keys: None })
+        Ok(Trial { parts, upload, public_inputs, id: None, rewinds: false, next_keys: None })
     }
 
     /// From its opening to its seal.
@@ -88,11 +88,24 @@ impl Trial {
     /// Sends it, to be sealed at `due`. Call this [`Trial::fill_time`] before that.
     pub async fn submit(&self, client: &Client, due: Instant) -> Result<Saved<'_>> {
         let key = format!("{:032x}", rand::random::<u128>());
+        let rewind = if self.rewinds { Rewind::Yes } else { Rewind::No };
         let submitted = match (self.upload, &self.parts[..]) {
+            (Upload::Whole, [(_, body)]) if let Some(id) = self.id => {
+                client.submit_as(id, body.clone(), rewind).await?
+            }
             (Upload::Whole, [(_, body)]) if self.rewinds => client.submit_rewinding(body.clone(), &key).await?,
             (Upload::Whole, [(_, body)]) => client.submit(body.clone(), &key).await?,
             (_, parts) => {
-                let (mut writer, upload) = client.open_batch(&key, self.rewinds);
+                let (mut writer, upload) = match self.id {
+                    Some(id) => {
+                        let (writer, upload) = client.open_batch_as(id, rewind);
+                        (writer, upload.left_future())
+                    }
+                    None => {
+                        let (writer, upload) = client.open_batch(&key, self.rewinds);
+                        (writer, upload.right_future())
+                    }
+                };
                 let write = async {
                     for (at, part) in parts {
                         sleep_until(due - self.fill_time() + *at).await;
@@ -122,19 +135,20 @@ impl Saved<'_> {
             state => bail!("batch {batch_id} has no outcome: it is {state:?}"),
         };
         let digest = outcome.key.unwrap_or_default();
-        let is_named = |keys: &&Keys| to_hex(&tutti_verifier::key_digest(keys.verifying_key())) == digest;
-        let Some(keys) = std::iter::once(keys).chain(&self.trial.next_keys).find(is_named) else {
+        let is_named = |key: &Vec<u8>| to_hex(&tutti_verifier::key_digest(key)) == digest;
+        let Some(key) =
+            std::iter::once(keys).chain(&self.trial.next_keys).flat_map(Keys::verifying_keys).find(is_named)
+        else {
             bail!("batch {batch_id} was proven under the key {digest}, which is not the one in the key store");
         };
         ensure!(public_inputs == self.trial.public_inputs, "batch {batch_id} came back with other public inputs");
         let receipt = Receipt { batch_id, public_inputs, proof };
-        receipt.verify(keys.verifying_key()).with_context(|| format!("the proof of batch {batch_id} is invalid"))?;
+        receipt.verify(&[key]).with_context(|| format!("the proof of batch {batch_id} is invalid"))?;
         Ok(Record {
             batch_id,
             bytes: self.trial.parts.iter().map(|(_, part)| part.len()).sum(),
             upload: self.trial.upload,
             filling_ms: self.trial.fill_time().as_secs_f64() * 1e3,
-            pushed_out: self.trial.pushed_out,
             started_unix_ms: started.as_millis(),
             saved_ms: self.after.as_secs_f64() * 1e3,
             wait_ms: wait.as_secs_f64() * 1e3,

@@ -45,8 +45,8 @@ mod tests {
     fn payments(capacity: u32, curve: CurveName) -> Vec<Cut> {
         let params = tutti_payments::Params::new(0, 1 << 20, Some(capacity));
         match curve {
-            Bn254 => payments_cuts::<ark_bn254::Fr>(curve, params),
-            Bls12_381 => payments_cuts::<ark_bls12_381::Fr>(curve, params),
+            Bn254 => payments_cuts::<ark_bn254::Fr>(curve, params, None),
+            Bls12_381 => payments_cuts::<ark_bls12_381::Fr>(curve, params, None),
         }
     }
 
@@ -67,20 +67,20 @@ mod tests {
     fn each_job_gets_its_shape() {
         let [real, stronger] = [Bn254, Bls12_381].map(|curve| payments(40_000, curve));
         let cases = [
-            ("the real batch", &real, small_machines(512), (18, 3556)),
-            ("the stronger curve", &stronger, small_machines(512), (18, 3556)),
-            ("an eighth of both", &payments(5_000, Bn254), small_machines(64), (18, 446)),
-            ("half of the machines", &real, small_machines(256), (18, 3556)),
-            ("a quarter of them", &real, small_machines(128), (19, 1779)),
-            ("as few on the stronger curve", &stronger, small_machines(128), (19, 1779)),
-            ("an eighth of them may send twice the bytes", &real, small_machines(64), (19, 1779)),
-            ("bytes count by the machine", &real, Fleet::of_machines(64, 8, 26_000), (20, 890)),
+            ("the real batch", &real, small_machines(512), (18, 2193)),
+            ("the stronger curve", &stronger, small_machines(512), (17, 4545)),
+            ("an eighth of both", &payments(5_000, Bn254), small_machines(64), (17, 630)),
+            ("half of the machines", &real, small_machines(256), (18, 2193)),
+            ("a quarter of them", &real, small_machines(128), (19, 1096)),
+            ("as few on the stronger curve", &stronger, small_machines(128), (19, 1085)),
+            ("an eighth of them may send twice the bytes", &real, small_machines(64), (19, 1096)),
+            ("bytes count by the machine", &real, Fleet::of_machines(64, 8, 26_000), (19, 1096)),
             ("each thread gets a slice", &rows(1 << 22), Fleet::of_machines(1, 8, 26_000), (19, 8)),
             ("a slice holds a whole payment", &payments(4, Bn254), small_machines(16), (15, 4)),
             ("every row in use", &rows(1 << 30), small_machines(512), (18, 4096)),
             ("a tiny circuit", &rows(100), small_machines(4), (10, 1)),
             ("the coordinator's work counts", &rows(1 << 23), small_machines(1000), (13, 1024)),
-            ("memory before bytes", &real, small_machines(4), (22, 222)),
+            ("memory before bytes", &real, small_machines(4), (22, 139)),
         ];
         let mut wrong = Vec::new();
         for (case, cuts, fleet, expected) in cases {
@@ -128,7 +128,7 @@ mod tests {
     #[test]
     fn blobs_leave_the_real_batch_its_shape_and_its_wait() {
         let params = tutti_payments::Params { blobs: true, ..tutti_payments::Params::new(0, 1 << 20, Some(40_000)) };
-        let cuts = [payments(40_000, Bls12_381), payments_cuts::<ark_bls12_381::Fr>(Bls12_381, params)];
+        let cuts = [payments(40_000, Bls12_381), payments_cuts::<ark_bls12_381::Fr>(Bls12_381, params, None)];
         for workers in [64, 128, 512] {
             let [without, with] = cuts.each_ref().map(|cuts| forecast(cuts, small_machines(workers)));
             assert_eq!(with.cut.shape.rows_log2, without.cut.shape.rows_log2, "on {workers}");
