@@ -300,7 +300,7 @@ impl<G: Group> Buckets<'_, G> {
     }
 
     fn plus(&self, sum: Projective<G>, bucket: usize) -> Projective<G> {
-        if self.lists.tags[bucket] != EMPTY { sum + G::load(&self.sums[bucket]) } else { sum }
+        if self.lists.tags[bucket] != EMPTY { sum + self.adder.load(&self.sums[bucket]) } else { sum }
     }
 }
 
