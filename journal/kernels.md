@@ -5,7 +5,7 @@
 **The MSM, the NTT and the vector arithmetic are our own, in `std::arch`, with a backend for each instruction set that is picked
 at run time.** In AVX-512 IFMA they are over ten times as fast as the best library that we timed. The price is one crate of
 `unsafe`, whose bounds are tested and argued, and three sets of arithmetic to keep equal. [The MSM](msm.md), [the NTT](ntt.md) and
-[the backends without IFMA](lanes.md) have their own pages.
+[the backends without IFMA](lanes.md) have their own pages. So does [the field as pairs](pairs.md), with the other adders that we tried on BLS12-381.
 
 ## The problem
 
@@ -43,6 +43,24 @@ BLS12-381's. Its constants are worked out at compile time from arkworks' modulus
   secret, so `tutti setup` [uses the ceremony's kernels for them](bugs/setup-time.md).
 - The kernels are tuned for Zen 5. They run on Intel's processors with IFMA too, at about half the speed on the shared
   Xeon guest that we had.
+
+## Against blst
+
+*2027-01-08.* With IFMA and no shifted copies, our MSM on BLS12-381 is nine times as fast as that of blst 0.3.17. With AVX2 it is 2.9 times as fast.
+The portable backend takes 1.1 to 1.2 times as long as blst.
+
+    cargo run --release --manifest-path bench/blst/Cargo.toml -- 16 18
+
+| CPU ms on one core, median of five turns | 2^16 points | With all copies | 2^18 points | With all copies |
+|---|---|---|---|---|
+| blst | 1,223 | | 4,040 | |
+| `portable` | 1,492 | 1,316 | 4,477 | 4,199 |
+| `avx2` | 427 | 360 | 1,402 | 1,255 |
+| `avx512` | 292 | 259 | 960 | 860 |
+| `ifma` | 138 | 117 | 438 | 401 |
+
+Those are the kernels of `31abc57e`, before [pairs](pairs.md), on an Emerald Rapids guest of 32 cores with a load of 140.
+blst's own tables of multiples were not tried.
 
 ## What a backend is
 
