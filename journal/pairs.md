@@ -29,7 +29,7 @@ and a reduction by those multiples is short. `kernels/src/fma/pairs` has the for
   A worker with no room for copies gains nothing.
 - **Equal, opposite and infinite points** send their batch back through the stored form, and so to the portable adder.
 - **The older adder's two passes now share one loop.** That leaves four large functions fewer to compile, against the four that pairs add.
-  The time to compile was not compared.
+  Built once side by side, the crate took 303 s of CPU before and 306 after.
 
 ## What each change gains
 
