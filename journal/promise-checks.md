@@ -1,6 +1,6 @@
 # Earlier checks of the promises
 
-**Cases that were aimed at one weakness found more bugs than runs with random faults did.** These are five checks of [the promises](../docs/promises.md),
+**Cases that were aimed at one weakness found more bugs than runs with random faults did.** These are six checks of [the promises](../docs/promises.md),
 oldest first. [The latest](../harness/records/promises.md) has a page of its own. All were internal to the project, and none is an audit.
 *Held* means that nothing broke the promise in the cases named, and not that nothing can.
 
@@ -293,3 +293,76 @@ shows its known issue, and that of wrong replies shows nothing: it counts only t
 | | 94 | Four files that were not the encoding. No payment lacked funds |
 | not checked | 47, 50 | They need a fleet, and a second release |
 | | 56, 63, 80, 98, 99, 101, 103 | No run, case or experiment was aimed at them |
+
+## On d8f8e9c5
+
+Every node was a process of its own, on one busy host of 32 cores. The evidence is of three kinds:
+
+| Evidence | What it is | To repeat it |
+|---|---|---|
+| The harness | [The fault harness](../harness/README.md) of this repository | `cargo xtask faults --seed N`, with the run's queues and faults |
+| The runs | A second recorder kept all that clients sent and got, while nodes were killed, paused, cut off, and given old, empty and full disks | Not possible: that recorder is not in this repository |
+| The cases | Scripts, each of which had shown a bug | The scripts are not in this repository. Each bug's page in the journal names a test that is |
+
+### The runs
+
+| Seed | Coordinators | Aimed at | Requests | Batches | Proofs | Faults | Violations |
+|---|---|---|---|---|---|---|---|
+| 9501 | 1 | three queues, and a restore | 7,660 | 517 | 381 | 92 | none |
+| 9502 | 3 | three queues, and live backups | 21,170 | 625 | 435 | 61 | none |
+| 9503 | 5 | three queues, live backups and a restore | 33,762 | 555 | 401 | 46 | none |
+| 9504 | 3 | the ledger and live backups, with one queue | 7,962 | 130 | 91 | 94 | none |
+| 9505, the harness | 3 | four queues, open uploads, poison, liars, the leader and the ledger | 16,912 | 539 | 263 | 42 | none |
+| 9506, the harness | 3, and five members | a rolling restart, keys, tokens, a rotation and strangers, with one queue | 8,341 | 349 | 254 | 31 | none |
+| 9507 | 3 | three queues and restores, but it drew only kills | 12,812 | 362 | 253 | 73 | none |
+| 9508 | 3 | three queues, eight restores, and few or slow workers | 12,501 | 179 | 107 | 14 | none |
+
+The queues spanned both curves, and one had blobs. The frozen verifier took every proof. No seed was run twice, and no run is left out.
+
+Two checkers judged the second recorder's six runs, and neither found a violation. The checker that knows of queues and restores caught 25 of 26 records
+that were spoilt on purpose. It lets a batch show as lost more freely than docs/ledger.md does, but no batch showed as lost. Both checkers miss a refused upload that was saved,
+if an upload that got no answer can account for its id. In these six runs every id had its 202.
+
+71 cases ran and passed, and 14 were not run. Of the 71, the case of a snapshot shows its known issue, and the case of wrong replies shows nothing, since it counts only
+the connections that are still open. Four more cases showed known issues again.
+
+### Each promise
+
+| Result | Promises | |
+|---|---|---|
+| **broken,** by a known issue that was shown again | 1, 5, 14, 24, 28, 82 | A lone coordinator with an old disk gave 404 for a published id, and gave it out again. So did a replicated ledger that went back with all its coordinators. The only worker that remembered was paused. A new worker made up the count of `--workers`, so that took 1 s and 4 s, and not 15. These held in the runs, also with two old disks |
+| | 25 | A member that was resumed from a snapshot voted, and the ledger went back and was halted. Its other known issues are taken at their expected failures' word: a lost disk during a promotion, a read error, and a member that joins late. In the runs the recorder saw recovery take at most 12 s |
+| | 4, 23 | An upload that ended at a paused coordinator got id 3, and a later one id 2. Held in the runs |
+| | 2, 38, 73 | A crashing batch still waited after 45 s with one worker of three, and failed once a second came. The circuit with no example is taken at its expected failure's word. The harness's poisoned batches all failed |
+| **broken,** by a known issue that is taken at its expected failure's word | 13 | It follows from an id that is given out again, but the second outcome was not read. Held in the runs |
+| | 17 | Two slices that crash. With one, the reason named the earlier invalid payment in 16 tries of 16. Held in the runs |
+| | 37 | An honest worker whose link keeps breaking. The harness caught 4 liars of 4, and quarantined no honest worker |
+| | 41, 85 | Replays after wrong replies. At most 1,461 bytes for a slice in the harness. For four slices, a worker sent at most 1,691 bytes if the batch was open for 1 s, and 2,766 if for 45 s |
+| | 46 | A member's second copy, and a very small worker. In the harness a worker took at most 92 MiB, and a member 120 MiB and 186 MiB of disk. No aged ledger was tried |
+| | 30 | A ledger that is over its quota, and a lone disk that pruning does not free. Held for kills and full disks in the runs, and in the cases of a full ledger. No power was lost |
+| | 39, 66, 67, 78 | A missing folder of keys, and a ledger that one queue fills. Held in the runs, and in the cases of hung and damaged mirrors. Only the neighbour with invalid batches was timed |
+| | 72 | A bit in a bid's length or tag. Held for flipped records and memory in the runs, and for a bit in a revoked name |
+| **broken,** by a known issue that has no test | 52 | `helm rollback`, at the known issues' word. Neither the playbooks nor the chart ran in this check |
+| held | 3, 6, 7, 8, 10, 11, 12, 15, 16, 18, 19, 21, 22, 26, 27, 29, 31, 33, 34, 42, 43, 44, 45, 59, 61, 68, 96 | The runs and the harness. Repeated work was not counted for 27, nor the 2 GiB reached for 44. They were not judged while a known issue above was shown |
+| | 9, 81 | Ten restores under live clients. Fifteen backups were restored elsewhere, and compared with what clients had been told. An older backup, with a queue that was added after it |
+| | 32, 48, 49, 51 | Rolling restarts in 9501, 9503 and 9506. In 9506 keys were changed, also as the leader died, tokens were replaced, and the authorities were rotated with every node killed |
+| | 35, 36, 75, 77, 83, 84, 97, 100 | The harness: 20 poisoned batches killed no worker. For 97, only flipped bits in a coordinator's memory, in 9501 and 9502, and the case of false refusals. No upload reached its limit on time |
+| | 20, 71 | One saved batch gave the same bytes after a restore, and on four backends |
+| | 40, 86 | The cases of a lost 202 and of a slow link. `tutti submit -` saved an open batch once, while the leader or a standby was killed or paused. No pipe was full enough to hold a packer up |
+| | 58 | The harness's flood, and the case of silent connections |
+| | 64, 88, 91, 93, 102 | The cases of `pack`, `rewind` and `prune`; a padded batch, and left-over steps behind a link; the modes of both ledgers' files, a backup and a circom batch; openings that were made again; a list of tokens that was empty, garbage or missing |
+| | 79 | A late batch was proven and counted. Beside a full backlog, a background batch with a cadence of 5 s took 5.8 s |
+| held in part | 53, 54 | Two verifiers agreed on odd receipts, the contract refused changed ones, and no invalid payment was proven. No real forgery was tried |
+| | 55, 92 | On anvil, the contract with blobs settled three batches. It refused a stranger, a repeat, a skip, another id or count, and wrong or missing blobs. Not the governor, nor the contract without blobs |
+| | 57, 62 | The cases of late and overlapping uploads, of a check's old notes, and of a key store that changed. The audit was not run |
+| | 60 | The cases of a `read` token and of a worker's certificate. No worker posed as another |
+| | 65 | The sequencer kept its receipts, and left another queue's chain alone. No crash or reorg was tried |
+| | 69, 89 | Two proofs of one statement shared no word. The masks' algebra was not checked |
+| | 70, 95 | The harness, and a root that was rebuilt from the chain's blobs. No batch had several blobs |
+| | 76 | A dry run, and repeated changes, also as leaders died. Every queue fitted, so none got 409 |
+| | 87 | A packer that was killed, and one that met an invalid payment. None died just after the seal |
+| | 90 | Metrics, and logs at the default level, held neither a failure's reason nor a word of a proof |
+| | 94 | Four files that were not the encoding. No payment lacked funds |
+| not checked on this commit | 47, 50 | They need a fleet, and a second release |
+| | 74 | The two slow batches came at a cadence of 90 s, so no refusal was timed. An earlier check found that it held |
+| | 56, 63, 80, 98, 99, 101, 103 | No run, case or experiment was aimed at them. An earlier check found that they held, 98 and 99 in part |
