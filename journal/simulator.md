@@ -275,7 +275,7 @@ its input.
 | | | 1 | plain, calm | wait | 16.2 s | 19.2 s |
 | `hedge_budget_share` | 0.025 | ∞ | small, on four cores | repeated work | 2.7% | 7.0% |
 | | | 0 | plain, on one host | wait | 16.6 s | 19.2 s |
-| `recruiting_tasks` | 0.3 | 0 | plain, calm | stand-ins a batch | 9.0 | 12.4 |
+| `recruiting_tasks` | 0.3 | 0 | plain, calm | stand-ins a batch | 8.5 | 11.9 |
 | `input_bytes_per_second` | 10^8 | ∞ | small, inputs of 4 MB | wait | 1.15 s | 3.24 s |
 | `tick_gap_tasks` | 0.25 | ∞ | tasks of 4 ms, a hang | wait | 78 ms | 267 ms |
 | `overdue_growth` | 3 | 0 | small, a hang | wait | 0.73 s | 5.62 s |

@@ -15,12 +15,24 @@ const SEEDS: u64 = 20;
 const HUGE: f32 = 1e5;
 const NEVER: Duration = Duration::from_secs(1_000_000);
 
+type Figure = fn(&Record) -> f64;
+
 /// Asserts that the figure is more than `factor` times worse once `switch_off` has changed the default tuning.
 #[track_caller]
-fn check(scenario: Scenario, switch_off: fn(&mut Tuning), figure: impl Fn(&Record) -> f64, factor: f64) {
+fn check(scenario: Scenario, switch_off: fn(&mut Tuning), figure: Figure, factor: f64) {
+    check_on_threads(1, scenario, switch_off, figure, factor);
+}
+
+/// Each thread takes [`SEEDS`] seeds of its own.
+#[track_caller]
+fn check_on_threads(threads: u64, scenario: Scenario, switch_off: fn(&mut Tuning), figure: Figure, factor: f64) {
     let mean = |scenario: &Scenario| {
-        let figures = (0..SEEDS).map(|seed| figure(&run(&Scenario { seed, ..scenario.clone() }).unwrap()));
-        figures.sum::<f64>() / SEEDS as f64
+        let of_seed = |seed| figure(&run(&Scenario { seed, ..scenario.clone() }).unwrap());
+        let sum = |thread: u64| (thread * SEEDS..(thread + 1) * SEEDS).map(of_seed).sum::<f64>();
+        std::thread::scope(|scope| {
+            let sums = Vec::from_iter((0..threads).map(|thread| scope.spawn(move || sum(thread))));
+            sums.into_iter().map(|sum| sum.join().unwrap()).sum::<f64>() / (threads * SEEDS) as f64
+        })
     };
     let mut without = scenario.clone();
     switch_off(&mut without.config.tuning);
@@ -114,7 +126,8 @@ fn hedge_budget_share() {
 
 #[test]
 fn recruiting_tasks() {
-    check(plain(6), |it| it.recruiting_tasks = 0.0, stand_ins, 1.3);
+    // The factor is 1.4, but 20 seeds give anything from 1.2 to 1.55: journal/leader-scale.md.
+    check_on_threads(10, plain(6), |it| it.recruiting_tasks = 0.0, stand_ins, 1.3);
 }
 
 #[test]
