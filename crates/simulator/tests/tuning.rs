@@ -7,6 +7,7 @@ mod common;
 use std::time::Duration;
 
 use common::{hang, kill, seconds, slow, wait, with};
+use rayon::prelude::*;
 use tutti_scheduler::Tuning;
 use tutti_simulator::{Fault, Lie, Machines, Record, Scenario, Target, run, slice_cost, tasks};
 
@@ -15,24 +16,18 @@ const SEEDS: u64 = 20;
 const HUGE: f32 = 1e5;
 const NEVER: Duration = Duration::from_secs(1_000_000);
 
-type Figure = fn(&Record) -> f64;
-
 /// Asserts that the figure is more than `factor` times worse once `switch_off` has changed the default tuning.
 #[track_caller]
-fn check(scenario: Scenario, switch_off: fn(&mut Tuning), figure: Figure, factor: f64) {
-    check_on_threads(1, scenario, switch_off, figure, factor);
+fn check(scenario: Scenario, switch_off: fn(&mut Tuning), figure: fn(&Record) -> f64, factor: f64) {
+    check_over(SEEDS, scenario, switch_off, figure, factor);
 }
 
-/// Each thread takes [`SEEDS`] seeds of its own.
 #[track_caller]
-fn check_on_threads(threads: u64, scenario: Scenario, switch_off: fn(&mut Tuning), figure: Figure, factor: f64) {
+fn check_over(seeds: u64, scenario: Scenario, switch_off: fn(&mut Tuning), figure: fn(&Record) -> f64, factor: f64) {
     let mean = |scenario: &Scenario| {
         let of_seed = |seed| figure(&run(&Scenario { seed, ..scenario.clone() }).unwrap());
-        let sum = |thread: u64| (thread * SEEDS..(thread + 1) * SEEDS).map(of_seed).sum::<f64>();
-        std::thread::scope(|scope| {
-            let sums = Vec::from_iter((0..threads).map(|thread| scope.spawn(move || sum(thread))));
-            sums.into_iter().map(|sum| sum.join().unwrap()).sum::<f64>() / (threads * SEEDS) as f64
-        })
+        let figures: Vec<f64> = (0..seeds).into_par_iter().map(of_seed).collect();
+        figures.iter().sum::<f64>() / seeds as f64
     };
     let mut without = scenario.clone();
     switch_off(&mut without.config.tuning);
@@ -127,7 +122,7 @@ fn hedge_budget_share() {
 #[test]
 fn recruiting_tasks() {
     // The factor is 1.4, but 20 seeds give anything from 1.2 to 1.55: journal/leader-scale.md.
-    check_on_threads(10, plain(6), |it| it.recruiting_tasks = 0.0, stand_ins, 1.3);
+    check_over(200, plain(6), |it| it.recruiting_tasks = 0.0, stand_ins, 1.3);
 }
 
 #[test]
