@@ -48,7 +48,7 @@ fn midway(slice: SliceId, done: &[u8], wanted: &[u8]) -> Forecast {
 
 /// The plan, as (slice, tasks, to). Every worker holds every key, and nothing is missing but what they are asked for.
 fn plan_with(mut forecasts: Vec<Forecast>, change: impl FnOnce(&mut View)) -> Vec<(SliceId, TaskSet, u32)> {
-    const SLICES: usize = 8;
+    const SLICES: usize = 4 * MOVES_MAX;
     let config = Config::new(forecasts.len() as u32);
     let costs = Costs::new(crate::Workload::even(table(), SLICES as u32));
     let mut missing = vec![TaskSet::NONE; SLICES];
@@ -88,6 +88,24 @@ fn even_workers_are_left_alone() {
 #[test]
 fn a_slice_that_nobody_has_begun_goes_whole_to_an_idle_worker() {
     assert_eq!(plan(vec![worker(&[0, 1, 2]), worker(&[])]), [(0, set(&ALL), 1)]);
+}
+
+#[test]
+fn a_plan_caps_its_moves_of_choice_and_helps_the_latest_workers_first() {
+    // Each has two slices, and the second half are the later ones.
+    let cap = MOVES_MAX as u32;
+    let late = |index| Forecast { busy_for: (index / cap) as f32, ..worker(&[2 * index, 2 * index + 1]) };
+    let finished = |_| midway(0, &[], &[]);
+    let moves = plan((0..2 * cap).map(late).chain((0..=2 * cap).map(finished)).collect());
+    let helped = BTreeSet::from_iter(moves.iter().map(|&(slice, ..)| slice / 2));
+    assert_eq!((moves.len(), helped), (MOVES_MAX, (cap..2 * cap).collect()));
+}
+
+#[test]
+fn the_cap_on_moves_leaves_no_slice_with_a_silent_worker() {
+    let slices = Vec::from_iter(0..2 * MOVES_MAX as u32);
+    let silent = Forecast { availability: Availability::Unavailable, ..worker(&slices) };
+    assert_eq!(plan(vec![silent, worker(&[])]), Vec::from_iter(slices.iter().map(|&slice| (slice, set(&ALL), 1))));
 }
 
 #[test]
