@@ -6,9 +6,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Result;
-use tutti_protocol::{Hello, RELEASE, Usage};
+use bytes::Bytes;
+use tokio::time::{Instant, sleep_until};
+use tutti_protocol::{Hello, RELEASE, TaskId, Usage};
 use tutti_prover::{Bn254, Task};
-use tutti_scheduler::{Agenda, Machine, TaskResult};
+use tutti_scheduler::{Agenda, Machine, TaskResult, Work};
 use tutti_worker::SharedAgenda;
 
 use crate::Options;
@@ -51,7 +53,7 @@ pub fn start(
             let shared = tutti_worker::link(agenda, hello, coordinators, credentials)?;
             tokio::spawn(open_sets(shared.clone()));
             tokio::spawn(fetch_keys(shared.clone()));
-            tokio::spawn(run_tasks(shared, msm, replies.clone()));
+            tokio::spawn(run_tasks(shared, options.cores, msm, replies.clone()));
         }
         let serve = move || runtime.block_on(std::future::pending::<()>());
         std::thread::Builder::new().name("hollow".into()).spawn(serve)?;
@@ -76,20 +78,55 @@ async fn fetch_keys(shared: Arc<SharedAgenda>) -> Infallible {
     }
 }
 
-async fn run_tasks(shared: Arc<SharedAgenda>, msm: Duration, replies: Arc<Replies>) -> Infallible {
+/// A task that a worker sleeps for.
+struct Sleeping<S> {
+    work: Work<S>,
+    reply: Result<Bytes>,
+    /// The seconds that one core would still take.
+    left: f64,
+    /// Its time so far, times its cores.
+    core_time: Duration,
+}
+
+impl<S> Sleeping<S> {
+    /// As on a real worker, idle cores help the tasks that are running, but a witness gains none after its start.
+    fn cores(&self, even_share: f64) -> f64 {
+        if self.work.task == TaskId::WITNESS { even_share.min(self.work.cores.into()) } else { even_share }
+    }
+
+    fn speed(&self, even_share: f64) -> f64 {
+        self.cores(even_share).powf(SPEED_UP_EXPONENT)
+    }
+}
+
+async fn run_tasks(shared: Arc<SharedAgenda>, cores: u32, msm: Duration, replies: Arc<Replies>) -> Infallible {
+    let (mut tasks, mut counted_until) = (Vec::<Sleeping<_>>::new(), Instant::now());
     loop {
-        let mut work = shared.until(Agenda::next_work).await;
-        let task = Task::ALL[work.task.index()];
-        let speed = f64::from(work.cores).powf(SPEED_UP_EXPONENT) * rand::random_range(1.0 - JITTER..1.0 + JITTER);
-        let time = msm.mul_f32(task.cost_msms()).div_f64(speed);
-        let core_time = time * work.cores;
-        let (sleep, shared, replies) = (tokio::time::sleep(time), shared.clone(), replies.clone());
-        tokio::spawn(async move {
-            let reply = replies.of(work.run.slice, task, &work.input, &work.challenges);
-            sleep.await;
-            work.state = Some(Box::new(()));
+        let even_share = f64::from(cores) / tasks.len().max(1) as f64;
+        let first_end = tasks.iter().map(|task| Duration::from_secs_f64(task.left / task.speed(even_share))).min();
+        let begun = tokio::select! {
+            biased;
+            work = shared.until(Agenda::next_work) => Some(work),
+            () = sleep_until(counted_until + first_end.unwrap_or_default()), if first_end.is_some() => None,
+        };
+        let slept = counted_until.elapsed();
+        counted_until += slept;
+        for task in &mut tasks {
+            // A timer that fires late is no part of a task's time.
+            let (seconds, speed) = (slept.as_secs_f64(), task.speed(even_share));
+            task.core_time += Duration::from_secs_f64(seconds.min(task.left / speed) * task.cores(even_share));
+            task.left -= seconds * speed;
+        }
+        for Sleeping { work, reply, core_time, .. } in tasks.extract_if(.., |task| task.left <= 0.0) {
             let result = reply.map_or(TaskResult::Refused, |reply| TaskResult::Done(reply, core_time));
             shared.update(|agenda, reports| agenda.finish(work, result, Usage::default, reports));
-        });
+        }
+        if let Some(mut work) = begun {
+            let task = Task::ALL[work.task.index()];
+            let left = msm.mul_f32(task.cost_msms()).as_secs_f64() * rand::random_range(1.0 - JITTER..1.0 + JITTER);
+            let reply = replies.of(work.run.slice, task, &work.input, &work.challenges);
+            work.state = Some(Box::new(()));
+            tasks.push(Sleeping { work, reply, left, core_time: Duration::ZERO });
+        }
     }
 }
