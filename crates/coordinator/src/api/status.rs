@@ -172,13 +172,13 @@ fn circuit(manifest: &Manifest) -> Circuit {
 }
 
 pub(super) async fn snapshot(call: Call, leader: Leading) -> Answer<Json<Snapshot>> {
-    let mut snapshot = leader.view(|scheduler, now| scheduler.snapshot(now, call.caller.scope.as_deref()));
-    complete(&call.node, &leader, &*leader.overview().await, &mut snapshot.queues).await?;
+    let (mut snapshot, overview) = leader.snapshot(call.caller.scope.clone()).await;
+    complete(&call.node, &leader, &overview, &mut snapshot.queues).await?;
     let revoked = call.node.credentials.revoked().borrow().iter().cloned().collect();
     Ok(Json(Snapshot { revoked, ..snapshot }))
 }
 
 pub(super) async fn timeline(call: Call, leader: Leading) -> Answer<Json<Timeline>> {
     let detail = "only the last few batches of the present leader have timelines";
-    leader.timeline(&call.queue, call.batch_id()?).map(Json).ok_or_else(|| Problem::not_found(detail))
+    leader.timeline(call.queue.clone(), call.batch_id()?).await.map(Json).ok_or_else(|| Problem::not_found(detail))
 }

@@ -1,16 +1,17 @@
-//! What the status and the metrics show of the scheduler. Requests never take its lock: its own thread makes one copy for
-//! all who wait, and spends a bounded share of its time on that, however many ask.
+//! What the status, the metrics, snapshots and timelines show of the scheduler. Requests never take its lock: its own thread
+//! makes one copy for all who wait for the same thing, and spends a bounded share of its time on that, however many ask.
 
+use std::collections::HashMap;
 use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use tokio::sync::{mpsc, oneshot};
-use tutti_api::{Queue, Summary};
-use tutti_ledger::{Error, QueueName, QueueRecord};
+use tutti_api::{Queue, Snapshot, Summary, Timeline};
+use tutti_ledger::{BatchId, Error, QueueName, QueueRecord};
 use tutti_scheduler::Scheduler;
 
-use super::Leader;
+use super::{Leader, State};
 
 /// After making a copy, the thread makes none for this many times as long.
 const REST_FACTOR: u32 = 9;
@@ -28,7 +29,24 @@ pub(crate) struct QueueOverview {
     pub are_other_keys_ready: bool,
 }
 
-pub(super) type Request = oneshot::Sender<Arc<Overview>>;
+/// Takes what one caller wants, under the lock.
+pub(super) type Request = Box<dyn FnOnce(&mut Copies, &State, Duration) -> Answer + Send>;
+/// Wakes that caller, once the lock is free.
+type Answer = Box<dyn FnOnce() + Send>;
+
+/// What has been copied in one turn at the lock.
+#[derive(Default)]
+pub(super) struct Copies {
+    overview: Option<Arc<Overview>>,
+    snapshots: HashMap<Option<QueueName>, Arc<Snapshot>>,
+    timelines: HashMap<(QueueName, BatchId), Option<Arc<Timeline>>>,
+}
+
+impl Copies {
+    fn overview(&mut self, state: &State) -> Arc<Overview> {
+        self.overview.get_or_insert_with(|| Overview::new(&state.scheduler)).clone()
+    }
+}
 
 impl Overview {
     fn new(scheduler: &Scheduler) -> Arc<Overview> {
@@ -53,12 +71,40 @@ impl Overview {
 }
 
 impl Leader {
-    /// A copy that was made after this call began.
     pub async fn overview(&self) -> Arc<Overview> {
-        let (request, answer) = oneshot::channel();
-        let _ = self.overview_requests.send(request);
+        self.ask(|copies, state, _| copies.overview(state)).await
+    }
+
+    /// Every worker, and the batches of one queue or of all, with an overview of the same moment.
+    pub async fn snapshot(&self, only: Option<QueueName>) -> (Snapshot, Arc<Overview>) {
+        let asking = self.ask(move |copies, state, now| {
+            let make = || Arc::new(state.scheduler.snapshot(now, only.as_deref()));
+            (copies.snapshots.entry(only.clone()).or_insert_with(make).clone(), copies.overview(state))
+        });
+        let (snapshot, overview) = asking.await;
+        (Arc::unwrap_or_clone(snapshot), overview)
+    }
+
+    pub async fn timeline(&self, queue: QueueName, id: BatchId) -> Option<Timeline> {
+        let asking = self.ask(move |copies, state, _| {
+            let make = || state.timeline(&queue, id).map(Arc::new);
+            copies.timelines.entry((queue.clone(), id)).or_insert_with(make).clone()
+        });
+        asking.await.map(Arc::unwrap_or_clone)
+    }
+
+    /// A copy that was made after this call began.
+    async fn ask<T: Send + 'static>(
+        &self,
+        copy: impl FnOnce(&mut Copies, &State, Duration) -> T + Clone + Send + 'static,
+    ) -> T {
+        let ((caller, answer), for_thread) = (oneshot::channel(), copy.clone());
+        let _ = self.overview_requests.send(Box::new(|copies, state, now| {
+            let copied = for_thread(copies, state, now);
+            Box::new(|| _ = caller.send(copied))
+        }));
         // The thread ends with the term, and there is then nothing left to hold up.
-        answer.await.unwrap_or_else(|_| Overview::new(&self.lock().scheduler))
+        answer.await.unwrap_or_else(|_| copy(&mut Copies::default(), &self.lock(), self.now()))
     }
 
     /// One queue of an overview, or why it has no such queue.
@@ -81,12 +127,25 @@ impl Leader {
         let mut waiting = Vec::new();
         loop {
             requests.recv_many(&mut waiting, usize::MAX).await;
-            let (overview, took) = self.view(|scheduler, _| {
-                let began = Instant::now();
-                (Overview::new(scheduler), began.elapsed())
-            });
-            waiting.drain(..).for_each(|request| _ = request.send(overview.clone()));
+            let (answers, took) = {
+                let (mut copies, state, began) = (Copies::default(), self.lock(), Instant::now());
+                let answers = Vec::from_iter(waiting.drain(..).map(|request| request(&mut copies, &state, self.now())));
+                (answers, began.elapsed())
+            };
+            answers.into_iter().for_each(|answer| answer());
             tokio::time::sleep((took * REST_FACTOR).min(REST_MAX)).await;
         }
+    }
+}
+
+impl State {
+    fn timeline(&self, queue: &str, id: BatchId) -> Option<Timeline> {
+        if let Some(job) =
+            self.jobs.values().find(|job| job.saved.as_ref().is_some_and(|it| *it.0 == *queue && it.1 == id))
+        {
+            return Some(job.timeline(id, None));
+        }
+        let ended = self.timelines.iter().find(|(of, timeline)| **of == *queue && timeline.batch_id == id);
+        ended.map(|(_, timeline)| timeline.clone())
     }
 }
