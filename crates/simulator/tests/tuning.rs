@@ -7,6 +7,7 @@ mod common;
 use std::time::Duration;
 
 use common::{hang, kill, seconds, slow, wait, with};
+use rayon::prelude::*;
 use tutti_scheduler::Tuning;
 use tutti_simulator::{Fault, Lie, Machines, Record, Scenario, Target, run, slice_cost, tasks};
 
@@ -17,10 +18,16 @@ const NEVER: Duration = Duration::from_secs(1_000_000);
 
 /// Asserts that the figure is more than `factor` times worse once `switch_off` has changed the default tuning.
 #[track_caller]
-fn check(scenario: Scenario, switch_off: fn(&mut Tuning), figure: impl Fn(&Record) -> f64, factor: f64) {
+fn check(scenario: Scenario, switch_off: fn(&mut Tuning), figure: fn(&Record) -> f64, factor: f64) {
+    check_over(SEEDS, scenario, switch_off, figure, factor);
+}
+
+#[track_caller]
+fn check_over(seeds: u64, scenario: Scenario, switch_off: fn(&mut Tuning), figure: fn(&Record) -> f64, factor: f64) {
     let mean = |scenario: &Scenario| {
-        let figures = (0..SEEDS).map(|seed| figure(&run(&Scenario { seed, ..scenario.clone() }).unwrap()));
-        figures.sum::<f64>() / SEEDS as f64
+        let of_seed = |seed| figure(&run(&Scenario { seed, ..scenario.clone() }).unwrap());
+        let figures: Vec<f64> = (0..seeds).into_par_iter().map(of_seed).collect();
+        figures.iter().sum::<f64>() / seeds as f64
     };
     let mut without = scenario.clone();
     switch_off(&mut without.config.tuning);
@@ -114,7 +121,8 @@ fn hedge_budget_share() {
 
 #[test]
 fn recruiting_tasks() {
-    check(plain(6), |it| it.recruiting_tasks = 0.0, stand_ins, 1.3);
+    // The factor is 1.4, but 20 seeds give anything from 1.2 to 1.55: journal/leader-scale.md.
+    check_over(200, plain(6), |it| it.recruiting_tasks = 0.0, stand_ins, 1.3);
 }
 
 #[test]
