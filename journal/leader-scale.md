@@ -44,7 +44,7 @@ In a quieter spell, with a load of 15 to 30 and 12 threads for the fleet, the ta
 | third | 16.6 | 15.9 | 1.6 |
 | fourth; ready after 19 s | 4.1 | **11.6** | 0.20 |
 
-So the leader's CPU rises when its threads really run side by side. The cause was not profiled; the single heap is the first suspect.
+So the leader's CPU rises when its threads really run side by side. The single heap explains about a tenth of its CPU at most: see below.
 
 ## What each change gains by itself
 
@@ -65,6 +65,52 @@ The last three gain nothing here. The cap bounds a bad plan, which a calm batch 
 Indexed tables alone gained nothing at eight slices a machine, with 1.2 s of CPU. They are for the second row, where they were not measured apart.
 Nor were the scheduler's own thread, bundles, or the gap between ticks of 5 µs a slice.
 
+## With workers whose idle cores help
+
+Each target is still missed. The load was 40 to 125.
+
+| Row | Target | Wait, s | Leader's CPU, s |
+|---|---|---|---|
+| first; two runs | 0.35 s | 0.42, 0.44 | 1.01, 1.16 |
+| second; one batch | 1 s of CPU | | 1.38 |
+| third; two runs | 12 s | 13.7, 13.5 | 16.6, 16.1 |
+| fourth; one batch | 2.5 s | 3.1 | 11.9 |
+
+**The hollow workers had to change.** A sleep was fixed at its task's start, while the agenda kept less urgent tasks back so that idle cores could help.
+They now share their cores among the running tasks, as the simulator's do. This corrects the benchmark, and makes the product no faster.
+By itself it took the first row from 0.46 s to 0.42 and 0.44.
+
+**Ten queues are slow because the gaps between rounds stay empty.** The log shows the batches in single file, each as slow as a lone one.
+[Backfilling](queues.md) stops once a round is forecast to end within the longest task, 132 ms here. With a slice for each core no worker is free before that.
+So the fleet idles through each round's tail, its combining and its orders.
+
+| Ten queues, in turns | Wait, s | Times the arithmetic | Moves |
+|---|---|---|---|
+| sleeps fixed at the start | 14.6, 16.4 | 1.40, 1.57 | 7,040, 12,300 |
+| idle cores help | 13.7, 13.5 | 1.32, 1.29 | 5,979, 5,377 |
+| the same, and workers ignore `Order::Expect` | 11.7, 11.7 | **1.12, 1.12** | 12,771, 18,166 |
+
+Three more turns ran beside a build, short of cores. The three rows took 16.5 to 17.8, 14.8 to 19.5, and 13.8 to 18.7 s.
+
+The last row is not shipped. Its hollow workers took `Order::Expect(None)` before each choice of a task. That costs the most urgent batch up to a task at each challenge,
+which was a quarter of its wait with large slices, and it doubles or triples the moves.
+
+**The single heap stays.** With a heap for each thread, a flood of idle connections took a coordinator to 748 MiB ([the fault harness](fault-harness.md)). Three runs each, in turns, at a load of 100 to 120:
+
+| | Wait, s | Leader's CPU, s | Combining, s |
+|---|---|---|---|
+| first row, one heap | 0.66–0.72 | 0.81–0.92 | 0.12–0.14 |
+| a heap for each thread | 0.63–0.68 | 0.80–0.89 | 0.07–0.08 |
+| four queues, one heap | 5.9–6.1 | 5.1–5.4 | 0.26–0.35 |
+| a heap for each thread | 5.9–6.0 | 4.7–4.8 | 0.29–0.37 |
+
+At a load of 60, one run of the first row with many heaps took 0.41 s and 0.95 s of CPU.
+
+**Snapshots and timelines** are now copied by the scheduler's thread, within the status's share of its time. No row asks for them, so the gain was not measured.
+
+**The test of `recruiting_tasks` had too few seeds.** It asks for 1.3 times the stand-ins without that cost, and its 20 seeds came to give 1.23.
+Ten sets of 20 seeds gave 1.21 to 1.42 before this page's changes, and 1.23 to 1.55 after. All 200 give 1.36 and 1.40, so the test now takes them all.
+
 ## Choices
 
 - **The lock stays.** Reports and ticks are nearly all events, and one thread gives them. An actor for the rare events too would make each of them asynchronous, and spare that thread nothing.
@@ -78,9 +124,10 @@ Nor were the scheduler's own thread, bundles, or the gap between ticks of 5 µs 
   At 32,768 slices the scheduler's thread has 26% of it, the links 28%, and the combiner with all else 44%. No function has over 6%; the largest is a lookup of a tag, which misses the cache.
   The scheduler's 1.9 s is five times its floor, and is the next limit.
 - **That calm moves came from a slow leader.** Over half came from the forecast, which took seven of a worker's eight running tasks for not begun.
-- **That the coordinator's single heap would hold the threads up.** A heap for each thread saved no CPU here (1.17 s). Try again with free cores.
+- **That the coordinator's single heap would hold the threads up.** A heap for each thread saves at most a tenth of the CPU.
 
 ## What is left
 
 A worker that replies once for a group of slices would divide the reports and the square roots by the group's size. `Hy` and the openings would stay.
-`/v1/cluster` and timelines still take the scheduler's lock.
+A rule that fills every gap while a long backlog waits, and the first batch has time to spare, should meet the third row's target.
+Ten calm queues also make twice the moves that they did before idle cores helped and [returning workers took more](bugs/zone-return.md). Which change causes that is not known.
