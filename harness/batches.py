@@ -5,12 +5,14 @@ import queue
 import struct
 import subprocess
 import threading
+from collections.abc import Iterator
 from dataclasses import dataclass
 from pathlib import Path
 
 import blobs
 
 CHECKPOINT_AT, CHECKPOINT_BYTES, COUNT_AT, PAYMENT_BYTES, END_BYTES = 32, 64, 96, 116, 4
+NOTE = bytes.fromhex("fffffffe")
 POISON_LETTERS = {"abort": ord("a"), "loop": ord("l")}
 LOWEST_BYTE_OF = {"amount": 15, "nonce": 19, "signature": 115}
 
@@ -27,8 +29,13 @@ class Batch:
 
     @property
     def end(self):
-        after = END_BYTES + (blobs.POINT_BYTES if self.has_blobs else 0)
-        return self.body[-after - CHECKPOINT_BYTES : -after]
+        at = self.end_of_checkpoints()
+        return self.body[at - CHECKPOINT_BYTES : at]
+
+    def end_of_checkpoints(self) -> int:
+        if self.body.startswith(NOTE, COUNT_AT):
+            return max((end for _, end in sections(self.body)), default=COUNT_AT)
+        return len(self.body) - END_BYTES - (blobs.POINT_BYTES if self.has_blobs else 0)
 
     def distinctive_offsets(self):
         """Where words lie that no earlier batch has: the signatures, and the last checkpoint."""
@@ -128,13 +135,21 @@ class Supply:
 
 
 def payment_offsets(body):
-    """For a batch with no padding before its end, such as `tutti generate` makes."""
+    return (at for payments, _ in sections(body) for at in payments)
+
+
+def sections(body: bytes) -> Iterator[tuple[range, int]]:
+    """Where each section's payments lie, and where its checkpoint ends, in a batch such as `tutti generate` makes."""
     at = COUNT_AT
     while body[at : at + END_BYTES] != bytes(END_BYTES):
+        if body.startswith(NOTE, at):
+            at += 8 + int.from_bytes(body[at + 4 : at + 8], "big")
+            continue
         payments, body_bytes, words = struct.unpack_from(">III", body, at)
         at += 12
-        yield from range(at, at + payments * PAYMENT_BYTES, PAYMENT_BYTES)
+        offsets = range(at, at + payments * PAYMENT_BYTES, PAYMENT_BYTES)
         at += body_bytes
         bitmap_bytes = (words + 7) // 8
         repeats = sum(byte.bit_count() for byte in body[at : at + bitmap_bytes])
         at += bitmap_bytes + 4 * repeats + 32 * (words - repeats) + CHECKPOINT_BYTES
+        yield offsets, at

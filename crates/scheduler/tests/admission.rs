@@ -168,6 +168,16 @@ fn a_named_id_is_saved_in_its_turn_or_refused() {
 }
 
 #[test]
+fn a_later_copy_does_not_restart_the_wait_of_a_held_seal() {
+    let mut fleet = idle_fleet();
+    put(&mut fleet, 50, 5);
+    let (queue, idempotency_key) = (common::QUEUE.into(), "50".into());
+    fleet.handle(Event::Opened { job: JobId(51), queue, set: common::set(), idempotency_key, began_at: SECOND });
+    fleet.run(EARLIER_IDS_WAIT_MAX, |_, work| right(work));
+    assert_eq!(answers(&fleet.actions), [(50, Err(Refusal::OutOfTurn))]);
+}
+
+#[test]
 fn the_next_id_comes_after_those_that_a_restore_has_skipped() {
     let (mut fleet, mut restored) = (idle_fleet(), common::queue(2, 1, Tips::new()));
     if let Event::Ledger(Change::Queue { last_accepted, .. }) = &mut restored {

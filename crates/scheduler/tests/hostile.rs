@@ -44,15 +44,18 @@ fn play(seed: u64) -> u32 {
     let mut scheduler = common::scheduler(SLICES, 4);
     let mut agendas: Vec<_> = (0..4).map(|boot| common::agenda(boot, [])).collect();
     let mut events = VecDeque::new();
+    let inputs = || vec![Bytes::from_static(b"input"); SLICES as usize];
     for id in 1..4 {
-        let (job, inputs) = (JobId(id), vec![Bytes::from_static(b"input"); SLICES as usize]);
-        events.extend(common::inherited(id, job, inputs));
+        events.extend(common::inherited(id, JobId(id), inputs()));
     }
     let mut rounds = 0;
     for step in 0..400 {
         let (now, mut reports) = (Duration::from_millis(20 * step), vec![Vec::new(); agendas.len()]);
         let mut actions = Vec::new();
         events.push_back(Event::Tick);
+        if step == 10 {
+            events.extend(common::upload(JobId(4), inputs()));
+        }
         events.drain(..).for_each(|event| scheduler.handle(now, event, &mut actions));
         for action in actions {
             match action {
@@ -66,6 +69,7 @@ fn play(seed: u64) -> u32 {
                     events.push_back(Event::Combined { job, attempt, verdict });
                     rounds += 1;
                 }
+                Action::Save { job } => events.push_back(common::saved(4, common::record(job))),
                 Action::Publish(publication) => events.push_back(common::published(publication.id, Tips::new())),
                 _ => {}
             }

@@ -163,7 +163,7 @@ fn an_honest_worker_whose_link_keeps_breaking_is_not_quarantined() {
 #[test]
 #[should_panic(expected = "known issue: one wrong worker causes a ninth replay")]
 fn one_wrong_worker_causes_at_most_eight_replays() {
-    if let Some(violation) = first_violation(Scenario::rollups(8_310_461), 7..200) {
+    if let Some(violation) = first_violation(Scenario::rollups(8_310_461), 0..200) {
         assert!(violation.what.contains("replayed 9 times for 1 liars"), "{violation}");
         panic!("known issue: one wrong worker causes a ninth replay");
     }
@@ -173,7 +173,7 @@ fn one_wrong_worker_causes_at_most_eight_replays() {
 #[test]
 #[should_panic(expected = "known issue: reports of keys pass the byte budget")]
 fn fetching_many_keys_takes_no_worker_past_its_byte_budget() {
-    if let Some(violation) = first_violation(Scenario::rollups(9_335_120), 84..400) {
+    if let Some(violation) = first_violation(Scenario::rollups(9_335_120), 0..400) {
         assert!(violation.what.contains(" wrote "), "{violation}");
         panic!("known issue: reports of keys pass the byte budget");
     }

@@ -69,7 +69,11 @@ fn with_relations_checked(command: Command, args: &[OsString], from_file: Vec<Os
         let flag = named(ContextKind::InvalidArg);
         match error.kind() {
             ErrorKind::MissingRequiredArgument => {
-                bail!("one of them needs another flag; give {} too", flag.split(' ').next().unwrap_or_default())
+                // Of several flags that would do, such as `<--every S|--scenario F>`, the first is named.
+                bail!(
+                    "one of them needs another flag; give {} too",
+                    flag.trim_start_matches('<').split([' ', '|']).next().unwrap_or_default()
+                )
             }
             ErrorKind::ArgumentConflict => {
                 bail!("{flag} cannot be used with {}; take one out", named(ContextKind::PriorArg))
@@ -93,7 +97,7 @@ fn alternatives(command: &str, flag: &str) -> &'static [&'static str] {
             "bench",
             "dir" | "circuit" | "curve" | "slices" | "rows-log2" | "rows" | "payments" | "payments-per-slice"
             | "chain-id" | "blobs" | "steps" | "workers" | "threads" | "worker-memory" | "coordinators" | "etcd"
-            | "api-tls" | "coordinator-flag" | "worker-flag" | "fault",
+            | "sizes" | "accounts-max" | "api-tls" | "coordinator-flag" | "worker-flag" | "fault",
         ) => &["url"],
         ("export-verifier", "dir") => &["url", "keys", "key"],
         ("export-verifier", "keys" | "queue") => &["key"],

@@ -56,8 +56,8 @@ fn changed_source(root: &Path) -> Result<Source> {
     let protocol = source.change_number(versions, "PROTOCOL_VERSION", |version| version + 1)?;
     source.change_number(versions, "PROTOCOL_VERSION_MIN", |_| protocol - 1)?;
     source.add_variant("crates/protocol/src/message.rs", "Up", "/// Made up.\nNews")?;
-    let hear = "match (receiver.receive().await?, &following) {";
-    let log = r#"(Up::News, _) => tracing::info!("a worker speaks the next protocol version"),"#;
+    let hear = "match message {";
+    let log = r#"Up::News => tracing::info!("a worker speaks the next protocol version"),"#;
     source.replace("crates/coordinator/src/links.rs", hear, &format!("{hear} {log}"))?;
     let converse = "let Err(error) = self.converse(link,";
     let send = format!(

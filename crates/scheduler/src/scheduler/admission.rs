@@ -84,13 +84,13 @@ impl Scheduler {
 
     /// Whether a batch would be admitted only by counting on workers that may have died unnoticed, since probes grow rare
     /// while uploads stay open.
-    pub(super) fn needs_roll_call(&self, queue: &str, set: KeySetId) -> bool {
-        if self.activity() != Activity::Filling || self.admission(queue, set).is_err() {
+    pub(super) fn needs_roll_call(&self, queue: &str, set: KeySetId, size: u32) -> bool {
+        if self.activity() != Activity::Filling || self.admission_at(queue, set, size).is_err() {
             return false;
         }
-        let needed = self.queues.named(queue).map_or(0, |queue| self.workers_needed(queue));
+        let needed = self.queues.named(queue).map_or(0, |queue| self.workers_needed_at(queue, size));
         let is_heard = |id| !self.workers.is_long_unheard(id, self.now, &self.config.tuning);
-        let (heard, unserved) = self.workers_and_unserved_slices(set, ANY_SIZE, is_heard);
+        let (heard, unserved) = self.workers_and_unserved_slices(set, size, is_heard);
         needed > 0 && (heard < needed || unserved > 0)
     }
 

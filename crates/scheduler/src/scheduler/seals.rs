@@ -68,6 +68,13 @@ impl Scheduler {
         self.answer_seals();
     }
 
+    /// A later copy of an upload replaces only one that may have broken off. A held seal keeps its deadline.
+    pub(super) fn withdraw_unless_sealed(&mut self, job: JobId) {
+        if !self.held_seals.iter().any(|seal| seal.job == job) {
+            self.on_withdrawn(job);
+        }
+    }
+
     /// A report may be what a seal waits for. Counting the workers is left to a tick, which deals with many reports at once.
     pub(super) fn wake_seals(&mut self) {
         if self.held_seals.iter().any(|seal| seal.wait != Wait::EarlierIds) {
@@ -107,10 +114,11 @@ impl Scheduler {
             let may_come = id > queue.next_id() && may_wait_for(Wait::EarlierIds);
             return if may_come { Decision::Hold(Wait::EarlierIds) } else { Decision::Refuse(Refusal::OutOfTurn) };
         }
-        if wait != Wait::Connecting && may_wait_for(Wait::RollCall) && self.needs_roll_call(queue.name(), set) {
+        let size = inputs.len() as u32;
+        if wait != Wait::Connecting && may_wait_for(Wait::RollCall) && self.needs_roll_call(queue.name(), set, size) {
             return Decision::Hold(Wait::RollCall);
         }
-        let Err(refused) = self.admission_at(queue.name(), set, inputs.len() as u32) else { return Decision::Save };
+        let Err(refused) = self.admission_at(queue.name(), set, size) else { return Decision::Save };
         let are_workers_coming = match refused.why {
             Shortage::Connecting { .. } => true,
             // Only a moment after it joins does a worker answer its first probe, and say which keys it holds.

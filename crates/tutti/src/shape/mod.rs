@@ -67,7 +67,7 @@ mod tests {
     fn each_job_gets_its_shape() {
         let [real, stronger] = [Bn254, Bls12_381].map(|curve| payments(40_000, curve));
         let cases = [
-            ("the real batch", &real, small_machines(512), (18, 2193)),
+            ("the real batch", &real, small_machines(512), (17, 4545)),
             ("the stronger curve", &stronger, small_machines(512), (17, 4545)),
             ("an eighth of both", &payments(5_000, Bn254), small_machines(64), (17, 630)),
             ("half of the machines", &real, small_machines(256), (18, 2193)),
