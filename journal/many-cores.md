@@ -59,6 +59,22 @@ The simulator's wait over the balanced time, on 64 steady machines of eight core
 | Simulated | 1.09 to 1.11 | 1.15 | 1.09 to 1.10 | 1.07 | 1.05 |
 | The forecast of `tutti size` | 1.15 | 1.13 | 1.09 | 1.05 | 1.03 |
 
+## On a machine of its own
+
+`tutti bench --circuit random --curve bls12-381 --batches 2`, on 32 AMD EPYC cores with AVX2 and no AVX-512, before [pairs](pairs.md). Old (`7610865e`) and new (`3eb6ae56`) took turns.
+The table has each run's median wait in seconds. In the runs with a star the host withheld CPU. Batches came every 15 s, or 6 s for one slice, so each wait over that includes some queueing.
+
+| | Old | New |
+|---|---|---|
+| 2^22 rows on one worker of 8 threads, in the shape that each picks | 30.2, 24.8, 48.5* | 27.7, 31.5*, 21.7 |
+| 16 slices of 2^18 rows on one worker of 8 threads | 32.8, 26.2, 49.7* | 28.4, 34.9*, 22.8 |
+| The same on eight workers of one | 30.2, 26.2, 44.8* | 25.7, 45.7*, 22.8 |
+| One slice on 8 threads | 1.68, 1.50, 2.56* | 1.53, 3.04*, 1.41 |
+| One slice on one thread, as CPU time | 9.9, 10.7, 10.9* | 9.8, 13.5*, 10.2 |
+
+The new code is about 1.1 times as fast, which is inside the spread, and **misses the target of 1.25.** One worker took 1.11 and 1.00 times as long as eight, against a target of 1.02.
+Eight threads are 6.4 and 7.2 times as fast as one, but the old code already gave 5.9 and 7.2.
+
 ## Memory and the shape
 
 By the budget's own count, a worker of eight cores and 32 GiB keeps all 15 copies up to 2^19 rows a thread. At 2^20, a real one gave 11 of its 16 keys eight copies,

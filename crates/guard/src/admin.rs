@@ -199,10 +199,11 @@ pub(crate) async fn describe(peers: &Peers) -> String {
 }
 
 async fn survey(peers: &Peers) -> Vec<MemberStatus> {
-    let answers = join_all(peers.places().map(|place| join(peers.ask(place, None), peers.works(place))));
+    let answers = join_all(peers.places().map(|place| join(peers.report_of(place), peers.works(place))));
     let sizes = join_all(peers.etcd.iter().map(|etcd| etcd.call(Status {}, SIZE_TIME_MAX)));
     let (answers, sizes) = join(answers, sizes).await;
-    let reports: Vec<_> = answers.iter().filter_map(|(report, _)| report.as_ref().ok().cloned()).collect();
+    let mut reports: Vec<_> = answers.iter().filter_map(|(report, _)| report.as_ref().ok().cloned()).collect();
+    reports.retain(|report| report.members == peers.members);
     let advice = if reports.len() == peers.members.len() {
         advise(&reports)
     } else {
@@ -214,6 +215,13 @@ async fn survey(peers: &Peers) -> Vec<MemberStatus> {
     let takes_bodies = refusing < quorum(peers.members.len());
     let statuses = answers.into_iter().zip(sizes).zip(peers.members.clone());
     let statuses = statuses.map(|(((report, commits), size), address)| {
+        // A guard that has not yet heard of another member's new address takes bodies all the same.
+        let is_fit = |report: &Report| {
+            let takes_bodies = report.members.len() == peers.members.len() && report.refuses_bodies.is_none();
+            report.flaw.is_none() && report.has_bodies && takes_bodies
+        };
+        let works = commits && report.as_ref().is_ok_and(is_fit);
+        let report = report.and_then(|report| peers.if_same_members(report));
         let usage = report.as_ref().ok().zip(size.ok().map(|size| size.db_size_in_use));
         let free_bytes = usage.map(|(report, used_bytes)| report.room_bytes().saturating_sub(used_bytes));
         let free_bytes = if takes_bodies { free_bytes } else { Some(0) };
@@ -221,8 +229,6 @@ async fn survey(peers: &Peers) -> Vec<MemberStatus> {
         let is_crowded = report.as_ref().is_ok_and(Report::is_crowded);
         let state = report.as_ref().ok().map(|report| report.state.clone());
         let release = report.as_ref().ok().map(|report| report.release.clone());
-        let is_fit = |report: &Report| report.flaw.is_none() && report.has_bodies && report.refuses_bodies.is_none();
-        let works = commits && report.as_ref().is_ok_and(is_fit);
         let was_mended = report.as_ref().is_ok_and(|report| replacement_news(report).is_some());
         let detail = match report {
             Ok(report) => {

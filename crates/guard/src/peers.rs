@@ -74,7 +74,10 @@ impl Peers {
 
     /// One guard's report, after giving it an order or none.
     pub async fn ask(&self, place: usize, order: Option<Order>) -> io::Result<Report> {
-        let report = self.call(place, order.map_or(Request::Report, Request::Order)).await?;
+        self.if_same_members(self.call(place, order.map_or(Request::Report, Request::Order)).await?)
+    }
+
+    pub fn if_same_members(&self, report: Report) -> io::Result<Report> {
         (report.members == self.members)
             .then_some(report)
             .ok_or_else(|| io::Error::other("it was given other --members"))

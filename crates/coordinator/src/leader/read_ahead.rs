@@ -4,51 +4,17 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use parking_lot::Mutex;
-use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot};
+use tokio::sync::oneshot;
 use tokio_util::task::AbortOnDropHandle;
 use tracing::info;
 use tutti_ledger::{Batch, BatchId, Progress, QueueName};
 
 use super::TermContext;
 use super::job::Loaded;
+use super::readings::{BODY_BYTES_MAX, Read, Reading};
 
-/// The bodies that a standby holds have this many bytes in all, or are a single one. Their inputs come on top.
-const BODY_BYTES_MAX: u32 = 256 << 20;
 /// A new leader loads a smaller body while its workers are still joining it.
 const BODY_BYTES_MIN: u64 = 1 << 20;
-
-pub(crate) struct ReadAhead {
-    readings: Mutex<BTreeMap<(QueueName, BatchId), Reading>>,
-    /// A permit for each byte.
-    room: Arc<Semaphore>,
-}
-
-struct Reading {
-    /// Gives `None` after any trouble. A leader then reads the batch itself, and deals with that.
-    task: AbortOnDropHandle<Option<Read>>,
-    /// Once this is dropped the task waits for no room, since a leader's scheduler bounds what it loads.
-    needs_room: oneshot::Sender<()>,
-}
-
-struct Read {
-    record: Batch,
-    loaded: Arc<Loaded>,
-    _room: Option<OwnedSemaphorePermit>,
-}
-
-impl ReadAhead {
-    pub fn new() -> Self {
-        ReadAhead { readings: Mutex::default(), room: Semaphore::new(BODY_BYTES_MAX as usize).into() }
-    }
-
-    /// The batch with this record, if it has been read ahead or is being read. After a restore, another may have its id.
-    pub(super) async fn take(&self, queue: &QueueName, id: BatchId, record: &Batch) -> Option<Arc<Loaded>> {
-        let Reading { task, needs_room } = self.readings.lock().remove(&(queue.clone(), id))?;
-        drop(needs_room);
-        task.await.ok()?.filter(|read| read.record == *record).map(|read| read.loaded)
-    }
-}
 
 impl TermContext {
     /// Drops the batches that wait no longer. A standby also begins to read those that a new leader would start on.

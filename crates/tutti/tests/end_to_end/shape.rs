@@ -9,7 +9,7 @@ fn sizing_says_what_the_real_batch_needs_and_makes_nothing() {
     let dir = Folder::new();
     let size = |flags: &str| succeeds(&mut tutti(dir.path(), &format!("size --row-time 7 --curve bn254 {flags}")));
     let said = size("--payments 40000 --workers 512");
-    assert!(said.contains("4096 slices of 2^18 rows (2193 in use)"), "{said}");
+    assert!(said.contains("8192 slices of 2^17 rows (4545 in use)"), "{said}");
     assert!(["wait", "memory", "bytes"].iter().all(|figure| said.contains(figure)), "{said}");
     assert!(size("--payments 40000 --workers 128").contains("2048 slices of 2^19 rows (1096 in use)"));
     assert!(size("--circuit random --rows 2^30 --workers 512").contains("4096 slices of 2^18 rows"));
