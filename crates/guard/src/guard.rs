@@ -178,8 +178,11 @@ impl Guard {
         if let Some(flaw) = &flaw {
             tracing::error!(flaw, "this member's disk holds a damaged copy; test this machine's disk and memory");
         }
-        // A disk that cannot be written must still be reported, or the others could begin no round.
-        self.bodies.open(&self.copies).await.ok();
+        // A disk that cannot be written must still be reported, or the others could begin no round. One that seems
+        // damaged is left untouched for now, since it is read again only if nothing in it has changed.
+        if !matches!(disk, Disk::Damaged(_)) {
+            self.bodies.open(&self.copies).await.ok();
+        }
         let earlier_copies = self.copies.count_earlier().await;
         self.report.send_modify(|report| {
             (report.state, report.flaw, report.earlier_copies) = (State::Stopped(disk), flaw, earlier_copies);
