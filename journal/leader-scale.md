@@ -111,6 +111,21 @@ At a load of 60, one run of the first row with many heaps took 0.41 s and 0.95 s
 **The test of `recruiting_tasks` had too few seeds.** It asks for 1.3 times the stand-ins without that cost, and its 20 seeds came to give 1.23.
 Ten sets of 20 seeds gave 1.21 to 1.42 before this page's changes, and 1.23 to 1.55 after. All 200 give 1.36 and 1.40, so the test now takes them all.
 
+## On a machine of its own
+
+`tutti-hollow --threads 12`, on 32 AMD EPYC cores. Old (`6adfedaf`) and new (`c513fd6c`) took turns. The new program has the seal's and the ledger's changes too, and its hollow workers' idle cores help.
+
+| Seconds | Old | New | Target |
+|---|---|---|---|
+| 4,096 slices on 512 × 64 | 0.81, 0.84, 0.90 | 0.47, 0.48, 0.47 | 0.35 |
+| Ten queues, over the arithmetic | 1.62, 1.59, 1.62 | 1.26, 1.24, 1.27 | 1.15 |
+| 32,768 slices on 4,000 × 8 | 5.3, 5.0, 5.4 | 3.0, 3.2, 3.1 | 2.5 |
+| The leader's CPU in that row | 8.0, 7.9, 8.1 | **13.3, 13.4, 13.6** | |
+| Added by the leader's death, with 30 MB | 0.69, 0.62, 0.59 | 0.30, 0.29, 0.23 | 0.7 |
+
+No run had a false alarm. The leader waits less, but takes more CPU on more threads. On an idle Xeon, the new program alone took 1.2 s of the leader's CPU
+with eight real workers, against a target of 1. There the leader's death added nothing with 248 MB, in one run. From the last byte of a slow upload of 30 MB to its id took 20 to 33 ms, over HTTP, on a lone coordinator with an archive.
+
 ## Choices
 
 - **The lock stays.** Reports and ticks are nearly all events, and one thread gives them. An actor for the rare events too would make each of them asynchronous, and spare that thread nothing.

@@ -178,6 +178,22 @@ fn a_later_copy_does_not_restart_the_wait_of_a_held_seal() {
 }
 
 #[test]
+fn a_flood_of_seals_does_not_put_the_next_tick_off_for_ever() {
+    for refused_or_held in [1, 9] {
+        let (mut scheduler, mut actions) = (common::scheduler(1, 1), Vec::new());
+        scheduler.handle(Duration::ZERO, common::saved(1, common::record(JobId(1))), &mut actions);
+        for ms in 2..1000 {
+            let (job, inputs) = (JobId(ms), vec![Bytes::new()]);
+            let [opened, ..] = common::upload(job, inputs.clone());
+            for event in [opened, Event::Sealed { job, named_id: Some(refused_or_held), inputs }] {
+                scheduler.handle(Duration::from_millis(ms), event, &mut actions);
+            }
+        }
+        assert!(scheduler.next_tick() < SECOND);
+    }
+}
+
+#[test]
 fn the_next_id_comes_after_those_that_a_restore_has_skipped() {
     let (mut fleet, mut restored) = (idle_fleet(), common::queue(2, 1, Tips::new()));
     if let Event::Ledger(Change::Queue { last_accepted, .. }) = &mut restored {
