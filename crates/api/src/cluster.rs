@@ -62,6 +62,12 @@ pub struct WorkerView {
     pub name: Arc<str>,
     /// The machine that it runs on.
     pub host: Arc<str>,
+    /// Its zone. Empty if it was given none.
+    #[serde(default)]
+    pub zone: Arc<str>,
+    /// Whether it joined with a token, and so is forgotten once it has gone.
+    #[serde(default)]
+    pub transient: bool,
     /// The arithmetic that it proves with.
     pub kernels: Arc<str>,
     /// The release of Tutti that it runs.

@@ -47,7 +47,13 @@ pub fn start(
         for index in (thread..options.workers).step_by(options.threads as usize) {
             let _in_runtime = runtime.enter();
             let name = format!("worker-{index}");
-            let hello = Hello { host: name.clone(), name, kernels: "hollow".into(), release: RELEASE.into() };
+            let hello = Hello {
+                host: name.clone(),
+                name,
+                kernels: "hollow".into(),
+                release: RELEASE.into(),
+                ..Hello::default()
+            };
             let machine = Machine { cores: options.cores, disk_bytes: DISK_BYTES, point_ns };
             let agenda = Agenda::new(machine, rand::random(), []);
             let shared = tutti_worker::link(agenda, hello, coordinators, credentials)?;

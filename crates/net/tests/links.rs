@@ -82,7 +82,13 @@ fn write_credentials_for_roles(dir: &std::path::Path) {
 }
 
 fn hello() -> Hello {
-    Hello { name: "w1".into(), host: "h1".into(), kernels: "portable".into(), release: "1.2.3".into() }
+    Hello {
+        name: "w1".into(),
+        host: "h1".into(),
+        kernels: "portable".into(),
+        release: "1.2.3".into(),
+        ..Hello::default()
+    }
 }
 
 #[tokio::test]

@@ -13,7 +13,8 @@ use crate::{
 
 /// A worker's first message to any coordinator. The worker's newest protocol version goes before it, in its own frame.
 ///
-/// It is sent before a version is agreed, so it never changes. What a worker has to say besides goes in an [`Up`].
+/// It is sent before a version is agreed, so it changes only in a release that speaks no earlier version. What a worker
+/// has to say besides goes in an [`Up`].
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Hello {
     /// The worker's name, unique in its cluster.
@@ -24,6 +25,12 @@ pub struct Hello {
     pub kernels: String,
     /// Its [`crate::RELEASE`].
     pub release: String,
+    /// The zone that the worker would be lost with. Empty if the worker was given none.
+    pub zone: String,
+    /// Whether the worker joined with a token, and so is not expected back once it has gone. This is never sent: the
+    /// coordinator reads it from the worker's certificate.
+    #[serde(skip)]
+    pub is_transient: bool,
 }
 
 /// A message that goes down a link: from a coordinator to a worker.

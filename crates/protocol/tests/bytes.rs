@@ -29,8 +29,15 @@ fn tasks() -> TaskSet {
 #[test]
 fn the_version_and_the_hello() {
     assert_eq!(PROTOCOL_VERSION, 6);
-    let hello = Hello { name: "w".into(), host: "h".into(), kernels: "avx2".into(), release: "1".into() };
-    check(&[(hello, "0177016804617678320131")]);
+    let hello = Hello {
+        name: "w".into(),
+        host: "h".into(),
+        kernels: "avx2".into(),
+        release: "1".into(),
+        zone: "z".into(),
+        is_transient: false,
+    };
+    check(&[(hello, "0177016804617678320131017a")]);
 }
 
 #[test]

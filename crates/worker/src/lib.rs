@@ -109,6 +109,8 @@ pub async fn run(options: Options, catalog: Arc<dyn Catalog>) -> anyhow::Result<
         host: options.host.clone().unwrap_or_else(host::name),
         kernels: Backend::current().name().into(),
         release: tutti_protocol::RELEASE.into(),
+        zone: options.zone.clone().unwrap_or_default(),
+        ..Hello::default()
     };
     // The store is not read until a leader names its keys, but a mistake in its address should show at the start.
     KeyStore::open(&options.keys)?;

@@ -15,6 +15,9 @@ pub struct Options {
     /// [default: the host's name]
     #[arg(long)]
     pub host: Option<String>,
+    /// The zone or data centre that this worker is in. Each key has a copy in every zone
+    #[arg(long, value_name = "NAME")]
+    pub zone: Option<String>,
     /// Every coordinator's --listen address
     #[arg(long, required = true, value_delimiter = ',', value_name = "HOST:PORT")]
     pub coordinators: Vec<String>,

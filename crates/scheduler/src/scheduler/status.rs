@@ -268,6 +268,8 @@ impl Scheduler {
         WorkerView {
             name: worker.name.clone(),
             host: worker.host.clone(),
+            zone: worker.zone.clone(),
+            transient: worker.is_transient,
             kernels: worker.kernels.clone(),
             release: worker.release.clone(),
             cores: worker.cores,

@@ -142,6 +142,8 @@ impl Workers {
     pub fn connect(&mut self, id: WorkerId, link: LinkId, hello: &Hello) {
         self[id].link = Some(link);
         self[id].host = hello.host.as_str().into();
+        self[id].zone = hello.zone.as_str().into();
+        self[id].is_transient = hello.is_transient;
         self[id].kernels = hello.kernels.as_str().into();
         self[id].release = hello.release.as_str().into();
         self.by_link.insert(link, id);

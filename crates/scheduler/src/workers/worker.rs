@@ -73,6 +73,9 @@ pub(crate) struct Running {
 pub(crate) struct Worker {
     pub name: Arc<str>,
     pub host: Arc<str>,
+    /// See [`tutti_protocol::Hello`] for these two.
+    pub zone: Arc<str>,
+    pub is_transient: bool,
     pub kernels: Arc<str>,
     pub release: Arc<str>,
     pub link: Option<LinkId>,

@@ -163,7 +163,13 @@ async fn a_workers_later_links_close_its_earlier_ones() {
     let cluster = Cluster::start(&format!("{TINY} --workers 1")).await;
     let identity = credentials::workers::identity(&cluster.dir().join("credentials"), "stolen").unwrap();
     let (connector, address) = (Connector::new(&identity).unwrap(), cluster.flag(COORDINATOR, "--listen"));
-    let hello = Hello { name: "stolen".into(), host: "h".into(), kernels: "portable".into(), release: "1".into() };
+    let hello = Hello {
+        name: "stolen".into(),
+        host: "h".into(),
+        kernels: "portable".into(),
+        release: "1".into(),
+        ..Hello::default()
+    };
     let mut links = Vec::new();
     for _ in 0..8 {
         let mut link = tutti_net::dial(&connector, &address, &hello, 1 << 20).await.unwrap();
