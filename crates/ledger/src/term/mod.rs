@@ -32,8 +32,8 @@ use tokio_util::sync::DropGuard;
 use writer::Writer;
 
 use crate::campaign::BEAT_PERIOD;
-use crate::schema::{SEAT, Seat, encode};
-use crate::{BatchId, Change, Error, Ledger, QueueChange, QueueName, QueueRecord, StateTransition};
+use crate::schema::{LOAD, SEAT, Seat, encode};
+use crate::{BatchId, Change, Error, Ledger, LoadRecord, QueueChange, QueueName, QueueRecord, StateTransition};
 
 /// The right to write, until it is [lost](Term::lost). Dropping the last clone ends it, as a crash would.
 ///
@@ -200,6 +200,12 @@ impl Term {
     pub async fn revoke(&self, worker: &str) -> Result<(), Error> {
         let worker = worker.to_owned();
         self.run(|writer| async move { writer.revoke(&worker).await }).await
+    }
+
+    /// Leaves a hint for the next leader. It waits for no other change, and its failure does not end the term.
+    pub async fn record_load(&self, load: &LoadRecord) -> Result<(), Error> {
+        let is_written = self.writer.ledger.commit(&self.writer.fenced().put(LOAD, encode(load))).await?;
+        is_written.then_some(()).ok_or(Error::Deposed)
     }
 
     /// Runs `work` in a task of its own, so that no caller can abandon a write halfway.
