@@ -15,6 +15,9 @@ pub struct Summary {
     pub alive: u32,
     /// With fewer alive, new batches are refused.
     pub needed: u32,
+    /// How many workers the fleet should have, for all its queues.
+    #[serde(default)]
+    pub wanted: u32,
     /// How many workers like these it takes to keep the cadence, once that has been measured.
     pub for_cadence: Option<u32>,
     /// How many there are when all is well.
@@ -23,6 +26,9 @@ pub struct Summary {
     pub quarantined: u32,
     /// Whether every expected worker is alive and holds all of its keys, and none is in a long try.
     pub ready: bool,
+    /// Whether the workers and the backlog would let in a batch of the largest size.
+    #[serde(default)]
+    pub admitting_full: bool,
     /// Keys that live workers have still to fetch.
     pub keys_missing: u32,
     /// Slices whose key no live worker holds.

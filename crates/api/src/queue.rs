@@ -20,7 +20,7 @@ pub struct Queue {
     pub backlog_max: u32,
     /// How many of its latest outcomes the ledger keeps. Null if it keeps them all.
     pub keep_outcomes: Option<u64>,
-    /// Whether a new batch would be taken now.
+    /// Whether a new batch would be taken now. If only the smaller sizes would, `problems` says so.
     pub admitting: bool,
     /// Batches that are saved and have no outcome yet.
     pub backlog: u64,

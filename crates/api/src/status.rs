@@ -16,7 +16,7 @@ pub struct Status {
     pub epoch: u64,
     /// The queue that this is about.
     pub queue: String,
-    /// Whether a new batch would be taken now.
+    /// Whether a new batch would be taken now. If only the smaller sizes would, `problems` says so.
     pub admitting: bool,
     /// Whether every expected worker is alive and holds all its keys, and none is in a long try.
     pub ready: bool,
@@ -94,7 +94,10 @@ pub struct Workers {
     pub alive: u32,
     /// With fewer alive, new batches are refused.
     pub needed: u32,
-    /// How many like these it takes to keep the cadence, for an autoscaler. Null until it is measured.
+    /// How many the fleet should have, for all its queues. An autoscaler follows this.
+    #[serde(default)]
+    pub wanted: u32,
+    /// How many like these it takes to keep the cadence. Null until it is measured.
     pub for_cadence: Option<u32>,
     /// How many there are when all is well.
     pub expected: u32,

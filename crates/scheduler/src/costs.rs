@@ -140,11 +140,10 @@ impl Costs {
         expected.mul_f32(WITNESS_LIMIT_FACTOR).max(WITNESS_LIMIT_MIN).max(self.witness_limit_learned)
     }
 
-    /// The fleet's pace in the quicker of the last two proofs, if there has been one. Admission goes by this, so one
-    /// slow proof causes no refusal, and one quick proof ends the refusals.
-    pub fn proven_pace(&self) -> Option<f32> {
-        let seconds = self.batch_seconds.into_iter().flatten().reduce(f32::min)?;
-        Some(seconds / self.whole_batch())
+    /// The seconds that one core would take for a full batch, by the quicker of the last two proofs. So one slow proof
+    /// causes no refusal and calls no worker, and one quick proof ends the refusals.
+    pub fn batch_seconds(&self) -> Option<f32> {
+        self.batch_seconds.into_iter().flatten().reduce(f32::min)
     }
 
     pub fn learn_from_proof(&mut self, proven: &ProvingBatch) {

@@ -12,7 +12,7 @@
 //! - Only the combiner makes a proof. Only the coordinator's own check, the chain or a cancel fails a batch.
 //! - Each queue's outcomes are published in id order, one at a time.
 //! - A worker sends a bounded number of reports for a proof, however long it takes.
-//! - Nothing here is saved: a new leader learns the placement and the kept replies from the workers.
+//! - Nothing here is saved but a hint of the load: a new leader learns the placement and the kept replies from the workers.
 //!
 //! This crate knows nothing of sockets, clocks, disks or curves. It knows the proof system only as a table of tasks, and
 //! the ledger only by its records.
@@ -39,6 +39,7 @@ mod assignments;
 mod balancing;
 mod config;
 mod costs;
+mod damper;
 mod event;
 mod holding;
 mod key_sets;

@@ -71,6 +71,9 @@ pub struct Tuning {
     /// A proof is taken to last this many times as long as perfect balance would give, in the number of workers that
     /// the status advises, and when a queue is added. No batch is refused by it.
     pub cadence_margin: f32,
+    /// How long an autoscaler may take to bring more workers. For this long, a queue is not refused because its batches
+    /// have grown, and a fleet that has lost a zone admits what it can prove in time.
+    pub growth_time: Duration,
     /// Only a proof measures the workers. So an idle cluster that has refused batches as too slow for this many cadences
     /// admits one, in case its workers have got faster.
     pub remeasure_after_cadences: f32,
@@ -110,6 +113,7 @@ impl Default for Tuning {
             quiet_before_keys: Duration::from_secs(3),
             batches_at_once: 2,
             cadence_margin: 1.25,
+            growth_time: Duration::from_secs(300),
             remeasure_after_cadences: 0.5,
             hint_share_of_shortage: 0.125,
         }

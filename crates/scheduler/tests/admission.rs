@@ -1,6 +1,8 @@
 //! What a leader says to a sealed batch, what counts towards a full backlog, and what may happen before a batch is saved.
 
 mod common;
+#[path = "admission/scaling.rs"]
+mod scaling;
 
 use std::time::Duration;
 

@@ -299,3 +299,18 @@ fn hint_share_of_shortage() {
     outage.config.workers_min = 18;
     check(outage, |it| it.hint_share_of_shortage = 0.0, |record| record.refusals.into(), 3.0);
 }
+
+/// A fleet with a fifth to spare loses a third of its machines for five cadences.
+#[test]
+fn growth_time() {
+    let steady = Machines { noisy_share: 0.0, ..Machines::FINE };
+    let cadence = 1.2 * wait(&run(&Scenario::calm(0, 42, 6, steady, 2)).unwrap(), 1);
+    let mut loss = with(Scenario::calm(0, 42, 6, steady, 8), 2, 0.0, (0..2).map(|worker| kill(worker, 5.0 * cadence)));
+    loss.config.defaults.cadence = seconds(cadence);
+    loss.config.defaults.deadline = Some(seconds(cadence));
+    for batch in &mut loss.batches {
+        (batch.waits_for_last, batch.delay) = (false, seconds(cadence));
+    }
+    assert_eq!(run(&loss).unwrap().refusals, 0);
+    check_over(3, loss, |it| it.growth_time = Duration::ZERO, |record| record.refusals.into(), HUGE.into());
+}

@@ -32,8 +32,11 @@ struct QueueHealth {
 /// A gauge that the leader has for each queue: its name, its help, and how to read it.
 type QueueGauge = (&'static str, &'static str, fn(&QueueHealth) -> f64);
 
-const QUEUE_GAUGES: [QueueGauge; 12] = [
-    ("admitting", "1 if the queue would take a batch now", |it| it.queue.admitting.into()),
+const QUEUE_GAUGES: [QueueGauge; 13] = [
+    ("admitting", "1 if the queue would take a batch of its smallest size now", |it| it.queue.admitting.into()),
+    ("admitting_full", "1 if it would take one of its largest size too", |it| {
+        (it.queue.admitting && it.summary.admitting_full).into()
+    }),
     ("open_batches", "Uploads that the leader is still receiving", |it| it.queue.open.into()),
     ("backlog", "Saved batches that have no outcome yet", |it| it.queue.backlog as f64),
     ("oldest_batch_age_seconds", "How long the oldest of them has waited since its seal", |it| {
@@ -126,6 +129,10 @@ fn add_queues(gauges: &mut Registry, queues: &[QueueHealth]) {
         ("quarantined", most(|summary| summary.quarantined)),
     ];
     gauges.register("workers", "Workers alive, needed, expected and quarantined", labelled("state", workers));
+    // A standby has no such series, since an autoscaler would take a 0 at its word.
+    if let Some(wanted) = queues.first().map(|it| i64::from(it.summary.wanted)) {
+        gauges.register("workers_wanted", "How many workers the fleet should have", ConstGauge::new(wanted));
+    }
     for (name, help, read) in QUEUE_GAUGES {
         gauges.register(name, help, labelled("queue", queues.iter().map(|it| (&*it.queue.name, read(it)))));
     }

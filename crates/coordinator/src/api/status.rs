@@ -55,6 +55,7 @@ pub(super) async fn status(Call { node, caller, queue: name, .. }: Call, leader:
         workers: Workers {
             alive: summary.alive,
             needed: summary.needed,
+            wanted: summary.wanted,
             for_cadence: summary.for_cadence,
             expected: summary.expected,
             quarantined: summary.quarantined,

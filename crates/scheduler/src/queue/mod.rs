@@ -82,6 +82,11 @@ impl Queue {
         self.batches.len() - self.open()
     }
 
+    /// How many batches are sealed, and have yet to come to their outcome.
+    pub fn unfinished(&self) -> usize {
+        self.batches.iter().filter(|batch| !batch.has_ended() && !batch.is_open()).count()
+    }
+
     /// How many uploads are open.
     pub fn open(&self) -> usize {
         self.batches.iter().filter(|batch| batch.is_open()).count()
@@ -137,6 +142,11 @@ impl Queue {
     /// The batches being proven, the oldest first.
     pub fn proving(&self) -> impl Iterator<Item = &ProvingBatch> {
         self.batches.iter().filter_map(Batch::proving)
+    }
+
+    /// Those of them whose uploads have ended.
+    pub fn proving_sealed(&self) -> impl Iterator<Item = &ProvingBatch> {
+        self.batches.iter().filter(|batch| !batch.is_open()).filter_map(Batch::proving)
     }
 
     fn first_unfinished(&self) -> Option<JobId> {
@@ -312,7 +322,7 @@ impl Queue {
 
     /// Loads the first few batches and keeps the rest out of memory. With `may_start`, starts those whose turn it is.
     fn advance(&mut self, may_start: bool, at_once: usize, sets: &KeySets, now: Duration, out: &mut Outbox) {
-        let unfinished = self.batches.iter().filter(|batch| !batch.has_ended() && !batch.is_open()).count();
+        let unfinished = self.unfinished();
         // A batch's *place* is the number of unfinished batches ahead of it. Those in the first `at_once` places are
         // proven, and the next one is loaded. An ended batch stays in memory until it is published, so to bound the
         // memory, at most `at_once + 1` of those are left out of the count.

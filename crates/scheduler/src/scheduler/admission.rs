@@ -5,7 +5,7 @@ use std::time::Duration;
 use tutti_protocol::KeySetId;
 
 use super::Scheduler;
-use super::capacity::ANY_SIZE;
+use super::capacity::{ANY_SIZE, Estimate};
 use crate::queue::Queue;
 use crate::recent_sizes::RecentSizes;
 use crate::rounds::ProvingBatch;
@@ -22,6 +22,10 @@ const CONNECTING_TIME: Duration = Duration::from_secs(10);
 /// For the first cadence of a shortage, this share of the needed workers is enough. Most losses are over by then, and a
 /// refusal would delay the batch, and those after it, by more than the loss does.
 const BRIEF_SHORTAGE_SHARE: f32 = 0.75;
+
+/// While it may be growing again, a fleet with this many in a hundred of the needed workers admits what it can prove in
+/// time. That covers the loss of one zone in three, even if the zones differ a little.
+const ZONE_LOSS_PERCENT: u32 = 60;
 
 /// A queue's recent past, which says how long it has been short of workers, and what `Retry-After` to give.
 #[derive(Debug, Default)]
@@ -41,20 +45,38 @@ pub(crate) struct History {
 impl History {
     pub fn on_proof(&mut self, batch: &ProvingBatch, now: Duration) {
         self.early_share = (batch.stats.work_before_seal / batch.stats.work.max(1.0)) as f32;
-        self.sizes.push(batch.set, batch.slices.len() as u32);
+        self.sizes.push(batch.set, batch.slices.len() as u32, now);
         self.proof_times.rotate_right(1);
         self.proof_times[0] = now.saturating_sub(batch.started_at.max(self.proven_at));
         self.proven_at = now;
     }
+
+    pub fn has_proof_within(&self, time: Duration, now: Duration) -> bool {
+        !self.proven_at.is_zero() && now < self.proven_at + time
+    }
 }
 
 impl Scheduler {
-    /// Whether an upload that has ended may be saved in this queue now, under these keys.
+    /// Whether any batch may be saved in this queue now, under these keys: one of their smallest size.
     ///
     /// # Panics
     /// Unless the queue is in service with these keys.
     pub fn admission(&self, queue: &str, set: KeySetId) -> Result<(), Refused> {
-        self.admission_at(queue, set, ANY_SIZE)
+        self.admission_at(queue, set, self.smallest_size(set))
+    }
+
+    /// Which of a queue's batches are refused, and why.
+    pub(super) fn admission_problem(&self, queue: &Queue) -> Option<String> {
+        let (name, set) = (queue.name(), queue.current_set());
+        let of_largest = self.admission_at(name, set, ANY_SIZE).err()?;
+        Some(match self.admission(name, set) {
+            Ok(()) => format!("full batches are refused, though the smallest are admitted: {}", of_largest.why),
+            Err(refused) => format!("batches are refused: {}", refused.why),
+        })
+    }
+
+    pub(super) fn smallest_size(&self, set: KeySetId) -> u32 {
+        self.key_sets.costs(set).and_then(|costs| costs.workload.smaller_sizes.first().copied()).unwrap_or(ANY_SIZE)
     }
 
     /// The same for a batch that is known to have `size` slices. A fleet that is too small for the queue's usual batches
@@ -123,22 +145,44 @@ impl Scheduler {
         self.workers.able(queue.current_set())
     }
 
-    /// The fewest live workers with which a queue admits a new batch now.
+    /// The fewest live workers with which a queue admits a batch of any size now.
     pub(super) fn workers_needed(&self, queue: &Queue) -> u32 {
         self.workers_needed_at(queue, ANY_SIZE)
     }
 
-    fn workers_needed_at(&self, queue: &Queue, size: u32) -> u32 {
+    pub(super) fn workers_needed_at(&self, queue: &Queue, size: u32) -> u32 {
         let measured = self.workers_needed_as_measured(queue, size);
         if self.able_workers(queue) >= measured {
-            measured
-        } else if self.time_until_remeasuring(queue).is_zero() {
-            self.config.workers_min
-        } else if self.short_for(queue) < queue.settings.cadence {
-            self.config.workers_min.max((measured as f32 * BRIEF_SHORTAGE_SHARE).ceil() as u32)
-        } else {
-            measured
+            return measured;
         }
+        let short_for = self.short_for(queue);
+        let to_remeasure = self.time_until_remeasuring(queue).is_zero().then_some(0);
+        let if_brief = (short_for < queue.settings.cadence).then(|| (measured as f32 * BRIEF_SHORTAGE_SHARE).ceil() as u32);
+        let may_ride_out = short_for < self.config.tuning.growth_time && self.could_prove_in_time(queue, size);
+        let least = may_ride_out.then(|| self.workers_up_to(queue, Estimate::Least, size)).flatten();
+        let to_ride_out = least.map(|least| least.saturating_mul(ZONE_LOSS_PERCENT).div_ceil(100));
+        [to_remeasure, if_brief, to_ride_out].into_iter().flatten().fold(measured, u32::min).max(self.config.workers_min)
+    }
+
+    /// Whether the live workers could prove one more batch by its deadline. A short deadline is stretched by up to a
+    /// cadence, to two at most, since a refusal would cost the batch about as much.
+    ///
+    /// The batch waits for all that is sealed in its own queue, and for one batch of each other queue that has a deadline.
+    fn could_prove_in_time(&self, queue: &Queue, size: u32) -> bool {
+        let core_seconds = |set: KeySetId, slices: u32, work_done: f32| {
+            let costs = self.key_sets.costs(set)?;
+            let left = costs.batch(slices.min(costs.slices()) as usize) - work_done;
+            Some(left.max(0.0) * self.best_pace(self.key_sets[set].keys.srs, costs)?)
+        };
+        let others = self.queues.iter().filter(|other| other.name() != queue.name() && other.settings.deadline.is_some());
+        let started = queue.proving_sealed().chain(others.filter_map(|other| other.proving_sealed().next()));
+        let ahead: f32 = started.filter_map(|it| core_seconds(it.set, it.slices.len() as u32, it.work)).sum();
+        let unstarted = (queue.unfinished() - queue.proving_sealed().count()) as f32 + 1.0 - queue.history.early_share;
+        let work = ahead + unstarted * core_seconds(queue.current_set(), size, 0.0).unwrap_or(0.0);
+
+        let (cadence, deadline) = (queue.settings.cadence, queue.settings.deadline.unwrap_or_default());
+        let time = deadline.max(deadline.min(cadence) + cadence);
+        work <= time.as_secs_f32() * self.workers.live().map(|worker| worker.cores as f32).sum::<f32>()
     }
 
     /// For how long a queue has had too few workers.
@@ -173,9 +217,7 @@ impl Scheduler {
     fn wait_for_outcome(&self, queue: &Queue) -> Duration {
         let history = &queue.history;
         let since = queue
-            .proving()
-            .find(|batch| !batch.is_open)
-            .map_or(self.now, |batch| batch.started_at.max(history.proven_at));
+.proving_sealed().next()            .map_or(self.now, |batch| batch.started_at.max(history.proven_at));
         // Go by the quickest proof: one that stalled says little of the next, and a client that comes back too soon is
         // only refused again.
         let quickest = history.proof_times.into_iter().filter(|time| !time.is_zero()).min().unwrap_or_default();

@@ -17,6 +17,7 @@ use tutti_protocol::{NamedKeys, SrsId};
 use super::Scheduler;
 use crate::costs::Costs;
 use crate::queue::Queue;
+use crate::recent_sizes::mean;
 use crate::workers::WorkerId;
 use crate::{Settings, Workload};
 
@@ -24,7 +25,7 @@ use crate::{Settings, Workload};
 pub(super) const ANY_SIZE: u32 = u32::MAX;
 
 /// Which way a count of workers may err.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq)]
 pub(super) enum Estimate {
     /// So many will do. It goes by the workers' present speeds, with a margin, and gives each worker whole slices.
     /// It takes the largest of the recent batches.
@@ -32,23 +33,35 @@ pub(super) enum Estimate {
     /// As `Enough`, even if every batch is full.
     EnoughWhenFull,
     /// Fewer will not do. It goes only by the speed that a proof has measured, and assumes perfect balance.
-    /// It takes the mean of the recent batches.
+    /// It takes the mean of the recent batches, and only the cadences, since queues need not send at the same instant.
     Least,
+    /// So many will do at this pace. The margin and the rounding to whole slices are not added up: the larger counts.
+    Wanted { pace: f32 },
 }
 
 /// What one queue asks of the fleet. Times are in seconds.
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Demand {
-    cadence: f32,
-    deadline: f32,
+    pub cadence: f32,
+    pub deadline: f32,
+    pub slices: u32,
     /// The time of one batch on a single worker like the live ones.
     pub worker_time: f32,
     /// The share of that time which comes before the seal, going by the queue's last proof.
-    early_share: f32,
+    pub early_share: f32,
     /// A more urgent batch may have to wait this long for a worker, since a task is never interrupted.
-    longest_task: f32,
+    pub longest_task: f32,
     /// The workers that the queue would need for its cadence if it were alone. That allows for their memory.
-    workers_alone: u32,
+    pub workers_alone: u32,
+    /// The workers that it takes to hold one copy of every key.
+    pub workers_for_keys: u32,
+}
+
+impl Demand {
+    /// How many workers the queue keeps busy on average.
+    pub fn workers_busy(&self) -> f32 {
+        self.worker_time / self.cadence
+    }
 }
 
 impl Scheduler {
@@ -99,19 +112,37 @@ impl Scheduler {
     }
 
     /// A queue counts the older ones and not the newer, so when workers are lost, the newest queues are refused first.
-    fn workers_up_to(&self, queue: &Queue, estimate: Estimate, slices_max: u32) -> Option<u32> {
+    pub(super) fn workers_up_to(&self, queue: &Queue, estimate: Estimate, slices_max: u32) -> Option<u32> {
         let own = self.measured_demand_up_to(queue, estimate, slices_max)?;
         let older = self.queues.iter().filter(|other| other.record.rank < queue.record.rank);
         let demands = Vec::from_iter(older.filter_map(|other| self.measured_demand(other, estimate)).chain([own]));
-        Some(workers_for(&demands))
+        Some(if estimate == Estimate::Least { workers_for_cadences(&demands) } else { workers_for(&demands) })
     }
 
     fn demand_of(&self, queue: &Queue, estimate: Estimate, slices_max: u32) -> Option<Demand> {
         let set = &self.key_sets[queue.current_set()];
         let costs = set.costs.as_ref()?;
-        let slices = recent_slices(queue, estimate).unwrap_or(costs.slices()).min(slices_max);
+        let recent = match estimate {
+            Estimate::Enough | Estimate::Wanted { .. } => sealed_and_proven_sizes(queue).max(),
+            Estimate::EnoughWhenFull => None,
+            Estimate::Least => self.settled_slices(queue),
+        };
+        let slices = recent.unwrap_or(ANY_SIZE).min(slices_max).min(costs.slices());
         let demand = self.demand(&queue.settings, &set.keys, costs, slices, estimate)?;
         Some(Demand { early_share: queue.history.early_share, ..demand })
+    }
+
+    /// The mean size of a queue's recent batches. A rise counts only once the fleet has had time to grow with it.
+    pub(super) fn settled_slices(&self, queue: &Queue) -> Option<u32> {
+        let lowest = queue.history.sizes.lowest_mean(queue.current_set(), self.config.tuning.growth_time, self.now);
+        let of_proven = mean(queue.history.sizes.with(queue.current_set()));
+        [mean(sealed_and_proven_sizes(queue)), of_proven, lowest].into_iter().flatten().min()
+    }
+
+    /// The pace that proofs have shown, or the typical worker's if that is quicker: the proofs may have been held back by
+    /// a slow zone, which has since been lost.
+    pub(super) fn best_pace(&self, srs: SrsId, costs: &Costs) -> Option<f32> {
+        Some((costs.batch_seconds()? / costs.whole_batch()).min(self.workers.typical_pace(srs)?))
     }
 
     /// A worker's usual pace. Keys that no batch has used yet are taken to be as quick, for their size, as keys that one
@@ -128,7 +159,7 @@ impl Scheduler {
         self.key_sets.list.iter().filter_map(|set| Some((set.keys.srs, &set.costs.as_ref()?.workload)))
     }
 
-    fn demand(
+    pub(super) fn demand(
         &self,
         settings: &Settings,
         keys: &NamedKeys,
@@ -136,33 +167,48 @@ impl Scheduler {
         slices: u32,
         estimate: Estimate,
     ) -> Option<Demand> {
-        let proven_pace = if estimate == Estimate::Least { Some(costs.proven_pace()?) } else { None };
+        let proven_pace = match estimate {
+            Estimate::Least => Some(self.best_pace(keys.srs, costs)?),
+            Estimate::Wanted { pace } => Some(pace),
+            Estimate::Enough | Estimate::EnoughWhenFull => None,
+        };
         let (cadence, deadline) = (settings.cadence.as_secs_f32(), settings.deadline?.as_secs_f32());
         let (batch_cost, slices) = (costs.batch(slices as usize), slices as f32);
         let margin = if estimate == Estimate::Least { 1.0 } else { self.config.tuning.cadence_margin };
         // A fleet that is enough holds the keys of the largest size too, so only a part of a worker's are in this batch.
         let keys_in_use = if estimate == Estimate::Least { 1.0 } else { slices / costs.slices() as f32 };
         let keys_per_core_max = self.config.keys_per_core_max(costs.slices()) as f32 * keys_in_use;
-        let (mut alive, mut cost_per_second, mut core_pace, mut slices_per_cadence) = (0.0, 0.0, 0.0, 0.0);
+        let (mut alive, mut all_cores, mut cost_per_second, mut core_pace) = (0.0, 0.0, 0.0, 0.0);
+        let mut slices_per_cadence = 0.0;
         for id in self.workers.live_ids() {
             let (cores, runs_max) = (self.workers[id].cores as f32, self.workers[id].runs_max(keys.id()) as f32);
             let pace = proven_pace.unwrap_or_else(|| self.likely_pace(id, keys.srs, &costs.workload));
-            let by_speed = cadence / margin * cores / pace / (batch_cost / slices);
-            // Slices that do not all fit in memory take about twice as long.
-            let by_memory = by_speed.min(runs_max).max(by_speed / 2.0);
-            let served = by_memory.min(keys_per_core_max * cores).max(1.0);
+            let served_in = |time: f32| {
+                let by_speed = time * cores / pace / (batch_cost / slices);
+                // Slices that do not all fit in memory take about twice as long.
+                let by_memory = by_speed.min(runs_max).max(by_speed / 2.0);
+                by_memory.min(keys_per_core_max * cores).max(1.0)
+            };
+            let served = served_in(cadence / margin);
+            all_cores += cores;
             alive += 1.0;
             cost_per_second += cores / pace;
             core_pace += pace;
-            slices_per_cadence += if estimate == Estimate::Least { served } else { served.floor() };
+            slices_per_cadence += match estimate {
+                Estimate::Least => served,
+                Estimate::Wanted { .. } => served.min(served_in(cadence).floor()),
+                Estimate::Enough | Estimate::EnoughWhenFull => served.floor(),
+            };
         }
         (alive > 0.0).then(|| Demand {
             cadence,
             deadline,
+            slices: slices as u32,
             worker_time: margin * batch_cost / (cost_per_second / alive),
             early_share: 0.0,
             longest_task: costs.longest_task() * core_pace / alive,
             workers_alone: (slices / (slices_per_cadence / alive)).ceil() as u32,
+            workers_for_keys: (slices / (keys_per_core_max * all_cores / alive)).ceil() as u32,
         })
     }
 
@@ -181,31 +227,33 @@ impl Scheduler {
     }
 }
 
-/// The slices of a batch of this queue, by those that were lately proven or are sealed. `None` means the largest size.
-fn recent_slices(queue: &Queue, estimate: Estimate) -> Option<u32> {
+/// The slices of each batch with the queue's current keys that was lately proven, or is sealed and being proven.
+pub(super) fn sealed_and_proven_sizes(queue: &Queue) -> impl Iterator<Item = u32> {
     let set = queue.current_set();
-    let sealed = queue.proving().filter(|batch| !batch.is_open && batch.set == set);
-    let sizes = Vec::from_iter(queue.history.sizes.with(set).chain(sealed.map(|batch| batch.slices.len() as u32)));
-    match estimate {
-        Estimate::Enough => sizes.into_iter().max(),
-        Estimate::EnoughWhenFull => None,
-        Estimate::Least => sizes.iter().sum::<u32>().checked_div(sizes.len() as u32),
-    }
+    let sealed = queue.proving_sealed().filter(move |batch| batch.set == set);
+    queue.history.sizes.with(set).chain(sealed.map(|batch| batch.slices.len() as u32))
 }
 
 /// The fewest workers that keep every cadence and, with several queues, every deadline.
 fn workers_for(demands: &[Demand]) -> u32 {
+    let for_deadlines = if demands.len() < 2 { 0.0 } else { workers_for_deadlines(demands) };
+    workers_for_cadences(demands).max(for_deadlines.ceil() as u32)
+}
+
+fn workers_for_cadences(demands: &[Demand]) -> u32 {
     let alone = demands.iter().map(|demand| demand.workers_alone).max().unwrap_or(0);
-    if demands.len() < 2 {
-        return alone;
-    }
-    let mut workers: f32 = demands.iter().map(|demand| demand.worker_time / demand.cadence).sum();
-    for window in demands.iter().map(|demand| demand.deadline) {
+    let busy: f32 = if demands.len() < 2 { 0.0 } else { demands.iter().map(Demand::workers_busy).sum() };
+    alone.max(busy.ceil() as u32)
+}
+
+/// The demand bound. A queue that is alone waits for no other's task.
+pub(super) fn workers_for_deadlines(demands: &[Demand]) -> f32 {
+    let blocked = demands.iter().filter(|_| demands.len() > 1).map(|demand| demand.longest_task).fold(0.0, f32::max);
+    let within = |window: f32| {
         let batches = |demand: &Demand| (((window - demand.deadline) / demand.cadence).floor() + 1.0).max(0.0);
         let due: f32 =
             demands.iter().map(|demand| batches(demand) * demand.worker_time * (1.0 - demand.early_share)).sum();
-        let blocked = demands.iter().map(|demand| demand.longest_task).fold(0.0, f32::max);
-        workers = workers.max(due / (window - blocked).max(f32::EPSILON));
-    }
-    alone.max(workers.ceil() as u32)
+        due / (window - blocked).max(f32::EPSILON)
+    };
+    demands.iter().map(|demand| within(demand.deadline)).fold(0.0, f32::max)
 }

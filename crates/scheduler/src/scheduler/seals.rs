@@ -92,6 +92,9 @@ impl Scheduler {
                     self.with_queue(job, |queue, out| queue.on_sealed(job, named_id, seal.inputs, now, out));
                 }
                 Decision::Refuse(why) => {
+                    if let Refusal::Shortage(_) = why {
+                        self.count_refusal(job, seal.inputs.len() as u32);
+                    }
                     self.out.push(Action::Refuse { job, why });
                     self.on_withdrawn(job);
                 }
@@ -103,6 +106,14 @@ impl Scheduler {
                     self.held_seals.push(HeldSeal { wait, waits_until, ..seal });
                 }
             }
+        }
+    }
+
+    fn count_refusal(&mut self, job: JobId, slices: u32) {
+        if let Some(queue) = self.queues.of_mut(job)
+            && let Some(set) = queue.keys_to_save_under(job)
+        {
+            queue.history.sizes.push_refused(set, slices, queue.settings.cadence, self.now);
         }
     }
 

@@ -7,7 +7,7 @@ use tutti_api::{BatchView, FetchProgress, SliceView, Snapshot, Summary, Usage, W
 use tutti_ledger::QueueName;
 use tutti_protocol::{Ability, KeySetId, SliceId, SrsId};
 
-use super::capacity::Estimate;
+use super::capacity::{ANY_SIZE, Estimate};
 use super::{Scheduler, Startup};
 use crate::LinkId;
 use crate::queue::Queue;
@@ -40,11 +40,13 @@ impl Scheduler {
         let counts = |worker: &&Worker| worker.counts_for_admission(self.now) && worker.is_able(set);
         let mut summary = Summary {
             alive: self.workers.iter().filter(counts).count() as u32,
-            needed: self.workers_needed(queue),
+            needed: self.workers_needed_at(queue, self.smallest_size(set)),
+            wanted: self.workers_wanted(),
             for_cadence: self.workers_for_cadence(queue),
             expected: self.config.workers_expected,
             quarantined: self.workers.iter().filter(|worker| worker.is_blamed()).count() as u32,
             ready: false,
+            admitting_full: self.admission_at(queue.name(), set, ANY_SIZE).is_ok(),
             keys_missing: self.workers.live_ids().map(|id| self.key_sets.placements[&srs].keys_missing(id)).sum(),
             slices_unserved: self.slices_with_copies(set, 0),
             slices_without_stand_in: self.slices_with_copies(set, 1),
@@ -120,7 +122,7 @@ impl Scheduler {
     fn queue_view(&self, queue: &Queue) -> tutti_api::Queue {
         let (settings, set) = (&queue.settings, queue.current_set());
         let demand = self.measured_demand(queue, Estimate::Enough);
-        let workers_reserved = demand.map(|demand| demand.worker_time / settings.cadence.as_secs_f32());
+        let workers_reserved = demand.map(|demand| demand.workers_busy());
         let is_serving = |&id: &WorkerId| self.queue_served_by(id).is_some_and(|served| served.name() == queue.name());
         tutti_api::Queue {
             name: queue.name().to_string(),
@@ -146,10 +148,7 @@ impl Scheduler {
 
     /// What is wrong with one queue. It says nothing of any other, since its clients may read it.
     fn queue_problems(&self, queue: &Queue) -> Vec<String> {
-        let mut problems = Vec::new();
-        if let Err(refused) = self.admission(queue.name(), queue.current_set()) {
-            problems.push(format!("batches are refused: {}", refused.why));
-        }
+        let mut problems = Vec::from_iter(self.admission_problem(queue));
         if queue.is_late(self.now) {
             let (id, seconds) = (queue.last_published + 1, queue.oldest_wait(self.now).as_secs());
             problems.push(format!("batch {id} has waited {seconds} s: the dashboard shows which slices hold it up"));

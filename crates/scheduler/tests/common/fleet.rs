@@ -30,7 +30,7 @@ pub struct Fleet {
     pub ignores_limit: bool,
     /// The workers that are at that witness, each with the time at which it gives up.
     looping: Vec<(usize, Duration, Work<()>)>,
-    scheduler: Scheduler,
+    pub scheduler: Scheduler,
     slices: u32,
     agendas: Vec<Agenda<()>>,
     events: VecDeque<Event>,

@@ -50,6 +50,7 @@ mod pruning;
 mod queues;
 mod rewinding;
 mod safe_defaults;
+mod scaling;
 mod separate_ledgers;
 mod sequencer;
 mod settings;
