@@ -33,6 +33,35 @@ tests:
           - { labels: '{alertname="TuttiRefusingBatches"}', value: 1 }
           - { labels: '{alertname="TuttiWorkersMissing"}', value: 1 }
 
+  - name: a fleet is judged by the workers that are wanted, and by its largest batches
+    interval: 1m
+    input_series:
+      - { series: 'tutti_workers{job="tutti", state="expected"}', values: "128x120" }
+      - { series: 'tutti_workers_wanted{job="tutti"}', values: "40x30 120x30 160x60" }
+      - { series: 'tutti_workers{job="tutti", state="alive"}', values: "40x60 128x60" }
+      - { series: 'tutti_admitting{job="tutti", queue="default"}', values: "1x120" }
+      - { series: 'tutti_admitting_full{job="tutti", queue="default"}', values: "1x35 0x25 1x60" }
+    promql_expr_test:
+      - { expr: "count(ALERTS)", eval_time: 30m, exp_samples: [] }
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 55m
+        exp_samples:
+          - { labels: '{alertname="TuttiRefusingBatches"}', value: 1 }
+          - { labels: '{alertname="TuttiWorkersMissing"}', value: 1 }
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 110m
+        exp_samples: [{ labels: '{alertname="TuttiFleetTooSmall"}', value: 1 }]
+
+  - name: a ledger member that stays down pages, and one that restarts does not
+    interval: 1m
+    input_series:
+      - { series: 'tutti_ledger_members_down{job="tutti"}', values: "0 1x2 0x5 1x10" }
+    promql_expr_test:
+      - { expr: 'count_over_time(ALERTS{alertstate="firing"}[1h])', eval_time: 10m, exp_samples: [] }
+      - expr: count by (severity) (ALERTS{alertstate="firing"})
+        eval_time: 17m
+        exp_samples: [{ labels: '{severity="page"}', value: 1 }]
+
   - name: each queue is held to its own deadline, and a background queue to none
     interval: 1m
     input_series:

@@ -1,6 +1,6 @@
 # A standby reports zeros or nothing for the cluster's figures, so the rules take each one's maximum over the coordinators.
 # An alert about one queue has its name in the label `queue`, by which it can be routed to that queue's owner.
-# `page` means that batches are late or refused now; `ticket`, that the next fault could make them so.
+# `page` means that batches are late or refused now, or that one restart could stop the ledger; `ticket`, that trouble is near.
 # Each `runbook_url` is a path in Tutti's repository. docs/production.md says how to point them at your copy.
 groups:
   - name: tutti
@@ -36,7 +36,7 @@ groups:
           runbook_url: docs/runbook.md#tuttideadlinemissed
 
       - alert: TuttiRefusingBatches
-        expr: max by (job, queue) (tutti_admitting) == 0
+        expr: max by (job, queue) (tutti_admitting) == 0 or max by (job, queue) (tutti_admitting_full) == 0
         for: 1m
         labels: { severity: page }
         annotations:
@@ -76,12 +76,24 @@ groups:
           runbook_url: docs/runbook.md#tuttibatchfailed
 
       - alert: TuttiWorkersMissing
-        expr: max by (job) (tutti_workers{state="alive"}) < max by (job) (tutti_workers{state="expected"})
+        expr: >
+          max by (job) (tutti_workers{state="alive"}) < max by (job) (tutti_workers{state="expected"})
+          unless max by (job) (tutti_workers{state="alive"}) >= max by (job) (tutti_workers_wanted)
         for: 15m
         labels: { severity: ticket }
         annotations:
           summary: Some workers have been gone for a while. The dashboard names them; restart or replace them.
           runbook_url: docs/runbook.md#tuttiworkersmissing
+
+      - alert: TuttiFleetTooSmall
+        expr: >
+          max by (job) (tutti_workers{state="alive"}) < 0.9 * max by (job) (tutti_workers_wanted)
+          and max by (job) (tutti_workers{state="alive"}) >= max by (job) (tutti_workers{state="expected"})
+        for: 30m
+        labels: { severity: ticket }
+        annotations:
+          summary: The load has outgrown the fleet. Start more workers, or raise the autoscaler's maximum.
+          runbook_url: docs/runbook.md#tuttifleettoosmall
 
       - alert: TuttiWorkerQuarantined
         expr: max by (job) (tutti_workers{state="quarantined"}) > 0
@@ -116,7 +128,7 @@ groups:
       - alert: TuttiLedgerMemberDown
         expr: max by (job) (tutti_ledger_members_down) > 0
         for: 5m
-        labels: { severity: ticket }
+        labels: { severity: page }
         annotations:
           summary: A ledger member is down, and a ledger of three cannot spare another. Run `tutti ledger status`.
           runbook_url: docs/runbook.md#tuttiledgermemberdown

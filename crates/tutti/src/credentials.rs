@@ -3,10 +3,15 @@
 use std::path::Path;
 
 use anyhow::{Result, ensure};
-use tutti_net::credentials::{Authority, Created, Tokens, admin_token, create};
+use tutti_net::credentials::{Authority, Created, JoinTokens, Tokens, admin_token, create};
+
+use crate::files;
 
 /// The credentials, inside a cluster's folder.
 pub const CREDENTIALS: &str = "credentials";
+
+/// The token of a local cluster's spot workers, inside its credentials.
+pub const JOIN_TOKEN: &str = "join-token";
 
 /// Makes a cluster's credentials in `dir`, unless any are there.
 pub fn ensure(dir: &Path) -> Result<()> {
@@ -18,6 +23,17 @@ pub fn ensure(dir: &Path) -> Result<()> {
         );
     }
     Ok(())
+}
+
+/// Makes a join token for a local cluster's workers, unless an earlier launch has.
+pub fn ensure_join_token(dir: &Path) -> Result<()> {
+    if dir.join(JOIN_TOKEN).exists() {
+        return Ok(());
+    }
+    let mut list = JoinTokens::load(dir)?;
+    let token = list.add("tutti up")?;
+    list.save(dir)?;
+    files::replace_private(&dir.join(JOIN_TOKEN), token.reveal().as_bytes())
 }
 
 /// The operator's own token, if coordinators with these credentials accept it.

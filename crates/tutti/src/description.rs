@@ -33,6 +33,9 @@ pub struct Node {
     pub role: Role,
     pub name: String,
     pub pid: u32,
+    /// Set if the cluster has several zones.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub zone: Option<String>,
     /// All that the node writes, but for its log. It holds nothing that the node needs in order to start.
     pub data_dir: PathBuf,
     pub log: PathBuf,

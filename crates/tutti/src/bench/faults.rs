@@ -3,14 +3,14 @@
 use std::time::Duration;
 
 use anyhow::Result;
-use rand::seq::SliceRandom;
+use rand::seq::{IteratorRandom, SliceRandom};
 use rustix::process::Signal;
 use serde::Serialize;
 use tokio::time::{Instant, sleep};
 use tokio_util::sync::CancellationToken;
 
 use super::usage;
-use crate::local::{Cluster, Role};
+use crate::local::{Cluster, Role, is_spot};
 
 const PAUSE: Duration = Duration::from_secs(2);
 /// A slowed worker runs for about this long, and is then stopped for a multiple of the time that it did run.
@@ -42,16 +42,41 @@ pub enum Fault {
     KillLeader,
     /// Pause the leader until the proof is out
     PauseLeader,
+    /// Give a spot worker notice. Its successor has a new name and an empty disk
+    Leave,
+    /// The same, but the worker falls silent with no notice
+    Vanish,
+    /// `leave` three times in five, and `vanish` twice
+    Churn,
+    /// Slow the leader's zone to a fifth until the proof is out
+    SlowZone,
+    /// Freeze the leader's zone until the proof is out
+    LoseZone,
+    /// Freeze another zone until the proof is out
+    LoseOtherZone,
 }
 
 impl Fault {
     pub fn strikes_leader(self) -> bool {
-        matches!(self, Fault::KillLeader | Fault::PauseLeader)
+        matches!(self, Fault::KillLeader | Fault::PauseLeader | Fault::SlowZone | Fault::LoseZone)
+    }
+
+    pub fn strikes_zone(self) -> bool {
+        matches!(self, Fault::SlowZone | Fault::LoseZone | Fault::LoseOtherZone)
+    }
+
+    pub fn strikes_spot(self) -> bool {
+        matches!(self, Fault::Leave | Fault::Vanish | Fault::Churn)
     }
 
     pub fn name(self) -> String {
         clap::ValueEnum::to_possible_value(&self).expect("no variant is skipped").get_name().to_owned()
     }
+}
+
+/// The ways in which spot workers go, in turn.
+pub(super) fn churn() -> impl Iterator<Item = Fault> {
+    [Fault::Leave, Fault::Vanish, Fault::Leave, Fault::Vanish, Fault::Leave].into_iter().cycle()
 }
 
 /// A fault that was injected.
@@ -89,6 +114,7 @@ pub async fn inject(
         Fault::Calm | Fault::Hang => return None,
         Fault::Slow if !last_victims.is_empty() => last_victims,
         Fault::Uneven => random_workers(cluster, workers.div_ceil(3), &last_victims),
+        _ if fault.strikes_zone() => cluster.zone_of(done.run_until_cancelled(victim(cluster, fault, delay)).await?),
         _ => {
             let mut nodes = vec![done.run_until_cancelled(victim(cluster, fault, delay)).await?];
             if fault == Fault::KillMany {
@@ -102,12 +128,15 @@ pub async fn inject(
     match fault {
         Fault::Kill | Fault::KillMany | Fault::KillLeader => signal(cluster, nodes, Signal::KILL),
         Fault::Pause => pause(cluster, nodes, sleep(PAUSE)).await,
-        Fault::Freeze | Fault::PauseLeader => pause(cluster, nodes, done.cancelled()).await,
-        Fault::Slow => _ = slow(cluster, nodes, SLOWDOWN, done).await,
+        Fault::Leave => cluster.give_notice(nodes[0]),
+        Fault::Vanish => signal(cluster, nodes, Signal::STOP),
+        Fault::Freeze | Fault::PauseLeader | Fault::LoseZone | Fault::LoseOtherZone => pause(cluster, nodes, done.cancelled()).await,
+        Fault::Slow | Fault::SlowZone => _ = slow(cluster, nodes, SLOWDOWN, done).await,
         Fault::Uneven => {
             strike.share_withheld = slow(cluster, nodes, 2, done).await * nodes.len() as f64 / workers as f64
         }
         Fault::Calm | Fault::Hang => {}
+        Fault::Churn => unreachable!("the caller picks the way in which a worker goes"),
     }
     Some(strike)
 }
@@ -116,6 +145,10 @@ pub async fn inject(
 pub async fn repair(cluster: &mut Cluster, strike: &Strike) -> Result<()> {
     match strike.fault {
         Fault::Kill | Fault::KillMany | Fault::KillLeader => restart_all(cluster, &strike.nodes, &[]).await,
+        Fault::Leave | Fault::Vanish => {
+            start_successor(cluster, strike.nodes[0]).await?;
+            cluster.ready(drop).await
+        }
         // They stay hung until `Hung::prepare` mends them, and a cluster with hung workers is not whole.
         Fault::Hang => Ok(()),
         _ => cluster.ready(drop).await,
@@ -140,6 +173,15 @@ impl Hung {
     }
 }
 
+/// Ends a worker, and starts one with a new name and an empty disk in its zone.
+pub(super) async fn start_successor(cluster: &mut Cluster, worker: usize) -> Result<()> {
+    let old_disk = cluster.description.processes[worker].data_dir.clone();
+    cluster.replace(worker, format!("worker-{:08x}", rand::random::<u32>())).await?;
+    // A worker that died at its start has none.
+    let _ = tokio::fs::remove_dir_all(old_disk).await;
+    Ok(())
+}
+
 async fn restart_all(cluster: &mut Cluster, nodes: &[usize], flags: &[&str]) -> Result<()> {
     for &node in nodes {
         cluster.restart(node, flags).await?;
@@ -150,7 +192,11 @@ async fn restart_all(cluster: &mut Cluster, nodes: &[usize], flags: &[&str]) -> 
 async fn victim(cluster: &Cluster, fault: Fault, delay: Duration) -> usize {
     sleep(delay).await;
     loop {
-        let found = if fault.strikes_leader() { leader(cluster).await } else { busy_worker(cluster) };
+        let found = match fault {
+            Fault::LoseOtherZone => outside_leaders_zone(cluster).await,
+            _ if fault.strikes_leader() => leader(cluster).await,
+            _ => busy_worker(cluster, fault.strikes_spot()),
+        };
         match found {
             Some(node) => return node,
             None => sleep(Duration::from_millis(1)).await,
@@ -163,9 +209,14 @@ pub(super) async fn leader(cluster: &Cluster) -> Option<usize> {
     Some(cluster.nodes(Role::Coordinator).find(|(_, node)| node.name == leader)?.0)
 }
 
+pub(super) async fn outside_leaders_zone(cluster: &Cluster) -> Option<usize> {
+    let zone = cluster.zone_of(leader(cluster).await?);
+    (0..cluster.description.processes.len()).filter(|node| !zone.contains(node)).choose(&mut rand::rng())
+}
+
 /// The kernel says who is busy, so the scheduler has no say in which of its workers is hit.
-fn busy_worker(cluster: &Cluster) -> Option<usize> {
-    let mut workers: Vec<_> = cluster.nodes(Role::Worker).collect();
+fn busy_worker(cluster: &Cluster, must_be_spot: bool) -> Option<usize> {
+    let mut workers: Vec<_> = cluster.nodes(Role::Worker).filter(|(_, node)| !must_be_spot || is_spot(node)).collect();
     workers.shuffle(&mut rand::rng());
     Some(workers.into_iter().find(|(_, node)| usage::is_computing(node))?.0)
 }

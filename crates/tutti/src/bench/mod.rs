@@ -5,6 +5,7 @@
 //! inputs. No batch is left out of the figures but the warm-ups, which are printed.
 
 pub mod faults;
+mod needs;
 mod queue;
 pub mod report;
 mod scenario;
@@ -62,8 +63,8 @@ pub struct Options {
     #[arg(long, value_name = "FACTOR", default_value_t = 1.0, requires = "scenario")]
     scale: f64,
     /// Leave the scenario's faults out
-    // Shows what the faults cost. Off, since a scenario's figures are meant to include them. Turn it on for a cluster
-    // on other machines, where you inject the faults yourself: journal/hollow-workers.md.
+    // Shows what the faults cost. Off, since a scenario's figures are meant to include them. Turn it on for the
+    // figures to compare them with: journal/hollow-workers.md.
     #[arg(long, requires = "scenario")]
     calm: bool,
     /// Send to all these queues at once, and report each one's waits
@@ -132,22 +133,25 @@ impl Options {
         if !self.connection.api.url.is_empty() {
             ensure!(self.fault.is_empty(), "--fault works only on a cluster that the benchmark starts; drop --url");
             let store = self.keys.as_ref().context("--url needs --keys, to make batches and to check their proofs")?;
-            let queues = open_queues(&names, &self.connection.client(PATIENTLY)?, store, circuits).await?;
+            let client = self.connection.client(PATIENTLY)?;
+            if let Some(scenario) = &scenario {
+                scenario::queues::prepare_running_cluster(scenario, &client).await?;
+            }
+            let queues = open_queues(&names, &client, store, circuits).await?;
             return measure(queues, None).await;
         }
 
-        let strikes_leader = self.fault.iter().any(|fault| fault.strikes_leader());
-        ensure!(!strikes_leader || self.cluster.coordinators == Some(3), "a leader's fault needs --coordinators 3");
         ensure!(self.fault.is_empty() || self.warmups > 0, "faults are timed by a calm batch, so keep a warm-up");
         let start = Instant::now();
         let mut cluster = match &scenario {
             Some(scenario) => self.start_for(scenario, dir, logs, circuits).await?,
-            None => Cluster::start(dir, &self.cluster, logs, circuits).await?,
+            None => Cluster::start(dir, &needs::cluster_for(&self.fault, self.cluster.clone())?, logs, circuits).await?,
         };
         eprintln!("The cluster was ready in {:.1} s.", start.elapsed().as_secs_f64());
         println!("{}\n", cluster.keys.forecast(cluster.fleet)?);
         let queues = open_queues(&names, &cluster.client, &cluster.dir.join(KEYS).to_string_lossy(), circuits).await?;
-        let strikes_leader = strikes_leader || scenario.as_ref().is_some_and(Scenario::strikes_leader);
+        let faults = scenario.as_ref().map_or_else(|| self.fault.clone(), Scenario::kinds_of_fault);
+        let strikes_leader = faults.into_iter().any(Fault::strikes_leader);
         // A client would wait for a dead coordinator for minutes.
         let watched =
             cluster.nodes(Role::Coordinator).filter(|_| !strikes_leader).map(|(_, node)| node.clone()).collect();
@@ -290,7 +294,9 @@ impl Options {
     ) -> Result<()> {
         let mut last = None;
         let mut hung = faults::Hung::default();
-        for (trial, &fault) in trials.iter().zip(self.fault.iter().cycle()) {
+        let mut churn = faults::churn();
+        let faults = self.fault.iter().cycle().map_while(|&it| if it == Fault::Churn { churn.next() } else { Some(it) });
+        for (trial, fault) in trials.iter().zip(faults) {
             let hang = hung.prepare(cluster, fault).await?;
             cluster.client.prefer_leader().await;
             let delay = (trial.fill_time() + calm).mul_f64(rand::random());

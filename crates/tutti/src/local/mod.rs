@@ -25,6 +25,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
 use launch::Launch;
+pub use nodes::is_spot;
 pub use options::Options;
 pub use ports::Port;
 use process::Process;
@@ -72,6 +73,9 @@ impl Cluster {
         let keys = launch.keys(&dir.join(KEYS), circuits).await?;
         let credentials = dir.join(CREDENTIALS);
         credentials::ensure(&credentials)?;
+        if options.spot_percent > Some(0) {
+            credentials::ensure_join_token(&credentials)?;
+        }
         launch.save(&dir)?;
 
         let plan = nodes::Plan::new(&dir, options, &launch, &keys, logs)?;
@@ -182,6 +186,12 @@ impl Cluster {
         self.description.processes.iter().enumerate().filter(move |(_, node)| node.role == role)
     }
 
+    /// Every node that is in the same zone as this one.
+    pub fn zone_of(&self, node: usize) -> Vec<usize> {
+        let nodes = &self.description.processes;
+        (0..nodes.len()).filter(|&other| nodes[other].zone == nodes[node].zone).collect()
+    }
+
     /// The nodes that have ended since the last call. This also clears their pids from the system.
     pub fn newly_ended(&mut self) -> Vec<(&Node, std::process::ExitStatus)> {
         let nodes = self.description.processes.iter().zip(&mut self.processes);
@@ -190,6 +200,10 @@ impl Cluster {
 
     pub fn signal(&self, node: usize, signal: Signal) {
         self.processes[node].signal(signal);
+    }
+
+    pub fn give_notice(&self, node: usize) {
+        self.processes[node].give_notice();
     }
 
     /// Kills a node if it still runs, and starts it again with `more_flags` after its own.

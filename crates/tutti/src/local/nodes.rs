@@ -7,7 +7,7 @@ use rustix::process::{Resource, getrlimit};
 
 use super::launch::Launch;
 use super::{Node, Options, Role};
-use crate::credentials::CREDENTIALS;
+use crate::credentials::{CREDENTIALS, JOIN_TOKEN};
 use crate::keys::{KEYS, Keys};
 use crate::{Fleet, logs, settings};
 
@@ -17,6 +17,8 @@ const FILES_SPARE: u64 = 128;
 /// From this many up, workers share their key files and run at a low priority. Fewer are treated as separate
 /// machines, so that a test can damage the disk of just one.
 const CROWD_MIN: u32 = 64;
+
+const JOIN_FLAG: &str = "--join-token-file=";
 
 /// What a coordinator's first two ports are for.
 #[derive(Clone, Copy)]
@@ -62,8 +64,7 @@ impl<'a> Plan<'a> {
     pub fn nodes(&self) -> Vec<Node> {
         let members = (0..self.launch.members().len()).map(|k| self.member(k));
         let coordinators = (0..self.launch.ports.len()).map(|k| self.coordinator(k));
-        let worker_flags = self.worker_flags();
-        let workers = (0..self.fleet.workers as usize).map(|k| self.node(Role::Worker, k, worker_flags.clone()));
+        let workers = (0..self.fleet.workers as usize).map(|k| self.node(Role::Worker, k, self.worker_flags(k)));
         members.chain(coordinators).chain(workers).collect()
     }
 
@@ -93,14 +94,18 @@ impl<'a> Plan<'a> {
         self.node(Role::Coordinator, k, overridden(flags, &self.options.coordinator_flag))
     }
 
-    fn worker_flags(&self) -> Vec<String> {
+    fn worker_flags(&self, k: usize) -> Vec<String> {
         let Fleet { threads, memory_mib, .. } = self.fleet;
-        let flags = [
+        let mut flags = vec![
             format!("--coordinators={}", self.addresses(Service::Workers).join(",")),
             format!("--keys={}", self.dir.join(KEYS).display()),
             format!("--threads={threads}"),
             format!("--memory={memory_mib}"),
         ];
+        flags.extend(self.zone(k).map(|zone| format!("--zone={zone}")));
+        if k * 100 < (self.fleet.workers * self.options.spot_percent.unwrap_or(0)) as usize {
+            flags.push(format!("{JOIN_FLAG}{}", self.dir.join(CREDENTIALS).join(JOIN_TOKEN).display()));
+        }
         let crowded = [format!("--shared-dir={}", self.dir.join("shared").display()), "--nice=19".into()];
         let crowded = if self.fleet.workers >= CROWD_MIN { &crowded[..] } else { &[] };
         overridden([&flags[..], crowded].concat(), &self.options.worker_flag)
@@ -119,7 +124,13 @@ impl<'a> Plan<'a> {
         ];
         // This user's settings may be those of another cluster.
         let flags = overridden(vec![settings::NO_FILE.into()], &flags);
-        Node { role, name, pid: 0, data_dir, log, argv: [&common[..], &flags, &self.logs.flags()].concat() }
+        Node { role, name, pid: 0, zone: self.zone(k), data_dir, log, argv: [&common[..], &flags, &self.logs.flags()].concat() }
+    }
+
+    /// The zone of the `k`th node of any role.
+    fn zone(&self, k: usize) -> Option<String> {
+        let zones = self.options.zones.map_or(self.launch.ports.len(), |zones| zones as usize);
+        (zones > 1).then(|| format!("zone-{}", k % zones))
     }
 
     fn addresses(&self, service: Service) -> Vec<String> {
@@ -127,11 +138,16 @@ impl<'a> Plan<'a> {
     }
 }
 
+/// Whether a node is a worker that joins by token.
+pub fn is_spot(node: &Node) -> bool {
+    node.argv.iter().any(|flag| flag.starts_with(JOIN_FLAG))
+}
+
 /// The same node under another name, with a disk and a log of its own.
 pub fn renamed(node: &Node, name: String) -> Node {
     let (data_dir, log) = (node.data_dir.with_file_name(&name), node.log.with_file_name(format!("{name}.log")));
     let argv = overridden(node.argv.clone(), &[format!("--name={name}"), format!("--data-dir={}", data_dir.display())]);
-    Node { role: node.role, name, pid: 0, data_dir, log, argv }
+    Node { role: node.role, name, pid: 0, zone: node.zone.clone(), data_dir, log, argv }
 }
 
 /// `flags` and `more`, which take the place of any with the same name.

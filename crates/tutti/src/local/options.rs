@@ -21,6 +21,12 @@ pub struct Options {
     /// One, with an embedded ledger, or three or five, each with an etcd member [default: 1]
     #[arg(long, value_name = "1|3|5", value_parser = one_three_or_five, help_heading = "The nodes")]
     pub coordinators: Option<usize>,
+    /// How many zones the nodes of each role are dealt over [default: one for each coordinator]
+    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u32).range(1..), help_heading = "The nodes")]
+    pub zones: Option<u32>,
+    /// The share of the workers that join by token, as spot machines do [default: 0, or 50 for a benchmark's churn]
+    #[arg(long, value_name = "PERCENT", value_parser = clap::value_parser!(u32).range(..=100), help_heading = "The nodes")]
+    pub spot_percent: Option<u32>,
     /// The etcd program, for several coordinators [default: the one on the PATH]
     #[arg(long, value_name = "PATH", help_heading = "The nodes")]
     pub etcd: Option<PathBuf>,

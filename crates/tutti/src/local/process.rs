@@ -36,11 +36,19 @@ impl Process {
         Ok(Process(child))
     }
 
-    /// Signals the node and its children, unless it has been seen to end, when its pid may be another's.
+    /// Signals the node and its children.
     pub fn signal(&self, signal: Signal) {
-        if let Some(pid) = self.0.id().and_then(|id| Pid::from_raw(id as i32)) {
-            let _ = process::kill_process_group(pid, signal);
-        }
+        let _ = self.pid().map(|pid| process::kill_process_group(pid, signal));
+    }
+
+    /// Sends SIGTERM to the node alone, since a worker's executors must go on while it drains.
+    pub fn give_notice(&self) {
+        let _ = self.pid().map(|pid| process::kill_process(pid, Signal::TERM));
+    }
+
+    /// `None` once the process has been seen to end, when its pid may be another's.
+    fn pid(&self) -> Option<Pid> {
+        Pid::from_raw(self.0.id()? as i32)
     }
 
     /// How the process ended, the first time that it is seen to have.

@@ -141,9 +141,8 @@ fn the_benchmark_plays_a_scenario_with_every_fault() {
             { queues = ["a", "b"], payments = 20, cadence = 8, deadline = 60, stagger = true },
         ]
         faults = [
-            { fault = "drain-worker", at = [0], for = 1 },
+            { fault = "churn", at = [0, 1], for = 1 },
             { fault = "slow-worker", at = [0], every = 4, for = 1 },
-            { fault = "kill-worker", at = [1], for = 1 },
             { fault = "kill-leader", at = [2], for = 1 },
             { fault = "slow-zone", at = [5], for = 1 },
             { fault = "lose-zone", at = [6], for = 2 },

@@ -20,3 +20,35 @@ async fn a_lone_coordinator_that_restarts_with_no_workers_wants_as_many_as_befor
     let metrics = cluster.request("coordinator-0", "GET", "/metrics").send().await.unwrap().text().await.unwrap();
     assert!(metrics.contains("\ntutti_workers_wanted 2\n"), "{metrics}");
 }
+
+#[tokio::test]
+async fn a_scenario_sets_up_the_queues_of_a_running_cluster_and_leaves_its_faults_to_the_operator() {
+    let cluster = Cluster::start("--curve bn254 --payments 2 --workers 3 --threads 1 --zones 3 --spot-percent 50").await;
+    let mut workers = cluster.client.snapshot().await.unwrap().workers;
+    workers.sort_by_key(|worker| worker.name.clone());
+    let found = serde_json::to_string(&Vec::from_iter(workers.iter().map(|it| (&it.zone, it.transient)))).unwrap();
+    assert_eq!(found, r#"[["zone-0",true],["zone-1",true],["zone-2",false]]"#);
+
+    let scenario = r#"
+        duration = 1
+        workers = 3
+        rollups = [{ queues = ["default", "other"], payments = 2, cadence = 1, deadline = 60 }]
+        faults = [{ fault = "churn", at = [0, 0], for = 45 }]"#;
+    std::fs::write(cluster.dir().join("scenario.toml"), scenario).unwrap();
+    let (tutti, url) = (env!("CARGO_BIN_EXE_tutti"), cluster.url());
+    let flags = "--scenario scenario.toml --token-file credentials/token --keys keys --out out";
+    let output = succeeds(&mut program("timeout", cluster.dir(), &format!("-s KILL 600 {tutti} bench --url {url} {flags}")));
+    assert!(output.contains("All 2 proofs verified") && output.contains("from 0 to 45: vanish"), "{output}");
+    assert!(cluster.dir().join("out/faults.json").exists());
+}
+
+/// Each fault falls while its batch fills, or in its proof.
+#[test]
+fn the_benchmark_takes_spot_workers_and_zones_away() {
+    let (dir, tutti) = (Folder::new(), env!("CARGO_BIN_EXE_tutti"));
+    let bench = format!("-s KILL 900 {tutti} bench --curve bn254 {TINY} --threads 1 --fill-time 1 --fill 100");
+    let run = |flags| program("timeout", dir.path(), &format!("{bench} {flags}"));
+    fails_saying(&mut run("--fault lose-other-zone"), "--zones 3");
+    let output = succeeds(&mut run("--coordinators 3 --batches 5 --fault churn,churn,slow-zone,lose-zone,lose-other-zone"));
+    assert!(output.contains("All 5 proofs verified"), "{output}");
+}

@@ -9,6 +9,7 @@ use anyhow::{Context, Result, ensure};
 use serde::Deserialize;
 use tutti_ledger::{DEFAULT_QUEUE, check_queue_name};
 
+use crate::bench::faults::Fault as Kind;
 use crate::files;
 
 #[derive(Debug, Deserialize)]
@@ -21,6 +22,10 @@ pub struct Scenario {
     /// Every batch that is sealed in this stretch is full.
     #[serde(default)]
     pub full: Range<u32>,
+    /// How full the other batches are, as pairs of a second and a percentage, with straight lines between them. With
+    /// none, each is as full as chance has it.
+    #[serde(default)]
+    pub demand: Vec<(u32, u32)>,
     pub rollups: Vec<Rollups>,
     #[serde(default)]
     pub faults: Vec<Faults>,
@@ -35,6 +40,8 @@ pub struct Rollups {
     pub payments: u32,
     #[serde(default)]
     pub blobs: bool,
+    /// How many sizes the keys have at full scale. A smaller scale has fewer.
+    pub sizes: Option<u32>,
     pub cadence: NonZeroU32,
     pub deadline: u32,
     /// Whether the queues' seals are spread evenly over the cadence. Otherwise they come together.
@@ -59,12 +66,12 @@ pub struct Faults {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]
 #[serde(rename_all = "kebab-case")]
 pub enum Fault {
-    DrainWorker,
-    KillWorker,
+    Churn,
     SlowWorker,
     KillLeader,
     SlowZone,
     LoseZone,
+    LoseOtherZone,
 }
 
 impl Scenario {
@@ -75,6 +82,7 @@ impl Scenario {
     fn parse(text: &[u8]) -> Result<Self> {
         let scenario: Scenario = toml::from_slice(text)?;
         ensure!(!scenario.rollups.is_empty(), "it has no rollups");
+        ensure!(scenario.demand.is_sorted_by(|a, b| a.0 < b.0), "the seconds of its demand must rise");
         // A new cluster has this queue from its start, with the first keys.
         let is_misplaced = scenario.rollups[1..].iter().flat_map(|it| &it.queues).any(|name| name == DEFAULT_QUEUE);
         ensure!(!is_misplaced, "the queue `{DEFAULT_QUEUE}` can only be among its first [[rollups]]");
@@ -90,14 +98,49 @@ impl Scenario {
         Ok(scenario)
     }
 
-    pub fn strikes_leader(&self) -> bool {
-        self.faults.iter().any(|it| matches!(it.fault, Fault::KillLeader | Fault::SlowZone | Fault::LoseZone))
+    /// Its faults, as `--fault` names them.
+    pub fn kinds_of_fault(&self) -> Vec<Kind> {
+        self.faults.iter().map(|it| it.fault.into()).collect()
+    }
+
+    /// How full a batch that is sealed at this second is, in percent, unless that is left to chance.
+    pub fn percent_at(&self, second: u32) -> Option<f64> {
+        if self.full.contains(&second) {
+            return Some(100.0);
+        }
+        let next = self.demand.partition_point(|&(at, _)| at <= second);
+        let &(since, from) = self.demand.get(next.saturating_sub(1))?;
+        let &(until, to) = self.demand.get(next).unwrap_or(&(since, from));
+        let share = f64::from(second.saturating_sub(since)) / f64::from((until - since).max(1));
+        Some(f64::from(from) + (f64::from(to) - f64::from(from)) * share)
+    }
+}
+
+impl From<Fault> for Kind {
+    fn from(fault: Fault) -> Kind {
+        match fault {
+            Fault::Churn => Kind::Churn,
+            Fault::SlowWorker => Kind::Slow,
+            Fault::KillLeader => Kind::KillLeader,
+            Fault::SlowZone => Kind::SlowZone,
+            Fault::LoseZone => Kind::LoseZone,
+            Fault::LoseOtherZone => Kind::LoseOtherZone,
+        }
     }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn demand_runs_straight_between_its_points_and_level_beyond_them() {
+        let text = "duration = 9\nworkers = 1\nfull = { start = 50, end = 60 }\ndemand = [[10, 80], [20, 40]]\n\
+                    rollups = [{ queues = ['a'], payments = 1, cadence = 1, deadline = 1 }]";
+        let scenario = Scenario::parse(text.as_bytes()).unwrap();
+        let percents = [0, 10, 15, 20, 40, 50].map(|second| scenario.percent_at(second).unwrap());
+        assert_eq!(percents, [80.0, 80.0, 60.0, 40.0, 40.0, 100.0]);
+    }
 
     #[test]
     fn the_shipped_scenario_is_valid_and_a_mistake_in_it_is_named() {

@@ -1,9 +1,10 @@
 //! `tutti bench --scenario`: many rollups at once, with faults, as a file describes them.
 //!
-//! `file` reads the description, a `sender` plays each rollup, and `faults` strikes the cluster meanwhile.
+//! `file` reads the description, `queues` adds its queues, a `sender` plays each rollup, and `faults` strikes the cluster meanwhile.
 
 mod faults;
 mod file;
+pub mod queues;
 mod sender;
 
 use std::path::Path;
@@ -16,10 +17,9 @@ pub use file::Scenario;
 use futures::future::try_join_all;
 use sender::Sender;
 use tokio::time::{Instant, sleep};
-use tutti_client::{Client, QueueSettings};
-use tutti_keys::{FIRST_KEYS, Secrecy};
+use tutti_keys::Secrecy;
 
-use super::Options;
+use super::{Options, needs};
 use super::queue::Queue;
 use super::report::{self, Report};
 use crate::keys::{KEYS, Keys, generator_state};
@@ -28,7 +28,8 @@ use crate::{Circuits, Request};
 
 /// A scaled fleet has at least two workers in each of three zones.
 const WORKERS_MIN: u32 = 6;
-const READY_POLL_PERIOD: Duration = Duration::from_millis(100);
+/// A scaled rollup gets only so many sizes that its smallest holds this many payments.
+const SMALLEST_SIZE_PAYMENTS_MIN: u32 = 4;
 
 impl Options {
     /// The scenario in a file, without its faults if it is to be calm.
@@ -38,10 +39,6 @@ impl Options {
         if self.calm {
             scenario.faults.clear();
         }
-        let can_strike = scenario.faults.is_empty() || self.connection.api.url.is_empty();
-        ensure!(can_strike, "a scenario's faults work only on a cluster that the benchmark starts; add --calm");
-        let has_standbys = self.cluster.coordinators != Some(1);
-        ensure!(has_standbys || !scenario.strikes_leader(), "a leader's fault needs --coordinators 3");
         Ok(scenario)
     }
 
@@ -54,33 +51,33 @@ impl Options {
         circuits: &Arc<dyn Circuits>,
     ) -> Result<Cluster> {
         let workers = self.scaled(scenario.workers).max(WORKERS_MIN.min(scenario.workers));
+        let faults = scenario.kinds_of_fault();
         let options = local::Options {
             circuit: self.circuit_of(&scenario.rollups[0]),
             workers: self.cluster.workers.or(Some(workers)),
-            coordinators: self.cluster.coordinators.or(scenario.strikes_leader().then_some(3)),
+            coordinators: self.cluster.coordinators.or(faults.iter().any(|it| it.strikes_leader() || it.strikes_zone()).then_some(3)),
             ..self.cluster.clone()
         };
+        let options = needs::cluster_for(&faults, options)?;
         let mut cluster = Cluster::start(dir, &options, logs, circuits).await?;
-        for (place, rollups) in scenario.rollups.iter().enumerate() {
-            let folder = if place == 0 { FIRST_KEYS } else { self.make_keys(rollups, &cluster, circuits).await? };
-            add_queues(rollups, folder, &cluster.client).await?;
+        for rollups in &scenario.rollups[1..] {
+            self.make_keys(rollups, &cluster, circuits).await?;
         }
-        for name in scenario.rollups.iter().flat_map(|rollups| &rollups.queues) {
-            while !cluster.client.clone().for_queue(name).status().await?.ready {
-                cluster.ready(drop).await?;
-                sleep(READY_POLL_PERIOD).await;
-            }
+        queues::add(scenario, &cluster.client).await?;
+        while !queues::have_their_keys(scenario, &cluster.client).await? {
+            cluster.ready(drop).await?;
+            sleep(queues::POLL_PERIOD).await;
         }
         Ok(cluster)
     }
 
-    /// Makes test keys, unless an earlier run has. Returns their folder.
-    async fn make_keys<'a>(
+    /// Makes test keys, unless an earlier run has.
+    async fn make_keys(
         &self,
-        rollups: &'a Rollups,
+        rollups: &Rollups,
         cluster: &Cluster,
         circuits: &Arc<dyn Circuits>,
-    ) -> Result<&'a str> {
+    ) -> Result<()> {
         let request = Request { fleet: Some(cluster.fleet), ..self.circuit_of(rollups) };
         let folder = cluster.dir.join(KEYS).join(&rollups.queues[0]);
         let store = folder.to_string_lossy();
@@ -90,11 +87,19 @@ impl Options {
         } else {
             Keys::make(&store, &request, Secrecy::TestSeed, circuits).await?;
         }
-        Ok(&rollups.queues[0])
+        Ok(())
     }
 
     fn circuit_of(&self, rollups: &Rollups) -> Request {
-        Request { payments: Some(self.scaled(rollups.payments)), blobs: rollups.blobs, ..self.cluster.circuit.clone() }
+        let (flags, payments) = (&self.cluster.circuit, self.scaled(rollups.payments));
+        // The smallest of K sizes holds a K²th of the payments.
+        let sizes = rollups.sizes.map(|sizes| sizes.min((payments / SMALLEST_SIZE_PAYMENTS_MIN).isqrt()));
+        Request {
+            payments: Some(payments),
+            blobs: rollups.blobs,
+            sizes: flags.sizes.or(sizes.filter(|&sizes| sizes > 1)),
+            ..flags.clone()
+        }
     }
 
     fn scaled(&self, count: u32) -> u32 {
@@ -121,6 +126,7 @@ impl Options {
         self.wait_for_start().await?;
 
         let start = Instant::now();
+        faults::announce(scenario, cluster.is_none(), self.out.as_deref())?;
         let sending = senders.iter().zip(firsts).zip(&mut reports);
         let sending =
             try_join_all(sending.map(|((sender, first), report)| sender.send(scenario, first, start, report)));
@@ -149,17 +155,3 @@ impl Options {
     }
 }
 
-/// A queue is added even if it does not fit, since the benchmark is there to find that out.
-async fn add_queues(rollups: &Rollups, folder: &str, client: &Client) -> Result<()> {
-    let (cadence, deadline) = (Some(rollups.cadence.get()), Some(rollups.deadline));
-    let settings = QueueSettings { cadence, deadline, force: true, ..QueueSettings::default() };
-    let existing = client.queues().await?;
-    for name in &rollups.queues {
-        if existing.iter().any(|queue| queue.name == *name) {
-            client.set_queue(name, &settings).await?;
-        } else {
-            client.add_queue(name, &QueueSettings { keys: Some(folder.into()), ..settings.clone() }).await?;
-        }
-    }
-    Ok(())
-}

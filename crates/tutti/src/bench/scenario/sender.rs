@@ -84,8 +84,8 @@ impl Sender {
         let id = self.first_id + 1 + u64::from(turn);
         let mut rng = StdRng::seed_from_u64(self.seed.wrapping_add(id));
         let (least, most) = DEMAND_PERCENT;
-        let is_full = scenario.full.contains(&(self.opening(turn + 1).as_secs() as u32));
-        let demand = if is_full { most } else { least * (most / least).powf(rng.random()) };
+        let given = scenario.percent_at(self.opening(turn + 1).as_secs() as u32);
+        let demand = given.unwrap_or_else(|| least * (most / least).powf(rng.random()));
         let filling = Filling::new(self.cadence, rng.random());
         self.make(id, Some((Upload::Filled { percent: (demand as u32).min(100) }, filling))).await
     }

@@ -1,0 +1,110 @@
+#!/usr/bin/env python3
+"""Plays a day's load on this machine, and is its autoscaler: docs/scaling.md.
+
+Every worker joins by token. The script reads `tutti_workers_wanted` each second, and starts or stops workers to match.
+Choose --payments so that the scenario's workers are about what a full batch wants here.
+"""
+
+import argparse
+import contextlib
+import json
+import os
+import re
+import signal
+import subprocess
+import time
+import tomllib
+import urllib.request
+from pathlib import Path
+from typing import Any
+
+SCENARIO = Path(__file__).parent / "scenarios/day.toml"
+
+
+class Fleet:
+    """A cloud's group of machines: each new one takes time to boot, and has a new name and an empty disk."""
+
+    def __init__(self, folder: Path, workers: list[dict[str, Any]], boot_seconds: float) -> None:
+        self.folder, self.boot_seconds = folder, boot_seconds
+        self.argv = [word for word in workers[0]["argv"] if not word.startswith(("--name=", "--data-dir="))]
+        self.running = [worker["pid"] for worker in workers]
+        self.booting_until: list[float] = []
+        self.children: list[subprocess.Popen[bytes]] = []
+
+    def resize(self, count: int) -> None:
+        while len(self.running) > count:
+            os.kill(self.running.pop(), signal.SIGTERM)
+        missing = count - len(self.running)
+        self.booting_until = (self.booting_until + [time.monotonic() + self.boot_seconds] * missing)[:missing]
+        while self.booting_until and self.booting_until[0] <= time.monotonic():
+            self.booting_until.pop(0)
+            self.start_worker()
+
+    def start_worker(self) -> None:
+        name = f"spot-{len(self.children)}"
+        with (self.folder / f"logs/{name}.log").open("w") as log:
+            argv = [*self.argv, f"--name={name}", f"--data-dir={self.folder}/data/{name}"]
+            self.children.append(subprocess.Popen(argv, stdout=log, stderr=log))
+        self.running.append(self.children[-1].pid)
+
+    def close(self) -> None:
+        for child in self.children:
+            child.kill()
+            child.wait()
+
+
+def workers_wanted(urls: list[str]) -> int | None:
+    """Only the leader has the gauge, so there is none during a change of leader."""
+    for url in urls:
+        with contextlib.suppress(OSError), urllib.request.urlopen(f"{url}/metrics", timeout=2) as answer:
+            if found := re.search(rb"^tutti_workers_wanted (\d+)$", answer.read(), re.MULTILINE):
+                return int(found[1])
+    return None
+
+
+def follow(fleet: Fleet, urls: list[str], workers_max: int, bench: subprocess.Popen[bytes]) -> list[int]:
+    """Scales the fleet until the benchmark ends. Returns how many machines were paid for in each second."""
+    start, paid_for, shown = time.monotonic(), [], None
+    while bench.poll() is None:
+        wanted = workers_wanted(urls)
+        if wanted is not None:
+            fleet.resize(min(wanted, workers_max))
+        if shown != (wanted, len(fleet.running)):
+            shown = (wanted, len(fleet.running))
+            print(f"{time.monotonic() - start:4.0f} s: {wanted} wanted, {len(fleet.running)} running", flush=True)
+        paid_for.append(len(fleet.running) + len(fleet.booting_until))
+        time.sleep(1)
+    return paid_for
+
+
+def main() -> int:
+    scenario = tomllib.loads(SCENARIO.read_text())
+    rollup, workers = scenario["rollups"][0], scenario["workers"]
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("folder", type=Path, help="a new folder, for the cluster and the results")
+    parser.add_argument("--tutti", default="tutti", help="the program")
+    parser.add_argument("--payments", type=int, default=rollup["payments"], help="in a full batch")
+    parser.add_argument("--boot-seconds", type=float, default=5 * rollup["cadence"], help="for a new machine")
+    parser.add_argument("--workers-max", type=int, default=workers * 4 // 3)
+    options = parser.parse_args()
+    folder, tutti = options.folder.resolve(), options.tutti
+
+    keys = [f"--payments={options.payments}", f"--sizes={rollup['sizes']}"]
+    nodes = [f"--workers={workers}", "--threads=1", "--spot-percent=100"]
+    subprocess.run([tutti, "up", "--detach", f"--dir={folder}", *keys, *nodes], check=True)
+    with contextlib.ExitStack() as stack:
+        stack.callback(subprocess.run, [tutti, "down", f"--dir={folder}"], check=True)
+        cluster = json.loads((folder / "cluster.json").read_text())
+        fleet = Fleet(folder, [node for node in cluster["processes"] if node["role"] == "worker"], options.boot_seconds)
+        stack.callback(fleet.close)
+        api = [f"--url={','.join(cluster['urls'])}", f"--token-file={folder}/credentials/token"]
+        play = [tutti, "bench", f"--scenario={SCENARIO}", *api, f"--keys={folder}/keys", f"--out={folder}/results"]
+        bench = subprocess.Popen(play)
+        stack.callback(bench.kill)
+        paid_for = follow(fleet, cluster["urls"], options.workers_max, bench)
+    print(f"The fleet had {min(paid_for)} to {max(paid_for)} workers, and {sum(paid_for) / len(paid_for):.1f} on average.")
+    return bench.returncode
+
+
+if __name__ == "__main__":
+    raise SystemExit(main())
