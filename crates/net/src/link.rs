@@ -149,8 +149,8 @@ impl Acceptor {
         let hello: Hello = link.receiver.receive().await?;
         let certified = link.peer.worker.as_deref().unwrap_or_default();
         let zone = Some(&hello.zone).filter(|zone| !zone.is_empty());
-        let mut names = [&hello.name, &hello.host, &hello.kernels, &hello.release].into_iter().chain(zone);
-        Ok(if names.any(|name| !is_name(name)) {
+        let names = [&hello.name, &hello.host, &hello.kernels, &hello.release];
+        Ok(if names.into_iter().chain(zone).any(|name| !is_name(name)) {
             Err(format!("a worker's --name, --host and --zone must have 1 to {NAME_BYTES_MAX} bytes, and be printable"))
         } else if certified != hello.name {
             Err(format!("worker {} has the certificate of {certified:?}; drop --name, or give it its own", hello.name))
