@@ -12,11 +12,12 @@ const BATCHES: usize = 10;
 const STEADY: Machines = Machines { noisy_share: 0.0, ..Machines::FINE };
 
 /// Runs the batches, with those in `spell` at a third of the speed. One worker of six is dead, and the cadence is twice
-/// the calm wait. Also returns that cadence, in seconds.
+/// the calm wait. The fleet is given no time to grow. Also returns that cadence, in seconds.
 fn with_slow_batches(seed: u64, slices: u32, spell: Range<usize>) -> (Record, f64) {
     let mut scenario = with(Scenario::calm(seed, slices, 6, STEADY, BATCHES), 0, 0.0, [kill(0, 1000.0)]);
     let cadence = 2.0 * wait(&run(&scenario).unwrap(), BATCHES - 1);
     scenario.config.defaults.cadence = seconds(cadence);
+    scenario.config.tuning.growth_time = seconds(0.0);
     let mut scenario = with(scenario, spell.start, 0.0, (1..6).map(|worker| slow(worker, 3.0, 1000.0)));
     scenario = with(scenario, spell.end, 0.0, (1..6).map(|worker| slow(worker, 1.0, 0.0)));
     (run(&scenario).unwrap(), cadence)
@@ -83,13 +84,35 @@ fn no_batch_is_refused_on_the_speed_of_a_cold_batchs_early_tasks() {
 
 #[test]
 fn a_fleet_that_stays_too_small_refuses_and_its_backlog_stays_short() {
-    for lost in [4, 8] {
+    for (lost, has_time_to_grow) in [(4, false), (8, false), (4, true), (8, true)] {
         let (scenario, cadence) = nearly_full(0, 20);
         let mut scenario = with(scenario, 2, 0.0, (0..lost).map(|worker| kill(worker, 100.0 * cadence)));
         scenario.config.defaults.backlog_max = 100;
+        // While a fleet may be growing, only the deadline keeps its backlog short.
+        if has_time_to_grow {
+            scenario.config.defaults.deadline = Some(seconds(cadence));
+        } else {
+            scenario.config.tuning.growth_time = seconds(0.0);
+        }
         let record = run(&scenario).unwrap();
         let since_admission = |batch| (wait(&record, batch) - refused_for(&record, batch)) / cadence;
         let waits = Vec::from_iter((0..20).map(since_admission));
         assert!(record.refusals > 0 && waits.iter().all(|&cadences| cadences < 3.0), "{lost} lost: {waits:?}");
     }
+}
+
+/// One worker is slow for a batch, and later all are.
+#[test]
+fn the_workers_that_are_wanted_keep_the_cadence_and_want_about_as_many_as_they_are() {
+    const CADENCE: f64 = 14.0;
+    let with_workers = |workers| {
+        let mut scenario = with(Scenario::calm(0, 112, workers, Machines::FINE, 6), 2, 0.0, [slow(0, 5.0, CADENCE)]);
+        scenario.config.defaults.cadence = seconds(CADENCE);
+        run(&with(scenario, 4, 0.0, (0..workers).map(|worker| slow(worker, 2.0, 3.0)))).unwrap()
+    };
+    let wanted = [6, 16, 28].map(|workers| with_workers(workers).summary.wanted);
+    let (followed, smaller) = (with_workers(wanted[1]), with_workers(wanted[1] * 3 / 4));
+    println!("{wanted:?} are wanted, and then {}; they take {} s", followed.summary.wanted, wait(&followed, 1));
+    assert!(wanted.iter().all(|count| count.abs_diff(followed.summary.wanted) <= 1), "{wanted:?}");
+    assert!(wait(&followed, 1) < CADENCE && wait(&smaller, 1) > CADENCE);
 }

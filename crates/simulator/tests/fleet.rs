@@ -151,6 +151,7 @@ fn half_a_cluster_admits_if_it_keeps_the_cadence() {
 fn half_a_cluster_refuses_at_once_if_it_cannot_and_is_tried_again_within_a_cadence() {
     let mut scenario = halved(15.0);
     scenario.batches[1].delay = seconds(7.0);
+    scenario.config.tuning.growth_time = Duration::ZERO;
     let refused_for: Duration = run(&scenario).unwrap().batches[1].hints.iter().sum();
     assert!(refused_for > seconds(3.0) && refused_for < seconds(15.0 - 7.0), "{refused_for:?}");
 }

@@ -13,7 +13,8 @@ impl Leader {
         let mut recorded = None;
         loop {
             tokio::time::sleep(POLL_PERIOD).await;
-            let changed = self.view(|scheduler, _| scheduler.load().filter(|&it| Some(it) != recorded.as_ref()).cloned());
+            let changed =
+                self.view(|scheduler, _| scheduler.load().filter(|&it| Some(it) != recorded.as_ref()).cloned());
             if let Some(load) = changed
                 && self.term.record_load(&load).await.is_ok()
             {

@@ -157,11 +157,16 @@ impl Scheduler {
         }
         let short_for = self.short_for(queue);
         let to_remeasure = self.time_until_remeasuring(queue).is_zero().then_some(0);
-        let if_brief = (short_for < queue.settings.cadence).then(|| (measured as f32 * BRIEF_SHORTAGE_SHARE).ceil() as u32);
+        let if_brief =
+            (short_for < queue.settings.cadence).then(|| (measured as f32 * BRIEF_SHORTAGE_SHARE).ceil() as u32);
         let may_ride_out = short_for < self.config.tuning.growth_time && self.could_prove_in_time(queue, size);
         let least = may_ride_out.then(|| self.workers_up_to(queue, Estimate::Least, size)).flatten();
         let to_ride_out = least.map(|least| least.saturating_mul(ZONE_LOSS_PERCENT).div_ceil(100));
-        [to_remeasure, if_brief, to_ride_out].into_iter().flatten().fold(measured, u32::min).max(self.config.workers_min)
+        [to_remeasure, if_brief, to_ride_out]
+            .into_iter()
+            .flatten()
+            .fold(measured, u32::min)
+            .max(self.config.workers_min)
     }
 
     /// Whether the live workers could prove one more batch by its deadline. A short deadline is stretched by up to a
@@ -174,7 +179,8 @@ impl Scheduler {
             let left = costs.batch(slices.min(costs.slices()) as usize) - work_done;
             Some(left.max(0.0) * self.best_pace(self.key_sets[set].keys.srs, costs)?)
         };
-        let others = self.queues.iter().filter(|other| other.name() != queue.name() && other.settings.deadline.is_some());
+        let others =
+            self.queues.iter().filter(|other| other.name() != queue.name() && other.settings.deadline.is_some());
         let started = queue.proving_sealed().chain(others.filter_map(|other| other.proving_sealed().next()));
         let ahead: f32 = started.filter_map(|it| core_seconds(it.set, it.slices.len() as u32, it.work)).sum();
         let unstarted = (queue.unfinished() - queue.proving_sealed().count()) as f32 + 1.0 - queue.history.early_share;
@@ -216,8 +222,7 @@ impl Scheduler {
     /// The time until a place in the backlog is free, going by the last few proofs.
     fn wait_for_outcome(&self, queue: &Queue) -> Duration {
         let history = &queue.history;
-        let since = queue
-.proving_sealed().next()            .map_or(self.now, |batch| batch.started_at.max(history.proven_at));
+        let since = queue.proving_sealed().next().map_or(self.now, |batch| batch.started_at.max(history.proven_at));
         // Go by the quickest proof: one that stalled says little of the next, and a client that comes back too soon is
         // only refused again.
         let quickest = history.proof_times.into_iter().filter(|time| !time.is_zero()).min().unwrap_or_default();

@@ -35,7 +35,7 @@ pub(super) enum Estimate {
     /// Fewer will not do. It goes only by the speed that a proof has measured, and assumes perfect balance.
     /// It takes the mean of the recent batches, and only the cadences, since queues need not send at the same instant.
     Least,
-    /// So many will do at this pace. The margin and the rounding to whole slices are not added up: the larger counts.
+    /// So many will do at this pace. The margin is not added on top of what whole slices, or a shortage of memory, call for.
     Wanted { pace: f32 },
 }
 
@@ -189,15 +189,14 @@ impl Scheduler {
                 let by_memory = by_speed.min(runs_max).max(by_speed / 2.0);
                 by_memory.min(keys_per_core_max * cores).max(1.0)
             };
-            let served = served_in(cadence / margin);
             all_cores += cores;
             alive += 1.0;
             cost_per_second += cores / pace;
             core_pace += pace;
             slices_per_cadence += match estimate {
-                Estimate::Least => served,
-                Estimate::Wanted { .. } => served.min(served_in(cadence).floor()),
-                Estimate::Enough | Estimate::EnoughWhenFull => served.floor(),
+                Estimate::Least => served_in(cadence),
+                Estimate::Wanted { .. } => served_in(cadence).floor(),
+                Estimate::Enough | Estimate::EnoughWhenFull => served_in(cadence / margin).floor(),
             };
         }
         (alive > 0.0).then(|| Demand {

@@ -29,7 +29,9 @@ impl Rollup {
         let mut config = Config { workers_min, ..Config::new(WORKERS) };
         config.defaults.cadence = CADENCE;
         config.tuning.growth_time = 12 * CADENCE;
-        let mut rollup = Rollup { fleet: Fleet::with_config(FULL, config.clone(), JobId(1)), config, jobs: 1, last_id: 1 };
+        let mut rollup =
+            Rollup { fleet: Fleet::with_config(FULL, config.clone(), JobId(1)), config, jobs: 1, last_id: 1 };
+        rollup.fleet.add_memory();
         rollup.wait(2);
         rollup
     }

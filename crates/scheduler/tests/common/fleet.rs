@@ -86,6 +86,15 @@ impl Fleet {
         self.connect(self.agendas.len() - 1);
     }
 
+    /// Gives every worker the memory for all the slices at once.
+    pub fn add_memory(&mut self) {
+        for worker in 0..self.agendas.len() {
+            let mut reports = Vec::new();
+            self.agendas[worker].set_runs_max(super::set(), self.slices as usize, &mut reports);
+            self.report(worker, reports);
+        }
+    }
+
     /// Lets this much time pass. `compute` is given each task with its worker's number. No check is answered.
     pub fn run(&mut self, time: Duration, mut compute: impl FnMut(usize, &Work<()>) -> TaskResult) {
         let end = self.now + time;

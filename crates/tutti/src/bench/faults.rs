@@ -130,7 +130,9 @@ pub async fn inject(
         Fault::Pause => pause(cluster, nodes, sleep(PAUSE)).await,
         Fault::Leave => cluster.give_notice(nodes[0]),
         Fault::Vanish => signal(cluster, nodes, Signal::STOP),
-        Fault::Freeze | Fault::PauseLeader | Fault::LoseZone | Fault::LoseOtherZone => pause(cluster, nodes, done.cancelled()).await,
+        Fault::Freeze | Fault::PauseLeader | Fault::LoseZone | Fault::LoseOtherZone => {
+            pause(cluster, nodes, done.cancelled()).await
+        }
         Fault::Slow | Fault::SlowZone => _ = slow(cluster, nodes, SLOWDOWN, done).await,
         Fault::Uneven => {
             strike.share_withheld = slow(cluster, nodes, 2, done).await * nodes.len() as f64 / workers as f64

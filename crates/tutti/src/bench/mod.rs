@@ -145,7 +145,9 @@ impl Options {
         let start = Instant::now();
         let mut cluster = match &scenario {
             Some(scenario) => self.start_for(scenario, dir, logs, circuits).await?,
-            None => Cluster::start(dir, &needs::cluster_for(&self.fault, self.cluster.clone())?, logs, circuits).await?,
+            None => {
+                Cluster::start(dir, &needs::cluster_for(&self.fault, self.cluster.clone())?, logs, circuits).await?
+            }
         };
         eprintln!("The cluster was ready in {:.1} s.", start.elapsed().as_secs_f64());
         println!("{}\n", cluster.keys.forecast(cluster.fleet)?);
@@ -295,7 +297,8 @@ impl Options {
         let mut last = None;
         let mut hung = faults::Hung::default();
         let mut churn = faults::churn();
-        let faults = self.fault.iter().cycle().map_while(|&it| if it == Fault::Churn { churn.next() } else { Some(it) });
+        let faults =
+            self.fault.iter().cycle().map_while(|&it| if it == Fault::Churn { churn.next() } else { Some(it) });
         for (trial, fault) in trials.iter().zip(faults) {
             let hang = hung.prepare(cluster, fault).await?;
             cluster.client.prefer_leader().await;

@@ -124,7 +124,15 @@ impl<'a> Plan<'a> {
         ];
         // This user's settings may be those of another cluster.
         let flags = overridden(vec![settings::NO_FILE.into()], &flags);
-        Node { role, name, pid: 0, zone: self.zone(k), data_dir, log, argv: [&common[..], &flags, &self.logs.flags()].concat() }
+        Node {
+            role,
+            name,
+            pid: 0,
+            zone: self.zone(k),
+            data_dir,
+            log,
+            argv: [&common[..], &flags, &self.logs.flags()].concat(),
+        }
     }
 
     /// The zone of the `k`th node of any role.

@@ -6,7 +6,8 @@ use crate::support::*;
 
 #[tokio::test]
 async fn a_lone_coordinator_that_restarts_with_no_workers_wants_as_many_as_before() {
-    let mut cluster = Cluster::start(&format!("{TINY} --coordinator-flag=--cadence=3600 --coordinator-flag=--deadline=3600")).await;
+    let mut cluster =
+        Cluster::start(&format!("{TINY} --coordinator-flag=--cadence=3600 --coordinator-flag=--deadline=3600")).await;
     assert_eq!(cluster.client.status().await.unwrap().workers.wanted, 4, "nothing has been measured");
     cluster.prove(1).await;
     eventually("the load is recorded", async || cluster.log("coordinator-0").contains("recorded the load")).await;
@@ -23,7 +24,8 @@ async fn a_lone_coordinator_that_restarts_with_no_workers_wants_as_many_as_befor
 
 #[tokio::test]
 async fn a_scenario_sets_up_the_queues_of_a_running_cluster_and_leaves_its_faults_to_the_operator() {
-    let cluster = Cluster::start("--curve bn254 --payments 2 --workers 3 --threads 1 --zones 3 --spot-percent 50").await;
+    let cluster =
+        Cluster::start("--curve bn254 --payments 2 --workers 3 --threads 1 --zones 3 --spot-percent 50").await;
     let mut workers = cluster.client.snapshot().await.unwrap().workers;
     workers.sort_by_key(|worker| worker.name.clone());
     let found = serde_json::to_string(&Vec::from_iter(workers.iter().map(|it| (&it.zone, it.transient)))).unwrap();
@@ -37,7 +39,8 @@ async fn a_scenario_sets_up_the_queues_of_a_running_cluster_and_leaves_its_fault
     std::fs::write(cluster.dir().join("scenario.toml"), scenario).unwrap();
     let (tutti, url) = (env!("CARGO_BIN_EXE_tutti"), cluster.url());
     let flags = "--scenario scenario.toml --token-file credentials/token --keys keys --out out";
-    let output = succeeds(&mut program("timeout", cluster.dir(), &format!("-s KILL 600 {tutti} bench --url {url} {flags}")));
+    let output =
+        succeeds(&mut program("timeout", cluster.dir(), &format!("-s KILL 600 {tutti} bench --url {url} {flags}")));
     assert!(output.contains("All 2 proofs verified") && output.contains("from 0 to 45: vanish"), "{output}");
     assert!(cluster.dir().join("out/faults.json").exists());
 }
@@ -49,6 +52,7 @@ fn the_benchmark_takes_spot_workers_and_zones_away() {
     let bench = format!("-s KILL 900 {tutti} bench --curve bn254 {TINY} --threads 1 --fill-time 1 --fill 100");
     let run = |flags| program("timeout", dir.path(), &format!("{bench} {flags}"));
     fails_saying(&mut run("--fault lose-other-zone"), "--zones 3");
-    let output = succeeds(&mut run("--coordinators 3 --batches 5 --fault churn,churn,slow-zone,lose-zone,lose-other-zone"));
+    let output =
+        succeeds(&mut run("--coordinators 3 --batches 5 --fault churn,churn,slow-zone,lose-zone,lose-other-zone"));
     assert!(output.contains("All 5 proofs verified"), "{output}");
 }

@@ -35,12 +35,18 @@ enum Edge {
 pub fn announce(scenario: &Scenario, is_elsewhere: bool, out: Option<&Path>) -> Result<()> {
     let (now, plan) = (UNIX_EPOCH.elapsed()?.as_secs_f64(), plan(scenario));
     if is_elsewhere && !plan.is_empty() {
-        println!("      No fault is injected into a cluster at --url. These are due, in seconds from Unix time {now:.0}:");
+        println!(
+            "      No fault is injected into a cluster at --url. These are due, in seconds from Unix time {now:.0}:"
+        );
         plan.iter().for_each(|it| println!("      from {} to {}: {}", it.begins, it.ends, it.fault.name()));
     }
     let Some(out) = out else { return Ok(()) };
-    let faults = Vec::from_iter(plan.iter().map(|it| json!({ "fault": it.fault, "begins": it.begins, "ends": it.ends })));
-    files::publish_json(&out.join("faults.json"), &json!({ "start_unix_s": now, "injected": !is_elsewhere, "faults": faults }))
+    let faults =
+        Vec::from_iter(plan.iter().map(|it| json!({ "fault": it.fault, "begins": it.begins, "ends": it.ends })));
+    files::publish_json(
+        &out.join("faults.json"),
+        &json!({ "start_unix_s": now, "injected": !is_elsewhere, "faults": faults }),
+    )
 }
 
 /// Injects and repairs each fault in its time.
@@ -140,7 +146,8 @@ impl Injector<'_> {
 
     fn unstruck_worker(&self, is_meant: impl Fn(&Node) -> bool) -> Option<usize> {
         let struck = self.nodes(|_| true);
-        let workers = self.cluster.nodes(Role::Worker).filter(|(index, node)| is_meant(node) && !struck.contains(index));
+        let workers =
+            self.cluster.nodes(Role::Worker).filter(|(index, node)| is_meant(node) && !struck.contains(index));
         Some(workers.choose(&mut rand::rng())?.0)
     }
 

@@ -19,9 +19,9 @@ use sender::Sender;
 use tokio::time::{Instant, sleep};
 use tutti_keys::Secrecy;
 
-use super::{Options, needs};
 use super::queue::Queue;
 use super::report::{self, Report};
+use super::{Options, needs};
 use crate::keys::{KEYS, Keys, generator_state};
 use crate::local::{self, Cluster};
 use crate::{Circuits, Request};
@@ -55,7 +55,10 @@ impl Options {
         let options = local::Options {
             circuit: self.circuit_of(&scenario.rollups[0]),
             workers: self.cluster.workers.or(Some(workers)),
-            coordinators: self.cluster.coordinators.or(faults.iter().any(|it| it.strikes_leader() || it.strikes_zone()).then_some(3)),
+            coordinators: self
+                .cluster
+                .coordinators
+                .or(faults.iter().any(|it| it.strikes_leader() || it.strikes_zone()).then_some(3)),
             ..self.cluster.clone()
         };
         let options = needs::cluster_for(&faults, options)?;
@@ -72,12 +75,7 @@ impl Options {
     }
 
     /// Makes test keys, unless an earlier run has.
-    async fn make_keys(
-        &self,
-        rollups: &Rollups,
-        cluster: &Cluster,
-        circuits: &Arc<dyn Circuits>,
-    ) -> Result<()> {
+    async fn make_keys(&self, rollups: &Rollups, cluster: &Cluster, circuits: &Arc<dyn Circuits>) -> Result<()> {
         let request = Request { fleet: Some(cluster.fleet), ..self.circuit_of(rollups) };
         let folder = cluster.dir.join(KEYS).join(&rollups.queues[0]);
         let store = folder.to_string_lossy();
@@ -154,4 +152,3 @@ impl Options {
         Ok(senders)
     }
 }
-

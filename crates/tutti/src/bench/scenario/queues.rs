@@ -50,8 +50,10 @@ pub async fn add(scenario: &Scenario, client: &Client) -> Result<()> {
             if existing.iter().any(|queue| queue.name == *name) {
                 client.set_queue(name, &settings).await?;
             } else {
-                let added = client.add_queue(name, &QueueSettings { keys: Some(folder.into()), ..settings.clone() }).await;
-                added.with_context(|| format!("cannot add the queue `{name}` with the keys in the folder `{folder}`"))?;
+                let added =
+                    client.add_queue(name, &QueueSettings { keys: Some(folder.into()), ..settings.clone() }).await;
+                added
+                    .with_context(|| format!("cannot add the queue `{name}` with the keys in the folder `{folder}`"))?;
             }
         }
     }
