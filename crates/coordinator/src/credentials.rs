@@ -1,12 +1,15 @@
 //! What a coordinator knows of the cluster's certificates: when they expire, and whose are revoked.
 
 use std::collections::{BTreeSet, HashSet};
+use std::path::Path;
+use std::sync::Arc;
 
 use parking_lot::Mutex;
 use time::OffsetDateTime;
 use tokio::sync::watch;
 use tutti_ledger::{Digest, digest};
-use tutti_net::credentials::{Authority, Error};
+use tutti_net::Admissions;
+use tutti_net::credentials::{Authority, Error, coordinator_certificate};
 
 use crate::linked_workers::LinkedWorkers;
 use crate::options::Options;
@@ -17,7 +20,10 @@ const WARNING_DAYS: i64 = 90;
 pub(crate) struct Credentials {
     /// When each authority that this coordinator trusts expires. During a rotation the new one is the last.
     expiries: Vec<(Authority, Vec<OffsetDateTime>)>,
-    /// The names that are revoked. One leaves the set only if it is damaged in memory.
+    /// When this coordinator's own certificate expires.
+    pub own_expiry: OffsetDateTime,
+    pub admissions: Arc<Admissions>,
+    /// The workers' names and the join tokens' ids that are revoked. One leaves the set only if it is damaged in memory.
     revoked: watch::Sender<BTreeSet<String>>,
     /// The digest of each name that was added to it.
     revoked_digests: Mutex<HashSet<Digest>>,
@@ -33,7 +39,13 @@ impl Credentials {
         };
         let with_expiries = |authority: Authority| Ok((authority, authority.expiries(&options.credentials)?));
         let expiries = Authority::ALL.into_iter().filter(is_used).map(with_expiries).collect::<Result<_, Error>>()?;
-        Ok(Credentials { expiries, revoked: watch::Sender::default(), revoked_digests: Mutex::default() })
+        Ok(Self::new(&options.credentials, expiries, coordinator_certificate(&options.credentials)?.expires))
+    }
+
+    fn new(dir: &Path, expiries: Vec<(Authority, Vec<OffsetDateTime>)>, own_expiry: OffsetDateTime) -> Self {
+        let revoked = watch::Sender::default();
+        let admissions = Admissions::new(dir, revoked.subscribe());
+        Credentials { expiries, own_expiry, admissions, revoked, revoked_digests: Mutex::default() }
     }
 
     /// When the first certificate of each authority can expire. An old authority counts until its rotation is finished.
@@ -100,8 +112,7 @@ mod tests {
 
     #[test]
     fn a_bad_bit_in_a_revoked_name_revokes_no_other() {
-        let credentials =
-            Credentials { expiries: Vec::new(), revoked: watch::Sender::default(), revoked_digests: Mutex::default() };
+        let credentials = Credentials::new(Path::new("unread"), Vec::new(), OffsetDateTime::UNIX_EPOCH);
         credentials.add_revoked(names(["lost-in-a-restore", "worker-1"]));
         credentials.revoked.send_replace(names(["lost-in-a-restore", "worker-0"]));
         let watcher = credentials.revoked();

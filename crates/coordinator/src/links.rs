@@ -15,7 +15,7 @@ use tokio::sync::{Semaphore, mpsc};
 use tokio_util::sync::{CancellationToken, DropGuard};
 use tracing::{debug, warn};
 use tutti_net::host::abort;
-use tutti_net::{Acceptor, Caller, Error, Link, Lobby};
+use tutti_net::{Acceptor, Admission, Caller, Error, Link, Lobby};
 use tutti_protocol::{Bundle, Down, Hello, Order, RecentReplies, Report, Up};
 use tutti_scheduler::LinkId;
 
@@ -72,22 +72,24 @@ async fn serve(
         // of connections, tasks would be made faster than one thread could end them.
         other_threads.spawn(async move {
             match ticket.unless_evicted(acceptor.accept(stream)).await {
-                Some(Ok(Caller::Worker(hello, link))) => {
-                    links.spawn(async move { serve_worker(&node, &hello, *link, &threads).await });
+                Some(Ok(Caller::Worker(hello, link, admission))) => {
+                    links.spawn(async move { serve_worker(&node, &hello, *link, &admission, &threads).await });
                 }
                 Some(Ok(Caller::Coordinator(stream))) => standbys.serve(stream, ticket).await,
                 Some(Err(Error::Refused(reason))) => warn!(%peer, "refused a worker: {reason}"),
                 Some(Err(error)) => debug!(%peer, %error, "turned away a stranger"),
-                None => {}
+                Some(Ok(Caller::Certified)) | None => {}
             }
         });
     }
 }
 
 /// Serves one worker's link until it breaks.
-async fn serve_worker(node: &Node, hello: &Hello, link: Link, threads: &LinkThreads) {
+async fn serve_worker(node: &Node, hello: &Hello, link: Link, admission: &Admission, threads: &LinkThreads) {
     let Link { mut sender, mut receiver, received, peer, .. } = link;
-    let entry = node.workers.add(&hello.name, peer.expires);
+    // A joined worker depends on the nodes' authority only to verify this coordinator.
+    let authority_expires = if hello.is_transient { node.credentials.own_expiry } else { peer.expires };
+    let entry = node.workers.add(&hello.name, authority_expires);
     let (outbox, mut queue) = mpsc::channel(ORDERS_MAX);
     let follower = Follower { outbox, hang_up: CancellationToken::new() };
     let mut following: Option<Following> = None;
@@ -160,11 +162,10 @@ async fn serve_worker(node: &Node, hello: &Hello, link: Link, threads: &LinkThre
             }
         }
     };
-    let revocation = async { _ = node.credentials.revoked().wait_for(|revoked| revoked.contains(&hello.name)).await };
     let Err(error): Result<Infallible, Error> = tokio::select! {
-        // Once a worker is revoked, nothing more is read from it or written to it.
+        // Once a worker is shut out, nothing more is read from it or written to it.
         biased;
-        () = revocation => Err(Error::Refused("it is revoked".into())),
+        why = admission.until_shut_out() => Err(Error::Refused(why.into())),
         () = entry.replaced.cancelled() => Err(Error::Refused("later links have its name".into())),
         () = follower.hang_up.cancelled() => Err(Error::Refused("the leader hung up".into())),
         ended = announce => ended,

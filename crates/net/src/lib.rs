@@ -5,6 +5,8 @@
 //! the messages of `tutti_protocol`. Nothing here sends at a fixed rate, because every byte that a worker writes counts
 //! against its budget: a dead link is found by the kernel's keep-alive.
 //!
+//! A worker that has only a join token dials through a [`Joiner`], which first gets a certificate from the coordinator.
+//!
 //! The [`credentials`] of the whole cluster are made and read here: those of the ledger and the API too.
 //!
 //! This crate knows nothing of scheduling.
@@ -30,19 +32,26 @@
 //! # Ok(()) }
 //! ```
 
+mod acceptor;
+mod admissions;
 mod client_socket;
 pub mod credentials;
 mod frame;
 pub mod host;
+mod join;
+mod joiner;
 mod link;
 mod lobby;
 mod socket;
 mod tls;
 mod vital;
 
+pub use acceptor::{Acceptor, Caller, is_name};
+pub use admissions::{Admission, Admissions};
 pub use client_socket::ClientSocket;
 pub use frame::{Receiver, Sender};
-pub use link::{Acceptor, Caller, Connector, Link, Stream, dial, is_name};
+pub use joiner::Joiner;
+pub use link::{Connector, Link, Stream, dial};
 pub use lobby::{Lobby, Ticket};
 pub use socket::{ByteCount, Socket, listen};
 pub use tutti_files::private as private_file;

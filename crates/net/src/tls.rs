@@ -40,14 +40,44 @@ impl Identity {
             .with_client_cert_verifier(verifier)
             .with_single_cert(vec![self.certificate.clone()], self.key.clone_key())
     }
+
+    /// The settings for an end that accepts callers with no certificate.
+    pub(crate) fn server_config_for_anyone(&self) -> Result<ServerConfig, rustls::Error> {
+        server_config_for_anyone(self.certificate.clone(), self.key.clone_key())
+    }
+
+    /// The same certificate and key, with other authorities to trust.
+    pub(crate) fn trusting_only(&self, authorities: &str) -> Result<Self, rustls::Error> {
+        Ok(Identity {
+            roots: roots(authorities)?.into(),
+            certificate: self.certificate.clone(),
+            key: self.key.clone_key(),
+        })
+    }
 }
 
 /// The settings for a server whose callers show no certificate.
 pub(crate) fn public_server_config(certificate: &str, key: &str) -> Result<ServerConfig, rustls::Error> {
+    server_config_for_anyone(decode(certificate)?, decode(key)?)
+}
+
+fn server_config_for_anyone(
+    certificate: CertificateDer<'static>,
+    key: PrivateKeyDer<'static>,
+) -> Result<ServerConfig, rustls::Error> {
     ServerConfig::builder_with_provider(provider())
         .with_safe_default_protocol_versions()?
         .with_no_client_auth()
-        .with_single_cert(vec![decode(certificate)?], decode(key)?)
+        .with_single_cert(vec![certificate], key)
+}
+
+/// The settings for a caller that has no certificate yet, and trusts only those that one of `authorities` has signed.
+pub(crate) fn anonymous_client_config(authorities: &str) -> Result<ClientConfig, rustls::Error> {
+    decode::<CertificateDer>(authorities)?; // A file with none is damaged.
+    Ok(ClientConfig::builder_with_provider(provider())
+        .with_safe_default_protocol_versions()?
+        .with_root_certificates(roots(authorities)?)
+        .with_no_client_auth())
 }
 
 /// Whether one of `authorities` has signed a coordinator's certificate, as a handshake at that time would find.

@@ -2,9 +2,10 @@
 
 use rand::{Rng, SeedableRng};
 use tempfile::TempDir;
+use tokio::sync::watch;
 use tokio::task::JoinHandle;
 use tutti_net::credentials::{self, Identity, rotation, workers};
-use tutti_net::{Acceptor, Caller, Connector, Error, Receiver, Sender, dial};
+use tutti_net::{Acceptor, Admissions, Caller, Connector, Error, Receiver, Sender, dial};
 use tutti_protocol::{Down, Hello, Inventory, PROTOCOL_VERSION, PROTOCOL_VERSION_MIN, Report, Up};
 
 #[derive(Clone, Copy)]
@@ -39,7 +40,8 @@ impl Cluster {
 }
 
 fn accept_one(identity: &Identity) -> (String, JoinHandle<Result<Caller, Error>>) {
-    let acceptor = Acceptor::new(identity).unwrap();
+    let acceptor =
+        Acceptor::new(identity, Admissions::new("unread".as_ref(), watch::Sender::default().subscribe())).unwrap();
     let listener = tutti_net::listen(([127, 0, 0, 1], 0).into()).unwrap();
     let address = listener.local_addr().unwrap().to_string();
     (address, tokio::spawn(async move { acceptor.accept(listener.accept().await?.0).await }))
@@ -50,7 +52,7 @@ async fn join(coordinator: &Identity, worker: &Identity, name: &str) -> Result<u
     let (address, caller) = accept_one(coordinator);
     let hello = Hello { name: name.into(), ..hello() };
     let _link = dial(&Connector::new(worker).unwrap(), &address, &hello, 1024).await?;
-    let Caller::Worker(_, link) = caller.await.unwrap()? else { panic!("taken for a coordinator") };
+    let Caller::Worker(_, link, _) = caller.await.unwrap()? else { panic!("taken for a coordinator") };
     Ok(link.received.take())
 }
 
@@ -96,7 +98,7 @@ async fn a_worker_joins_and_its_bytes_are_counted_beneath_tls() {
     let cluster = Cluster::new();
     let (address, caller) = cluster.accept_one(Role::Coordinator);
     let mut worker = dial(&cluster.connector(Role::Worker), &address, &hello(), 64).await.unwrap();
-    let Ok(Caller::Worker(heard, mut link)) = caller.await.unwrap() else { panic!("not taken for a worker") };
+    let Ok(Caller::Worker(heard, mut link, _)) = caller.await.unwrap() else { panic!("not taken for a worker") };
     assert_eq!(heard, hello());
     assert!(link.received.take() < 1200, "a handshake must fit in the budget for a reconnection");
 
@@ -117,7 +119,7 @@ async fn a_worker_may_send_a_large_message_only_once_it_is_accepted() {
 
     let (address, caller) = cluster.accept_one(Role::Coordinator);
     let mut worker = dial(&cluster.connector(Role::Worker), &address, &hello(), 1024).await.unwrap();
-    let Ok(Caller::Worker(_, mut link)) = caller.await.unwrap() else { panic!("not taken for a worker") };
+    let Ok(Caller::Worker(_, mut link, _)) = caller.await.unwrap() else { panic!("not taken for a worker") };
     let (sent, received) = tokio::join!(worker.sender.send(&large), link.receiver.receive::<String>());
     assert!(sent.is_ok() && received.unwrap() == large);
 }

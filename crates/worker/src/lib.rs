@@ -71,7 +71,7 @@ use tracing::{info, warn};
 use tutti_kernels::Backend;
 use tutti_keys::{Cache, Catalog, KeyStore};
 use tutti_net::credentials::workers;
-use tutti_net::{Connector, host, keep_running};
+use tutti_net::{Connector, Joiner, host, keep_running};
 use tutti_protocol::{Hello, KeySetId, SrsId};
 use tutti_prover::Budget;
 use tutti_scheduler::{Agenda, Machine};
@@ -86,7 +86,7 @@ use crate::pools::new_pool;
 use crate::seniority::Seniority;
 use crate::sets::OpenSet;
 pub use crate::shared::{RunState, SharedAgenda};
-use crate::uplink::Uplink;
+use crate::uplink::{Dialler, Uplink};
 
 /// How long a worker that was asked to stop waits for the leader to take its slices away.
 const DRAIN_TIME_MAX: Duration = Duration::from_secs(80);
@@ -103,7 +103,7 @@ const KEY_THREAD_NICENESS: i32 = 10;
 pub async fn run(options: Options, catalog: Arc<dyn Catalog>) -> anyhow::Result<()> {
     tutti_kernels::unmap_large_blocks_when_freed();
     let name = options.name.clone().or_else(|| workers::own_name(&options.credentials)).unwrap_or_else(host::name);
-    let connector = connector(&options.credentials, &name)?;
+    let dialler = dialler(&options.credentials, options.join_token_file.as_deref(), &name)?;
     let hello = Hello {
         name,
         host: options.host.clone().unwrap_or_else(host::name),
@@ -119,7 +119,7 @@ pub async fn run(options: Options, catalog: Arc<dyn Catalog>) -> anyhow::Result<
     let worker = Worker::start(options, catalog, boot)?;
     dial(&worker.shared, &worker.options.coordinators, |address| Uplink {
         address,
-        connector: connector.clone(),
+        dialler: dialler.clone(),
         credentials: worker.options.credentials.clone(),
         hello: hello.clone(),
         trust_poll_period: uplink::TRUST_POLL_PERIOD,
@@ -148,10 +148,10 @@ pub fn link(
     credentials: &Path,
 ) -> anyhow::Result<Arc<SharedAgenda>> {
     let shared = Arc::new(SharedAgenda::new(agenda, Arc::default(), coordinators));
-    let connector = connector(credentials, &hello.name)?;
+    let dialler = dialler(credentials, None, &hello.name)?;
     dial(&shared, coordinators, |address| Uplink {
         address,
-        connector: connector.clone(),
+        dialler: dialler.clone(),
         credentials: credentials.into(),
         hello: hello.clone(),
         // Each poll checks a signature, which for thousands of links takes whole cores.
@@ -160,9 +160,12 @@ pub fn link(
     Ok(shared)
 }
 
-fn connector(credentials: &Path, name: &str) -> anyhow::Result<Connector> {
+fn dialler(credentials: &Path, join_token_file: Option<&Path>, name: &str) -> anyhow::Result<Dialler> {
+    if let Some(file) = join_token_file {
+        return Ok(Dialler::JoinToken(Joiner::new(credentials, file, name)?.into()));
+    }
     let (credentials, name) = (credentials.to_owned(), name.to_owned());
-    Ok(Connector::reloading(move || workers::identity(&credentials, &name))?)
+    Ok(Dialler::Certificate(Connector::reloading(move || workers::identity(&credentials, &name))?))
 }
 
 fn dial(shared: &Arc<SharedAgenda>, coordinators: &[String], uplink_to: impl Fn(String) -> Uplink) {

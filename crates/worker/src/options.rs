@@ -28,6 +28,10 @@ pub struct Options {
     /// Given the whole folder instead, the worker certifies itself
     #[arg(long, value_name = "DIR")]
     pub credentials: PathBuf,
+    /// Join with the token in this file, from `tutti credentials add-join-token`. Then --credentials needs only
+    /// worker/ca.pem, and the worker is not expected back once it has gone
+    #[arg(long, value_name = "FILE")]
+    pub join_token_file: Option<PathBuf>,
     /// Where to cache keys. It is safe to lose
     #[arg(long, value_name = "DIR")]
     pub data_dir: PathBuf,

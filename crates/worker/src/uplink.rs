@@ -9,7 +9,7 @@ use tokio::sync::mpsc;
 use tokio::time::{Instant, timeout_at};
 use tracing::{debug, error, info, warn};
 use tutti_net::credentials::{Certificate, workers};
-use tutti_net::{Connector, Error, Link};
+use tutti_net::{Connector, Error, Joiner, Link};
 use tutti_protocol::{Assignment, Down, Hello, Order, RecentReplies, Up};
 
 use crate::shared::{CoordinatorLink, SharedAgenda};
@@ -25,10 +25,26 @@ pub(crate) const TRUST_POLL_PERIOD: Duration = Duration::from_secs(2);
 /// ledger takes a batch so large. A frame takes memory only as its bytes arrive.
 const FRAME_BYTES_MAX: usize = 4 << 30;
 
+/// How a worker proves who it is.
+#[derive(Clone)]
+pub(crate) enum Dialler {
+    Certificate(Connector),
+    JoinToken(Arc<Joiner>),
+}
+
+impl Dialler {
+    async fn dial(&self, address: &str, hello: &Hello) -> Result<Link, Error> {
+        match self {
+            Dialler::Certificate(connector) => tutti_net::dial(connector, address, hello, FRAME_BYTES_MAX).await,
+            Dialler::JoinToken(joiner) => joiner.dial(address, hello, FRAME_BYTES_MAX).await,
+        }
+    }
+}
+
 #[derive(Clone)]
 pub(crate) struct Uplink {
     pub address: String,
-    pub connector: Connector,
+    pub dialler: Dialler,
     pub credentials: PathBuf,
     pub hello: Hello,
     pub trust_poll_period: Duration,
@@ -47,7 +63,7 @@ impl Uplink {
                 shared.forget_ledger(coordinator);
             }
             let mut pause = REDIAL_PAUSE;
-            match tutti_net::dial(&self.connector, coordinator, &self.hello, FRAME_BYTES_MAX).await {
+            match self.dialler.dial(coordinator, &self.hello).await {
                 Ok(link) => {
                     info!(coordinator, "connected");
                     last_peer = Some((link.peer.clone(), SystemTime::now()));

@@ -104,11 +104,12 @@ pub(super) fn grant<B>(request: &Request<B>, tokens: &Tokens) -> Option<Grant> {
     tokens.find(token).filter(|_| scheme.eq_ignore_ascii_case("bearer"))
 }
 
-/// Reads the tokens in the credentials again and again. A list that cannot be read changes nothing.
+/// Reads the API's tokens and the join tokens again and again. A list that cannot be read changes nothing.
 pub(super) async fn watch_tokens(node: Arc<Node>) {
     let mut has_warned = false;
     loop {
         tokio::time::sleep(RELOAD_PERIOD).await;
+        node.credentials.admissions.reload_join_tokens().await;
         let dir = node.options.credentials.clone();
         let Ok(loaded) = tokio::task::spawn_blocking(move || Tokens::load(&dir)).await else { continue };
         let has_failed = loaded.is_err();

@@ -8,6 +8,7 @@ use tokio::time::{Instant, sleep};
 use tracing::warn;
 use tutti_api::{Draining, Revoked};
 use tutti_ledger::Error;
+use tutti_net::credentials::JoinToken;
 use tutti_scheduler::Event;
 
 use super::call::{Answer, Call, Leading};
@@ -43,12 +44,16 @@ pub(super) async fn drain(call: Call, leader: Leading) -> Answer<(StatusCode, Js
     Ok((StatusCode::ACCEPTED, Json(Draining { draining: name })))
 }
 
-/// 200 means that the ledger holds the revocation, and the leader has acted on it.
+/// 200 means that the ledger holds the revocation, and the leader has acted on it. The name may be a join token's id.
 pub(super) async fn revoke(Call { node, item: name, .. }: Call, leader: Leading) -> Answer<Json<Revoked>> {
     if !tutti_net::is_name(&name) {
         return Err(Problem::bad_request("no worker can have this name; /v1/cluster lists them"));
     }
-    let was_connected = node.workers.contains(&name);
+    // The status would show this secret to every reader, and the token would go on working.
+    if let Some(token) = JoinToken::parse(name.as_bytes()) {
+        return Err(Problem::bad_request(format!("a join token is revoked by its id, which is {}", token.id())));
+    }
+    let was_connected = node.workers.contains(&name) || node.credentials.admissions.has_joined_by(&name);
     match leader.term.revoke(&name).await {
         Err(Error::Refused(why)) => return Err(Problem::conflict(why)),
         saved => saved?,

@@ -106,12 +106,27 @@ impl Authority {
             Authority::Api => "Tutti API",
             Authority::Ledger => "Tutti ledger",
         };
-        let mut params = CertificateParams::default();
-        params.distinguished_name.push(DnType::CommonName, name);
-        params.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
-        params.key_usages = vec![KeyUsagePurpose::KeyCertSign];
-        params
+        authority_params(name)
     }
+}
+
+/// What an authority's own certificate says.
+pub(super) fn authority_params(name: &str) -> CertificateParams {
+    let mut params = CertificateParams::default();
+    params.distinguished_name.push(DnType::CommonName, name);
+    params.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
+    params.key_usages = vec![KeyUsagePurpose::KeyCertSign];
+    params
+}
+
+/// What a worker's certificate says. The worker sends it on each connection, and that counts against its byte budget,
+/// so it has a short serial number and no extension that can be left out.
+pub(super) fn worker_params(name: &str) -> CertificateParams {
+    let mut params = CertificateParams::default();
+    params.distinguished_name.push(DnType::CommonName, name);
+    params.extended_key_usages = vec![ExtendedKeyUsagePurpose::ClientAuth];
+    params.serial_number = Some((rand::random::<u64>() >> 1).into());
+    params
 }
 
 impl Signer {
@@ -124,14 +139,9 @@ impl Signer {
         self.sign(params)
     }
 
-    /// A new key, certified for one worker. The worker sends this certificate on each connection, and that counts
-    /// against its byte budget, so it has a short serial number and no extension that can be left out.
+    /// A new key, certified for one worker.
     pub(super) fn certify_worker(&self, name: &str) -> Result<Issued, Error> {
-        let mut params = CertificateParams::default();
-        params.distinguished_name.push(DnType::CommonName, name);
-        params.extended_key_usages = vec![ExtendedKeyUsagePurpose::ClientAuth];
-        params.serial_number = Some((rand::random::<u64>() >> 1).into());
-        self.sign(params)
+        self.sign(worker_params(name))
     }
 
     fn sign(&self, mut params: CertificateParams) -> Result<Issued, Error> {

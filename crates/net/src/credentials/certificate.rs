@@ -10,9 +10,12 @@ use time::OffsetDateTime;
 pub struct Certificate {
     /// The one name that a worker with this certificate may go by. `None` in a coordinator's certificate.
     pub worker: Option<String>,
-    /// When it stops working. That is when its authority expires, so it also tells one authority from the next.
+    /// When it stops working. Unless it is a joined worker's, that is when its authority expires, so it also tells one
+    /// authority from the next.
     pub expires: OffsetDateTime,
-    public_key: Vec<u8>,
+    /// The subject's organizational unit. In a joined worker's certificate, that is the id of its token.
+    pub(crate) unit: Option<String>,
+    pub(crate) public_key: Vec<u8>,
     pub(super) der: CertificateDer<'static>,
 }
 
@@ -21,9 +24,11 @@ impl Certificate {
         let (_, parsed) = x509_parser::parse_x509_certificate(der).map_err(|error| error.to_string())?;
         let is_for_role = parsed.subject_alternative_name().map_err(|error| error.to_string())?.is_some();
         let common_name = parsed.subject().iter_common_name().next().and_then(|name| name.as_str().ok());
+        let unit = parsed.subject().iter_organizational_unit().next().and_then(|unit| unit.as_str().ok());
         Ok(Certificate {
             worker: if is_for_role { None } else { Some(common_name.ok_or("it names nobody")?.to_owned()) },
             expires: parsed.validity().not_after.to_datetime(),
+            unit: unit.map(String::from),
             public_key: parsed.public_key().subject_public_key.data.to_vec(),
             der: der.to_vec().into(),
         })

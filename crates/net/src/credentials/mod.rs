@@ -5,6 +5,7 @@
 //! workers/       NAME.pem                                     for that one worker, as worker/own.pem
 //! worker/        ca.pem                                       for every worker
 //! coordinator/   ca.pem cert.pem key.pem api-ca.key tokens    for coordinators
+//!                join-tokens                                  for coordinators, once there is a join token
 //! ledger/        ca.pem cert.pem key.pem                      for coordinators and the ledger's members
 //!                ca.key                                       for the members
 //! api-ca.pem                                                  for coordinators, and for clients that use TLS
@@ -16,6 +17,8 @@ mod certificate;
 mod creation;
 mod error;
 mod files;
+mod join_authority;
+mod join_tokens;
 pub mod rotation;
 mod tokens;
 pub mod workers;
@@ -33,6 +36,8 @@ pub use self::creation::{Created, create};
 pub use self::error::Error;
 use self::files::read_text;
 pub use self::files::{lock, write_private};
+pub(crate) use self::join_authority::{JOINED_LIFETIME, JoinAuthority, PublicKey};
+pub use self::join_tokens::{JoinToken, JoinTokens};
 pub use self::tokens::{Grant, TokenRole, Tokens, admin_token};
 pub use crate::tls::Identity;
 
@@ -42,6 +47,11 @@ pub fn coordinator(dir: &Path) -> Result<Identity, Error> {
     let read = |file| read_text(&path.join(file));
     let identity = Identity::from_pem(&read("ca.pem")?, &read("cert.pem")?, &read("key.pem")?);
     identity.map_err(|error| Error::Read { path, reason: error.to_string() })
+}
+
+/// The certificate that a coordinator with the credentials in `dir` shows.
+pub fn coordinator_certificate(dir: &Path) -> Result<Certificate, Error> {
+    Ok(files::read(&dir.join("coordinator/cert.pem"), Certificate::parse_all)?.swap_remove(0))
 }
 
 /// TLS for the API, with a new certificate for these host names and addresses.

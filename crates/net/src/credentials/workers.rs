@@ -4,12 +4,14 @@ use std::path::{Path, PathBuf};
 use std::time::SystemTime;
 use std::{fs, io};
 
+use rustls::ClientConfig;
 use rustls::pki_types::UnixTime;
 
 use super::authority::Authority;
 use super::certificate::Certificate;
 use super::error::Error;
 use super::files::{check_name, read, read_text};
+use super::join_tokens::JoinToken;
 use crate::tls::{self, Identity};
 
 const AUTHORITIES_FILE: &str = "worker/ca.pem";
@@ -19,10 +21,7 @@ pub(super) const OWN_FILE: &str = "worker/own.pem";
 /// Writes `workers/NAME.pem` for each of `names`, unless the present authority has signed the one that is there.
 /// Returns how many it wrote.
 pub fn issue(dir: &Path, names: &[String]) -> Result<usize, Error> {
-    names.iter().try_for_each(|name| check_name(name))?;
-    if let Some(name) = names.iter().find(|name| matches!(name.as_str(), "." | "..")) {
-        return Err(Error::Refused(format!("{name:?} cannot be a name, since no URL could revoke it; choose another")));
-    }
+    names.iter().try_for_each(|name| check_worker_name(name))?;
     if !can_issue(dir) {
         return Err(Error::Refused(format!(
             "there is no {}. Use the operator's own folder",
@@ -62,7 +61,6 @@ pub fn own_name(dir: &Path) -> Option<String> {
 /// A worker that has no certificate of its own, but has the authority's key, certifies itself. That suits a cluster on
 /// one machine, or a benchmark, where every node is given the operator's whole folder.
 pub fn identity(dir: &Path, name: &str) -> Result<Identity, Error> {
-    let trusted = read_text(&dir.join(AUTHORITIES_FILE))?;
     let own = dir.join(OWN_FILE);
     let pem = if own.exists() {
         read_text(&own)?
@@ -71,12 +69,33 @@ pub fn identity(dir: &Path, name: &str) -> Result<Identity, Error> {
         issued.certificate + &issued.key
     } else {
         return Err(Error::Refused(format!(
-            "this worker has no certificate; run `tutti credentials add-worker {name}`, and copy workers/{name}.pem to {}",
+            "this worker has no certificate; give it --join-token-file, or run `tutti credentials add-worker {name}`, and \
+             copy workers/{name}.pem to {}",
             own.display()
         )));
     };
-    Identity::from_pem(&trusted, &pem, &pem)
+    identity_with(dir, &pem, &pem)
+}
+
+/// An identity that shows `certificate`, and trusts the authorities in `dir`.
+pub(crate) fn identity_with(dir: &Path, certificate: &str, key: &str) -> Result<Identity, Error> {
+    Identity::from_pem(&read_text(&dir.join(AUTHORITIES_FILE))?, certificate, key)
         .map_err(|error| Error::Read { path: dir.join("worker"), reason: error.to_string() })
+}
+
+/// TLS for a worker that trusts the authorities in `dir`, and has no certificate yet.
+pub(crate) fn anonymous_config(dir: &Path) -> Result<ClientConfig, Error> {
+    read(&dir.join(AUTHORITIES_FILE), tls::anonymous_client_config)
+}
+
+/// Refuses a name that no worker's certificate may have.
+pub(crate) fn check_worker_name(name: &str) -> Result<(), Error> {
+    let why = match name {
+        "." | ".." => "no URL could revoke it",
+        _ if JoinToken::is_id(name) => "it could be the id of a join token",
+        _ => return check_name(name),
+    };
+    Err(Error::Refused(format!("{name:?} cannot be a name, since {why}; choose another")))
 }
 
 /// Whether the authorities in `dir` no longer include that of a coordinator whose certificate was accepted at this time.

@@ -4,20 +4,25 @@ use std::path::{Path, PathBuf};
 
 use anyhow::Result;
 use tutti_ledger::{DEFAULT_QUEUE, check_queue_name};
-use tutti_net::credentials::{Authority, TokenRole, Tokens, lock, rotation, workers};
+use tutti_net::credentials::{Authority, JoinTokens, TokenRole, Tokens, lock, rotation, workers};
+
+use crate::credentials::CREDENTIALS;
 
 #[derive(clap::Args)]
 pub struct Options {
-    /// The folder that `tutti setup` made
-    #[arg(long, global = true, value_name = "DIR", default_value = "credentials")]
-    credentials: PathBuf,
+    /// The cluster's folder, as it was given to `tutti setup` or `tutti up` [default: the current folder]
+    #[arg(long, global = true)]
+    dir: Option<PathBuf>,
+    /// Or the folder of credentials itself [default: `credentials` in --dir]
+    #[arg(long, global = true, value_name = "DIR")]
+    credentials: Option<PathBuf>,
     #[command(subcommand)]
     command: Command,
 }
 
 #[derive(clap::Subcommand)]
 enum Command {
-    /// List the authorities with their expiry dates, and the tokens
+    /// List the authorities with their expiry dates, the API's tokens and the join tokens
     Show,
     /// Make a certificate for each of these workers that has none yet
     AddWorker {
@@ -51,6 +56,17 @@ enum Command {
         /// The name that it was given
         name: String,
     },
+    /// Make a token with which any number of machines can become workers, and print it. Only its hash is kept
+    AddJoinToken {
+        /// What it is for. `show` lists this beside the token's id
+        #[arg(long, value_name = "TEXT")]
+        note: Option<String>,
+    },
+    /// Take a join token off the list. Each coordinator that gets the list shuts out all who joined by the token
+    RemoveJoinToken {
+        /// Its id, as `show` lists it
+        id: String,
+    },
     /// Replace the authorities and every certificate, in three steps, while the cluster runs
     #[command(subcommand, after_help = format!("After each step: {ROLL_OUT}"))]
     Rotate(Step),
@@ -72,12 +88,14 @@ enum Step {
 
 const COPY_TOKENS: &str =
     "Copy coordinator/tokens to every coordinator. They read it within a second, with no restart.";
+const COPY_JOIN_TOKENS: &str =
+    "Copy coordinator/join-tokens to each coordinator that has its own folder. None needs a restart.";
 const ROLL_OUT: &str = "Copy the credentials to every machine. Then restart the ledger's members and the coordinators, \
                         one at a time. Workers need no restart.";
 
 impl Options {
     pub fn run(self) -> Result<()> {
-        let dir = &self.credentials;
+        let dir = &self.credentials.unwrap_or_else(|| self.dir.unwrap_or_default().join(CREDENTIALS));
         // Each change reads files and then replaces them, so another at the same time would undo it.
         let _lock = if matches!(self.command, Command::Show) { None } else { Some(lock(dir)?) };
         match self.command {
@@ -102,6 +120,20 @@ impl Options {
                 tokens.remove(&name)?;
                 tokens.save(dir)?;
                 eprintln!("{COPY_TOKENS}");
+            }
+            Command::AddJoinToken { note } => {
+                tutti_net::credentials::coordinator(dir)?; // A mistyped folder must not get a list.
+                let mut tokens = JoinTokens::load(dir)?;
+                let token = tokens.add(&note.unwrap_or_default())?;
+                tokens.save(dir)?;
+                println!("{}", token.reveal());
+                eprintln!("{COPY_JOIN_TOKENS}\nTo withdraw the token, run `tutti revoke {}`.", token.id());
+            }
+            Command::RemoveJoinToken { id } => {
+                let mut tokens = JoinTokens::load(dir)?;
+                tokens.remove(&id)?;
+                tokens.save(dir)?;
+                eprintln!("{COPY_JOIN_TOKENS}\nRun `tutti revoke {id}` too, so that no old copy lets the token in.");
             }
             Command::Rotate(step) => step.run(dir)?,
         }
@@ -154,6 +186,9 @@ fn show(dir: &Path) -> Result<()> {
     for (name, grant) in Tokens::load(dir)?.grants() {
         let scope = grant.queue.as_ref().map_or("all queues".into(), |queue| format!("the queue `{queue}`"));
         println!("token      {:6}  {name}, for {scope}", grant.role);
+    }
+    for (id, note) in JoinTokens::load(dir)?.notes() {
+        println!("join       {id}  made {note}");
     }
     Ok(())
 }

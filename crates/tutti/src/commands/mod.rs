@@ -133,7 +133,7 @@ pub enum Command {
     },
     /// Cut a worker off, and refuse its certificate for good. Its name can never be used again
     Revoke {
-        /// The worker's name
+        /// The worker's name. Or a join token's id, to withdraw the token and cut off all who joined by it
         worker: String,
         #[command(flatten)]
         connection: Connection,
@@ -192,7 +192,13 @@ impl Cli {
             }
             Command::Revoke { worker, connection } => {
                 let revoked = connection.client(BRIEFLY)?.revoke(&worker).await?;
-                let doubt = if revoked.was_connected { "" } else { " No worker of that name was connected." };
+                let doubt = match revoked.was_connected {
+                    true => "",
+                    false if tutti_net::credentials::JoinToken::is_id(&worker) => {
+                        " No connected worker had joined by it."
+                    }
+                    false => " No worker of that name was connected.",
+                };
                 eprintln!("{worker} is revoked.{doubt}");
             }
             Command::Completions { shell } => {

@@ -30,6 +30,7 @@ mod hangs;
 mod hiding;
 mod hosts;
 mod javascript;
+mod joining;
 mod kernels;
 mod key_folders;
 mod keys;

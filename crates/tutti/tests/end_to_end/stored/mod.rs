@@ -99,6 +99,8 @@ async fn an_embedded_ledger_opens_whole() {
     let cluster = Cluster::start_in(unpack("embedded"), "").await;
     assert_holds_all_that_was_stored(&cluster).await;
     assert_goes_on(&cluster).await;
+    let token = crate::joining::Token::add(&cluster, "join-token");
+    token.start_worker(&cluster, "spot", "spot").until_logged("following a leader", 1).await;
 }
 
 #[tokio::test]
