@@ -618,7 +618,8 @@ paths:
       summary: Cut a worker off, and refuse its name for good
       description: >-
         The name need not be in use. It is safe to repeat, and cannot be undone. After 503 or no answer the worker may or
-        may not be revoked, so ask again.
+        may not be revoked, so ask again. With a join token's id as the name, it withdraws that token, and cuts off every
+        worker that joined by it.
       parameters:
         - { name: name, in: path, required: true, schema: { type: string } }
       responses:
