@@ -2,16 +2,18 @@
 """Plays a day's load on this machine, and is its autoscaler: docs/scaling.md.
 
 Every worker joins by token. The script reads `tutti_workers_wanted` each second, and starts or stops workers to match.
-Choose --payments so that the scenario's workers are about what a full batch wants here.
+Other flags go to `tutti up`. Choose --payments so that the scenario's workers are about what a full batch wants here.
 """
 
 import argparse
 import contextlib
+import itertools
 import json
 import os
 import re
 import signal
 import subprocess
+import threading
 import time
 import tomllib
 import urllib.request
@@ -19,6 +21,8 @@ from pathlib import Path
 from typing import Any
 
 SCENARIO = Path(__file__).parent / "scenarios/day.toml"
+TURN_SECONDS = 0.01
+SMALL_CIRCUIT = ["--curve=bn254", "--accounts-max=1024", "--rows-log2=14"]
 
 
 class Fleet:
@@ -29,11 +33,15 @@ class Fleet:
         self.argv = [word for word in workers[0]["argv"] if not word.startswith(("--name=", "--data-dir="))]
         self.running = [worker["pid"] for worker in workers]
         self.booting_until: list[float] = []
+        self.lock = threading.Lock()
         self.children: list[subprocess.Popen[bytes]] = []
 
     def resize(self, count: int) -> None:
         while len(self.running) > count:
-            os.kill(self.running.pop(), signal.SIGTERM)
+            with self.lock:
+                pid = self.running.pop()
+            os.killpg(pid, signal.SIGCONT)
+            os.kill(pid, signal.SIGTERM)
         missing = count - len(self.running)
         self.booting_until = (self.booting_until + [time.monotonic() + self.boot_seconds] * missing)[:missing]
         while self.booting_until and self.booting_until[0] <= time.monotonic():
@@ -44,10 +52,20 @@ class Fleet:
         name = f"spot-{len(self.children)}"
         with (self.folder / f"logs/{name}.log").open("w") as log:
             argv = [*self.argv, f"--name={name}", f"--data-dir={self.folder}/data/{name}"]
-            self.children.append(subprocess.Popen(argv, stdout=log, stderr=log))
+            self.children.append(subprocess.Popen(argv, stdout=log, stderr=log, process_group=0))
         self.running.append(self.children[-1].pid)
 
+    def take_turns(self, turns: int) -> None:
+        """Lets each worker run for one turn in so many, so that its speed does not depend on how many others there are."""
+        for turn in itertools.cycle(range(turns)):
+            with self.lock:
+                for place, pid in enumerate(self.running):
+                    os.killpg(pid, signal.SIGCONT if place % turns == turn else signal.SIGSTOP)
+            time.sleep(TURN_SECONDS)
+
     def close(self) -> None:
+        with self.lock:
+            self.running.clear()
         for child in self.children:
             child.kill()
             child.wait()
@@ -86,17 +104,19 @@ def main() -> int:
     parser.add_argument("--payments", type=int, default=rollup["payments"], help="in a full batch")
     parser.add_argument("--boot-seconds", type=float, default=5 * rollup["cadence"], help="for a new machine")
     parser.add_argument("--workers-max", type=int, default=workers * 4 // 3)
-    options = parser.parse_args()
+    parser.add_argument("--workers-per-core", type=int, default=4, help="each gets this share of a core, and no more")
+    options, flags = parser.parse_known_args()
     folder, tutti = options.folder.resolve(), options.tutti
 
-    keys = [f"--payments={options.payments}", f"--sizes={rollup['sizes']}"]
-    nodes = [f"--workers={workers}", "--threads=1", "--spot-percent=100"]
-    subprocess.run([tutti, "up", "--detach", f"--dir={folder}", *keys, *nodes], check=True)
+    keys = [f"--payments={options.payments}", f"--sizes={rollup['sizes']}", *SMALL_CIRCUIT]
+    nodes = [f"--workers={workers}", "--threads=1", "--worker-memory=300", "--spot-percent=100"]
+    subprocess.run([tutti, "up", "--detach", f"--dir={folder}", *keys, *nodes, *flags], check=True)
     with contextlib.ExitStack() as stack:
         stack.callback(subprocess.run, [tutti, "down", f"--dir={folder}"], check=True)
         cluster = json.loads((folder / "cluster.json").read_text())
         fleet = Fleet(folder, [node for node in cluster["processes"] if node["role"] == "worker"], options.boot_seconds)
         stack.callback(fleet.close)
+        threading.Thread(target=fleet.take_turns, args=[options.workers_per_core], daemon=True).start()
         api = [f"--url={','.join(cluster['urls'])}", f"--token-file={folder}/credentials/token"]
         play = [tutti, "bench", f"--scenario={SCENARIO}", *api, f"--keys={folder}/keys", f"--out={folder}/results"]
         bench = subprocess.Popen(play)

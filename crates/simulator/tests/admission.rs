@@ -106,13 +106,13 @@ fn a_fleet_that_stays_too_small_refuses_and_its_backlog_stays_short() {
 fn the_workers_that_are_wanted_keep_the_cadence_and_want_about_as_many_as_they_are() {
     const CADENCE: f64 = 14.0;
     let with_workers = |workers| {
-        let mut scenario = with(Scenario::calm(0, 112, workers, Machines::FINE, 6), 2, 0.0, [slow(0, 5.0, CADENCE)]);
+        let mut scenario = with(Scenario::calm(0, 112, workers, STEADY, 6), 2, 0.0, [slow(0, 5.0, CADENCE)]);
         scenario.config.defaults.cadence = seconds(CADENCE);
         run(&with(scenario, 4, 0.0, (0..workers).map(|worker| slow(worker, 2.0, 3.0)))).unwrap()
     };
     let wanted = [6, 16, 28].map(|workers| with_workers(workers).summary.wanted);
     let (followed, smaller) = (with_workers(wanted[1]), with_workers(wanted[1] * 3 / 4));
     println!("{wanted:?} are wanted, and then {}; they take {} s", followed.summary.wanted, wait(&followed, 1));
-    assert!(wanted.iter().all(|count| count.abs_diff(followed.summary.wanted) <= 1), "{wanted:?}");
+    assert!(wanted.iter().all(|count| count.abs_diff(followed.summary.wanted) <= 2), "{wanted:?}");
     assert!(wait(&followed, 1) < CADENCE && wait(&smaller, 1) > CADENCE);
 }

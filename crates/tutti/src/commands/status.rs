@@ -96,7 +96,8 @@ fn by_release<'a>(status: &'a Status, roster: Option<&'a Roster>) -> BTreeMap<&'
 fn print(status: &Status, kernels: &BTreeMap<&str, Vec<&str>>, releases: &BTreeMap<&str, Vec<String>>) {
     println!("leader     {}", status.leader);
     println!("admitting  {}", if status.admitting { "yes" } else { "NO" });
-    println!("workers    {} alive, {} needed", status.workers.alive, status.workers.needed);
+    let workers = status.workers;
+    println!("workers    {} alive, {} needed, {} wanted", workers.alive, workers.needed, workers.wanted);
     for (backend, names) in kernels {
         println!("kernels    {backend} on {}", some_of(names));
     }
