@@ -3,7 +3,8 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-/// A need that is at least this share of the count keeps the count, so that noise in measured speeds stops no machine.
+/// The count falls only if the need is at most this share of one less. So neither noise in measured speeds, nor its
+/// rounding to whole workers, stops a machine.
 const TOLERANCE_SHARE: f32 = 0.9;
 
 #[derive(Debug, Default)]
@@ -19,7 +20,8 @@ impl Damper {
         self.peaks.retain(|&(at, peak)| peak > need && now < at + window);
         self.peaks.push_back((now, need));
         let highest = self.peaks[0].1;
-        let kept = self.count.filter(|&count| highest <= count && highest as f32 >= count as f32 * TOLERANCE_SHARE);
+        let is_near = |count: u32| highest as f32 > (count as f32 - 1.0) * TOLERANCE_SHARE;
+        let kept = self.count.filter(|&count| highest <= count && is_near(count));
         *self.count.insert(kept.unwrap_or(highest))
     }
 }
@@ -31,8 +33,8 @@ mod tests {
     #[test]
     fn it_rises_at_once_ignores_dips_and_noise_and_falls_after_its_window() {
         let (mut damper, window) = (Damper::default(), Duration::from_secs(3));
-        let needs = [50, 100, 20, 20, 95, 91, 93, 92, 94, 30, 30, 30, 31];
+        let needs = [50, 100, 20, 20, 95, 91, 93, 92, 94, 3, 3, 3, 4, 3, 3, 3, 3];
         let counts = (0..).zip(needs).map(|(second, need)| damper.follow(need, window, Duration::from_secs(second)));
-        assert_eq!(Vec::from_iter(counts), [50, 100, 100, 100, 100, 100, 100, 100, 100, 100, 100, 30, 31]);
+        assert_eq!(Vec::from_iter(counts), [50, 100, 100, 100, 100, 100, 100, 100, 100, 100, 100, 3, 4, 4, 4, 4, 4]);
     }
 }

@@ -101,18 +101,18 @@ fn a_fleet_that_stays_too_small_refuses_and_its_backlog_stays_short() {
     }
 }
 
-/// One worker is slow for a batch, and later all are.
 #[test]
-fn the_workers_that_are_wanted_keep_the_cadence_and_want_about_as_many_as_they_are() {
+fn fleets_of_any_size_want_about_as_many_workers_and_so_many_keep_the_cadence_with_little_to_spare() {
     const CADENCE: f64 = 14.0;
     let with_workers = |workers| {
-        let mut scenario = with(Scenario::calm(0, 112, workers, STEADY, 6), 2, 0.0, [slow(0, 5.0, CADENCE)]);
+        let mut scenario = with(Scenario::calm(0, 112, workers, Machines { spread: 0.0, ..STEADY }, 3), 0, 0.0, []);
         scenario.config.defaults.cadence = seconds(CADENCE);
-        run(&with(scenario, 4, 0.0, (0..workers).map(|worker| slow(worker, 2.0, 3.0)))).unwrap()
+        let record = run(&scenario).unwrap();
+        println!("{workers} workers take {:.1} s, and want {}", wait(&record, 2), record.summary.wanted);
+        record
     };
     let wanted = [6, 16, 28].map(|workers| with_workers(workers).summary.wanted);
     let (followed, smaller) = (with_workers(wanted[1]), with_workers(wanted[1] * 3 / 4));
-    println!("{wanted:?} are wanted, and then {}; they take {} s", followed.summary.wanted, wait(&followed, 1));
-    assert!(wanted.iter().all(|count| count.abs_diff(followed.summary.wanted) <= 2), "{wanted:?}");
-    assert!(wait(&followed, 1) < CADENCE && wait(&smaller, 1) > CADENCE);
+    assert!(wanted.iter().all(|count| count.abs_diff(followed.summary.wanted) <= 1), "{wanted:?}");
+    assert!(wait(&followed, 2) < CADENCE && wait(&smaller, 2) > CADENCE);
 }

@@ -24,8 +24,7 @@ async fn a_lone_coordinator_that_restarts_with_no_workers_wants_as_many_as_befor
 
 #[tokio::test]
 async fn a_scenario_sets_up_the_queues_of_a_running_cluster_and_leaves_its_faults_to_the_operator() {
-    let cluster =
-        Cluster::start("--curve bn254 --payments 2 --workers 3 --zones 3 --spot-percent 50").await;
+    let cluster = Cluster::start("--curve bn254 --payments 2 --workers 3 --zones 3 --spot-percent 50").await;
     let mut workers = cluster.client.snapshot().await.unwrap().workers;
     workers.sort_by_key(|worker| worker.name.clone());
     let found = serde_json::to_string(&Vec::from_iter(workers.iter().map(|it| (&it.zone, it.transient)))).unwrap();
