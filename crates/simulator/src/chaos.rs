@@ -27,6 +27,7 @@ impl Scenario {
         let batches: Vec<_> = (0..rng.random_range(2..7)).map(|_| batch(rng, slices, proof)).collect();
         let workload = Workload::even(model::tasks(pick(rng, &[false, false, true])), slices);
         let mut scenario = Scenario {
+            transient_workers: 0,
             leader_costs: None,
             seed,
             config: config(rng, slices, workers),

@@ -26,6 +26,7 @@
 
 mod archive;
 mod chaos;
+pub mod churn;
 mod disasters;
 mod history;
 pub mod loads;
@@ -41,7 +42,7 @@ mod world;
 pub use model::{slice_cost, tasks};
 pub use referee::{BatchRecord, QueueRecord, Record, Tally, Violation};
 pub use scenario::{
-    Archiving, Batch, Defect, Disaster, Fault, Filling, Flaw, Interruption, Keys, Kind, LeaderCosts, Lie, Machines,
+    Archiving, Batch, Defect, Departure, Disaster, Fault, Filling, Flaw, Interruption, Keys, Kind, LeaderCosts, Lie, Machines,
     Network, Operation, Outage, Queue, Scenario, Target, When,
 };
 

@@ -5,9 +5,10 @@ use std::time::Duration;
 
 use clap::{Args, Parser, ValueEnum};
 use rayon::prelude::*;
+use tutti_simulator::churn::{Cost, Fleet, NOTICE};
 use tutti_simulator::loads::{Figures, Load};
 use tutti_simulator::studies::{Setup, Trial, Trouble, quantile};
-use tutti_simulator::{Machines, Scenario, Violation, run};
+use tutti_simulator::{Departure, Machines, Scenario, Violation, run};
 
 /// Runs a simulated Tutti cluster.
 #[derive(Parser)]
@@ -56,6 +57,15 @@ enum Command {
         #[arg(long, default_value_t = 16)]
         seeds: u64,
     },
+    /// Measures what a machine of eight cores adds to a wait of 4 s, by leaving with notice and without.
+    Leaving {
+        #[arg(long, default_value_t = 128)]
+        workers: u32,
+        #[arg(long, default_value_t = 1321)]
+        slices: u32,
+        #[arg(long, default_value_t = 32)]
+        seeds: u64,
+    },
     /// Compares how fast a backlog drains on 128 machines, with one batch and with two at once.
     Backlog,
     /// Measures the scheduler's own time for a proof, up to 10,000 workers.
@@ -84,6 +94,10 @@ struct Draw {
     // Off for the same reason. Run it after changing the ledger: journal/simulator.md.
     #[arg(long, conflicts_with_all = ["workers", "mayhem", "rollups", "streams"])]
     disasters: bool,
+    /// Any of the first four, while machines are replaced by ones with new names and empty disks.
+    // Off for the same reason. Run it after changing how workers come and go: journal/leaving.md.
+    #[arg(long, conflicts_with_all = ["workers", "mayhem", "rollups", "streams", "disasters"])]
+    churn: bool,
     /// The leader's checks crash on what crashes workers, so that workers must confirm it.
     // Reaches code that the other draws do not, and found three stalls. Off, since it gives each seed another meaning.
     // Turn it on after changing how crashes are confirmed: journal/bugs/old-orders-held-a-workers-memory.md.
@@ -117,6 +131,7 @@ fn main() -> ExitCode {
             stragglers(setup, seeds, calm)
         }
         Command::Loads { seeds } => loads(seeds),
+        Command::Leaving { workers, slices, seeds } => leaving(workers, slices, seeds),
         Command::Backlog => backlog(),
         Command::Scale => scale(),
     };
@@ -131,6 +146,7 @@ impl Draw {
             None if self.rollups => Scenario::rollups(seed),
             None if self.streams => Scenario::streams(seed),
             None if self.disasters => Scenario::disasters(seed),
+            None if self.churn => Scenario::churn(seed),
             None => Scenario::chaos(seed),
         };
         Scenario { do_checks_crash: self.crashing_checks, ..scenario }
@@ -194,6 +210,33 @@ fn loads(seeds: u64) -> Result<(), Violation> {
                 mean(&|batch| batch.balanced),
                 mean(&|batch| batch.duplicate * 100.0),
                 batches.iter().map(|batch| batch.bytes_max).max().unwrap_or(0),
+            );
+        }
+    }
+    Ok(())
+}
+
+fn leaving(workers: u32, slices: u32, seeds: u64) -> Result<(), Violation> {
+    println!("| Upload | Calm, s | Departure | Added to the wait: mean / p90 / worst | To the next | Stayed at most, s |");
+    println!("|---|---|---|---|---|---|");
+    for is_streamed in [false, true] {
+        let fleet = Fleet { workers, slices, is_streamed };
+        let measure = |departure| -> Result<Vec<Cost>, _> {
+            (0..seeds).into_par_iter().map(|seed| fleet.measure(seed, departure)).collect()
+        };
+        let calm = measure(None)?;
+        for departure in [Departure::Notice(NOTICE), Departure::Killed, Departure::Silent] {
+            let costs = measure(Some(departure))?;
+            let [in_hand, next] = [0, 1].map(|batch| {
+                let added = costs.iter().zip(&calm).map(|(it, calm)| (it.waits[batch] / calm.waits[batch] - 1.0) * 1e2);
+                let [p90, worst] = [0.9, 1.0].map(|share| quantile(added.clone(), share));
+                format!("{:.1}% / {p90:.1}% / {worst:.1}%", added.sum::<f64>() / seeds as f64)
+            });
+            println!(
+                "| {} | {:.2} | {departure:?} | {in_hand} | {next} | {:.1} |",
+                if is_streamed { "streamed" } else { "whole" },
+                quantile(calm.iter().map(|it| it.waits[0]), 0.5),
+                quantile(costs.iter().map(|it| it.stayed), 1.0),
             );
         }
     }

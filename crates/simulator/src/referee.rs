@@ -41,6 +41,8 @@ pub struct Record {
     pub quarantined: BTreeSet<u32>,
     /// How often the operator had to restart a worker that was always wrong, since the floor counted on it.
     pub liars_restarted: u32,
+    /// When each machine that was replaced went.
+    pub departures: Vec<Duration>,
     /// How often a submission was refused.
     pub refusals: u32,
     /// Terms of leadership.

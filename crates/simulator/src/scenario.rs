@@ -19,6 +19,8 @@ pub struct Scenario {
     pub coordinators: usize,
     /// The workers' machines.
     pub machines: Machines,
+    /// This many of the workers, the first ones, have joined with a token. So have their successors.
+    pub transient_workers: u32,
     /// What a leader's own work takes. With `None` it takes no time, which is the default so that each seed that once
     /// failed takes the same steps. Set it to see a leader that is overloaded: journal/hollow-workers.md.
     pub leader_costs: Option<LeaderCosts>,
@@ -53,6 +55,7 @@ impl Scenario {
             config: Config { workers_min: (workers * 3).div_ceil(4), ..Config::new(workers) },
             coordinators: 1,
             machines,
+            transient_workers: 0,
             leader_costs: None,
             network: Network::default(),
             archive: None,
@@ -382,6 +385,8 @@ pub enum Fault {
     FillDisk { target: Target, length: Duration },
     /// A worker drains, stops and starts again.
     Drain { target: Target },
+    /// A worker's machine goes for good. After `down`, one with a new name and an empty disk takes its place.
+    Replace { target: Target, departure: Departure, down: Duration },
     /// This many new workers start, beyond those that the leader expects.
     Join { workers: u32 },
     /// The leader dies, and restarts after `down`.
@@ -410,6 +415,17 @@ pub enum Fault {
     Revoke { worker: u32 },
     /// Only for a scenario with an archive. It waits for as long as it would lose data by design.
     Disaster(Disaster),
+}
+
+/// How a machine goes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Departure {
+    /// The worker gets SIGTERM, and drains for at most this long.
+    Notice(Duration),
+    /// The worker is killed, which closes its connection.
+    Killed,
+    /// The machine loses its power, and the worker's connection stays open.
+    Silent,
 }
 
 /// Something that befalls the ledger's disks, or its archive.

@@ -105,7 +105,7 @@ impl World<'_> {
             Action::Note(note) => {
                 self.trace(|| format!("coordinator {index}: {note:?}"));
                 match note {
-                    Note::Quarantined { worker, .. } => self.check_quarantine(index, Worker::index_in(&worker)),
+                    Note::Quarantined { worker, .. } => self.check_quarantine(index, &worker),
                     Note::SliceDone { job, slice, round, .. } => {
                         _ = self.leading(index).complete.insert((RunId { job, slice }, round))
                     }
@@ -223,11 +223,12 @@ impl World<'_> {
     }
 
     /// Once the leader has met a worker's new process, it may not blame that one for the last one's lies.
-    fn check_quarantine(&mut self, index: usize, worker: u32) {
+    fn check_quarantine(&mut self, index: usize, name: &str) {
+        let worker = Worker::index_in(name);
         let machine = &self.workers[worker as usize];
         let is_met =
             machine.link.is_some_and(|link| self.links[link].coordinator == index && self.links[link].is_greeted);
-        let is_innocent = is_met && machine.process.as_ref().is_some_and(|process| !process.has_lied);
+        let is_innocent = is_met && machine.name(worker) == name && machine.process.as_ref().is_some_and(|process| !process.has_lied);
         self.referee.require(!is_innocent, "P8", || format!("worker {worker} is blamed for an earlier process"));
         self.referee.quarantined(worker);
         self.client.quarantined_at = self.now;

@@ -5,7 +5,7 @@ use std::time::Duration;
 use super::client::ANSWER_DEADLINE;
 use super::worker::{Worker, WorkerStep};
 use super::{Step, World};
-use crate::{Fault, Target};
+use crate::{Departure, Fault, Target};
 
 impl World<'_> {
     pub(super) fn strike(&mut self, fault: Fault) {
@@ -62,6 +62,7 @@ impl World<'_> {
                     self.with_agenda(index, |agenda, reports| agenda.drain(reports));
                 }
             }
+            Fault::Replace { target, departure, down } => self.replace(self.find(target), departure, down),
             Fault::Join { workers } => {
                 for _ in 0..workers {
                     let index = self.workers.len() as u32;
@@ -102,6 +103,22 @@ impl World<'_> {
             Fault::Operate { queue, operation } => self.operate(queue, operation),
             Fault::Revoke { worker } => self.revoke(format!("stranger-{worker}")),
             Fault::Disaster(disaster) => self.befall(disaster),
+        }
+    }
+
+    fn replace(&mut self, index: u32, departure: Departure, down: Duration) {
+        let worker = &mut self.workers[index as usize];
+        if worker.process.is_none() {
+            return;
+        }
+        worker.successor_after = Some(down);
+        match departure {
+            Departure::Notice(length) if worker.link.is_some() => {
+                self.last(length);
+                self.with_agenda(index, |agenda, reports| agenda.drain(reports));
+                self.after_for_worker(length, index, WorkerStep::Exit);
+            }
+            _ => self.stop_worker(index, down, departure == Departure::Silent),
         }
     }
 

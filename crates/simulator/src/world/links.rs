@@ -89,7 +89,8 @@ impl World<'_> {
         (self.workers[worker as usize].link, self.workers[worker as usize].epoch) = (Some(link), epoch);
         let host = self.scenario.machines.hosts.map_or(worker, |hosts| worker % hosts);
         let name = self.workers[worker as usize].name(worker);
-        let hello = Hello { name, host: host.to_string(), ..Hello::default() };
+        let is_transient = worker < self.scenario.transient_workers;
+        let hello = Hello { name, host: host.to_string(), is_transient, ..Hello::default() };
         self.send_up(link, Event::Joined { link: LinkId(link as u64), hello });
         self.with_agenda(worker, |agenda, reports| agenda.send_inventory(reports));
         self.process(worker).expected = None;

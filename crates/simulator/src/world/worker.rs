@@ -31,6 +31,8 @@ pub(super) enum WorkerStep {
     Fetching(KeyId, f64),
     /// It tries to open the set of keys at this place in the scenario.
     Open(usize),
+    /// Its time to drain is up.
+    Exit,
 }
 
 /// A machine, which outlives its processes.
@@ -41,6 +43,8 @@ pub(super) struct Worker {
     pub life: u32,
     /// Each time that a machine with another name has taken this one's place.
     pub replaced_at: Vec<Duration>,
+    /// If the machine goes when its process ends: how long its successor then takes to start.
+    pub successor_after: Option<Duration>,
     pub link: Option<usize>,
     pub epoch: u64,
     /// Its keys, and whether each is sound.
@@ -188,8 +192,15 @@ impl World<'_> {
         if is_quiet {
             worker.link = None;
         }
+        let successor_after = worker.successor_after.take();
+        if let Some(down) = successor_after {
+            worker.disk.clear();
+            worker.replaced_at.push(self.now);
+            self.referee.record.departures.push(self.now);
+            self.note_absence(index, down);
+        }
         self.hang_up(index);
-        self.after(down, Step::StartWorker(index));
+        self.after(successor_after.unwrap_or(down), Step::StartWorker(index));
     }
 
     pub(super) fn after_for_worker(&mut self, delay: Duration, index: u32, step: WorkerStep) {
@@ -204,7 +215,7 @@ impl World<'_> {
         let held_until = worker.frozen_until.max(match step {
             WorkerStep::Dial => worker.cut_until,
             WorkerStep::Stepped(_) => worker.hung_until,
-            WorkerStep::Fetching(..) | WorkerStep::Open(_) => Duration::ZERO,
+            WorkerStep::Fetching(..) | WorkerStep::Open(_) | WorkerStep::Exit => Duration::ZERO,
         });
         if held_until > self.now {
             return self.calendar.push(held_until, Step::Worker(index, life, step));
@@ -215,6 +226,7 @@ impl World<'_> {
             WorkerStep::Stepped(_) => return,
             WorkerStep::Fetching(key, left) => self.go_on_fetching(index, key, left),
             WorkerStep::Open(keys) => self.open_keys(index, keys),
+            WorkerStep::Exit => self.stop_worker(index, Duration::ZERO, false),
         }
         self.wake(index);
     }
