@@ -8,8 +8,8 @@ use rand_chacha::ChaCha8Rng;
 use crate::chaos::pick;
 use crate::{Departure, Fault, Filling, Keys, Kind, Machines, Scenario, Target, Violation, When, run};
 
-/// The default of `tutti worker --drain-timeout`.
-pub const NOTICE: Duration = Duration::from_secs(10);
+/// How long a worker drains by default. It then has a second to exit in.
+pub const NOTICE: Duration = Duration::from_secs(9);
 
 impl Scenario {
     /// One of the other kinds of trouble, on a fleet of which half or all have joined with a token. Machines are replaced,
@@ -64,7 +64,7 @@ const WAIT: Duration = Duration::from_secs(4);
 const WARM_UPS: usize = 2;
 
 impl Fleet {
-    /// Runs one seed. The machine goes at a moment of the seed's own, between the batch's first byte and its proof.
+    /// Runs one seed. The machine goes at a moment of the seed's own, from just before the seal until the proof.
     pub fn measure(self, seed: u64, departure: Option<Departure>) -> Result<Cost, Violation> {
         let keys = Keys::payments(self.slices);
         // What the cores do within a wait, over what they would do if all were busy and no work came before the seal.
@@ -72,6 +72,8 @@ impl Fleet {
         let machines = Machines {
             msm: WAIT.mul_f64(share * f64::from(8 * self.workers) / keys.batch_msms()),
             kinds: &[Kind { threads: 8, slowness: 1.0 }],
+            // Busy neighbours would move a wait by more than a departure does.
+            noisy_share: 0.0,
             ..Machines::FINE
         };
         let fill_time = if self.is_streamed { CADENCE } else { Duration::ZERO };
@@ -82,9 +84,10 @@ impl Fleet {
             (batch.waits_for_last, batch.delay) = (false, CADENCE);
         }
         let mut rng = ChaCha8Rng::seed_from_u64(seed);
-        let when = When { batch: WARM_UPS, after: (fill_time + WAIT).mul_f64(rng.random()) };
+        let after = rng.random_range(fill_time.saturating_sub(WAIT / 2)..fill_time + WAIT.mul_f64(0.9));
+        let when = When { batch: WARM_UPS, after };
         let target = Target::Worker(rng.random_range(0..self.workers));
-        let replace = |departure| (when, Fault::Replace { target, departure, down: CADENCE * 3 });
+        let replace = |departure| (when, Fault::Replace { target, departure, down: CADENCE / 2 });
         scenario.faults.extend(departure.map(replace));
 
         let record = run(&scenario)?;

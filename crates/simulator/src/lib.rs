@@ -42,8 +42,8 @@ mod world;
 pub use model::{slice_cost, tasks};
 pub use referee::{BatchRecord, QueueRecord, Record, Tally, Violation};
 pub use scenario::{
-    Archiving, Batch, Defect, Departure, Disaster, Fault, Filling, Flaw, Interruption, Keys, Kind, LeaderCosts, Lie, Machines,
-    Network, Operation, Outage, Queue, Scenario, Target, When,
+    Archiving, Batch, Defect, Departure, Disaster, Fault, Filling, Flaw, Interruption, Keys, Kind, LeaderCosts, Lie,
+    Machines, Network, Operation, Outage, Queue, Scenario, Target, When,
 };
 
 /// Plays a scenario to its end, or to the first broken promise.

@@ -217,7 +217,9 @@ fn loads(seeds: u64) -> Result<(), Violation> {
 }
 
 fn leaving(workers: u32, slices: u32, seeds: u64) -> Result<(), Violation> {
-    println!("| Upload | Calm, s | Departure | Added to the wait: mean / p90 / worst | To the next | Stayed at most, s |");
+    println!(
+        "| Upload | Calm, s | Departure | Added to the wait: mean / p90 / worst | To the next | Stayed at most, s |"
+    );
     println!("|---|---|---|---|---|---|");
     for is_streamed in [false, true] {
         let fleet = Fleet { workers, slices, is_streamed };

@@ -228,7 +228,8 @@ impl World<'_> {
         let machine = &self.workers[worker as usize];
         let is_met =
             machine.link.is_some_and(|link| self.links[link].coordinator == index && self.links[link].is_greeted);
-        let is_innocent = is_met && machine.name(worker) == name && machine.process.as_ref().is_some_and(|process| !process.has_lied);
+        let is_innocent =
+            is_met && machine.name(worker) == name && machine.process.as_ref().is_some_and(|process| !process.has_lied);
         self.referee.require(!is_innocent, "P8", || format!("worker {worker} is blamed for an earlier process"));
         self.referee.quarantined(worker);
         self.client.quarantined_at = self.now;

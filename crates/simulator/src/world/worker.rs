@@ -193,14 +193,15 @@ impl World<'_> {
             worker.link = None;
         }
         let successor_after = worker.successor_after.take();
-        if let Some(down) = successor_after {
+        let down = down.max(successor_after.unwrap_or_default());
+        if successor_after.is_some() {
             worker.disk.clear();
             worker.replaced_at.push(self.now);
             self.referee.record.departures.push(self.now);
             self.note_absence(index, down);
         }
         self.hang_up(index);
-        self.after(successor_after.unwrap_or(down), Step::StartWorker(index));
+        self.after(down, Step::StartWorker(index));
     }
 
     pub(super) fn after_for_worker(&mut self, delay: Duration, index: u32, step: WorkerStep) {
