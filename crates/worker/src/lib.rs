@@ -56,6 +56,7 @@ mod seniority;
 mod sets;
 mod shared;
 mod speed;
+mod stop;
 mod uplink;
 mod usage;
 
@@ -66,7 +67,6 @@ use std::time::Duration;
 
 use anyhow::Context;
 use parking_lot::Mutex;
-use tokio::signal::unix::{SignalKind, signal};
 use tracing::{info, warn};
 use tutti_kernels::Backend;
 use tutti_keys::{Cache, Catalog, KeyStore};
@@ -88,8 +88,6 @@ use crate::sets::OpenSet;
 pub use crate::shared::{RunState, SharedAgenda};
 use crate::uplink::Uplink;
 
-/// How long a worker that was asked to stop waits for the leader to take its slices away.
-const DRAIN_TIME_MAX: Duration = Duration::from_secs(80);
 /// The pause before the key store is asked again for something that it did not give.
 const RETRY_PAUSE: Duration = Duration::from_secs(2);
 /// At this niceness, fetching keys and warming caches get about a tenth of a core that is also proving. At a lower
@@ -126,7 +124,7 @@ pub async fn run(options: Options, catalog: Arc<dyn Catalog>) -> anyhow::Result<
     });
     let hang_limit = worker.options.hang_limit;
     tokio::select! {
-        stopped = until_asked_to_stop(&worker.shared) => stopped,
+        stopped = stop::until_asked(&worker.shared, worker.options.drain_timeout) => stopped,
         () = worker.shared.until(|agenda| agenda.must_restart().then_some(())) => {
             warn!("restarting, since the leader doubts this worker's replies; if this recurs, test this machine's memory");
             Err(restart::restart(boot)).context("cannot execute this program again; start it again")
@@ -230,22 +228,4 @@ impl Worker {
     fn sets_of(&self, srs: SrsId) -> Vec<Arc<OpenSet>> {
         self.open_sets.lock().values().filter(|set| set.named.srs == srs).cloned().collect()
     }
-}
-
-async fn until_asked_to_stop(shared: &SharedAgenda) -> anyhow::Result<()> {
-    let (mut interrupt, mut terminate) = (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);
-    let drain = async {
-        terminate.recv().await;
-        if shared.has_leader() {
-            info!("draining");
-            shared.update(Agenda::drain);
-            let _ = tokio::time::timeout(DRAIN_TIME_MAX, terminate.recv()).await;
-        }
-    };
-    tokio::select! {
-        () = shared.until(|agenda| agenda.is_dismissed().then_some(())) => info!("dismissed"),
-        () = drain => {}
-        _ = interrupt.recv() => {}
-    }
-    Ok(())
 }

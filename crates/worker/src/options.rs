@@ -50,6 +50,10 @@ pub struct Options {
     /// machine's or its control group's, and a share of that if --threads takes only a share of the cores]
     #[arg(long, value_name = "MIB")]
     pub memory: Option<usize>,
+    /// Exit within this time of SIGTERM. Until then the worker finishes its tasks or hands them over. Set it to the
+    /// notice that the machine gets
+    #[arg(long, value_name = "SECONDS", default_value_t = 10)]
+    pub drain_timeout: u32,
     /// Exit if one task takes longer than this, so that a supervisor starts the worker afresh
     #[arg(long, value_name = "SECONDS", default_value_t = 600, value_parser = clap::value_parser!(u32).range(1..))]
     pub hang_limit: u32,

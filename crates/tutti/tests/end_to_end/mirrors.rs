@@ -166,6 +166,27 @@ async fn a_bad_store_holds_up_only_the_worker_that_needs_it_and_status_names_bot
     }
 }
 
+/// The worker has an hour to drain in, so it must not wait for the fetch, or for a leader.
+#[tokio::test]
+async fn neither_a_fetch_nor_the_want_of_a_leader_keeps_a_worker_from_stopping() {
+    let mut cluster = Cluster::start_in(real_keys(), "--workers 2").await;
+    let server = Server::start(&cluster.dir().join("keys"), Behaviour::SlowUnder("/objects"));
+    cluster.end("worker-0", Signal::KILL).await;
+    cluster.wipe("worker-0");
+    let alone = format!("--shared-dir={}/alone", cluster.dir().display());
+    let flags = [format!("--keys={}", server.url), alone, "--drain-timeout=3600".into()];
+    cluster.restart("worker-0", &flags);
+    status_says(&cluster, &format!("worker-0: the key store {} is slow", server.url)).await;
+    cluster.end("worker-0", Signal::TERM).await;
+
+    cluster.end("coordinator-0", Signal::KILL).await;
+    let failed_dials = |cluster: &Cluster| cluster.log("worker-0").matches("cannot connect").count();
+    let before = failed_dials(&cluster);
+    cluster.restart("worker-0", &flags);
+    eventually("it looks for a leader", async || failed_dials(&cluster) > before).await;
+    cluster.end("worker-0", Signal::TERM).await;
+}
+
 #[tokio::test]
 async fn a_coordinator_with_no_manifest_of_its_own_passes_over_a_mirror_with_another_clusters_keys() {
     let (mut cluster, other) = (Cluster::start(&format!("{TINY} --workers 1")).await, real_keys());
