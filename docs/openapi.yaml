@@ -1553,10 +1553,15 @@ components:
           $ref: '#/components/schemas/Summary'
           description: The totals, as the oldest queue sees them.
         workers:
-          description: Every worker that this leader has met.
+          description: Every worker that this leader has met, but for those that joined with a token and have gone.
           items:
             $ref: '#/components/schemas/WorkerView'
           type: array
+        workers_unseen:
+          default: 0
+          description: How many expected workers this leader has never met. It is 0 if any worker has joined with a token.
+          minimum: 0
+          type: integer
       required:
       - summary
       - queues

@@ -45,8 +45,11 @@ pub struct Snapshot {
     pub summary: Summary,
     /// Every queue, the oldest first.
     pub queues: Vec<Queue>,
-    /// Every worker that this leader has met.
+    /// Every worker that this leader has met, but for those that joined with a token and have gone.
     pub workers: Vec<WorkerView>,
+    /// How many expected workers this leader has never met. It is 0 if any worker has joined with a token.
+    #[serde(default)]
+    pub workers_unseen: u32,
     /// The batches being proven, the most pressing first.
     pub batches: Vec<BatchView>,
     /// The names of the workers that are revoked.

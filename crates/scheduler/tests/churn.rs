@@ -99,3 +99,12 @@ fn the_unused_one_of_two_processes_with_one_name_may_stop_at_once() {
     churn.run(SECOND);
     assert!(churn.is_dismissed(earlier) && !churn.is_dismissed(later));
 }
+
+#[test]
+fn a_process_that_does_not_answer_keeps_its_name_from_a_live_one_only_for_seconds() {
+    let (mut churn, _, later) = with_twins();
+    churn.cut_power(later);
+    churn.run(4 * SECOND);
+    let summary = churn.summary();
+    assert_eq!((summary.alive, summary.problems), (1, Vec::new()));
+}

@@ -75,6 +75,12 @@ fn batches_that_are_sent_while_they_fill() {
 }
 
 #[test]
+fn machines_that_are_replaced_under_new_names() {
+    let failures = failures((0..600).collect(), Scenario::churn);
+    assert!(failures.is_empty(), "`tutti-simulator replay SEED --churn` shows each step of {failures:#?}");
+}
+
+#[test]
 fn some_large_clusters() {
     let failures = failures((0..12).collect(), |seed| Scenario::chaos_on(seed, 175, 200));
     assert!(failures.is_empty(), "`tutti-simulator replay SEED --workers 200` shows each step of {failures:#?}");
@@ -189,6 +195,12 @@ fn a_late_report_does_not_hide_a_run_that_a_crash_dropped() {
 #[test]
 fn a_queue_that_comes_back_during_a_save_keeps_to_its_backlog() {
     assert_eq!(run(&Scenario::streams(7_518_290)).err(), None);
+}
+
+/// A worker restarts three times in 30 ms, and a dead process's inventory reaches the leader after the live one's.
+#[test]
+fn a_dead_process_does_not_keep_its_successor_from_work() {
+    assert_eq!(first_violation(Scenario::chaos(61_000_569), 61_000_569..61_000_769), None);
 }
 
 /// In the first two, a worker refused a slice before its new leader had read the batch, and was never sent the input

@@ -1,7 +1,9 @@
 //! What a straggler costs on the virtual clock, which no load on the test's machine can disturb.
 
+use rayon::prelude::*;
+use tutti_simulator::churn::{Fleet, NOTICE};
 use tutti_simulator::studies::{Setup, Trouble, quantile};
-use tutti_simulator::{Kind, Machines};
+use tutti_simulator::{Departure, Kind, Machines};
 
 const SEEDS: u64 = 60;
 
@@ -70,5 +72,23 @@ fn even_workers_of_many_cores_are_left_alone() {
     for trial in Setup::new(256, 32, machines).trials(Trouble::Calm, 3).unwrap() {
         let moves = trial.batch.stats.proving.stand_ins;
         assert!(moves <= 8, "{moves} moves");
+    }
+}
+
+/// One machine of 16 has 6% of the cores.
+#[test]
+fn a_machine_that_leaves_costs_little_more_than_its_cores_and_needs_half_its_notice() {
+    const SEEDS: u64 = 6;
+    let fleet = Fleet { workers: 16, slices: 165, is_streamed: true };
+    let total_wait = |departure| {
+        let costs = (0..SEEDS).into_par_iter().map(|seed| fleet.measure(seed, departure).unwrap());
+        costs.inspect(|cost| assert!(cost.stayed < 5.0, "{cost:?}")).map(|cost| cost.waits[0]).sum::<f64>()
+    };
+    let calm = total_wait(None);
+    for (departure, added_max) in
+        [(Departure::Notice(NOTICE), 0.07), (Departure::Killed, 0.15), (Departure::Silent, 0.15)]
+    {
+        let added = total_wait(Some(departure)) / calm - 1.0;
+        assert!(added <= added_max, "{departure:?} adds {added}");
     }
 }

@@ -13,7 +13,7 @@ use crate::costs::Costs;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Availability {
     Available,
-    /// It keeps what it has, and is given only what nobody else can take.
+    /// It keeps what it has of a batch that can end soon, and is given only what nobody else can take.
     Draining,
     /// It answers, but has passed the hard limit. Its tasks go to others, and it is given only what nobody else can take.
     Hung,

@@ -61,6 +61,8 @@ pub(crate) struct View<'a> {
     /// By slice: whether any worker has built its witness. Until then its input may hang the circuit's code, so the slice
     /// is not shared between workers.
     pub has_witness: Vec<bool>,
+    /// Whether the batch waits for more than its workers, as for its seal, and nobody can say for how long.
+    pub is_held_up: bool,
     /// How much more work may be repeated at the lower price, as a cost.
     pub hedge_budget: f32,
     /// By worker.
@@ -84,6 +86,9 @@ pub(crate) struct Move {
 pub(crate) fn plan(view: View, may_balance: bool) -> Vec<Move> {
     let mut planner = Planner { usual_doubts: usual_doubts(&view), view, moves: Vec::new() };
     planner.cover();
+    if planner.view.is_held_up {
+        planner.relieve_draining();
+    }
     if may_balance {
         planner.balance();
     }
@@ -125,13 +130,26 @@ impl Planner<'_> {
         }
         let unasked = (0..).zip(unasked).filter(|(_, tasks)| !tasks.is_empty());
         for (slice, tasks, from) in unasked.map(|(slice, tasks)| (slice, tasks, None)).chain(stranded) {
-            self.assign(slice, tasks, from);
+            self.assign(slice, tasks, from, self.candidates(slice).collect());
+        }
+    }
+
+    /// Gives the tasks of draining workers to workers that are staying, wherever one holds the key and is as trusted.
+    fn relieve_draining(&mut self) {
+        let draining = self.forecasts().filter(|(_, forecast)| forecast.availability == Availability::Draining);
+        let runs = draining.flat_map(|(worker, forecast)| forecast.runs.iter().map(move |run| (worker, *run)));
+        for (from, run) in Vec::from_iter(runs.filter(|(_, run)| !run.wanted.is_empty())) {
+            let slice = run.id.slice;
+            let is_fit = |&to: &WorkerId| {
+                self.forecast(to).availability == Availability::Available
+                    && self.doubts_about(slice, to) <= self.doubts_about(slice, from)
+            };
+            self.assign(slice, run.wanted, Some(from), self.candidates(slice).filter(is_fit).collect());
         }
     }
 
     /// Asks for each reply from a worker that has kept it, and for the rest from the one with the least to redo.
-    fn assign(&mut self, slice: SliceId, mut tasks: TaskSet, from: Option<WorkerId>) {
-        let mut candidates: Vec<WorkerId> = self.candidates(slice).collect();
+    fn assign(&mut self, slice: SliceId, mut tasks: TaskSet, from: Option<WorkerId>, mut candidates: Vec<WorkerId>) {
         // A worker that is called hung may have recovered, with its memory full of this very batch, which an earlier
         // leader gave it. It can finish nothing until it is asked for that again.
         if candidates.is_empty() && from.is_none() {

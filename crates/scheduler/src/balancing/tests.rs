@@ -69,6 +69,7 @@ fn plan_with(mut forecasts: Vec<Forecast>, change: impl FnOnce(&mut View)) -> Ve
         authors: None,
         withheld: BTreeSet::new(),
         has_witness: vec![true; SLICES],
+        is_held_up: false,
         hedge_budget: 1.0,
         forecasts,
     };

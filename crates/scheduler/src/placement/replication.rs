@@ -103,8 +103,7 @@ impl Placement {
         let (staying, mut absent): (Vec<_>, Vec<_>) = workers.ids().partition(|&id| self.is_staying(id, workers));
         absent.retain(|&id| {
             let worker = &workers[id];
-            let is_recent = now < worker.contact.heard_at + config.tuning.absence_max;
-            is_recent && worker.boot.is_some() && !worker.has_no_use_for(self.srs)
+            worker.may_return(now, &config.tuning) && worker.boot.is_some() && !worker.has_no_use_for(self.srs)
         });
         absent.sort_by_key(|&id| Reverse(workers[id].contact.heard_at));
         let missing = (config.workers_expected as usize).saturating_sub(staying.len());

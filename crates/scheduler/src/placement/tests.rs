@@ -25,7 +25,7 @@ fn cluster(rng: &mut impl Rng) -> (Placement, Workers) {
         }
     }
     for (number, inventory) in inventories.iter().enumerate() {
-        let id = workers.add(&number.to_string(), Duration::ZERO, Duration::ZERO);
+        let id = workers.add(&number.to_string(), |_| true, Duration::ZERO, &crate::Tuning::default());
         placement.add_worker(id);
         workers.on_inventory(id, &Inventory::default(), Duration::ZERO);
         placement.on_inventory(id, inventory);
@@ -62,7 +62,7 @@ fn slices_of_unlike_cost_are_spread_by_cost_and_so_is_every_prefix_of_them() {
     placement.resize(128);
     placement.set_costs(costs.iter().copied());
     for number in 0..4 {
-        let id = workers.add(&number.to_string(), Duration::ZERO, Duration::ZERO);
+        let id = workers.add(&number.to_string(), |_| true, Duration::ZERO, &crate::Tuning::default());
         placement.add_worker(id);
         workers.on_inventory(id, &Inventory::default(), Duration::ZERO);
         placement.on_inventory(id, &HeldKeys { slices: (0..128).collect(), ..HeldKeys::default() });
@@ -91,7 +91,7 @@ fn every_size_stays_evenly_spread_while_machines_are_replaced() {
             workers.disconnect(lost, now);
             workers[lost].boot = None;
         }
-        let id = workers.add(&number.to_string(), now, now);
+        let id = workers.add(&number.to_string(), |_| true, now, &crate::Tuning::default());
         placement.add_worker(id);
         workers[id].host = number.to_string().into();
         workers.on_inventory(id, &Inventory { cores: 8, ..Inventory::default() }, now);

@@ -191,6 +191,13 @@ impl ProvingBatch {
         (self.slices.get(slice as usize)?.tag(self.table.get(done.task)?) == Some(done.tag)).then_some(slice)
     }
 
+    /// Whether the batch credits or blames this worker for anything, so that no other may get the worker's id.
+    pub fn involves(&self, worker: WorkerId) -> bool {
+        self.slices_served.contains_key(&worker)
+            || self.doubts.contains_key(&worker)
+            || self.slices.iter().any(|slice| slice.builders.contains(&worker))
+    }
+
     /// How often a worker's part in this batch has been in doubt.
     pub fn doubts_of(&self, worker: WorkerId) -> u32 {
         self.doubts.get(&worker).copied().unwrap_or(0)

@@ -4,6 +4,9 @@
 //! again or restarted, and the first link is dead, so the rival takes the name. But a process that has lost the name to
 //! another, and comes back, is a *twin*: two processes run with one certificate. If a twin took the name too, neither would
 //! keep it for long enough to work. So a twin's link stays open and unused, and the status names it.
+//!
+//! The process that has the name may be the dead one, if its inventory was held up until after its successor's. So it
+//! keeps the name from a twin only while it answers.
 
 use std::collections::{BTreeMap, VecDeque};
 
@@ -38,6 +41,11 @@ impl Rivals {
     pub fn remove(&mut self, link: LinkId) {
         self.by_link.remove(&link);
     }
+
+    /// A new name has this place in the list of workers.
+    pub fn forget(&mut self, id: WorkerId) {
+        self.displaced.remove(&id);
+    }
 }
 
 impl Scheduler {
@@ -61,11 +69,23 @@ impl Scheduler {
                 self.rivals.remove(link);
                 return self.connect(link, &hello);
             }
+            // A twin is not told when batches end, so it must let go of them now.
+            self.out.push(Action::Send(link, Order::Batches(Vec::new())));
         }
         // A twin has no work to hand over.
         if rival.is_twin && matches!(report, Report::Draining | Report::Inventory(Inventory { is_draining: true, .. }))
         {
             self.out.push(Action::Send(link, Order::Dismiss));
+        }
+    }
+
+    /// Frees each name whose worker does not answer, if a twin is waiting for it.
+    pub(super) fn make_way_for_twins(&mut self) {
+        let twins = self.rivals.by_link.values().filter(|rival| rival.is_twin);
+        for id in Vec::from_iter(twins.filter_map(|twin| self.workers.named(&twin.hello.name))) {
+            if self.workers.has_stopped_answering(id, self.now, &self.config.tuning) {
+                self.hang_up(id);
+            }
         }
     }
 

@@ -43,7 +43,7 @@ impl Scheduler {
             needed: self.workers_needed(queue),
             for_cadence: self.workers_for_cadence(queue),
             expected: self.config.workers_expected,
-            quarantined: self.workers.iter().filter(|worker| worker.is_blamed()).count() as u32,
+            quarantined: self.workers.iter().filter(|worker| worker.is_blamed() && worker.is_shown()).count() as u32,
             ready: false,
             keys_missing: self.workers.live_ids().map(|id| self.key_sets.placements[&srs].keys_missing(id)).sum(),
             slices_unserved: self.slices_with_copies(set, 0),
@@ -70,7 +70,8 @@ impl Scheduler {
         let srs = oldest.map(|queue| self.key_sets[queue.current_set()].keys.srs);
         let homes =
             srs.map_or(vec![Vec::new(); self.workers.len()], |srs| self.key_sets.placements[&srs].home_slices());
-        let mut workers = Vec::from_iter(self.workers.ids().zip(homes).map(|(id, homes)| self.worker_view(id, homes)));
+        let listed = self.workers.ids().zip(homes).filter(|(id, _)| self.workers[*id].is_shown());
+        let mut workers = Vec::from_iter(listed.map(|(id, homes)| self.worker_view(id, homes)));
         for worker in &mut workers {
             worker.queue.take_if(|queue| !is_shown(queue));
         }
@@ -79,6 +80,7 @@ impl Scheduler {
             summary: oldest.and_then(|queue| self.summary(queue.name())).unwrap_or_default(),
             queues: shown.map(|queue| self.queue_view(queue)).collect(),
             workers,
+            workers_unseen: self.workers_unseen(),
             batches: batches.filter(|batch| is_shown(&batch.queue)).collect(),
             revoked: Vec::new(), // The coordinator keeps those, and fills them in.
         }
@@ -196,11 +198,17 @@ impl Scheduler {
         problems
     }
 
+    /// A leader knows no names from before its term, so it can only count the workers that were gone by then. A fleet with
+    /// transient workers has no fixed size to count against.
+    fn workers_unseen(&self) -> u32 {
+        let is_fixed = self.workers.iter().all(|worker| !worker.is_transient);
+        if is_fixed { self.config.workers_expected.saturating_sub(self.workers.len() as u32) } else { 0 }
+    }
+
     /// What is wrong with the workers.
     fn fleet_problems(&self) -> Vec<String> {
         let (mut problems, expected) = (Vec::new(), self.config.workers_expected);
-        // A leader knows no names from before its term, so it can only count the workers that were gone by then.
-        let unknown = expected.saturating_sub(self.workers.len() as u32);
+        let unknown = self.workers_unseen();
         if unknown > 0 {
             problems.push(format!(
                 "{unknown} of the {expected} expected workers have not connected to this leader; \
@@ -209,10 +217,12 @@ impl Scheduler {
         }
         let are_some_missing = self.workers.alive() < expected;
         let mut found = Vec::from_iter(self.twin_problems());
-        for (id, worker) in self.workers.ids().zip(self.workers.iter()) {
+        for (id, worker) in self.workers.ids().zip(self.workers.iter()).filter(|(_, worker)| worker.is_shown()) {
             let of_health = match worker.health {
                 Health::Gone if are_some_missing => Some("not connected; restart or replace"),
-                Health::Down => Some("connected but not answering; check the machine and its network"),
+                Health::Down if !worker.is_transient => {
+                    Some("connected but not answering; check the machine and its network")
+                }
                 _ if worker.is_in_long_try(self.now) => {
                     Some("in a long try of a witness that has crashed or run out of time; that ends by itself")
                 }
@@ -294,9 +304,9 @@ impl Scheduler {
             stand_in: slice.stand_in,
         };
         let mut slices: Vec<_> = batch.slices.iter().map(slice_view).collect();
-        for id in self.workers.ids() {
+        for (listed, id) in (0..).zip(self.workers.ids().filter(|&id| self.workers[id].is_shown())) {
             for run in self.assignments.of_job(id, batch.job).filter(|run| !(run.wanted & due).is_empty()) {
-                slices[run.id.slice as usize].workers.push(id.0);
+                slices[run.id.slice as usize].workers.push(listed);
             }
         }
         let elapsed_ms = milliseconds(now.saturating_sub(batch.started_at));

@@ -1,5 +1,6 @@
 //! What the leader knows of its workers, apart from any one batch: who is there, how they are, and how fast.
 
+mod departures;
 mod detector;
 mod flapping;
 mod speed;
@@ -13,6 +14,7 @@ use std::time::Duration;
 use rustc_hash::FxHashMap;
 use tutti_protocol::{Hello, Inventory, KeySetId, NamedKeys, Order, SrsId};
 
+use self::departures::Offenders;
 pub(crate) use self::detector::{Activity, TimeScale};
 use self::detector::{Contact, RoundTrips};
 use self::speed::PACE_RANGE;
@@ -31,7 +33,7 @@ const SUSPENSION_DOUBLINGS_MAX: u32 = 9;
 /// keys.
 const CORES_MAX: u32 = 1024;
 
-/// A worker's place in the list. A name keeps its place when it comes back.
+/// A worker's place in the list. A name keeps its place when it comes back, unless a new name has been given it.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub(crate) struct WorkerId(pub u32);
 
@@ -53,6 +55,7 @@ pub(crate) struct Workers {
     list: Vec<Worker>,
     by_name: HashMap<Arc<str>, WorkerId>,
     by_link: FxHashMap<LinkId, WorkerId>,
+    offenders: Offenders,
     round_trips: RoundTrips,
     /// By SRS: the median of the usual paces.
     typical_paces: BTreeMap<SrsId, f32>,
@@ -120,27 +123,10 @@ impl Workers {
         Author { worker: id, incarnation: self[id].incarnation }
     }
 
-    /// Adds a worker with a new name. It reuses the id of a worker that has been gone since `long_ago`, if there is
-    /// one, so that the list does not grow for ever in a fleet whose machines come and go.
-    pub fn add(&mut self, name: &str, now: Duration, long_ago: Duration) -> WorkerId {
-        let name = Arc::<str>::from(name);
-        let mut worker = Worker::new(name.clone(), now);
-        let vacant = self.ids().find(|&id| self[id].link.is_none() && self[id].contact.heard_at < long_ago);
-        let id = vacant.unwrap_or(WorkerId(self.list.len() as u32));
-        if let Some(earlier) = self.list.get_mut(id.index()) {
-            self.by_name.remove(&earlier.name);
-            worker.incarnation = earlier.incarnation + 1;
-            *earlier = worker;
-        } else {
-            self.list.push(worker);
-        }
-        self.by_name.insert(name, id);
-        id
-    }
-
     /// Connects a worker that has no link. It is of no use until its inventory comes.
     pub fn connect(&mut self, id: WorkerId, link: LinkId, hello: &Hello) {
         self[id].link = Some(link);
+        self[id].is_forgotten = false;
         self[id].host = hello.host.as_str().into();
         self[id].zone = hello.zone.as_str().into();
         self[id].is_transient = hello.is_transient;

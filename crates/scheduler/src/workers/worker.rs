@@ -85,6 +85,10 @@ pub(crate) struct Worker {
     pub is_draining: bool,
     /// Whether it has said that it is draining. It will then tell the next leader too.
     pub knows_of_drain: bool,
+    /// Whether it was transient, and not expected back, at the last tick.
+    pub was_given_up: bool,
+    /// Whether it has been given up and has had no link since, so that its place in the list may be reused.
+    pub is_forgotten: bool,
     /// What the worker says is wrong with the stores of sets of keys, for an operator to read. It decides nothing.
     pub problems: Vec<(KeySetId, String)>,
 

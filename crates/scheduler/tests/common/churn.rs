@@ -52,6 +52,11 @@ impl Churn {
         self.events.extend(self.processes.remove(&boot).unwrap().link.map(Event::Left));
     }
 
+    /// Ends a process, and leaves its link open.
+    pub fn cut_power(&mut self, boot: u32) {
+        self.processes.remove(&boot);
+    }
+
     /// Asks a process to stop, as SIGTERM does.
     pub fn drain(&mut self, boot: u32) {
         let (process, mut reports) = (self.processes.get_mut(&boot).unwrap(), Vec::new());

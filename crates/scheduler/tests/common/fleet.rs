@@ -1,12 +1,13 @@
 //! A leader and a few workers on a virtual clock, for tests that choose what each task and each check gives.
 
 use std::collections::VecDeque;
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
 use tutti_ledger::Tips;
-use tutti_protocol::{JobId, Report, SliceId, SliceReplies, Usage, Verdict};
+use tutti_protocol::{Hello, JobId, Report, SliceId, SliceReplies, Usage, Verdict};
 use tutti_scheduler::{Action, Agenda, Config, Event, LinkId, Outcome, Refused, Scheduler, Summary, TaskResult, Work};
 
 const STEP: Duration = Duration::from_millis(10);
@@ -30,7 +31,7 @@ pub struct Fleet {
     pub ignores_limit: bool,
     /// The workers that are at that witness, each with the time at which it gives up.
     looping: Vec<(usize, Duration, Work<()>)>,
-    scheduler: Scheduler,
+    pub scheduler: Scheduler,
     slices: u32,
     agendas: Vec<Agenda<()>>,
     events: VecDeque<Event>,
@@ -74,9 +75,26 @@ impl Fleet {
 
     /// A worker dials the leader.
     pub fn connect(&mut self, worker: usize) {
+        self.connect_as(worker, super::hello(worker, worker));
+    }
+
+    /// A worker that has joined with a token dials the leader.
+    pub fn connect_transient(&mut self, worker: usize, name: &str) {
+        self.connect_as(worker, Hello { is_transient: true, ..super::hello(name, name) });
+        self.handle(Event::Tick);
+    }
+
+    /// A new process with these keys joins with a token, beyond the expected workers or in the place of one that has left.
+    pub fn start_transient(&mut self, worker: usize, name: &str, boot: u32, keys: Range<SliceId>) {
+        self.agendas.resize_with(self.agendas.len().max(worker + 1), || super::agenda(0, []));
+        self.agendas[worker] = super::agenda(boot, keys);
+        self.connect_transient(worker, name);
+    }
+
+    fn connect_as(&mut self, worker: usize, hello: Hello) {
         let (link, mut reports) = (LinkId(worker as u64), Vec::new());
         self.agendas[worker].send_inventory(&mut reports);
-        self.events.push_back(Event::Joined { link, hello: super::hello(worker, worker) });
+        self.events.push_back(Event::Joined { link, hello });
         self.report(worker, reports);
     }
 

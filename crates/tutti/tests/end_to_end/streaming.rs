@@ -70,6 +70,25 @@ async fn work_is_done_before_the_seal_and_only_the_seal_gives_an_id() {
     }
 }
 
+/// The first worker has an hour, so only a hand-over can end it. The last has nobody to hand over to.
+#[tokio::test]
+async fn an_open_upload_keeps_no_worker_from_stopping() {
+    let mut cluster = start(&format!("--workers 2 {ALWAYS_ADMIT}")).await;
+    for (worker, seconds) in [("worker-0", 3600), ("worker-1", 1)] {
+        cluster.end(worker, Signal::KILL).await;
+        cluster.restart(worker, &[format!("--drain-timeout={seconds}")]);
+    }
+    cluster.ready().await;
+    let upload = Upload::begin(&cluster, COORDINATOR, &cluster.generate_early(1, Poison::Harmless)).await;
+    early_work_is_done(&cluster).await;
+    cluster.end("worker-0", Signal::TERM).await;
+    cluster.end("worker-1", Signal::TERM).await;
+    assert!(cluster.log("worker-0").contains("dismissed"));
+    assert!(cluster.log("worker-1").contains("--drain-timeout is up"));
+    cluster.restart("worker-0", &[]);
+    cluster.proof(upload.seal().await.id()).await;
+}
+
 #[tokio::test]
 async fn an_upload_that_is_never_sealed_gets_no_id_and_leaves_nothing_behind() {
     let cluster = start("--coordinators 3").await;
