@@ -109,6 +109,14 @@ async function fleet() {
     assert((await page.locator("#fleet").boundingBox()).height < 1000, "the fleet fits on a screen");
     assert.equal(await page.evaluate(() => document.documentElement.scrollWidth), 1440);
   }
+  const zones = ["east-a", "east-b", "east-c"];
+  const inZone = (_, k) => ({ ...snapshot.workers[0], name: `w${k}`, host: `h${k}`, zone: k < 126 ? zones[k % 3] : "" });
+  await answer("cluster", { ...snapshot, workers: Array.from({ length: 128 }, inZone) });
+  for (const zone of zones) await shows("#workers h3", new RegExp(`Zone ${zone} · Release .*42 workers`));
+  await shows("#workers h3", /No zone · Release .*2 workers on 2 hosts/);
+  await page.locator("#search").fill("east-b");
+  await shows("#roster-rest", "30 more");
+  await page.locator("#search").fill("");
   await shows("#slice-legend", "4,096 wires");
   await page.locator("#slices").hover();
   await shows("#tip", /Slice [12]\d{3}: 0 of 5 rounds done/);

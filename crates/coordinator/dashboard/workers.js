@@ -1,5 +1,5 @@
-// The fleet: a square for each worker, grouped by release and backend and then by host, and a table of the few that
-// most need a look.
+// The fleet: a square for each worker, grouped by zone, by release and backend, and then by host, and a table of the
+// few that most need a look.
 
 import { $, element, legend, update } from "./page.js";
 import { areNamed, colourOf } from "./queues.js";
@@ -18,7 +18,7 @@ const SLOWNESS_MARKED = 1.5;
 /** The squares are built again only when the fleet changes. */
 let built = { fleet: "", squares: [] };
 
-export function showWorkers({ cluster: { workers, summary, queues } }) {
+export function showWorkers({ cluster: { workers, workers_unseen, queues } }) {
   const words = $("search").value.toLowerCase().split(" ").filter(Boolean);
   const isFound = (worker) => words.every((word) => `${identity(worker)} ${worker.state} ${worker.queue ?? ""}`.toLowerCase().includes(word));
 
@@ -38,8 +38,7 @@ export function showWorkers({ cluster: { workers, summary, queues } }) {
   const serving = groupBy(workers.filter(queueOf), queueOf);
   states.unshift(...[...serving].sort(([a], [b]) => byName(a, b)).map(([name, own]) => [colourOf(queues, name), `${count(own.length)} on ${name}`]));
   // A leader knows only the workers that have connected during its term.
-  const unknown = summary.expected - workers.length;
-  legend($("worker-legend"), unknown > 0 ? [["gone", `${count(unknown)} never seen by this leader`], ...states] : states);
+  legend($("worker-legend"), workers_unseen > 0 ? [["gone", `${count(workers_unseen)} never seen by this leader`], ...states] : states);
 
   // The troubled come first, by name, and then the slow. Busy and idle rank alike.
   const rank = ({ state }) => Math.min(STATES.indexOf(state), STATES.indexOf("busy"));
@@ -49,7 +48,7 @@ export function showWorkers({ cluster: { workers, summary, queues } }) {
   $("roster-rest").textContent = found.length > ROWS_MAX ? `The troubled first, then the slowest. ${count(found.length - ROWS_MAX)} more are not listed.` : "";
 }
 
-const identity = ({ name, host, release, kernels }) => `${name} ${host} ${release} ${kernels}`;
+const identity = ({ name, host, zone, release, kernels }) => `${name} ${host} ${zone} ${release} ${kernels}`;
 
 /** Returns the squares in the order of `workers`. */
 function buildSquares(workers) {
@@ -70,7 +69,9 @@ function buildSquares(workers) {
     const size = element("small", "", `${count(own.length, "worker")} on ${count(hosts.size, "host")}`);
     return element("div", "", element("h3", "", title, size), element("div", areHostsNamed ? "hosts named" : "hosts", ...[...hosts].map(hostTile)));
   };
-  const groups = groupBy(sorted, ({ release, kernels }) => `Release ${release || "unknown"} · ${kernels}`);
+  const hasZones = workers.some(({ zone }) => zone);
+  const place = (zone) => (zone ? `Zone ${zone} · ` : hasZones ? "No zone · " : "");
+  const groups = groupBy(sorted, ({ zone, release, kernels }) => `${place(zone)}Release ${release || "unknown"} · ${kernels}`);
   $("workers").classList.toggle("few", workers.length <= FEW_WORKERS_MAX);
   $("workers").replaceChildren(...[...groups].sort(([a], [b]) => byName(a, b)).map(group));
   return [...squares.values()];
@@ -90,7 +91,7 @@ function row({ name, host, state, release, kernels, slices, keys, keys_missing, 
   );
 }
 
-function describe({ name, host, state, queue, cores, release, kernels, slices }) {
+function describe({ name, host, zone, state, queue, cores, release, kernels, slices }) {
   const home = slices.length ? `starts on slices ${list(slices, 12)}` : "starts on no slice";
-  return `${name} on ${host}: ${state}${queue ? `, for ${queue}` : ""}\nrelease ${release}, ${kernels}, ${count(cores, "core")}\n${home}`;
+  return `${name} on ${host}${zone ? ` in ${zone}` : ""}: ${state}${queue ? `, for ${queue}` : ""}\nrelease ${release}, ${kernels}, ${count(cores, "core")}\n${home}`;
 }

@@ -6,6 +6,9 @@ use anyhow::Result;
 use tutti_api::{WorkerState, WorkerView};
 use tutti_client::Client;
 
+/// Workers' names, under something that they have in common.
+pub type Groups<'a> = BTreeMap<&'a str, Vec<&'a str>>;
+
 /// The part of `/v1/cluster` that lists the workers.
 pub struct Roster {
     workers: Vec<WorkerView>,
@@ -31,10 +34,19 @@ impl Roster {
     }
 
     /// The workers' names, under the name of the kernels that they run.
-    pub fn by_kernels(&self) -> BTreeMap<&str, Vec<&str>> {
+    pub fn by_kernels(&self) -> Groups<'_> {
+        self.grouped(|worker| &worker.kernels)
+    }
+
+    /// The workers' names, under their zones. Those that were given none are under the empty name.
+    pub fn by_zone(&self) -> Groups<'_> {
+        self.grouped(|worker| &worker.zone)
+    }
+
+    fn grouped(&self, group_of: fn(&WorkerView) -> &str) -> Groups<'_> {
         let mut groups = BTreeMap::<_, Vec<_>>::new();
         for worker in &self.workers {
-            groups.entry(&*worker.kernels).or_default().push(&*worker.name);
+            groups.entry(group_of(worker)).or_default().push(&*worker.name);
         }
         groups
     }

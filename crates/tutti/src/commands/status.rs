@@ -12,7 +12,7 @@ use tutti_client::{Client, Status};
 use tutti_ledger::DEFAULT_QUEUE;
 
 use crate::connection::{BRIEFLY, Connection};
-use crate::roster::Roster;
+use crate::roster::{Groups, Roster};
 
 #[derive(clap::Args)]
 #[command(after_help = "Exits with 0 if the queue admits batches, and with 1 if not.")]
@@ -57,14 +57,16 @@ impl Options {
         status.problems.extend(down.iter().map(|url| format!("the coordinator at {url} does not answer: restart it")));
         let roster = Roster::of(&client).await.ok();
         let kernels = roster.as_ref().map(Roster::by_kernels).unwrap_or_default();
+        let zones = roster.as_ref().map(Roster::by_zone).unwrap_or_default();
         let releases = by_release(&status, roster.as_ref());
         if self.json {
             let mut json = serde_json::to_value(&status)?;
+            json["zones"] = serde_json::to_value(&zones)?;
             json["kernels"] = serde_json::to_value(&kernels)?;
             json["releases"] = serde_json::to_value(&releases)?;
             println!("{json:#}");
         } else {
-            print(&status, &kernels, &releases);
+            print(&status, &zones, &kernels, &releases);
         }
         ensure!(status.ready || !self.wait_ready, "the cluster was not ready within --timeout");
         Ok(if status.admitting { ExitCode::SUCCESS } else { ExitCode::FAILURE })
@@ -93,10 +95,15 @@ fn by_release<'a>(status: &'a Status, roster: Option<&'a Roster>) -> BTreeMap<&'
     groups
 }
 
-fn print(status: &Status, kernels: &BTreeMap<&str, Vec<&str>>, releases: &BTreeMap<&str, Vec<String>>) {
+fn print(status: &Status, zones: &Groups, kernels: &Groups, releases: &BTreeMap<&str, Vec<String>>) {
     println!("leader     {}", status.leader);
     println!("admitting  {}", if status.admitting { "yes" } else { "NO" });
     println!("workers    {} alive, {} needed", status.workers.alive, status.workers.needed);
+    if zones.keys().any(|zone| !zone.is_empty()) {
+        for (&zone, names) in zones {
+            println!("zone       {} has {}", if zone.is_empty() { "(none)" } else { zone }, some_of(names));
+        }
+    }
     for (backend, names) in kernels {
         println!("kernels    {backend} on {}", some_of(names));
     }
