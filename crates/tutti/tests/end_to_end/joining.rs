@@ -73,6 +73,26 @@ async fn a_revoked_token_is_refused_even_by_a_coordinator_that_was_down() {
     cluster.prove(1).await;
 }
 
+#[tokio::test]
+async fn joined_workers_that_have_gone_leave_no_trace() {
+    let cluster = Cluster::start(&format!("{TINY} --workers 1")).await;
+    let token = Token::add(&cluster, "spot");
+    for (name, how) in [("spot-1", Signal::TERM), ("spot-2", Signal::KILL), ("spot-3", Signal::STOP)] {
+        let worker = token.start_worker(&cluster, name, name);
+        until_alive(&cluster, &[(name, true), ("worker-0", false)]).await;
+        signal(worker.process.0.id(), how);
+        eventually("it is forgotten", async || cluster.client.snapshot().await.unwrap().workers.len() == 1).await;
+    }
+    cluster.prove(1).await;
+    for path in ["/v1/status", "/v1/cluster", "/metrics"] {
+        let answer = cluster.request("coordinator-0", "GET", path).send().await.unwrap().text().await.unwrap();
+        assert!(!answer.contains("spot-"), "{answer}");
+    }
+    let mut search = std::process::Command::new("grep");
+    search.args(["-rlE", "spot-[123]"]).arg(cluster.data_dir("coordinator-0")).arg(cluster.dir().join("archive"));
+    assert_eq!(String::from_utf8_lossy(&search.output().unwrap().stdout), "", "these files name a worker");
+}
+
 /// A join token, in a file of the cluster's folder.
 pub struct Token {
     file: &'static str,
@@ -81,7 +101,7 @@ pub struct Token {
 }
 
 pub struct Joined {
-    _process: Running,
+    process: Running,
     log: std::path::PathBuf,
 }
 
@@ -106,7 +126,7 @@ impl Token {
         let mut command = cluster.tutti("");
         command.args(&argv[1..]).args(["--name", name, "--join-token-file", self.file]);
         command.args(["--credentials=image", "--log-level=trace", &format!("--data-dir=data/{machine}")]);
-        Joined { _process: Running(command.stderr(fs::File::create(&log).unwrap()).spawn().unwrap()), log }
+        Joined { process: Running(command.stderr(fs::File::create(&log).unwrap()).spawn().unwrap()), log }
     }
 }
 
