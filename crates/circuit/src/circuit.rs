@@ -1,6 +1,7 @@
 //! What the cluster asks of a circuit.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use ark_ff::PrimeField;
 use bytes::Bytes;
@@ -53,6 +54,12 @@ pub trait Circuit<F: PrimeField>: Send + Sync {
         0
     }
 
+    /// About how much longer one core takes for a full batch's witnesses than to solve each row once. It reads nothing,
+    /// and serves only to forecast the wait.
+    fn extra_witness_time(&self) -> Duration {
+        Duration::ZERO
+    }
+
     /// Bounds on what one slice takes in memory, known without loading any layout. A worker plans its memory by them.
     fn footprint(&self) -> Footprint {
         Footprint::typical(&self.shape())
@@ -92,6 +99,12 @@ pub trait Circuit<F: PrimeField>: Send + Sync {
     /// Whether [`Circuit::splitter`] gives most inputs before the batch ends.
     fn splits_early(&self) -> bool {
         false
+    }
+
+    /// Does the slow work that the first [`Circuit::witness`] would otherwise do, such as compiling. An executor calls
+    /// this as it starts, so that no batch's time is spent on it.
+    fn prepare(&self) -> Result<(), Unavailable> {
+        Ok(())
     }
 
     /// Works out the values of an active slice from its input, which may be any bytes.

@@ -65,7 +65,7 @@ pub use gate::{Gate, fifth_power, scaled};
 pub use layout::{Ends, Layout, Link, Port, connect};
 pub use program::{Program, RowSolver, Unsatisfied};
 pub use recent::RecentTemplates;
-pub use recipe::{AssetHash, AssetSource, Assets, Recipe, is_slice_asset, slice_asset};
+pub use recipe::{AssetHash, AssetSource, Assets, COMMON_ASSET, Recipe, is_node_asset, slice_asset};
 pub use shape::{Shape, ShapeError};
 pub use sizes::{AtSize, SIZES_MAX, Size, SizedLayouts, Sizes};
 pub use splitter::{AtTheEnd, Splitter, split_in_pieces};

@@ -36,9 +36,12 @@ pub fn slice_asset(slice: SliceId) -> String {
     format!("slice-{slice}")
 }
 
-/// Whether this is the name of some slice's own asset.
-pub fn is_slice_asset(name: &str) -> bool {
-    name.strip_prefix("slice-").is_some_and(|slice| slice.parse::<SliceId>().is_ok())
+/// The name of the asset that every slice needs, if a circuit has one.
+pub const COMMON_ASSET: &str = "common";
+
+/// Whether nodes keep this asset on their disks, to do without the key store: it is the common one, or some slice's own.
+pub fn is_node_asset(name: &str) -> bool {
+    name == COMMON_ASSET || name.strip_prefix("slice-").is_some_and(|slice| slice.parse::<SliceId>().is_ok())
 }
 
 /// The BLAKE3 hash of an asset.

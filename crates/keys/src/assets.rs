@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use tempfile::NamedTempFile;
-use tutti_circuit::{AssetHash, AssetSource, Assets, Unavailable, is_slice_asset, slice_asset};
+use tutti_circuit::{AssetHash, AssetSource, Assets, COMMON_ASSET, Unavailable, is_node_asset, slice_asset};
 use tutti_protocol::SliceId;
 
 use crate::cache::entries;
@@ -33,7 +33,7 @@ fn read_within(time_max: Duration, store: &KeyStore, name: &str, hash: Hash) -> 
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
         let store = store.reopen()?;
         let object =
-            async { if is_slice_asset(name) { store.object(hash).await } else { store.shared_object(hash).await } };
+            async { if is_node_asset(name) { store.object(hash).await } else { store.shared_object(hash).await } };
         let read = runtime.block_on(async { tokio::time::timeout(time_max, object).await });
         runtime.shutdown_background();
         Ok(read.map_err(|_| anyhow::anyhow!("the key store did not give it within {time_max:?}"))??)
@@ -56,26 +56,31 @@ pub struct AssetCache {
 
 impl AssetCache {
     /// Opens the cache in a set's own folder, and has the set's circuit read its files through it. It deletes all but
-    /// the files of the slices that are `held`.
+    /// the common file, and those of the slices that are `held`.
     pub fn open(set_dir: &Path, keys: &mut KeySet, held: &[SliceId]) -> Arc<Self> {
         let stored = keys.recipe.assets.clone();
         let cache = Arc::new(AssetCache { dir: set_dir.join("assets"), stored, store: keys.store.clone() });
-        for path in entries(&cache.dir).filter(|path| !held.iter().any(|&slice| path.ends_with(slice_asset(slice)))) {
+        let kept = Vec::from_iter(held.iter().map(|&slice| slice_asset(slice)).chain([COMMON_ASSET.into()]));
+        for path in entries(&cache.dir).filter(|path| !kept.iter().any(|name| path.ends_with(name))) {
             let _ = fs::remove_file(path);
         }
         keys.recipe.assets = Assets::new(cache.stored.hashes().clone(), cache.clone());
         cache
     }
 
-    /// Puts a slice's file on disk, unless it is there or the slice has none.
+    /// Puts the files that a slice needs on disk: its own, and the common one.
     pub fn fetch(&self, slice: SliceId) -> Result<(), Error> {
-        let name = slice_asset(slice);
-        if !self.stored.hashes().contains_key(&name) || self.dir.join(&name).exists() {
+        self.fetch_file(COMMON_ASSET)?;
+        self.fetch_file(&slice_asset(slice))
+    }
+
+    /// Puts a file on disk, unless it is there or the circuit has none of that name.
+    fn fetch_file(&self, name: &str) -> Result<(), Error> {
+        if !self.stored.hashes().contains_key(name) || self.dir.join(name).exists() {
             return Ok(());
         }
         let cache_error = |source| Error::Cache { path: self.dir.clone(), source };
-        fs::create_dir_all(&self.dir).map_err(cache_error)?;
-        self.keep(&name, &self.stored.read(&name)?).map_err(cache_error)
+        self.keep(name, &self.stored.read(name)?).map_err(cache_error)
     }
 
     /// Deletes a slice's file, if it can.
@@ -84,6 +89,7 @@ impl AssetCache {
     }
 
     fn keep(&self, name: &str, bytes: &[u8]) -> io::Result<()> {
+        fs::create_dir_all(&self.dir)?;
         let mut file = NamedTempFile::new_in(&self.dir)?;
         file.write_all(bytes)?;
         file.persist(self.dir.join(name))?;
@@ -93,7 +99,7 @@ impl AssetCache {
 
 impl AssetSource for AssetCache {
     fn read(&self, name: &str, hash: &AssetHash) -> Result<Bytes, Unavailable> {
-        if !is_slice_asset(name) {
+        if !is_node_asset(name) {
             return self.stored.read(name);
         }
         let path = self.dir.join(name);

@@ -12,7 +12,7 @@ use std::{fs, io};
 
 use bytes::Bytes;
 use tracing::warn;
-use tutti_circuit::{AssetHash, AssetSource, Assets, Unavailable, is_slice_asset};
+use tutti_circuit::{AssetHash, AssetSource, Assets, Unavailable, is_node_asset};
 
 use crate::cache::entries;
 use crate::{Error, Hash, KeySet, KeyStore, folder};
@@ -68,7 +68,7 @@ impl SliceFiles {
 
     /// Copies each file that has no copy yet. One that the store lacks does not keep the others from being copied.
     pub async fn fetch_missing(&self) -> Result<(), Error> {
-        let slices = self.stored.hashes().iter().filter(|(name, _)| is_slice_asset(name));
+        let slices = self.stored.hashes().iter().filter(|(name, _)| is_node_asset(name));
         let missing = Vec::from_iter(slices.map(|(_, &hash)| Hash(hash)).filter(|&hash| !self.path(hash).exists()));
         if missing.is_empty() {
             return Ok(());
