@@ -3,6 +3,8 @@
 use std::ops::Range;
 
 use ark_ff::{BigInteger, PrimeField};
+use nix::sys::signal::{SigSet, SigmaskHow, Signal};
+use serde::{Deserialize, Serialize};
 use wasmtime::{Caller, Config, Engine, InstancePre, Linker, Memory, Module, ResourceLimiter, Store, Trap, TypedFunc};
 
 use crate::encoding::element;
@@ -13,7 +15,7 @@ const MESSAGE_BYTES_MAX: usize = 512;
 const TABLE_ELEMENTS_MAX: usize = 1 << 20;
 
 /// What one step may use.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Limits {
     /// About one for each wasm instruction.
     pub fuel_max: u64,
@@ -73,6 +75,10 @@ impl Calculation {
         Ok(*self.buffer()? == F::MODULUS.to_bytes_le())
     }
 
+    pub fn memory_bytes(&self) -> usize {
+        self.exports.memory.data_size(&self.store)
+    }
+
     pub fn wires(&mut self) -> Result<u32, StepError> {
         self.call(|e| &e.wires, ())
     }
@@ -100,7 +106,7 @@ impl Calculation {
         range.map(|index| self.wire(index)).collect()
     }
 
-    fn wire<F: PrimeField>(&mut self, index: u32) -> Result<F, StepError> {
+    pub fn wire<F: PrimeField>(&mut self, index: u32) -> Result<F, StepError> {
         self.call(|e| &e.wire, index)?;
         element(self.buffer()?).ok_or_else(|| StepError::Failed(format!("wire {index} is not reduced")))
     }
@@ -119,12 +125,23 @@ impl Calculation {
     }
 }
 
+/// Runs wasm on a thread that may block the signals of a crash, as an executor's threads do. wasmtime learns of a trap
+/// by such a signal, and the kernel ends a process that raises a blocked one.
+pub(crate) fn with_traps_unblocked<T>(run: impl FnOnce() -> Result<T, StepError>) -> Result<T, StepError> {
+    let trouble = |error: nix::Error| StepError::Machine(error.to_string());
+    let traps = SigSet::from_iter([Signal::SIGSEGV, Signal::SIGBUS, Signal::SIGILL, Signal::SIGFPE]);
+    let blocked = traps.thread_swap_mask(SigmaskHow::SIG_UNBLOCK).map_err(trouble)?;
+    let result = run();
+    blocked.thread_set_mask().map_err(trouble)?;
+    result
+}
+
 fn blame(error: wasmtime::Error, limits: Limits) -> StepError {
     match (error.downcast_ref::<StepError>(), error.downcast_ref::<Trap>()) {
         (Some(error), _) => error.clone(),
         (_, Some(Trap::OutOfFuel)) => StepError::OutOfFuel(limits.fuel_max),
         (_, Some(trap)) => StepError::Failed(trap.to_string()),
-        _ => StepError::Failed(format!("this machine cannot run the witness calculator: {error:#}")),
+        _ => StepError::Machine(format!("{error:#}")),
     }
 }
 

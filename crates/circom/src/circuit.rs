@@ -1,21 +1,22 @@
 //! A circuit that setup has stored, as the nodes see it.
 
 use std::collections::BTreeSet;
-use std::marker::PhantomData;
-use std::sync::Arc;
+use std::sync::{Arc, Mutex};
+use std::time::Duration;
 
 use ark_ff::PrimeField;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tutti_circuit::batch::{Header, StreamSplitter, container_bytes_max, open_input};
 use tutti_circuit::{
-    Assets, AtTheEnd, BatchError, Circuit, Example, Footprint, Layout, Link, NoWitness, Recipe, Shape, Size, Sizes,
-    SliceId, Split, Splitter, Unavailable, Witness, slice_asset,
+    Assets, AtTheEnd, BatchError, Circuit, Example, Footprint, Layout, Link, NoWitness, Recipe, Refusal, Shape, Size,
+    Sizes, SliceId, Split, Splitter, Unavailable, Witness, slice_asset,
 };
 
 use crate::encoding::load;
 use crate::slice::{Slice, StoredLayout, links_by_size};
-use crate::{HintCounts, SetupError, Steps};
+use crate::steps::cluster::{HINTS_FOLLOW, Runner, STEPS_FOLLOW};
+use crate::{HintCounts, InCluster, SetupError, Steps};
 
 /// The [`Recipe::kind`] of circom circuits.
 pub const KIND: &str = "circom";
@@ -45,6 +46,9 @@ pub struct Params {
     pub(crate) plain_slices: Vec<SliceId>,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub(crate) several_sizes: Option<SeveralSizes>,
+    /// How the cluster runs the steps, if it can.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub in_cluster: Option<InCluster>,
 }
 
 /// The sizes of a circuit of steps that has more than one.
@@ -62,6 +66,23 @@ impl Params {
         self.several_sizes.as_ref().map_or(Sizes::one(whole), |several| several.sizes.clone())
     }
 
+    /// Bounds on what one slice takes in memory.
+    pub(crate) fn footprint(&self) -> Footprint {
+        let of_steps = self.in_cluster.map_or(0, |in_cluster| in_cluster.other_bytes);
+        Footprint { other_bytes: self.footprint.other_bytes + of_steps, ..self.footprint }
+    }
+
+    /// About how long one of the cluster's cores takes to run the steps of a full batch.
+    pub(crate) fn steps_time(&self) -> Duration {
+        self.in_cluster.zip(self.steps).map_or(Duration::ZERO, |(cluster, steps)| cluster.time(&steps, self.shape))
+    }
+
+    /// The most that a batch's hints, or its steps, can take.
+    pub fn inputs_bytes_max(&self) -> u64 {
+        let of_steps = self.in_cluster.zip(self.steps).map(|(cluster, steps)| cluster.bytes_max(&steps, self.shape));
+        self.hints.bytes_max().max(of_steps.unwrap_or(0))
+    }
+
     /// The parameters in a recipe of this [`KIND`].
     pub fn of(recipe: &Recipe) -> Result<Self, SetupError> {
         let params = Params::deserialize(&recipe.params).ok();
@@ -77,7 +98,8 @@ pub struct Circom<F> {
     pub(crate) params: Params,
     pub(crate) assets: Assets,
     pub(crate) header: Header,
-    field: PhantomData<F>,
+    /// Made when it is first needed.
+    pub(crate) runner: Mutex<Option<Arc<Runner<F>>>>,
 }
 
 impl<F: PrimeField> Circom<F> {
@@ -87,8 +109,10 @@ impl<F: PrimeField> Circom<F> {
         // A batch follows the slices' plans, so it fits no other cut of the same circuit.
         let hashes = (0..params.shape.active).map(|slice| recipe.assets.hashes().get(&slice_asset(slice)).copied());
         let hashes: Vec<_> = hashes.collect::<Option<_>>().ok_or(SetupError::Format)?;
-        let header = Header::new::<F>(KIND, hashes.as_flattened());
-        Ok(Circom { params, assets: recipe.assets.clone(), header, field: PhantomData })
+        // An older program would write inputs that do not name their form, so its batches must not fit.
+        let forms: &[u8] = if params.in_cluster.is_some() { &[HINTS_FOLLOW, STEPS_FOLLOW] } else { &[] };
+        let header = Header::new::<F>(KIND, &[hashes.as_flattened(), forms].concat());
+        Ok(Circom { params, assets: recipe.assets.clone(), header, runner: Mutex::default() })
     }
 
     /// Its size, and what it was made from.
@@ -124,7 +148,11 @@ impl<F: PrimeField> Circuit<F> for Circom<F> {
     }
 
     fn footprint(&self) -> Footprint {
-        self.params.footprint
+        self.params.footprint()
+    }
+
+    fn extra_witness_time(&self) -> Duration {
+        self.params.steps_time()
     }
 
     fn plain_slices(&self) -> u32 {
@@ -136,8 +164,8 @@ impl<F: PrimeField> Circuit<F> for Circom<F> {
     }
 
     fn batch_bytes_max(&self) -> usize {
-        // Each slice's hints are rounded up to a whole byte.
-        container_bytes_max(self.shape(), 1) + self.params.hints.bytes_max() as usize
+        // Each slice's input may name its form, and is rounded up to a whole byte.
+        container_bytes_max(self.shape(), 2) + self.params.inputs_bytes_max() as usize
     }
 
     fn split(&self, batch: &Bytes) -> Result<Split<F>, BatchError> {
@@ -153,13 +181,24 @@ impl<F: PrimeField> Circuit<F> for Circom<F> {
         self.params.steps.is_some()
     }
 
+    fn prepare(&self) -> Result<(), Unavailable> {
+        self.params.in_cluster.map_or(Ok(()), |_| self.runner().map(drop))
+    }
+
     fn witness(&self, slice: SliceId, input: &[u8]) -> Result<Witness<F>, NoWitness> {
-        let (public_inputs, hints) = open_input(self.shape(), slice, input)?;
-        Ok(load::<Slice<F>>(&self.assets, &slice_asset(slice))?.solve(&public_inputs, hints.rest())?)
+        let (public_inputs, input) = open_input(self.shape(), slice, input)?;
+        let hints = match (self.params.in_cluster, input.rest()) {
+            (None, hints) | (Some(_), [HINTS_FOLLOW, hints @ ..]) => hints,
+            (Some(_), [STEPS_FOLLOW, steps @ ..]) => return self.witness_from_steps(slice, &public_inputs, steps),
+            _ => return Err(Refusal("its input is neither hints nor steps; pack the batch again".into()).into()),
+        };
+        Ok(load::<Slice<F>>(&self.assets, &slice_asset(slice))?.solve(&public_inputs, hints)?)
     }
 
     fn example(&self, slice: SliceId) -> Result<Example, Unavailable> {
         let public_inputs = if slice == 0 { self.shape().public_inputs as usize } else { 0 };
-        Ok(Example::DummyInputs(load::<Slice<F>>(&self.assets, &slice_asset(slice))?.dummy_inputs(public_inputs)))
+        Ok(Example::DummyInputs(
+            load::<Slice<F>>(&self.assets, &slice_asset(slice))?.dummy_inputs(public_inputs, &self.before_hints()),
+        ))
     }
 }

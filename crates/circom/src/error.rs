@@ -65,7 +65,7 @@ pub enum SetupError {
     Shape(#[from] ShapeError),
 }
 
-/// Why a step has no witness.
+/// Why a step, or the input of a plain circuit, has no witness.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 #[allow(missing_docs, reason = "the messages say it all")]
 pub enum StepError {
@@ -81,11 +81,15 @@ pub enum StepError {
     UnknownField(String),
     #[error("the circuit takes {expected} private input values, not {actual}; give every input signal")]
     InputCount { expected: usize, actual: usize },
+    #[error("a value of `{name}` is {value}; give an integer below the field's order, with no fraction or exponent")]
+    Number { name: String, value: String },
     #[error("{0}")]
     Failed(String),
-    #[error("it ran more than {0} wasm instructions; if it needs them, raise --step-fuel")]
+    #[error("this machine cannot run the witness calculator: {0}")]
+    Machine(String),
+    #[error("it ran more than {0} wasm instructions; if it needs them, give `circom pack` a higher --step-fuel")]
     OutOfFuel(u64),
-    #[error("it needs more than {0} MiB; if it should, raise --step-memory")]
+    #[error("it needs more than {0} MiB; if it should, give `circom pack` a higher --step-memory")]
     OutOfMemory(u32),
     #[error("its step_out is not the one that the inputs give")]
     OtherStepOut,
@@ -99,17 +103,17 @@ pub enum PackError {
     Read { path: PathBuf, error: io::Error },
     #[error("cannot use a file of wires: {0}; for steps, set TMPDIR to a folder with room for their witnesses")]
     Wires(#[from] io::Error),
-    #[error(
-        "this is no .wtns file: {0}; make one with `snarkjs wtns calculate`. JSON inputs need keys made with --steps"
-    )]
+    #[error("this is no .wtns file: {0}; give one, or the circuit's inputs in a file whose name ends in .json")]
     Wtns(&'static str),
     #[error("the witness is for another curve than the keys; compute it from the same compilation as the .r1cs")]
     OtherField,
     #[error("{fault}; compute the witness again, from the same compilation as the .r1cs")]
     Witness { fault: String },
-    #[error("these keys are for one witness of the whole circuit; give a .wtns file, or make keys with --steps")]
+    #[error(
+        "these keys are for one witness of the whole circuit; give one .wtns or input.json, or make keys with --steps"
+    )]
     NotSteps,
-    #[error("these keys are for steps; give their inputs as JSON, or make keys without --steps")]
+    #[error("these keys are for steps; give their inputs as JSON or a .wtns for each, or make keys without --steps")]
     Steps,
     #[error(r#"the inputs are not {{"step_in": [...], "steps": [{{"signal": value, ...}}, ...]}}: {0}"#)]
     Json(serde_json::Error),
@@ -117,12 +121,23 @@ pub enum PackError {
         "a batch holds 1 to {capacity} steps, not {steps}, so none was packed; send several batches, or make keys with more --steps"
     )]
     StepCount { steps: usize, capacity: u32 },
-    #[error("{place} is {value}; give an integer below the field's order, with no fraction or exponent")]
-    Number { place: String, value: String },
     #[error("step {step} has other signals than step 0; give each step the same ones")]
     OtherSignals { step: usize },
     #[error("step {step}: {error}")]
     Step { step: usize, error: StepError },
+    #[error("step {step}, in {}: {error}", .path.display())]
+    StepWitness { step: usize, path: PathBuf, error: Box<PackError> },
+    #[error(
+        "it does not start where the step before it ended, or has other batch_constants; give the files in the steps' \
+         order, the first with a batch_in of zero"
+    )]
+    NotInChain,
+    #[error(r#"the input is not {{"signal": value, ...}}: {0}"#)]
+    InputJson(serde_json::Error),
+    #[error("the input has no witness: {0}")]
+    Input(StepError),
+    #[error("these keys have no witness calculator; give --wasm, with the file that `circom --wasm` wrote, or a .wtns")]
+    NoWasm,
     #[error(transparent)]
     Setup(#[from] SetupError),
     #[error(transparent)]

@@ -14,9 +14,12 @@
 //! | `slice-N` | rows, gates, links, and the plan that solves them | that slice's workers; a coordinator that checks it |
 //! | `hints-N` | which wires that slice's hints come from | `pack` |
 //! | `constraints-N`, `names-N` | a run of the R1CS; signals' names | `pack`, to check a witness and explain its fault |
-//! | `step.wasm` | a step circuit's witness calculator | `pack` |
+//! | `step.wasm` or `circuit.wasm` | the witness calculator | `pack` |
+//! | `signals` | the names of a step's inputs | `pack` |
+//! | `common` | a step's wasm, constraints and names, and the plan that solves it | every worker and coordinator |
 //!
-//! A step circuit is the same with one small R1CS repeated: see [`Steps`].
+//! A step circuit is the same with one small R1CS repeated: see [`Steps`]. If the steps' states are given, a batch holds
+//! the steps' inputs, and each worker works its own hints out: see [`InCluster`].
 //!
 //! Only the `.r1cs` decides what can be proven. This crate knows nothing of curves, proving or networks.
 //!
@@ -41,6 +44,7 @@
 //! ```
 
 mod bn254_gadgets;
+mod calculator;
 mod circuit;
 mod encoding;
 mod error;
@@ -49,16 +53,19 @@ mod lower;
 mod pack;
 mod run;
 mod setup;
+mod signals;
 mod slice;
+mod solver;
 mod steps;
 mod sum;
 #[cfg(test)]
 mod tiny;
 
+pub use calculator::Limits;
 pub use circuit::{Circom, KIND, Params};
 pub use error::{PackError, SetupError, StepError};
 pub use files::Files;
-pub use setup::Lowered;
+pub use setup::{Estimate, Lowered};
 pub use slice::HintCounts;
-pub use steps::{BatchStart, Limits, StepPacker, Steps};
+pub use steps::{BatchStart, InCluster, RunBy, StepPacker, Steps};
 pub use tutti_files::Sink;

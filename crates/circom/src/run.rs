@@ -7,6 +7,9 @@ use crate::SetupError;
 use crate::encoding::{Numbering, Stored, element};
 use crate::sum::{Sum, Term, Wire};
 
+/// The index of a constraint that setup has added.
+const IN_NO_FILE: u32 = u32::MAX;
+
 /// `a·b = c`, over linear sums.
 #[derive(Clone, Debug)]
 pub(crate) struct Constraint<F> {
@@ -45,6 +48,17 @@ impl<F: PrimeField> Run<F> {
             let [a, b, c] = sums.map(|terms| terms.iter().map(term).collect());
             Constraint { a, b, c }
         })
+    }
+
+    /// The constraints that are the `.r1cs`'s, over its wires, each after its index there.
+    pub fn constraints_of_file(&self) -> impl Iterator<Item = (u32, Constraint<F>)> {
+        let of_file = self.indices.iter().zip(self.constraints()).filter(|&(&index, _)| index != IN_NO_FILE);
+        of_file.map(|(&index, constraint)| (index, self.over_circuits_wires(constraint)))
+    }
+
+    pub fn over_circuits_wires(&self, Constraint { a, b, c }: Constraint<F>) -> Constraint<F> {
+        let [a, b, c] = [a, b, c].map(|sum| sum.renamed(|wire| self.wires[wire as usize]));
+        Constraint { a, b, c }
     }
 
     /// The distinct coefficients.
@@ -112,7 +126,7 @@ impl RunBuilder {
                 }
                 self.end_sum();
             }
-            self.end_constraint(u32::MAX);
+            self.end_constraint(IN_NO_FILE);
         }
     }
 

@@ -126,6 +126,9 @@ fn open<C: NamedCurve>(
         // A circuit may lay its slices out on first use. The digest does that now, before the batch's time counts.
         ensure!(tutti_circuit::digest(&*circuit)? == setup.circuit_digest, "the circuit is no longer that of the keys");
     }
+    if setup.purpose != Purpose::Split {
+        circuit.prepare()?;
+    }
     Ok(circuit)
 }
 

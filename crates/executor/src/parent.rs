@@ -6,7 +6,7 @@ use std::os::unix::net::UnixStream;
 use std::os::unix::process::{CommandExt, ExitStatusExt};
 use std::process::{Child, ChildStderr, Command, ExitStatus, Stdio};
 use std::thread::JoinHandle;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use procfs::process::Process;
@@ -39,6 +39,7 @@ pub(crate) struct Executor {
     assets: Assets,
     /// What opening the circuit took.
     memory_mib: u64,
+    pub opening_time: Duration,
     /// In a coordinator: the thread that keeps the end of what the child writes to stderr.
     stderr_tail: Option<JoinHandle<String>>,
 }
@@ -68,8 +69,10 @@ impl Executor {
             assets: keys.recipe.assets.hashes().clone(),
         };
         let limits = Limits { threads: 1, time: OPENING_TIME_MAX, memory_mib: u64::MAX, is_wanted };
+        let began = Instant::now();
         let opened = self.exchange(&setup, &mut Meter::new(limits, 0));
         opened.map_err(|failure| Failure::Unavailable(format!("it cannot open the circuit: {failure}")))?;
+        self.opening_time = began.elapsed();
         self.memory_mib = meter::memory_mib(&self.process).unwrap_or(0);
         Ok(self)
     }
@@ -136,7 +139,8 @@ impl Executor {
 
     fn of(child: Child, socket: UnixStream, assets: Assets) -> anyhow::Result<Executor> {
         let process = Process::new(child.id() as i32)?;
-        let mut executor = Executor { child, process, socket, assets, memory_mib: 0, stderr_tail: None };
+        let mut executor =
+            Executor { child, process, socket, assets, memory_mib: 0, opening_time: Duration::ZERO, stderr_tail: None };
         if let Some(stderr) = executor.child.stderr.take() {
             executor.stderr_tail = Some(std::thread::Builder::new().spawn(|| tail_of(stderr))?);
         }

@@ -1,6 +1,6 @@
 //! Building a worker's witnesses.
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use parking_lot::Mutex;
@@ -47,7 +47,10 @@ impl Witnesses {
             Some(Idle { executor, room, .. }) => (executor, Some(room)),
             None => (self.start_one()?, None),
         };
-        let built = executor.witness(slice, input, limits);
+        // Only a kill stops an executor. So an unwanted witness may go on for as long as it takes to open another.
+        let patient_until = Instant::now() + executor.opening_time;
+        let is_wanted = &|| (limits.is_wanted)() || Instant::now() < patient_until;
+        let built = executor.witness(slice, input, Limits { is_wanted, ..limits });
         drop(room);
         if matches!(built, Ok(_) | Err(Failure::Invalid(_) | Failure::Unavailable(_))) {
             self.keep(executor);

@@ -1,12 +1,16 @@
 //! From the command line's flags to a circom circuit's recipe.
 
+use std::cell::RefCell;
+use std::collections::BTreeMap;
+use std::collections::btree_map::Entry;
+
 use anyhow::{Result, ensure};
 use ark_ff::PrimeField;
-use tutti_circom::{Files, KIND, Lowered, Params};
+use tutti_circom::{Estimate, Files, InCluster, KIND, Lowered, Params};
 use tutti_circuit::Recipe;
 use tutti_coordinator::PUBLIC_INPUTS_MAX;
 
-use crate::{CurveName, Request, Size};
+use crate::{CurveName, Fleet, Request, Size};
 
 /// What to say wherever someone who knows snarkjs will see it.
 pub const PRIVACY_NOTE: &str = "A receipt hides the private inputs, by an argument that nobody has audited. Batches, \
@@ -27,25 +31,56 @@ pub fn recipe(files: &Files, request: &Request) -> Result<Recipe> {
 }
 
 fn cut<F: PrimeField>(files: &Files, request: &Request) -> Result<Recipe> {
+    let lowered = lower::<F>(files, request)?;
+    let rows_log2 = rows_log2(&lowered, request);
+    Ok(lowered.cut(rows_log2, request.slices)?)
+}
+
+/// Says about how [`recipe`] would cut a circuit of steps for a fleet, in a time that does not grow with their number.
+pub type Estimator = Box<dyn Fn(Option<Fleet>) -> Result<Estimate>>;
+
+/// Lowers the step once, for any number of estimates.
+pub fn estimator(files: &Files, request: &Request) -> Result<Estimator> {
+    match request.curve() {
+        CurveName::Bn254 => estimator_over::<ark_bn254::Fr>(files, request.clone()),
+        CurveName::Bls12_381 => estimator_over::<ark_bls12_381::Fr>(files, request.clone()),
+    }
+}
+
+fn estimator_over<F: PrimeField>(files: &Files, request: Request) -> Result<Estimator> {
+    let lowered = lower::<F>(files, &request)?;
+    let by_rows_log2 = RefCell::new(BTreeMap::new());
+    Ok(Box::new(move |fleet| {
+        let rows_log2 = rows_log2(&lowered, &Request { fleet, ..request.clone() });
+        Ok(match by_rows_log2.borrow_mut().entry(rows_log2) {
+            Entry::Occupied(known) => *known.get(),
+            Entry::Vacant(place) => *place.insert(lowered.estimate(rows_log2, request.slices)?),
+        })
+    }))
+}
+
+fn lower<F: PrimeField>(files: &Files, request: &Request) -> Result<Lowered<F>> {
     ensure!(request.sizes() == 1 || request.steps.is_some(), "a circom circuit has several sizes only with --steps");
     let lowered = Lowered::<F>::new(files, request.steps)?.with_sizes(request.sizes());
-    let public_inputs = lowered.public_inputs();
-    check_public_inputs(public_inputs)?;
-    let rows_log2 = match (request.rows_log2, request.slices) {
+    check_public_inputs(lowered.public_inputs())?;
+    Ok(lowered)
+}
+
+fn rows_log2<F: PrimeField>(lowered: &Lowered<F>, request: &Request) -> u32 {
+    match (request.rows_log2, request.slices) {
         (Some(rows_log2), _) => rows_log2,
-        (None, Some(slices)) => smallest_rows_log2(&lowered, slices),
+        (None, Some(slices)) => smallest_rows_log2(lowered, slices),
         (None, None) => {
             let size = Size { own_templates: true, ..Size::rows(lowered.rows()) };
-            let without_fleet = smallest_rows_log2(&lowered, SLICES_DEFAULT_MAX).min(ROWS_LOG2_DEFAULT_MAX);
+            let without_fleet = smallest_rows_log2(lowered, SLICES_DEFAULT_MAX).min(ROWS_LOG2_DEFAULT_MAX);
             // The public inputs must all be in the first slice.
-            let least = public_inputs.next_power_of_two().ilog2();
+            let least = lowered.public_inputs().next_power_of_two().ilog2();
             let best = request.best_rows_log2(size, without_fleet).max(least);
             let has_sizes =
                 |&rows_log2: &u32| lowered.shape(rows_log2, None).and_then(|shape| lowered.sizes(shape)).is_ok();
             (least..=best).rfind(has_sizes).unwrap_or(best)
         }
-    };
-    Ok(lowered.cut(rows_log2, request.slices)?)
+    }
 }
 
 /// Fails if no receipt can hold this many.
@@ -80,12 +115,26 @@ pub fn is_for(recipe: &Recipe, files: &Files, request: &Request) -> Result<bool>
 
 /// What the maker of a circom circuit's keys should know.
 pub fn advice(recipe: &Recipe) -> Option<String> {
-    let Params { rows, hints, steps, .. } = Params::of(recipe).ok()?;
+    let params = Params::of(recipe).ok()?;
+    let Params { rows, hints, steps, in_cluster, .. } = params;
     // A batch of steps can pass the usual size: two Poseidon steps in room for 1,000 come near the bound.
-    let most = if steps.is_some() { hints.bytes_max() } else { hints.bytes_usual_max() };
-    let [least, most] = [hints.bytes_min(), most].map(|bytes| bytes.div_ceil(1000));
+    let most = if steps.is_some() { params.inputs_bytes_max() } else { hints.bytes_usual_max() }.div_ceil(1000);
+    let least = if in_cluster.is_some() { 1 } else { hints.bytes_min().div_ceil(1000) };
+    let who = steps.map_or(String::new(), |_| format!("{}\n", who_runs_steps(in_cluster)));
     Some(format!(
         "The circuit takes {rows} rows. A batch will be {least} to {most} KB, by how large its values are.\n\
-         {PRIVACY_NOTE}."
+         {who}{PRIVACY_NOTE}."
     ))
+}
+
+/// A sentence on where the witness of a circuit of steps is computed.
+pub fn who_runs_steps(in_cluster: Option<InCluster>) -> &'static str {
+    match in_cluster.map(|in_cluster| in_cluster.is_solvable) {
+        Some(true) => "If each step gives its step_out, the workers compute the witness, from the constraints alone.",
+        Some(false) => "If each step gives its step_out, the workers compute the witness, by the step's wasm.",
+        None => {
+            "`tutti circom pack` computes the witness, since a step is too large for these slices or its .sym file \
+             is not its .wasm's. No forecast includes that time."
+        }
+    }
 }

@@ -19,19 +19,19 @@ const CHUNK_BYTES: usize = 8 << 20;
 /// A wire, how many bytes its name shares with the one before, and the rest. A `.sym` shrinks to a tenth this way.
 type Entry<'a> = (Wire, usize, &'a [u8]);
 
-fn asset(chunk: usize) -> String {
+pub(crate) fn asset(chunk: usize) -> String {
     format!("names-{chunk}")
 }
 
-/// The main component's signal that each of the wires from 1 to `count` is a part of, as far as the file starts with them.
-pub(crate) fn first_signals(path: &Path, count: usize) -> std::io::Result<Vec<String>> {
+/// The first `count` signals, as far as they are the main component's: its outputs, and then its inputs. Each has its
+/// name within that component, and its wire unless the compiler removed it.
+pub(crate) fn main_signals(path: &Path, count: usize) -> std::io::Result<Vec<(String, Option<Wire>)>> {
     let mut signals = Vec::new();
-    for (expected, line) in (1..).zip(BufReader::new(File::open(path)?).split(b'\n').take(count)) {
+    for line in BufReader::new(File::open(path)?).split(b'\n').take(count) {
         let line = line?;
-        let name = parse(&line).filter(|&(wire, _)| wire == expected).and_then(|(_, name)| name.strip_prefix(b"main."));
-        let Some(name) = name else { break };
-        let signal = name.split(|byte| b"[.".contains(byte)).next().unwrap_or_default();
-        signals.push(String::from_utf8_lossy(signal).into_owned());
+        let Some((wire, name)) = parse(&line) else { break };
+        let Some(name) = name.strip_prefix(b"main.") else { break };
+        signals.push((String::from_utf8_lossy(name).into_owned(), wire));
     }
     Ok(signals)
 }
@@ -52,7 +52,7 @@ pub(crate) fn compress(
             if file.read_until(b'\n', &mut line).map_err(unreadable(path))? == 0 {
                 break;
             }
-            let Some((wire, name)) = parse(&line) else { continue };
+            let Some((Some(wire), name)) = parse(&line) else { continue };
             let shared = previous.iter().zip(name).take_while(|(a, b)| a == b).count();
             chunk.extend(encode(&(wire, shared, &name[shared..])));
             previous.truncate(shared);
@@ -67,9 +67,9 @@ pub(crate) fn compress(
 }
 
 /// A line is `signal,wire,component,name`. The wire is −1 if the compiler removed the signal.
-fn parse(line: &[u8]) -> Option<(Wire, &[u8])> {
+fn parse(line: &[u8]) -> Option<(Option<Wire>, &[u8])> {
     let mut fields = line.trim_ascii_end().splitn(4, |&byte| byte == b',');
-    let wire = str::from_utf8(fields.nth(1)?).ok()?.parse().ok()?;
+    let wire = str::from_utf8(fields.nth(1)?).ok()?.parse().ok();
     Some((wire, fields.nth(1)?))
 }
 

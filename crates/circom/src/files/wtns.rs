@@ -46,6 +46,20 @@ impl Wtns {
         let declared = u64::from(declared);
         Ok(Wtns { declared, present: present.min(declared), wires: WireFile { file, offset: values.offset } })
     }
+
+    /// Why this is no witness of a circuit with that many wires, whatever its constraints are.
+    pub fn fault_of_form<F: PrimeField>(&self, wires: u32) -> Result<Option<String>, PackError> {
+        let Wtns { declared, present, .. } = *self;
+        Ok(if declared != u64::from(wires) {
+            Some(format!("the witness is for another circuit: it has {declared} wires, and this one {wires}"))
+        } else if present < declared {
+            Some(format!("the witness is cut short: it has {present} of its {wires} wires"))
+        } else if self.wires.gather::<F>([0].into_iter())? != [F::ONE] {
+            Some("the witness does not start with the constant 1".to_owned())
+        } else {
+            None
+        })
+    }
 }
 
 pub(crate) fn element_bytes<F: PrimeField>() -> u64 {

@@ -1,6 +1,7 @@
 //! A broken constraint, in words.
 
 use ark_ff::PrimeField;
+use tutti_circuit::Assets;
 
 use crate::Circom;
 use crate::files::sym;
@@ -10,19 +11,24 @@ use crate::sum::{Sum, Term};
 /// A longer sum shows this many of its first terms, and as many of its last.
 const TERMS_SHOWN_AT_EACH_END: usize = 3;
 
+/// Such as `constraint 7 does not hold: (main.a) * (main.b - 1) = main.c`. The `assets` have the signals' names.
+pub(crate) fn explain<F: PrimeField>(index: u32, Constraint { a, b, c }: Constraint<F>, assets: &Assets) -> String {
+    let names = sym::look_up(assets, &[&a, &b, &c].into_iter().flat_map(Sum::wires).collect());
+    let name = |wire| names.get(&wire).cloned().unwrap_or_else(|| format!("wire {wire}"));
+    // circom writes `c <== a * b` as `(-a) * (b) = -c`.
+    let is_negated = c.iter().next().is_some_and(|(_, coefficient)| is_negative(coefficient));
+    let sign = if is_negated { -F::ONE } else { F::ONE };
+    let is_linear = a.is_zero();
+    let [a, b, c] = [a.times(sign), b, c.times(sign)].map(|sum| show(&sum, name));
+    let equation = if is_linear { format!("{c} = 0") } else { format!("({a}) * ({b}) = {c}") };
+    format!("constraint {index} does not hold: {equation}")
+}
+
 impl<F: PrimeField> Circom<F> {
-    /// Such as `constraint 7 does not hold: (main.a) * (main.b - 1) = main.c`.
+    /// [`explain`], for one of a run's constraints.
     pub(crate) fn explain(&self, run: &Run<F>, position: usize) -> String {
-        let Constraint { a, b, c } = run.constraints().nth(position).expect("the run has this constraint");
-        let sums = [a, b, c].map(|sum| sum.renamed(|wire| run.wires[wire as usize]));
-        let names = sym::look_up(&self.assets, &sums.iter().flat_map(Sum::wires).collect());
-        let name = |wire| names.get(&wire).cloned().unwrap_or_else(|| format!("wire {wire}"));
-        // circom writes `c <== a * b` as `(-a) * (b) = -c`.
-        let is_negated = sums[2].iter().next().is_some_and(|(_, coefficient)| is_negative(coefficient));
-        let sign = if is_negated { -F::ONE } else { F::ONE };
-        let [a, b, c] = [sums[0].times(sign), sums[1].clone(), sums[2].times(sign)].map(|sum| show(&sum, name));
-        let equation = if sums[0].is_zero() { format!("{c} = 0") } else { format!("({a}) * ({b}) = {c}") };
-        format!("constraint {} does not hold: {equation}", run.indices[position])
+        let constraint = run.constraints().nth(position).expect("the run has this constraint");
+        explain(run.indices[position], run.over_circuits_wires(constraint), &self.assets)
     }
 }
 

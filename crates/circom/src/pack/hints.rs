@@ -50,19 +50,15 @@ pub(crate) enum Value<F> {
 }
 
 impl<F: PrimeField> Hints<F> {
-    /// The slice's input. `gather` gives the values of some wires.
-    pub fn pack(&self, gather: impl FnOnce(Vec<u64>) -> Result<Vec<F>, PackError>) -> Result<Vec<u8>, PackError> {
-        let mut wires = gather(self.wires().collect())?.into_iter();
-        let mut values = Vec::with_capacity(self.values.len());
-        for value in &self.values {
-            values.push(match value {
-                Value::Wire(_) => wires.next().expect("each wire was gathered"),
-                Value::Sum(sum) => sum.evaluate(&values),
-            });
-        }
-
+    /// The slice's hints, after `start`. `gather` gives the values of some wires.
+    pub fn pack(
+        &self,
+        start: Vec<u8>,
+        gather: impl FnOnce(Vec<u64>) -> Result<Vec<F>, PackError>,
+    ) -> Result<Vec<u8>, PackError> {
+        let values = self.evaluate(gather(self.wires().collect())?);
         let equals = |value: u32, constant: u32| values[value as usize] == self.constants[constant as usize].0;
-        let mut bits = BitWriter::default();
+        let mut bits = BitWriter::after(start);
         for hint in &self.hints {
             match *hint {
                 Hint::Bit { value, one } => bits.bit(equals(value, one)),
@@ -73,9 +69,38 @@ impl<F: PrimeField> Hints<F> {
         Ok(bits.bytes)
     }
 
+    /// Every hint, from the values of [`Hints::wires`]. Unlike a batch, this has each quotient, which saves its inversion.
+    pub fn all(&self, wires: Vec<F>) -> Vec<F> {
+        let values = self.evaluate(wires);
+        let hint = |hint: &Hint| match *hint {
+            Hint::Bit { value, one } if values[value as usize] == self.constants[one as usize].0 => F::ONE,
+            Hint::Bit { .. } => F::ZERO,
+            Hint::Value(value) | Hint::IfEqual { value, .. } => values[value as usize],
+        };
+        self.hints.iter().map(hint).collect()
+    }
+
+    fn evaluate(&self, wires: Vec<F>) -> Vec<F> {
+        let mut wires = wires.into_iter();
+        let mut values = Vec::with_capacity(self.values.len());
+        for value in &self.values {
+            values.push(match value {
+                Value::Wire(_) => wires.next().expect("each wire was gathered"),
+                Value::Sum(sum) => sum.evaluate(&values),
+            });
+        }
+        values
+    }
+
     /// The wires of the whole circuit that the slice's input is made from.
     pub fn wires(&self) -> impl Iterator<Item = u64> {
         self.values.iter().filter_map(|value| if let Value::Wire(wire) = value { Some(*wire) } else { None })
+    }
+
+    /// About what they take while [`Hints::all`] is worked out. A value is then held up to four times over.
+    pub fn memory_bytes(&self) -> usize {
+        let of_values = self.values.len() * (size_of::<Value<F>>() + 4 * size_of::<F>());
+        of_values + self.hints.len() * (size_of::<Hint>() + size_of::<F>())
     }
 
     pub fn counts(&self) -> HintCounts {

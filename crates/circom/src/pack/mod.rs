@@ -3,8 +3,9 @@
 //! The witness is checked against the R1CS itself and not against the rows, so that an error can name the constraint
 //! as its author wrote it.
 
-mod explain;
+pub(crate) mod explain;
 pub(crate) mod hints;
+pub(crate) mod inputs;
 
 use std::ops::Range;
 use std::path::Path;
@@ -12,12 +13,13 @@ use std::path::Path;
 use ark_ff::PrimeField;
 use bytes::Bytes;
 use rayon::prelude::*;
-use tutti_circuit::SliceId;
+use tutti_circuit::{SliceId, Unavailable};
 
 use self::hints::Hints;
 use crate::encoding::load;
 use crate::files::wtns::Wtns;
 use crate::run::{self, Run};
+use crate::steps::cluster::HINTS_FOLLOW;
 use crate::{Circom, PackError};
 
 impl<F: PrimeField> Circom<F> {
@@ -47,32 +49,47 @@ impl<F: PrimeField> Circom<F> {
         slices: Range<SliceId>,
         gather: impl Fn(Vec<u64>) -> Result<Vec<F>, PackError> + Sync,
     ) -> Result<Vec<Vec<u8>>, PackError> {
-        let input = |slice| load::<Hints<F>>(&self.assets, &hints::asset(slice))?.pack(&gather);
+        let input = |slice| load::<Hints<F>>(&self.assets, &hints::asset(slice))?.pack(self.before_hints(), &gather);
         slices.into_par_iter().map(input).collect()
     }
 
+    /// What an input has between any public inputs and its hints.
+    pub(crate) fn before_hints(&self) -> Vec<u8> {
+        self.params.in_cluster.iter().map(|_| HINTS_FOLLOW).collect()
+    }
+
     fn check(&self, witness: &Wtns) -> Result<(), PackError> {
+        let present = |wires: Vec<u64>| witness.wires.gather(wires.into_iter().take_while(|&it| it < witness.present));
+        let broken = self.first_broken(present)?;
+        let faults = Vec::from_iter(witness.fault_of_form::<F>(self.params.wires)?.into_iter().chain(broken));
+        if faults.is_empty() { Ok(()) } else { Err(PackError::Witness { fault: faults.join(", and ") }) }
+    }
+
+    /// The first constraint that does not hold, in words. Only a few runs are in memory at once.
+    fn first_broken(
+        &self,
+        gather: impl Fn(Vec<u64>) -> Result<Vec<F>, PackError> + Sync,
+    ) -> Result<Option<String>, PackError> {
         let check_run = |number| {
             let run: Run<F> = load(&self.assets, &run::asset(number))?;
-            let present = run.wires.iter().map(|&wire| u64::from(wire)).take_while(|&wire| wire < witness.present);
-            let broken = run.first_broken(&witness.wires.gather(present)?);
+            let broken = run.first_broken(&gather(run.wires.iter().map(|&wire| wire.into()).collect())?);
             Ok(broken.map(|position| (run.indices[position], number, position)))
         };
         let broken = (0..self.params.runs).into_par_iter().map(check_run).collect::<Result<Vec<_>, PackError>>()?;
+        let Some((_, number, position)) = broken.into_iter().flatten().min() else { return Ok(None) };
+        Ok(Some(self.explain(&load(&self.assets, &run::asset(number))?, position)))
+    }
 
-        let Wtns { declared, present, .. } = *witness;
-        let wires = u64::from(self.params.wires);
-        let mut faults = Vec::new();
-        if declared != wires {
-            faults.push(format!("the witness is for another circuit: it has {declared} wires, and this one {wires}"));
-        } else if present < wires {
-            faults.push(format!("the witness is cut short: it has {present} of its {wires} wires"));
-        } else if witness.wires.gather::<F>([0].into_iter())? != [F::ONE] {
-            faults.push("the witness does not start with the constant 1".to_owned());
-        }
-        if let Some((_, number, position)) = broken.into_iter().flatten().min() {
-            faults.push(self.explain(&load(&self.assets, &run::asset(number))?, position));
-        }
-        if faults.is_empty() { Ok(()) } else { Err(PackError::Witness { fault: faults.join(", and ") }) }
+    /// All the runs, which for steps are one slot's.
+    pub(crate) fn runs(&self) -> Result<Vec<Run<F>>, Unavailable> {
+        (0..self.params.runs).into_par_iter().map(|number| load(&self.assets, &run::asset(number))).collect()
+    }
+
+    /// A constraint of these runs that does not hold, in words.
+    pub(crate) fn broken_in(&self, runs: &[Run<F>], wires: &[F]) -> Option<String> {
+        runs.iter().find_map(|run| {
+            let values: Vec<F> = run.wires.iter().map(|&wire| wires[wire as usize]).collect();
+            Some(self.explain(run, run.first_broken(&values)?))
+        })
     }
 }

@@ -5,20 +5,22 @@ mod assemble;
 mod link;
 mod scratch;
 mod sizes;
+mod step;
 #[cfg(test)]
 mod tests;
 
 use std::collections::BTreeMap;
-use std::marker::PhantomData;
 use std::sync::atomic::{AtomicU8, Ordering::Relaxed};
+use std::time::Duration;
 
 use ark_ff::PrimeField;
 use rayon::prelude::*;
-use tutti_circuit::{Footprint, Recipe, Shape, SliceId, slice_asset};
+use tutti_circuit::{COMMON_ASSET, Footprint, Recipe, Shape, SliceId, slice_asset};
 
 use self::assemble::{Assembled, Piece};
 use self::link::Crossing;
 use self::scratch::Scratch;
+use self::step::CheckedStep;
 use crate::circuit::{FORMAT, SeveralSizes};
 use crate::encoding::encode;
 use crate::files::r1cs::R1cs;
@@ -27,12 +29,30 @@ use crate::lower::{Lowering, Rows};
 use crate::run::{self, Run, RunBuilder};
 use crate::slice::plan::Plan;
 use crate::slice::{LinksBySize, Slice};
-use crate::steps::{self, Step};
+use crate::steps;
+use crate::steps::cluster::{Kit, SIGNALS_ASSET};
 use crate::sum::Wire;
-use crate::{Files, HintCounts, KIND, Limits, Params, SetupError, Steps, bn254_gadgets, pack};
+use crate::{Files, HintCounts, InCluster, KIND, Params, SetupError, Steps, bn254_gadgets, pack};
 
 /// Shorter runs share more wires, which costs rows. Longer ones take more memory, and keep fewer cores busy.
 const RUN_CONSTRAINTS_MAX: usize = 1 << 17;
+/// How many slices an [`Estimate`] is made from.
+const SAMPLES_MAX: usize = 4;
+
+/// What a forecast needs to know of a circuit of steps.
+#[derive(Clone, Copy, Debug)]
+pub struct Estimate {
+    /// The slices.
+    pub shape: Shape,
+    /// What one takes in memory, but for its few links.
+    pub footprint: Footprint,
+    /// How many of them have no fifth power.
+    pub plain_slices: u32,
+    /// How long one of the cluster's cores takes to run the steps of a full batch.
+    pub steps_time: Duration,
+    /// How the cluster runs the steps, if it can.
+    pub in_cluster: Option<InCluster>,
+}
 
 /// A circuit as rows, not yet cut into slices.
 pub struct Lowered<F> {
@@ -47,7 +67,8 @@ pub struct Lowered<F> {
     head: Vec<LoweredRun>,
     /// The `.r1cs`. For steps it is repeated.
     body: Vec<LoweredRun>,
-    field: PhantomData<F>,
+    /// What the cluster would run the steps with.
+    kit: Option<Kit<F>>,
 }
 
 /// Where a run's [`Rows`] are in the temporary file, and how many they are.
@@ -64,9 +85,17 @@ impl<F: PrimeField> Lowered<F> {
         let mut source = source_hasher();
         let r1cs = R1cs::open::<F>(&files.r1cs)?.into_copy::<F>(&mut source)?;
         let scratch = Scratch::new()?;
-        let steps = steps.map(|capacity| keep_step::<F>(files, &r1cs, capacity, &scratch, &mut source)).transpose()?;
-        let lowered = Self::lower(files, r1cs, steps, scratch, RUN_CONSTRAINTS_MAX)?;
-        Ok(Lowered { source: source.finalize().to_string(), ..lowered })
+        let step = steps.map(|capacity| CheckedStep::new(files, &r1cs, capacity)).transpose()?;
+        if let Some(step) = &step {
+            source.update(&step.wasm);
+            scratch.keep(steps::WASM_ASSET.to_owned(), &step.wasm)?;
+        } else if files.wasm.is_file() {
+            let wasm = std::fs::read(&files.wasm).map_err(unreadable(&files.wasm))?;
+            scratch.keep(pack::inputs::WASM_ASSET.to_owned(), &wasm)?;
+        }
+        let lowered = Self::lower(files, r1cs, step.as_ref().map(|step| step.steps), scratch, RUN_CONSTRAINTS_MAX)?;
+        let kit = step.map(|step| lowered.make_kit(files, step)).transpose()?.flatten();
+        Ok(Lowered { source: source.finalize().to_string(), kit, ..lowered })
     }
 
     /// The same circuit of steps, to be cut with `count` sizes.
@@ -83,16 +112,8 @@ impl<F: PrimeField> Lowered<F> {
         run_constraints_max: usize,
     ) -> Result<Self, SetupError> {
         let lowering = Lowering::new();
-        let mut lowered = Lowered {
-            scratch,
-            source: String::new(),
-            r1cs,
-            steps,
-            sizes: 1,
-            head: vec![],
-            body: vec![],
-            field: PhantomData,
-        };
+        let mut lowered =
+            Lowered { scratch, source: String::new(), r1cs, steps, sizes: 1, head: vec![], body: vec![], kit: None };
 
         let keep_names = || sym::compress(&files.sym, |name, bytes| lowered.scratch.keep(name, bytes).map(drop));
         let (body, names) = rayon::join(|| lowered.lower_body(run_constraints_max, &lowering), keep_names);
@@ -191,13 +212,47 @@ impl<F: PrimeField> Lowered<F> {
             (0..).zip(&other_links).flat_map(|(slice, links)| links.keys().map(move |&active| (active, slice)));
         let several_sizes = (sizes.len() > 1).then(|| SeveralSizes { sizes, relinked: relinked.collect() });
         let finish = |(slice, (pieces, crossings)): (usize, (&Vec<Piece>, _))| {
-            self.finish_slice(slice as SliceId, self.assemble(pieces)?, crossings, &other_links[slice])
+            self.finish_slice(shape, slice as SliceId, self.assemble(pieces)?, crossings, &other_links[slice])
         };
         let finished = pieces.par_iter().zip(crossings).enumerate().with_max_len(1).map(finish);
         let finished = finished.collect::<Result<Vec<_>, _>>()?;
 
+        let plain_slices = (0..shape.active).filter(|&slice| finished[slice as usize].is_plain).collect();
+        let params = Params { plain_slices, several_sizes, ..self.params(shape, &finished) };
+        if let Some((kit, _)) = self.kit.as_ref().zip(params.in_cluster) {
+            self.scratch.keep(COMMON_ASSET.to_owned(), &encode(kit))?;
+            self.scratch.keep(SIGNALS_ASSET.to_owned(), &encode(&kit.signals))?;
+        }
+        Ok(Recipe { assets: self.scratch.into_assets(), ..Recipe::new(KIND, &params) })
+    }
+
+    /// About what [`Lowered::cut`] would give for a circuit of steps, from a few of its slices.
+    pub fn estimate(&self, rows_log2: u32, slices: Option<u32>) -> Result<Estimate, SetupError> {
+        let shape = self.shape(rows_log2, slices)?;
+        self.sizes(shape)?;
+        let pieces = self.pieces(shape);
+        let finish = |(slice, pieces): (usize, &Vec<Piece>)| {
+            self.finish_slice(shape, slice as SliceId, self.assemble(pieces)?, Vec::new(), &LinksBySize::new())
+        };
+        let samples = pieces.par_iter().enumerate().step_by(pieces.len().div_ceil(SAMPLES_MAX));
+        let samples = samples.map(finish).collect::<Result<Vec<_>, _>>()?;
+        let params = self.params(shape, &samples);
+        let plain_samples = samples.iter().filter(|slice| slice.is_plain).count();
+        Ok(Estimate {
+            shape,
+            footprint: params.footprint(),
+            plain_slices: (pieces.len() * plain_samples / samples.len()) as u32,
+            steps_time: params.steps_time(),
+            in_cluster: params.in_cluster,
+        })
+    }
+
+    /// The parameters of a circuit with these slices, at one size, and without its list of plain slices.
+    fn params(&self, shape: Shape, finished: &[Finished]) -> Params {
         let most = |count: fn(&Finished) -> usize| finished.iter().map(count).max().unwrap_or(0);
-        let params = Params {
+        let mut in_cluster = self.in_cluster(shape);
+        in_cluster.iter_mut().for_each(|in_cluster| in_cluster.other_bytes += most(|slice| slice.hinting_bytes));
+        Params {
             format: FORMAT,
             shape,
             rows: self.rows(),
@@ -214,15 +269,16 @@ impl<F: PrimeField> Lowered<F> {
                 other_bytes: most(|slice| slice.solving_bytes),
                 rare: None,
             },
-            plain_slices: (0..shape.active).filter(|&slice| finished[slice as usize].is_plain).collect(),
-            several_sizes,
-            source: self.source,
-        };
-        Ok(Recipe { assets: self.scratch.into_assets(), ..Recipe::new(KIND, &params) })
+            plain_slices: Vec::new(),
+            several_sizes: None,
+            in_cluster,
+            source: self.source.clone(),
+        }
     }
 
     fn finish_slice(
         &self,
+        shape: Shape,
         slice: SliceId,
         assembled: Assembled<F>,
         crossings: Vec<Crossing>,
@@ -231,16 +287,19 @@ impl<F: PrimeField> Lowered<F> {
         let public_inputs = if slice == 0 { self.public_inputs() } else { 0 };
         let plan = Plan::new(&assembled.template, public_inputs, self.by_preference(&assembled, &crossings));
         let hints = assembled.hints(&plan);
-        self.scratch.keep(pack::hints::asset(slice), &encode(&hints))?;
+        let encoded_hints = encode(&hints);
+        self.scratch.keep(pack::hints::asset(slice), &encoded_hints)?;
+        let for_workers = if self.in_cluster(shape).is_some() { &encoded_hints[..] } else { &[] };
+        let hinting_bytes = for_workers.len() + hints.memory_bytes();
 
         let is_plain = assembled.template.is_plain();
         let variables = assembled.template.variables as usize;
         let gates = assembled.template.gates.len();
         let stored = Slice::new(assembled.template, crossings.iter().map(|crossing| crossing.link).collect(), plan);
-        let extent = self.scratch.keep(slice_asset(slice), &stored.to_asset(other_links))?;
-        let solving_bytes = extent.bytes as usize + stored.memory_bytes();
+        let extent = self.scratch.keep(slice_asset(slice), &stored.to_asset(for_workers, other_links))?;
+        let solving_bytes = extent.bytes as usize - for_workers.len() + stored.memory_bytes();
         let links = other_links.values().map(Vec::len).fold(crossings.len(), usize::max);
-        Ok(Finished { variables, gates, links, solving_bytes, hints: hints.counts(), is_plain })
+        Ok(Finished { variables, gates, links, solving_bytes, hinting_bytes, hints: hints.counts(), is_plain })
     }
 }
 
@@ -251,22 +310,8 @@ struct Finished {
     links: usize,
     /// The memory that it takes to read the slice's asset and solve it, besides the witness.
     solving_bytes: usize,
+    /// The memory that it takes to find its hints among the wires of its steps.
+    hinting_bytes: usize,
     hints: HintCounts,
     is_plain: bool,
-}
-
-/// Checks that the files are a step's, and keeps its wasm, which it adds to the hash of the `source`.
-fn keep_step<F: PrimeField>(
-    files: &Files,
-    r1cs: &R1cs,
-    capacity: u32,
-    scratch: &Scratch,
-    source: &mut blake3::Hasher,
-) -> Result<Steps, SetupError> {
-    let wasm = std::fs::read(&files.wasm).map_err(unreadable(&files.wasm))?;
-    let steps = Step::<F>::new(&wasm, Limits::default())?.repeated(r1cs, capacity)?;
-    steps.check_order(&files.sym)?;
-    source.update(&wasm);
-    scratch.keep(steps::WASM_ASSET.to_owned(), &wasm)?;
-    Ok(steps)
 }

@@ -43,6 +43,16 @@ impl Scratch {
         Ok(postcard::from_bytes(&extent.read(&self.file)?).map_err(io::Error::other)?)
     }
 
+    pub fn bytes(&self, extent: Extent) -> io::Result<Bytes> {
+        extent.read(&self.file).map(Bytes::from)
+    }
+
+    /// The assets that were kept as `name(0)`, `name(1)` and so on.
+    pub fn numbered(&self, name: fn(usize) -> String) -> Vec<(String, Extent)> {
+        let assets = self.assets.lock().expect("no holder panics");
+        (0..).map(name).map_while(|name| assets.get(&name).map(|&(_, extent)| (name, extent))).collect()
+    }
+
     /// All that was kept. The file lasts as long as they do.
     pub fn into_assets(mut self) -> Assets {
         let assets = self.assets.get_mut().expect("no holder panics");

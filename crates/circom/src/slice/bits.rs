@@ -13,19 +13,27 @@ use ark_ff::{BigInteger, PrimeField};
 const LENGTH_BITS: usize = 8;
 pub(crate) const VALUE_BITS_MAX: u64 = 3 + LENGTH_BITS as u64 + 255;
 
-#[derive(Default)]
 pub(crate) struct BitWriter {
     pub bytes: Vec<u8>,
     bits: usize,
 }
 
 impl BitWriter {
+    pub fn after(bytes: Vec<u8>) -> Self {
+        BitWriter { bits: 8 * bytes.len(), bytes }
+    }
+
     pub fn bit(&mut self, bit: bool) {
-        if self.bits.is_multiple_of(8) {
-            self.bytes.push(0);
-        }
-        self.bytes[self.bits / 8] |= u8::from(bit) << (self.bits % 8);
-        self.bits += 1;
+        self.low_bits(bit.into(), 1);
+    }
+
+    /// Writes up to 64 bits of a word, from its lowest.
+    fn low_bits(&mut self, word: u64, count: usize) {
+        let used = self.bits % 8;
+        let begun = if used == 0 { 0 } else { self.bytes.pop().expect("a byte has those bits") };
+        let joined = (u128::from(word) & ((1 << count) - 1)) << used | u128::from(begun);
+        self.bytes.extend(&joined.to_le_bytes()[..(used + count).div_ceil(8)]);
+        self.bits += count;
     }
 
     pub fn value<F: PrimeField>(&mut self, value: F) {
@@ -41,8 +49,10 @@ impl BitWriter {
         let magnitude = if is_negative { -value } else { value }.into_bigint();
         let top = magnitude.num_bits() as usize - 1;
         self.bit(is_negative);
-        (0..LENGTH_BITS).for_each(|place| self.bit(top >> place & 1 == 1));
-        (0..top).for_each(|place| self.bit(magnitude.get_bit(place)));
+        self.low_bits(top as u64, LENGTH_BITS);
+        for (&limb, place) in magnitude.as_ref().iter().zip((0..top).step_by(64)) {
+            self.low_bits(limb, (top - place).min(64));
+        }
     }
 }
 
@@ -79,6 +89,10 @@ impl<'a> BitReader<'a> {
         F::from_bigint(magnitude).map(|value| if is_negative { -value } else { value })
     }
 
+    pub fn values<F: PrimeField>(&mut self, count: usize) -> Option<Vec<F>> {
+        (0..count).map(|_| self.value()).collect()
+    }
+
     /// Checks that only the last byte's padding is left, and that it is zeros.
     pub fn finish(mut self) -> Option<()> {
         let is_last_byte = self.bits_read.div_ceil(8) == self.bytes.len();
@@ -100,7 +114,7 @@ mod tests {
                 Fr::from(if *is_negative { -1 } else { 1 }) * Fr::from_le_bytes_mod_order(bytes)
             };
             let values: Vec<Fr> = numbers.iter().map(signed).chain([0, 1, -1, 2].map(Fr::from)).collect();
-            let mut writer = BitWriter::default();
+            let mut writer = BitWriter::after(Vec::new());
             values.iter().for_each(|&value| writer.value(value));
             prop_assert!(writer.bits as u64 <= VALUE_BITS_MAX * values.len() as u64);
 

@@ -12,10 +12,13 @@ use super::{HintSource, Slice};
 
 impl<F: PrimeField> Slice<F> {
     /// One input of small values, which meets zero divisors, and one of large values, which is the most work.
-    pub fn dummy_inputs(&self, public_inputs: usize) -> Vec<Bytes> {
+    pub fn dummy_inputs(&self, public_inputs: usize, before_hints: &[u8]) -> Vec<Bytes> {
         let input = |is_small| {
-            let mut hints =
-                DummyHints { is_small, random: blake3::Hasher::new().finalize_xof(), given: BitWriter::default() };
+            let mut hints = DummyHints {
+                is_small,
+                random: blake3::Hasher::new().finalize_xof(),
+                given: BitWriter::after(before_hints.to_vec()),
+            };
             let mut values = vec![F::ZERO; self.layout.variables as usize];
             values[1..=public_inputs].fill_with(|| hints.draw());
             self.follow_plan(&mut values, &mut hints).expect("dummy hints never run out");
@@ -47,14 +50,14 @@ impl DummyHints {
     }
 }
 
-impl HintSource for DummyHints {
+impl<F: PrimeField> HintSource<F> for DummyHints {
     fn bit(&mut self) -> Option<bool> {
         let bit = self.bytes::<1>()[0] & 1 == 1;
         self.given.bit(bit);
         Some(bit)
     }
 
-    fn value<F: PrimeField>(&mut self) -> Option<F> {
+    fn value(&mut self) -> Option<F> {
         let value = self.draw();
         self.given.value(value);
         Some(value)

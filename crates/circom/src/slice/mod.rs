@@ -51,18 +51,38 @@ impl<F> From<StoredLayout<F>> for Layout<F> {
 }
 
 /// Where a plan takes its hints from. `None` ends the plan.
-trait HintSource {
+trait HintSource<F> {
     fn bit(&mut self) -> Option<bool>;
-    fn value<F: PrimeField>(&mut self) -> Option<F>;
+    fn value(&mut self) -> Option<F>;
+
+    /// The result of the next division, if the source has those of all divisions.
+    fn quotient(&mut self) -> Option<F> {
+        None
+    }
 }
 
-impl HintSource for BitReader<'_> {
+impl<F: PrimeField> HintSource<F> for BitReader<'_> {
     fn bit(&mut self) -> Option<bool> {
         BitReader::bit(self)
     }
 
-    fn value<F: PrimeField>(&mut self) -> Option<F> {
+    fn value(&mut self) -> Option<F> {
         BitReader::value(self)
+    }
+}
+
+/// What [`Hints::all`](crate::pack::hints::Hints::all) gives.
+impl<F: PrimeField> HintSource<F> for std::vec::IntoIter<F> {
+    fn bit(&mut self) -> Option<bool> {
+        self.next().map(|bit| !bit.is_zero())
+    }
+
+    fn value(&mut self) -> Option<F> {
+        self.next()
+    }
+
+    fn quotient(&mut self) -> Option<F> {
+        self.next()
     }
 }
 
@@ -71,9 +91,11 @@ impl<F: PrimeField> Slice<F> {
         Slice { layout: StoredLayout { gates, rows, variables, labels, links }, plan }
     }
 
-    /// The slice, and then any `other_links` with their offset, so that they can be read without decoding the slice.
-    pub fn to_asset(&self, other_links: &LinksBySize) -> Vec<u8> {
+    /// The slice, its encoded `hints` if workers need those, and then any `other_links` with their offset, so that they
+    /// can be read without decoding the slice.
+    pub fn to_asset(&self, hints: &[u8], other_links: &LinksBySize) -> Vec<u8> {
         let mut asset = encode(self);
+        asset.extend(hints);
         if !other_links.is_empty() {
             let start = asset.len() as u64;
             asset.extend(encode(other_links));
@@ -92,8 +114,7 @@ impl<F: PrimeField> Slice<F> {
 
     /// Follows the plan. Wrong hints give values that break a gate or a copy, which is for the caller to find.
     pub fn solve(&self, public_inputs: &[F], hints: &[u8]) -> Result<Witness<F>, Refusal> {
-        let mut values = vec![F::ZERO; self.layout.variables as usize];
-        values[1..=public_inputs.len()].copy_from_slice(public_inputs);
+        let mut values = self.unsolved(public_inputs);
         let mut hints = BitReader::new(hints);
         self.follow_plan(&mut values, &mut hints)
             .and_then(|()| hints.finish())
@@ -101,7 +122,20 @@ impl<F: PrimeField> Slice<F> {
         Ok(Witness { values })
     }
 
-    fn follow_plan(&self, values: &mut [F], hints: &mut impl HintSource) -> Option<()> {
+    /// [`Slice::solve`], from [all the hints](crate::pack::hints::Hints::all).
+    pub fn solve_from_all(&self, public_inputs: &[F], hints: Vec<F>) -> Witness<F> {
+        let mut values = self.unsolved(public_inputs);
+        self.follow_plan(&mut values, &mut hints.into_iter()).expect("setup listed the hints by this plan");
+        Witness { values }
+    }
+
+    fn unsolved(&self, public_inputs: &[F]) -> Vec<F> {
+        let mut values = vec![F::ZERO; self.layout.variables as usize];
+        values[1..=public_inputs.len()].copy_from_slice(public_inputs);
+        values
+    }
+
+    fn follow_plan(&self, values: &mut [F], hints: &mut impl HintSource<F>) -> Option<()> {
         // A row is `k·x + rest = 0` in its unknown `x`, which is still zero in `values`. So `x = rest · (−1/k)`.
         let mut scales: Vec<F> = self.layout.gates.iter().flat_map(|gate| [gate.qa, gate.qb, gate.qc]).collect();
         serial_batch_inversion_and_mul(&mut scales, &-F::ONE);
@@ -123,8 +157,16 @@ impl<F: PrimeField> Slice<F> {
         Some(())
     }
 
-    fn divide(&self, Cell { column, row }: Cell, values: &[F], hints: &mut impl HintSource) -> Option<(Variable, F)> {
+    fn divide(
+        &self,
+        Cell { column, row }: Cell,
+        values: &[F],
+        hints: &mut impl HintSource<F>,
+    ) -> Option<(Variable, F)> {
         let row = self.layout.rows[row as usize];
+        if let Some(quotient) = hints.quotient() {
+            return Some((row.wires[column as usize], quotient));
+        }
         let [constant, slope] = plan::divisor(&self.layout.gates[row.gate as usize], column);
         let divisor = constant + slope * values[row.wires[1 - column as usize] as usize];
         let value = match self.evaluate(row, values) {

@@ -10,7 +10,8 @@ use serde_json::{Deserializer, Map, Value};
 use tutti_files::json::{self, Exact, Object};
 use tutti_files::{Access, Sink, Transaction};
 
-use crate::{BatchStart, Circom, Limits, PackError};
+use super::inputs::gives_state;
+use crate::{BatchStart, Circom, Limits, PackError, RunBy};
 
 /// How many steps may have been read and not yet run.
 const STEPS_WAITING_MAX: usize = 256;
@@ -47,16 +48,20 @@ impl Opening {
 }
 
 impl<F: PrimeField> Circom<F> {
-    /// Packs `{"step_in": [...], "steps": [{"signal": value, ...}, ...]}`, if every step is valid. Some or all of the
-    /// steps may follow that object instead. See [`StepPacker`](crate::StepPacker).
-    pub fn pack_steps(&self, json: &[u8], limits: Limits) -> Result<Bytes, PackError> {
+    /// Packs `{"step_in": [...], "steps": [{"signal": value, ...}, ...]}`. Some or all of the steps may follow that
+    /// object instead. The cluster runs the steps only if every one gives its state. See [`StepPacker`](crate::StepPacker).
+    pub fn pack_steps(&self, json: &[u8], run_by: impl Into<RunBy>) -> Result<Bytes, PackError> {
         self.params.steps.ok_or(PackError::NotSteps)?;
         let mut json = Deserializer::from_slice(json::text(json));
         let (start, mut steps) = Opening::deserialize(&mut json)?.into_parts();
         for step in json.into_iter::<TypedStep>() {
             steps.push(step?.0);
         }
-        let mut packer = self.step_packer(&start, limits)?;
+        let run_by = match run_by.into() {
+            RunBy::Cluster if !steps.iter().all(gives_state) => RunBy::Packer(Limits::default()),
+            run_by => run_by,
+        };
+        let mut packer = self.step_packer(&start, run_by)?;
         packer.extend(&steps)?;
         packer.finish()
     }
@@ -69,9 +74,9 @@ impl<F: PrimeField> Circom<F> {
         &self,
         json: impl Read + Send + 'static,
         out: impl Write,
-        limits: Limits,
+        run_by: impl Into<RunBy>,
     ) -> Result<Bytes, PackError> {
-        self.stream_steps_to(json, Sink::Pipe(Box::new(out)), limits)
+        self.stream_steps_to(json, Sink::Pipe(Box::new(out)), run_by)
     }
 
     /// [`Circom::stream_steps`], to a pipe or to a file.
@@ -79,7 +84,7 @@ impl<F: PrimeField> Circom<F> {
         &self,
         json: impl Read + Send + 'static,
         out: Sink,
-        limits: Limits,
+        run_by: impl Into<RunBy>,
     ) -> Result<Bytes, PackError> {
         self.params.steps.ok_or(PackError::NotSteps)?;
         // Steps have private inputs.
@@ -89,7 +94,7 @@ impl<F: PrimeField> Circom<F> {
         let (sender, arrivals) = sync_channel(STEPS_WAITING_MAX);
         std::thread::spawn(move || read_steps(json, &sender));
 
-        let mut packer = self.step_packer(&start, limits)?;
+        let mut packer = self.step_packer(&start, run_by)?;
         loop {
             packer.extend(&steps)?;
             out.write(&packer.take()?)?;

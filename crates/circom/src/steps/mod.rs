@@ -16,11 +16,14 @@
 //! the circuit's wires   the head's, and then each slot's
 //! ```
 //!
-//! Setup lowers one slot. From there on the slots are just a large circuit, and only `pack` runs the wasm.
+//! Setup lowers one slot. From there on the slots are just a large circuit, whose steps are run by the
+//! [cluster] or by `pack`.
 
-mod calculator;
+mod chain;
+pub(crate) mod cluster;
 mod inputs;
 mod json;
+mod names;
 mod order;
 mod pack;
 mod step;
@@ -30,12 +33,12 @@ use std::ops::Range;
 use ark_ff::PrimeField;
 use serde::{Deserialize, Serialize};
 
-pub use self::calculator::Limits;
-pub use self::pack::{BatchStart, StepPacker};
+pub use self::cluster::InCluster;
+pub use self::pack::{BatchStart, RunBy, StepPacker};
 pub(crate) use self::step::Step;
-use crate::SetupError;
 use crate::run::{Constraint, Run};
 use crate::sum::{Sum, Term, Wire};
+use crate::{SetupError, StepError};
 
 pub(crate) const WASM_ASSET: &str = "step.wasm";
 
@@ -179,6 +182,14 @@ impl Steps {
                 (wire == 0 || is_first || self.head_constants().contains(&wire)).then_some(0)
             }
         }
+    }
+
+    /// Checks that the wires which a wasm gave are those of a step with these public inputs.
+    fn check_public_wires<F: PrimeField>(&self, wires: &[F], public_inputs: &[F]) -> Result<(), StepError> {
+        if wires[0] == F::ONE && wires[1 + self.carried() as usize..].starts_with(public_inputs) {
+            return Ok(());
+        }
+        Err(StepError::Failed("the wasm's wires do not start with 1, the outputs and the public inputs".into()))
     }
 
     /// The values of a slot's wires, from those of its step. `state` includes the accumulators.

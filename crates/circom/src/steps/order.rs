@@ -6,7 +6,7 @@
 
 use std::path::Path;
 
-use super::step::{ACCUMULATORS_IN, ACCUMULATORS_OUT, CONSTANTS, STATE_IN_NAMES, STATE_OUT_NAMES};
+use super::names::{ACCUMULATORS_IN, ACCUMULATORS_OUT, CONSTANTS, STATE_IN_NAMES, STATE_OUT_NAMES};
 use crate::files::sym;
 use crate::{SetupError, Steps};
 
@@ -21,9 +21,12 @@ impl Steps {
         ];
         let expected: Vec<_> =
             signals.into_iter().flat_map(|(names, length)| (0..length).map(move |_| names)).collect();
-        let found = sym::first_signals(sym, expected.len()).map_err(|_| SetupError::NoNames)?;
-        let matches = |(found, names): (&String, &&[&str])| names.contains(&found.as_str());
-        if found.len() == expected.len() && found.iter().zip(&expected).all(matches) {
+        let found = sym::main_signals(sym, expected.len()).map_err(|_| SetupError::NoNames)?;
+        let matches = |(index, (name, wire)): (usize, &(String, Option<u32>))| {
+            let signal = name.split(['[', '.']).next().unwrap_or_default();
+            *wire == Some(index as u32 + 1) && expected[index].contains(&signal)
+        };
+        if found.len() == expected.len() && found.iter().enumerate().all(matches) {
             Ok(())
         } else {
             Err(SetupError::SignalOrder)

@@ -3,22 +3,15 @@
 use std::collections::BTreeMap;
 use std::marker::PhantomData;
 use std::ops::Range;
+use std::path::Path;
 use std::sync::Mutex;
 
 use ark_ff::PrimeField;
 
-use super::calculator::{Calculation, Calculator};
+use super::names::{ACCUMULATORS_IN, CONSTANTS, Names, STATE_IN_NAMES, SignalTable, Signals, public_signals};
+use crate::calculator::{Calculation, Calculator};
 use crate::files::r1cs::R1cs;
 use crate::{Limits, SetupError, StepError, Steps};
-
-/// What Nova-Scotia calls the state that enters a step, and what Sonobe does.
-pub(super) const STATE_IN_NAMES: [&str; 2] = ["step_in", "ivc_input"];
-pub(super) const STATE_OUT_NAMES: [&str; 2] = ["step_out", "ivc_output"];
-/// The signals for the values that belong to one batch. A step need have none.
-pub(super) const ACCUMULATORS_OUT: &str = "batch_out";
-pub(super) const ACCUMULATORS_IN: &str = "batch_in";
-pub(super) const CONSTANTS: &str = "batch_constants";
-pub(super) const NAME_CHARS_SHOWN: usize = 80;
 
 /// A step circuit, ready to run.
 pub(crate) struct Step<F> {
@@ -33,10 +26,6 @@ pub(crate) struct Step<F> {
     known_places: Mutex<BTreeMap<String, Range<u32>>>,
     field: PhantomData<F>,
 }
-
-/// The private input signals in some order, with how many values each takes. A step's inputs follow that order.
-#[derive(Clone)]
-pub(super) struct Signals(pub Vec<(String, usize)>);
 
 impl<F: PrimeField> Step<F> {
     /// Compiles the wasm.
@@ -99,20 +88,43 @@ impl<F: PrimeField> Step<F> {
         Ok(())
     }
 
-    /// The state, the accumulators and the constants, each with the places that it must have among the public inputs.
-    pub(super) fn public_signals(&self) -> [(&'static str, Range<u32>); 3] {
-        let carried = self.state_length + self.accumulators;
-        [
-            (self.state_in, 0..self.state_length),
-            (ACCUMULATORS_IN, self.state_length..carried),
-            (CONSTANTS, carried..carried + self.constants),
-        ]
+    /// The table of the step's input signals, if its `.sym` file lists them.
+    pub fn table(&self, sym: &Path, steps: &Steps) -> Option<SignalTable> {
+        SignalTable::new::<F>(sym, steps, &self.calculator)
     }
 
-    /// Where an input signal, or a field of one that is a bus, is among the public inputs. `None` if it is not.
-    ///
+    /// The memory with which the wasm starts.
+    pub fn instance_bytes(&self) -> Result<usize, StepError> {
+        Ok(self.calculator.start()?.memory_bytes())
+    }
+
+    /// Runs one step, from `step_in` and `batch_in`, which `carried` has. The wires that it gives are unchecked.
+    pub(super) fn run(
+        &self,
+        carried: &[F],
+        constants: &[F],
+        signals: &Signals,
+        mut inputs: &[F],
+    ) -> Result<Calculation, StepError> {
+        let mut calculation = self.calculator.start()?;
+        let (state, accumulators) = carried.split_at(self.state_length as usize);
+        for (name, values) in [(self.state_in, state), (ACCUMULATORS_IN, accumulators), (CONSTANTS, constants)] {
+            calculation.set(name, values)?;
+        }
+        for (name, length) in &signals.0 {
+            calculation.set(name, inputs.split_off(..*length).expect("the signals take all the inputs"))?;
+        }
+        Ok(calculation)
+    }
+}
+
+impl<F: PrimeField> Names for Step<F> {
+    fn public_signals(&self) -> [(&'static str, Range<u32>); 3] {
+        public_signals(self.state_in, [self.state_length, self.accumulators, self.constants])
+    }
+
     /// The wasm does not say. So this gives the signal's first value a mark, and looks for the wire that has it.
-    pub(super) fn places(&self, name: &str) -> Result<Option<Range<u32>>, StepError> {
+    fn places(&self, name: &str) -> Result<Option<Range<u32>>, StepError> {
         if let Some(places) = self.known_places.lock().expect("no holder panics").get(name) {
             return Ok(Some(places.clone()));
         }
@@ -134,38 +146,12 @@ impl<F: PrimeField> Step<F> {
         Ok(places)
     }
 
-    /// Looks up the private input signals by name, and checks that none is missing.
-    pub(super) fn signals(&self, names: impl IntoIterator<Item = String>) -> Result<Signals, StepError> {
+    fn lengths(&self, names: &[String]) -> Result<Vec<u32>, StepError> {
         let mut probe = self.calculator.start()?;
-        let signal = |name: String| match probe.signal_length(&name)? {
-            length if length > 0 && ![self.state_in, ACCUMULATORS_IN, CONSTANTS].contains(&name.as_str()) => {
-                Ok((name, length as usize))
-            }
-            _ => Err(StepError::UnknownSignal(name.chars().take(NAME_CHARS_SHOWN).collect())),
-        };
-        let signals = names.into_iter().map(signal).collect::<Result<Vec<_>, _>>()?;
-        match signals.iter().map(|(_, length)| length).sum() {
-            actual if actual == self.private_inputs => Ok(Signals(signals)),
-            actual => Err(StepError::InputCount { expected: self.private_inputs, actual }),
-        }
+        names.iter().map(|name| probe.signal_length(name)).collect()
     }
 
-    /// Runs one step, from `step_in` and `batch_in`, which `carried` has. The wires that it gives are unchecked.
-    pub(super) fn run(
-        &self,
-        carried: &[F],
-        constants: &[F],
-        signals: &Signals,
-        mut inputs: &[F],
-    ) -> Result<Calculation, StepError> {
-        let mut calculation = self.calculator.start()?;
-        let (state, accumulators) = carried.split_at(self.state_length as usize);
-        for (name, values) in [(self.state_in, state), (ACCUMULATORS_IN, accumulators), (CONSTANTS, constants)] {
-            calculation.set(name, values)?;
-        }
-        for (name, length) in &signals.0 {
-            calculation.set(name, inputs.split_off(..*length).expect("the signals take all the inputs"))?;
-        }
-        Ok(calculation)
+    fn private_inputs(&self) -> usize {
+        self.private_inputs
     }
 }

@@ -6,7 +6,7 @@ use serde_json::Value;
 use tutti_circom::{Circom, Files, Limits, Lowered};
 use tutti_circuit::{Circuit, Example, check, dry_run};
 
-use crate::{assert_says, compiler, number, setup};
+use crate::{assert_same_witness, assert_says, compiler, number, setup};
 
 type Bn254 = ark_bn254::Fr;
 type Bls12_381 = ark_bls12_381::Fr;
@@ -80,17 +80,30 @@ fn run<F: PrimeField>(name: &str, prime: &str, optimisation: &str, rows_log2: u3
 
     let lowered = Lowered::<F>::new(&files, Some(count as u32 + 2)).unwrap();
     let rows = lowered.body_rows();
-    let steps = Circom::<F>::new(&lowered.cut(rows_log2, None).unwrap()).unwrap();
+    let mut recipe = lowered.cut(rows_log2, None).unwrap();
+    // With no fuel for its wasm, the cluster must solve each step from the constraints.
+    recipe.params.get_mut("in_cluster").into_iter().for_each(|cluster| cluster["limits"]["fuel_max"] = 0.into());
+    let steps = Circom::<F>::new(&recipe).unwrap();
     let n = steps.params().steps.unwrap().state_length as usize;
     let split = steps.split(&steps.pack_steps(inputs.to_string().as_bytes(), Limits::default()).unwrap()).unwrap();
     let expected = [&witnesses[0][1 + n..][..n], &witnesses[count - 1][1..][..n], &[F::from(count as u64)]];
     assert_eq!(split.public_inputs, expected.concat());
     check(&steps, &split).unwrap();
+    // With --O2 the compiler may remove an input's wire, and then only the wasm can run the step.
+    if optimisation == "--O1" && rows <= 4 << rows_log2 {
+        assert!(steps.params().in_cluster.unwrap().is_solvable);
+        let mut inputs = inputs.clone();
+        for (step, wires) in witnesses.iter().enumerate() {
+            inputs["steps"][step]["step_out"] = wires[1..=n].iter().map(F::to_string).collect();
+        }
+        assert_same_witness(&steps, &inputs);
+    }
 
     let ordinary = setup::<F>(&r1cs, None, rows_log2.min(rows.ilog2() - 2)).unwrap();
     let mut first = inputs["steps"][0].clone();
     first["step_in"] = inputs["step_in"].clone();
     let batch = ordinary.pack_witness(&compiler::witness(&r1cs, &first.to_string(), "first.wtns")).unwrap();
+    assert_eq!(ordinary.pack_input(first.to_string().as_bytes(), None, Limits::default()).unwrap(), batch);
     let split = ordinary.split(&batch).unwrap();
     assert_eq!(split.public_inputs, witnesses[0][1..=2 * n]);
     check(&ordinary, &split).unwrap();

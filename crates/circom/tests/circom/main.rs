@@ -3,6 +3,7 @@
 mod circomlib;
 #[path = "../compiler/mod.rs"]
 mod compiler;
+mod in_cluster;
 mod published;
 mod steps;
 mod witnesses;
@@ -10,7 +11,7 @@ mod witnesses;
 use std::path::Path;
 
 use ark_ff::PrimeField;
-use tutti_circom::{Circom, Files, Lowered, SetupError};
+use tutti_circom::{Circom, Files, Limits, Lowered, RunBy, SetupError};
 use tutti_circuit::{Broken, Circuit, Split, check};
 
 fn setup<F: PrimeField>(r1cs: &Path, steps: Option<u32>, rows_log2: u32) -> Result<Circom<F>, SetupError> {
@@ -28,6 +29,21 @@ fn assert_slices_cannot_be_swapped<F: PrimeField>(circuit: &Circom<F>, batch: &S
         }
         assert!(matches!(check(circuit, &mixed), Err(Broken::Copy { .. })), "slice {slice}");
     }
+}
+
+/// Packs steps that give their states, for the cluster to run and as hints. Returns the first of the two batches.
+#[track_caller]
+fn assert_same_witness<F: PrimeField>(circuit: &Circom<F>, inputs: &serde_json::Value) -> bytes::Bytes {
+    let pack = |run_by: RunBy| circuit.pack_steps(inputs.to_string().as_bytes(), run_by).unwrap();
+    let batches = [RunBy::Cluster, RunBy::Packer(Limits::default())].map(pack);
+    assert_ne!(batches[0], batches[1], "`pack` has run the steps");
+    let [steps, hints] = batches.each_ref().map(|batch| circuit.split(batch).unwrap());
+    assert_eq!((&steps.public_inputs, steps.inputs.len()), (&hints.public_inputs, hints.inputs.len()));
+    for (slice, (steps, hints)) in (0..).zip(steps.inputs.iter().zip(&hints.inputs)) {
+        assert!(circuit.witness(slice, steps).unwrap() == circuit.witness(slice, hints).unwrap(), "slice {slice}");
+    }
+    check(circuit, &steps).unwrap();
+    batches[0].clone()
 }
 
 /// Whether a cluster would fail the batch for this, and not wait for ever or blame a machine.

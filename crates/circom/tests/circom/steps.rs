@@ -17,7 +17,7 @@ use tutti_testing::damaged;
 
 use crate::{assert_says, assert_slices_cannot_be_swapped, compiler, is_the_batchs_fault, setup};
 
-const CAPACITY: u32 = 9;
+pub const CAPACITY: u32 = 9;
 const LIMITS: Limits = Limits { fuel_max: 10_000_000, memory_mib_max: 16 };
 
 static FILES: LazyLock<Files> = LazyLock::new(|| {
@@ -43,11 +43,11 @@ fn split(inputs: &Value) -> Split<Fr> {
     PURSE.split(&pack(inputs).unwrap()).unwrap()
 }
 
-fn start(inputs: &Value) -> BatchStart {
+pub fn start(inputs: &Value) -> BatchStart {
     BatchStart { step_in: inputs["step_in"].clone(), batch_constants: inputs.get("batch_constants").cloned() }
 }
 
-fn changed(mut inputs: Value, change: impl FnOnce(&mut Value)) -> Value {
+pub fn changed(mut inputs: Value, change: impl FnOnce(&mut Value)) -> Value {
     change(&mut inputs);
     inputs
 }

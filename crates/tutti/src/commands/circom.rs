@@ -3,10 +3,10 @@
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use anyhow::{Result, ensure};
+use anyhow::{Result, bail, ensure};
 use ark_ff::PrimeField;
 use bytes::Bytes;
-use tutti_circom::{Circom, Files, Limits, Lowered};
+use tutti_circom::{Circom, Files, Limits, Lowered, PackError, RunBy};
 use tutti_circuit::Recipe;
 use tutti_files::{Access, Output, Sink, Transaction};
 
@@ -25,24 +25,53 @@ pub enum Command {
         #[arg(long, value_name = "CAPACITY")]
         steps: Option<u32>,
     },
-    /// Check a witness, or run some steps, and write the batch. docs/circom.md has the formats
+    /// Write the batch for a circuit's input, its witness, or its steps. docs/circom.md has the formats
     Pack {
         #[command(flatten)]
         keys: keys::Location,
-        /// What snarkjs or circom's calculator wrote; or, for keys made with --steps, the steps' inputs in JSON.
-        /// With - steps are packed as they come on the standard input
-        #[arg(value_name = "WITNESS.wtns|INPUTS.json")]
-        witness: PathBuf,
+        /// The circuit's input or witness. For keys made with --steps: the steps' inputs in JSON, or a .wtns for each
+        /// step, in order. With - steps are packed as they come on the standard input
+        #[arg(value_name = "INPUT.json|WITNESS.wtns", required = true)]
+        inputs: Vec<PathBuf>,
         /// Where to write the batch. With - each slice goes to the standard output as it fills
         #[arg(long, value_name = "FILE")]
         out: PathBuf,
-        /// The most wasm instructions that one step may run
-        #[arg(long, value_name = "COUNT", default_value_t = Limits::default().fuel_max)]
-        step_fuel: u64,
-        /// The most memory that one step's wasm may have
-        #[arg(long, value_name = "MIB", default_value_t = Limits::default().memory_mib_max)]
-        step_memory: u32,
+        #[command(flatten)]
+        calculating: Calculating,
     },
+}
+
+/// The flags on running a circuit's witness calculator.
+#[derive(clap::Args, Default)]
+pub struct Calculating {
+    /// Run and check every step here, even if the steps give their states, so that the cluster could run them
+    // Finds a bad step before the batch is saved, and serves steps that are too slow for a worker. Off, since it takes
+    // hundreds of times the client's CPU, and 32 bytes of TMPDIR for each wire. Turn it on while developing a circuit:
+    // journal/circom-in-the-cluster.md.
+    #[arg(long)]
+    pub run_steps: bool,
+    /// The most wasm instructions that one step, or a plain circuit, may run. Implies --run-steps [default: 10^11 for a
+    /// step]
+    #[arg(long, value_name = "COUNT")]
+    pub step_fuel: Option<u64>,
+    /// The most memory that the wasm may have. Implies --run-steps [default: 4096]
+    #[arg(long, value_name = "MIB")]
+    pub step_memory: Option<u32>,
+    /// The witness calculator for a plain circuit's INPUT.json [default: the one that was beside the .r1cs at setup]
+    #[arg(long, value_name = "FILE")]
+    pub wasm: Option<PathBuf>,
+}
+
+impl Calculating {
+    fn run_by(&self) -> RunBy {
+        let is_here = self.run_steps || self.step_fuel.is_some() || self.step_memory.is_some();
+        if is_here { RunBy::Packer(self.limits(Limits::default().fuel_max)) } else { RunBy::Cluster }
+    }
+
+    fn limits(&self, fuel_default: u64) -> Limits {
+        let memory_mib_max = self.step_memory.unwrap_or(Limits::default().memory_mib_max);
+        Limits { fuel_max: self.step_fuel.unwrap_or(fuel_default), memory_mib_max }
+    }
 }
 
 impl Command {
@@ -55,44 +84,61 @@ impl Command {
                     curve @ CurveName::Bls12_381 => info::<ark_bls12_381::Fr>(curve, &files, steps),
                 }
             }
-            Command::Pack { keys, witness, out, step_fuel, step_memory } => {
+            Command::Pack { keys, inputs, out, calculating } => {
                 let out = Output::new(&out);
-                outputs::check_packed(&out, false, std::slice::from_ref(&witness))?;
+                outputs::check_packed(&out, false, &inputs)?;
                 let keys = keys.open(circuits).await?;
-                let limits = Limits { fuel_max: step_fuel, memory_mib_max: step_memory };
-                blocking(move || pack_to(&keys, &witness, &out, limits)).await
+                blocking(move || pack_to(&keys, &inputs, &out, &calculating)).await
             }
         }
     }
 }
 
 /// Writes the batch, and prints what it claims.
-fn pack_to(keys: &Keys, witness: &Path, out: &Output, limits: Limits) -> Result<()> {
-    let batch = pack(keys, witness, out.open_for_batch()?, limits)?;
+fn pack_to(keys: &Keys, inputs: &[PathBuf], out: &Output, calculating: &Calculating) -> Result<()> {
+    let batch = pack(keys, inputs, out.open_for_batch()?, calculating)?;
     let public_inputs = keys.public_inputs(&batch)?;
     println!("{}", serde_json::json!({ "bytes": batch.len(), "public_inputs": public_inputs }));
     Ok(())
 }
 
-/// A batch from a `.wtns` file, or from steps in JSON if the keys are for those. It goes to `out` too.
-pub fn pack(keys: &Keys, witness: &Path, out: Sink, limits: Limits) -> Result<Bytes> {
+/// A batch from one file of JSON, or from `.wtns` files. It goes to `out` too.
+pub fn pack(keys: &Keys, inputs: &[PathBuf], out: Sink, calculating: &Calculating) -> Result<Bytes> {
     ensure!(keys.recipe().kind == tutti_circom::KIND, "these keys are for {keys}, not a circom circuit");
     match keys.curve() {
-        CurveName::Bn254 => pack_over::<ark_bn254::Fr>(keys.recipe(), witness, out, limits),
-        CurveName::Bls12_381 => pack_over::<ark_bls12_381::Fr>(keys.recipe(), witness, out, limits),
+        CurveName::Bn254 => pack_over::<ark_bn254::Fr>(keys.recipe(), inputs, out, calculating),
+        CurveName::Bls12_381 => pack_over::<ark_bls12_381::Fr>(keys.recipe(), inputs, out, calculating),
     }
 }
 
-fn pack_over<F: PrimeField>(recipe: &Recipe, witness: &Path, out: Sink, limits: Limits) -> Result<Bytes> {
+/// Whether a plain circuit takes this file as its input, and not as its witness.
+pub fn is_json(path: &Path) -> bool {
+    path.extension() == Some("json".as_ref())
+}
+
+fn pack_over<F: PrimeField>(
+    recipe: &Recipe,
+    inputs: &[PathBuf],
+    out: Sink,
+    calculating: &Calculating,
+) -> Result<Bytes> {
     let circuit = Circom::<F>::new(recipe)?;
-    let is_wtns = witness.extension() == Some("wtns".as_ref());
-    let batch = if is_wtns || circuit.params().steps.is_none() {
-        ensure!(witness != Path::new("-"), "only steps can come from a pipe; give a .wtns file");
-        circuit.pack_witness(witness)?
-    } else if let Some(pipe) = pipes::reader(witness)? {
-        return Ok(circuit.stream_steps_to(pipe, out, limits)?);
-    } else {
-        circuit.pack_steps(&files::read(witness)?, limits)?
+    let has_steps = circuit.params().steps.is_some();
+    ensure!(!has_steps || calculating.wasm.is_none(), "keys for steps have their own wasm; drop --wasm");
+    let batch = match inputs {
+        [path] if has_steps && path.extension() != Some("wtns".as_ref()) => match pipes::reader(path)? {
+            Some(pipe) => return Ok(circuit.stream_steps_to(pipe, out, calculating.run_by())?),
+            None => circuit.pack_steps(&files::read(path)?, calculating.run_by())?,
+        },
+        paths if has_steps => circuit.pack_step_witnesses(paths)?,
+        [path] if is_json(path) => {
+            let wasm = calculating.wasm.as_deref().map(files::read).transpose()?;
+            // A whole circuit may take any time, and only this machine waits for it.
+            circuit.pack_input(&files::read(path)?, wasm.map(Bytes::from), calculating.limits(u64::MAX))?
+        }
+        [path] if path == Path::new("-") => bail!("only steps can come from a pipe; give a .wtns or a .json file"),
+        [path] => circuit.pack_witness(path)?,
+        _ => bail!(PackError::NotSteps),
     };
     Transaction::begin(out, &[], Access::Private)?.seal(&batch)?;
     Ok(batch)

@@ -1,13 +1,13 @@
-//! `tutti prove`: from a circom circuit and its witness to a proof, in this one process.
+//! `tutti prove`: from a circom circuit and its input or witness to a proof, in this one process.
 
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
-use tutti_circom::{Files, Limits, Sink};
+use tutti_circom::{Files, Sink};
 use tutti_keys::{KeyKind, Secrecy};
 
-use super::circom::pack;
+use super::circom::{Calculating, is_json, pack};
 use crate::circom::PRIVACY_NOTE;
 use crate::keys::{KEYS, Keys};
 use crate::receipt::to_hex;
@@ -22,9 +22,10 @@ pub struct Options {
     /// The circuit
     #[arg(value_name = "CIRCUIT.r1cs")]
     r1cs: PathBuf,
-    /// What snarkjs or circom's calculator wrote; or, with --steps, the steps' inputs in JSON
-    #[arg(value_name = "WITNESS.wtns")]
-    witness: PathBuf,
+    /// Its input, which needs the .wasm where circom put it, or its witness. With --steps: the steps' inputs in JSON,
+    /// or a .wtns for each step, in order
+    #[arg(value_name = "INPUT.json|WITNESS.wtns", required = true)]
+    inputs: Vec<PathBuf>,
     /// Where the keys are kept for next time. `tutti up` can run on this folder [default: CIRCUIT.tutti]
     #[arg(long)]
     dir: Option<PathBuf>,
@@ -50,14 +51,23 @@ pub struct Options {
 impl Options {
     pub async fn run(self, circuits: &Arc<dyn Circuits>) -> Result<()> {
         // A mistyped name should not be found only after the keys are made.
-        std::fs::File::open(&self.witness).with_context(|| format!("cannot read {}", self.witness.display()))?;
-        let r1cs = Files::find(&self.r1cs).r1cs;
+        for input in &self.inputs {
+            std::fs::File::open(input).with_context(|| format!("cannot read {}", input.display()))?;
+        }
+        let Files { r1cs, wasm, .. } = Files::find(&self.r1cs);
+        let needs_wasm = self.steps.is_none() && is_json(&self.inputs[0]);
+        ensure!(
+            !needs_wasm || wasm.exists() || !r1cs.exists(),
+            "an input in JSON needs the witness calculator {}; compile with --wasm, or give a .wtns file",
+            wasm.display()
+        );
+        let calculating = Calculating { run_steps: true, wasm: needs_wasm.then_some(wasm), ..Calculating::default() };
         let dir = self.dir.clone().unwrap_or_else(|| r1cs.with_extension("tutti"));
-        outputs::check(self.out.as_slice(), &[r1cs.clone(), self.witness.clone(), dir.join(KEYS)])?;
+        outputs::check(self.out.as_slice(), &[&[r1cs.clone(), dir.join(KEYS)], &self.inputs[..]].concat())?;
         let keys = self.keys(&r1cs, &dir, circuits).await?;
 
         let spinner = progress::spinner("Proving");
-        let batch = pack(&keys, &self.witness, Sink::Pipe(Box::new(std::io::sink())), Limits::default())?;
+        let batch = pack(&keys, &self.inputs, Sink::Pipe(Box::new(std::io::sink())), &calculating)?;
         let receipt = keys.prove(self.batch_id, &batch).await?;
         drop(spinner);
         let json = serde_json::to_string(&receipt)?;

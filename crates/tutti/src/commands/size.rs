@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use tutti_ceremony::{Store, header_of};
+use tutti_circuit::Recipe;
 use tutti_kernels::Backend;
 
 use super::ceremony::curve_at;
@@ -93,26 +94,63 @@ impl Options {
     }
 
     fn size(&self, job: &Request, circuits: &dyn Circuits) -> Result<()> {
-        let (fleet, speed) = match self.fleet.fleet() {
-            Some(fleet) => (fleet, None),
-            None => {
-                let cut_for = cutter(job, circuits)?;
-                // Flags that make no circuit should not have to wait for the measuring.
-                cut_for(self.fleet.of(WORKERS_MAX))?;
-                let speed = self.speed(job, circuits)?;
-                (self.fewest(cut_for, speed)?, Some(speed))
-            }
-        };
-        let curve = job.curve();
+        #[cfg(feature = "circom")]
+        if let Some((path, _)) = job.circom_path().zip(job.steps) {
+            return self.size_steps(&tutti_circom::Files::find(path), job, circuits);
+        }
+        let (fleet, speed) = self.find_fleet(|| cutter(job, circuits), job, circuits)?;
         let recipe = circuits.recipe(&Request { fleet: Some(fleet), ..job.clone() })?;
-        let cut = keys::cut(curve, &recipe, circuits)?;
+        let cut = keys::cut(job.curve(), &recipe, circuits)?;
+        self.report(&recipe, cut, (fleet, speed), job, circuits)
+    }
+
+    /// Cutting thousands of steps takes many minutes and gigabytes, so this goes by a few of their slices.
+    #[cfg(feature = "circom")]
+    fn size_steps(&self, files: &tutti_circom::Files, job: &Request, circuits: &dyn Circuits) -> Result<()> {
+        let estimate = crate::circom::estimator(files, job)?;
+        let cut_for = |fleet| {
+            let tutti_circom::Estimate { shape, footprint, plain_slices, steps_time, .. } = estimate(Some(fleet))?;
+            Ok(Cut { curve: job.curve(), shape, footprint, plain_slices, extra_witness_time: steps_time })
+        };
+        let (fleet, speed) = self.find_fleet(|| Ok(Box::new(cut_for)), job, circuits)?;
+        self.report(&Recipe::new(tutti_circom::KIND, &()), cut_for(fleet)?, (fleet, speed), job, circuits)?;
+        println!("{}", crate::circom::who_runs_steps(estimate(Some(fleet))?.in_cluster));
+        Ok(())
+    }
+
+    /// The fleet of the flags. Or else the smallest that suffices, with the speed that it was found for.
+    fn find_fleet<'a>(
+        &self,
+        cutter: impl FnOnce() -> Result<Cutter<'a>>,
+        job: &Request,
+        circuits: &dyn Circuits,
+    ) -> Result<(Fleet, Option<Speed>)> {
+        if let Some(fleet) = self.fleet.fleet() {
+            return Ok((fleet, None));
+        }
+        let cut_for = cutter()?;
+        // Flags that make no circuit should not have to wait for the measuring.
+        cut_for(self.fleet.of(WORKERS_MAX))?;
+        let speed = self.speed(job, circuits)?;
+        Ok((self.fewest(cut_for, speed)?, Some(speed)))
+    }
+
+    fn report(
+        &self,
+        recipe: &Recipe,
+        cut: Cut,
+        (fleet, speed): (Fleet, Option<Speed>),
+        job: &Request,
+        circuits: &dyn Circuits,
+    ) -> Result<()> {
+        let curve = job.curve();
         let shape = cut.shape;
         if let Some(header) = job.ceremony_header {
             let too_large =
                 tutti_ceremony::Error::TooLarge { slices: shape.slices, rows_log2: shape.rows_log2, header };
             ensure!(header.serves(&shape), too_large);
         }
-        println!("The keys would be for {}.", keys::describe(curve, &recipe, shape));
+        println!("The keys would be for {}.", keys::describe(curve, recipe, shape));
         let blobs = if job.blobs { " --blobs" } else { "" };
         println!("Its flags are --curve {curve}{blobs} --slices {} --rows-log2 {}.", shape.slices, shape.rows_log2);
         let speed = speed.map_or_else(|| self.speed(job, circuits), Ok)?;

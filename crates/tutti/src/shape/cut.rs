@@ -1,6 +1,7 @@
 //! A circuit in slices of one size, as far as a forecast needs to know it.
 
 use std::ops::RangeInclusive;
+use std::time::Duration;
 
 use ark_ff::PrimeField;
 use tutti_circuit::{Circuit, Footprint, Shape};
@@ -16,11 +17,19 @@ pub struct Cut {
     pub footprint: Footprint,
     /// How many of the active slices have no fifth power.
     pub plain_slices: u32,
+    /// What a batch's witnesses take on one core, beyond what a row's time includes.
+    pub extra_witness_time: Duration,
 }
 
 impl Cut {
     pub fn of<F: PrimeField>(curve: CurveName, circuit: &dyn Circuit<F>) -> Cut {
-        Cut { curve, shape: circuit.shape(), footprint: circuit.footprint(), plain_slices: circuit.plain_slices() }
+        Cut {
+            curve,
+            shape: circuit.shape(),
+            footprint: circuit.footprint(),
+            plain_slices: circuit.plain_slices(),
+            extra_witness_time: circuit.extra_witness_time(),
+        }
     }
 
     /// The least memory in which a worker holds `runs` slices at once, and the most that makes it any faster.
@@ -70,7 +79,7 @@ impl Size {
     pub(crate) fn cuts(&self, curve: CurveName) -> Vec<Cut> {
         let cut = |shape| {
             let footprint = Footprint { own_templates: self.own_templates, ..Footprint::typical(&shape) };
-            Cut { curve, shape, footprint, plain_slices: 0 }
+            Cut { curve, shape, footprint, plain_slices: 0, extra_witness_time: Duration::ZERO }
         };
         (0..u32::BITS).filter_map(|rows_log2| self.shape(rows_log2)).map(cut).collect()
     }

@@ -65,7 +65,8 @@ impl Forecast {
     pub fn wait(&self) -> Duration {
         let Fleet { workers, threads, cores, .. } = self.fleet;
         let slices = f64::from(self.cut.shape.active);
-        let cpu_seconds = self.cpu_seconds() * self.shifted_keys_cost() * self.sharing_cost();
+        let proving_seconds = self.cpu_seconds() * self.shifted_keys_cost() * self.sharing_cost();
+        let cpu_seconds = proving_seconds + self.cut.extra_witness_time.as_secs_f64();
         let balanced = cpu_seconds / f64::from(cores);
         let slice_seconds = cpu_seconds / slices;
         // A lone worker waits for no other.
@@ -213,6 +214,11 @@ impl fmt::Display for Forecast {
         let threads = counted(threads, "thread");
         writeln!(f, "On {}, each with {threads} and {memory_mib} MiB, expect:", counted(workers, "worker"))?;
         writeln!(f, "  wait     {wait} for a proof, at {row_microseconds:.1} µs a row on a core")?;
+        if !self.cut.extra_witness_time.is_zero() {
+            let without = Forecast { cut: Cut { extra_witness_time: Duration::ZERO, ..self.cut }, ..*self };
+            let seconds = seconds - without.wait().as_secs_f64();
+            writeln!(f, "  witness  {seconds:.1} s of that wait, in which the workers run the circuit's steps")?;
+        }
         writeln!(f, "  memory   {least} MiB for a worker's {share:.1} slices, and up to {most} makes it faster")?;
         writeln!(f, "  bytes    up to {:.1} KiB from a worker for each proof", self.bytes() as f64 / 1024.0)?;
         let range = if fewest < busy { format!("from {fewest} to ") } else { String::new() };

@@ -349,6 +349,78 @@ async fn steps_have_values_that_belong_to_one_batch() {
     assert_eq!(json!(receipt(&cluster, 2).public_inputs), words([53, 57, 1, 5, 7, 20, 4]));
 }
 
+#[tokio::test]
+async fn workers_run_steps_that_give_their_states_and_a_bad_one_is_named() {
+    let dir = Folder::new();
+    compiler::compile("ratio", "bn128", "--O1", dir.path());
+    let cluster = Cluster::start_in(dir, "--circuit ratio.r1cs --steps 8 --sizes 2 --rows-log2 4 --workers 2").await;
+    let inputs = |first: u32, steps: &[(u32, u32, u32)]| {
+        let steps = Vec::from_iter(steps.iter().map(|(a, b, end)| json!({"a": a, "b": b, "step_out": [end]})));
+        json!({"step_in": [first], "steps": steps})
+    };
+    // A wrong state, a broken constraint, and a trap in the wasm.
+    for (id, (bad, words)) in (1..).zip([((4, 2, 9), "its step_out"), ((2, 0, 4), "an assertion"), ((1, 0, 4), "zero")])
+    {
+        pack(&cluster, &inputs(0, &[(6, 2, 3), (0, 5, 4), bad]));
+        fails_saying(&mut cluster.tutti("circom pack inputs.json --run-steps --out checked"), words);
+        succeeds(&mut cluster.tutti("submit batch"));
+        let reason = cluster.failure(id).await;
+        assert!(reason.contains("step 2: ") && reason.contains(words), "{reason}");
+    }
+
+    // The last step needs the wasm, which a worker that starts again finds on its own disk.
+    let claimed = pack(&cluster, &inputs(0, &[(6, 2, 3), (0, 5, 4), (0, 0, 12)]));
+    let manifest = std::fs::read(cluster.dir().join("keys/manifest.json")).unwrap();
+    let common = serde_json::from_slice::<Value>(&manifest).unwrap()["assets"]["common"].take();
+    std::fs::remove_file(cluster.dir().join("keys/objects").join(common.as_str().unwrap())).unwrap();
+    let mut cluster = cluster;
+    for worker in cluster.names("worker") {
+        cluster.end(&worker, Signal::KILL).await;
+        cluster.restart(&worker, &[]);
+    }
+    cluster.ready().await;
+    succeeds(&mut cluster.tutti("submit batch"));
+    cluster.proof(4).await;
+    assert_eq!(json!(receipt(&cluster, 4).public_inputs), claimed);
+}
+
+#[test]
+fn a_plain_circuits_input_needs_no_snarkjs() {
+    let dir = Folder::new();
+    let run = |args| tutti(dir.path(), args);
+    let write = |input: &str| std::fs::write(dir.path().join("input.json"), input).unwrap();
+    let wasm = tutti_circom::Files::find(&compiler::compile("factors", "bn128", "--O1", dir.path())).wasm;
+    for (input, words) in [
+        (r#"{"product": 36, "factors": [5, 7]}"#, "the input has no witness: an assertion failed"),
+        (r#"{"product": 35}"#, "takes 3 input values, not 1"),
+        (r#"{"product": 35, "factors": [5]}"#, "`factors` takes 2 values, not 1"),
+        (r#"{"product": 35, "factor": [5, 7]}"#, "no input named `factor`"),
+        ("[35]", "the input is not {"),
+    ] {
+        write(input);
+        fails_saying(&mut run("prove factors.r1cs input.json"), words);
+    }
+    write(r#"{"product": 35, "factors": [5, "0x7"]}"#);
+    let receipt: Value = serde_json::from_str(&succeeds(&mut run("prove factors.r1cs input.json"))).unwrap();
+    assert_eq!(receipt["public_inputs"], json!([0, 35].map(|value| format!("0x{value:064x}"))));
+
+    // The keys have the wasm, if it was there at setup.
+    std::fs::rename(wasm, dir.path().join("moved.wasm")).unwrap();
+    succeeds(&mut run("circom pack --dir factors.tutti input.json --out batch"));
+    fails_saying(&mut run("prove factors.r1cs input.json"), "factors_js/factors.wasm; compile with --wasm");
+    succeeds(&mut run("setup --dir bare --circuit factors.r1cs --insecure-test-keys"));
+    fails_saying(&mut run("circom pack --dir bare input.json --out batch"), "give --wasm");
+    succeeds(&mut run("circom pack --dir bare input.json --wasm moved.wasm --out batch"));
+}
+
+#[test]
+fn a_billion_rows_of_steps_are_sized_without_cutting_them() {
+    let dir = Folder::new();
+    compiler::compile("smt", "bn128", "--O1", dir.path());
+    let said = succeeds(&mut tutti(dir.path(), "size --circuit smt.r1cs --steps 170000 --workers 512 --row-time 5"));
+    assert!(said.contains("--slices 4096 --rows-log2 18") && said.contains("  witness  "), "{said}");
+}
+
 /// Writes the file `batch`, and returns its public inputs.
 fn pack(cluster: &Cluster, inputs: &Value) -> Value {
     std::fs::write(cluster.dir().join("inputs.json"), inputs.to_string()).unwrap();

@@ -1,0 +1,177 @@
+//! Steps that the cluster runs. A slice's input then has its own steps' inputs and states, in place of hints.
+//!
+//! ```text
+//! pack     inputs and states ─▶ for each slice, those of the steps that have a row in it      SliceSteps
+//! worker   ─solve each step, or run its wasm─▶ wires ─▶ hints ─solve the rows─▶ witness       Runner
+//! ```
+//!
+//! A step that a cut runs through is run for both slices. Its wires depend only on the keys and on that step's inputs and
+//! states, so the two agree. A step must end at the state that the next one is given, so a wrong state is refused by the
+//! slice that has its step, and never shows only as a broken copy.
+
+mod input;
+mod runner;
+
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+use ark_ff::PrimeField;
+use rayon::prelude::*;
+use serde::{Deserialize, Serialize};
+use tutti_circuit::{COMMON_ASSET, NoWitness, Refusal, Shape, SliceId, Unavailable, Witness, slice_asset};
+
+pub(super) use self::input::{Placement, write_input};
+use self::input::{SliceSteps, read_input};
+use self::runner::GivenStep;
+pub(crate) use self::runner::{Kit, Runner};
+use super::Steps;
+use super::chain::Wanted;
+use super::names::Names;
+use crate::encoding::load;
+use crate::pack::hints::Hints;
+use crate::slice::Slice;
+use crate::slice::bits::VALUE_BITS_MAX;
+use crate::{Circom, Limits, StepError};
+
+/// With keys whose steps the cluster can run, the byte after any public inputs says what the rest of an input is.
+pub(crate) const HINTS_FOLLOW: u8 = 0;
+pub(crate) const STEPS_FOLLOW: u8 = 1;
+
+/// The asset with the step's [`SignalTable`](super::names::SignalTable).
+pub(crate) const SIGNALS_ASSET: &str = "signals";
+
+/// Each slice runs every step that it has a row of. So the cluster runs no step that is larger than one slice, or than
+/// this many if the constraints give its wires. At both bounds the steps take about half as long as the proving.
+const SOLVED_STEP_SLICES_MAX: u64 = 4;
+/// Nor does it run a step with more rows than this, whose constraints every executor would have to hold.
+pub(crate) const STEP_ROWS_MAX: u64 = 1 << 22;
+
+/// A step's fuel is a few seconds, and more for each row. circomlib's templates need a fifth of the latter. An endless
+/// loop must run out of fuel, and so be named, well before a coordinator's check runs out of time.
+const FUEL_BASE: u64 = 10_000_000_000;
+const FUEL_PER_ROW: u64 = 100_000;
+/// Half of the least that an executor may take.
+const MEMORY_MIB_MAX: u32 = 1024;
+
+/// Steps are solved side by side, up to this many and up to this many bytes of wires.
+const LANES_MAX: usize = 64;
+const LANES_BYTES_MAX: usize = 24 << 20;
+
+/// What a wire takes on a core, for forecasts: journal/circom-in-the-cluster.md.
+const SOLVED_WIRE_SECONDS: f64 = 0.2e-6;
+const WASM_WIRE_SECONDS: f64 = 2.2e-6;
+
+/// How the cluster runs a circuit's steps. The keys fix it, so that all nodes judge a step alike.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct InCluster {
+    /// What a step's wasm may use.
+    pub limits: Limits,
+    /// Whether the constraints give a step's wires, so that the wasm is seldom needed.
+    pub is_solvable: bool,
+    /// The rows of a slot.
+    step_rows: u64,
+    private_inputs: usize,
+    /// What a slice's witness takes in memory, beyond what it takes from hints.
+    pub(crate) other_bytes: usize,
+}
+
+impl InCluster {
+    /// `None` if a step is too large for slices of this shape.
+    pub(crate) fn new<F>(kit: &Kit<F>, steps: &Steps, step_rows: u64, shape: Shape) -> Option<Self> {
+        let is_solvable = kit.solver.is_some();
+        let slices_max = if is_solvable { SOLVED_STEP_SLICES_MAX } else { 1 };
+        (step_rows <= slices_max << shape.rows_log2).then(|| InCluster {
+            limits: Limits { fuel_max: FUEL_BASE + FUEL_PER_ROW * step_rows, memory_mib_max: MEMORY_MIB_MAX },
+            is_solvable,
+            step_rows,
+            private_inputs: kit.signals.private_inputs(),
+            other_bytes: lanes::<F>(steps) * steps.step_wires as usize * size_of::<F>() + kit.instance_bytes,
+        })
+    }
+
+    /// About how long one core takes to run the steps of a full batch.
+    pub(crate) fn time(&self, steps: &Steps, shape: Shape) -> Duration {
+        let wire_seconds = if self.is_solvable { SOLVED_WIRE_SECONDS } else { WASM_WIRE_SECONDS };
+        Duration::from_secs_f64(runs_max(steps, shape) as f64 * f64::from(steps.step_wires) * wire_seconds)
+    }
+
+    /// The most that the slices' steps take in a batch.
+    pub(crate) fn bytes_max(&self, steps: &Steps, shape: Shape) -> u64 {
+        let (state, constants) = (u64::from(steps.carried()), u64::from(steps.constants));
+        let of_slices = u64::from(shape.active) * (1 + constants + 2 * state);
+        (of_slices + runs_max(steps, shape) * (self.private_inputs as u64 + state)) * VALUE_BITS_MAX / 8
+    }
+}
+
+/// Each step is run once, and once more for each cut through it.
+fn runs_max(steps: &Steps, shape: Shape) -> u64 {
+    u64::from(steps.capacity) + u64::from(shape.active) - 1
+}
+
+fn lanes<F>(steps: &Steps) -> usize {
+    (LANES_BYTES_MAX / (steps.step_wires as usize * size_of::<F>())).clamp(1, LANES_MAX)
+}
+
+impl<F: PrimeField> Circom<F> {
+    /// A slice's witness, from what follows [`STEPS_FOLLOW`] in its input.
+    pub(crate) fn witness_from_steps(
+        &self,
+        slice: SliceId,
+        public_inputs: &[F],
+        input: &[u8],
+    ) -> Result<Witness<F>, NoWitness> {
+        let (steps, in_cluster) = self.in_cluster();
+        let SliceSteps { chain, given } = read_input(input, &self.placement(slice), &steps, in_cluster.private_inputs)
+            .ok_or_else(|| {
+                Refusal("its steps' values are too few, too many or too large; pack the batch again".into())
+            })?;
+        let runner = self.runner()?;
+        let (stored, hints) = load::<(Slice<F>, Hints<F>)>(&self.assets, &slice_asset(slice))?;
+        let (mut wires, wanted) = chain.gather(&steps, hints.wires());
+
+        let run = |(given, wanted): &(&[GivenStep<F>], &[Vec<Wanted>])| {
+            let ran = runner.run(given).map_err(|(step, error)| match error {
+                StepError::Machine(_) => NoWitness::from(Unavailable(error.to_string())),
+                _ => Refusal(format!("step {step}: {error}")).into(),
+            })?;
+            let found = ran
+                .iter()
+                .zip(*wanted)
+                .flat_map(|(step, wanted)| wanted.iter().map(|&(wire, place)| (place, step[wire as usize])));
+            Ok(Vec::from_iter(found))
+        };
+        let lanes = lanes::<F>(&steps);
+        let groups: Vec<_> = given.chunks(lanes).zip(wanted.chunks(lanes)).collect();
+        for at_once in groups.chunks(rayon::current_num_threads()) {
+            // In order, so that the same step is named on any number of threads.
+            for found in at_once.par_iter().map(run).collect::<Vec<Result<_, NoWitness>>>() {
+                found?.into_iter().for_each(|(place, value)| wires[place] = value);
+            }
+        }
+        Ok(stored.solve_from_all(public_inputs, hints.all(wires)))
+    }
+
+    /// Compiles the wasm, the first time.
+    pub(crate) fn runner(&self) -> Result<Arc<Runner<F>>, Unavailable> {
+        let mut runner = self.runner.lock().expect("no holder panics");
+        if runner.is_none() {
+            let (steps, in_cluster) = self.in_cluster();
+            *runner = Some(Arc::new(Runner::new(load(&self.assets, COMMON_ASSET)?, steps, in_cluster.limits)?));
+        }
+        Ok(runner.clone().expect("it has been made"))
+    }
+
+    pub(super) fn placement(&self, slice: SliceId) -> Placement {
+        let (steps, InCluster { step_rows, .. }) = self.in_cluster();
+        let head_rows = self.params.rows - step_rows * u64::from(steps.capacity);
+        let [start, end] = [slice, slice + 1].map(|slice| u64::from(slice) << self.params.shape.rows_log2);
+        let rows: Range<u64> = start.saturating_sub(head_rows)..end.min(self.params.rows).saturating_sub(head_rows);
+        let slots = (rows.start / step_rows) as u32..rows.end.div_ceil(step_rows) as u32;
+        Placement { slots, has_head: start < head_rows }
+    }
+
+    fn in_cluster(&self) -> (Steps, InCluster) {
+        self.params.steps.zip(self.params.in_cluster).expect("the cluster runs these keys' steps")
+    }
+}
