@@ -64,7 +64,7 @@ impl Options {
         }?;
         // Two capacities can round up to the same gates, and a cluster on these keys would follow the store's.
         ensure!(
-            recipe.kind == set.recipe.kind && recipe.params == set.recipe.params,
+            recipe.kind == set.recipe.kind && audited_params(&recipe) == audited_params(&set.recipe),
             "the audit failed: the key has this circuit's gates, but was made for `{}` with {}; check the flags",
             set.recipe.kind.escape_debug(),
             set.recipe.params
@@ -163,6 +163,15 @@ impl Options {
         }
         Ok(recipe)
     }
+}
+
+/// A recipe's parameters, but for how a cluster runs circom's steps. That changes no gate, and older keys lack it.
+fn audited_params(recipe: &Recipe) -> serde_json::Value {
+    let mut params = recipe.params.clone();
+    if let Some(params) = params.as_object_mut().filter(|_| recipe.kind == "circom") {
+        params.remove("in_cluster");
+    }
+    params
 }
 
 /// Prints the files that a circom circuit's gates are built from, as `sha256sum` would. It gives the digest by which a
