@@ -1373,7 +1373,7 @@ components:
       description: One queue's settings, and how it is doing.
       properties:
         admitting:
-          description: Whether a new batch would be taken now.
+          description: Whether a new batch would be taken now. If only the smaller sizes would, `problems` says so.
           type: boolean
         backlog:
           description: Batches that are saved and have no outcome yet.
@@ -1554,10 +1554,13 @@ components:
           $ref: '#/components/schemas/Summary'
           description: The totals, as the oldest queue sees them.
         workers:
-          description: Every worker that this leader has met.
+          description: Every worker that this leader has met, but for those that joined with a token and have gone.
           items:
             $ref: '#/components/schemas/WorkerView'
           type: array
+        workers_unseen:
+          description: How many expected workers this leader has never met. It is 0 if any worker has joined with a token.
+          type: integer
       required:
       - summary
       - queues
@@ -1648,7 +1651,7 @@ components:
       description: The health of the cluster and of one of its queues, as the leader sees it.
       properties:
         admitting:
-          description: Whether a new batch would be taken now.
+          description: Whether a new batch would be taken now. If only the smaller sizes would, `problems` says so.
           type: boolean
         backlog:
           description: Batches that are saved and have no outcome yet.
@@ -1751,6 +1754,9 @@ components:
     Summary:
       description: The fleet in a few numbers, as the clients of one queue see it.
       properties:
+        admitting_full:
+          description: Whether the workers and the backlog would let in a batch of the largest size.
+          type: boolean
         alive:
           description: Workers that are connected, answering, and neither hung nor in quarantine.
           type: integer
@@ -1792,6 +1798,9 @@ components:
           type: integer
         slices_without_stand_in:
           description: Slices whose key only one live worker holds.
+          type: integer
+        wanted:
+          description: How many workers the fleet should have, for all its queues.
           type: integer
       required:
       - alive
@@ -1907,14 +1916,12 @@ components:
           $ref: '#/components/schemas/WorkerState'
           description: How it is doing.
         transient:
-          default: false
           description: Whether it joined with a token, and so is forgotten once it has gone.
           type: boolean
         usage:
           $ref: '#/components/schemas/Usage'
           description: What it last reported of its CPU time and memory.
         zone:
-          default: ''
           description: Its zone. Empty if it was given none.
           type: string
       required:
@@ -1940,7 +1947,7 @@ components:
           description: How many there are when all is well.
           type: integer
         for_cadence:
-          description: How many like these it takes to keep the cadence, for an autoscaler. Null until it is measured.
+          description: How many like these it takes to keep the cadence. Null until it is measured.
           type:
           - integer
           - 'null'
@@ -1949,6 +1956,9 @@ components:
           type: integer
         quarantined:
           description: How many are in quarantine, for a wrong reply or for flapping.
+          type: integer
+        wanted:
+          description: How many the fleet should have, for all its queues. An autoscaler follows this.
           type: integer
       required:
       - alive
