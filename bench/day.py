@@ -122,7 +122,9 @@ def main() -> int:
         bench = subprocess.Popen(play)
         stack.callback(bench.kill)
         paid_for = follow(fleet, cluster["urls"], options.workers_max, bench)
-    print(f"The fleet had {min(paid_for)} to {max(paid_for)} workers, and {sum(paid_for) / len(paid_for):.1f} on average.")
+    print(
+        f"The fleet had {min(paid_for)} to {max(paid_for)} workers, and {sum(paid_for) / len(paid_for):.1f} on average."
+    )
     return bench.returncode
 
 

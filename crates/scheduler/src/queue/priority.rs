@@ -97,9 +97,12 @@ impl Queue {
         holder.take_if(|holder| holder.job != oldest.job || (work - holder.work_before > work_max && !is_tiny));
         // An upload may yet be withdrawn, or be passed by another, and would then have used the reservation up.
         if holder.is_none() && now >= *renews_at && oldest.saved.is_some() {
-            let start = oldest.sealed_at.unwrap_or(now).max(*renews_at);
+            let (sealed_at, cadence) = (oldest.sealed_at.unwrap_or(now), self.settings.cadence);
+            let start = sealed_at.max(*renews_at);
             *holder = Some(Holder { job: oldest.job, due_at: start + deadline, work_before: work });
-            *renews_at = now + self.settings.cadence;
+            // A token bucket: one due time in each cadence, but one may come half a cadence early. Otherwise a late seal, a
+            // slow save or a change of leader would put off the due times of all the punctual batches that follow.
+            *renews_at = (*renews_at + cadence).max(sealed_at + cadence / 2).max(now);
         }
     }
 
