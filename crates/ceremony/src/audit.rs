@@ -89,6 +89,7 @@ pub struct HashedCircuit<'a, C: Curve> {
 impl<'a, C: Curve> HashedCircuit<'a, C> {
     /// Hashes the circuit.
     pub fn new(circuit: &'a dyn Circuit<C::Scalar>) -> Result<Self, Error> {
+        tutti_circuit::check_links(circuit)?;
         Ok(HashedCircuit { circuit, digest: tutti_circuit::digest(circuit)? })
     }
 

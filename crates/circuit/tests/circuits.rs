@@ -19,6 +19,7 @@ use tutti_testing::damaged;
 struct Sum {
     chain: Chain<Fr>,
     addend: Variable,
+    change_links: fn(&mut Vec<Link>),
 }
 
 impl Sum {
@@ -34,7 +35,7 @@ impl Sum {
             batch: BatchValues::default(),
             shared: vec![],
         };
-        Sum { chain: Chain::new(step, 3, 6, 4, 3).unwrap().with_sizes(3).unwrap(), addend }
+        Sum { chain: Chain::new(step, 3, 6, 4, 3).unwrap().with_sizes(3).unwrap(), addend, change_links: |_| () }
     }
 
     fn header() -> Header {
@@ -54,7 +55,9 @@ impl Circuit<Fr> for Sum {
     }
 
     fn layout(&self, slice: SliceId) -> Result<Layout<Fr>, Unavailable> {
-        Ok(self.chain.layout(slice))
+        let mut layout = self.chain.layout(slice);
+        (self.change_links)(&mut layout.links);
+        Ok(layout)
     }
 
     fn batch_bytes_max(&self) -> usize {
@@ -96,6 +99,16 @@ fn a_chain_accepts_a_good_batch_and_shares_one_template() {
     let sum = Sum::new();
     assert_eq!(sum.check([10, 7, 286, 7], GOOD), Ok(()));
     assert!(Arc::ptr_eq(&sum.layout(0).unwrap().template, &sum.layout(2).unwrap().template));
+}
+
+#[test]
+fn links_that_leave_no_permutation_are_refused() {
+    assert_eq!(check_links(&Sum::new()), Ok(()));
+    let refusal = |change_links| check_links(&Sum { change_links, ..Sum::new() }).unwrap_err().0;
+    assert!(refusal(|links| links.push(links[0])).contains("two start at"));
+    assert!(refusal(|links| _ = links.pop()).contains("do not close"));
+    assert!(refusal(|links| links[0].successor = links[1].successor).contains("do not close"));
+    assert!(refusal(|links| links[0].successor.0 = 3).contains("a cell that there is not"));
 }
 
 #[test]

@@ -71,6 +71,7 @@ async fn generate<C: NamedCurve<G2: SWCurveConfig<BaseField: Branchless, ZeroFla
 ) -> Result<Manifest, Error> {
     let circuit = C::circuit(catalog, recipe).map_err(Error::Circuit)?;
     let shape = circuit.shape();
+    compute(&circuit, |circuit| tutti_circuit::check_links(&**circuit)).await?;
     let circuit_digest = compute(&circuit, |circuit| tutti_circuit::digest(&**circuit)).await?;
 
     let (by_size, slice_keys) = if secrecy == Secrecy::Real {
