@@ -19,6 +19,9 @@ use crate::{Client, Error, Submitted};
 const PROBE_PERIOD: Duration = Duration::from_millis(250);
 /// How long it gets to answer before the others are asked. That is about as long as a change of leader takes.
 const SILENCE_MAX: Duration = Duration::from_secs(1);
+/// A coordinator is slow if another answers first, though asked this much later, so many times in a row.
+const HEAD_START: Duration = Duration::from_millis(100);
+const SLOW_ANSWERS_MAX: u32 = 6;
 
 /// The writing end of an open batch. Dropping it without [`BatchWriter::seal`] abandons the batch: nothing is saved.
 pub struct BatchWriter(watch::Sender<Written>);
@@ -83,15 +86,21 @@ impl Client {
         (writer, async move { client.send_batch(&request).await })
     }
 
-    /// Returns once a coordinator has stopped answering and another has not.
+    /// Returns once a coordinator has stopped answering, or has become slow, and another has not.
     ///
     /// A coordinator owes an open batch no answer, so the upload itself cannot show that it is paused or cut off. It
     /// counts as silent only if another answers a question that was asked later. So a slow link, or the loss of all
     /// coordinators, does not make the client start again.
     pub(crate) async fn until_silent(&self, coordinator: usize) -> AttemptError {
-        loop {
+        let mut slow_answers = 0;
+        while slow_answers < SLOW_ANSWERS_MAX {
+            let mut was_overtaken = false;
             let another_is_ready = async {
-                sleep(SILENCE_MAX).await;
+                let silence = sleep(SILENCE_MAX);
+                sleep(HEAD_START).await;
+                self.until_another_is_ready(coordinator).await?;
+                was_overtaken = true;
+                silence.await;
                 self.until_another_is_ready(coordinator).await
             };
             tokio::select! {
@@ -101,7 +110,9 @@ impl Client {
                     return AttemptError::Failed(format!("{} has stopped answering", self.urls[coordinator]));
                 }
             }
+            slow_answers = if was_overtaken { slow_answers + 1 } else { 0 };
         }
+        AttemptError::Failed(format!("{} answers slowly", self.urls[coordinator]))
     }
 
     /// `None` if there is no other.

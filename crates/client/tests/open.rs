@@ -25,6 +25,10 @@ struct Upload {
 
 impl Coordinator {
     async fn start() -> Self {
+        Self::answering_after(Duration::ZERO).await
+    }
+
+    async fn answering_after(delay: Duration) -> Self {
         let (sender, uploads) = mpsc::unbounded_channel();
         let submit = async move |headers: HeaderMap, body: Body| {
             assert_eq!(headers["idempotency-key"], "key");
@@ -39,6 +43,7 @@ impl Coordinator {
             if is_silent.load(Ordering::Relaxed) {
                 std::future::pending::<()>().await;
             }
+            tokio::time::sleep(delay).await;
         };
         let routes = axum::Router::new().route("/v1/batches", post(submit)).route("/readyz", get(readyz));
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
@@ -164,4 +169,21 @@ async fn an_abandoned_batch_never_looks_sealed() {
     drop(writer);
     upload.expect_break().await;
     assert!(matches!(submitted.await.unwrap(), Err(Error::Abandoned)));
+}
+
+#[tokio::test]
+async fn an_open_batch_leaves_a_coordinator_that_stays_slow() {
+    let mut slow = Coordinator::answering_after(Duration::from_millis(400)).await;
+    let mut quick = Coordinator::start().await;
+    let (mut writer, upload) = client(&[&slow, &quick]).open_batch("key", false);
+    let submitted = tokio::spawn(upload);
+    writer.write("one".into());
+    let moves = async {
+        slow.receives("one").await.expect_break().await;
+        quick.receives("one").await
+    };
+    let upload = tokio::time::timeout(Duration::from_secs(120), moves).await.expect("the batch moves");
+    writer.seal();
+    upload.expect_seal_and_save().await;
+    assert_eq!(submitted.await.unwrap().unwrap().batch_id, 7);
 }

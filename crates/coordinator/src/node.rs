@@ -8,7 +8,7 @@ use parking_lot::Mutex;
 use tokio::sync::watch;
 use tracing::{info, warn};
 use tutti_guard::MemberStatus;
-use tutti_ledger::{CoordinatorRecord, LeaderRecord, Ledger, QueueRecord, Term};
+use tutti_ledger::{Beat, CoordinatorRecord, LeaderRecord, Ledger, QueueRecord, Term};
 use tutti_net::Connector;
 use tutti_net::credentials::Tokens;
 use tutti_protocol::LedgerIdentity;
@@ -23,7 +23,7 @@ use crate::linked_workers::LinkedWorkers;
 use crate::metrics::Metrics;
 use crate::options::Options;
 use crate::restart::Restarts;
-use crate::takeover::Takeover;
+use crate::takeover::{SlowLeaders, Takeover};
 use crate::upload::Uploads;
 use crate::watchdog::Watchdog;
 
@@ -136,10 +136,14 @@ impl Node {
     pub async fn campaign(self: Arc<Self>) {
         let address = self.options.advertised();
         let mut handovers = Handovers::default();
+        let mut slow_leaders = SlowLeaders::default();
         loop {
             let mut takeover = Takeover::new(self.config.workers_min, self.config.workers_expected);
-            let is_due =
-                |leader: &LeaderRecord, linked| takeover.is_due(leader, linked, self.workers.counts(leader.epoch));
+            let is_due = |leader: &LeaderRecord, beat: Beat| {
+                let here = self.workers.counts(leader.epoch);
+                takeover.is_due(leader, beat.workers, here)
+                    || slow_leaders.is_due(leader, beat, self.ledger.delay(), here.linked)
+            };
             let term = self.ledger.campaign_against(&self.name, &address, self.workers.count.clone(), is_due).await;
             self.contact.wait_for_rollback_checks().await;
             let leader = match self.begin_to_lead(&term).await {

@@ -11,7 +11,9 @@
 //! some of those may not reach this standby. So leadership moves only to a coordinator with more workers, and cannot
 //! go round for ever.
 //!
-//! A leader that is paused or slow, or whose machine is gone, is replaced when its heartbeat stops.
+//! **The leader is slow.** Its heartbeat has its [delay](tutti_ledger::delay), and a standby that is far quicker takes over.
+//!
+//! A leader that is paused, or whose machine is gone, is replaced when its heartbeat stops.
 
 use std::io::ErrorKind;
 use std::time::Duration;
@@ -20,8 +22,9 @@ use futures::FutureExt;
 use tokio::net::TcpStream;
 use tokio::time::{Instant, sleep_until, timeout_at};
 use tokio_util::task::AbortOnDropHandle;
-use tracing::info;
-use tutti_ledger::LeaderRecord;
+use tracing::{info, warn};
+use tutti_ledger::delay::is_far_slower;
+use tutti_ledger::{Beat, LeaderRecord};
 
 use crate::linked_workers::Counts;
 
@@ -32,6 +35,28 @@ const SHORTAGE_TIME_MIN: Duration = Duration::from_secs(2);
 /// A leader with the workers that it needs is replaced only to gain this many. Otherwise one faulty worker could
 /// depose each leader in turn, by linking only to the standbys.
 const GAIN_MIN: u32 = 2;
+
+/// If leading is itself what makes a coordinator slow, each replaces a slow leader no more often than this.
+const SLOW_TAKEOVER_GAP_MIN: Duration = Duration::from_secs(60);
+
+/// The last epoch whose leader this coordinator found slow, and when.
+#[derive(Default)]
+pub(crate) struct SlowLeaders(Option<(u64, Instant)>);
+
+impl SlowLeaders {
+    /// `delay` and `linked` are this standby's. A few workers may always be on their way in or out, but it must have
+    /// nearly as many as the leader, or the leader would take the seat back.
+    pub fn is_due(&mut self, leader: &LeaderRecord, beat: Beat, delay: Option<Duration>, linked: u32) -> bool {
+        let is_too_soon =
+            self.0.is_some_and(|(epoch, at)| epoch != leader.epoch && at.elapsed() < SLOW_TAKEOVER_GAP_MIN);
+        if is_too_soon || !is_far_slower(beat.delay, delay) || linked < beat.workers - beat.workers / 8 {
+            return false;
+        }
+        warn!(leader = leader.name, its_delay = ?beat.delay, own_delay = ?delay, "the leader's network or machine is slow");
+        self.0 = Some((leader.epoch, Instant::now()));
+        true
+    }
+}
 
 pub(crate) struct Takeover {
     workers_needed: u32,
@@ -133,6 +158,19 @@ mod tests {
         assert!(has_died(&closed, 1, of_three(1)).await);
         assert!(!has_died(&open, 1, of_three(1)).await, "it still listens");
         assert!(!has_died(&closed, 2, of_three(1)).await, "the next term is only beginning");
+    }
+
+    #[test]
+    fn a_slow_leader_is_replaced_by_a_standby_with_its_workers_and_not_again_at_once() {
+        let mut slow_leaders = SlowLeaders::default();
+        let mut is_due = |epoch, leader_ms, linked| {
+            let leader = LeaderRecord { name: "leader".into(), address: String::new(), epoch };
+            let beat = Beat { count: 1, workers: 16, delay: Some(Duration::from_millis(leader_ms)) };
+            slow_leaders.is_due(&leader, beat, Some(Duration::from_millis(2)), linked)
+        };
+        assert!(!is_due(1, 10, 16) && !is_due(1, 200, 10));
+        assert!(is_due(1, 200, 15) && is_due(1, 200, 15), "a bid that has failed is repeated");
+        assert!(!is_due(3, 200, 16));
     }
 
     #[test]

@@ -23,7 +23,7 @@ use crate::plan::{Order, Report, Request, Round, Scrubs, Start, State};
 use crate::process::{self, Birth, Etcd};
 use crate::recovery::Recovery;
 use crate::rejoin::Clearance;
-use crate::{Error, Options, admin, promotion, quorum, rejoin, reread, upkeep};
+use crate::{Error, Options, admin, giving_way, promotion, quorum, rejoin, reread, upkeep};
 
 const POLL_PERIOD: Duration = Duration::from_millis(100);
 const PROBE_PERIOD: Duration = Duration::from_millis(400);
@@ -117,6 +117,7 @@ impl Guard {
             earlier_copies: 0,
             has_bodies: false,
             refuses_bodies: None,
+            delay: None,
         };
         let copies = Copies::new(&options.data_dir);
         let (report, order) = (watch::Sender::new(report), watch::Sender::new(None));
@@ -144,7 +145,7 @@ impl Guard {
             self.report.send_modify(|report| {
                 (report.session, report.order) = (rand::random(), order.map(|(order, _)| order));
                 (report.state, report.pledge) = (State::Looking, None);
-                (report.scrubs, report.has_bodies) = (Scrubs::default(), false);
+                (report.scrubs, report.has_bodies, report.delay) = (Scrubs::default(), false, None);
             });
             let mut etcd = None;
             let why = tokio::select! {
@@ -435,6 +436,7 @@ impl Guard {
                 Err(Error::Flaw(flaw))
             }
             never = self.bodies.keep_copying() => match never {},
+            never = giving_way::keep(peers, *me, ledger, &self.options.data_dir, report) => match never {},
             never = upkeep::keep(peers, *me, self.options.quota_mib << 20) => match never {},
         }
     }

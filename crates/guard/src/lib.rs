@@ -55,6 +55,7 @@ mod copies;
 mod detour;
 mod disk;
 mod error;
+mod giving_way;
 mod guard;
 mod inspection;
 mod lobby;

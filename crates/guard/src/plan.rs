@@ -12,7 +12,7 @@ mod model;
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
-use std::time::SystemTime;
+use std::time::{Duration, SystemTime};
 
 use serde::{Deserialize, Serialize};
 use tutti_ledger::Address;
@@ -59,6 +59,8 @@ pub struct Report {
     pub has_bodies: bool,
     /// Why its disk takes no bodies, if it does not.
     pub refuses_bodies: Option<String>,
+    /// Its [delay](tutti_ledger::delay) while it votes, or the time that its own etcd and disk take, if that is longer.
+    pub delay: Option<Duration>,
 }
 
 /// A guard numbers its scrubs from 1 in each session.
@@ -482,6 +484,7 @@ mod tests {
             earlier_copies: 0,
             has_bodies: false,
             refuses_bodies: None,
+            delay: None,
         }
     }
 

@@ -195,9 +195,11 @@ fn flags(options: &Options, birth: &Birth, detour: &Detour) -> [String; 9] {
     };
     let is_covered = |old: &SocketAddr| options.listen_ip().is_unspecified() && old.port() == me.peer_port;
     let old_listen = detour.old_loopback_address().filter(|old| !is_covered(old)).map(|old| format!(",https://{old}"));
-    let members: Vec<_> = urls.iter().map(|url| format!("{}={url}", authority(url))).collect();
+    let (name, own_url) = (me.member_name(options.member), detour.old_url.clone().unwrap_or_else(|| me.peer_url()));
+    let entry = |url: &String| format!("{}={url}", if *url == own_url { &name } else { authority(url) });
+    let members: Vec<_> = urls.iter().map(entry).collect();
     [
-        format!("--name={}", authority(detour.old_url.as_ref().unwrap_or(&me.peer_url()))),
+        format!("--name={name}"),
         format!("--listen-client-urls=unixs://{CLIENT_SOCKET}"),
         // Given `unixs` here, etcd 3.4 would speak TLS and 3.5 would not.
         format!("--listen-peer-urls=unix://{PEER_SOCKET}{}", old_listen.unwrap_or_default()),

@@ -106,12 +106,23 @@ async fn tidy(etcd: &Client, quota_bytes: u64) -> Result<(), CallError> {
 
 /// If the member at `me` leads, has another voter lead, so that stopping it costs no election.
 pub async fn hand_over(peers: &Peers, me: usize) -> Result<(), CallError> {
-    let (etcd, deadline) = (&peers.etcd[me], Duration::from_secs(1));
+    hand_over_to(peers, me, |_| true, Duration::from_secs(1)).await
+}
+
+/// As [`hand_over`], to a member whose place `may_lead`. Each step has until `deadline`.
+pub async fn hand_over_to(
+    peers: &Peers,
+    me: usize,
+    may_lead: impl Fn(usize) -> bool,
+    deadline: Duration,
+) -> Result<(), CallError> {
+    let etcd = &peers.etcd[me];
     let status = etcd.call(Status {}, deadline).await?;
     if status.is_leader() {
         let members = etcd.call(MemberList {}, deadline).await?.members;
         // etcd takes no write while it tries to hand over, so the heir must be one that can take over.
         let voters = members.iter().filter(|member| !member.is_learner && member.id != status.leader);
+        let voters = voters.filter(|member| peers.place_of(member).is_some_and(&may_lead));
         let heirs: FuturesUnordered<_> =
             voters.map(async |member| is_fit(peers, member).await.then_some(member)).collect();
         if let Ok(Some(heir)) = timeout(deadline, heirs.filter_map(std::future::ready).next()).await {

@@ -47,13 +47,13 @@ impl Ledger {
     /// As [`Ledger::campaign`], but takes the seat from a live leader too, once `should_replace` says so.
     ///
     /// `workers` counts the workers that are linked to this coordinator. A leader writes its count with each beat, and
-    /// `should_replace` is given the latest.
+    /// `should_replace` is given the latest beat.
     pub async fn campaign_against(
         &self,
         name: &str,
         address: &str,
         workers: Arc<AtomicU32>,
-        mut should_replace: impl FnMut(&LeaderRecord, u32) -> bool,
+        mut should_replace: impl FnMut(&LeaderRecord, Beat) -> bool,
     ) -> Term {
         let mut watch = Watch { seat: None, beat: None, since: Instant::now(), polled_at: Instant::now(), polls: 0 };
         loop {
@@ -76,7 +76,7 @@ impl Ledger {
         address: &str,
         workers: &Arc<AtomicU32>,
         watch: &mut Watch,
-        should_replace: &mut impl FnMut(&LeaderRecord, u32) -> bool,
+        should_replace: &mut impl FnMut(&LeaderRecord, Beat) -> bool,
     ) -> Result<Option<Term>, Error> {
         let mut entries: BTreeMap<_, _> = self.read_all(SEAT.into()..only(EPOCH).end).await?.into_iter().collect();
         let (seat, beat) = (entries.remove(SEAT), entries.remove(BEAT));
@@ -98,8 +98,7 @@ impl Ledger {
             }
         };
         let beat = watch.beat.as_ref().and_then(|bytes| decode::<Beat>(BEAT, bytes).ok());
-        let leader_workers = beat.map_or(0, |beat| beat.workers);
-        let mut is_unfit = || matches!(&seat, Seat::Held(leader) if should_replace(leader, leader_workers));
+        let mut is_unfit = || matches!(&seat, Seat::Held(leader) if should_replace(leader, beat.unwrap_or_default()));
         if !self.is_free(&seat, name, watch) && !is_unfit() {
             return Ok(None);
         }
@@ -139,6 +138,11 @@ impl Ledger {
         is_our_earlier_term || (watch.polls >= POLLS_MIN && watch.since.elapsed() >= takeover_after)
     }
 
+    /// This process's [delay](crate::delay), if the ledger is replicated. It is unknown for two seconds after the first call.
+    pub fn delay(&self) -> Option<Duration> {
+        self.store.delay()
+    }
+
     /// Writes heartbeats for the holder of `seat`, until it is deposed or the store stays silent for a whole deadline.
     pub(crate) async fn beat(&self, seat: &Bytes, workers: &AtomicU32) -> Error {
         if self.options.takeover_after.is_none() {
@@ -148,7 +152,7 @@ impl Ledger {
         let mut count = 0_u64;
         loop {
             count += 1;
-            let beat = Beat { count, workers: workers.load(Relaxed) };
+            let beat = Beat { count, workers: workers.load(Relaxed), delay: self.delay() };
             // Nobody can take the seat of a full store, so there it is enough to check it, even if a beat is in doubt.
             let write_or_check = || async {
                 match self.store.commit(fenced.clone().put(BEAT, encode(&beat))).await {

@@ -417,3 +417,13 @@ async fn a_backup_goes_where_a_link_leads() {
         earlier = kept;
     }
 }
+
+#[tokio::test]
+async fn a_backup_has_the_verifying_keys_that_outcomes_name() {
+    let (rig, restored) = (Rig::new(KEY, 1).await, Rig::empty());
+    rig.term().await.keep_verifying_key("0x01", b"key").await.unwrap();
+    rig.back_up().await.unwrap();
+    restored.restore(&rig.file(), 2).await.unwrap();
+    assert_eq!(restored.ledger().verifying_key("0x01").await, Ok(Some("key".into())));
+    assert_eq!(restored.ledger().verifying_key("0x02").await, Ok(None));
+}

@@ -7,7 +7,7 @@ use axum::http::StatusCode;
 use axum::response::IntoResponse;
 use serde::Deserialize;
 use tutti_api::{KeyRole, KeySet, KeySets};
-use tutti_keys::{INSECURE_WARNING, key_lines};
+use tutti_keys::{INSECURE_WARNING, is_test_key, key_lines};
 use tutti_ledger::{Alternate, DEFAULT_QUEUE, KeyChange, KeySetRecord, QueueChange};
 
 use super::call::{Answer, Call, Leading};
@@ -30,7 +30,10 @@ struct Force {
 /// The current set's largest verifying key, or the key with a digest that an outcome gives.
 pub(super) async fn verifying_key(call: Call) -> Answer<impl IntoResponse> {
     let Which { digest } = call.query()?;
-    let set = find_set(&call, digest.as_deref()).await?;
+    let set = match (find_set(&call, digest.as_deref()).await, &digest) {
+        (Err(problem), Some(digest)) => kept_for_outcomes(&call, digest).await?.ok_or(problem)?,
+        (set, _) => set?,
+    };
     let key = digest.and_then(|digest| set.key_with(&digest)).or(set.keys.last()).expect("a set has a key");
     Ok((set.warning(), format!("0x{}", hex::encode(key))))
 }
@@ -50,7 +53,7 @@ pub(super) async fn verifying_keys(call: Call) -> Answer<impl IntoResponse> {
 struct SetKeys {
     keys: Vec<Vec<u8>>,
     is_insecure: bool,
-    /// The set, if `keys` has only the largest size's key, which is all that the ledger keeps.
+    /// The set, if `keys` has only the largest size's key, which is all that a queue's record has.
     unread: Option<KeySetRecord>,
 }
 
@@ -90,6 +93,17 @@ async fn find_set(call @ Call { node, queue, .. }: &Call, digest: Option<&str>) 
         }
     }
     Err(Problem::not_found("no key has this digest; /v1/keys lists the sets"))
+}
+
+/// A smaller size's key that an outcome names. The ledger has such a key, whatever has become of its set.
+async fn kept_for_outcomes(call: &Call, digest: &str) -> Answer<Option<SetKeys>> {
+    check_started(&call.node)?;
+    call.read(call.node.ledger.progress(&call.queue)).await?;
+    if digest.len() != key_digest(&[]).len() || !digest.bytes().all(|byte| byte.is_ascii_alphanumeric()) {
+        return Ok(None);
+    }
+    let key = call.read(call.node.ledger.verifying_key(digest)).await?;
+    Ok(key.map(|key| SetKeys { is_insecure: is_test_key(&key), keys: vec![key.into()], unread: None }))
 }
 
 /// `None` if the set has left both the service and the key store.

@@ -70,7 +70,7 @@ async fn overwrite(rig: &Rig, member: usize, old: &[u8], new: &[u8]) {
 }
 
 /// Returns etcd's term in which the member leads.
-async fn make_leader(rig: &Rig, member: usize) -> u64 {
+pub async fn make_leader(rig: &Rig, member: usize) -> u64 {
     let (identity, deadline) = (Identity::load(rig.dir.path()).unwrap(), Duration::from_secs(3));
     let etcd: Vec<_> = rig.cluster.members.iter().map(|member| Client::new(member, &identity).unwrap()).collect();
     let mut term = 0;
@@ -140,7 +140,6 @@ async fn a_member_that_skips_writes_is_named_and_mended_and_restarts_lose_nothin
 
 /// Another client's writes take the member past the last revision that the reader has seen.
 #[tokio::test]
-#[should_panic(expected = "known issue: a member that has skipped a write is believed")]
 async fn later_writes_do_not_hide_that_a_member_has_skipped_one() {
     let rig = with_entry().await;
     let [reader, other] = [store(&rig), store(&rig)];
@@ -155,7 +154,7 @@ async fn later_writes_do_not_hide_that_a_member_has_skipped_one() {
             commit(&other, Transaction::default().put("TEST/2", "other".into())).await;
         }
         let found = answer(async || Ok(reader.read(only("TEST/1"), 1).await?)).await.unwrap();
-        assert_eq!(found[0].1, "fenced", "known issue: a member that has skipped a write is believed");
+        assert_eq!(found[0].1, "fenced", "a member that has skipped a write is believed");
     }
 }
 

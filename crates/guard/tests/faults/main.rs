@@ -133,6 +133,7 @@ async fn a_coordinator_that_has_not_heard_of_a_move_works_with_another_member_do
     rig.healed().await;
     rig.terminate(0);
     until("the ledger answers", async || ledger.all_progress().await.is_ok()).await;
+    until("a batch is saved", async || ledger.campaign("a", "").await.accept(load::batch(1)).await.is_ok()).await;
 }
 
 #[tokio::test]

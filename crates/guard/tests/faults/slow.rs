@@ -8,10 +8,11 @@ use tokio::net::{TcpListener, TcpStream};
 use tokio::time::sleep;
 use tutti_ledger::credentials::Identity;
 use tutti_ledger::etcd::Address;
-use tutti_ledger::etcd::messages::Range;
+use tutti_ledger::etcd::messages::{Range, Status};
 use tutti_ledger::store::{EtcdStore, Store, StoreError, Transaction};
 
-use crate::rig::{Rig, until};
+use crate::bits::make_leader;
+use crate::rig::{Rig, signal, until};
 
 const WRITES_IN_A_ROW: usize = 3;
 
@@ -106,4 +107,34 @@ async fn a_slow_ledger_that_is_over_its_quota_says_that_it_is_full() {
         quick.free_bytes() == 0 && slow.commit(write.clone()).await == Err(StoreError::Full)
     })
     .await;
+}
+
+/// The pauses are too short for etcd to hold an election of its own.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_slow_member_gives_up_the_lead() {
+    let rig = Rig::running().await;
+    let load = crate::load::Load::start(&rig);
+    let stutter = async {
+        loop {
+            signal("STOP", rig.etcd_pid(0));
+            sleep(Duration::from_millis(330)).await;
+            signal("CONT", rig.etcd_pid(0));
+            sleep(Duration::from_millis(30)).await;
+        }
+    };
+    // A busy machine may cause an election all the same.
+    let has_given_way = async || {
+        let has_asked = std::fs::read_to_string(rig.log(0)).unwrap().contains("is slow, so another is asked to lead");
+        if !has_asked {
+            make_leader(&rig, 0).await;
+        }
+        has_asked && rig.etcd(0).call(Status {}, Duration::from_secs(3)).await.is_ok_and(|status| !status.is_leader())
+    };
+    make_leader(&rig, 0).await;
+    tokio::select! {
+        () = stutter => {}
+        () = until("the slow member has handed over", has_given_way) => {}
+    }
+    signal("CONT", rig.etcd_pid(0));
+    load.check(&rig).await;
 }

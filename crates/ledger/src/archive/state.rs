@@ -78,7 +78,8 @@ impl Ledger {
     /// The store's state. No change may be made meanwhile.
     pub(crate) async fn read_state(&self) -> Result<State, Error> {
         let folders = schema::contents().into_iter().filter(|keys| *keys != schema::chunks());
-        let ranges: Vec<Range<Key>> = folders.chain([schema::revocations()]).chain(SINGLE_KEYS.map(only)).collect();
+        let ranges: Vec<Range<Key>> =
+            folders.chain([schema::revocations(), schema::verifying_keys()]).chain(SINGLE_KEYS.map(only)).collect();
         let mut entries = BTreeMap::new();
         for keys in ranges {
             entries.extend(without_seeds(self.read_all(keys).await?)?);

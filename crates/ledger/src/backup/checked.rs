@@ -81,7 +81,7 @@ impl Backup {
     /// Says whether the item agrees with those before it.
     fn take_in(&mut self, item: Item, tally: &mut Tally) -> bool {
         match item {
-            Item::Head(_) | Item::Revocation { .. } => true,
+            Item::Head(_) | Item::Revocation { .. } | Item::VerifyingKey { .. } => true,
             Item::Body { queue, id, body } => tally.bodies.insert((queue, id), crate::digest(&body)).is_none(),
             Item::LostBody { queue, id } => self.lost_bodies.insert((queue, id)),
             Item::Batch { queue, id, record, outcome } => {

@@ -57,6 +57,9 @@ impl<'a> Cover<'a> {
                 Some(Item::Request { id: own, digest: own_digest, .. }) if (own, own_digest) == (id, digest) => None,
                 _ => Some(format!("the idempotency key of batch {id} of `{queue}`")),
             },
+            Item::VerifyingKey { digest, .. } => {
+                self.find(item.place())?.is_none().then(|| format!("the verifying key {digest}"))
+            }
             Item::Revocation { worker } => {
                 self.find(item.place())?.is_none().then(|| format!("the revocation of `{worker}`"))
             }

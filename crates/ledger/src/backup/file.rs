@@ -2,7 +2,8 @@
 //!
 //! ```text
 //! a title that names the format, then items, each after its length (u32, little-endian), then the BLAKE3 hash of all that
-//! items: Head; for each queue, every Body or LostBody, every Batch from the newest, Queue, and every Request; every Revocation
+//! items: Head; for each queue, every Body or LostBody, every Batch from the newest, Queue, and every Request; every Revocation;
+//!        every VerifyingKey
 //! ```
 
 use std::cmp::Reverse;
@@ -58,6 +59,11 @@ pub enum Item {
         queue: QueueName,
         id: BatchId,
     },
+    /// Only a ledger that has proven with several sizes has any.
+    VerifyingKey {
+        digest: String,
+        key: Bytes,
+    },
 }
 
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]
@@ -84,6 +90,7 @@ pub enum Place {
     Head,
     Queue(QueueName, PlaceInQueue),
     Revocation(String),
+    VerifyingKey(String),
 }
 
 #[derive(PartialEq, Eq, PartialOrd, Ord)]
@@ -104,6 +111,7 @@ impl Item {
             Item::Batch { queue, id, .. } => Place::Queue(queue.clone(), PlaceInQueue::Batch(Reverse(*id))),
             Item::Queue { name, .. } => Place::Queue(name.clone(), PlaceInQueue::Queue),
             Item::Request { queue, hash, .. } => Place::Queue(queue.clone(), PlaceInQueue::Request(hash.clone())),
+            Item::VerifyingKey { digest, .. } => Place::VerifyingKey(digest.clone()),
             Item::Revocation { worker } => Place::Revocation(worker.clone()),
         }
     }

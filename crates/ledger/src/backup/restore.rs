@@ -132,7 +132,7 @@ impl Ledger {
         }
         let mut cover = Cover::new(backup)?;
         let check = |item| match item {
-            Item::Revocation { .. } => Ok(()), // A restore keeps these.
+            Item::Revocation { .. } | Item::VerifyingKey { .. } => Ok(()), // A restore keeps these.
             item => cover.lack(&item)?.map_or(Ok(()), |lack| Err(BackupError::LedgerHoldsMore(lack))),
         };
         self.list_items(self.head().await?, check).await
@@ -224,6 +224,7 @@ impl<'a> Restore<'a> {
                     self.put_record(first.key(&queue), &first).await?;
                 }
             }
+            Item::VerifyingKey { digest, key } => self.put(schema::verifying_key(&digest), &key).await?,
             Item::Revocation { worker } => self.put(schema::revocation(&worker), &[]).await?,
         }
         Ok(())

@@ -97,6 +97,9 @@ impl Ledger {
         for worker in self.revoked().await? {
             sink(Item::Revocation { worker })?;
         }
+        for (digest, key) in self.verifying_keys().await? {
+            sink(Item::VerifyingKey { digest, key })?;
+        }
         Ok(())
     }
 

@@ -13,7 +13,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, BufReader};
 use tokio::net::TcpStream;
-use tokio::sync::Semaphore;
+use tokio::sync::{Semaphore, watch};
 use tokio::time::timeout;
 use tokio_rustls::TlsConnector;
 use tokio_rustls::client::TlsStream;
@@ -96,7 +96,7 @@ type Connection = TlsStream<BufReader<Socket>>;
 /// A member's holder, as others reach it. It connects when first used.
 #[derive(Clone)]
 pub struct Remote {
-    address: Arc<Address>,
+    address: watch::Sender<Address>,
     place: Place,
     tls: TlsConnector,
     idle: Arc<Mutex<Vec<Connection>>>,
@@ -106,7 +106,12 @@ pub struct Remote {
 impl Remote {
     pub fn new(address: Address, place: Place, tls: TlsConnector) -> Self {
         let connections = Arc::new(Semaphore::new(CONNECTIONS_MAX));
-        Self { address: address.into(), place, tls, idle: Arc::default(), connections }
+        Self { address: watch::Sender::new(address), place, tls, idle: Arc::default(), connections }
+    }
+
+    pub fn move_to(&self, address: Address) {
+        self.address.send_replace(address);
+        self.idle().clear();
     }
 
     /// A call that has begun goes on if its caller gives up. So the slowest member of a save keeps its connections.
@@ -133,8 +138,8 @@ impl Remote {
                 Err(_) => self.idle().clear(), // The member may have restarted since they were made.
             }
         }
-        let Address { host, guard_port, .. } = &*self.address;
-        let socket = timeout(CONNECT_TIME_MAX, TcpStream::connect((host.as_str(), *guard_port))).await??;
+        let Address { host, guard_port, .. } = self.address.borrow().clone();
+        let socket = timeout(CONNECT_TIME_MAX, TcpStream::connect((host.as_str(), guard_port))).await??;
         let connection = self.tls.connect(MEMBER_NAME.try_into().expect("it is a DNS name"), tune(socket)?).await?;
         self.exchange_on(connection, request, bytes).await
     }
@@ -156,7 +161,7 @@ impl Remote {
     }
 
     fn failure(&self, why: impl std::fmt::Display) -> StoreError {
-        let Address { host, guard_port, .. } = &*self.address;
+        let Address { host, guard_port, .. } = self.address.borrow().clone();
         StoreError::Unavailable(format!("the bodies of member {}, at {host}:{guard_port}: {why}", self.place.member))
     }
 

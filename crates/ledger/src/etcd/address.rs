@@ -29,6 +29,17 @@ impl Address {
         format!("https://{}:{}", self.url_host(), self.peer_port)
     }
 
+    /// The name in etcd of the member at `place`. etcd tells it to anyone who asks, who so learns where the member is now.
+    pub fn member_name(&self, place: usize) -> String {
+        format!("{place}@{self}")
+    }
+
+    /// The place and the address in an [`Address::member_name`].
+    pub(crate) fn in_member_name(name: &str) -> Option<(usize, Self)> {
+        let (place, address) = name.split_once('@')?;
+        place.parse().ok().zip(Self::parse(address))
+    }
+
     fn url_host(&self) -> String {
         if self.host.contains(':') { format!("[{}]", self.host) } else { self.host.clone() }
     }

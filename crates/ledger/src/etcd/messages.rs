@@ -220,10 +220,10 @@ pub struct Compact {
 pub struct Member {
     #[prost(uint64, tag = 1)]
     pub id: u64,
+    #[prost(string, tag = 2)]
+    pub name: String,
     #[prost(string, repeated, tag = 3)]
     pub peer_urls: Vec<String>,
-    #[prost(string, repeated, tag = 4)]
-    pub client_urls: Vec<String>,
     #[prost(bool, tag = 5)]
     pub is_learner: bool,
 }

@@ -32,16 +32,12 @@ pub struct Client(Channel);
 impl Client {
     /// Must be called inside a tokio runtime.
     pub fn new(member: &Address, identity: &Identity) -> Result<Self, credentials::Error> {
-        Self::at(member.client_url(), identity)
-    }
-
-    pub(crate) fn at(url: String, identity: &Identity) -> Result<Self, credentials::Error> {
         let tls = ClientTlsConfig::new()
             .domain_name(MEMBER_NAME)
             .ca_certificate(Certificate::from_pem(&identity.authority))
             .identity(tonic::transport::Identity::from_pem(&identity.certificate, &identity.key))
             .timeout(CONNECT_TIME_MAX);
-        let endpoint = Endpoint::from_shared(url)?
+        let endpoint = Endpoint::from_shared(member.client_url())?
             .tls_config(tls)?
             .connect_timeout(CONNECT_TIME_MAX)
             .http2_keep_alive_interval(PING_PERIOD)

@@ -1,26 +1,29 @@
 //! The replicated engine: three or five etcd members.
 
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicI64, AtomicU64, AtomicUsize};
-use std::sync::{Arc, Mutex};
+use std::sync::{Arc, Mutex, OnceLock};
 use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
 use futures::StreamExt;
-use futures::future::try_join_all;
+use futures::future::{join_all, try_join_all};
 use futures::stream::FuturesUnordered;
 use prost::Message;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout};
 
+use super::gauge;
+use super::members::{Members, STATUS_TIME_MAX, Traffic};
 use super::pacing::Pacing;
 use super::{Key, Store, StoreError, Transaction, only};
-use crate::bodies::{self, Holder, Place, Remote};
+use crate::bodies::Holder;
 use crate::credentials::{self, Identity};
-use crate::etcd::messages::{self, Call, Header, KeyValue, MemberList, Status, Txn, TxnAnswer};
+use crate::etcd::messages::{self, Call, Header, KeyValue, Status, Txn, TxnAnswer};
 use crate::etcd::requests::{range, to_commit, to_empty, to_read, without_bounds};
 use crate::etcd::{Address, CallError, Client, barrier};
 
@@ -33,10 +36,10 @@ const FULL_TIME: Duration = Duration::from_secs(2);
 const SMALL_BYTES_MAX: usize = 32 << 10;
 /// The most copies of one call.
 const COPIES_MAX: usize = 20;
-/// How long a member may take over a question that it answers from its memory.
-const STATUS_TIME_MAX: Duration = Duration::from_secs(1);
 /// However many calls are late, the members are asked about elections no more often than this.
 const LOOK_GAP_MIN: Duration = Duration::from_millis(50);
+/// This often, a read goes to every member, to find the quickest two, and etcd is asked where its members are.
+const SURVEY_PERIOD: Duration = Duration::from_secs(1);
 
 /// A store in an etcd cluster.
 ///
@@ -48,16 +51,22 @@ const LOOK_GAP_MIN: Duration = Duration::from_millis(50);
 /// it fails its checksum, or if the member has applied fewer writes than an earlier answer showed. The call then goes
 /// to the next member. If most members give suspect answers, the ledger itself is damaged or has gone back, and the
 /// last such answer is passed on for it to judge. Later writes hide that a member has skipped one, so a member that was
-/// seen to do so stays suspect until it has joined again.
+/// seen to do so stays suspect until it has joined again. Only the writer sees that, so a read asks two members, and
+/// takes the [later answer](lateness).
 ///
 /// An entry that is missing fails no checksum. A running etcd ends when it misses one, but one that has restarted knows
 /// no better. So after each of etcd's elections, a member's reads count only once a second member has as many entries.
 pub struct EtcdStore {
     small: Lane,
     bulk: Lane,
-    holders: Vec<Arc<dyn Holder>>,
+    members: Arc<Members>,
     /// The member to ask first: etcd's leader as far as we know, which saves one trip over the network.
     favourite: Arc<AtomicUsize>,
+    /// The other member that a read asks: the last that was quick to answer one.
+    second: AtomicUsize,
+    surveyed_at: Mutex<Option<Instant>>,
+    moves_followed_at: Mutex<Option<Instant>>,
+    delay: OnceLock<watch::Receiver<Option<Duration>>>,
     /// The last term of etcd's in which we looked for its leader.
     raft_term: AtomicU64,
     /// The last that a late call has found, and when one last looked.
@@ -69,27 +78,22 @@ pub struct EtcdStore {
     vouched_for: Mutex<BTreeMap<u64, u64>>,
     /// The ids of the members that have refused a write, over a damaged entry, which another member has whole.
     diverged: Arc<Mutex<BTreeSet<u64>>>,
-    /// The members that etcd has at other addresses than we were given, as after one has moved. They only vouch.
-    unlisted: Mutex<Vec<Client>>,
-    listed_urls: BTreeSet<String>,
-    identity: Identity,
     /// When etcd last refused a write for lack of space.
     refused_at: Mutex<Option<Instant>>,
 }
 
-/// A connection to each member. Large transactions have their own, so that small ones do not queue behind them.
 struct Lane {
-    clients: Vec<Client>,
+    traffic: Traffic,
     pacing: Pacing,
 }
 
 impl Lane {
     /// Sends the next of a call's `forms` only if the last is refused for lack of space.
-    async fn call(&self, member: usize, forms: &[impl Call<Answer: Into<TxnAnswer>>]) -> Result<TxnAnswer, CallError> {
+    async fn call(&self, client: Client, forms: &[impl Call<Answer: Into<TxnAnswer>>]) -> Result<TxnAnswer, CallError> {
         let sent = Instant::now();
         let mut answer = Err(CallError::internal("a call has no form"));
         for form in forms {
-            answer = self.clients[member].call(form.clone(), CALL_TIME_MAX).await;
+            answer = client.call(form.clone(), CALL_TIME_MAX).await;
             if !answer.as_ref().is_err_and(is_no_space) {
                 break;
             }
@@ -109,19 +113,18 @@ impl EtcdStore {
     /// Connects when first used. Must be called inside a tokio runtime.
     pub fn new(members: &[Address], identity: &Identity) -> Result<Self, credentials::Error> {
         assert!(!members.is_empty(), "a ledger has members");
-        let lane = |gap_min_ms| {
-            let clients: Result<_, _> = members.iter().map(|member| Client::new(member, identity)).collect();
-            let pacing = Pacing::new(Duration::from_millis(gap_min_ms), members.len());
-            clients.map(|clients| Lane { clients, pacing })
-        };
-        let tls = identity.connector(vec![bodies::PROTOCOL.into()])?;
-        let holder = |(member, address): (usize, &Address)| -> Arc<dyn Holder> {
-            Arc::new(Remote::new(address.clone(), Place { member, members: members.len() }, tls.clone()))
+        let lane = |traffic, gap_min_ms| Lane {
+            traffic,
+            pacing: Pacing::new(Duration::from_millis(gap_min_ms), members.len()),
         };
         Ok(Self {
-            holders: members.iter().enumerate().map(holder).collect(),
-            small: lane(100)?,
-            bulk: lane(1000)?,
+            members: Arc::new(Members::new(members, identity)?),
+            small: lane(Traffic::Small, 100),
+            bulk: lane(Traffic::Bulk, 1000),
+            second: AtomicUsize::default(),
+            surveyed_at: Mutex::default(),
+            moves_followed_at: Mutex::default(),
+            delay: OnceLock::new(),
             favourite: Arc::default(),
             raft_term: AtomicU64::default(),
             election: watch::Sender::default(),
@@ -129,15 +132,12 @@ impl EtcdStore {
             revision: AtomicI64::default(),
             vouched_for: Mutex::default(),
             diverged: Arc::default(),
-            unlisted: Mutex::default(),
-            listed_urls: members.iter().map(Address::client_url).collect(),
-            identity: identity.clone(),
             refused_at: Mutex::default(),
         })
     }
 
     /// Sends a transaction that goes through etcd's log, so that its answer cannot be older than an earlier one.
-    async fn send_through_log(&self, lane: &Lane, txn: Txn) -> Result<TxnAnswer, StoreError> {
+    async fn send_through_log(&self, lane: &Lane, txn: Txn, wanted: usize) -> Result<Vec<TxnAnswer>, StoreError> {
         let known = self.revision.load(Relaxed);
         let diverged = self.diverged.lock().expect("no holder of the lock panics").clone();
         let is_suspect = |answer: &TxnAnswer| {
@@ -146,43 +146,66 @@ impl EtcdStore {
                 || !stored(answer).all(KeyValue::is_intact)
         };
         let forms = Vec::from_iter([without_bounds(&txn), Some(txn)].into_iter().rev().flatten());
-        let answer = self.send(lane, &forms, is_suspect).await?;
-        if answer.header.revision < known {
-            self.revision.store(answer.header.revision, Relaxed);
+        let answers = self.send(lane, &forms, wanted, is_suspect).await?;
+        let revision = answers.iter().map(|answer| answer.header.revision).max().expect("there is an answer");
+        if revision < known {
+            self.revision.store(revision, Relaxed);
         } else {
-            self.revision.fetch_max(answer.header.revision, Relaxed);
+            self.revision.fetch_max(revision, Relaxed);
         }
-        Ok(answer)
+        Ok(answers)
     }
 
+    /// The members that a call goes to at once, besides `first`, if `wanted` of them must answer.
+    fn companions(&self, first: usize, wanted: usize) -> BTreeSet<usize> {
+        let (members, second) = (self.replicas(), self.second.load(Relaxed));
+        let count = if wanted > 1 && has_elapsed(&self.surveyed_at, SURVEY_PERIOD) { members } else { wanted - 1 };
+        (second..second + members)
+            .map(|member| member % members)
+            .filter(|&member| member != first)
+            .take(count)
+            .collect()
+    }
+
+    /// Returns once `wanted` members have answered, one of them soundly. Suspect answers are then left out.
     async fn send(
         &self,
         lane: &Lane,
         forms: &[impl Call<Answer: Into<TxnAnswer>>],
+        wanted: usize,
         is_suspect: impl Fn(&TxnAnswer) -> bool,
-    ) -> Result<TxnAnswer, StoreError> {
-        let members = lane.clients.len();
+    ) -> Result<Vec<TxnAnswer>, StoreError> {
+        let members = self.replicas();
         let first = self.favourite.load(Relaxed);
-        let attempt = |member: usize| async move { (member, lane.call(member, forms).await) };
-        let mut attempts = FuturesUnordered::new();
+        let attempt =
+            |member: usize| async move { (member, lane.call(self.members.client(member, lane.traffic), forms).await) };
+        let mut asked = self.companions(first, wanted);
+        let mut attempts = FuturesUnordered::from_iter(asked.iter().copied().map(attempt));
         let mut elections = self.election.subscribe();
-        let mut why = String::from("no member answers");
-        let [mut asked, mut suspects, mut refusing] = [(); 3].map(|()| BTreeSet::new());
-        let (mut next, mut skipping) = (first, Vec::new());
-        for copy in 0..COPIES_MAX {
-            attempts.push(attempt(next));
-            asked.insert(next);
-            next = (next + 1) % members;
-            let unanswered = attempts.len();
+        let mut why = String::from("too few members answer");
+        let [mut suspects, mut refusing] = [(); 2].map(|()| BTreeSet::new());
+        let (mut next, mut skipping, mut sound) = (Some(first), Vec::new(), BTreeMap::new());
+        let (mut last, mut sent, companions) = (first, asked.len(), asked.len());
+        while sent < COPIES_MAX || !attempts.is_empty() {
+            if let Some(member) = next.filter(|_| sent < COPIES_MAX) {
+                attempts.push(attempt(member));
+                asked.insert(member);
+                (last, sent) = (member, sent + 1);
+            }
+            let others = (last + 1..=last + members).map(|member| member % members);
+            next = others.min_by_key(|member| (sound.contains_key(member), asked.contains(member)));
+            let unanswered = attempts.len().saturating_sub(companions).max(1);
             let (member, answer) = tokio::select! {
                 biased;
                 Some(ended) = attempts.next() => ended,
                 Ok(()) = elections.changed() => {
-                    next = elections.borrow_and_update().witness;
+                    next = Some(elections.borrow_and_update().witness);
                     refusing.clear();
                     continue;
                 }
-                () = self.wait_for_gap(&lane.pacing, unanswered) => {
+                // On a slow disk every copy is late. But an election leaves a copy unanswered, so do not wait long.
+                () = sleep(lane.pacing.gap(unanswered) + lane.pacing.gap_min * 10), if sent == COPIES_MAX => break,
+                () = self.wait_for_gap(&lane.pacing, unanswered), if sent < COPIES_MAX => {
                     refusing.clear();
                     continue;
                 }
@@ -193,15 +216,15 @@ impl EtcdStore {
                     if !answer.succeeded && !stored(&answer).all(KeyValue::is_intact) {
                         skipping.push(answer.header.member_id);
                     }
-                    if asked.len() == members && suspects.len() > members / 2 {
-                        return Ok(answer);
+                    if asked.len() == members && suspects.len() > members / 2 && sound.is_empty() {
+                        return Ok(vec![answer]);
                     }
                     why = format!("member {member} has a damaged copy, and no other answers");
                 }
                 Ok(answer) => {
-                    self.diverged.lock().expect("no holder of the lock panics").extend(skipping);
-                    self.follow_leader(member != first, member, answer.header.raft_term);
-                    return Ok(answer);
+                    self.follow_moves(member);
+                    sound.insert(member, answer);
+                    next = next.filter(|_| attempts.is_empty());
                 }
                 Err(error) if is_no_space(&error) => {
                     *self.refused_at.lock().expect("no holder of the lock panics") = Some(Instant::now());
@@ -209,11 +232,11 @@ impl EtcdStore {
                     let mut refused = 1;
                     while let Ok(Some((_, answer))) = timeout(lane.pacing.gap_min * 10, attempts.next()).await {
                         match answer {
-                            Ok(answer) if !is_suspect(&answer) => return Ok(answer),
+                            Ok(answer) if !is_suspect(&answer) => return Ok(vec![answer]),
                             answer => refused += usize::from(answer.is_err_and(|error| is_no_space(&error))),
                         }
                     }
-                    return Err(if refused > copy {
+                    return Err(if refused == sent {
                         StoreError::Full
                     } else {
                         StoreError::Unavailable(error.message().into())
@@ -222,16 +245,34 @@ impl EtcdStore {
                 Err(error) => {
                     why = error.message().into();
                     refusing.insert(member);
-                    if refusing.len() == members {
+                    if refusing.len() + wanted > members {
                         return Err(StoreError::Unavailable(why));
                     }
                 }
             }
+            if !sound.is_empty() && (sound.len() >= wanted || suspects.iter().any(|it| !sound.contains_key(it))) {
+                self.diverged.lock().expect("no holder of the lock panics").extend(skipping);
+                self.note_answers(first, &sound);
+                return Ok(sound.into_values().collect());
+            }
         }
-        // On a slow disk every copy is late. But an election leaves a copy unanswered, so do not wait long.
-        match timeout(lane.pacing.gap_min * 10, attempts.next()).await {
-            Ok(Some((_, Ok(answer)))) if !is_suspect(&answer) => Ok(answer),
-            _ => Err(StoreError::Unavailable(why)),
+        Err(StoreError::Unavailable(why))
+    }
+
+    /// Chooses whom to ask next time, by who has answered a call that went to `first`.
+    fn note_answers(&self, first: usize, answers: &BTreeMap<usize, TxnAnswer>) {
+        let (&member, answer) =
+            answers.get_key_value(&first).or(answers.first_key_value()).expect("there is an answer");
+        self.follow_leader(member != first, member, answer.header.raft_term);
+        if let Some(&second) = answers.keys().find(|&&other| other != member) {
+            self.second.store(second, Relaxed);
+        }
+    }
+
+    fn follow_moves(&self, working: usize) {
+        if has_elapsed(&self.moves_followed_at, SURVEY_PERIOD) {
+            let members = self.members.clone();
+            tokio::spawn(async move { members.follow_moves(working).await });
         }
     }
 
@@ -249,12 +290,10 @@ impl EtcdStore {
 
     /// A member answers this from its memory, so it costs the log nothing.
     fn look_for_election(&self) {
-        let mut looked_at = self.looked_at.lock().expect("no holder of the lock panics");
-        if looked_at.is_some_and(|at| at.elapsed() < LOOK_GAP_MIN) {
+        if !has_elapsed(&self.looked_at, LOOK_GAP_MIN) {
             return;
         }
-        *looked_at = Some(Instant::now());
-        for (witness, client) in self.small.clients.iter().cloned().enumerate() {
+        for (witness, client) in self.members.clients().into_iter().enumerate() {
             let election = self.election.clone();
             tokio::spawn(async move {
                 let Ok(status) = client.call(Status {}, STATUS_TIME_MAX).await else { return };
@@ -268,7 +307,7 @@ impl EtcdStore {
     }
 
     async fn ask_replica(&self, replica: usize, keys: Range<Key>, limit: usize) -> Result<TxnAnswer, StoreError> {
-        let member = &self.bulk.clients[replica];
+        let member = self.members.client(replica, Traffic::Bulk);
         let unavailable = |error: CallError| StoreError::Unavailable(format!("member {replica}: {}", error.message()));
         // Once the member has applied the barrier, its own copy is current.
         member.call(barrier(), BARRIER_TIME_MAX).await.map_err(unavailable)?;
@@ -289,8 +328,8 @@ impl EtcdStore {
             let answer = member.call(messages::Range::count_all(header.revision), BARRIER_TIME_MAX).await?;
             Ok::<_, CallError>((now.member_id, answer.count))
         };
-        let unlisted = self.unlisted.lock().expect("no holder of the lock panics").clone();
-        let mut answers: FuturesUnordered<_> = self.small.clients.iter().chain(&unlisted).map(count).collect();
+        let clients = self.members.clients();
+        let mut answers: FuturesUnordered<_> = clients.iter().map(count).collect();
         let mut counts = BTreeMap::new();
         while let Some(answer) = answers.next().await {
             counts.extend(answer.ok());
@@ -301,17 +340,9 @@ impl EtcdStore {
                 return;
             }
         }
-        let favourite = self.favourite.load(Relaxed);
-        self.find_unlisted(&self.small.clients[favourite]).await;
-        self.favourite.store((favourite + 1) % self.replicas(), Relaxed);
-    }
-
-    async fn find_unlisted(&self, asked: &Client) {
-        let Ok(list) = asked.call(MemberList {}, STATUS_TIME_MAX).await else { return };
-        let urls = list.members.into_iter().flat_map(|member| member.client_urls);
-        let unlisted = urls.filter(|url| !self.listed_urls.contains(url));
-        let clients = unlisted.filter_map(|url| Client::at(url, &self.identity).ok()).collect();
-        *self.unlisted.lock().expect("no holder of the lock panics") = clients;
+        for member in [&*self.favourite, &self.second] {
+            member.store((member.load(Relaxed) + 1) % self.replicas(), Relaxed);
+        }
     }
 
     /// Favours the member that has just answered, and after any change asks all the members which one leads.
@@ -322,7 +353,7 @@ impl EtcdStore {
         if self.raft_term.fetch_max(raft_term, Relaxed) >= raft_term && !has_moved {
             return;
         }
-        for (member, client) in self.small.clients.iter().cloned().enumerate() {
+        for (member, client) in self.members.clients().into_iter().enumerate() {
             let (favourite, diverged) = (self.favourite.clone(), self.diverged.clone());
             tokio::spawn(async move {
                 let status = client.call(Status {}, STATUS_TIME_MAX).await;
@@ -340,28 +371,35 @@ impl EtcdStore {
 impl Store for EtcdStore {
     async fn read(&self, keys: Range<Key>, limit: usize) -> Result<Vec<(Key, Bytes)>, StoreError> {
         let txn = to_read(&keys, limit);
+        let mut examined = BTreeSet::new();
         for _ in 0..=self.replicas() {
-            let answer = self.send_through_log(&self.small, txn.clone()).await?;
-            if self.is_vouched_for(&answer.header) {
-                return check_keys(&answer, &keys, limit).map(|()| entries(&answer));
+            let answers = self.send_through_log(&self.small, txn.clone(), self.replicas().min(2)).await?;
+            let (vouched, others): (Vec<_>, Vec<_>) = answers.iter().partition(|it| self.is_vouched_for(&it.header));
+            // A member that could not be vouched for is passed over, as one with a suspect answer is.
+            let id = |answer: &TxnAnswer| (answer.header.member_id, answer.header.raft_term);
+            if others.iter().all(|other| examined.contains(&id(other)))
+                && let Some(answer) = vouched.into_iter().max_by_key(|answer| lateness(answer))
+            {
+                return check_keys(answer, &keys, limit).map(|()| entries(answer));
             }
-            self.vouch_for(&answer.header).await;
+            examined.extend(others.iter().map(|other| id(other)));
+            join_all(others.iter().map(|other| self.vouch_for(&other.header))).await;
         }
         Err(StoreError::Unavailable("no second member confirms the copy of the one that answers".into()))
     }
 
     async fn peek(&self, key: &str) -> Result<Option<Bytes>, StoreError> {
         // A reader of chunks checks its body's digest, and repairs a damaged one.
-        let answer = self.send(&self.bulk, &[range(&only(key), 1, true)], |_| false).await?;
-        Ok(entries(&answer).pop().map(|(_, value)| value))
+        let answers = self.send(&self.bulk, &[range(&only(key), 1, true)], 1, |_| false).await?;
+        Ok(entries(&answers[0]).pop().map(|(_, value)| value))
     }
 
     fn holders(&self) -> Vec<Arc<dyn Holder>> {
-        self.holders.clone()
+        self.members.holders()
     }
 
     fn replicas(&self) -> usize {
-        self.bulk.clients.len()
+        self.members.count()
     }
 
     async fn read_replica(
@@ -379,7 +417,7 @@ impl Store for EtcdStore {
         // If a member has another value, the rest may have skipped its writes, and must not come to look sound.
         let is_shared = copies.len() == self.replicas() && copies.iter().all(|copy| copy.value == copies[0].value);
         if is_shared && !copies[0].is_intact() {
-            self.send_through_log(&self.small, to_empty(key, copies[0])).await?;
+            self.send_through_log(&self.small, to_empty(key, copies[0]), 1).await?;
             tracing::warn!(key, "a value was damaged as it was saved, and is emptied; test its writer's memory");
         }
         Ok(())
@@ -390,12 +428,34 @@ impl Store for EtcdStore {
         if refused_at.is_some_and(|at| at.elapsed() < FULL_TIME) { 0 } else { u64::MAX }
     }
 
+    fn delay(&self) -> Option<Duration> {
+        *self.delay.get_or_init(|| gauge::start(&self.members)).borrow()
+    }
+
     async fn commit(&self, transaction: Transaction) -> Result<bool, StoreError> {
         let txn = to_commit(&transaction);
         transaction.check_keys()?; // From here on the bounds protect them.
         let lane = if txn.encoded_len() > SMALL_BYTES_MAX { &self.bulk } else { &self.small };
-        self.send_through_log(lane, txn).await.map(|answer| answer.succeeded)
+        self.send_through_log(lane, txn, 1).await.map(|answers| answers[0].succeeded)
     }
+}
+
+/// Whether `period` has passed since this last said so.
+fn has_elapsed(last: &Mutex<Option<Instant>>, period: Duration) -> bool {
+    let mut last = last.lock().expect("no holder of the lock panics");
+    let has_elapsed = last.is_none_or(|at| at.elapsed() >= period);
+    if has_elapsed {
+        *last = Some(Instant::now());
+    }
+    has_elapsed
+}
+
+/// Orders two members' answers to one read. Either answer will do if both members are sound. A member that has skipped a
+/// write skips the later changes too, since each checks the one before. So that member lacks the latest entry. At worst, its
+/// answer is taken while it still has an entry that a change with no put in this range has deleted.
+fn lateness(answer: &TxnAnswer) -> (Option<i64>, Reverse<usize>) {
+    let count = stored(answer).count();
+    (stored(answer).map(|entry| entry.mod_revision).max(), Reverse(count))
 }
 
 fn stored(answer: &TxnAnswer) -> impl Iterator<Item = &KeyValue> {

@@ -3,6 +3,8 @@
 mod chunk_files;
 mod embedded;
 mod etcd;
+mod gauge;
+mod members;
 mod memory;
 mod overlay;
 mod pacing;
@@ -10,6 +12,7 @@ mod table;
 
 use std::ops::Range;
 use std::sync::Arc;
+use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
@@ -72,6 +75,11 @@ pub trait Store: Send + Sync + 'static {
     /// An estimate of how much more can be stored, made without waiting. Batches are refused by it, and nothing else.
     fn free_bytes(&self) -> u64 {
         u64::MAX
+    }
+
+    /// This process's [delay](crate::delay), without waiting. The first call begins to measure it.
+    fn delay(&self) -> Option<Duration> {
+        None
     }
 
     /// Applies all the writes, durably, if all the checks hold, and says whether they held.

@@ -245,6 +245,13 @@ impl Writer {
         self.advance(&mut head, writes, LastIds::default()).await
     }
 
+    pub async fn put_unless_there(&self, key: Key, value: Bytes) -> Result<(), Error> {
+        if self.ledger.get(&key).await?.as_ref() == Some(&value) {
+            return Ok(());
+        }
+        self.advance(&mut *self.head.lock().await, Transaction::default().put(key, value), LastIds::default()).await
+    }
+
     /// A transaction that only this term can commit.
     pub fn fenced(&self) -> Transaction {
         Transaction::default().check(SEAT, Some(self.seat.clone()))

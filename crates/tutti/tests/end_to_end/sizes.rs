@@ -117,3 +117,23 @@ async fn batches_of_several_sizes_settle_with_their_blobs() {
         chain.settle(transaction).await.unwrap();
     }
 }
+
+#[tokio::test]
+async fn a_smaller_sizes_key_outlives_its_set_and_the_ledgers_disk() {
+    const SIZED: &str = "--curve bn254 --payments 4 --rows-log2 14 --sizes 2";
+    let mut cluster = Cluster::start(&format!("{TINY} --curve bn254 --workers 1 {ALWAYS_ADMIT}")).await;
+    succeeds(&mut cluster.tutti(&format!("setup --keys keys/sized --insecure-test-keys {SIZED} --accounts-max 64")));
+    succeeds_once_answered(&mut cluster.tutti("queue add sized"));
+    succeeds(&mut cluster.tutti("generate --queue sized --seed 1 --fill 1 --out batch"));
+    let receipt: Value =
+        serde_json::from_str(&succeeds(&mut cluster.tutti("submit --queue sized batch --wait"))).unwrap();
+    let smallest = read(&cluster, "keys/sized/verifying-keys.txt").lines().next().unwrap().to_owned();
+    succeeds_once_answered(&mut cluster.tutti("queue remove sized"));
+    cluster.end("coordinator-0", rustix::process::Signal::KILL).await;
+    std::fs::remove_dir_all(cluster.dir().join("keys/sized")).unwrap();
+    cluster.wipe("coordinator-0");
+    cluster.restart("coordinator-0", &[]);
+    cluster.ready().await;
+    let path = format!("/v1/queues/sized/key?digest={}", receipt["key"].as_str().unwrap());
+    assert_eq!(cluster.request("coordinator-0", "GET", &path).send().await.unwrap().text().await.unwrap(), smallest);
+}

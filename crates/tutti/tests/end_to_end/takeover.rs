@@ -92,3 +92,26 @@ async fn standbys_that_cannot_reach_the_leader_do_not_take_it_for_dead() {
     }
     assert!(!has_seen_a_death(&cluster));
 }
+
+/// The pauses are too short for the leader's heartbeat to time out. On a busy machine it may all the same, and the next
+/// leader is then made slow.
+#[tokio::test]
+async fn a_slow_leader_gives_way() {
+    let cluster = Cluster::start(&format!("{TINY} --workers 1 --coordinators 3")).await;
+    let logged =
+        |words| cluster.names("coordinator").iter().map(|it| cluster.log(it).matches(words).count()).sum::<usize>();
+    let has_given_way = || logged("the leader's network or machine is slow") > 0;
+    eventually("a standby has replaced a slow leader", async || {
+        let leader = cluster.client.status().await.unwrap().leader;
+        for _ in (0..30).take_while(|_| !has_given_way()) {
+            signal(cluster.pid(&leader), Signal::STOP);
+            tokio::time::sleep(std::time::Duration::from_millis(400)).await;
+            signal(cluster.pid(&leader), Signal::CONT);
+            tokio::time::sleep(std::time::Duration::from_millis(100)).await;
+        }
+        cluster.prove(1).await;
+        has_given_way()
+    })
+    .await;
+    eventually("a leader has lost its seat", async || logged("no longer leading") > 0).await;
+}
