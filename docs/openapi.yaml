@@ -1906,14 +1906,12 @@ components:
           $ref: '#/components/schemas/WorkerState'
           description: How it is doing.
         transient:
-          default: false
           description: Whether it joined with a token, and so is forgotten once it has gone.
           type: boolean
         usage:
           $ref: '#/components/schemas/Usage'
           description: What it last reported of its CPU time and memory.
         zone:
-          default: ''
           description: Its zone. Empty if it was given none.
           type: string
       required:

@@ -736,7 +736,7 @@ mod tests {
         reports[2].replaced = Some(("why".into(), 3));
         let requests = [Request::Report, Request::Order(Order::Create), Request::Scrub];
         let bytes = postcard::to_stdvec(&(reports, states, requests, Start::Founder)).unwrap();
-        assert_eq!(crc32c::crc32c(&bytes), 4144001776);
+        assert_eq!(crc32c::crc32c(&bytes), 1830250584);
     }
 
     #[test]
