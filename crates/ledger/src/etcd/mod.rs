@@ -45,6 +45,13 @@ impl Client {
         Ok(Self(endpoint.connect_lazy()))
     }
 
+    /// As [`Client::call`], for a call whose answer may well not be awaited. etcd logs a warning for each that is broken off.
+    pub async fn call_to_its_end<C: Call>(&self, call: C, deadline: Duration) -> Result<C::Answer, CallError> {
+        let client = self.clone();
+        let call = tokio::spawn(async move { client.call(call, deadline).await });
+        call.await.unwrap_or_else(|stop| Err(CallError::cancelled(stop.to_string())))
+    }
+
     /// Makes one call. A member that knows no leader refuses it at once.
     pub async fn call<C: Call>(&self, call: C, deadline: Duration) -> Result<C::Answer, CallError> {
         let mut request = tonic::Request::new(call);

@@ -89,11 +89,19 @@ struct Lane {
 
 impl Lane {
     /// Sends the next of a call's `forms` only if the last is refused for lack of space.
-    async fn call(&self, client: Client, forms: &[impl Call<Answer: Into<TxnAnswer>>]) -> Result<TxnAnswer, CallError> {
+    async fn call(
+        &self,
+        client: Client,
+        forms: &[impl Call<Answer: Into<TxnAnswer>>],
+        is_read: bool,
+    ) -> Result<TxnAnswer, CallError> {
         let sent = Instant::now();
         let mut answer = Err(CallError::internal("a call has no form"));
         for form in forms {
-            answer = client.call(form.clone(), CALL_TIME_MAX).await;
+            answer = match is_read {
+                true => client.call_to_its_end(form.clone(), CALL_TIME_MAX).await,
+                false => client.call(form.clone(), CALL_TIME_MAX).await,
+            };
             if !answer.as_ref().is_err_and(is_no_space) {
                 break;
             }
@@ -177,8 +185,9 @@ impl EtcdStore {
     ) -> Result<Vec<TxnAnswer>, StoreError> {
         let members = self.replicas();
         let first = self.favourite.load(Relaxed);
-        let attempt =
-            |member: usize| async move { (member, lane.call(self.members.client(member, lane.traffic), forms).await) };
+        let attempt = |member: usize| async move {
+            (member, lane.call(self.members.client(member, lane.traffic), forms, wanted > 1).await)
+        };
         let mut asked = self.companions(first, wanted);
         let mut attempts = FuturesUnordered::from_iter(asked.iter().copied().map(attempt));
         let mut elections = self.election.subscribe();

@@ -40,7 +40,9 @@ async fn measure(members: Weak<Members>, delay: watch::Sender<Option<Duration>>)
 
 /// Waits for `wanted` answers. A silence counts as a very late answer. Returns `false` if too many members refuse.
 async fn hear_from(clients: &[Client], wanted: usize) -> bool {
-    let answers = FuturesUnordered::from_iter(clients.iter().map(|client| client.call(Status {}, 2 * STATUS_TIME_MAX)));
+    let answers = FuturesUnordered::from_iter(
+        clients.iter().map(|client| client.call_to_its_end(Status {}, 2 * STATUS_TIME_MAX)),
+    );
     let count = answers.filter(|answer| std::future::ready(answer.is_ok())).take(wanted).count();
     timeout(STATUS_TIME_MAX, count).await.unwrap_or(wanted) == wanted
 }
