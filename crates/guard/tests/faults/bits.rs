@@ -162,9 +162,12 @@ async fn later_writes_do_not_hide_that_a_member_has_skipped_one() {
 async fn a_member_whose_writes_differ_is_mended_though_its_checksums_hold() {
     let rig = with_entry().await;
     signal("STOP", rig.guard_pid(1));
-    overwrite(&rig, 1, &with_checksum(KEY, VALUE), &with_checksum(KEY, FLIPPED)).await;
     let store = store(&rig);
-    let serves_it = async || store.read_replica(1, only(KEY), 1).await.is_ok_and(|copy| copy[0].1 == FLIPPED);
+    // A commit that was under way may write the old value back, however late.
+    let serves_it = async || {
+        overwrite(&rig, 1, &with_checksum(KEY, VALUE), &with_checksum(KEY, FLIPPED)).await;
+        store.read_replica(1, only(KEY), 1).await.is_ok_and(|copy| copy[0].1 == FLIPPED)
+    };
     until("the member answers with the new value", serves_it).await;
     // To a client the member's refusal looks sound, so the write goes through another.
     make_leader(&rig, 0).await;
