@@ -32,21 +32,24 @@ pub struct Client(Channel);
 impl Client {
     /// Must be called inside a tokio runtime.
     pub fn new(member: &Address, identity: &Identity) -> Result<Self, credentials::Error> {
-        Self::at(member.client_url(), identity)
-    }
-
-    pub(crate) fn at(url: String, identity: &Identity) -> Result<Self, credentials::Error> {
         let tls = ClientTlsConfig::new()
             .domain_name(MEMBER_NAME)
             .ca_certificate(Certificate::from_pem(&identity.authority))
             .identity(tonic::transport::Identity::from_pem(&identity.certificate, &identity.key))
             .timeout(CONNECT_TIME_MAX);
-        let endpoint = Endpoint::from_shared(url)?
+        let endpoint = Endpoint::from_shared(member.client_url())?
             .tls_config(tls)?
             .connect_timeout(CONNECT_TIME_MAX)
             .http2_keep_alive_interval(PING_PERIOD)
             .keep_alive_timeout(PING_TIME_MAX);
         Ok(Self(endpoint.connect_lazy()))
+    }
+
+    /// As [`Client::call`], for a call whose answer may well not be awaited. etcd logs a warning for each that is broken off.
+    pub async fn call_to_its_end<C: Call>(&self, call: C, deadline: Duration) -> Result<C::Answer, CallError> {
+        let client = self.clone();
+        let call = tokio::spawn(async move { client.call(call, deadline).await });
+        call.await.unwrap_or_else(|stop| Err(CallError::cancelled(stop.to_string())))
     }
 
     /// Makes one call. A member that knows no leader refuses it at once.
