@@ -56,6 +56,13 @@ fn a_queue_has_a_due_batch_again_in_the_next_cadence() {
 }
 
 #[test]
+fn one_late_batch_does_not_put_off_the_due_time_of_the_next() {
+    let often = QueueSettings { cadence_s: Some(20), ..URGENT };
+    let waits = waits(&queues(&[(often, &[6.0, 20.0]), (USUAL, &[19.0])]));
+    assert!(waits[1] < 1.1, "{waits:?}");
+}
+
+#[test]
 fn an_upload_that_is_not_saved_does_not_use_up_the_reservation() {
     let scenario = queues(&[(USUAL, &[0.0]), (URGENT, &[2.0])]);
     let waits = waits(&with(scenario, 0, 1.9, [Fault::FillStore { length: seconds(0.2) }]));
