@@ -1559,9 +1559,7 @@ components:
             $ref: '#/components/schemas/WorkerView'
           type: array
         workers_unseen:
-          default: 0
           description: How many expected workers this leader has never met. It is 0 if any worker has joined with a token.
-          minimum: 0
           type: integer
       required:
       - summary
@@ -1912,14 +1910,12 @@ components:
           $ref: '#/components/schemas/WorkerState'
           description: How it is doing.
         transient:
-          default: false
           description: Whether it joined with a token, and so is forgotten once it has gone.
           type: boolean
         usage:
           $ref: '#/components/schemas/Usage'
           description: What it last reported of its CPU time and memory.
         zone:
-          default: ''
           description: Its zone. Empty if it was given none.
           type: string
       required:
