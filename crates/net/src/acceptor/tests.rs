@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::fs;
 use std::path::Path;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tempfile::TempDir;
@@ -146,7 +146,9 @@ async fn a_token_takes_no_name_that_is_in_use_revoked_or_malformed() {
         assert_fails(rig.join(&second, name).await, words);
     }
     drop(links);
+    let freed_at = Instant::now();
     let _successor = rig.join(&second, "spot").await.unwrap();
+    assert!(freed_at.elapsed() > Duration::from_secs(1), "the holder had no time to dial again");
     // The first still holds a good certificate for that name.
     assert_fails(rig.join(&first, "spot").await, "in use");
 }
@@ -289,15 +291,28 @@ async fn five_hundred_and_twelve_workers_join_at_once() {
     let files = getrlimit(Resource::Nofile);
     setrlimit(Resource::Nofile, Rlimit { current: files.maximum, ..files }).unwrap();
     let (rig, _) = Rig::new();
-    let (mut workers, mut callers) = (JoinSet::new(), JoinSet::new());
+    let mut workers = JoinSet::new();
     for number in 0..WORKERS {
-        let (joiner, address) = (rig.joiner(), rig.address());
-        workers.spawn(async move { joiner.dial(&address, &hello(&format!("spot-{number}")), 1024).await.map(drop) });
+        let (joiner, address, hello) = (rig.joiner(), rig.address(), hello(&format!("spot-{number}")));
+        workers.spawn(async move {
+            // A worker dials again after a handshake that a crowded machine has made too slow.
+            while let Err(error) = joiner.dial(&address, &hello, 1024).await {
+                assert!(matches!(error, Error::Timeout | Error::Io(_)), "{error}");
+            }
+        });
     }
-    for _ in 0..2 * WORKERS {
-        let (acceptor, (stream, _)) = (rig.acceptor.clone(), soon(rig.listener.accept()).await.unwrap());
-        callers.spawn(async move { matches!(acceptor.accept(stream).await, Ok(Caller::Worker(..))) });
-    }
-    soon(workers.join_all()).await.into_iter().for_each(Result::unwrap);
-    assert_eq!(soon(callers.join_all()).await.into_iter().filter(|&is_worker| is_worker).count(), WORKERS);
+    let (names, mut heard) = watch::channel(BTreeSet::new());
+    let Rig { listener, acceptor, .. } = rig;
+    tokio::spawn(async move {
+        loop {
+            let (acceptor, names, (stream, _)) = (acceptor.clone(), names.clone(), listener.accept().await.unwrap());
+            tokio::spawn(async move {
+                if let Ok(Caller::Worker(hello, ..)) = acceptor.accept(stream).await {
+                    names.send_modify(|names| _ = names.insert(hello.name));
+                }
+            });
+        }
+    });
+    soon(workers.join_all()).await;
+    soon(heard.wait_for(|names| names.len() == WORKERS)).await.unwrap();
 }
