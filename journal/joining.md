@@ -60,6 +60,7 @@ Real processes and three coordinators, on 8 cores of a machine whose load was ab
 | From a worker's start to its third link | 0.12 s |
 | The same after SIGKILL, with the same name and an empty disk | 0.12 to 0.13 s, three times |
 | 512 workers, from the first start to all 1,536 links | 9.9 s, of which starting the processes took 6.5 s |
+| Workers whose clocks were a year ahead and a year behind, by libfaketime | Both linked to all three |
 | From `tutti revoke` to a status without the token's 513 workers | 0.23 s |
 | A standby's anonymous memory after 10,000 names had joined and linked to it | 5.4 MiB before, 6.7 MiB after. The leader, which saw none of them, went from 5.7 to 6.7 MiB |
 
