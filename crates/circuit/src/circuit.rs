@@ -54,8 +54,8 @@ pub trait Circuit<F: PrimeField>: Send + Sync {
         0
     }
 
-    /// About how much longer one core takes for a full batch's witnesses than to solve each row once. It reads nothing,
-    /// and serves only to forecast the wait.
+    /// About how much longer one core takes for a full batch's witnesses than to solve each row once. It reads nothing.
+    /// It goes into forecasts of the wait, and into the time that a worker allows for a witness.
     fn extra_witness_time(&self) -> Duration {
         Duration::ZERO
     }

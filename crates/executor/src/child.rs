@@ -20,7 +20,7 @@ use tutti_circuit::{
 use tutti_keys::{Catalog, CurveName, NamedCurve};
 use tutti_prover::{Bls12_381, Bn254};
 
-use crate::message::{COMMAND, PIECE_VALUES, Purpose, Question, Reply, Request, Setup, VALUE_BYTES, send};
+use crate::message::{Allowances, COMMAND, PIECE_VALUES, Purpose, Question, Reply, Request, Setup, VALUE_BYTES, send};
 use crate::splitting::{Splitting, digests};
 use crate::{Failure, SplitBatch, signals};
 
@@ -72,12 +72,12 @@ fn answer_all<C: NamedCurve>(
     parent: &Arc<Parent>,
     words_of: impl Fn(C::Scalar) -> [u64; 4],
 ) -> Result<()> {
-    let circuit = match open::<C>(setup, catalog, parent.clone()) {
-        Ok(circuit) => circuit,
+    let (circuit, allowances) = match open::<C>(setup, catalog, parent.clone()) {
+        Ok(opened) => opened,
         Err(error) => return Ok(send(&*parent.0.lock(), &failed(Failure::Unavailable(format!("{error:#}"))))?),
     };
     tutti_kernels::release_free_heap();
-    send(&*parent.0.lock(), &Reply::Done)?;
+    send(&*parent.0.lock(), &Reply::Opened(allowances))?;
     let mut arriving = Arriving::default();
     loop {
         let Request { threads, question } = receive(&parent.0.lock())?;
@@ -119,17 +119,19 @@ fn open<C: NamedCurve>(
     setup: Setup,
     catalog: &dyn Catalog,
     parent: Arc<Parent>,
-) -> Result<Arc<dyn Circuit<C::Scalar>>> {
+) -> Result<(Arc<dyn Circuit<C::Scalar>>, Allowances)> {
     let recipe = Recipe { kind: setup.kind, params: setup.params.parse()?, assets: Assets::new(setup.assets, parent) };
     let circuit = C::circuit(catalog, &recipe)?;
     if setup.purpose == Purpose::Check && !circuit.footprint().own_templates {
         // A circuit may lay its slices out on first use. The digest does that now, before the batch's time counts.
         ensure!(tutti_circuit::digest(&*circuit)? == setup.circuit_digest, "the circuit is no longer that of the keys");
     }
+    let began = cpu_time::ProcessTime::now();
     if setup.purpose != Purpose::Split {
         circuit.prepare()?;
     }
-    Ok(circuit)
+    let extra_witness = circuit.extra_witness_time() / circuit.shape().active;
+    Ok((circuit, Allowances { preparing: began.elapsed(), extra_witness }))
 }
 
 /// The batch that is being split as it comes.

@@ -84,7 +84,9 @@ pub(crate) enum Question {
 /// From the executor.
 #[derive(Serialize, Deserialize)]
 pub(crate) enum Reply {
-    /// The circuit is built, or the batch has passed its check.
+    /// The circuit is built.
+    Opened(Allowances),
+    /// The batch has passed its check.
     Done,
     /// The circuit wants one of its files. The parent answers with a `Result<Bytes, String>`.
     NeedsAsset(String),
@@ -114,6 +116,15 @@ pub(crate) enum Reply {
     /// The splitter has refused the batch, which ends it.
     Refused(BatchError),
     Failed(Failure),
+}
+
+/// The time that a circuit needs beyond the usual. Both are zero for most circuits.
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+pub(crate) struct Allowances {
+    /// What [`Circuit::prepare`](tutti_circuit::Circuit::prepare) took, and would take again in the next executor.
+    pub preparing: Duration,
+    /// A slice's share of [`Circuit::extra_witness_time`](tutti_circuit::Circuit::extra_witness_time).
+    pub extra_witness: Duration,
 }
 
 /// A slice's input, in a reply.

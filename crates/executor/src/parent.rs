@@ -6,7 +6,7 @@ use std::os::unix::net::UnixStream;
 use std::os::unix::process::{CommandExt, ExitStatusExt};
 use std::process::{Child, ChildStderr, Command, ExitStatus, Stdio};
 use std::thread::JoinHandle;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use bytes::Bytes;
 use procfs::process::Process;
@@ -15,7 +15,7 @@ use tutti_circuit::{Assets, MACHINE_TROUBLE_EXIT_CODE, SliceId, Witness};
 use tutti_kernels::Scalar;
 use tutti_keys::KeySet;
 
-use crate::message::{self, COMMAND, PIECE_VALUES, Purpose, Question, Reply, Request, Setup, VALUE_BYTES};
+use crate::message::{self, Allowances, COMMAND, PIECE_VALUES, Purpose, Question, Reply, Request, Setup, VALUE_BYTES};
 use crate::meter::{self, Meter, POLL_PERIOD, STOPPED_MAX};
 use crate::signals::CRASH_SIGNALS;
 use crate::{Failure, Limits};
@@ -39,7 +39,7 @@ pub(crate) struct Executor {
     assets: Assets,
     /// What opening the circuit took.
     memory_mib: u64,
-    pub opening_time: Duration,
+    pub allowances: Allowances,
     /// In a coordinator: the thread that keeps the end of what the child writes to stderr.
     stderr_tail: Option<JoinHandle<String>>,
 }
@@ -69,10 +69,12 @@ impl Executor {
             assets: keys.recipe.assets.hashes().clone(),
         };
         let limits = Limits { threads: 1, time: OPENING_TIME_MAX, memory_mib: u64::MAX, is_wanted };
-        let began = Instant::now();
-        let opened = self.exchange(&setup, &mut Meter::new(limits, 0));
-        opened.map_err(|failure| Failure::Unavailable(format!("it cannot open the circuit: {failure}")))?;
-        self.opening_time = began.elapsed();
+        let opened = self.exchange(&setup, &mut Meter::new(limits, 0)).and_then(|reply| match reply {
+            Reply::Opened(allowances) => Ok(allowances),
+            _ => Err(garbled()),
+        });
+        self.allowances =
+            opened.map_err(|failure| Failure::Unavailable(format!("it cannot open the circuit: {failure}")))?;
         self.memory_mib = meter::memory_mib(&self.process).unwrap_or(0);
         Ok(self)
     }
@@ -139,8 +141,15 @@ impl Executor {
 
     fn of(child: Child, socket: UnixStream, assets: Assets) -> anyhow::Result<Executor> {
         let process = Process::new(child.id() as i32)?;
-        let mut executor =
-            Executor { child, process, socket, assets, memory_mib: 0, opening_time: Duration::ZERO, stderr_tail: None };
+        let mut executor = Executor {
+            child,
+            process,
+            socket,
+            assets,
+            memory_mib: 0,
+            allowances: Allowances::default(),
+            stderr_tail: None,
+        };
         if let Some(stderr) = executor.child.stderr.take() {
             executor.stderr_tail = Some(std::thread::Builder::new().spawn(|| tail_of(stderr))?);
         }

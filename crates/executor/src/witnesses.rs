@@ -9,9 +9,13 @@ use tutti_kernels::Scalar;
 use tutti_keys::KeySet;
 use tutti_prover::{Budget, Reservation};
 
-use crate::message::Purpose;
+use crate::message::{Allowances, Purpose};
 use crate::parent::Executor;
 use crate::{Failure, Limits};
+
+/// The leader learns only from reports that a circuit's witnesses are slow, and until then its limit would stop them all.
+/// So a witness also gets this many times the extra time that its circuit expects.
+const EXTRA_WITNESS_FACTOR: u32 = 4;
 
 /// The executors for one set of keys: one for each witness that is built at once. The memory that each keeps between
 /// witnesses is taken out of the worker's budget.
@@ -47,10 +51,12 @@ impl Witnesses {
             Some(Idle { executor, room, .. }) => (executor, Some(room)),
             None => (self.start_one()?, None),
         };
-        // Only a kill stops an executor. So an unwanted witness may go on for as long as it takes to open another.
-        let patient_until = Instant::now() + executor.opening_time;
+        // Only a kill stops an executor. So an unwanted witness may go on for as long as it takes to prepare another.
+        let Allowances { preparing, extra_witness } = executor.allowances;
+        let patient_until = Instant::now() + preparing;
         let is_wanted = &|| (limits.is_wanted)() || Instant::now() < patient_until;
-        let built = executor.witness(slice, input, Limits { is_wanted, ..limits });
+        let time = limits.time.saturating_add(extra_witness * EXTRA_WITNESS_FACTOR);
+        let built = executor.witness(slice, input, Limits { time, is_wanted, ..limits });
         drop(room);
         if matches!(built, Ok(_) | Err(Failure::Invalid(_) | Failure::Unavailable(_))) {
             self.keep(executor);

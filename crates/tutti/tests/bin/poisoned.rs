@@ -13,6 +13,7 @@
 //! A node can also go wrong by itself. If its variable `POISON_SCRIPT` names a file, each witness that it builds takes a
 //! letter from the end of that file, while there are any. Each split does so from the file `split-script` in the current
 //! folder. With `POISON_NO_EXAMPLE`, its circuits fail to make their example.
+//! With a file `expects-slow` in the working folder, they say that every witness is slow.
 
 use std::fs::File;
 use std::hint::black_box;
@@ -129,6 +130,10 @@ impl<F: PrimeField> Circuit<F> for Poisoned<F> {
 
     fn cost(&self, slice: SliceId) -> f32 {
         self.0.cost(slice)
+    }
+
+    fn extra_witness_time(&self) -> Duration {
+        if Path::new("expects-slow").exists() { SLOW_WITNESS_TIME * self.shape().active } else { Duration::ZERO }
     }
 
     fn footprint(&self) -> tutti_circuit::Footprint {

@@ -154,6 +154,23 @@ async fn a_new_leader_fails_the_poison_that_the_last_one_left() {
 }
 
 #[tokio::test]
+async fn a_witness_that_its_circuit_expects_to_be_slow_is_not_stopped() {
+    let mut cluster = Cluster::start_poisoned(TINY).await;
+    std::fs::write(cluster.dir().join("expects-slow"), "").unwrap();
+    for name in cluster.names("worker") {
+        cluster.end(&name, Signal::KILL).await;
+        cluster.restart(&name, &[]);
+    }
+    cluster.ready().await;
+    // The leader learns that witnesses are quick.
+    cluster.prove(1).await;
+    cluster.proof(cluster.submit_poisoned(2, Poison::Slow, 2).await).await;
+    for name in cluster.names("worker") {
+        assert!(!cluster.log(&name).contains("ran for more than"), "{}", cluster.log(&name));
+    }
+}
+
+#[tokio::test]
 async fn unrelated_deaths_during_a_witness_fail_nothing() {
     let mut cluster = Cluster::start_poisoned(TINY).await;
     let mut id = cluster.submit_poisoned(1, Poison::Slow, 2).await;

@@ -42,7 +42,7 @@ pub(crate) const STEPS_FOLLOW: u8 = 1;
 pub(crate) const SIGNALS_ASSET: &str = "signals";
 
 /// Each slice runs every step that it has a row of. So the cluster runs no step that is larger than one slice, or than
-/// this many if the constraints give its wires. At both bounds the steps take about half as long as the proving.
+/// this many if the constraints give its wires. Beyond that, the repeated work would near that of proving.
 const SOLVED_STEP_SLICES_MAX: u64 = 4;
 /// Nor does it run a step with more rows than this, whose constraints every executor would have to hold.
 pub(crate) const STEP_ROWS_MAX: u64 = 1 << 22;
@@ -58,9 +58,10 @@ const MEMORY_MIB_MAX: u32 = 1024;
 const LANES_MAX: usize = 64;
 const LANES_BYTES_MAX: usize = 24 << 20;
 
-/// What a wire takes on a core, for forecasts: journal/circom-in-the-cluster.md.
+/// What a wire takes on a core, and an instance of the wasm to start: journal/circom-in-the-cluster.md.
 const SOLVED_WIRE_SECONDS: f64 = 0.2e-6;
 const WASM_WIRE_SECONDS: f64 = 2.2e-6;
+const WASM_START_SECONDS: f64 = 25e-6;
 
 /// How the cluster runs a circuit's steps. The keys fix it, so that all nodes judge a step alike.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -81,7 +82,8 @@ impl InCluster {
     pub(crate) fn new<F>(kit: &Kit<F>, steps: &Steps, step_rows: u64, shape: Shape) -> Option<Self> {
         let is_solvable = kit.solver.is_some();
         let slices_max = if is_solvable { SOLVED_STEP_SLICES_MAX } else { 1 };
-        (step_rows <= slices_max << shape.rows_log2).then(|| InCluster {
+        let fits = step_rows <= slices_max << shape.rows_log2 && kit.instance_bytes >> 20 < MEMORY_MIB_MAX as usize;
+        fits.then(|| InCluster {
             limits: Limits { fuel_max: FUEL_BASE + FUEL_PER_ROW * step_rows, memory_mib_max: MEMORY_MIB_MAX },
             is_solvable,
             step_rows,
@@ -92,8 +94,10 @@ impl InCluster {
 
     /// About how long one core takes to run the steps of a full batch.
     pub(crate) fn time(&self, steps: &Steps, shape: Shape) -> Duration {
-        let wire_seconds = if self.is_solvable { SOLVED_WIRE_SECONDS } else { WASM_WIRE_SECONDS };
-        Duration::from_secs_f64(runs_max(steps, shape) as f64 * f64::from(steps.step_wires) * wire_seconds)
+        let wires = f64::from(steps.step_wires);
+        let step_seconds =
+            if self.is_solvable { wires * SOLVED_WIRE_SECONDS } else { WASM_START_SECONDS + wires * WASM_WIRE_SECONDS };
+        Duration::from_secs_f64(runs_max(steps, shape) as f64 * step_seconds)
     }
 
     /// The most that the slices' steps take in a batch.
