@@ -115,11 +115,9 @@ fn answer_all<C: NamedCurve>(
     }
 }
 
-fn open<C: NamedCurve>(
-    setup: Setup,
-    catalog: &dyn Catalog,
-    parent: Arc<Parent>,
-) -> Result<(Arc<dyn Circuit<C::Scalar>>, Allowances)> {
+type Opened<F> = (Arc<dyn Circuit<F>>, Allowances);
+
+fn open<C: NamedCurve>(setup: Setup, catalog: &dyn Catalog, parent: Arc<Parent>) -> Result<Opened<C::Scalar>> {
     let recipe = Recipe { kind: setup.kind, params: setup.params.parse()?, assets: Assets::new(setup.assets, parent) };
     let circuit = C::circuit(catalog, &recipe)?;
     if setup.purpose == Purpose::Check && !circuit.footprint().own_templates {
