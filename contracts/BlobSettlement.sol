@@ -1,7 +1,7 @@
 // SPDX-License-Identifier: MIT
 pragma solidity ^0.8.25;
 
-import {ITuttiVerifier, SettlementBase} from "./Settlement.sol";
+import {Checkpoint, ITuttiVerifier, SettlementBase} from "./Settlement.sol";
 
 /// For keys made with `--blobs`. It settles a batch only in a transaction whose blobs are exactly that batch's payments,
 /// so anyone can rebuild the state. docs/blobs.md says why that is sound.
@@ -28,6 +28,20 @@ contract BlobSettlement is SettlementBase {
         SettlementBase(verifier_, operator_, root_, paymentsHash_)
     {}
 
+    /// `settle`, with a clear error if the batch does not start from the contract's state.
+    function settleFrom(
+        Checkpoint calldata start,
+        uint64 batchId,
+        uint256 newRoot,
+        uint256 newPaymentsHash,
+        uint32 payments,
+        bytes calldata openings,
+        bytes calldata proof
+    ) external {
+        checkStart(batchId, start);
+        settle(batchId, newRoot, newPaymentsHash, payments, openings, proof);
+    }
+
     /// `payments` is how many the batch has, and `openings` has each blob's opening, one after another.
     /// An empty batch has no blobs, and is settled by an ordinary transaction.
     function settle(
@@ -37,7 +51,9 @@ contract BlobSettlement is SettlementBase {
         uint32 payments,
         bytes calldata openings,
         bytes calldata proof
-    ) external {
+    ) public {
+        // First, since the openings of a batch that is settled already would look wrong.
+        checkTurn(batchId);
         uint256 blobs = (payments + PAYMENTS_PER_BLOB - 1) / PAYMENTS_PER_BLOB;
         if (blobs > BLOBS_MAX) revert TooManyPayments();
         bool hasJustThose = blobhash(blobs) == 0 && (blobs == 0 || blobhash(blobs - 1) != 0);

@@ -6,6 +6,12 @@ interface ITuttiVerifier {
     function verify(uint64 batchId, uint256[] calldata publicInputs, bytes calldata proof) external view;
 }
 
+/// A state of the rollup. A receipt's first two public inputs are the one that its batch starts from.
+struct Checkpoint {
+    uint256 root;
+    uint256 paymentsHash;
+}
+
 /// The rules for settling batches of the payments circuit: ids only rise, and each batch starts where the last one
 /// ended. They show how to use the verifier. There are no deposits, withdrawals, fees or bridge.
 abstract contract SettlementBase {
@@ -30,7 +36,10 @@ abstract contract SettlementBase {
     error NotGovernor();
     error NotOperator();
     error NotAllowed();
-    error IdMustRise(uint64 lastBatchId);
+    /// This batch, or a later one, is settled already.
+    error AlreadySettled(uint64 lastBatchId);
+    /// The batch does not start from the contract's state, which this gives. Go back to the batch after `lastBatchId`.
+    error NotTheNextState(uint64 lastBatchId, uint256 root, uint256 paymentsHash);
 
     constructor(ITuttiVerifier verifier_, address operator_, uint256 root_, uint256 paymentsHash_) {
         verifier = verifier_;
@@ -59,6 +68,20 @@ abstract contract SettlementBase {
         emit VerifierChanged(verifier_, lastBatchId);
     }
 
+    function checkTurn(uint64 batchId) internal view {
+        if (msg.sender != operator) revert NotOperator();
+        if (address(verifier) == address(0)) revert NotAllowed();
+        if (batchId <= lastBatchId) revert AlreadySettled(lastBatchId);
+    }
+
+    /// Soundness does not rest on this check. It tells a batch that is out of order from a bad proof, and for little gas.
+    function checkStart(uint64 batchId, Checkpoint calldata start) internal view {
+        checkTurn(batchId);
+        if (start.root != root || start.paymentsHash != paymentsHash) {
+            revert NotTheNextState(lastBatchId, root, paymentsHash);
+        }
+    }
+
     /// Verifies a batch's proof, and moves the state to its end. Ids may skip, since a failed batch uses one up.
     /// This sets the first four public inputs. The caller has set any others.
     function advance(
@@ -68,9 +91,7 @@ abstract contract SettlementBase {
         uint256[] memory publicInputs,
         bytes calldata proof
     ) internal {
-        if (msg.sender != operator) revert NotOperator();
-        if (address(verifier) == address(0)) revert NotAllowed();
-        if (batchId <= lastBatchId) revert IdMustRise(lastBatchId);
+        checkTurn(batchId);
 
         // The old state comes from storage, so a batch that starts anywhere else does not verify.
         publicInputs[0] = root;
@@ -92,7 +113,19 @@ contract Settlement is SettlementBase {
         SettlementBase(verifier_, operator_, root_, paymentsHash_)
     {}
 
-    function settle(uint64 batchId, uint256 newRoot, uint256 newPaymentsHash, bytes calldata proof) external {
+    /// `settle`, with a clear error if the batch does not start from the contract's state.
+    function settleFrom(
+        Checkpoint calldata start,
+        uint64 batchId,
+        uint256 newRoot,
+        uint256 newPaymentsHash,
+        bytes calldata proof
+    ) external {
+        checkStart(batchId, start);
+        settle(batchId, newRoot, newPaymentsHash, proof);
+    }
+
+    function settle(uint64 batchId, uint256 newRoot, uint256 newPaymentsHash, bytes calldata proof) public {
         advance(batchId, newRoot, newPaymentsHash, new uint256[](4), proof);
     }
 }

@@ -5,6 +5,7 @@
 //   chain.js fetch ADDRESS FOLDER                               saves each settled batch's blobs, and prints the files' names
 //   chain.js checkpoint ADDRESS                                 prints the root and the payments hash that the chain has
 //
+// `settle` sends one transaction, by hand. To keep a queue settled, run tutti-settler: docs/settler.md.
 // RPC_URL names the node. The first two commands sign with PRIVATE_KEY.
 import { mkdirSync, readFileSync, writeFileSync } from "node:fs";
 import { Contract, ContractFactory, JsonRpcProvider, Wallet, concat, getBytes, isError, toBeHex } from "ethers";
@@ -20,7 +21,8 @@ const SETTLEMENT_ABI = [
   "event Settled(uint64 indexed batchId, uint256 root, uint256 paymentsHash)",
   "error NotOperator()",
   "error NotAllowed()",
-  "error IdMustRise(uint64 lastBatchId)",
+  "error AlreadySettled(uint64 lastBatchId)",
+  "error IdMustRise(uint64 lastBatchId)", // The same, in a contract that has no `settleFrom`.
   "error TooManyPayments()",
   "error WrongBlobCount(uint256 needed)",
   "error InvalidOpening(uint256 blob)",

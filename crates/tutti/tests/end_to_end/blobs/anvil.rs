@@ -15,6 +15,11 @@ const GAS_LIMIT: &str = "0x500000";
 
 sol! {
     function settle(uint64 batchId, uint256 newRoot, uint256 newPaymentsHash, uint32 payments, bytes openings, bytes proof);
+    function settleFrom(
+        (uint256, uint256) start, uint64 batchId, uint256 newRoot, uint256 newPaymentsHash, uint32 payments, bytes openings, bytes proof
+    );
+    error AlreadySettled(uint64 lastBatchId);
+    error NotTheNextState(uint64 lastBatchId, uint256 root, uint256 paymentsHash);
     error NotOperator();
     error UnknownKey();
     error TooManyPayments();
@@ -26,6 +31,8 @@ sol! {
 #[derive(Debug, PartialEq)]
 pub enum Refused {
     ByTheNode,
+    AlreadySettled,
+    NotTheNextState,
     NotOperator,
     TooManyPayments,
     WrongBlobCount,
@@ -38,6 +45,8 @@ pub enum Refused {
 #[derive(Clone)]
 pub struct Transaction {
     pub call: settleCall,
+    /// Makes it a call of `settleFrom`.
+    pub start: Option<(U256, U256)>,
     pub blobs: Vec<u8>,
     /// What `FILE.blobs.json` says of each blob.
     pub described: Vec<Value>,
@@ -58,7 +67,13 @@ impl Transaction {
             openings: described.iter().flat_map(opening).flatten().collect(),
             proof: unhex(&receipt.proof).into(),
         };
-        Transaction { call, blobs: blobs.to_vec(), described, sender: 0 }
+        Transaction { call, start: None, blobs: blobs.to_vec(), described, sender: 0 }
+    }
+
+    fn input(&self) -> Vec<u8> {
+        let Some(start) = self.start else { return self.call.abi_encode() };
+        let (id, root, hash, payments, openings, proof) = self.call.clone().into();
+        settleFromCall::new((start, id, root, hash, payments, openings, proof)).abi_encode()
     }
 }
 
@@ -101,7 +116,7 @@ impl Anvil {
             "from": self.accounts[transaction.sender].to_string(),
             "to": self.settlement.to_string(),
             "gas": GAS_LIMIT,
-            "input": to_hex(&transaction.call.abi_encode()),
+            "input": to_hex(&transaction.input()),
         });
         let each = |name: &str| Value::from_iter(transaction.described.iter().map(|blob| blob[name].clone()));
         if !transaction.blobs.is_empty() {
@@ -164,6 +179,8 @@ impl Anvil {
 
 fn refusal(error: &Value) -> Refused {
     match unhex(error["data"].as_str().unwrap_or_default()).first_chunk() {
+        Some(&AlreadySettled::SELECTOR) => Refused::AlreadySettled,
+        Some(&NotTheNextState::SELECTOR) => Refused::NotTheNextState,
         Some(&NotOperator::SELECTOR) => Refused::NotOperator,
         Some(&TooManyPayments::SELECTOR) => Refused::TooManyPayments,
         Some(&WrongBlobCount::SELECTOR) => Refused::WrongBlobCount,

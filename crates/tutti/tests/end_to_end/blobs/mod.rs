@@ -50,6 +50,10 @@ async fn a_batch_settles_with_its_own_blobs_and_no_others() {
     assert_eq!(chain.settle(&dishonest(&receipt, without_the_last)).await, Err(Refused::InvalidProof));
     assert_eq!(chain.settle(&Transaction { sender: 1, ..full.clone() }).await, Err(Refused::NotOperator));
     println!("6 payments: {} gas", chain.settle(&full).await.unwrap());
+    assert_eq!(chain.settle(&full).await, Err(Refused::AlreadySettled));
+    let mut stale = Transaction { start: Some((receipt.inputs()[0], receipt.inputs()[1])), ..full.clone() };
+    stale.call.batchId = 9;
+    assert_eq!(chain.settle(&stale).await, Err(Refused::NotTheNextState));
 
     let (empty, receipt) = generate(0);
     assert!(empty.blobs.is_empty());
