@@ -153,3 +153,38 @@ tests:
     promql_expr_test:
       - { expr: 'count(ALERTS{alertname="TuttiCertificatesExpiring"})', eval_time: 5m, exp_samples: [] }
       - { expr: 'count(ALERTS{alertname="TuttiCertificatesExpiring"})', eval_time: 15m, exp_samples: [{ labels: "{}", value: 1 }] }
+
+  - name: a busy queue whose batches stop is noticed, and a quiet or a background queue is not
+    interval: 1m
+    input_series:
+      - { series: 'tutti_batches_accepted_total{job="tutti", queue="busy"}', values: "0+1x60 60x120" }
+      - { series: 'tutti_batches_accepted_total{job="tutti", queue="quiet"}', values: "0x30 1x150" }
+      - { series: 'tutti_batches_accepted_total{job="tutti", queue="background"}', values: "0+1x60 60x120" }
+      - { series: 'tutti_deadline_seconds{job="tutti", queue="busy"}', values: "60x180" }
+      - { series: 'tutti_deadline_seconds{job="tutti", queue="quiet"}', values: "60x180" }
+      - { series: 'tutti_deadline_seconds{job="tutti", queue="background"}', values: "Inf+0x180" }
+    promql_expr_test:
+      - { expr: "count(ALERTS)", eval_time: 70m, exp_samples: [] }
+      - expr: count by (alertname, queue) (ALERTS)
+        eval_time: 170m
+        exp_samples: [{ labels: '{alertname="TuttiBatchesStopped", queue="busy"}', value: 1 }]
+
+  - name: settlement that falls behind is noticed, and the wait for confirmations is not
+    interval: 1m
+    input_series:
+      - { series: 'tutti_settler_proven_batch{job="settler", queue="default"}', values: "3+1x60" }
+      - { series: 'tutti_settler_confirmed_batch{job="settler", queue="default"}', values: "0+1x30 30x30" }
+    promql_expr_test:
+      - { expr: "count(ALERTS)", eval_time: 40m, exp_samples: [] }
+      - { expr: 'count(ALERTS{alertname="TuttiSettlementLagging"})', eval_time: 45m, exp_samples: [{ labels: "{}", value: 1 }] }
+
+  - name: a settler that is down and failing by turns is noticed, and is not taken for a coordinator
+    interval: 1m
+    input_series:
+      - { series: 'up{job="settler", instance="a"}', values: "1x15 0x6 1x10" }
+      - { series: 'tutti_settler_failing{job="settler", instance="a", queue="default"}', values: "0x15 stale _x6 1x10" }
+    promql_expr_test:
+      - { expr: "count(ALERTS)", eval_time: 15m, exp_samples: [] }
+      - expr: count by (alertname) (count_over_time(ALERTS{alertstate="firing"}[1h]))
+        eval_time: 28m
+        exp_samples: [{ labels: '{alertname="TuttiSettlerFailing"}', value: 1 }]

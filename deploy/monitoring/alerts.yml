@@ -50,6 +50,17 @@ groups:
           summary: The queue {{ $labels.queue }} runs on test keys, so anyone can forge its proofs. Make real ones with `tutti setup`.
           runbook_url: docs/runbook.md#tuttiinsecurekeys
 
+      # Only for a queue that has a deadline, and that got 30 batches in some hour of the last day.
+      - alert: TuttiBatchesStopped
+        expr: >
+          sum by (job, queue) (increase(tutti_batches_accepted_total[15m])) == 0
+          and max_over_time(sum by (job, queue) (increase(tutti_batches_accepted_total[1h]))[1d:15m]) >= 30
+          and max by (job, queue) (tutti_deadline_seconds) < Inf
+        labels: { severity: page }
+        annotations:
+          summary: The queue {{ $labels.queue }} was busy, and has got no batch for 15 minutes. Check its sequencer.
+          runbook_url: docs/runbook.md#tuttibatchesstopped
+
       - alert: TuttiKeysUnopened
         expr: tutti_key_sets_unopened > 0
         for: 5m
@@ -150,3 +161,21 @@ groups:
         annotations:
           summary: The certificates expire in {{ $value | humanizeDuration }}. Rotate the authorities, or finish doing so.
           runbook_url: docs/runbook.md#tutticertificatesexpiring
+
+  - name: tutti-settler
+    rules:
+      # By ids, since a settler's own count of seconds begins again when it restarts.
+      - alert: TuttiSettlementLagging
+        expr: max by (job, queue) (tutti_settler_confirmed_batch) < max by (job, queue) (tutti_settler_proven_batch offset 15m)
+        labels: { severity: page }
+        annotations:
+          summary: A proof of {{ $labels.queue }} has waited 15 minutes to be confirmed on chain. See the settler's log.
+          runbook_url: docs/runbook.md#tuttisettlementlagging
+
+      - alert: TuttiSettlerFailing
+        expr: up{job="settler"} unless on (job, instance) tutti_settler_failing == 0
+        for: 10m
+        labels: { severity: page }
+        annotations:
+          summary: The settler {{ $labels.instance }} is down, or cannot do its work. Its log says why.
+          runbook_url: docs/runbook.md#tuttisettlerfailing

@@ -14,3 +14,8 @@ scrape_configs:
     tls_config: { ca_file: /etc/prometheus/tutti-api-ca.pem }
     # With any queue other than `default`, a token made with `--role read --all-queues`:
     # authorization: { credentials_file: /etc/prometheus/tutti.token }
+
+  # If you run settlers. Keep this name: the alerts take a job whose name starts with `tutti` for coordinators.
+  # - job_name: settler
+  #   static_configs:
+  #     - targets: ["settler-0:7790"]
