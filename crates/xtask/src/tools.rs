@@ -13,7 +13,7 @@ use crate::debian::{self, OUTSIDE_DEBIAN, Release, as_root, update_package_lists
 /// Something that a test or a chore needs besides Rust.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Tool {
-    /// Python, with the frozen verifier's packages and an S3 server.
+    /// Python, with the frozen verifier's packages, an S3 server and a generator of clients.
     Python,
     /// ruff and mypy.
     PythonLints,
@@ -84,7 +84,9 @@ impl Tool {
     /// Installs the part that does not go in through `apt-get install`.
     fn finish(self, sh: &Shell) -> Result<()> {
         match self {
-            Self::Python => python_packages(sh, "import py_ecc, Crypto, moto.server", &PYTHON_PACKAGES),
+            Self::Python => {
+                python_packages(sh, "import py_ecc, Crypto, moto.server, openapi_python_client", &PYTHON_PACKAGES)
+            }
             Self::PythonLints => python_packages(sh, "import ruff, mypy", &["ruff==0.17.9", "mypy==2.5.0"]),
             Self::JavaScript => {
                 npm_projects(sh, &sh.current_dir())?.iter().try_for_each(|project| npm_packages(sh, project))
@@ -105,8 +107,9 @@ impl Tool {
     }
 }
 
-/// What docs/protocol/verify.py imports, then an S3 server and what it serves HTTP with.
-const PYTHON_PACKAGES: [&str; 5] = ["py_ecc==8.0.0", "pycryptodome", "moto[s3]==5.2.5", "flask", "flask-cors"];
+/// What docs/protocol/verify.py imports, an S3 server and what it serves HTTP with, and a generator of clients.
+const PYTHON_PACKAGES: [&str; 6] =
+    ["py_ecc==8.0.0", "pycryptodome", "moto[s3]==5.2.5", "flask", "flask-cors", "openapi-python-client==0.29.1"];
 
 const CARGO_DENY: &str = "cargo-deny@0.22.3";
 

@@ -15,6 +15,7 @@ mod chain;
 mod changing_keys;
 mod checks;
 mod circom;
+mod clients;
 mod closed_pipe;
 mod commands;
 mod constant_time;

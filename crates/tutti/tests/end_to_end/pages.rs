@@ -68,7 +68,7 @@ fn follow(page: &str) -> Result<(), String> {
 }
 
 /// The commands of a page. A block that the reader is told to save becomes a command that saves it.
-fn blocks(page: &str) -> String {
+pub fn blocks(page: &str) -> String {
     let (mut script, mut prose) = (String::new(), "");
     let mut lines = page.lines();
     while let Some(line) = lines.next() {

@@ -1,0 +1,78 @@
+//! The programs in docs/clients.md, on clients that are generated from docs/openapi.yaml as that page says.
+
+use std::fs;
+use std::process::{Command, Stdio};
+
+use rustix::process::Signal;
+use tokio::net::{TcpListener, TcpStream};
+use tokio::sync::oneshot;
+
+use crate::pages;
+use crate::support::*;
+
+#[tokio::test]
+async fn generated_clients_submit_through_the_leaders_death() {
+    let cluster = Cluster::start(&format!("{TINY} --coordinators 3 --workers 2 {ALWAYS_ADMIT}")).await;
+    fs::copy(repository().join("docs/openapi.yaml"), cluster.dir().join("openapi.yaml")).unwrap();
+    std::os::unix::fs::symlink(repository().join("tests/js/node_modules"), cluster.dir().join("node_modules")).unwrap();
+    cluster.pause_workers();
+    let leader = cluster.client.status().await.unwrap().leader;
+
+    let (mut clients, mut relays) = (Vec::new(), Vec::new());
+    for (id, language) in [(1, "Python"), (2, "TypeScript")] {
+        fs::write(cluster.dir().join(format!("batch-{id}")), cluster.generate(id)).unwrap();
+        let (url, relay) = relay_with_no_answer(cluster.flag(&leader, "--api")).await;
+        let mut client = follow(&cluster, language, &url);
+        eventually("the batch is saved", async || {
+            assert!(client.0.try_wait().unwrap().is_none(), "the client in {language} has ended");
+            cluster.client.status().await.unwrap().last_accepted == id
+        })
+        .await;
+        clients.push((id, client));
+        relays.push(relay);
+    }
+    cluster.end(&leader, Signal::KILL).await;
+    drop(relays);
+    cluster.signal_workers(Signal::CONT);
+
+    for (id, mut client) in clients {
+        eventually("the client ends", async || client.0.try_wait().unwrap().is_some()).await;
+        assert!(client.0.wait().unwrap().success(), "the client of batch {id} failed");
+        succeeds(&mut cluster.tutti(&format!("verify --key keys/verifying-key.hex receipt-{id}.json")));
+        let printed = serde_json::from_slice(&fs::read(cluster.dir().join(format!("receipt-{id}.json"))).unwrap());
+        assert_eq!(cluster.proof(id).await.into_receipt(), Some(printed.unwrap()));
+    }
+    assert_eq!(cluster.client.status().await.unwrap().last_accepted, 2);
+}
+
+/// Saves the program in a section of the page, and runs its commands. The client tries `first_url` first.
+fn follow(cluster: &Cluster, heading: &str, first_url: &str) -> Running {
+    let page = fs::read_to_string(repository().join("docs/clients.md")).unwrap();
+    let section = page.split("\n## ").find(|section| section.starts_with(heading)).unwrap();
+    let script = pages::blocks(&section.replace("<!-- not run: ", "<!-- "));
+    let (preparation, program) = script.trim_end().rsplit_once('\n').unwrap();
+    let urls = cluster.description["urls"].as_array().unwrap().iter().map(|url| url.as_str().unwrap());
+    let log = cluster.new_log(heading);
+    let mut bash = Command::new("bash");
+    // With `exec`, a test that fails kills the client itself.
+    bash.args(["-ec", &format!("{preparation}\nexec {program}")]).current_dir(cluster.dir());
+    bash.env("TUTTI_URL", Vec::from_iter([first_url].into_iter().chain(urls)).join(","));
+    bash.env("TUTTI_TOKEN", cluster.token()).env("no_proxy", "*").env("npm_config_offline", "true");
+    Running(bash.stdin(Stdio::null()).stdout(log.try_clone().unwrap()).stderr(log).spawn().unwrap())
+}
+
+/// A URL that passes one request on to a coordinator, and no answer back. It hangs up once the sender is dropped.
+async fn relay_with_no_answer(coordinator: String) -> (String, oneshot::Sender<()>) {
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let url = format!("http://{}", listener.local_addr().unwrap());
+    let (sender, dropped) = oneshot::channel();
+    tokio::spawn(async move {
+        let pass_on = async {
+            let (mut client, _) = listener.accept().await?;
+            tokio::io::copy(&mut client, &mut TcpStream::connect(coordinator).await?).await
+        };
+        tokio::select! { _ = pass_on => {}, _ = dropped => {} }
+        while listener.accept().await.is_ok() {}
+    });
+    (url, sender)
+}
