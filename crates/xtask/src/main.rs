@@ -11,6 +11,7 @@ mod next_release;
 mod pages;
 mod programs;
 mod python;
+mod settler;
 mod steps;
 mod suite;
 mod tidy;
@@ -32,6 +33,7 @@ usage: cargo xtask test [ARGS]   install what the tests need, then run them all;
        cargo xtask faults [ARGS] the fault harness's long run; ARGS go to harness/run.py
        cargo xtask upgrade-test [OLD_TUTTI]
                                  upgrade a running cluster to a made-up next release, or from an earlier one's program
+       cargo xtask settler-test  the settler's tests, between a cluster and a local Ethereum node
        cargo xtask emulated      the kernels' tests under qemu, on aarch64 and on an x86-64 with only AVX2
        cargo xtask soundness     install Coq, check the proof of soundness, and try it on verifiers that are not sound
        cargo xtask tools         only install what the tests need
@@ -55,6 +57,7 @@ fn main() -> Result<()> {
         Some(("faults", rest)) => tools::install(&sh, &needs::EVERYTHING).and_then(|()| faults(&sh, rest)),
         Some(("upgrade-test", [])) => rehearse_upgrade(&sh),
         Some(("upgrade-test", [old])) => upgrade_test(&sh, &std::path::absolute(old)?, &this_release(&sh)),
+        Some(("settler-test", [])) => settler_test(&sh),
         Some(("emulated", [])) => emulated(&sh),
         Some(("soundness", [])) => soundness(&sh),
         Some(("tools", [])) => tools::install(&sh, &needs::EVERYTHING),
@@ -103,6 +106,11 @@ fn upgrade_test(sh: &Shell, old: &Path, new: &Path) -> Result<()> {
     tools::install(sh, &[Tool::Etcd])?;
     let test = cmd!(sh, "cargo test --release --locked --test end_to_end --").args(suite::UPGRADE_TEST);
     Ok(test.env("OLD_RELEASE", old).env("NEW_RELEASE", new).run()?)
+}
+
+fn settler_test(sh: &Shell) -> Result<()> {
+    tools::install(sh, &[Tool::JavaScript])?;
+    Ok(settler::tests(sh, &dist::program(sh)?).run()?)
 }
 
 /// Emulated FMA is slow, so the largest cases are left out, and it still takes a quarter of an hour.
@@ -171,6 +179,7 @@ fn lint(sh: &Shell) -> Result<()> {
     steps.run("rustfmt", || Ok(cmd!(sh, "cargo fmt --all --check").run()?));
     steps.run("clippy", || clippy(&["--workspace", "--all-targets"]));
     steps.run("clippy, without the optional features", || clippy(&["--package=tutti", "--no-default-features"]));
+    steps.run("rustfmt and clippy, on the settler", || settler::lint(sh));
     steps.run("ruff and mypy", || python::check(sh));
     steps.finish()
 }
@@ -178,5 +187,8 @@ fn lint(sh: &Shell) -> Result<()> {
 /// Of the checks, only `advisories` needs more than the crates themselves: it fetches the RustSec database.
 fn deny(sh: &Shell, checks: &[String]) -> Result<()> {
     tools::install(sh, &[Tool::CargoDeny])?;
-    Ok(cmd!(sh, "cargo-deny --locked check {checks...}").run()?)
+    for manifest in ["--manifest-path=Cargo.toml", settler::MANIFEST] {
+        cmd!(sh, "cargo-deny --locked {manifest} check {checks...}").run()?;
+    }
+    Ok(())
 }

@@ -16,7 +16,7 @@ use xshell::{Shell, cmd};
 
 use crate::programs::{self, Program};
 use crate::steps::{Job, Steps, run_quietly, side_by_side};
-use crate::{dist, needs, next_release, tools};
+use crate::{dist, needs, next_release, settler, tools};
 
 /// The folders of the crates whose tests only compute, the slowest first.
 const ONLY_COMPUTE: [&str; 11] = [
@@ -70,10 +70,11 @@ pub fn run(sh: &Shell) -> Result<()> {
     tools::put_on_path(sh)?;
     let suite = Suite { steps: Steps::begin(), cores: thread::available_parallelism()?.get() };
     let (with_daemons, releases) = (OnceLock::new(), OnceLock::new());
-    let first_stage: [Job; 3] = [
+    let first_stage: [Job; 4] = [
         Box::new(|sh| _ = with_daemons.set(suite.build_and_compute(sh))),
         Box::new(|sh| _ = releases.set(suite.build_releases(sh))),
         Box::new(|sh| suite.check_kernels(sh)),
+        suite.job("build the settler", settler::build_tests),
     ];
     side_by_side(sh, suite.lanes(CORES_PER_COMPUTATION), first_stage);
     if let Some(Some(programs)) = with_daemons.get() {
@@ -147,6 +148,7 @@ impl Suite {
     fn tests_of_releases<'a>(&'a self, end_to_end: &'a Program, releases: &'a Releases) -> Vec<Job<'a>> {
         let Releases { shipped, next } = releases;
         let mut jobs = Vec::from_iter(FAULT_RUNS.map(|(name, args)| self.job(name, |sh| faults(sh, shipped, args))));
+        jobs.push(self.job("settler", move |sh| run_quietly(sh, settler::tests(sh, shipped))));
         jobs.push(self.job("upgrade", move |sh| {
             let test = end_to_end.command(sh).args(UPGRADE_TEST);
             run_quietly(sh, test.env("OLD_RELEASE", shipped).env("NEW_RELEASE", next))

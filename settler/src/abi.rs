@@ -1,0 +1,53 @@
+//! What the settler uses of the contracts in contracts/.
+
+alloy_sol_types::sol! {
+    #[derive(Copy, Debug, PartialEq)]
+    struct Checkpoint {
+        uint256 root;
+        uint256 paymentsHash;
+    }
+
+    #[derive(Debug)]
+    interface Base {
+        function operator() returns (address);
+        function verifier() returns (address);
+        function isAllowed(address verifier) returns (bool);
+        function lastBatchId() returns (uint64);
+        function root() returns (uint256);
+        function paymentsHash() returns (uint256);
+        function changeVerifier(address verifier);
+
+        event Allowed(address indexed verifier, bool isAllowed);
+
+        error NotOperator();
+        error NotAllowed();
+        error AlreadySettled(uint64 lastBatchId);
+        error NotTheNextState(uint64 lastBatchId, uint256 root, uint256 paymentsHash);
+        error TooManyPayments();
+        error WrongBlobCount(uint256 needed);
+        error InvalidOpening(uint256 blob);
+        error UnknownKey();
+        error PrecompileFailed();
+        error MalformedProof();
+        error MalformedInputs();
+        error InvalidProof();
+    }
+
+    interface Plain {
+        function settle(uint64 batchId, uint256 newRoot, uint256 newPaymentsHash, bytes proof);
+        function settleFrom(Checkpoint start, uint64 batchId, uint256 newRoot, uint256 newPaymentsHash, bytes proof);
+    }
+
+    interface WithBlobs {
+        function settle(
+            uint64 batchId, uint256 newRoot, uint256 newPaymentsHash, uint32 payments, bytes openings, bytes proof
+        );
+        function settleFrom(
+            Checkpoint start,
+            uint64 batchId, uint256 newRoot, uint256 newPaymentsHash, uint32 payments, bytes openings, bytes proof
+        );
+    }
+
+    function keyDigest() returns (bytes32);
+    function verifierOf(bytes32 key) returns (address);
+}

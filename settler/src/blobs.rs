@@ -1,0 +1,72 @@
+//! Reads a batch's blobs from the packer's folder, and works out what the contract and the node want with them.
+//!
+//! Only the blobs are sure to be on disk once a batch is sealed, so the packer's own openings are not used.
+
+use std::path::Path;
+use std::{fs, thread};
+
+use alloy_eips::eip4844::{BLS_MODULUS, BYTES_PER_BLOB, Bytes48, kzg_to_versioned_hash};
+use alloy_eips::eip7594::BlobTransactionSidecarEip7594 as Sidecar;
+use alloy_primitives::{B256, U256, keccak256};
+use alloy_sol_types::SolValue;
+use anyhow::{Context, Result, ensure};
+use c_kzg::{Blob, KzgSettings};
+
+use crate::proof::Proof;
+
+/// c-kzg passes blobs and their cells by value.
+const STACK_BYTES: usize = 16 << 20;
+const BLOBS_MAX: usize = 6;
+
+#[derive(Default)]
+pub struct Opened {
+    /// Each blob's value at the point, its commitment, and the proof of that value.
+    pub openings: Vec<u8>,
+    pub sidecar: Sidecar,
+}
+
+pub fn open(folder: &Path, proof: &Proof, point: B256) -> Result<Opened> {
+    let path = folder.join(format!("{point}.blobs"));
+    let read = || open_all(&fs::read(&path)?, proof, point);
+    read().with_context(|| format!("cannot use the blobs in {}", path.display()))
+}
+
+fn open_all(bytes: &[u8], proof: &Proof, point: B256) -> Result<Opened> {
+    let (blobs, rest) = bytes.as_chunks::<BYTES_PER_BLOB>();
+    ensure!(rest.is_empty() && blobs.len() <= BLOBS_MAX, "no batch's blobs have {} bytes", bytes.len());
+    let parts = thread::scope(|scope| {
+        let start =
+            |blob| thread::Builder::new().stack_size(STACK_BYTES).spawn_scoped(scope, move || open_one(blob, point));
+        let threads = blobs.iter().map(start).collect::<Result<Vec<_>, _>>()?;
+        threads.into_iter().map(|thread| thread.join().expect("c-kzg does not panic")).collect::<Result<Vec<_>>>()
+    })?;
+    let mut all = Opened::default();
+    for mut part in parts {
+        all.openings.append(&mut part.openings);
+        all.sidecar.blobs.append(&mut part.sidecar.blobs);
+        all.sidecar.commitments.append(&mut part.sidecar.commitments);
+        all.sidecar.cell_proofs.append(&mut part.sidecar.cell_proofs);
+    }
+    ensure!(draw_point(proof, &all.sidecar.commitments) == point, "they are damaged, or another batch's");
+    Ok(all)
+}
+
+fn open_one(bytes: &[u8; BYTES_PER_BLOB], point: B256) -> Result<Opened> {
+    let setup: &KzgSettings = c_kzg::ethereum_kzg_settings(0);
+    let blob = Blob::from_bytes(bytes)?;
+    let commitment = setup.blob_to_kzg_commitment(&blob).context("they are damaged")?;
+    let (proof, value) = setup.compute_kzg_proof(&blob, &point.0.into())?;
+    let (_, cell_proofs) = setup.compute_cells_and_kzg_proofs(&blob)?;
+    let cell_proofs = cell_proofs.iter().map(|proof| Bytes48::new(**proof)).collect();
+    Ok(Opened {
+        openings: [&value[..], &commitment[..], &proof[..]].concat(),
+        sidecar: Sidecar::new(vec![bytes.into()], vec![Bytes48::new(*commitment)], cell_proofs),
+    })
+}
+
+/// As contracts/BlobSettlement.sol does.
+fn draw_point(proof: &Proof, commitments: &[Bytes48]) -> B256 {
+    let hashes = Vec::from_iter(commitments.iter().map(|commitment| kzg_to_versioned_hash(commitment.as_slice())));
+    let hash = keccak256((proof.start.paymentsHash, proof.end.paymentsHash, hashes).abi_encode_packed());
+    (U256::from_be_bytes(hash.0) % BLS_MODULUS).into()
+}

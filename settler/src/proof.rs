@@ -1,0 +1,49 @@
+//! A published batch of the payments circuit, in the contract's terms.
+
+use alloy_primitives::{B256, Bytes, U256};
+use anyhow::{Context, Result, bail};
+
+use crate::abi::Checkpoint;
+
+#[derive(Clone, Debug, PartialEq)]
+pub struct Proof {
+    pub batch_id: u64,
+    pub start: Checkpoint,
+    pub end: Checkpoint,
+    /// Present if the keys have blobs.
+    pub binding: Option<Binding>,
+    /// The digest of the verifying key.
+    pub key: B256,
+    pub bytes: Bytes,
+}
+
+/// What ties a proof to its blobs.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct Binding {
+    pub point: B256,
+    pub payments: u32,
+}
+
+impl Proof {
+    pub fn parse(batch_id: u64, public_inputs: &[String], proof: &str, key: Option<&str>) -> Result<Proof> {
+        let words = public_inputs.iter().map(|word| word.parse()).collect::<Result<Vec<U256>, _>>()?;
+        let binding = match words[..] {
+            [_, _, _, _] => None,
+            [_, _, _, _, point, _, payments] => Some(Binding { point: point.into(), payments: payments.try_into()? }),
+            _ => bail!("it has {} public inputs, where a batch of payments has 4 or 7; check --queue", words.len()),
+        };
+        Ok(Proof {
+            batch_id,
+            start: Checkpoint { root: words[0], paymentsHash: words[1] },
+            end: Checkpoint { root: words[2], paymentsHash: words[3] },
+            binding,
+            key: key.context("it names no key")?.parse()?,
+            bytes: proof.parse()?,
+        })
+    }
+
+    /// An empty batch has none, whatever its keys.
+    pub fn has_blobs(&self) -> bool {
+        self.binding.is_some_and(|binding| binding.payments > 0)
+    }
+}

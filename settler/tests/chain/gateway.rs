@@ -1,0 +1,129 @@
+//! Stands between a settler and its node, and is its remote signer too. It records what is sent, and can misbehave.
+
+use std::sync::{Arc, Mutex, MutexGuard};
+
+use alloy_consensus::{SignableTransaction, TxEnvelope};
+use alloy_eips::{Decodable2718, Encodable2718};
+use alloy_primitives::Bytes;
+use alloy_rpc_types_eth::TransactionRequest;
+use alloy_signer::SignerSync;
+use axum::extract::State;
+use axum::http::{HeaderMap, StatusCode};
+use axum::routing::post;
+use axum::{Json, Router};
+use serde_json::{Value, json};
+use tokio::net::TcpListener;
+
+use crate::anvil::operator;
+use crate::support::http;
+
+/// It is both the path of the gateway's URL, as a provider's key would be, and the signer's token.
+pub const SECRET: &str = "open-sesame";
+
+#[derive(Clone)]
+pub struct Gateway {
+    pub url: String,
+    node_url: String,
+    http: reqwest::Client,
+    record: Arc<Mutex<Record>>,
+}
+
+#[derive(Default)]
+pub struct Record {
+    /// What the node has taken.
+    pub sent: Vec<TxEnvelope>,
+    /// The method of each request that has been carried out.
+    pub methods: Vec<String>,
+    /// The request of this number, and each later one, is carried out but never answered.
+    pub silent_from: Option<usize>,
+    /// Answers with this status, and a page that repeats the URL.
+    pub error_page: Option<StatusCode>,
+    /// Keeps the last transaction that it was sent, and passes none on, as if others always bid more.
+    pub is_crowded: bool,
+    /// The next question about a nonce gets this answer, as if from a later block than it names.
+    pub later_nonce: Option<&'static str>,
+    /// Signs with another nonce than it is given.
+    pub tampers: bool,
+}
+
+impl Gateway {
+    pub async fn start(node_url: &str) -> Gateway {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let url = format!("http://{}/{SECRET}", listener.local_addr().unwrap());
+        let gateway = Gateway { url, node_url: node_url.into(), http: http(), record: Arc::default() };
+        let routes = Router::new().route(&format!("/{SECRET}"), post(answer)).with_state(gateway.clone());
+        tokio::spawn(axum::serve(listener, routes).into_future());
+        gateway
+    }
+
+    pub fn record(&self) -> MutexGuard<'_, Record> {
+        self.record.lock().unwrap()
+    }
+
+    fn as_crowded_pool(&self, method: &str, argument: &Value) -> Option<Value> {
+        let record = self.record();
+        match method {
+            _ if !record.is_crowded => None,
+            "eth_sendRawTransaction" => Some(json!(decode(argument).tx_hash())),
+            "eth_getTransactionByHash" => {
+                let mut held = json!(record.sent.last().filter(|held| json!(held.tx_hash()) == *argument)?);
+                held["from"] = json!(operator().address());
+                Some(held)
+            }
+            _ => None,
+        }
+    }
+
+    fn sign(&self, mut request: TransactionRequest) -> Bytes {
+        if self.record().tampers {
+            request.nonce = Some(1000);
+        }
+        let transaction = request.build_consensus_tx().unwrap();
+        let signature = operator().sign_hash_sync(&transaction.signature_hash()).unwrap();
+        transaction.into_envelope(signature).encoded_2718().into()
+    }
+}
+
+async fn answer(
+    State(gateway): State<Gateway>,
+    headers: HeaderMap,
+    Json(request): Json<Value>,
+) -> Result<Json<Value>, (StatusCode, String)> {
+    if let Some(status) = gateway.record().error_page {
+        return Err((status, format!("Cannot POST {}", gateway.url)));
+    }
+    let (method, argument) = (request["method"].as_str().unwrap(), request["params"][0].clone());
+    let mut answer = if let Some(result) = gateway.as_crowded_pool(method, &argument) {
+        json!({ "jsonrpc": "2.0", "id": request["id"], "result": result })
+    } else if method != "eth_signTransaction" {
+        gateway.http.post(&gateway.node_url).json(&request).send().await.unwrap().json().await.unwrap()
+    } else if headers.get("authorization").is_some_and(|token| *token == format!("Bearer {SECRET}")) {
+        let raw = gateway.sign(serde_json::from_value(argument.clone()).unwrap());
+        json!({ "jsonrpc": "2.0", "id": request["id"], "result": raw })
+    } else {
+        return Err((StatusCode::UNAUTHORIZED, String::new()));
+    };
+    let is_silent = {
+        let mut record = gateway.record();
+        if method == "eth_sendRawTransaction" && answer["error"].is_null() {
+            record.sent.push(decode(&argument));
+        }
+        if let Some(nonce) = record.later_nonce.take_if(|_| method == "eth_getTransactionCount") {
+            answer["result"] = nonce.into();
+        }
+        record.methods.push(method.into());
+        record.silent_from.is_some_and(|first| record.methods.len() >= first)
+    };
+    if is_silent {
+        std::future::pending::<()>().await;
+    }
+    Ok(Json(answer))
+}
+
+/// A raw transaction, without its blobs.
+fn decode(raw: &Value) -> TxEnvelope {
+    match TxEnvelope::decode_2718_exact(&raw.as_str().unwrap().parse::<Bytes>().unwrap()).unwrap() {
+        TxEnvelope::Eip4844(signed) => signed.map(|whole| whole.tx().clone()).into(),
+        other => other,
+    }
+}

@@ -1,0 +1,85 @@
+//! The settler from outside, between a real cluster and a real Ethereum node. `cargo xtask settler-test` runs these.
+
+mod anvil;
+mod cluster;
+mod faults;
+mod gateway;
+mod largest;
+mod rollup;
+mod support;
+
+use std::thread::{self, Scope};
+
+use crate::anvil::{Anvil, compile};
+use crate::cluster::Cluster;
+use crate::rollup::*;
+use crate::support::*;
+
+/// Blobs are passed by value, many times over in a build that is not optimised.
+const STACK_BYTES: usize = 16 << 20;
+
+/// The cases are one test, since they share a cluster that must end with the last of them.
+#[tokio::test]
+async fn each_batch_settles_once_whatever_happens() {
+    let rollup = &Rollup::start().await;
+    thread::scope(|scope| {
+        start(scope, rollup, faults::killed_at_every_step);
+        start(scope, rollup, faults::two_at_once);
+        start(scope, rollup, faults::reorgs);
+        start(scope, rollup, faults::stuck_and_dropped);
+        start(scope, rollup, faults::troubles);
+        start(scope, rollup, faults::wrong_settings);
+        start(scope, rollup, largest::settles_after_pruned_outcomes);
+    });
+}
+
+fn start<'a>(scope: &'a Scope<'a, '_>, rollup: &'a Rollup, case: impl AsyncFnOnce(&Rollup) + Send + 'a) {
+    let thread = thread::Builder::new().name(std::any::type_name_of_val(&case).into()).stack_size(STACK_BYTES);
+    let run = move || {
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
+        runtime.block_on(case(rollup));
+    };
+    thread.spawn_scoped(scope, run).unwrap();
+}
+
+#[tokio::test]
+async fn batches_with_no_blobs_settle_as_they_come_on_either_contract() {
+    let cluster = Cluster::start("--curve bn254 --payments 3 --sizes 1 --accounts-max 1000 --rows-log2 15").await;
+    write_secrets(&cluster);
+    cluster.run("export-verifier --force --out Verifier.sol --settlement Settlement.sol").await;
+    let prove = async || {
+        cluster.run("generate --seed 1 --out batch").await;
+        cluster.prove("").await
+    };
+    let code = async |file: &str, name| compile(&cluster.dir().join(file), name).await;
+    let (first, verifier, new, old) = tokio::join!(
+        prove(),
+        code("Verifier.sol", "TuttiVerifier"),
+        code("Settlement.sol", "Settlement"),
+        first_contract("Settlement")
+    );
+    let mut followed = Vec::new();
+    for settlement in [new, old] {
+        let mut chain = Anvil::start().await;
+        chain.deploy_settlement(&settlement, chain.deploy(&verifier, &[]).await, &first).await;
+        let settler = settler(&cluster, &chain, &chain.url, "--key-file operator.key");
+        chain.mine_until(1).await;
+        followed.push((settler, chain));
+    }
+    prove().await;
+    prove().await;
+    for (settler, chain) in &followed {
+        chain.mine_until(3).await;
+        assert_eq!((chain.settled().await, chain.paid_for().await), (vec![1, 2, 3], 3));
+        reports(settler, &[("included_batch", 3), ("confirmed_batch", 0), ("lag_batches", 3)]).await;
+        serves_what_the_alerts_watch(settler).await;
+    }
+}
+
+async fn serves_what_the_alerts_watch(settler: &Running) {
+    let page = http().get(settler.says("serving ").await).send().await.unwrap().text().await.unwrap();
+    let alerts = std::fs::read_to_string(repository().join("deploy/monitoring/alerts.yml")).unwrap();
+    let words = alerts.split(|c: char| !c.is_ascii_lowercase() && c != '_');
+    let watched = Vec::from_iter(words.filter(|word| word.starts_with("tutti_settler_")));
+    assert!(!watched.is_empty() && watched.iter().all(|name| page.contains(&format!("\n{name}{{"))), "{watched:?}");
+}
