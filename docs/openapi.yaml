@@ -618,7 +618,8 @@ paths:
       summary: Cut a worker off, and refuse its name for good
       description: >-
         The name need not be in use. It is safe to repeat, and cannot be undone. After 503 or no answer the worker may or
-        may not be revoked, so ask again.
+        may not be revoked, so ask again. With a join token's id as the name, it withdraws that token, and cuts off every
+        worker that joined by it.
       parameters:
         - { name: name, in: path, required: true, schema: { type: string } }
       responses:
@@ -1553,10 +1554,15 @@ components:
           $ref: '#/components/schemas/Summary'
           description: The totals, as the oldest queue sees them.
         workers:
-          description: Every worker that this leader has met.
+          description: Every worker that this leader has met, but for those that joined with a token and have gone.
           items:
             $ref: '#/components/schemas/WorkerView'
           type: array
+        workers_unseen:
+          default: 0
+          description: How many expected workers this leader has never met. It is 0 if any worker has joined with a token.
+          minimum: 0
+          type: integer
       required:
       - summary
       - queues
