@@ -47,3 +47,15 @@ Without that fixed share, workers on a busy host slow each other, and each new o
 | 110 to 235 | 10 | 3 | 7, 20 | 0 of 90 | 40 s |
 
 In that run the host could not give twelve workers their three cores, so the backlog did not shrink.
+
+## Sixteen rollups on a crowded host
+
+Two runs had six workers, three coordinators and all the target's faults, on a host with a load of 110 to 250. They say something about refusals, and little about waits.
+
+| Run | Batches | Refused | Median wait | Worst wait |
+|---|---|---|---|---|
+| `--scale 0.0015 --accounts-max 1024`, stopped after 13 minutes | 368 | 0 | 8 to 16 s, by rollup | 158 s |
+| `--scale 0.0005 --accounts-max 64`, shortened to 10 minutes | 320 | 0 | 4.6 s | 43 s |
+
+The first run showed that [a late batch shifted its queue's reservation](bugs/late-batch-shifted-the-reservation.md). In the second, no wait passed 10 s until the zone was lost, and the signal stayed at 7
+through three changes of leader. The three or four workers that were left then got 0.9 cores between them, and were 90% busy, so the backlog grew.
