@@ -97,7 +97,8 @@ fn alternatives(command: &str, flag: &str) -> &'static [&'static str] {
             "bench",
             "dir" | "circuit" | "curve" | "slices" | "rows-log2" | "rows" | "payments" | "payments-per-slice"
             | "chain-id" | "blobs" | "steps" | "workers" | "threads" | "worker-memory" | "coordinators" | "etcd"
-            | "sizes" | "accounts-max" | "api-tls" | "coordinator-flag" | "worker-flag" | "fault",
+            | "sizes" | "accounts-max" | "api-tls" | "coordinator-flag" | "worker-flag" | "fault" | "zones"
+            | "spot-percent",
         ) => &["url"],
         ("export-verifier", "dir") => &["url", "keys", "key"],
         ("export-verifier", "keys" | "queue") => &["key"],
