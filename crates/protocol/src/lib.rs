@@ -23,6 +23,7 @@
 
 mod bundle;
 mod delta;
+mod group;
 mod keys;
 mod ledger;
 mod message;
@@ -35,6 +36,7 @@ use serde::{Deserialize, Serialize};
 
 pub use crate::bundle::Bundle;
 pub use crate::delta::{Delta, KnownTag, RecentReplies};
+pub use crate::group::{AddReplies, Grouping, IN_SUM, Sum};
 pub use crate::keys::{KeyId, KeySetId, NamedKeys, SrsId};
 pub use crate::ledger::{LedgerConflict, LedgerId, LedgerIdentity};
 pub use crate::message::*;

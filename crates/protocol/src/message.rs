@@ -7,7 +7,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Bundle, Delta, JobId, KeyId, KeySetId, KnownTag, LedgerConflict, LedgerIdentity, NamedKeys, RunId, SliceId, SrsId,
+    Bundle, Delta, Grouping, Sum, JobId, KeyId, KeySetId, KnownTag, LedgerConflict, LedgerIdentity, NamedKeys, RunId, SliceId, SrsId,
     TaskId, TaskSet,
 };
 
@@ -118,6 +118,10 @@ pub struct Assignment {
     pub tasks: TaskSet,
     /// The most processor time that the circuit's code may take for the witness. Time that it sleeps counts too.
     pub witness_ms_max: u32,
+    /// `None` if each reply is to be sent by itself.
+    pub grouping: Option<Grouping>,
+    /// Replies that were in a sum which the leader could not use. Each is to be sent again, by itself.
+    pub resend: TaskSet,
 }
 
 /// From a worker to the leader.
@@ -154,6 +158,8 @@ pub enum Report {
     /// The circuit's code crashed on this run's input, or passed its limit of time or memory. The worker has dropped the
     /// run, and every other of that batch whose witness it has never built.
     Crashed(RunId),
+    /// The sum of some replies that were deferred.
+    Sum(Sum),
 }
 
 /// What a worker has and what it has done: its first report to a leader.
@@ -216,7 +222,7 @@ pub struct Done {
     /// The task's time by the worker's clock, times the cores that it ran on. It is zero for a reply that was kept from
     /// earlier.
     pub busy_us: u32,
-    /// Its reply.
+    /// Its reply, or nothing if that is deferred to a [`Sum`].
     pub reply: Bytes,
     /// Sent with a slice's last reply.
     pub usage: Option<Usage>,
@@ -247,6 +253,11 @@ impl Tag {
     /// The tag of the tasks that need one more challenge.
     pub fn then(self, challenge: &[u8]) -> Tag {
         Tag::digest(&self.0, challenge)
+    }
+
+    /// The tag of a sum of replies that have these tags.
+    pub fn of_group(tags: impl IntoIterator<Item = Tag>) -> Tag {
+        Tag::digest(&[], &Vec::from_iter(tags.into_iter().flat_map(|tag| tag.0)))
     }
 
     fn digest(head: &[u8], tail: &[u8]) -> Tag {

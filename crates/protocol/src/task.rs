@@ -3,7 +3,10 @@
 use std::fmt;
 use std::ops::{BitAnd, BitOr, BitOrAssign, Index, Sub, SubAssign};
 
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
+
+use crate::AddReplies;
 
 /// A part of the work on one slice. Once a worker has begun a task, it runs it to the end.
 #[derive(Clone, Debug, PartialEq)]
@@ -52,12 +55,14 @@ pub struct Reuse {
 /// assert_eq!(table.replies_of(0), TaskId(1).into());
 /// assert_eq!(table.with_needs(table.replies_of(0)).iter().count(), 2);
 /// ```
-#[derive(Clone, Debug, Default, PartialEq)]
+#[derive(Clone, Debug, Default)]
 pub struct TaskTable {
     rounds: Vec<&'static str>,
     /// Here each task's `needs` includes what it needs indirectly.
     tasks: Vec<Task>,
     reuses: Vec<Reuse>,
+    summable: TaskSet,
+    add: Option<AddReplies>,
     /// The answers of the methods of these names, which the scheduler calls for every run. The lists are by round.
     replies: TaskSet,
     replies_of: Vec<TaskSet>,
@@ -100,6 +105,22 @@ impl TaskTable {
     pub fn with_reuse(mut self, reuse: Reuse) -> TaskTable {
         self.reuses.push(reuse);
         self
+    }
+
+    /// The same table, for a proof that needs only the sum over all slices of each of these tasks' replies.
+    #[must_use]
+    pub fn with_sums(self, tasks: TaskSet, add: AddReplies) -> TaskTable {
+        TaskTable { summable: tasks & self.replies, add: Some(add), ..self }
+    }
+
+    /// The tasks whose replies a worker may add up.
+    pub fn summable(&self) -> TaskSet {
+        self.summable
+    }
+
+    /// The sum of some replies to one [summable](TaskTable::summable) task, unless one of them is malformed.
+    pub fn add(&self, replies: &[Bytes]) -> Option<Bytes> {
+        self.add?(replies)
     }
 
     /// What `tasks` cost beyond their own costs, on a worker that has only them and the results of `done` to reuse.

@@ -45,15 +45,17 @@ fn from_a_coordinator() {
         challenges,
         tasks: tasks(),
         witness_ms_max: 5,
+        grouping: Some(Grouping { slices_max: 16, is_open: true, hold_us: 9 }),
+        resend: TaskId(1).into(),
     };
     let other = Assignment { challenges: vec!["c".into(), "d".into()], input: None, ..assignment.clone() };
     let bundled = [assignment.clone(), other.clone(), other];
     let bundle = Bundle::new(bundled.clone());
     assert_eq!(bundle.clone().unpack(), bundled);
     let entries = [
-        "07ac020101010101010101030102696e010901016382040500",
-        "07ac020101010101010101030001090200016482040501",
-        "07ac0201010101010101010300010902000082040503",
+        "07ac020101010101010101030102696e0109010163820405011001090200",
+        "07ac0201010101010101010300010902000164820405011001090201",
+        "07ac02010101010101010103000109020000820405011001090203",
     ];
     check(&[(Down::Bundle(bundle), &format!("0303{}", entries.concat()))]);
     let ledger = LedgerIdentity { id: LedgerId { made_ms: 1, random: 2 }, restore_epoch: 3, is_embedded: true };
@@ -61,7 +63,7 @@ fn from_a_coordinator() {
     check(&[
         (Down::Order(Order::KeySets(vec![keys])), &format!("000001016e{}06", "01".repeat(32))),
         (Down::Order(Order::Batches(vec![JobId(7), JobId(8)])), "0001020708"),
-        (Down::Order(Order::Assign(assignment)), "000207ac020101010101010101030102696e0109010163820405"),
+        (Down::Order(Order::Assign(assignment)), "000207ac020101010101010101030102696e01090101638204050110010902"),
         (Down::Order(Order::Discard(RUN)), "000307ac02"),
         (Down::Order(Order::Reset), "0004"),
         (Down::Order(Order::Keys { srs: SrsId(6), fetch: vec![1], home_slices: vec![2, 3] }), "0005060101020203"),
@@ -92,6 +94,8 @@ fn from_a_worker() {
     let (tag, usage) = (Tag::first(RUN).then(b"c"), Some(Usage { cpu_ms: 3, memory_peak_mib: 4 }));
     let done = Done { tag, task: TaskId(1), busy_us: 2, reply: Bytes::from_static(b"r"), usage };
     let known_tag = KnownTag { tag: 9, task: TaskId(1), busy_us: 2, reply: done.reply.clone() };
+    let (slices, reply) = (vec![5, 300], done.reply.clone());
+    let sum = Sum { job: JobId(7), task: TaskId(1), slices, tag: Tag::of_group([tag, tag]), reply };
     let delta = Delta { done: done.clone(), base: 5, kept_words: 6, check: [7; 4] };
     check(&[
         (
@@ -108,6 +112,7 @@ fn from_a_worker() {
         (Up::Report(Report::Draining), "0008"),
         (Up::Report(Report::Problems(vec![(set(), "p".into())])), "00090101010101010101010170"),
         (Up::Report(Report::Crashed(RUN)), "000a07ac02"),
+        (Up::Report(Report::Sum(sum)), "000b07010205ac02TAG0172"),
         (Up::Follows(4), "0104"),
         (Up::LedIn(Some(4)), "020104"),
         (Up::LedgerConflict(Some(LedgerConflict::Ignores("a".into()))), "0301000161"),

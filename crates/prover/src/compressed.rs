@@ -2,6 +2,8 @@
 //!
 //! SPEC.md writes a reply's points in full, as a proof has them. Infinity is all zeros in both forms.
 
+use ark_ec::CurveGroup;
+use ark_ec::short_weierstrass::Projective;
 use bytes::Bytes;
 use tutti_kernels::Bases;
 use tutti_verifier::Point;
@@ -29,6 +31,13 @@ pub fn decompress<C: Curve>(replies: &[&[u8]]) -> Vec<Option<Point<C>>> {
         false => has_length(reply).then(Point::<C>::identity),
     };
     replies.iter().map(point).collect()
+}
+
+/// The sum of some replies' points as a reply, unless one of them is not a point of the subgroup.
+pub fn add<C: Curve>(replies: &[Bytes]) -> Option<Bytes> {
+    let points = decompress::<C>(&Vec::from_iter(replies.iter().map(|reply| &**reply)));
+    let sum: Option<Projective<C::G1>> = points.into_iter().sum();
+    sum.map(|sum| compress::<C>(sum.into_affine()))
 }
 
 /// One bad point fails the whole call to the kernels, so the bad ones are found by halving.

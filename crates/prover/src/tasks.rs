@@ -128,7 +128,8 @@ impl Task {
         let high = if plain_gates { TaskSet::NONE } else { Task::QuotientHigh.id().into() };
         let reuse =
             Reuse { task: Task::Opening.id(), of: high | Task::QuotientLow.id(), cost_without: RESIDUE_AT_ALPHA_MSMS };
-        TaskTable::new(Round::NAMES.to_vec(), Task::ALL.map(describe).to_vec()).with_reuse(reuse)
+        let summable = Task::ALL.into_iter().filter(|task| task.is_summable()).map(Task::id).collect();
+        TaskTable::new(Round::NAMES.to_vec(), Task::ALL.map(describe).to_vec()).with_reuse(reuse).with_sums(summable, compressed::add::<G>)
     }
 
     /// The tasks that have nothing to do in a slice with no fifth powers.
@@ -211,6 +212,11 @@ impl Task {
             A | B | C | Z | R1 | R2 | R3 | H3 | H4 | Opening => true,
             Witness | Product | QuotientHigh | WireCosets | ProductCosets | QuotientLow | Values => false,
         }
+    }
+
+    /// Whether the proof needs only the sum of the slices' replies. Each `[z_i]` has a weight, which is known too late.
+    pub fn is_summable(self) -> bool {
+        self.needs_key() && self != Task::Z
     }
 
     /// The task's time, in MSMs of the slice's size, once those that it needs have run.

@@ -7,7 +7,7 @@ use std::collections::BTreeSet;
 
 use indexmap::IndexMap;
 use rustc_hash::FxBuildHasher;
-use tutti_protocol::{JobId, RunId, SliceId, TaskSet};
+use tutti_protocol::{JobId, RunId, SliceId, TaskId, TaskSet};
 
 use crate::Cause;
 use crate::workers::WorkerId;
@@ -20,6 +20,10 @@ pub(crate) struct Run {
     pub wanted: TaskSet,
     /// The tasks whose results the worker has, going by its reports.
     pub done: TaskSet,
+    /// Those of the wanted replies that the worker has computed, and has left for a sum.
+    pub deferred: TaskSet,
+    /// The replies that its next order asks it to send again.
+    pub resend: TaskSet,
     /// Whether tasks were taken from it in this round while its task was overdue. None are moved back before the next.
     pub was_relieved: bool,
     /// Whether the worker has been sent the slice's input.
@@ -32,8 +36,23 @@ pub(crate) struct Run {
     pub resumes: Option<JobId>,
     /// Whether the worker may still follow an order for it from an earlier leader or connection.
     pub has_old_order: bool,
+    /// Whether the worker may be keeping sums back until it hears that the batch is sealed.
+    pub awaits_seal: bool,
     /// Whether the worker has yet to be told of a change.
     pub is_changed: bool,
+}
+
+impl Run {
+    /// The wanted replies that the worker has not said it has.
+    pub fn undeferred(&self) -> TaskSet {
+        self.wanted - self.deferred
+    }
+
+    /// These replies are no longer wanted of the worker.
+    pub fn release(&mut self, tasks: TaskSet) {
+        self.wanted -= tasks;
+        self.deferred -= tasks;
+    }
 }
 
 /// One worker's runs of one batch, in the order in which it serves them.
@@ -92,8 +111,18 @@ impl Assignments {
     /// No longer asks a worker for these replies, if it was asked.
     pub fn take(&mut self, worker: WorkerId, id: RunId, tasks: TaskSet) {
         if let Some(run) = self.find(worker, id).filter(|run| !(run.wanted & tasks).is_empty()) {
-            run.wanted -= tasks;
+            run.release(tasks);
             run.is_changed = true;
+            self.changed.insert(worker);
+        }
+    }
+
+    /// Has a worker send a reply again by itself, since the leader could not use the sum that it was in: now if the reply is
+    /// wanted, or else when it next is.
+    pub fn ask_again(&mut self, worker: WorkerId, id: RunId, task: TaskId) {
+        if let Some(run) = self.find(worker, id) {
+            run.resend |= task;
+            run.is_changed |= run.wanted.contains(task);
             self.changed.insert(worker);
         }
     }
@@ -101,7 +130,11 @@ impl Assignments {
     /// No longer asks any worker for anything of a batch. A run that was left waiting for a challenge would keep its
     /// memory from every later batch, so old orders are taken back too.
     pub fn take_all(&mut self, job: JobId) {
-        self.update_job(job, |run| std::mem::take(&mut run.wanted) != TaskSet::NONE || run.has_old_order);
+        self.update_job(job, |run| {
+ let wanted = run.wanted;
+ run.release(wanted);
+ !wanted.is_empty() || run.has_old_order
+});
     }
 
     /// As [`Assignments::take_all`], for a worker that has dialled since the batch ended.
@@ -157,6 +190,7 @@ impl Assignments {
                     run.has_old_order = false;
                     run.has_input = true;
                     run.may_lack_input = false;
+                    run.resend = TaskSet::NONE;
                 }
             }
         }

@@ -4,6 +4,8 @@
 
 use std::time::Duration;
 
+use tutti_protocol::Grouping;
+
 /// A worker that ends tasks more often than this holds reports this long.
 const QUICK_HOLD: Duration = Duration::from_millis(4);
 const HOLD_MAX: Duration = Duration::from_millis(10);
@@ -11,6 +13,13 @@ const HOLD_MAX: Duration = Duration::from_millis(10);
 const TASK_PER_HOLD: u32 = 8;
 /// With fewer cores, a second task seldom ends within that time.
 const CORES_MIN: u32 = 4;
+
+/// The hold of a worker that replies for groups, while the round waits for `awaited_runs` of its runs. It saves bytes,
+/// since TLS adds more to a packet than a report with no reply takes. Balancing needs prompt news of the last runs.
+pub(crate) fn long_hold(grouping: Grouping, awaited_runs: usize, cores: u32) -> Duration {
+    let is_far_from_end = grouping.is_open || awaited_runs > cores as usize;
+    if is_far_from_end { Duration::from_micros(grouping.hold_us.into()) } else { Duration::ZERO }
+}
 
 /// The hold for a task that took `busy` of the cores' time, on a worker with this many.
 pub(crate) fn hold(busy: Duration, cores: u32) -> Duration {

@@ -26,6 +26,13 @@ pub struct Tuning {
     /// A task that is a second overdue is expected to take this many seconds more.
     pub overdue_growth: f32,
 
+    /// A worker with more slices of a batch than this replies for groups of them. With fewer, it sends few bytes anyway.
+    pub ungrouped_slices_max: usize,
+    /// The most slices in a group. A worker that is lost takes its unfinished groups' replies with it.
+    pub group_slices_max: u32,
+    /// How long a worker that replies for groups may hold a report back early in a round, in task times.
+    pub long_hold_tasks: f32,
+
     /// How much work a worker's *recent* pace is averaged over, in task times. That pace forecasts the rest of a round.
     pub recent_pace_tasks: f32,
     /// How much work a worker's *usual* pace is averaged over, in task times. That pace forecasts the next batch, and
@@ -89,6 +96,10 @@ impl Default for Tuning {
             input_bytes_per_second: 100e6,
             tick_gap_tasks: 0.25,
             overdue_growth: 3.0,
+
+            ungrouped_slices_max: 16,
+            group_slices_max: 16,
+            long_hold_tasks: 1.0,
 
             recent_pace_tasks: 2.0,
             usual_pace_tasks: 16.0,

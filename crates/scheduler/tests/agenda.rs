@@ -20,6 +20,8 @@ fn assign(job: u64, slice: SliceId) -> Order {
         challenges: Vec::new(),
         tasks,
         witness_ms_max: 1000,
+        grouping: None,
+        resend: tutti_protocol::TaskSet::NONE,
     })
 }
 

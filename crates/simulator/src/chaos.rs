@@ -99,6 +99,20 @@ impl Scenario {
         }
         scenario
     }
+
+    /// The same scenario, with workers that reply for groups however few slices they have. Some lies are told in sums.
+    #[must_use]
+    pub fn in_groups(mut self) -> Scenario {
+        let rng = &mut ChaCha8Rng::seed_from_u64(self.seed.rotate_left(16));
+        self.config.tuning.ungrouped_slices_max = pick(rng, &[0, 0, 2]);
+        self.config.tuning.group_slices_max = pick(rng, &[2, 3, 16]);
+        for (_, fault) in &mut self.faults {
+            if let Fault::Lie { lie, .. } = fault {
+                *lie = pick(rng, &[*lie, *lie, Lie::Sum]);
+            }
+        }
+        self
+    }
 }
 
 const WORKER_FAULT_KINDS: u32 = 7;

@@ -102,7 +102,7 @@ fn without_caches(table: &TaskTable) -> TaskTable {
             _ => task.cost,
         };
     }
-    TaskTable::new(table.rounds().to_vec(), tasks)
+    crate::model::with_sums(TaskTable::new(table.rounds().to_vec(), tasks))
 }
 
 /// Each fault, with its batch.

@@ -5,9 +5,10 @@ use std::time::Duration;
 
 use clap::{Args, Parser, ValueEnum};
 use rayon::prelude::*;
+use tutti_scheduler::Tuning;
 use tutti_simulator::loads::{Figures, Load};
 use tutti_simulator::studies::{Setup, Trial, Trouble, quantile};
-use tutti_simulator::{Machines, Scenario, Violation, run};
+use tutti_simulator::{Keys, Kind, Machines, Scenario, Violation, run};
 
 /// Runs a simulated Tutti cluster.
 #[derive(Parser)]
@@ -56,6 +57,15 @@ enum Command {
         #[arg(long, default_value_t = 16)]
         seeds: u64,
     },
+    /// Compares replies for each slice with replies for groups, on machines of eight cores.
+    Groups {
+        #[arg(long, default_value_t = 64)]
+        workers: u32,
+        #[arg(long, default_value_t = 34)]
+        slices_each: u32,
+        #[arg(long, default_value_t = 16)]
+        seeds: u64,
+    },
     /// Compares how fast a backlog drains on 128 machines, with one batch and with two at once.
     Backlog,
     /// Measures the scheduler's own time for a proof, up to 10,000 workers.
@@ -89,6 +99,11 @@ struct Draw {
     // Turn it on after changing how crashes are confirmed: journal/bugs/old-orders-held-a-workers-memory.md.
     #[arg(long)]
     crashing_checks: bool,
+    /// Workers reply for groups, however few slices they have.
+    // Reaches sums, which the small clusters of the other draws seldom use. Off, since it gives each seed another meaning.
+    // Turn it on after changing the scheduler: journal/grouped-replies.md.
+    #[arg(long)]
+    groups: bool,
 }
 
 #[derive(Clone, Copy, ValueEnum)]
@@ -117,6 +132,7 @@ fn main() -> ExitCode {
             stragglers(setup, seeds, calm)
         }
         Command::Loads { seeds } => loads(seeds),
+        Command::Groups { workers, slices_each, seeds } => groups(workers, slices_each, seeds),
         Command::Backlog => backlog(),
         Command::Scale => scale(),
     };
@@ -133,6 +149,7 @@ impl Draw {
             None if self.disasters => Scenario::disasters(seed),
             None => Scenario::chaos(seed),
         };
+        let scenario = if self.groups { scenario.in_groups() } else { scenario };
         Scenario { do_checks_crash: self.crashing_checks, ..scenario }
     }
 }
@@ -196,6 +213,43 @@ fn loads(seeds: u64) -> Result<(), Violation> {
                 batches.iter().map(|batch| batch.bytes_max).max().unwrap_or(0),
             );
         }
+    }
+    Ok(())
+}
+
+fn groups(workers: u32, slices_each: u32, seeds: u64) -> Result<(), Violation> {
+    use Trouble::*;
+    const TROUBLES: [Trouble; 8] = [Calm, ShortPause, LongPause, Kill, Hang, Crawl, Leader, WrongReply];
+    let usual = Tuning { ungrouped_slices_max: 0, ..Tuning::default() };
+    let designs = [
+        ("each slice", Tuning { ungrouped_slices_max: usize::MAX, ..usual }),
+        ("sums alone", Tuning { long_hold_tasks: 0.0, ..usual }),
+        ("groups", usual),
+        ("unbounded groups", Tuning { group_slices_max: u32::MAX, ..usual }),
+    ];
+    let kinds = &[Kind { threads: 8, slowness: 1.0 }];
+    let machines = Machines { msm: Duration::from_millis(350), noisy_share: 0.0, spread: 0.05, kinds, ..Machines::FINE };
+    let machines = if std::env::var("NOISY").is_ok() { Machines { noisy_share: 0.1, spread: 0.12, ..machines } } else { machines }; //TMP
+    println!("Waits in seconds, as the mean / the worst.");
+    for (design, tuning) in designs {
+        if std::env::var("ONLY").is_ok_and(|it| !it.contains(&design[..1])) { continue; } //TMP
+        let setup = Setup { tuning, keys: Keys::on_bls12_381, warm_ups: 1, ..Setup::new(workers * slices_each, workers, machines) };
+        let calm = setup.trials(Calm, seeds)?;
+        let mean = |trials: &[Trial], figure: fn(&Trial) -> f64| trials.iter().map(figure).sum::<f64>() / seeds as f64;
+        println!(
+            "{design}: {:.3} times balanced, {:.1}% duplicate work, {:.0} bytes from a worker, and {:.0} / {:.0} from the busiest",
+            mean(&calm, |trial| trial.imbalance),
+            mean(&calm, |trial| trial.duplicate * 100.0),
+            mean(&calm, |trial| trial.batch.stats.sent.bytes as f64) / f64::from(workers),
+            mean(&calm, |trial| trial.batch.bytes_max as f64),
+            quantile(calm.iter().map(|trial| trial.batch.bytes_max as f64), 1.0),
+        );
+        if std::env::var("CALM").is_ok() { println!("  {:.0?} {}", calm[0].batch.stats.proving.rounds_ms, calm[0].batch.stats.proving.stand_ins); continue; } //TMP
+        let cost = |trouble| {
+            let (trials, wait) = (setup.trials(trouble, seeds)?, |trial: &Trial| trial.batch.wait.as_secs_f64());
+            Ok(format!("{trouble:?} {:.1} / {:.1}", mean(&trials, wait), quantile(trials.iter().map(wait), 1.0)))
+        };
+        println!("  {}", TROUBLES.into_iter().map(cost).collect::<Result<Vec<_>, _>>()?.join(", "));
     }
     Ok(())
 }

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use tutti_ledger::{KeySetRecord, QueueName, StateTransition};
-use tutti_protocol::{KeySetId, Reuse, SliceId, SliceReplies, SrsId, Task, TaskId, TaskSet, TaskTable, Verdict};
+use tutti_protocol::{IN_SUM, KeySetId, Reuse, SliceId, SliceReplies, SrsId, Task, TaskId, TaskSet, TaskTable, Verdict};
 
 use crate::{Flaw, Keys, Scenario};
 
@@ -28,14 +28,18 @@ const INPUT_HEAD_BYTES: usize = 9;
 /// The prover's tasks, with their sizes on BN254, and their costs for payments in slices of 2^18 rows. With `plain`
 /// gates, two commitments are left out.
 pub fn tasks(plain: bool) -> TaskTable {
+    tasks_with_points_of(32, plain)
+}
+
+pub(crate) fn tasks_with_points_of(point_bytes: usize, plain: bool) -> TaskTable {
     let (witness, product) = (TaskId::WITNESS, PRODUCT);
     let [high, wire_cosets, product_cosets, low] = [FIFTH_POWERS[0], TaskId(9), TaskId(10), TaskId(11)];
     let step = |name, round, needs: &[TaskId], cost| {
         let needs = needs.iter().copied().collect();
         Task { name, round, challenges: round, needs, needs_key: false, cost, reply_bytes: 0 }
     };
-    let msm = |name, round, needs| Task { needs_key: true, reply_bytes: 32, ..step(name, round, &[needs], 1.0) };
-    let high_msm = |name| Task { challenges: 0, reply_bytes: if plain { 0 } else { 32 }, ..msm(name, 2, high) };
+    let msm = |name, round, needs| Task { needs_key: true, reply_bytes: point_bytes, ..step(name, round, &[needs], 1.0) };
+    let high_msm = |name| Task { challenges: 0, reply_bytes: if plain { 0 } else { point_bytes }, ..msm(name, 2, high) };
     let tasks = vec![
         step("witness", 0, &[], 0.6),
         Task { cost: 0.55, ..msm("a", 0, witness) },
@@ -57,7 +61,24 @@ pub fn tasks(plain: bool) -> TaskTable {
     ];
     let quotient = if plain { low.into() } else { TaskSet::from(high) | low };
     let reuse = Reuse { task: TaskId(16), of: quotient, cost_without: 2.0 };
-    TaskTable::new(vec!["wires", "product", "quotient", "values", "opening"], tasks).with_reuse(reuse)
+    with_sums(TaskTable::new(vec!["wires", "product", "quotient", "values", "opening"], tasks).with_reuse(reuse))
+}
+
+/// Lets workers add up every commitment but the running product's.
+pub(crate) fn with_sums(table: TaskTable) -> TaskTable {
+    let summable = table.select(|task| task.needs_key && task.name != "z");
+    table.with_sums(summable, |replies| {
+        let sum = total(replies.iter().map(|reply| word(reply)));
+        replies.iter().all(|reply| is_well_formed(reply)).then(|| padded(sum, replies[0].len()).into())
+    })
+}
+
+fn total(words: impl Iterator<Item = u64>) -> u64 {
+    words.fold(0, u64::wrapping_add)
+}
+
+fn is_well_formed(reply: &[u8]) -> bool {
+    reply.last() == Some(&0)
 }
 
 /// The cost of all the work on one slice.
@@ -218,22 +239,30 @@ impl Statement {
         let due: TaskSet = (0..=round).map(|round| self.table.replies_of(round)).collect();
         let reply = |slice: SliceId, task: TaskId| &replies[slice as usize][task.index()];
         let cells = (0..self.slices).flat_map(|slice| due.iter().map(move |task| (slice, task)));
-        let malformed: Vec<_> = cells.filter(|&(slice, task)| reply(slice, task).last() != Some(&0)).collect();
+        let is_in_sum = |(slice, task)| *reply(slice, task) == IN_SUM;
+        let given = |slice, task| if is_in_sum((slice, task)) { 0 } else { word(reply(slice, task)) };
+        let has_sums = cells.clone().any(is_in_sum);
+        let malformed: Vec<_> = cells.filter(|&it| !is_in_sum(it) && !is_well_formed(reply(it.0, it.1))).collect();
         if !malformed.is_empty() {
             return Verdict::Malformed(malformed);
         }
         let mut challenges = Vec::new();
         for round in 0..=round {
-            challenges.push(self.challenge(id, &challenges, round, |slice, task| word(reply(slice, task))));
+            challenges.push(self.challenge(id, &challenges, round, given));
         }
         let is_last = round + 1 == self.table.rounds().len();
         let checked = if is_last && verifies { due } else { self.table.replies_of(round) & VALUES };
         let is_wrong = |slice, task| word(reply(slice, task)) != self.value(slice, task, &challenges);
+        let error = |slice, task| given(slice, task).wrapping_sub(self.value(slice, task, &challenges));
+        let adds_up = |&task: &TaskId| total((0..self.slices).map(|slice| error(slice, task))) == 0;
+        let checked = checked - (checked & self.table.summable()).iter().filter(adds_up).collect::<TaskSet>();
         let suspects: Vec<_> = (0..self.slices).filter(|&it| checked.iter().any(|task| is_wrong(it, task))).collect();
+        let is_inconsistent = verifies && self.flaw == Some(Flaw::Copy);
         let last = Bytes::from(padded(challenges[round], 32));
         match is_last {
+            true if has_sums && (is_inconsistent || !suspects.is_empty()) => Verdict::Untraced,
             _ if !suspects.is_empty() => Verdict::Suspect(suspects),
-            true if verifies && self.flaw == Some(Flaw::Copy) => Verdict::Inconsistent,
+            true if is_inconsistent => Verdict::Inconsistent,
             true => Verdict::Proven(last),
             false => Verdict::Next(vec![last; self.slices as usize]),
         }
@@ -269,8 +298,8 @@ impl Statement {
 
     fn challenge(&self, id: u64, earlier: &[u64], round: usize, value: impl Fn(SliceId, TaskId) -> u64) -> u64 {
         let tasks = self.table.replies_of(round);
-        let cells = (0..self.slices).flat_map(|slice| tasks.iter().map(move |task| (slice, task)));
-        mix([id].into_iter().chain(earlier.last().copied()).chain(cells.map(|(slice, task)| value(slice, task))))
+        let totals = tasks.iter().map(|task| total((0..self.slices).map(|slice| value(slice, task))));
+        mix([id].into_iter().chain(earlier.last().copied()).chain(totals))
     }
 }
 

@@ -102,6 +102,12 @@ impl Keys {
         keys
     }
 
+    /// A circuit whose slices all have the same gates, with the longer points of BLS12-381.
+    pub fn on_bls12_381(slices: u32) -> Keys {
+        let workload = Workload::even(model::tasks_with_points_of(48, false), slices);
+        Keys { workload, has_shared_gates: true, ..Keys::even(slices) }
+    }
+
     /// The nominal cost of a batch, in MSMs of the size that [`Machines`] states.
     pub fn batch_msms(&self) -> f64 {
         let Workload { tasks, slice_costs, empty_tasks, .. } = &self.workload;
@@ -468,6 +474,8 @@ pub enum Lie {
     Reply(TaskId),
     /// Every commitment is wrong, as with a damaged key.
     Commitments,
+    /// A sum is wrong, though each reply in it is right.
+    Sum,
     /// This reply is not an encoding.
     Garbage(TaskId),
     /// It refuses valid inputs.

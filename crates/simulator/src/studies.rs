@@ -8,7 +8,7 @@ use rand_chacha::ChaCha8Rng;
 use rayon::prelude::*;
 use tutti_scheduler::Tuning;
 
-use crate::{BatchRecord, Fault, Machines, Scenario, Target, Violation, When, run};
+use crate::{BatchRecord, Fault, Keys, Lie, Machines, Scenario, Target, Violation, When, run};
 
 /// What happens during the batch that is measured.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -31,6 +31,8 @@ pub enum Trouble {
     Rack,
     /// The leader is killed.
     Leader,
+    /// One commitment of a busy worker is wrong.
+    WrongReply,
 }
 
 /// A cluster, and how it deals with stragglers.
@@ -38,6 +40,8 @@ pub enum Trouble {
 pub struct Setup {
     /// Slices that need a worker.
     pub slices: u32,
+    /// The circuit, given its slices.
+    pub keys: fn(u32) -> Keys,
     /// Workers.
     pub workers: u32,
     /// What they run on.
@@ -64,7 +68,7 @@ pub struct Trial {
 impl Setup {
     /// The default tuning on this cluster.
     pub fn new(slices: u32, workers: u32, machines: Machines) -> Setup {
-        Setup { slices, workers, machines, tuning: Tuning::default(), warm_ups: 2 }
+        Setup { slices, keys: Keys::even, workers, machines, tuning: Tuning::default(), warm_ups: 2 }
     }
 
     /// Runs seeds `0..seeds`, each with the trouble at a moment of its own.
@@ -76,6 +80,7 @@ impl Setup {
     pub fn trial(&self, trouble: Trouble, seed: u64, is_traced: bool) -> Result<Trial, Violation> {
         let mut scenario = Scenario::calm(seed, self.slices, self.workers, self.machines, self.warm_ups + 1);
         scenario.config.tuning = self.tuning;
+        scenario.keys = vec![(self.keys)(self.slices)];
         scenario.coordinators = if trouble == Trouble::Leader { 3 } else { 1 };
         scenario.batches.iter_mut().for_each(|batch| batch.delay = self.machines.msm * 80);
         scenario.is_traced = is_traced && trouble == Trouble::Calm;
@@ -112,6 +117,7 @@ impl Setup {
                 let victims = index::sample(&mut rng, self.workers as usize, self.workers.div_ceil(20) as usize);
                 victims.into_iter().map(|worker| (when, kill(Target::Worker(worker as u32)))).collect()
             }
+            Trouble::WrongReply => vec![(when, Fault::Lie { target, lie: Lie::Commitments, times: 1 })],
             Trouble::Leader => vec![(when, Fault::KillLeader { down: long })],
         }
     }

@@ -5,6 +5,7 @@ use std::ops::Deref;
 use ark_ec::short_weierstrass::Projective;
 use bytes::Bytes;
 use rayon::prelude::*;
+use tutti_protocol::IN_SUM;
 use tutti_verifier::Point;
 use tutti_verifier::encoding::{Reader, WORD_BYTES};
 
@@ -52,6 +53,11 @@ impl<C: Curve> Replies<C> {
         self.sums[task as usize]
     }
 
+    /// Whether some slices' points are known only as a sum.
+    pub fn has_sums(&self) -> bool {
+        self.bytes.iter().any(|of_task| of_task.contains(&IN_SUM))
+    }
+
     /// Whether these very bytes are what a slice's reply was decoded from.
     pub fn has(&self, task: Task, slice: usize, bytes: &[u8]) -> bool {
         let held = &*self.bytes[task as usize][slice];
@@ -74,7 +80,9 @@ impl<C: Curve> Replies<C> {
                 self.store(task, replies, products, |reply, product| reply.product = product)
             }
             _ => {
-                let bytes = Vec::from_iter(replies.iter().map(|(_, bytes)| &**bytes));
+                let infinity = vec![0; compressed::point_bytes::<C>()];
+                let is_in_sum = |bytes: &Bytes| task.is_summable() && *bytes == IN_SUM;
+                let bytes = Vec::from_iter(replies.iter().map(|(_, it)| if is_in_sum(it) { &*infinity } else { &**it }));
                 let points: Vec<_> = bytes.par_chunks(JOB_REPLIES).flat_map_iter(compressed::decompress::<C>).collect();
                 let sums = points.par_chunks(JOB_REPLIES).map(|job| job.iter().flatten().sum::<Projective<C::G1>>());
                 let mut sum = self.sum(task) + sums.sum::<Projective<C::G1>>();

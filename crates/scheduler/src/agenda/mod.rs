@@ -10,6 +10,7 @@ mod cores;
 mod keys;
 mod memory;
 mod run;
+mod sums;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -126,6 +127,8 @@ pub struct Agenda<S> {
     running: Vec<Running>,
     serial: u64,
     parts_done: u64,
+    /// The hold that the leader allows, if the worker was far from the end of its round when its last task ended.
+    long_hold: Duration,
     problems: Vec<(KeySetId, String)>,
     is_draining: bool,
     is_dismissed: bool,
@@ -154,6 +157,7 @@ impl<S> Agenda<S> {
             running: Vec::new(),
             serial: 0,
             parts_done: 0,
+            long_hold: Duration::ZERO,
             problems: Vec::new(),
             is_draining: false,
             is_dismissed: false,
@@ -194,6 +198,7 @@ impl<S> Agenda<S> {
 
     /// Takes an order from the leader that was last sent an inventory.
     pub fn handle(&mut self, order: Order, reports: &mut Vec<Report>) {
+        self.long_hold = Duration::ZERO;
         match order {
             Order::KeySets(sets) => self.follow_key_sets(sets),
             Order::Batches(batches) => {
@@ -220,6 +225,7 @@ impl<S> Agenda<S> {
             Order::Dismiss => self.is_dismissed = true,
             Order::Expect(job) => self.expected = job,
         }
+        self.send_sums(reports);
     }
 
     /// The task that a compute thread should run now, if any. It must be given back to [`Agenda::finish`].
@@ -263,6 +269,7 @@ impl<S> Agenda<S> {
                 reports.extend(self.runs[index].finish_task(work, reply, busy, usage));
                 let is_awaited = || self.runs.iter().rev().any(|run| run.id.job == job && run.is_awaited());
                 self.parts_done += u64::from(was_awaited && !is_awaited());
+                self.long_hold = self.long_hold_after(&self.runs[index]);
             }
             TaskResult::KeyLost => self.runs[index].evict(),
             TaskResult::Unable(reason) => self.on_unable(work.set, reason, reports),
@@ -278,6 +285,7 @@ impl<S> Agenda<S> {
                 reports.push(Report::Failed);
             }
         }
+        self.send_sums(reports);
     }
 
     /// The sets of keys that are in service, once a leader has named them. The daemon must open each that is not
@@ -339,10 +347,20 @@ impl<S> Agenda<S> {
     pub fn hold(&self, report: &Report) -> Duration {
         match report {
             Report::Done(done) if done.busy_us > 0 => {
-                crate::holding::hold(Duration::from_micros(done.busy_us.into()), self.machine.cores)
+                crate::holding::hold(Duration::from_micros(done.busy_us.into()), self.machine.cores).max(self.long_hold)
             }
             _ => Duration::ZERO,
         }
+    }
+
+    /// The least [hold](Agenda::hold) for the report of a task that has just ended.
+    pub fn long_hold(&self) -> Duration {
+        self.long_hold
+    }
+
+    fn long_hold_after(&self, run: &Run<S>) -> Duration {
+        let awaited = || self.runs.iter().filter(|other| other.id.job == run.id.job && other.is_awaited()).count();
+        run.grouping().map_or(Duration::ZERO, |it| crate::holding::long_hold(it, awaited(), self.machine.cores))
     }
 
     /// Whether no batch wants anything of this worker.

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use tutti_protocol::{Assignment, Done, KeyId, KeySetId, Report, RunId, SrsId, Tag, TaskId, TaskSet, TaskTable, Usage};
+use tutti_protocol::{Assignment, Done, Grouping, KeyId, KeySetId, Report, RunId, SrsId, Tag, TaskId, TaskSet, TaskTable, Usage};
 
 use super::Work;
 use crate::next_task::{NextTask, next_task};
@@ -51,6 +51,9 @@ pub(super) struct LeaderView {
     /// their challenges yet, and would drop them as stale.
     round: usize,
     reported: TaskSet,
+    /// Those of the reported tasks whose replies were left for a sum that has not been sent.
+    deferred: TaskSet,
+    grouping: Option<Grouping>,
 }
 
 impl<S> Run<S> {
@@ -75,7 +78,7 @@ impl<S> Run<S> {
     /// Takes a new assignment, and at once reports each wanted reply that is already computed and that this leader has
     /// not been sent.
     pub fn assign(&mut self, assignment: Assignment, reports: &mut Vec<Report>) {
-        let Assignment { generation, input, challenges, tasks, witness_ms_max, .. } = assignment;
+        let Assignment { generation, input, challenges, tasks, witness_ms_max, grouping, resend, .. } = assignment;
         self.witness_ms_max = self.witness_ms_max.max(witness_ms_max);
         let round = challenges.len();
         self.adopt_challenges(challenges);
@@ -83,13 +86,35 @@ impl<S> Run<S> {
         self.wanted = tasks & table.replies();
         // A leader that sends the input knows nothing of this run.
         let same_leader = self.leader.filter(|leader| leader.generation == generation && input.is_none());
-        let reported = same_leader.map_or(TaskSet::NONE, |leader| leader.reported);
-        let to_send = (self.wanted & self.kept() & table.possible_with(round)) - reported;
-        for task in to_send.iter() {
-            let (tag, reply) = (self.tag(task), self.replies[&task].clone());
-            reports.push(Report::Done(Done { tag, task, busy_us: 0, reply, usage: None }));
-        }
-        self.leader = Some(LeaderView { generation, round, reported: reported | to_send });
+        let (reported, were_deferred) = same_leader.map(|it| (it.reported, it.deferred)).unwrap_or_default();
+        // A deferred reply that another worker is now asked for is sent at once, which may spare that worker the task.
+        let deferred = if grouping.is_some() { (were_deferred & self.wanted) - resend } else { TaskSet::NONE };
+        let released = were_deferred - deferred;
+        let reported = reported - released - resend;
+        let to_send = ((self.wanted | released) & self.kept() & table.possible_with(round)) - reported;
+        reports.extend(to_send.iter().map(|task| Report::Done(self.kept_reply(task))));
+        self.leader = Some(LeaderView { generation, round, reported: reported | to_send, deferred, grouping });
+    }
+
+    pub fn grouping(&self) -> Option<Grouping> {
+        self.leader?.grouping
+    }
+
+    /// The wanted replies that it has left for a sum.
+    pub fn deferred(&self) -> TaskSet {
+        self.leader.map_or(TaskSet::NONE, |leader| leader.deferred & self.wanted)
+    }
+
+    /// A deferred reply, which the caller must send.
+    pub fn take_deferred(&mut self, task: TaskId) -> Done {
+        self.leader.iter_mut().for_each(|leader| leader.deferred -= task);
+        self.kept_reply(task)
+    }
+
+    /// Whether it has yet to compute this reply for the present leader, and has the challenges to do so.
+    pub fn will_compute(&self, task: TaskId) -> bool {
+        let is_possible = self.leader.is_some_and(|leader| self.table[task].challenges <= leader.round);
+        is_possible && self.wanted.contains(task) && !self.replies.contains_key(&task)
     }
 
     /// Whether it has been sent no challenge, so that all its results depend only on its keys and its input.
@@ -192,6 +217,11 @@ impl<S> Run<S> {
             return None;
         }
         leader.reported |= task;
+        let is_deferred = leader.grouping.is_some() && (self.wanted & table.summable()).contains(task);
+        if is_deferred {
+            leader.deferred |= task;
+        }
+        let reply = if is_deferred { Bytes::new() } else { reply };
         let usage = (table[task].round + 1 == table.rounds().len()).then(usage);
         let busy_us = u32::try_from(busy.as_micros()).unwrap_or(u32::MAX).max(1);
         Some(Report::Done(Done { tag, task, busy_us, reply, usage }))
@@ -201,6 +231,10 @@ impl<S> Run<S> {
     pub fn evict(&mut self) {
         self.memory = Memory::Empty;
         self.computed = TaskSet::NONE;
+    }
+
+    fn kept_reply(&self, task: TaskId) -> Done {
+        Done { tag: self.tag(task), task, busy_us: 0, reply: self.replies[&task].clone(), usage: None }
     }
 
     fn tag(&self, task: TaskId) -> Tag {
@@ -222,7 +256,10 @@ impl<S> Run<S> {
         let survivors = self.table.possible_with(common);
         self.replies.retain(|&task, _| survivors.contains(task));
         self.computed = self.computed & survivors;
-        self.leader.iter_mut().for_each(|leader| leader.reported = leader.reported & survivors);
+        if let Some(leader) = &mut self.leader {
+            leader.reported = leader.reported & survivors;
+            leader.deferred = leader.deferred & survivors;
+        }
         self.challenges = challenges;
     }
 }

@@ -116,9 +116,9 @@ impl Planner<'_> {
         let mut unasked = self.view.missing.clone();
         let mut stranded = Vec::new();
         for (worker, forecast) in self.forecasts() {
-            for run in forecast.runs.iter().filter(|run| !run.wanted.is_empty()) {
-                unasked[run.id.slice as usize] -= run.wanted;
-                if !forecast.availability.is_working() {
+            for run in &forecast.runs {
+                unasked[run.id.slice as usize] -= run.wanted | run.deferred;
+                if !run.wanted.is_empty() && !forecast.availability.is_working() {
                     stranded.push((run.id.slice, run.wanted, Some(worker)));
                 }
             }

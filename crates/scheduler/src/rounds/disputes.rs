@@ -80,6 +80,7 @@ impl ProvingBatch {
     /// Has these slices redone, by workers that are less in doubt than their authors if there are any. If the fault
     /// `is_traced`, each of them is known to have a wrong reply or input.
     pub(super) fn dispute(&mut self, slices: &[SliceId], is_traced: bool, now: Duration) {
+        self.itemise();
         for &slice in slices {
             let given = self.table.replies() - self.slices[slice as usize].missing;
             let mut authors = BTreeSet::new();
@@ -107,8 +108,7 @@ impl ProvingBatch {
             self.narrow_down_misfit();
         }
         self.stop_failing_authors();
-        self.generation += 1;
-        self.open_round(0, now);
+        self.replay(now);
     }
 
     /// The slices of a valid batch do not fit together, so every author is in doubt. But once other workers have redone
@@ -193,7 +193,8 @@ impl ProvingBatch {
     pub(super) fn convict_wrong_authors(&mut self) {
         for unused in &self.unused_replies {
             let (state, task) = (&self.slices[unused.slice as usize], &self.table[unused.task]);
-            if unused.tag == state.tag(task) && unused.reply != state.replies[unused.task.index()] {
+            let is_comparable = unused.tag == state.tag(task) && !state.summed.contains(unused.task);
+            if is_comparable && unused.reply != state.replies[unused.task.index()] {
                 let reason = format!("its reply {} for slice {} was wrong", task.name, unused.slice);
                 self.effects.push(Effect::Convict(unused.author, reason));
             }

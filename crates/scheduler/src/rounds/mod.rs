@@ -18,6 +18,7 @@ mod checks;
 mod crashes;
 mod disputes;
 mod slice;
+mod sums;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -27,7 +28,7 @@ use bytes::Bytes;
 use rustc_hash::FxHashMap;
 use tutti_api::ProvingStats;
 use tutti_protocol::{
-    Challenges, Done, EarlyReply, JobId, KeySetId, NamedKeys, RunId, SliceId, SrsId, Tag, TaskId, TaskSet, TaskTable,
+    Challenges, Done, EarlyReply, JobId, KeySetId, NamedKeys, RunId, SliceId, SrsId, Sum, Tag, TaskId, TaskSet, TaskTable,
     Verdict,
 };
 
@@ -61,6 +62,8 @@ pub(crate) struct ProvingBatch {
     pub slice_doubts: BTreeMap<(SliceId, WorkerId), u32>,
     /// The slices that have failed their equation.
     pub disputed: BTreeSet<SliceId>,
+    /// Whether it takes no more sums, since a fault must be traced to its slice.
+    pub is_itemised: bool,
     pub crashes: Crashes,
     pub started_at: Duration,
     /// Whether its tasks have been planned at all.
@@ -100,6 +103,8 @@ pub(crate) struct ProvingBatch {
     /// The coordinator's own checks, by slice. `None` is the whole batch.
     checks: BTreeMap<Option<SliceId>, Check>,
     unused_replies: Vec<UnusedReply>,
+    /// The sums that it has taken, kept to show who sent a wrong one.
+    sums: Vec<(Author, Sum)>,
     /// The failed tries whose authors have not been dealt with.
     failed_tries: Vec<FailedTry>,
     /// The slices that have failed their equation more than once.
@@ -127,12 +132,20 @@ enum Phase {
     Checking,
 }
 
+/// The worker that a reply has come from.
+pub(crate) struct Sender {
+    pub author: Author,
+    pub name: Arc<str>,
+}
+
 /// A change to one batch that the rest of the scheduler must act on.
 #[derive(Debug)]
 pub(crate) enum Effect {
     Act(Action),
     /// A round has opened, so each worker that still owes a reply must be sent the new challenges.
     RoundOpened,
+    /// The upload has ended, so no worker may keep a sum back for more slices.
+    Sealed,
     /// A replay has drawn different challenges, so only the results of the `kept` tasks are still valid.
     Rewound {
         kept: TaskSet,
@@ -227,6 +240,7 @@ impl ProvingBatch {
         }
         assert!(self.slices.iter().all(|slice| slice.input.is_some()), "a sealed batch has every slice's input");
         self.is_open = false;
+        self.effects.push(Effect::Sealed);
         self.stats.work_before_seal = self.stats.work;
         // The time that a batch took to fill says nothing of how long a proof takes.
         self.started_at = now;
@@ -245,22 +259,23 @@ impl ProvingBatch {
         self.close_round(now);
     }
 
-    /// Takes a reply whose tag and size have been checked. `name` is the name of the worker that sent it.
-    pub fn on_reply(&mut self, slice: SliceId, done: Done, author: Author, name: &Arc<str>, now: Duration) {
+    /// Takes a reply whose tag and size have been checked.
+    pub fn on_reply(&mut self, slice: SliceId, task: TaskId, reply: Bytes, sender: &Sender, now: Duration) {
+        let Sender { author, ref name } = *sender;
         let due = self.due();
         let state = &mut self.slices[slice as usize];
-        if !state.missing.contains(done.task) {
+        if !state.missing.contains(task) {
             // If a second copy differs, the proof will show which of the two was wrong.
-            if state.replies[done.task.index()] != done.reply {
-                self.keep_unused_reply(author, slice, done.task, done.reply);
+            if state.replies[task.index()] != reply {
+                self.keep_unused_reply(author, slice, task, reply);
             }
             return;
         }
-        self.early_replies.push(EarlyReply { slice, task: done.task, bytes: done.reply.clone() });
-        Arc::make_mut(&mut state.replies)[done.task.index()] = done.reply;
-        state.authors[done.task.index()] = author;
-        state.missing -= done.task;
-        if due.contains(done.task) && (state.missing & due).is_empty() {
+        self.early_replies.push(EarlyReply { slice, task, bytes: reply.clone() });
+        Arc::make_mut(&mut state.replies)[task.index()] = reply;
+        state.authors[task.index()] = author;
+        state.missing -= task;
+        if due.contains(task) && (state.missing & due).is_empty() {
             self.slices_open -= 1;
             self.note(Note::SliceDone { job: self.job, slice, round: self.round_name().into(), worker: name.clone() });
             self.close_round(now);
@@ -322,13 +337,23 @@ impl ProvingBatch {
             }
             Verdict::Proven(proof) => {
                 self.convict_wrong_authors();
+                self.convict_author_of_wrong_sum();
                 self.stop_checks(|_| true);
                 self.effects.push(Effect::Ended(Outcome::Proof(proof)));
             }
             Verdict::Malformed(replies) => self.on_malformed(&replies, now),
             Verdict::Suspect(slices) => self.dispute(&slices, true, now),
             Verdict::Inconsistent => self.on_inconsistent(now),
+            Verdict::Untraced => {
+                self.itemise();
+                self.replay(now);
+            }
         }
+    }
+
+    fn replay(&mut self, now: Duration) {
+        self.generation += 1;
+        self.open_round(0, now);
     }
 
     fn open_round(&mut self, round: usize, now: Duration) {

@@ -23,6 +23,8 @@ pub(crate) struct SliceState {
     pub builders: BTreeSet<WorkerId>,
     /// Every task that any worker has reported running for this slice, under this leader.
     pub(super) reported: TaskSet,
+    /// The replies that have come as part of a sum.
+    pub(super) summed: TaskSet,
     /// Shared with the combiner while a round ends.
     pub(super) replies: Arc<SliceReplies>,
     /// By task: who sent the reply in `replies`.
@@ -57,6 +59,7 @@ impl SliceState {
     pub(super) fn drop_replies(&mut self, tasks: TaskSet) {
         tasks.iter().for_each(|task| Arc::make_mut(&mut self.replies)[task.index()] = Bytes::new());
         self.missing |= tasks;
+        self.summed -= tasks;
     }
 
     pub fn has_witness(&self) -> bool {

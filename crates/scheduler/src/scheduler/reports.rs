@@ -1,12 +1,12 @@
 //! What the leader does with each kind of report. A worker may be faulty, so no field of a report is trusted to be in
 //! range, and reports may come in any order.
 
-use tutti_protocol::{Ability, Done, HeldKeys, Inventory, JobId, KeyId, KeySetId, Order, Report, RunId, Tag, TaskSet};
+use tutti_protocol::{Ability, Done, HeldKeys, Inventory, JobId, KeyId, KeySetId, Order, Report, RunId, Sum, Tag, TaskId, SrsId, TaskSet};
 
 use super::{Scheduler, Startup};
 use crate::assignments::Run;
 use crate::costs::TIME_RATIO_MAX;
-use crate::rounds::ProvingBatch;
+use crate::rounds::{ProvingBatch, Sender};
 use crate::workers::{Health, WorkerId};
 
 impl Scheduler {
@@ -20,6 +20,7 @@ impl Scheduler {
             Report::Inventory(inventory) => self.on_inventory(id, &inventory),
             _ if before == Health::Gone => {}
             Report::Done(done) => self.on_done(id, done),
+            Report::Sum(sum) => self.on_sum(id, sum),
             Report::Echo { is_computing: true, .. } => {}
             Report::Echo { is_computing: false, .. } => self.on_idle(id),
             Report::Refused(tag) => self.on_refused(id, tag),
@@ -48,6 +49,8 @@ impl Scheduler {
         }
         let job = if let Report::Done(done) = report {
             self.find_run(id, done).map(|run| run.id.job)
+        } else if let Report::Sum(sum) = report {
+            Some(sum.job)
         } else {
             let served = self.queues.proving().find(|batch| batch.slices_served.contains_key(&id));
             served.or(self.queues.proving().next()).map(|batch| batch.job)
@@ -153,7 +156,8 @@ impl Scheduler {
         let batch = self.queues.batch(run.id.job).expect("a report is matched only to a batch that is being proven");
         let (srs, table) = (batch.srs, batch.table.clone());
         let task = &table[done.task];
-        if task.reply_bytes != done.reply.len() {
+        let is_deferred = done.reply.is_empty() && table.summable().contains(done.task);
+        if task.reply_bytes != done.reply.len() && !is_deferred {
             return self.convict(self.workers.author(id), "it sent a reply of the wrong size".into());
         }
         self.with_batch(run.id.job, |batch| batch.on_witness_built(run.id.slice, id));
@@ -162,25 +166,65 @@ impl Scheduler {
             self.learn_from_report(id, run, &done);
         }
         if let Some(run) = self.assignments.find(id, run.id) {
-            run.wanted -= done.task;
+            match is_deferred {
+ true => run.deferred |= run.wanted & done.task,
+ false => run.release(done.task.into()),
+ }
             run.done |= task.needs | done.task;
         }
         // The timer of the worker's task restarts only for a task that is newly done or still wanted, so a worker
         // cannot look busy by repeating an old report.
-        if is_news || run.wanted.contains(done.task) {
-            self.workers[id].running = None;
-            self.workers[id].unpredicted_since = Some(self.now);
+        if is_news || (if is_deferred { run.undeferred() } else { run.wanted }).contains(done.task) {
+            self.restart_timer(id);
         }
-        if task.reply_bytes > 0 {
-            // A reply is asked of one worker at a time, and that is nearly always its sender.
-            if !run.wanted.contains(done.task) {
-                for &holder in &self.key_sets.placements[&srs].holders[run.id.slice as usize] {
-                    self.assignments.take(holder, run.id, done.task.into());
-                }
+        if !done.reply.is_empty() {
+            self.take_from_others(srs, run, done.task);
+            let (sender, now) = (self.sender(id), self.now);
+            self.with_batch(run.id.job, |batch| batch.on_reply(run.id.slice, done.task, done.reply, &sender, now));
+        }
+    }
+
+    fn on_sum(&mut self, id: WorkerId, sum: Sum) {
+        let Sum { job, task, .. } = sum;
+        let Some(batch) = self.queues.batch(job) else { return };
+        if !batch.table.summable().contains(task) || batch.table[task].reply_bytes != sum.reply.len() {
+            return self.convict(self.workers.author(id), "it sent a malformed sum".into());
+        }
+        let ids = sum.slices.iter().map(|&slice| RunId { job, slice });
+        let runs: Option<Vec<Run>> = ids.clone().map(|run| self.assignments.get(id, run).copied()).collect();
+        let Some(runs) = runs.filter(|_| batch.can_use(&sum)) else {
+            // Most likely another worker's reply for one of the slices has come first.
+            return ids.for_each(|run| self.assignments.ask_again(id, run, task));
+        };
+        let srs = batch.srs;
+        for run in runs {
+            self.assignments.find(id, run.id).into_iter().for_each(|run| run.release(task.into()));
+            self.take_from_others(srs, run, task);
+            let is_timed = self.workers[id].running.is_some_and(|it| (it.run, it.task) == (run.id, task));
+            if is_timed && run.wanted.contains(task) {
+                self.restart_timer(id);
             }
-            let (author, name, now) = (self.workers.author(id), self.workers[id].name.clone(), self.now);
-            self.with_batch(run.id.job, |batch| batch.on_reply(run.id.slice, done, author, &name, now));
         }
+        let (sender, now) = (self.sender(id), self.now);
+        self.with_batch(job, |batch| batch.on_sum(sum, &sender, now));
+    }
+
+    fn restart_timer(&mut self, id: WorkerId) {
+        self.workers[id].running = None;
+        self.workers[id].unpredicted_since = Some(self.now);
+    }
+
+    /// A reply has come from this run. It is asked of one worker at a time, and that is nearly always its sender.
+    fn take_from_others(&mut self, srs: SrsId, run: Run, task: TaskId) {
+        if !run.wanted.contains(task) {
+            for &holder in &self.key_sets.placements[&srs].holders[run.id.slice as usize] {
+                self.assignments.take(holder, run.id, task.into());
+            }
+        }
+    }
+
+    fn sender(&self, id: WorkerId) -> Sender {
+        Sender { author: self.workers.author(id), name: self.workers[id].name.clone() }
     }
 
     /// Learns the worker's pace and the task's cost from a report, and adds the work to the batch's statistics.

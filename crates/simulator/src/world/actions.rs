@@ -56,7 +56,10 @@ impl World<'_> {
                 let statement = self.loaded(index, job);
                 let verifies = self.scenario.defect != Some(Defect::NoVerification);
                 let verdict = statement.combine(model::with_seed(id, job), round, &replies, verifies);
-                let is_right = !matches!(verdict, Verdict::Suspect(_)) || !self.referee.liars.is_empty();
+                let is_untraced = verdict == Verdict::Untraced;
+                self.job(index, job).was_untraced |= is_untraced;
+                let has_wrong_reply = matches!(verdict, Verdict::Suspect(_)) || (is_untraced && statement.flaw.is_none());
+                let is_right = !has_wrong_reply || !self.referee.liars.is_empty();
                 self.referee.require(is_right, "stale work", || format!("nobody lied, and {job:?} is {verdict:?}"));
                 let time = COMBINING_PER_SLICE * statement.slices / statement.table.rounds().len() as u32;
                 self.tell_after(index, time, News::Event(Event::Combined { job, attempt, verdict }));
@@ -184,7 +187,10 @@ impl World<'_> {
             return self.referee.timed(job, None, is_late);
         }
         let Statement { slices, table, .. } = self.loaded(index, job);
-        let replies = u64::from(slices) * table.tasks().iter().map(|task| task.reply_bytes as u64).sum::<u64>();
+        let tuning = &self.scenario.config.tuning;
+        let sums = if slices as usize > tuning.ungrouped_slices_max { slices.div_ceil(tuning.group_slices_max) } else { slices };
+        let count = |task| u64::from(if table.summable().contains(task) { sums } else { slices });
+        let replies: u64 = table.replies().iter().map(|task| count(task) * table[task].reply_bytes as u64).sum();
         self.referee.require(charged >= replies, "bytes", || format!("{job:?} is charged less than its replies"));
         let given = self.leading(index).scheduler.queue(queue).expect("a queue with a batch stays").settings;
         self.referee.timed(job, self.scenario.config.settings(&given).deadline, is_late);
@@ -212,7 +218,8 @@ impl World<'_> {
         let job = self.job(index, run.job);
         if assignment.generation > job.generation {
             (job.generation, job.replays) = (assignment.generation, job.replays + 1);
-            let replays = job.replays;
+            // Asking for the replies that were in sums repeats no task.
+            let replays = job.replays - usize::from(job.was_untraced);
             self.referee.replayed(run.job, replays);
             self.leading(index).complete.retain(|(other, _)| other.job != run.job);
         }

@@ -153,7 +153,7 @@ impl World<'_> {
             self.referee.require(is_new, "P5", || format!("worker {index} computed {} of {run:?} twice", task.name));
         }
         if self.lies(index, |lie| lie == Lie::Reply(id) || (lie == Lie::Commitments && task.needs_key)) {
-            value ^= u64::from(index) + 1;
+            value = value.wrapping_add(u64::from(index) + 1);
         }
         if self.lies(index, |lie| lie == Lie::Garbage(id)) {
             // Either the scheduler or the combiner must notice, depending on the length.
@@ -167,7 +167,7 @@ impl World<'_> {
         model::padded(value, task.reply_bytes).into()
     }
 
-    fn lies(&mut self, index: u32, applies: impl Fn(Lie) -> bool) -> bool {
+    pub(super) fn lies(&mut self, index: u32, applies: impl Fn(Lie) -> bool) -> bool {
         let lie = self.process(index).lie.as_mut().filter(|(lie, times)| applies(*lie) && *times > 0);
         let Some((_, times)) = lie else { return false };
         // A lie is a fault when it is told, however long ago the worker was set to tell it. A worker that lies for ever

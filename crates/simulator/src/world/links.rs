@@ -11,8 +11,10 @@ use super::inbox::Unread;
 use super::worker::WorkerStep;
 use super::{Step, World};
 
-/// What TLS and the length prefix add to a report.
-const FRAME_BYTES: usize = 22 + 2;
+/// What the length prefix adds to a report.
+const FRAME_BYTES: usize = 2;
+/// What TLS adds to a packet. Only long holds are simulated, so a real worker's reports share more packets.
+const PACKET_BYTES: usize = 22;
 
 /// One worker's connection to one term.
 pub(super) struct Link {
@@ -26,6 +28,9 @@ pub(super) struct Link {
     down: VecDeque<Option<Order>>,
     /// Each with the batch that it is about, if any.
     up: VecDeque<(Event, Option<JobId>)>,
+    /// The reports that the worker holds back, and until when.
+    held: Vec<(Event, Option<JobId>)>,
+    held_until: Duration,
     down_by: Duration,
     up_by: Duration,
     /// The worker's end. It serves only to count bytes.
@@ -78,6 +83,8 @@ impl World<'_> {
             epoch,
             down,
             up,
+            held: Vec::new(),
+            held_until: zero,
             down_by: zero,
             up_by: zero,
             recent_replies: RecentReplies::default(),
@@ -90,7 +97,7 @@ impl World<'_> {
         let host = self.scenario.machines.hosts.map_or(worker, |hosts| worker % hosts);
         let name = self.workers[worker as usize].name(worker);
         let hello = Hello { name, host: host.to_string(), kernels: String::new(), release: String::new() };
-        self.send_up(link, Event::Joined { link: LinkId(link as u64), hello });
+        self.send_up(link, Event::Joined { link: LinkId(link as u64), hello }, None);
         self.with_agenda(worker, |agenda, reports| agenda.send_inventory(reports));
         self.process(worker).expected = None;
     }
@@ -99,7 +106,7 @@ impl World<'_> {
     pub(super) fn hang_up(&mut self, worker: u32) {
         self.lose_reports(worker);
         if let Some(link) = self.workers[worker as usize].link.take() {
-            self.send_up(link, Event::Left(LinkId(link as u64)));
+            self.send_up(link, Event::Left(LinkId(link as u64)), None);
         }
     }
 
@@ -112,15 +119,37 @@ impl World<'_> {
     pub(super) fn report(&mut self, worker: u32, report: Report) {
         let Some(link) = self.workers[worker as usize].link else { return };
         let message = self.links[link].recent_replies.encode(report.clone());
-        let bytes = FRAME_BYTES + postcard::to_stdvec(&message).expect("reports are plain data").len();
+        let is_first = self.links[link].held.is_empty();
+        let hold = if matches!(report, Report::Done(_)) { self.process(worker).agenda.long_hold() } else { Duration::ZERO };
+        let framing = if is_first { PACKET_BYTES + FRAME_BYTES } else { FRAME_BYTES };
+        let bytes = framing + postcard::to_stdvec(&message).expect("reports are plain data").len();
         self.links[link].bytes += bytes;
-        let is_news = |report: &Report| matches!(report, Report::Done(_) | Report::Echo { .. });
-        let may_wander = is_news(&report);
         let event = Event::Report { link: LinkId(link as u64), report, bytes: bytes as u64 };
-        if may_wander && self.is_mischief() {
-            self.send_up(link, event.clone());
+        self.links[link].held.push((event, self.reporting_on));
+        if is_first || self.now + hold < self.links[link].held_until {
+            self.links[link].held_until = self.now + hold;
+            if !hold.is_zero() {
+                self.after_for_worker(hold, worker, WorkerStep::Flush);
+            }
         }
-        self.send_up(link, event);
+        self.flush_if_due(worker);
+    }
+
+    pub(super) fn flush_if_due(&mut self, worker: u32) {
+        let link = self.workers[worker as usize].link.filter(|&link| self.links[link].held_until <= self.now);
+        let Some(link) = link else { return };
+        for (event, job) in std::mem::take(&mut self.links[link].held) {
+            self.send_report(link, event, job);
+        }
+    }
+
+    fn send_report(&mut self, link: usize, event: Event, job: Option<JobId>) {
+        let is_news = |report: &Report| matches!(report, Report::Done(_) | Report::Sum(_) | Report::Echo { .. });
+        let may_wander = matches!(&event, Event::Report { report, .. } if is_news(report));
+        if may_wander && self.is_mischief() {
+            self.send_up(link, event.clone(), job);
+        }
+        self.send_up(link, event, job);
         let (overtakes, queue) = (may_wander && self.is_mischief(), &mut self.links[link].up);
         if overtakes && matches!(queue.iter().nth_back(1), Some((Event::Report { report, .. }, _)) if is_news(report)) {
             queue.swap(queue.len() - 1, queue.len() - 2);
@@ -191,7 +220,7 @@ impl World<'_> {
                 self.links[link].is_greeted = true;
                 self.leading(coordinator).greeted_at = self.now;
             }
-            let about = job.filter(|_| matches!(report, Report::Done(_)));
+            let about = job.filter(|_| matches!(report, Report::Done(_) | Report::Sum(_)));
             self.leading(coordinator).count_bytes(about, *bytes);
         }
         self.handle(coordinator, event);
@@ -252,10 +281,10 @@ impl World<'_> {
         }
     }
 
-    fn send_up(&mut self, link: usize, event: Event) {
+    fn send_up(&mut self, link: usize, event: Event, job: Option<JobId>) {
         let at = self.links[link].up_by.max(self.now + self.delay());
         self.links[link].up_by = at;
-        self.links[link].up.push_back((event, self.reporting_on));
+        self.links[link].up.push_back((event, job));
         self.calendar.push(at, Step::Up(link));
     }
 

@@ -25,6 +25,8 @@ const TIME_SLICE: Duration = Duration::from_millis(3);
 
 pub(super) enum WorkerStep {
     Dial,
+    /// The hold on some reports may have run out.
+    Flush,
     /// The task with this number has come to the end of a step.
     Stepped(u64),
     /// A step of fetching this key has ended, and this much work was left before it.
@@ -204,13 +206,14 @@ impl World<'_> {
         let held_until = worker.frozen_until.max(match step {
             WorkerStep::Dial => worker.cut_until,
             WorkerStep::Stepped(_) => worker.hung_until,
-            WorkerStep::Fetching(..) | WorkerStep::Open(_) => Duration::ZERO,
+            WorkerStep::Flush | WorkerStep::Fetching(..) | WorkerStep::Open(_) => Duration::ZERO,
         });
         if held_until > self.now {
             return self.calendar.push(held_until, Step::Worker(index, life, step));
         }
         match step {
             WorkerStep::Dial => self.dial(index),
+            WorkerStep::Flush => return self.flush_if_due(index),
             WorkerStep::Stepped(number) if self.end_step(index, number) => {}
             WorkerStep::Stepped(_) => return,
             WorkerStep::Fetching(key, left) => self.go_on_fetching(index, key, left),
@@ -245,7 +248,12 @@ impl World<'_> {
     ) -> T {
         let mut reports = Vec::new();
         let result = act(&mut self.process(index).agenda, &mut reports);
-        for report in reports {
+        for mut report in reports {
+            if let Report::Sum(sum) = &mut report
+                && self.lies(index, |lie| lie == Lie::Sum)
+            {
+                sum.reply = model::padded(model::word(&sum.reply).wrapping_add(1), sum.reply.len()).into();
+            }
             self.trace(|| format!("worker {index} -> {}", format!("{report:?}").split(", reply").next().unwrap_or("")));
             if matches!(&report, Report::Done(done) if done.reply.is_empty()) {
                 self.process(index).last_done = Some(report.clone());

@@ -1,0 +1,43 @@
+//! Replies for groups of slices. A proof needs only the sum of most commitments, so a worker with many slices adds its own.
+//!
+//! The worker still reports each task as it ends, in a [`Done`](crate::Done) whose reply is left empty. That reply is then
+//! *deferred*: the worker owes it until a [`Sum`] covers it. The worker keeps each slice's reply, and so can be asked for
+//! each alone if the proof fails.
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use crate::{JobId, SliceId, Tag, TaskId};
+
+/// What the combiner is given for a slice whose reply is in a sum. The sum itself is given as its first slice's reply. No
+/// worker can send this as a reply, since no task's reply has its length.
+pub const IN_SUM: Bytes = Bytes::from_static(b"in sum");
+
+/// Adds up replies of one task. It gives `None` if one of them is malformed.
+pub type AddReplies = fn(&[Bytes]) -> Option<Bytes>;
+
+/// How a worker may save bytes on a run.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Grouping {
+    /// A sum is sent once it covers this many slices, or once the worker has no other slice to add to it.
+    pub slices_max: u32,
+    /// Whether the batch's upload is still going on, so that the worker may yet be given slices to add.
+    pub is_open: bool,
+    /// How long a report may wait for others to share its packet, while the worker is far from the end of its round.
+    pub hold_us: u32,
+}
+
+/// One reply for the same task of several slices.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Sum {
+    /// The batch.
+    pub job: JobId,
+    /// The task.
+    pub task: TaskId,
+    /// The slices, in rising order.
+    pub slices: Vec<SliceId>,
+    /// [`Tag::of_group`], of the tags that the slices' own replies would have.
+    pub tag: Tag,
+    /// The sum of those replies.
+    pub reply: Bytes,
+}
