@@ -129,7 +129,9 @@ impl Task {
         let reuse =
             Reuse { task: Task::Opening.id(), of: high | Task::QuotientLow.id(), cost_without: RESIDUE_AT_ALPHA_MSMS };
         let summable = Task::ALL.into_iter().filter(|task| task.is_summable()).map(Task::id).collect();
-        TaskTable::new(Round::NAMES.to_vec(), Task::ALL.map(describe).to_vec()).with_reuse(reuse).with_sums(summable, compressed::add::<G>)
+        TaskTable::new(Round::NAMES.to_vec(), Task::ALL.map(describe).to_vec())
+            .with_reuse(reuse)
+            .with_sums(summable, compressed::add::<G>)
     }
 
     /// The tasks that have nothing to do in a slice with no fifth powers.

@@ -131,10 +131,10 @@ impl Assignments {
     /// memory from every later batch, so old orders are taken back too.
     pub fn take_all(&mut self, job: JobId) {
         self.update_job(job, |run| {
- let wanted = run.wanted;
- run.release(wanted);
- !wanted.is_empty() || run.has_old_order
-});
+            let wanted = run.wanted;
+            run.release(wanted);
+            !wanted.is_empty() || run.has_old_order
+        });
     }
 
     /// As [`Assignments::take_all`], for a worker that has dialled since the batch ended.

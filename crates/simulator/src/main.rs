@@ -228,12 +228,21 @@ fn groups(workers: u32, slices_each: u32, seeds: u64) -> Result<(), Violation> {
         ("unbounded groups", Tuning { group_slices_max: u32::MAX, ..usual }),
     ];
     let kinds = &[Kind { threads: 8, slowness: 1.0 }];
-    let machines = Machines { msm: Duration::from_millis(350), noisy_share: 0.0, spread: 0.05, kinds, ..Machines::FINE };
-    let machines = if std::env::var("NOISY").is_ok() { Machines { noisy_share: 0.1, spread: 0.12, ..machines } } else { machines }; //TMP
+    let machines =
+        Machines { msm: Duration::from_millis(350), noisy_share: 0.0, spread: 0.05, kinds, ..Machines::FINE };
+    let machines =
+        if std::env::var("NOISY").is_ok() { Machines { noisy_share: 0.1, spread: 0.12, ..machines } } else { machines }; //TMP
     println!("Waits in seconds, as the mean / the worst.");
     for (design, tuning) in designs {
-        if std::env::var("ONLY").is_ok_and(|it| !it.contains(&design[..1])) { continue; } //TMP
-        let setup = Setup { tuning, keys: Keys::on_bls12_381, warm_ups: 1, ..Setup::new(workers * slices_each, workers, machines) };
+        if std::env::var("ONLY").is_ok_and(|it| !it.contains(&design[..1])) {
+            continue;
+        } //TMP
+        let setup = Setup {
+            tuning,
+            keys: Keys::on_bls12_381,
+            warm_ups: 1,
+            ..Setup::new(workers * slices_each, workers, machines)
+        };
         let calm = setup.trials(Calm, seeds)?;
         let mean = |trials: &[Trial], figure: fn(&Trial) -> f64| trials.iter().map(figure).sum::<f64>() / seeds as f64;
         println!(
@@ -244,7 +253,10 @@ fn groups(workers: u32, slices_each: u32, seeds: u64) -> Result<(), Violation> {
             mean(&calm, |trial| trial.batch.bytes_max as f64),
             quantile(calm.iter().map(|trial| trial.batch.bytes_max as f64), 1.0),
         );
-        if std::env::var("CALM").is_ok() { println!("  {:.0?} {}", calm[0].batch.stats.proving.rounds_ms, calm[0].batch.stats.proving.stand_ins); continue; } //TMP
+        if std::env::var("CALM").is_ok() {
+            println!("  {:.0?} {}", calm[0].batch.stats.proving.rounds_ms, calm[0].batch.stats.proving.stand_ins);
+            continue;
+        } //TMP
         let cost = |trouble| {
             let (trials, wait) = (setup.trials(trouble, seeds)?, |trial: &Trial| trial.batch.wait.as_secs_f64());
             Ok(format!("{trouble:?} {:.1} / {:.1}", mean(&trials, wait), quantile(trials.iter().map(wait), 1.0)))

@@ -8,7 +8,9 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use tutti_ledger::{KeySetRecord, QueueName, StateTransition};
-use tutti_protocol::{IN_SUM, KeySetId, Reuse, SliceId, SliceReplies, SrsId, Task, TaskId, TaskSet, TaskTable, Verdict};
+use tutti_protocol::{
+    IN_SUM, KeySetId, Reuse, SliceId, SliceReplies, SrsId, Task, TaskId, TaskSet, TaskTable, Verdict,
+};
 
 use crate::{Flaw, Keys, Scenario};
 
@@ -38,8 +40,10 @@ pub(crate) fn tasks_with_points_of(point_bytes: usize, plain: bool) -> TaskTable
         let needs = needs.iter().copied().collect();
         Task { name, round, challenges: round, needs, needs_key: false, cost, reply_bytes: 0 }
     };
-    let msm = |name, round, needs| Task { needs_key: true, reply_bytes: point_bytes, ..step(name, round, &[needs], 1.0) };
-    let high_msm = |name| Task { challenges: 0, reply_bytes: if plain { 0 } else { point_bytes }, ..msm(name, 2, high) };
+    let msm =
+        |name, round, needs| Task { needs_key: true, reply_bytes: point_bytes, ..step(name, round, &[needs], 1.0) };
+    let high_msm =
+        |name| Task { challenges: 0, reply_bytes: if plain { 0 } else { point_bytes }, ..msm(name, 2, high) };
     let tasks = vec![
         step("witness", 0, &[], 0.6),
         Task { cost: 0.55, ..msm("a", 0, witness) },

@@ -82,7 +82,8 @@ impl<C: Curve> Replies<C> {
             _ => {
                 let infinity = vec![0; compressed::point_bytes::<C>()];
                 let is_in_sum = |bytes: &Bytes| task.is_summable() && *bytes == IN_SUM;
-                let bytes = Vec::from_iter(replies.iter().map(|(_, it)| if is_in_sum(it) { &*infinity } else { &**it }));
+                let bytes =
+                    Vec::from_iter(replies.iter().map(|(_, it)| if is_in_sum(it) { &*infinity } else { &**it }));
                 let points: Vec<_> = bytes.par_chunks(JOB_REPLIES).flat_map_iter(compressed::decompress::<C>).collect();
                 let sums = points.par_chunks(JOB_REPLIES).map(|job| job.iter().flatten().sum::<Projective<C::G1>>());
                 let mut sum = self.sum(task) + sums.sum::<Projective<C::G1>>();

@@ -5,7 +5,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use tutti_protocol::{Assignment, Done, Grouping, KeyId, KeySetId, Report, RunId, SrsId, Tag, TaskId, TaskSet, TaskTable, Usage};
+use tutti_protocol::{
+    Assignment, Done, Grouping, KeyId, KeySetId, Report, RunId, SrsId, Tag, TaskId, TaskSet, TaskTable, Usage,
+};
 
 use super::Work;
 use crate::next_task::{NextTask, next_task};

@@ -1,7 +1,9 @@
 //! What the leader does with each kind of report. A worker may be faulty, so no field of a report is trusted to be in
 //! range, and reports may come in any order.
 
-use tutti_protocol::{Ability, Done, HeldKeys, Inventory, JobId, KeyId, KeySetId, Order, Report, RunId, Sum, Tag, TaskId, SrsId, TaskSet};
+use tutti_protocol::{
+    Ability, Done, HeldKeys, Inventory, JobId, KeyId, KeySetId, Order, Report, RunId, SrsId, Sum, Tag, TaskId, TaskSet,
+};
 
 use super::{Scheduler, Startup};
 use crate::assignments::Run;
@@ -167,9 +169,9 @@ impl Scheduler {
         }
         if let Some(run) = self.assignments.find(id, run.id) {
             match is_deferred {
- true => run.deferred |= run.wanted & done.task,
- false => run.release(done.task.into()),
- }
+                true => run.deferred |= run.wanted & done.task,
+                false => run.release(done.task.into()),
+            }
             run.done |= task.needs | done.task;
         }
         // The timer of the worker's task restarts only for a task that is newly done or still wanted, so a worker

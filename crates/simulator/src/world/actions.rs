@@ -58,7 +58,8 @@ impl World<'_> {
                 let verdict = statement.combine(model::with_seed(id, job), round, &replies, verifies);
                 let is_untraced = verdict == Verdict::Untraced;
                 self.job(index, job).was_untraced |= is_untraced;
-                let has_wrong_reply = matches!(verdict, Verdict::Suspect(_)) || (is_untraced && statement.flaw.is_none());
+                let has_wrong_reply =
+                    matches!(verdict, Verdict::Suspect(_)) || (is_untraced && statement.flaw.is_none());
                 let is_right = !has_wrong_reply || !self.referee.liars.is_empty();
                 self.referee.require(is_right, "stale work", || format!("nobody lied, and {job:?} is {verdict:?}"));
                 let time = COMBINING_PER_SLICE * statement.slices / statement.table.rounds().len() as u32;
@@ -188,7 +189,11 @@ impl World<'_> {
         }
         let Statement { slices, table, .. } = self.loaded(index, job);
         let tuning = &self.scenario.config.tuning;
-        let sums = if slices as usize > tuning.ungrouped_slices_max { slices.div_ceil(tuning.group_slices_max) } else { slices };
+        let sums = if slices as usize > tuning.ungrouped_slices_max {
+            slices.div_ceil(tuning.group_slices_max)
+        } else {
+            slices
+        };
         let count = |task| u64::from(if table.summable().contains(task) { sums } else { slices });
         let replies: u64 = table.replies().iter().map(|task| count(task) * table[task].reply_bytes as u64).sum();
         self.referee.require(charged >= replies, "bytes", || format!("{job:?} is charged less than its replies"));

@@ -96,7 +96,7 @@ impl World<'_> {
         (self.workers[worker as usize].link, self.workers[worker as usize].epoch) = (Some(link), epoch);
         let host = self.scenario.machines.hosts.map_or(worker, |hosts| worker % hosts);
         let name = self.workers[worker as usize].name(worker);
-        let hello = Hello { name, host: host.to_string(), kernels: String::new(), release: String::new() };
+        let hello = Hello { name, host: host.to_string(), ..Hello::default() };
         self.send_up(link, Event::Joined { link: LinkId(link as u64), hello }, None);
         self.with_agenda(worker, |agenda, reports| agenda.send_inventory(reports));
         self.process(worker).expected = None;
@@ -120,7 +120,8 @@ impl World<'_> {
         let Some(link) = self.workers[worker as usize].link else { return };
         let message = self.links[link].recent_replies.encode(report.clone());
         let is_first = self.links[link].held.is_empty();
-        let hold = if matches!(report, Report::Done(_)) { self.process(worker).agenda.long_hold() } else { Duration::ZERO };
+        let hold =
+            if matches!(report, Report::Done(_)) { self.process(worker).agenda.long_hold() } else { Duration::ZERO };
         let framing = if is_first { PACKET_BYTES + FRAME_BYTES } else { FRAME_BYTES };
         let bytes = framing + postcard::to_stdvec(&message).expect("reports are plain data").len();
         self.links[link].bytes += bytes;
