@@ -119,7 +119,7 @@ fn from_a_worker() {
         (Up::Report(Report::Draining), "0008"),
         (Up::Report(Report::Problems(vec![(set(), "p".into())])), "00090101010101010101010170"),
         (Up::Report(Report::Crashed(RUN)), "000a07ac02"),
-        (Up::Report(Report::Sum(sum)), "000b07010205ac02TAG0172"),
+        (Up::Report(Report::Sum(sum)), "000b07010205ac02c5387297d6503a470172"),
         (Up::Follows(4), "0104"),
         (Up::LedIn(Some(4)), "020104"),
         (Up::LedgerConflict(Some(LedgerConflict::Ignores("a".into()))), "0301000161"),

@@ -88,6 +88,8 @@ pub enum Action {
     Publish(Box<Publication>),
     /// Delete a queue's outcomes up to `last`. If that fails, a later action makes up for it.
     Prune { queue: QueueName, last: BatchId },
+    /// A worker has deferred a reply. So this batch is not at a standstill, though it may be long until a slice is done.
+    Moved { job: JobId },
     /// End the term, for this reason, so that another coordinator or a new process takes over.
     StepAside(String),
     /// Something for the log and for a proof's timeline.

@@ -63,6 +63,11 @@ enum Command {
         workers: u32,
         #[arg(long, default_value_t = 34)]
         slices_each: u32,
+        /// Machines differ by 12% and not by 5%, and have noisy neighbours.
+        // Shows what the fastest machine sends, with half as many slices again. Off, since it blurs what each trouble
+        // costs. Turn it on to study bytes: journal/grouped-replies.md.
+        #[arg(long)]
+        uneven: bool,
         #[arg(long, default_value_t = 16)]
         seeds: u64,
     },
@@ -132,7 +137,7 @@ fn main() -> ExitCode {
             stragglers(setup, seeds, calm)
         }
         Command::Loads { seeds } => loads(seeds),
-        Command::Groups { workers, slices_each, seeds } => groups(workers, slices_each, seeds),
+        Command::Groups { workers, slices_each, seeds, uneven } => groups(workers, slices_each, seeds, uneven),
         Command::Backlog => backlog(),
         Command::Scale => scale(),
     };
@@ -217,7 +222,7 @@ fn loads(seeds: u64) -> Result<(), Violation> {
     Ok(())
 }
 
-fn groups(workers: u32, slices_each: u32, seeds: u64) -> Result<(), Violation> {
+fn groups(workers: u32, slices_each: u32, seeds: u64, is_uneven: bool) -> Result<(), Violation> {
     use Trouble::*;
     const TROUBLES: [Trouble; 8] = [Calm, ShortPause, LongPause, Kill, Hang, Crawl, Leader, WrongReply];
     let usual = Tuning { ungrouped_slices_max: 0, ..Tuning::default() };
@@ -228,15 +233,10 @@ fn groups(workers: u32, slices_each: u32, seeds: u64) -> Result<(), Violation> {
         ("unbounded groups", Tuning { group_slices_max: u32::MAX, ..usual }),
     ];
     let kinds = &[Kind { threads: 8, slowness: 1.0 }];
-    let machines =
-        Machines { msm: Duration::from_millis(350), noisy_share: 0.0, spread: 0.05, kinds, ..Machines::FINE };
-    let machines =
-        if std::env::var("NOISY").is_ok() { Machines { noisy_share: 0.1, spread: 0.12, ..machines } } else { machines }; //TMP
+    let uneven = Machines { msm: Duration::from_millis(350), kinds, ..Machines::FINE };
+    let machines = if is_uneven { uneven } else { Machines { noisy_share: 0.0, spread: 0.05, ..uneven } };
     println!("Waits in seconds, as the mean / the worst.");
     for (design, tuning) in designs {
-        if std::env::var("ONLY").is_ok_and(|it| !it.contains(&design[..1])) {
-            continue;
-        } //TMP
         let setup = Setup {
             tuning,
             keys: Keys::on_bls12_381,
@@ -253,10 +253,6 @@ fn groups(workers: u32, slices_each: u32, seeds: u64) -> Result<(), Violation> {
             mean(&calm, |trial| trial.batch.bytes_max as f64),
             quantile(calm.iter().map(|trial| trial.batch.bytes_max as f64), 1.0),
         );
-        if std::env::var("CALM").is_ok() {
-            println!("  {:.0?} {}", calm[0].batch.stats.proving.rounds_ms, calm[0].batch.stats.proving.stand_ins);
-            continue;
-        } //TMP
         let cost = |trouble| {
             let (trials, wait) = (setup.trials(trouble, seeds)?, |trial: &Trial| trial.batch.wait.as_secs_f64());
             Ok(format!("{trouble:?} {:.1} / {:.1}", mean(&trials, wait), quantile(trials.iter().map(wait), 1.0)))

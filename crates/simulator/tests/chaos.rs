@@ -27,6 +27,12 @@ fn clusters_with_hangs_poison_cancellations_and_mixed_machines() {
     assert!(failures.is_empty(), "`tutti-simulator replay SEED --mayhem` shows each step of {failures:#?}");
 }
 
+#[test]
+fn clusters_whose_workers_reply_for_groups() {
+    let failures = failures((0..400).collect(), |seed| Scenario::streams(seed).in_groups());
+    assert!(failures.is_empty(), "`tutti-simulator replay SEED --streams --groups` shows each step of {failures:#?}");
+}
+
 fn mayhem_with_crashing_checks(seed: u64) -> Scenario {
     Scenario { do_checks_crash: true, ..Scenario::mayhem(seed) }
 }

@@ -102,6 +102,48 @@ fn every_kind_of_wrong_reply_is_traced_to_its_worker() {
     }
 }
 
+/// Three workers, each with enough slices to reply for groups.
+fn grouped(batches: usize) -> Scenario {
+    let mut scenario = Scenario::calm(1, 60, 3, Machines { runs_max: 60, ..Machines::SMALL }, batches);
+    scenario.config.workers_min = 1;
+    scenario
+}
+
+/// What a fault adds to each slice's MSMs, at moments all through a proof in which no task moves by choice.
+fn msms_added_in_groups(fault: Fault) -> impl Iterator<Item = Vec<u32>> {
+    let mut scenario = Scenario { coordinators: 3, ..grouped(1) };
+    scenario.config.tuning.gain_share_min = 1.0;
+    let calm = run(&scenario).unwrap().batches[0].wait;
+    let msms = move |step| with(scenario.clone(), [(calm * step / 16, fault)]).batches.remove(0).msms;
+    (1..16).map(move |step| msms(step).iter().map(|msms| msms - MSMS).collect())
+}
+
+#[test]
+fn a_lost_worker_costs_only_its_own_unfinished_groups() {
+    for added in msms_added_in_groups(kill(Target::Worker(0))) {
+        // Its share is about 20 slices, and it has a group open for each of at most five commitments.
+        assert!(added.iter().filter(|&&msms| msms > 0).count() <= 22, "{added:?}");
+        assert!(added.iter().all(|&msms| msms <= 5) && added.iter().sum::<u32>() <= 5 * 16, "{added:?}");
+    }
+}
+
+#[test]
+fn a_new_leader_redoes_no_msm_that_was_in_a_sum() {
+    for added in msms_added_in_groups(Fault::KillLeader { down: LONG }) {
+        assert_eq!(added, [0; 60]);
+    }
+}
+
+#[test]
+fn a_wrong_sum_and_a_wrong_part_of_one_are_traced_to_their_worker() {
+    let per_task = tasks(false).replies().iter().flat_map(|task| [Lie::Reply(task), Lie::Garbage(task)]);
+    for (lie, times) in per_task.chain([Lie::Commitments, Lie::Sum]).flat_map(|lie| [(lie, 1), (lie, u32::MAX)]) {
+        let record = with(grouped(1), [(Duration::ZERO, Fault::Lie { target: Target::Worker(0), lie, times })]);
+        assert_eq!(record.quarantined, BTreeSet::from([0]), "{lie:?}");
+        assert!(record.batches[0].bytes_per_slice_max <= 4096, "{lie:?}");
+    }
+}
+
 /// Every worker that could take the slice is out, so the others wait, and are probed.
 #[test]
 fn a_proof_that_stalls_for_a_quarter_of_an_hour_keeps_to_the_byte_budget() {

@@ -9,7 +9,7 @@ use std::time::Duration;
 use common::{hang, kill, seconds, slow, wait, with};
 use rayon::prelude::*;
 use tutti_scheduler::Tuning;
-use tutti_simulator::{Fault, Lie, Machines, Record, Scenario, Target, run, slice_cost, tasks};
+use tutti_simulator::{Fault, Keys, Kind, Lie, Machines, Record, Scenario, Target, run, slice_cost, tasks};
 
 const SEEDS: u64 = 20;
 /// These stand for infinity.
@@ -142,6 +142,46 @@ fn tick_gap_tasks() {
 fn overdue_growth() {
     let stuck = Fault::Hang { target: Target::Serving(3), length: seconds(10.0) };
     check(with(small(2), 1, 0.2, [stuck]), |it| it.overdue_growth = 0.0, last_wait, 2.0);
+}
+
+/// Machines of eight cores, with 34 slices on BLS12-381 each.
+fn many_cores(workers: u32, batches: usize) -> Scenario {
+    let kinds = &[Kind { threads: 8, slowness: 1.0 }];
+    let machines = Machines { kinds, spread: 0.05, noisy_share: 0.0, ..Machines::FINE };
+    let slices = 34 * workers;
+    Scenario { keys: vec![Keys::on_bls12_381(slices)], ..Scenario::calm(0, slices, workers, machines, batches) }
+}
+
+fn last_bytes(record: &Record) -> f64 {
+    record.batches[record.batches.len() - 1].bytes_max as f64
+}
+
+/// The MSMs of the last batch that were done more than once.
+fn repeated_msms(record: &Record) -> f64 {
+    record.batches[record.batches.len() - 1].msms.iter().map(|msms| f64::from(msms - 10)).sum()
+}
+
+#[test]
+fn a_machine_of_eight_cores_sends_at_most_32_kb() {
+    let bytes = last_bytes(&run(&many_cores(8, 2)).unwrap());
+    assert!(bytes <= 32e3, "{bytes}");
+}
+
+#[test]
+fn ungrouped_slices_max() {
+    check_over(2, many_cores(3, 2), |it| it.ungrouped_slices_max = usize::MAX, last_bytes, 1.6);
+    check(with(fine(1), 0, 7.0, [kill(0, 30.0)]), |it| it.ungrouped_slices_max = 0, repeated_msms, 1.5);
+}
+
+#[test]
+fn group_slices_max() {
+    let scenario = with(many_cores(3, 1), 0, 4.0, [kill(0, 30.0)]);
+    check_over(8, scenario, |it| it.group_slices_max = u32::MAX, repeated_msms, 1.5);
+}
+
+#[test]
+fn long_hold_tasks() {
+    check_over(2, many_cores(3, 2), |it| it.long_hold_tasks = 0.0, last_bytes, 1.2);
 }
 
 #[test]

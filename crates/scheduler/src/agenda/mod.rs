@@ -377,6 +377,7 @@ impl<S> Agenda<S> {
     /// Asks the leader to take this worker's slices away, so that it can stop at no cost.
     pub fn drain(&mut self, reports: &mut Vec<Report>) {
         self.is_draining = true;
+        self.send_sums(reports);
         reports.push(Report::Draining);
     }
 

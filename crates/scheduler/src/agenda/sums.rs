@@ -33,7 +33,8 @@ impl<S> Agenda<S> {
         let size = group.clone().count();
         let mut groupings = group.filter_map(Run::grouping);
         let is_full = groupings.clone().any(|grouping| size >= grouping.slices_max as usize);
-        is_full || !(groupings.all(|grouping| grouping.is_open) || runs.rev().any(|run| run.will_compute(task)))
+        let may_get_more = !self.is_draining && groupings.all(|grouping| grouping.is_open);
+        is_full || !(may_get_more || runs.rev().any(|run| run.will_compute(task)))
     }
 
     fn send_sum(&mut self, job: JobId, task: TaskId, reports: &mut Vec<Report>) {

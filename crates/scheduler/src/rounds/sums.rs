@@ -54,3 +54,51 @@ impl ProvingBatch {
         sum.slices.iter().map(tag).collect::<Option<Vec<_>>>().map(Tag::of_group) == Some(sum.tag)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use tutti_protocol::{JobId, NamedKeys, RunId, Task, TaskId, TaskSet, TaskTable, Verdict};
+
+    use super::*;
+    use crate::Workload;
+
+    const JOB: JobId = JobId(1);
+    const TASK: TaskId = TaskId(0);
+
+    fn batch() -> ProvingBatch {
+        let needs = TaskSet::NONE;
+        let task = Task { name: "", round: 0, challenges: 0, needs, needs_key: true, cost: 1.0, reply_bytes: 1 };
+        let keys = NamedKeys { name: String::new(), manifest: [0; 32], srs: Default::default() };
+        ProvingBatch::new(JOB, Some(1), &keys, &Workload::even(TaskTable::new(vec![""], vec![task]), 3), Duration::ZERO)
+    }
+
+    fn sum(slices: &[SliceId]) -> Sum {
+        let tag = Tag::of_group(slices.iter().map(|&slice| Tag::first(RunId { job: JOB, slice })));
+        Sum { job: JOB, task: TASK, slices: slices.to_vec(), tag, reply: "s".into() }
+    }
+
+    fn sender() -> Sender {
+        Sender { author: Default::default(), name: "".into() }
+    }
+
+    #[test]
+    fn a_sum_is_used_only_if_each_slice_would_count_once() {
+        let mut batch = batch();
+        batch.on_reply(2, TASK, "r".into(), &sender(), Duration::ZERO);
+        assert!(batch.can_use(&sum(&[0, 1])));
+        assert!(!batch.can_use(&Sum { tag: Tag::default(), ..sum(&[0, 1]) }));
+        for slices in [&[][..], &[0, 0], &[1, 0], &[1, 2], &[0, 3]] {
+            assert!(!batch.can_use(&sum(slices)), "{slices:?}");
+        }
+    }
+
+    #[test]
+    fn a_reply_that_lost_its_race_to_a_sum_is_not_taken_for_a_wrong_one() {
+        let mut batch = batch();
+        batch.on_sum(sum(&[0, 1, 2]), &sender(), Duration::ZERO);
+        (0..3).for_each(|slice| batch.on_reply(slice, TASK, "r".into(), &sender(), Duration::ZERO));
+        batch.on_verdict(1, Verdict::Proven("p".into()), Duration::ZERO);
+        assert!(matches!(batch.effects.last(), Some(Effect::Ended(_))));
+        assert!(!batch.effects.iter().any(|effect| matches!(effect, Effect::Convict(..))));
+    }
+}

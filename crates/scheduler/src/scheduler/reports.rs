@@ -6,6 +6,7 @@ use tutti_protocol::{
 };
 
 use super::{Scheduler, Startup};
+use crate::Action;
 use crate::assignments::Run;
 use crate::costs::TIME_RATIO_MAX;
 use crate::rounds::{ProvingBatch, Sender};
@@ -178,6 +179,9 @@ impl Scheduler {
         // cannot look busy by repeating an old report.
         if is_news || (if is_deferred { run.undeferred() } else { run.wanted }).contains(done.task) {
             self.restart_timer(id);
+        }
+        if is_deferred && is_news {
+            self.out.push(Action::Moved { job: run.id.job });
         }
         if !done.reply.is_empty() {
             self.take_from_others(srs, run, done.task);

@@ -51,7 +51,7 @@ impl World<'_> {
                 let now = self.now;
                 self.leading(index).forgotten_at.insert(job, now);
             }
-            Action::CombineAhead { .. } => {}
+            Action::CombineAhead { .. } | Action::Moved { .. } => {}
             Action::Combine { job, id, attempt, round, replies } => {
                 let statement = self.loaded(index, job);
                 let verifies = self.scenario.defect != Some(Defect::NoVerification);

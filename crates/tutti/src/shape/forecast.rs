@@ -19,6 +19,13 @@ pub(super) const MACHINE_BYTES_AIM: u64 = 32 << 10;
 const LARGE_FLEET: u32 = 128;
 /// The busiest worker serves up to this many times an even share of the slices, counting those that it serves in part.
 const BUSIEST_SHARES: f64 = 1.5;
+/// A worker with more slices than this replies for groups of them.
+const UNGROUPED_SLICES_MAX: u64 = 16;
+/// What that leaves of a slice's bytes on either curve, if the worker has enough threads for its reports to share packets.
+const GROUPED_SLICE_BYTES: u64 = 800;
+const GROUPED_THREADS_MIN: u32 = 4;
+/// What a slice adds to that if no other has its gates: seven selectors.
+const SELECTOR_BYTES: u64 = 7 * 32;
 /// Memory should hold this many times an even share, so that a worker has room for the slices of those that fail.
 const MEMORY_SHARES: f64 = 1.25;
 /// What balancing cannot even out at the ends of the rounds, in slices for each machine.
@@ -122,7 +129,12 @@ impl Forecast {
         };
         // If one of two workers fails, the other serves every slice.
         let shares = if self.fleet.workers == 2 { 2.0 } else { BUSIEST_SHARES };
-        self.slices_of(shares) as u64 * slice_bytes
+        let slices = self.slices_of(shares) as u64;
+        if slices <= UNGROUPED_SLICES_MAX || self.fleet.threads < GROUPED_THREADS_MIN {
+            return slices * slice_bytes;
+        }
+        let selector_bytes = if self.cut.footprint.own_templates { SELECTOR_BYTES } else { 0 };
+        (slices * (GROUPED_SLICE_BYTES + selector_bytes)).max(UNGROUPED_SLICES_MAX * slice_bytes)
     }
 
     /// The most that a machine of this fleet may send for one proof.

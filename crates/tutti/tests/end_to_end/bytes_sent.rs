@@ -67,6 +67,23 @@ async fn a_worker_keeps_to_its_byte_budget_while_a_batch_is_open() {
     assert!(sent.iter().sum::<usize>() <= 4 * BUDGET_BYTES, "{sent:?}");
 }
 
+/// Both workers have so many slices that they save bytes by replying for groups.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_wrong_commitment_inside_a_sum_is_traced_to_its_worker() {
+    let mut cluster =
+        Cluster::start(&format!("--circuit random --slices 64 --rows-log2 6 --workers 2 {ALWAYS_ADMIT}")).await;
+    let mut last_id = cluster.prove(1).await.batch_id;
+    cluster.end("worker-0", Signal::KILL).await;
+    cluster.restart("worker-0", &["--misbehave=stale:r1".into()]);
+    let is_quarantined = |name| cluster.log("coordinator-0").contains(&format!("quarantined a worker worker={name}"));
+    eventually("the liar has been caught", async || {
+        last_id = cluster.prove(last_id + 1).await.batch_id;
+        is_quarantined("worker-0")
+    })
+    .await;
+    assert!(!is_quarantined("worker-1"));
+}
+
 /// Starts each worker again behind a meter of its own, and waits until the cluster is whole.
 async fn meter_workers(cluster: &mut Cluster) -> Vec<Arc<AtomicUsize>> {
     let mut meters = Vec::new();
