@@ -252,7 +252,7 @@ impl Game {
                 Action::Load { job, .. } => self.events.push(common::all_inputs(job, inputs())),
                 Action::Unload { job } => assert!(self.loaded.remove(&job) || self.cancelled.contains(&job)),
                 Action::Forget { job } => _ = self.loaded.remove(&job),
-                Action::CombineAhead { .. } => {}
+                Action::CombineAhead { .. } | Action::Moved { .. } => {}
                 Action::Combine { job, attempt, round, replies, .. } => {
                     assert!(self.loaded.contains(&job));
                     assert!(replies.iter().flat_map(|slice| slice.iter()).all(|reply| reply.len() <= REPLY_BYTES));
