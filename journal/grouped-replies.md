@@ -94,6 +94,8 @@ It would also leave no reply for a single slice: a refused sum, a new leader's d
 - **The worker chooses its groups.** If the leader asked for each sum, no two could overlap, but each round would take one more round trip. An overlap costs only bytes.
 - **The combiner hardly knows of groups.** It gets a sum as its first slice's reply, and a mark for the others, which it reads as zero. So the proof's bytes cannot differ.
 - **A deferred reply stays wanted.** So all that already recovers a lost, silent or hung worker's tasks recovers its sums too.
+- **A round's last eight slices are reported at once, even on one core.** Holding reports until the very last raised duplicate work from 3.6 to 4.1%, on one-core machines with 14 slices each.
+  With eight it is 3.7%, and the wait 40.5 s against 40.8 without groups. The busiest of those machines sends 26,900 bytes in place of 32,700. These are from 12 seeds of `tutti-simulator loads`.
 - **Counted, and not built:** packing several reports into one message would save 5%, and leaving out the sixteenth value 4%, with the check after round 4. Together they do not bring an uneven fleet to 32 KB.
 
 **Wrong guess: that sums were most of the gain.** The commitments were under a third of the bytes, and TLS took almost as many.

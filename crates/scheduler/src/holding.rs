@@ -13,11 +13,13 @@ const HOLD_MAX: Duration = Duration::from_millis(10);
 const TASK_PER_HOLD: u32 = 8;
 /// With fewer cores, a second task seldom ends within that time.
 const CORES_MIN: u32 = 4;
+/// A worker of few cores reports promptly on this many last runs of a round, or more of its work would be done twice.
+const PROMPT_RUNS_MIN: u32 = 8;
 
 /// The hold of a worker that replies for groups, while the round waits for `awaited_runs` of its runs. It saves bytes,
 /// since TLS adds more to a packet than a report with no reply takes. Balancing needs prompt news of the last runs.
 pub(crate) fn long_hold(grouping: Grouping, awaited_runs: usize, cores: u32) -> Duration {
-    let is_far_from_end = grouping.is_open || awaited_runs > cores as usize;
+    let is_far_from_end = grouping.is_open || awaited_runs > cores.max(PROMPT_RUNS_MIN) as usize;
     if is_far_from_end { Duration::from_micros(grouping.hold_us.into()) } else { Duration::ZERO }
 }
 
