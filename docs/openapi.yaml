@@ -1559,9 +1559,7 @@ components:
             $ref: '#/components/schemas/WorkerView'
           type: array
         workers_unseen:
-          default: 0
           description: How many expected workers this leader has never met. It is 0 if any worker has joined with a token.
-          minimum: 0
           type: integer
       required:
       - summary
