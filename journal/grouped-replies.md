@@ -9,7 +9,7 @@ The price is that a lost worker's unsent sums are computed again, which adds 1 t
 ## The problem, and the floor
 
 A machine's bytes grew with its cores. One of 64 machines of eight cores has 34 slices of the real batch in the fastest shape, of 2^18 rows, and the busiest sent 53 KB. The target is 32.
-Smaller slices balance 1% better, but cost 5% more for each row.
+Smaller slices balance 1% better, but by `tutti size`'s fit cost 5% more for each row.
 
 | For a slice on BLS12-381, by count | Before | Floor | Now |
 |---|---|---|---|
@@ -56,6 +56,7 @@ The mean wait in seconds, with 34 slices each. The trouble strikes one worker at
 | unbounded groups | 20.4 | 23.1 | 25.8 | 25.7 | 26.4 | 25.8 | 20.4 | 28.3 |
 | 64 machines, each slice | 20.3 | 20.4 | 20.6 | 20.5 | 20.6 | 21.1 | 20.5 | 24.2 |
 | sums alone | 20.3 | 20.4 | 20.6 | 20.5 | 20.6 | 20.9 | 20.4 | 24.3 |
+| **groups** | 20.3 | 20.4 | 20.7 | 20.5 | 20.7 | 21.0 | 20.4 | 24.3 |
 
 A hung or slow worker costs nothing more, since its network thread sends its sums as soon as its other tasks are taken away.
 
