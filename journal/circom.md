@@ -1,10 +1,10 @@
 # Any circom circuit is cut into slices as it is
 
-*Begun on 2027-01-04, and last changed on 2027-01-05.*
+*Begun on 2027-01-04, and last changed on 2027-01-08.*
 
 **Setup sorts a circuit's constraints by their highest wire and cuts at any row, and a batch carries only the values that the rows
 do not determine.** So a circuit needs no rewriting, and a batch is some hundreds of times smaller than its witness. The price is
-that the whole witness is still computed once, outside the cluster, and that every slice has fixed columns of its own. Before the
+that the whole witness is computed once, outside the cluster, [unless the circuit is made of steps](circom-in-the-cluster.md), and that every slice has fixed columns of its own. Before the
 cut, its constraints are [lowered to Plonk rows](#circoms-constraints-are-lowered-by-linear-algebra).
 
 Below, the *cadence* is how often a batch is expected.
@@ -76,11 +76,7 @@ path, which would fail on any other machine.
 A circuit that repeats one step now has that step lowered once, and its rows are repeated with the state's wires renamed.
 The cutting, the hints and `pack` are the same as for any other circuit.
 
-**What this gave up.** Workers used to run their own steps' wasm, so `pack` could skip steps whose states were given. Now
-`pack` runs them all. A step that spans slices leaves no choice, since a worker would otherwise run all of it, and we did
-not want two mechanisms. A sequencer with 2^30 rows of steps would need about an hour of CPU for each `pack`, and that is
-the case to solve if it comes up. Slices of steps also no longer share one template. In return, a worker's witness takes
-0.4 s and not 3 to 9, no node runs untrusted code, and the wasm's limits became flags of `pack`.
+So slices of steps no longer share one template. Who runs the steps is [a decision of its own](circom-in-the-cluster.md).
 
 ## Is it sound?
 
@@ -277,10 +273,7 @@ step, and checks the order. The test in a field of 7 elements covers both kinds 
 
 ### The wasm
 
-circom compiles a circuit's witness calculator to WebAssembly. At first workers ran it, and [now only `pack` does](#steps). Its
+circom compiles a circuit's witness calculator to WebAssembly. [Workers or `pack`](circom-in-the-cluster.md) run it. Its
 time is bounded by wasmtime's fuel, so that a step is refused on every machine or on none. That costs about 20% (EdDSA: 39.5 and
 39.9 ms a step with it, 31.0 and 34.2 without, alternately on a busy host). Each step gets a fresh instance, so no result depends
 on which steps ran before it.
-
-**What is still slow.** circom's wasm takes 2 to 8 s for the steps of 2^21 rows. The way on would be to compile the witness
-graph to native field arithmetic; it needs circom's source or a third file, so we have not.
