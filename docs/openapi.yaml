@@ -1554,10 +1554,13 @@ components:
           $ref: '#/components/schemas/Summary'
           description: The totals, as the oldest queue sees them.
         workers:
-          description: Every worker that this leader has met.
+          description: Every worker that this leader has met, but for those that joined with a token and have gone.
           items:
             $ref: '#/components/schemas/WorkerView'
           type: array
+        workers_unseen:
+          description: How many expected workers this leader has never met. It is 0 if any worker has joined with a token.
+          type: integer
       required:
       - summary
       - queues
@@ -1907,14 +1910,12 @@ components:
           $ref: '#/components/schemas/WorkerState'
           description: How it is doing.
         transient:
-          default: false
           description: Whether it joined with a token, and so is forgotten once it has gone.
           type: boolean
         usage:
           $ref: '#/components/schemas/Usage'
           description: What it last reported of its CPU time and memory.
         zone:
-          default: ''
           description: Its zone. Empty if it was given none.
           type: string
       required:
