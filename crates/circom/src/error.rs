@@ -79,20 +79,22 @@ pub enum StepError {
     Repeated(String),
     #[error("`{0}` is no field of that bus, or is given twice")]
     UnknownField(String),
-    #[error("the circuit takes {expected} private input values, not {actual}; give every input signal")]
-    InputCount { expected: usize, actual: usize },
+    #[error("the circuit takes {expected} private input values, not {actual}; give {}", .missing.as_ref().map_or("every input signal".into(), |name| format!("`{name}`")))]
+    InputCount { expected: usize, actual: usize, missing: Option<String> },
     #[error("a value of `{name}` is {value}; give an integer below the field's order, with no fraction or exponent")]
     Number { name: String, value: String },
     #[error("{0}")]
     Failed(String),
     #[error("this machine cannot run the witness calculator: {0}")]
     Machine(String),
-    #[error("it ran more than {0} wasm instructions; if it needs them, give `circom pack` a higher --step-fuel")]
+    #[error("it ran more than {0} wasm instructions; if it needs them, pack or prove with a higher --step-fuel")]
     OutOfFuel(u64),
     #[error("it needs more than {0} MiB; if it should, give `circom pack` a higher --step-memory")]
     OutOfMemory(u32),
     #[error("its step_out is not the one that the inputs give")]
     OtherStepOut,
+    #[error("its batch_out is not the one that the inputs give")]
+    OtherBatchOut,
 }
 
 /// Why a witness, or the inputs of some steps, make no batch.
@@ -121,8 +123,8 @@ pub enum PackError {
         "a batch holds 1 to {capacity} steps, not {steps}, so none was packed; send several batches, or make keys with more --steps"
     )]
     StepCount { steps: usize, capacity: u32 },
-    #[error("step {step} has other signals than step 0; give each step the same ones")]
-    OtherSignals { step: usize },
+    #[error("step {step} has other signals than step 0: only one of them has `{name}`; give each step the same ones")]
+    OtherSignals { step: usize, name: String },
     #[error("step {step}: {error}")]
     Step { step: usize, error: StepError },
     #[error("step {step}, in {}: {error}", .path.display())]

@@ -1,6 +1,6 @@
 //! The steps' inputs, from JSON.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use ark_ff::PrimeField;
@@ -118,7 +118,9 @@ pub(super) fn signal<F: PrimeField>(
 fn inputs<F: PrimeField>(index: usize, step: &Map<String, Value>, signals: &Signals) -> Result<Vec<F>, PackError> {
     let named = named(index, step)?;
     if !named.keys().eq(signals.0.iter().map(|(name, _)| name)) {
-        return Err(PackError::OtherSignals { step: index });
+        let (own, first) = (BTreeSet::from_iter(named.keys()), signals.0.iter().map(|(name, _)| name).collect());
+        let name = own.symmetric_difference(&first).next().expect("both lists are sorted, and they differ");
+        return Err(PackError::OtherSignals { step: index, name: shown(name) });
     }
     for (values, (name, length)) in named.values().zip(&signals.0) {
         check_length(name, *length, values).map_err(at(index))?;

@@ -192,6 +192,15 @@ impl Steps {
         Err(StepError::Failed("the wasm's wires do not start with 1, the outputs and the public inputs".into()))
     }
 
+    /// Checks that a step's outputs are the ones that its inputs give.
+    fn check_outputs<F: PrimeField>(&self, outputs: &[F], given: &[F]) -> Result<(), StepError> {
+        match outputs.iter().zip(given).position(|(output, given)| output != given) {
+            None => Ok(()),
+            Some(place) if place < self.state_length as usize => Err(StepError::OtherStepOut),
+            Some(_) => Err(StepError::OtherBatchOut),
+        }
+    }
+
     /// The values of a slot's wires, from those of its step. `state` includes the accumulators.
     fn slot_values<F: PrimeField>(&self, mut step: Vec<F>, is_real: bool, state: &[F], steps_before: u32) -> Vec<F> {
         let next = if is_real { step[1..=state.len()].to_vec() } else { state.to_vec() };

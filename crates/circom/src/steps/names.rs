@@ -38,6 +38,11 @@ pub(super) trait Names: Sync {
     /// How many values the private input signals take.
     fn private_inputs(&self) -> usize;
 
+    /// A private input signal that is not among these, if that can be told. The wasm cannot list its signals.
+    fn missing(&self, _given: &[(String, usize)]) -> Option<String> {
+        None
+    }
+
     /// Looks up the private input signals by name, and checks that none is missing.
     fn signals(&self, names: Vec<String>) -> Result<Signals, StepError> {
         let public = self.public_signals().map(|(name, _)| name);
@@ -48,7 +53,9 @@ pub(super) trait Names: Sync {
         let signals = self.lengths(&names)?.into_iter().zip(names).map(signal).collect::<Result<Vec<_>, _>>()?;
         match signals.iter().map(|(_, length)| length).sum() {
             actual if actual == self.private_inputs() => Ok(Signals(signals)),
-            actual => Err(StepError::InputCount { expected: self.private_inputs(), actual }),
+            actual => {
+                Err(StepError::InputCount { expected: self.private_inputs(), actual, missing: self.missing(&signals) })
+            }
         }
     }
 }
@@ -130,6 +137,13 @@ impl Names for SignalTable {
 
     fn lengths(&self, names: &[String]) -> Result<Vec<u32>, StepError> {
         Ok(names.iter().map(|name| self.places.get(name).map_or(0, |places| places.len() as u32)).collect())
+    }
+
+    fn missing(&self, given: &[(String, usize)]) -> Option<String> {
+        let is_given = |place| given.iter().any(|(name, _)| self.places[name].contains(&place));
+        let missing =
+            self.plain.iter().find(|(_, places)| places.start >= self.public_inputs() && !is_given(places.start));
+        missing.map(|(name, _)| name.clone())
     }
 
     fn private_inputs(&self) -> usize {

@@ -131,6 +131,16 @@ fn the_first_bad_step_or_wrong_state_is_named_by_its_own_slice() {
 }
 
 #[test]
+fn a_wrong_accumulator_is_not_called_a_wrong_state() {
+    let dir = TempDir::new().unwrap();
+    let circuit = setup::<Fr>(&compiler::compile("fees", "bn128", "--O1", dir.path()), Some(2), 5).unwrap();
+    let step = json!({"amount": 1, "step_out": [51], "batch_out": [3, 2]});
+    let inputs = json!({"step_in": [50], "batch_constants": [3, 10], "steps": [step]});
+    assert_says(verdict(&circuit, &inputs), "step 0: its batch_out is not the one");
+    assert_says(circuit.pack_steps(inputs.to_string().as_bytes(), Limits::default()), "step 0: its batch_out");
+}
+
+#[test]
 fn the_keys_fix_a_steps_fuel_and_pack_serves_a_step_that_needs_more() {
     let dir = TempDir::new().unwrap();
     // The constraints give no square root.
@@ -181,6 +191,8 @@ fn pack_runs_steps_that_give_no_state_and_steps_that_span_many_slices() {
     assert_eq!(piped(without(0)).unwrap(), hints);
     assert_eq!(piped(without(3)).unwrap(), pack(&PURSE, &inputs(100, 5)).unwrap());
     assert_says(piped(changed(without(3), |v| v["steps"][3]["spends"][0]["fee"] = json!(99))), "step 3: an assertion");
+    let misleading = changed(without(3), |v| v["steps"][2]["step_out"] = json!([1]));
+    assert_says(piped(misleading), "step 2: its step_out is not the one");
 
     let thin = setup::<Fr>(&FILES.r1cs, Some(CAPACITY), 4).unwrap();
     assert_eq!(pack(&thin, &inputs(100, 5)).unwrap(), pack_as_hints(&thin, &inputs(100, 5)));
@@ -194,8 +206,14 @@ fn pack_still_names_an_input_of_the_wrong_form() {
     assert_says(with(|v| v["step_in"] = json!([1, 2])), "`step_in` takes 1 values, not 2");
     assert_says(with(|v| v["steps"][0]["spun"] = json!(1)), "step 0: the circuit has no private input named `spun`");
     assert_says(with(|v| v["steps"][0]["step_in"] = json!([1])), "no private input named `step_in`");
-    assert_says(with(|v| v["steps"][0]["spends"] = json!([])), "takes 5 private input values, not 1");
-    assert_says(with(|v| v["steps"][2]["spun"] = json!(1)), "step 2 has other signals");
+    assert_says(
+        with(|v| v["steps"][0]["spends"] = json!([])),
+        "takes 5 private input values, not 1; give `spends[0].amount`",
+    );
+    assert_says(
+        with(|v| v["steps"][2]["spun"] = json!(1)),
+        "step 2 has other signals than step 0: only one of them has `spun`",
+    );
     assert_says(with(|v| v["steps"][2]["spin"] = json!([1, 2])), "step 2: `spin` takes 1 values, not 2");
     assert_says(with(|v| v["steps"][4]["spin"] = json!("9".repeat(77))), "step 4: a value of `spin` is");
     let overlapping =

@@ -15,6 +15,9 @@ use crate::circuits::curve_compiled_for;
 use crate::keys::{self, Keys};
 use crate::{Circuits, CurveName, circom, files, outputs, pipes};
 
+/// What a plain circuit's wasm gets beyond a step's fuel. It is several times what circom's ECDSA would need, by its time.
+const PLAIN_FUEL_PER_ROW: u64 = 2_000_000;
+
 #[derive(clap::Subcommand)]
 pub enum Command {
     /// Say how many rows a circuit takes, and whether it suits its curve
@@ -42,7 +45,7 @@ pub enum Command {
 }
 
 /// The flags on running a circuit's witness calculator.
-#[derive(clap::Args, Default)]
+#[derive(clap::Args)]
 pub struct Calculating {
     /// Run and check every step here, even if the steps give their states, so that the cluster could run them
     // Finds a bad step before the batch is saved, and serves steps that are too slow for a worker. Off, since it takes
@@ -50,8 +53,8 @@ pub struct Calculating {
     // journal/circom-in-the-cluster.md.
     #[arg(long)]
     pub run_steps: bool,
-    /// The most wasm instructions that one step, or a plain circuit, may run. Implies --run-steps [default: 10^11 for a
-    /// step]
+    /// The most wasm instructions that one step, or a plain circuit, may run. Implies --run-steps [default: 10^11, and
+    /// for a plain circuit two million more for each row]
     #[arg(long, value_name = "COUNT")]
     pub step_fuel: Option<u64>,
     /// The most memory that the wasm may have. Implies --run-steps [default: 4096]
@@ -133,8 +136,8 @@ fn pack_over<F: PrimeField>(
         paths if has_steps => circuit.pack_step_witnesses(paths)?,
         [path] if is_json(path) => {
             let wasm = calculating.wasm.as_deref().map(files::read).transpose()?;
-            // A whole circuit may take any time, and only this machine waits for it.
-            circuit.pack_input(&files::read(path)?, wasm.map(Bytes::from), calculating.limits(u64::MAX))?
+            let fuel = Limits::default().fuel_max + PLAIN_FUEL_PER_ROW * circuit.params().rows;
+            circuit.pack_input(&files::read(path)?, wasm.map(Bytes::from), calculating.limits(fuel))?
         }
         [path] if path == Path::new("-") => bail!("only steps can come from a pipe; give a .wtns or a .json file"),
         [path] => circuit.pack_witness(path)?,

@@ -44,6 +44,9 @@ pub struct Options {
     /// The curve that the circuit was compiled for. On bn254, a verifier's contract is written only if this names it
     #[arg(long, value_name = "bn254|bls12-381")]
     curve: Option<CurveName>,
+    /// The most wasm instructions that the circuit, or one step, may run [default: as for `tutti circom pack`]
+    #[arg(long, value_name = "COUNT")]
+    step_fuel: Option<u64>,
     #[command(flatten)]
     secrecy: secrecy::Options,
 }
@@ -61,7 +64,12 @@ impl Options {
             "an input in JSON needs the witness calculator {}; compile with --wasm, or give a .wtns file",
             wasm.display()
         );
-        let calculating = Calculating { run_steps: true, wasm: needs_wasm.then_some(wasm), ..Calculating::default() };
+        let calculating = Calculating {
+            run_steps: true,
+            step_fuel: self.step_fuel,
+            step_memory: None,
+            wasm: needs_wasm.then_some(wasm),
+        };
         let dir = self.dir.clone().unwrap_or_else(|| r1cs.with_extension("tutti"));
         outputs::check(self.out.as_slice(), &[&[r1cs.clone(), dir.join(KEYS)], &self.inputs[..]].concat())?;
         let keys = self.keys(&r1cs, &dir, circuits).await?;

@@ -403,6 +403,7 @@ fn a_plain_circuits_input_needs_no_snarkjs() {
     write(r#"{"product": 35, "factors": [5, "0x7"]}"#);
     let receipt: Value = serde_json::from_str(&succeeds(&mut run("prove factors.r1cs input.json"))).unwrap();
     assert_eq!(receipt["public_inputs"], json!([0, 35].map(|value| format!("0x{value:064x}"))));
+    fails_saying(&mut run("prove factors.r1cs input.json --step-fuel 100"), "more than 100 wasm instructions");
 
     // The keys have the wasm, if it was there at setup.
     std::fs::rename(wasm, dir.path().join("moved.wasm")).unwrap();

@@ -23,7 +23,7 @@ use tutti_circuit::{COMMON_ASSET, NoWitness, Refusal, Shape, SliceId, Unavailabl
 
 pub(super) use self::input::{Placement, write_input};
 use self::input::{SliceSteps, read_input};
-use self::runner::GivenStep;
+pub(super) use self::runner::GivenStep;
 pub(crate) use self::runner::{Kit, Runner};
 use super::Steps;
 use super::chain::Wanted;

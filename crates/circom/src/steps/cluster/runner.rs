@@ -45,7 +45,7 @@ impl<F: PrimeField> Kit<F> {
 }
 
 /// A step, as a batch has it.
-pub(super) struct GivenStep<F> {
+pub(in crate::steps) struct GivenStep<F> {
     /// Its index in the batch.
     pub index: usize,
     /// The state, the accumulators, the constants, and the private inputs.
@@ -71,16 +71,16 @@ impl<F: PrimeField> Runner<F> {
     }
 
     /// Each step's wires. The error is that of the first bad step, after its index.
-    pub(super) fn run(&self, steps: &[GivenStep<F>]) -> Result<Vec<Vec<F>>, (usize, StepError)> {
+    pub(in crate::steps) fn run(&self, steps: &[GivenStep<F>]) -> Result<Vec<Vec<F>>, (usize, StepError)> {
         let solved = match &self.kit.solver {
             Some(solver) => solver.solve(&self.kit.constraints, &Vec::from_iter(steps.iter().map(|it| &it.inputs[..]))),
             None => vec![None; steps.len()],
         };
         let finish = |step: &GivenStep<F>, solved: Option<Vec<F>>| {
-            let ends_as_given = |wires: &Vec<F>| wires[1..].starts_with(&step.outputs);
-            match solved.filter(ends_as_given) {
-                Some(wires) => Ok(wires),
-                None => Some(self.run_wasm(&step.inputs)?).filter(ends_as_given).ok_or(StepError::OtherStepOut),
+            let if_as_given = |wires: Vec<F>| self.steps.check_outputs(&wires[1..], &step.outputs).map(|()| wires);
+            match solved.map(if_as_given) {
+                Some(Ok(wires)) => Ok(wires),
+                _ => self.run_wasm(&step.inputs).and_then(if_as_given),
             }
         };
         steps.iter().zip(solved).map(|(step, solved)| finish(step, solved).map_err(|why| (step.index, why))).collect()

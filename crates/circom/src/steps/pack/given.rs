@@ -11,7 +11,7 @@ use super::{BatchStart, Form};
 use crate::encoding::load;
 use crate::signals::shown;
 use crate::steps::chain::Chain;
-use crate::steps::cluster::{SIGNALS_ASSET, write_input};
+use crate::steps::cluster::{GivenStep, SIGNALS_ASSET, write_input};
 use crate::steps::inputs::{self, Inputs, at};
 use crate::steps::names::{Names, SignalTable, Signals};
 use crate::{Circom, PackError, StepError, Steps};
@@ -33,6 +33,30 @@ impl<'a, F: PrimeField> GivenSteps<'a, F> {
         let [first, constants] = start.values(&table)?;
         let chain = Chain { first_slot: 0, count: 0, constants, states: vec![first] };
         Ok(GivenSteps { circuit, steps, table, signals: None, chain, private: Vec::new() })
+    }
+
+    fn push(&mut self, private: Vec<F>, state: Option<Vec<F>>) -> Result<(), PackError> {
+        let state = state.map_or_else(|| self.run_next(&private), Ok)?;
+        self.chain.states.push(state);
+        self.private.push(private);
+        Ok(())
+    }
+
+    /// Runs the next step, to find the state after it.
+    fn run_next(&self, private: &[F]) -> Result<Vec<F>, PackError> {
+        let Chain { states, constants, .. } = &self.chain;
+        let (runner, next) = (self.circuit.runner()?, self.private.len());
+        let error = match runner.run_wasm(&[&states[next], constants, private].concat()) {
+            Ok(wires) => return Ok(wires[1..=states[next].len()].to_vec()),
+            Err(error) => error,
+        };
+        // Nothing has checked the earlier steps, and one of those may have given a wrong state.
+        let earlier = (0..next).into_par_iter().find_map_first(|index| {
+            let inputs = [&states[index][..], constants, &self.private[index]].concat();
+            runner.run(&[GivenStep { index, inputs, outputs: states[index + 1].clone() }]).err()
+        });
+        let (step, error) = earlier.unwrap_or((next, error));
+        Err(PackError::Step { step, error })
     }
 
     /// For each private input in the order of the table, its place in the order of `signals`.
@@ -59,23 +83,15 @@ impl<F: PrimeField> Form<F> for GivenSteps<'_, F> {
         let order = self.order(&signals).map_err(at(0))?;
         let count = self.private.len();
         let inputs = Inputs::parse(count, self.chain.states[count].clone(), steps, &signals, &self.table)?;
-        let (mut states, mut private) = (Vec::new(), Vec::new());
-        for (index, step) in inputs.range().zip(inputs.steps) {
-            let ordered: Vec<F> = order.iter().map(|&given| step.private[given]).collect();
-            let state = match step.step_out {
-                Some(given) => given,
-                None => {
-                    let all = [states.last().unwrap_or(&inputs.first), &self.chain.constants[..], &ordered].concat();
-                    self.circuit.runner()?.run_wasm(&all).map_err(at(index))?[1..=inputs.first.len()].to_vec()
-                }
-            };
-            states.push(state);
-            private.push(ordered);
+        for step in inputs.steps {
+            if let Err(error) = self.push(order.iter().map(|&given| step.private[given]).collect(), step.step_out) {
+                self.private.truncate(count);
+                self.chain.states.truncate(count + 1);
+                return Err(error);
+            }
         }
         self.signals = Some(signals);
-        self.chain.count += steps.len() as u32;
-        self.chain.states.extend(states);
-        self.private.extend(private);
+        self.chain.count = self.private.len() as u32;
         Ok(())
     }
 

@@ -126,8 +126,10 @@ impl<'a, F: PrimeField> RunSteps<'a, F> {
         let mut advance = |index: usize| {
             let mut ran = self.run(index, state.clone(), signals, &inputs.steps[index - inputs.start].private)?;
             state = ran.calculation.wires_in(1..self.steps.carried() + 1).map_err(at(index))?;
-            let is_as_given = inputs.state_before(index + 1).is_none_or(|given| given == state);
-            is_as_given.then_some(ran).ok_or_else(|| at(index)(StepError::OtherStepOut))
+            if let Some(given) = inputs.state_before(index + 1) {
+                self.steps.check_outputs(&state, given).map_err(at(index))?;
+            }
+            Ok::<_, PackError>(ran)
         };
         let mut has_failed = false;
         let in_turn =
