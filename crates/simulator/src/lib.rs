@@ -36,13 +36,15 @@ mod scenario;
 mod store;
 mod streams;
 pub mod studies;
+pub mod target;
 mod world;
+mod zones;
 
 pub use model::{slice_cost, tasks};
-pub use referee::{BatchRecord, QueueRecord, Record, Tally, Violation};
+pub use referee::{BatchRecord, QueueRecord, Record, Tally, Violation, WorkerRecord};
 pub use scenario::{
-    Archiving, Batch, Defect, Disaster, Fault, Filling, Flaw, Interruption, Keys, Kind, LeaderCosts, Lie, Machines,
-    Network, Operation, Outage, Queue, Scenario, Target, When,
+    Archiving, Batch, Defect, Disaster, Downloads, Fault, Filling, Flaw, Interruption, Keys, Kind, LeaderCosts, Lie,
+    Machines, Network, Operation, Outage, Queue, Scenario, SlowPath, Target, When,
 };
 
 /// Plays a scenario to its end, or to the first broken promise.

@@ -1,5 +1,7 @@
 //! The simulator's command line: `cargo run --release -p tutti-simulator -- --help`.
 
+mod fleet_tables;
+
 use std::process::ExitCode;
 use std::time::Duration;
 
@@ -7,6 +9,7 @@ use clap::{Args, Parser, ValueEnum};
 use rayon::prelude::*;
 use tutti_simulator::loads::{Figures, Load};
 use tutti_simulator::studies::{Setup, Trial, Trouble, quantile};
+use tutti_simulator::target::Fleet;
 use tutti_simulator::{Machines, Scenario, Violation, run};
 
 /// Runs a simulated Tutti cluster.
@@ -56,6 +59,17 @@ enum Command {
         #[arg(long, default_value_t = 16)]
         seeds: u64,
     },
+    /// Measures a fleet of eight-core machines in three zones, with real keys.
+    Fleet {
+        table: fleet_tables::Table,
+        #[arg(long, default_value_t = 128)]
+        workers: u32,
+        /// The largest rollup's slices [default: 1,364 for 128 workers]
+        #[arg(long)]
+        slices: Option<u32>,
+        #[arg(long, default_value_t = 16)]
+        seeds: u64,
+    },
     /// Compares how fast a backlog drains on 128 machines, with one batch and with two at once.
     Backlog,
     /// Measures the scheduler's own time for a proof, up to 10,000 workers.
@@ -84,6 +98,10 @@ struct Draw {
     // Off for the same reason. Run it after changing the ledger: journal/simulator.md.
     #[arg(long, conflicts_with_all = ["workers", "mayhem", "rollups", "streams"])]
     disasters: bool,
+    /// The same as --streams, in zones that are lost or slow.
+    // Off for the same reason. Run it after changing the placement or the failure detector: journal/zones.md.
+    #[arg(long, conflicts_with_all = ["workers", "mayhem", "rollups", "streams", "disasters"])]
+    zones: bool,
     /// The leader's checks crash on what crashes workers, so that workers must confirm it.
     // Reaches code that the other draws do not, and found three stalls. Off, since it gives each seed another meaning.
     // Turn it on after changing how crashes are confirmed: journal/bugs/old-orders-held-a-workers-memory.md.
@@ -117,6 +135,10 @@ fn main() -> ExitCode {
             stragglers(setup, seeds, calm)
         }
         Command::Loads { seeds } => loads(seeds),
+        Command::Fleet { table, workers, slices, seeds } => {
+            let fleet = Fleet::of(workers);
+            fleet_tables::print(table, Fleet { slices: slices.unwrap_or(fleet.slices), ..fleet }, seeds)
+        }
         Command::Backlog => backlog(),
         Command::Scale => scale(),
     };
@@ -131,6 +153,7 @@ impl Draw {
             None if self.rollups => Scenario::rollups(seed),
             None if self.streams => Scenario::streams(seed),
             None if self.disasters => Scenario::disasters(seed),
+            None if self.zones => Scenario::zones(seed),
             None => Scenario::chaos(seed),
         };
         Scenario { do_checks_crash: self.crashing_checks, ..scenario }

@@ -33,6 +33,10 @@ pub struct Record {
     pub ready_after: Duration,
     /// Keys fetched until then.
     pub keys_fetched_at_start: u32,
+    /// Keys fetched until each slice of the first set had a holder.
+    pub keys_fetched_until_served: u32,
+    /// By worker.
+    pub workers: BTreeMap<u32, WorkerRecord>,
     /// Keys fetched in all.
     pub keys_fetched: u32,
     /// How often a key was read from a worker's disk into its memory, after the cluster was ready.
@@ -59,6 +63,17 @@ pub struct Record {
     pub summary: Summary,
     /// What befell a ledger with an archive.
     pub tally: Tally,
+}
+
+/// How one worker came to be of use.
+#[derive(Clone, Debug, Default)]
+pub struct WorkerRecord {
+    /// When it first ended a task.
+    pub first_task_at: Option<Duration>,
+    /// When each of its keys came.
+    pub keys_fetched_at: Vec<Duration>,
+    /// Each change in how many home slices of the first set it has.
+    pub homes: Vec<(Duration, usize)>,
 }
 
 /// How often each thing happened to a ledger with an archive.

@@ -130,7 +130,7 @@ pub struct Queue {
 pub struct Machines {
     /// One MSM on a typical core.
     pub msm: Duration,
-    /// Fetching a key, in MSMs.
+    /// Deriving a test key, in MSMs.
     pub fetch_msms: f64,
     /// A slice's input.
     pub input_bytes: usize,
@@ -156,6 +156,8 @@ pub struct Machines {
     pub witness_time_extra: Duration,
     /// The kinds of machine, which the workers take in turn.
     pub kinds: &'static [Kind],
+    /// The zones, which the workers take in turn. An empty name is no zone.
+    pub zones: &'static [&'static str],
 }
 
 /// A kind of machine.
@@ -189,6 +191,7 @@ impl Machines {
         crash_time: Duration::ZERO,
         witness_time_extra: Duration::ZERO,
         kinds: &[Kind::ORDINARY],
+        zones: &[""],
     };
 
     /// The same machines with slices of 2^18 rows. Their speeds change from one batch to the next, as measured.
@@ -256,11 +259,46 @@ pub struct Network {
     pub mischief: f64,
     /// The chance that a call to the store fails, with its write applied now, later, twice or never.
     pub store_errors: f64,
+    /// How real keys are downloaded. With `None` they are test keys, which each worker derives.
+    pub downloads: Option<Downloads>,
+}
+
+/// What limits the download of a key, each in bytes a second. Downloads share a limit evenly.
+#[derive(Clone, Copy, Debug)]
+pub struct Downloads {
+    /// One connection.
+    pub connection: f64,
+    /// A worker's link.
+    pub worker: f64,
+    /// The key store, with all its mirrors.
+    pub store: f64,
+}
+
+/// The way between the leader and a slow zone.
+#[derive(Clone, Copy, Debug)]
+pub struct SlowPath {
+    /// What it adds to each message, either way.
+    pub delay: Duration,
+    /// The share of packets that it loses.
+    pub loss: f64,
+    /// What the leader can send to the whole zone.
+    pub bytes_per_second: f64,
+}
+
+impl SlowPath {
+    /// The way between two sound zones.
+    pub const SOUND: SlowPath = SlowPath { delay: Duration::from_millis(1), loss: 0.0, bytes_per_second: 1e9 };
 }
 
 impl Default for Network {
     fn default() -> Network {
-        Network { delay: Duration::from_micros(200), bytes_per_second: 1e8, mischief: 0.0, store_errors: 0.0 }
+        Network {
+            delay: Duration::from_micros(200),
+            bytes_per_second: 1e8,
+            mischief: 0.0,
+            store_errors: 0.0,
+            downloads: None,
+        }
     }
 }
 
@@ -384,6 +422,10 @@ pub enum Fault {
     Drain { target: Target },
     /// This many new workers start, beyond those that the leader expects.
     Join { workers: u32 },
+    /// A zone's workers lose power, or if `is_cut` only their network. If `has_leader`, the leader is lost with them.
+    LoseZone { zone: &'static str, length: Duration, is_cut: bool, has_leader: bool },
+    /// The leader reaches a zone's workers only by this path.
+    SlowZone { zone: &'static str, length: Duration, path: SlowPath },
     /// The leader dies, and restarts after `down`.
     KillLeader { down: Duration },
     /// The leader is frozen, and wakes believing that it still leads.

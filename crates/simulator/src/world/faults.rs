@@ -69,6 +69,8 @@ impl World<'_> {
                     self.start_worker(index);
                 }
             }
+            Fault::LoseZone { zone, length, is_cut, has_leader } => self.lose_zone(zone, length, is_cut, has_leader),
+            Fault::SlowZone { zone, length, path } => self.slow_zone(zone, length, path),
             Fault::KillLeader { down } => {
                 self.last(down);
                 self.leader().into_iter().for_each(|index| self.stop_coordinator(index, down));

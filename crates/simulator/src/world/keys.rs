@@ -2,17 +2,21 @@
 
 use std::time::Duration;
 
-use tutti_protocol::KeyId;
+use tutti_protocol::{KeyId, SrsId};
 use tutti_scheduler::{KeyAction, Workload};
 
 use super::World;
 use super::worker::{MSM_POINTS, WorkerStep};
-use crate::{Keys, model};
+use crate::{Downloads, Keys, model};
 
 /// The share of a core that a fetcher gets while the worker is proving, which is Linux's for its priority.
 const FETCH_SHARE_WHEN_BUSY: f64 = 0.1;
 /// A fetch goes in steps of this many MSMs' time.
 const FETCH_STEP_MSMS: f64 = 1.0;
+/// A download goes in steps of between these times, each at one rate.
+const DOWNLOAD_STEP_MIN: Duration = Duration::from_millis(10);
+const DOWNLOAD_STEP_MAX: Duration = Duration::from_millis(100);
+const DOWNLOADS_AT_ONCE: usize = 1;
 
 impl World<'_> {
     /// What a leader learns by opening a set of keys.
@@ -76,15 +80,19 @@ impl World<'_> {
         }
         for (keys, set) in self.scenario.keys.iter().enumerate() {
             let (srs, is_hidden) = (model::srs_id(set), self.now < self.hidden_until[keys]);
-            let process = self.process(index);
-            if !process.fetching.contains(&srs)
+            let at_once = if self.scenario.network.downloads.is_some() { DOWNLOADS_AT_ONCE } else { 1 };
+            while let process = self.process(index)
+                && process.fetching.iter().filter(|key| key.srs == srs).count() < at_once
                 && process.agenda.is_open(model::set_id(keys))
                 && let Some(key) = process.agenda.next_fetch(srs, set.workload.slices())
             {
-                process.fetching.insert(srs);
+                process.fetching.insert(key);
                 let pause = if is_hidden { self.hidden_until[keys] - self.now } else { Duration::ZERO };
-                let msms = self.scenario.machines.fetch_msms * set.slice_size;
-                self.after_for_worker(pause, index, WorkerStep::Fetching(key, msms));
+                let whole = match self.scenario.network.downloads {
+                    Some(_) => self.workload(keys).key_bytes as f64,
+                    None => self.scenario.machines.fetch_msms * set.slice_size,
+                };
+                self.after_for_worker(pause, index, WorkerStep::Fetching(key, whole));
             }
         }
     }
@@ -94,15 +102,46 @@ impl World<'_> {
         let left = if is_full { self.scenario.machines.fetch_msms } else { left };
         if left > 0.0 {
             let share = if self.process(index).tasks.is_empty() { 1.0 } else { FETCH_SHARE_WHEN_BUSY };
-            let time = self.time_for(index, FETCH_STEP_MSMS);
-            return self.after_for_worker(time, index, WorkerStep::Fetching(key, left - FETCH_STEP_MSMS * share));
+            let (time, done) = match self.scenario.network.downloads {
+                Some(limits) => self.download_step(index, limits, left),
+                None => (self.time_for(index, FETCH_STEP_MSMS), FETCH_STEP_MSMS * share),
+            };
+            return self.after_for_worker(time, index, WorkerStep::Fetching(key, left - done));
         }
-        self.process(index).fetching.remove(&key.srs);
+        self.process(index).fetching.remove(&key);
         if self.process(index).agenda.key_sets().unwrap_or_default().iter().any(|keys| keys.srs == key.srs) {
             self.workers[index as usize].disk.insert(key, true);
-            self.referee.record.keys_fetched += 1;
+            self.record_key(index, key);
         }
         self.with_agenda(index, |agenda, reports| agenda.on_key_fetched(key, reports));
+    }
+
+    /// How long a download's next step takes, and how many of the bytes that are `left` it brings.
+    fn download_step(&mut self, index: u32, limits: Downloads, left: f64) -> (Duration, f64) {
+        if self.now >= self.downloads.1 + DOWNLOAD_STEP_MIN {
+            let processes = self.workers.iter().flat_map(|worker| &worker.process);
+            self.downloads = (processes.map(|process| process.fetching.len()).sum(), self.now);
+        }
+        let own = self.process(index).fetching.len() as f64;
+        let rate = limits.connection.min(limits.worker / own).min(limits.store / self.downloads.0 as f64);
+        let bytes = left.min(rate * DOWNLOAD_STEP_MAX.as_secs_f64());
+        (Duration::from_secs_f64(bytes / rate).max(DOWNLOAD_STEP_MIN), bytes)
+    }
+
+    fn record_key(&mut self, index: u32, key: KeyId) {
+        let record = &mut self.referee.record;
+        record.keys_fetched += 1;
+        record.workers.entry(index).or_default().keys_fetched_at.push(self.now);
+        if key.srs == model::srs_id(&self.scenario.keys[0]) && self.unserved.remove(&key.slice) {
+            record.keys_fetched_until_served = record.keys_fetched;
+        }
+    }
+
+    pub(super) fn record_homes(&mut self, index: u32, srs: SrsId, count: usize) {
+        let homes = &mut self.referee.record.workers.entry(index).or_default().homes;
+        if srs == model::srs_id(&self.scenario.keys[0]) && homes.last().is_none_or(|&(_, last)| last != count) {
+            homes.push((self.now, count));
+        }
     }
 
     /// Reads a key into memory if it is not there, and returns whether it had to. `None` if the key is damaged.

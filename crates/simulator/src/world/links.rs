@@ -89,7 +89,7 @@ impl World<'_> {
         (self.workers[worker as usize].link, self.workers[worker as usize].epoch) = (Some(link), epoch);
         let host = self.scenario.machines.hosts.map_or(worker, |hosts| worker % hosts);
         let name = self.workers[worker as usize].name(worker);
-        let hello = Hello { name, host: host.to_string(), ..Hello::default() };
+        let hello = Hello { name, host: host.to_string(), zone: self.zone_of(worker).into(), ..Hello::default() };
         self.send_up(link, Event::Joined { link: LinkId(link as u64), hello });
         self.with_agenda(worker, |agenda, reports| agenda.send_inventory(reports));
         self.process(worker).expected = None;
@@ -114,6 +114,9 @@ impl World<'_> {
         let message = self.links[link].recent_replies.encode(report.clone());
         let bytes = FRAME_BYTES + postcard::to_stdvec(&message).expect("reports are plain data").len();
         self.links[link].bytes += bytes;
+        if matches!(report, Report::Done(_)) {
+            self.referee.record.workers.entry(worker).or_default().first_task_at.get_or_insert(self.now);
+        }
         let is_news = |report: &Report| matches!(report, Report::Done(_) | Report::Echo { .. });
         let may_wander = is_news(&report);
         let event = Event::Report { link: LinkId(link as u64), report, bytes: bytes as u64 };
@@ -137,11 +140,16 @@ impl World<'_> {
             }
             bytes += assignment.input.as_ref().map_or(0, |input| input.len());
         }
+        let Link { worker, down_by, .. } = self.links[link];
+        if let Some(Order::Keys { srs, home_slices, .. }) = &order {
+            self.record_homes(worker, *srs, home_slices.len());
+        }
         // Connections share the card fairly, so only large orders queue behind each other.
         let sending = Duration::from_secs_f64(bytes as f64 / self.scenario.network.bytes_per_second);
         let written = self.now.max(self.leading(self.links[link].coordinator).inbox.busy_until);
         self.sent_by = self.sent_by.max(written) + sending;
         let sent = if bytes > 100 { self.sent_by } else { written };
+        let sent = self.cross_zones(worker, sent, down_by, bytes - 100);
         for _ in 0..1 + u32::from(self.is_mischief()) {
             let at = self.links[link].down_by.max(sent + self.delay() + self.scheduling_delay());
             self.links[link].down_by = at;
@@ -253,7 +261,8 @@ impl World<'_> {
     }
 
     fn send_up(&mut self, link: usize, event: Event) {
-        let at = self.links[link].up_by.max(self.now + self.delay());
+        let Link { worker, up_by, .. } = self.links[link];
+        let at = up_by.max(self.cross_zones(worker, self.now, up_by, 0) + self.delay());
         self.links[link].up_by = at;
         self.links[link].up.push_back((event, self.reporting_on));
         self.calendar.push(at, Step::Up(link));

@@ -17,6 +17,7 @@ mod operator;
 mod reader;
 mod upload;
 mod worker;
+mod zones;
 
 use std::collections::{BTreeMap, BTreeSet, BinaryHeap};
 use std::sync::{Arc, Mutex};
@@ -28,7 +29,7 @@ use rand_chacha::ChaCha8Rng;
 use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep_until};
 use tutti_ledger::{BatchId, Ledger};
-use tutti_protocol::{JobId, Task};
+use tutti_protocol::{JobId, SliceId, Task};
 
 use self::coordinator::{Coordinator, News};
 use self::links::Link;
@@ -119,6 +120,11 @@ pub struct World<'a> {
     links: Vec<Link>,
     /// When the leader's network card will have sent what it has been given.
     sent_by: Duration,
+    slow_zones: BTreeMap<&'static str, zones::SlowZone>,
+    /// How many keys are on their way from the key store, and when that was counted.
+    downloads: (usize, Duration),
+    /// The slices of the first set whose keys no worker has fetched yet.
+    unserved: BTreeSet<SliceId>,
     disk: SharedDisk,
     storage: disasters::Storage,
     /// The truth, read without faults or delay, unless there is an archive.
@@ -196,6 +202,9 @@ impl<'a> World<'a> {
             coordinators: (0..=scenario.coordinators).map(|_| Coordinator::default()).collect(),
             links: Vec::new(),
             sent_by: Duration::ZERO,
+            slow_zones: BTreeMap::new(),
+            downloads: (0, Duration::ZERO),
+            unserved: (0..scenario.keys[0].workload.slices()).collect(),
             ledger: Ledger::new(disk.memory.present.clone(), opening::options()),
             publications: BTreeMap::new(),
             storage: disasters::Storage::new(scenario),

@@ -7,7 +7,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use rand::Rng;
 use rand_chacha::ChaCha8Rng;
-use tutti_protocol::{JobId, KeyId, Order, Report, RunId, SrsId, TaskId, TaskSet};
+use tutti_protocol::{JobId, KeyId, Order, Report, RunId, TaskId, TaskSet};
 use tutti_scheduler::{Agenda, Machine, TaskResult};
 
 use super::compute::Computing;
@@ -27,7 +27,7 @@ pub(super) enum WorkerStep {
     Dial,
     /// The task with this number has come to the end of a step.
     Stepped(u64),
-    /// A step of fetching this key has ended, and this much work was left before it.
+    /// A step of fetching this key has ended, and this many MSMs or bytes were left before it.
     Fetching(KeyId, f64),
     /// It tries to open the set of keys at this place in the scenario.
     Open(usize),
@@ -79,8 +79,8 @@ pub(super) struct Process {
     pub duties: BTreeMap<RunId, Duty>,
     /// The batch whose challenge it has been told to wait for.
     pub expected: Option<JobId>,
-    /// The SRSs whose fetchers are busy.
-    pub fetching: BTreeSet<SrsId>,
+    /// The keys that it is fetching.
+    pub fetching: BTreeSet<KeyId>,
     /// The sets of keys that it is trying to open.
     pub opening: BTreeSet<usize>,
 }
