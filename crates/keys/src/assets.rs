@@ -3,7 +3,7 @@
 use std::fs;
 use std::io::{self, Write};
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -52,6 +52,8 @@ pub struct AssetCache {
     dir: PathBuf,
     stored: Assets,
     store: KeyStore,
+    /// A file is held whole in memory until it has passed its hash, so only one is fetched at a time.
+    fetching: Mutex<()>,
 }
 
 impl AssetCache {
@@ -59,7 +61,12 @@ impl AssetCache {
     /// the files of the slices that are `held`.
     pub fn open(set_dir: &Path, keys: &mut KeySet, held: &[SliceId]) -> Arc<Self> {
         let stored = keys.recipe.assets.clone();
-        let cache = Arc::new(AssetCache { dir: set_dir.join("assets"), stored, store: keys.store.clone() });
+        let cache = Arc::new(AssetCache {
+            dir: set_dir.join("assets"),
+            stored,
+            store: keys.store.clone(),
+            fetching: Mutex::new(()),
+        });
         for path in entries(&cache.dir).filter(|path| !held.iter().any(|&slice| path.ends_with(slice_asset(slice)))) {
             let _ = fs::remove_file(path);
         }
@@ -73,6 +80,7 @@ impl AssetCache {
         if !self.stored.hashes().contains_key(&name) || self.dir.join(&name).exists() {
             return Ok(());
         }
+        let _fetching = self.fetching.lock().expect("no thread panics with the lock");
         let cache_error = |source| Error::Cache { path: self.dir.clone(), source };
         fs::create_dir_all(&self.dir).map_err(cache_error)?;
         self.keep(&name, &self.stored.read(&name)?).map_err(cache_error)

@@ -86,6 +86,8 @@ pub enum Order {
         srs: SrsId,
         /// The keys to have on disk besides those that it has, the most urgent first.
         fetch: Vec<SliceId>,
+        /// How many of the first of those should not share the link with the others.
+        urgent: u32,
         /// The slices that it will be given when a batch starts, so that it can prepare for them.
         home_slices: Vec<SliceId>,
     },
@@ -146,8 +148,8 @@ pub enum Report {
     Refused(Tag),
     /// The prover gave up on a task, through no fault of the batch.
     Failed,
-    /// This key is now on disk.
-    KeyHeld(KeyId),
+    /// These slices' keys are now on disk.
+    KeysHeld(SrsId, Vec<SliceId>),
     /// This key is no longer on disk: it was dropped, or turned out to be missing or damaged.
     KeyLost(KeyId),
     /// The worker has opened a set of keys, or has found that it cannot prove with it. In that case it has dropped the

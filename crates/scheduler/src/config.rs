@@ -64,10 +64,15 @@ impl Config {
         }
     }
 
+    /// How many workers hold each key of a circuit of `slices` slices.
+    pub fn key_copies(&self, _slices: u32) -> usize {
+        self.tuning.key_copies.unwrap_or(8)
+    }
+
     /// The most keys of a circuit of `slices` slices that a worker is asked to hold for each of its cores, and so the
     /// most of them that it serves. It is four times an even share, so that a quarter of the expected workers can still
     /// hold every copy of every key.
     pub fn keys_per_core_max(&self, slices: u32) -> usize {
-        4 * self.tuning.key_copies * slices.div_ceil(self.workers_expected) as usize
+        4 * self.key_copies(slices) * slices.div_ceil(self.workers_expected) as usize
     }
 }

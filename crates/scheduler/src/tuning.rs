@@ -39,7 +39,8 @@ pub struct Tuning {
     pub unused_pace_decay: f32,
 
     /// How many workers hold each key. More copies give a late slice more places to go, and take more disk.
-    pub key_copies: usize,
+    /// With `None`, [`Config::key_copies`](crate::Config::key_copies) picks the number by the fleet.
+    pub key_copies: Option<usize>,
     /// A worker that has been away for less than this is expected back, unless others have taken its place, so its
     /// keys are not all copied elsewhere. A worker that has fetched none of its keys for this long is assumed to be
     /// unable to.
@@ -95,7 +96,7 @@ impl Default for Tuning {
             cost_learning_rate: 0.03,
             unused_pace_decay: 0.05,
 
-            key_copies: 8,
+            key_copies: None,
             absence_max: Duration::from_secs(120),
             home_gain_min: 1.15,
 

@@ -90,17 +90,56 @@ fn an_order_that_counts_on_keys_from_before_they_left_the_service_is_answered() 
 #[test]
 fn a_key_that_cannot_be_fetched_holds_up_no_other() {
     let (mut agenda, [one, two]) = (common::agenda(0, []), [SrsId(1), SrsId(2)]);
-    let fetch = |srs, fetch| Order::Keys { srs, fetch, home_slices: Vec::new() };
+    let fetch = |srs, fetch| Order::Keys { srs, fetch, urgent: 0, home_slices: Vec::new() };
     obey(&mut agenda, [fetch(one, vec![7, 2, 3]), fetch(two, vec![5])]);
-    assert_eq!([(); 3].map(|()| agenda.next_fetch(one, 4).unwrap().slice), [2, 3, 2]);
-    assert_eq!(agenda.next_fetch(two, 8), Some(KeyId { srs: two, slice: 5 }));
+    let fail = |()| {
+        let key = agenda.next_fetch(one, 4).unwrap();
+        agenda.on_fetch_failed(key, &mut Vec::new());
+        key.slice
+    };
+    assert_eq!([(); 3].map(fail), [2, 3, 2]);
     assert_eq!(agenda.next_fetch(two, 0), None);
+    assert_eq!(agenda.next_fetch(two, 8), Some(KeyId { srs: two, slice: 5 }));
+}
+
+#[test]
+fn urgent_keys_are_fetched_four_at_once_and_spare_ones_follow_ever_faster() {
+    let (mut agenda, srs) = (common::agenda(0, []), common::SRS);
+    obey(&mut agenda, [Order::Keys { srs, fetch: (0..17).collect(), urgent: 6, home_slices: Vec::new() }]);
+    let at_once = [(); 7].map(|()| {
+        let keys = Vec::from_iter(std::iter::from_fn(|| agenda.next_fetch(srs, 17)));
+        keys.iter().for_each(|&key| agenda.on_key_fetched(key, &mut Vec::new()));
+        keys.len()
+    });
+    assert_eq!(at_once, [4, 2, 1, 2, 4, 4, 0]);
+}
+
+#[test]
+fn downloads_that_hang_leave_one_for_each_other_srs() {
+    let (mut agenda, all) = (common::agenda(0, []), [SrsId(1), SrsId(2)]);
+    obey(&mut agenda, all.map(|srs| Order::Keys { srs, fetch: (0..8).collect(), urgent: 8, home_slices: Vec::new() }));
+    assert_eq!(all.map(|srs| std::iter::from_fn(|| agenda.next_fetch(srs, 8)).count()), [4, 1]);
+}
+
+#[test]
+fn during_a_batch_a_thousand_keys_take_few_reports_and_otherwise_each_is_reported_at_once() {
+    for (batches, count) in [(vec![JobId(1)], 18), (Vec::new(), 1000)] {
+        let (mut agenda, srs) = (common::agenda(0, []), common::SRS);
+        let keys = Order::Keys { srs, fetch: (0..1000).collect(), urgent: 0, home_slices: Vec::new() };
+        let mut reports = obey(&mut agenda, [Order::Batches(batches), keys]);
+        while let Some(key) = agenda.next_fetch(srs, 1000) {
+            agenda.on_key_fetched(key, &mut reports);
+        }
+        assert_eq!(reports.len(), count);
+        let slices = |report| if let Report::KeysHeld(_, slices) = report { slices } else { Vec::new() };
+        assert!(reports.into_iter().flat_map(slices).eq(0..1000));
+    }
 }
 
 #[test]
 fn precomputing_comes_last_and_only_while_idle() {
     let (mut agenda, set, srs) = (common::agenda(0, [1]), common::set(), common::SRS);
-    obey(&mut agenda, [Order::Keys { srs, fetch: vec![2], home_slices: vec![1] }]);
+    obey(&mut agenda, [Order::Keys { srs, fetch: vec![2], urgent: 0, home_slices: vec![1] }]);
     assert_eq!(agenda.next_key_action(), Some(KeyAction::Prepare(set, vec![1])));
     agenda.on_prepared(vec![1]);
     assert_eq!(agenda.next_key_action(), None);

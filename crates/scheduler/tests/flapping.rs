@@ -70,7 +70,9 @@ impl Cluster {
 
     fn flap(&mut self, how: Flap) {
         if how == Flap::LostKeys {
-            let reports = (0..SLICES).map(common::key).flat_map(|key| [Report::KeyLost(key), Report::KeyHeld(key)]);
+            let reports = (0..SLICES)
+                .map(common::key)
+                .flat_map(|key| [Report::KeyLost(key), Report::KeysHeld(key.srs, vec![key.slice])]);
             return self.report(self.flapping_link, reports.collect());
         }
         if how != Flap::Inventory {

@@ -167,7 +167,10 @@ impl Game {
             0 => Report::Draining,
             19 => Report::Crashed(self.claim().0),
             1..4 => Report::KeyLost(self.key()),
-            4..12 => Report::KeyHeld(self.key()),
+            4..12 => {
+                let key = self.key();
+                Report::KeysHeld(key.srs, vec![key.slice])
+            }
             12 => Report::Ability(self.set(), self.ability()),
             _ => Report::Inventory(Inventory {
                 boot: self.rng.random_range(0..3),

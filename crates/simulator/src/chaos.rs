@@ -127,7 +127,7 @@ fn config(rng: &mut ChaCha8Rng, slices: u32, workers: u32) -> Config {
     let copies = pick(rng, &[1, 2, 4]);
     // Where a worker has only one or two slices, it may hold more copies.
     let extra_copies = pick(rng, &[0, 3]);
-    config.tuning.key_copies = copies + if slices <= 2 * workers { extra_copies } else { 0 };
+    config.tuning.key_copies = Some(copies + if slices <= 2 * workers { extra_copies } else { 0 });
     config.tuning.absence_max = Duration::from_secs(pick(rng, &[2, 120]));
     config.defaults.backlog_max = pick(rng, &[1, 3, 16]);
     config.tuning.batches_at_once = pick(rng, &[1, 2, 2]);

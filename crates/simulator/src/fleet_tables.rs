@@ -39,7 +39,7 @@ pub fn print(table: Table, fleet: Fleet, seeds: u64) -> Result<(), Violation> {
 fn copies(mut fleet: Fleet, seeds: u64) -> Result<(), Violation> {
     println!("Filled for {:?}: copies | calm | stragglers | a zone lost | the batch after", fleet.fill_time);
     for copies in [2, 3, 4, 5, 6, 8, 12] {
-        fleet.tuning.key_copies = copies;
+        fleet.tuning.key_copies = Some(copies);
         let calm = each(seeds, |seed, _| fleet.waits(seed, &[]))?.concat();
         let stragglers = each(seeds, |seed, _| fleet.waits(seed, &fleet.stragglers()))?.concat();
         let losses = each(seeds, |seed, share| fleet.lose_zone(seed, share, false))?;

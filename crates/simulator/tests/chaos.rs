@@ -75,6 +75,12 @@ fn batches_that_are_sent_while_they_fill() {
 }
 
 #[test]
+fn zones_that_are_lost_or_slow() {
+    let failures = failures((0..450).collect(), Scenario::zones);
+    assert!(failures.is_empty(), "`tutti-simulator replay SEED --zones` shows each step of {failures:#?}");
+}
+
+#[test]
 fn some_large_clusters() {
     let failures = failures((0..12).collect(), |seed| Scenario::chaos_on(seed, 175, 200));
     assert!(failures.is_empty(), "`tutti-simulator replay SEED --workers 200` shows each step of {failures:#?}");
@@ -169,14 +175,10 @@ fn one_wrong_worker_causes_at_most_eight_replays() {
     }
 }
 
-/// A worker fetches over 110 keys while one batch is stalled, and reports each by itself.
+/// A worker fetches over 110 keys while one batch is stalled.
 #[test]
-#[should_panic(expected = "known issue: reports of keys pass the byte budget")]
 fn fetching_many_keys_takes_no_worker_past_its_byte_budget() {
-    if let Some(violation) = first_violation(Scenario::rollups(9_335_120), 0..400) {
-        assert!(violation.what.contains(" wrote "), "{violation}");
-        panic!("known issue: reports of keys pass the byte budget");
-    }
+    assert_eq!(first_violation(Scenario::rollups(9_335_120), 0..400), None);
 }
 
 /// The only worker repeats an old report of a witness, and then drops that slice as unbuilt when another one crashes.

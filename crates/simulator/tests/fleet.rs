@@ -181,7 +181,7 @@ fn keys_that_cannot_be_fetched_by_some_workers_are_asked_of_others() {
     let full = (0..10).map(|worker| Fault::FillDisk { target: Target::Worker(worker), length: seconds(2000.0) });
     let broken = full.chain((10..15).map(|worker| kill(worker, 2000.0)));
     let mut scenario = with(Scenario::calm(0, 64, 16, Machines::SMALL, 3), 1, 0.01, broken);
-    scenario.config.tuning.key_copies = 2;
+    scenario.config.tuning.key_copies = Some(2);
     let waits = waits(&run(&scenario).unwrap());
     assert!(waits[1] < 2.0 * scenario.config.tuning.absence_max.as_secs_f64(), "{waits:?}");
 }

@@ -101,7 +101,7 @@ fn backlogs_take_turns() {
 #[test]
 fn a_batch_that_cannot_end_yet_lets_others_pass() {
     let mut scenario = queues(&[(USUAL, &[0.0]), (USUAL, &[0.2])]);
-    scenario.config.tuning.key_copies = 1;
+    scenario.config.tuning.key_copies = Some(1);
     scenario.keys[0].srs = 1;
     let unable = Fault::Unable { target: Target::Worker(0), keys: 0, length: seconds(30.0), is_quiet: false };
     let hidden = Fault::HideKeys { keys: 0, length: seconds(30.0) };
@@ -113,7 +113,7 @@ fn a_batch_that_cannot_end_yet_lets_others_pass() {
 #[test]
 fn workers_that_wait_for_a_slow_one_go_on_with_another_queue() {
     let mut scenario = queues(&[(USUAL, &[0.0]), (USUAL, &[0.1])]);
-    scenario.config.tuning.key_copies = 1;
+    scenario.config.tuning.key_copies = Some(1);
     scenario.keys[1] = Keys { srs: 1, ..Keys::even(SLICES / 2) };
     let unable = Fault::Unable { target: Target::Worker(0), keys: 1, length: seconds(60.0), is_quiet: false };
     let waits = waits(&with(scenario, 0, 0.0, [unable, slow(0, 5.0, 60.0)]));

@@ -87,7 +87,7 @@ fn a_worker_that_comes_back_fetches_only_what_it_lost() {
 #[test]
 fn a_slice_whose_every_holder_is_gone_is_fetched_again() {
     let mut scenario = cluster(1);
-    scenario.config.tuning.key_copies = 1;
+    scenario.config.tuning.key_copies = Some(1);
     assert!(with(scenario, [(Duration::from_millis(200), kill(Target::Serving(0)))]).batches[0].wait < LONG / 10);
 }
 
@@ -111,7 +111,7 @@ fn a_proof_that_stalls_for_a_quarter_of_an_hour_keeps_to_the_byte_budget() {
     {
         for (at, workers) in moments().step_by(6).flat_map(|at| [(at, 1), (at, 3)]) {
             let mut scenario = Scenario::calm(1, workers, workers, Machines::SMALL, 1);
-            (scenario.config.tuning.key_copies, scenario.config.tuning.absence_max) = (1, 2 * length);
+            (scenario.config.tuning.key_copies, scenario.config.tuning.absence_max) = (Some(1), 2 * length);
             let bytes = with(scenario, [(at, fault)]).batches[0].bytes_per_slice_max;
             assert!(bytes <= 4096, "{fault:?} at {at:?}: {bytes} bytes");
         }

@@ -175,8 +175,8 @@ fn unused_pace_decay() {
 #[test]
 fn key_copies() {
     let rack = with(on(fine(2), |it| it.fetch_msms = 40.0), 1, 3.0, (0..3).map(|worker| kill(worker, 40.0)));
-    check(rack, |it| it.key_copies = 1, last_wait, 1.4);
-    check(plain(6), |it| it.key_copies = 4, later_wait, 1.02);
+    check(rack, |it| it.key_copies = Some(1), last_wait, 1.4);
+    check(plain(6), |it| it.key_copies = Some(4), later_wait, 1.02);
 }
 
 #[test]

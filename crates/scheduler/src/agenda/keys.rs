@@ -7,6 +7,10 @@ use tutti_protocol::{KeyId, KeySetId, Report, SliceId, SrsId, TaskSet};
 use super::Agenda;
 use super::run::Run;
 
+/// The most keys that a worker downloads at once, unless it has more SRSs. One connection to an object store seldom
+/// fills a machine's link.
+const FETCHES_MAX: usize = 4;
+
 /// Something for the key thread to do. It should run at a low priority, so that it takes little time from proving.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum KeyAction {
@@ -26,9 +30,34 @@ pub(super) struct Keys {
     pub on_disk: BTreeSet<SliceId>,
     /// The most urgent first.
     to_fetch: VecDeque<SliceId>,
+    /// The keys that no spare one may take bandwidth from.
+    urgent: BTreeSet<SliceId>,
+    /// The keys that are on their way.
+    fetching: BTreeSet<SliceId>,
+    /// How many spare keys have come since the last urgent one.
+    spares_fetched: usize,
+    /// The keys that have come, and wait to share a report.
+    unreported: Vec<SliceId>,
+    /// How many keys have been reported during the present batch.
+    reported: usize,
     pub home_slices: Vec<SliceId>,
     /// Seconds of one core for a task of cost 1. A new leader takes this for the worker's usual pace.
     pub pace: Option<f32>,
+}
+
+impl Keys {
+    /// Spare keys wait for this worker's urgent ones. They then start with one at a time, and one more for each that
+    /// comes, since other workers' urgent keys may need the store.
+    fn has_room_for_spare(&self) -> bool {
+        self.fetching.is_disjoint(&self.urgent) && self.fetching.len() <= self.spares_fetched
+    }
+
+    fn report(&mut self, srs: SrsId, reports: &mut Vec<Report>) {
+        if !self.unreported.is_empty() {
+            self.reported += self.unreported.len();
+            reports.push(Report::KeysHeld(srs, std::mem::take(&mut self.unreported)));
+        }
+    }
 }
 
 /// The set and the home slices that were last prepared for.
@@ -82,25 +111,54 @@ impl<S> Agenda<S> {
 
     /// The key of this SRS to fetch or derive now, if any. The open sets can give the keys of its first `slices` slices.
     ///
-    /// Each SRS has a fetcher of its own, so that one whose store hangs holds up no other. It calls
-    /// [`Agenda::on_key_fetched`] once the key is on disk. If the fetch fails, it waits a little and asks again.
+    /// Each SRS has a fetcher of its own, which is always given one key, so that a store that hangs holds up no other
+    /// SRS. The fetcher may ask for more meanwhile. Each fetch must end in [`Agenda::on_key_fetched`] or
+    /// [`Agenda::on_fetch_failed`].
     pub fn next_fetch(&mut self, srs: SrsId, slices: u32) -> Option<KeyId> {
-        let to_fetch = &mut self.keys.get_mut(&srs)?.to_fetch;
-        let slice = to_fetch.remove(to_fetch.iter().position(|&slice| slice < slices)?)?;
+        let fetches: usize = self.keys.values().map(|keys| keys.fetching.len()).sum();
+        let keys = self.keys.get_mut(&srs).filter(|keys| keys.fetching.is_empty() || fetches < FETCHES_MAX)?;
+        let place = keys.to_fetch.iter().position(|slice| *slice < slices && !keys.fetching.contains(slice))?;
+        if !keys.urgent.contains(&keys.to_fetch[place]) && !keys.has_room_for_spare() {
+            return None;
+        }
         // It goes to the back until it has been fetched, so that one that keeps failing does not hold up the rest.
-        to_fetch.push_back(slice);
+        let slice = keys.to_fetch.remove(place)?;
+        keys.to_fetch.push_back(slice);
+        keys.fetching.insert(slice);
         Some(KeyId { srs, slice })
     }
 
     /// A key is now on disk.
+    ///
+    /// During a batch, each report waits until it has half as many keys as all the earlier ones, or the last key. So
+    /// the number of reports grows only with the logarithm of the number of keys, which keeps to the byte budget.
     pub fn on_key_fetched(&mut self, key: KeyId, reports: &mut Vec<Report>) {
         // Its sets may have left the service during the fetch.
-        if self.key_sets.iter().flatten().any(|keys| keys.srs == key.srs) {
-            let keys = self.keys.entry(key.srs).or_default();
-            keys.on_disk.insert(key.slice);
-            keys.to_fetch.retain(|&slice| slice != key.slice);
-            self.to_delete.remove(&key);
-            reports.push(Report::KeyHeld(key));
+        if self.key_sets.iter().flatten().all(|keys| keys.srs != key.srs) {
+            return;
+        }
+        self.to_delete.remove(&key);
+        let keys = self.keys.entry(key.srs).or_default();
+        keys.on_disk.insert(key.slice);
+        keys.to_fetch.retain(|&slice| slice != key.slice);
+        keys.fetching.remove(&key.slice);
+        keys.unreported.push(key.slice);
+        let was_urgent = keys.urgent.remove(&key.slice);
+        keys.spares_fetched = if was_urgent { 0 } else { keys.spares_fetched + 1 };
+        if self.batches.is_empty() {
+            keys.reported = 0;
+        }
+        let is_last = keys.to_fetch.is_empty() || (was_urgent && keys.urgent.is_empty());
+        if is_last || keys.unreported.len() >= keys.reported / 2 {
+            keys.report(key.srs, reports);
+        }
+    }
+
+    /// A key did not come. It is tried again after the others.
+    pub fn on_fetch_failed(&mut self, key: KeyId, reports: &mut Vec<Report>) {
+        if let Some(keys) = self.keys.get_mut(&key.srs) {
+            keys.fetching.remove(&key.slice);
+            keys.report(key.srs, reports);
         }
     }
 
@@ -108,6 +166,7 @@ impl<S> Agenda<S> {
     pub fn on_key_lost(&mut self, key: KeyId, reports: &mut Vec<Report>) {
         if let Some(keys) = self.keys.get_mut(&key.srs) {
             keys.on_disk.remove(&key.slice);
+            keys.unreported.retain(|&slice| slice != key.slice);
         }
         self.runs.iter_mut().filter(|run| run.key == key).for_each(|run| run.wanted = TaskSet::NONE);
         reports.push(Report::KeyLost(key));
@@ -122,15 +181,29 @@ impl<S> Agenda<S> {
         &mut self,
         srs: SrsId,
         fetch: Vec<SliceId>,
+        urgent: u32,
         homes: Vec<SliceId>,
         reports: &mut Vec<Report>,
     ) {
         let keys = self.keys.entry(srs).or_default();
-        let (held, missing): (Vec<_>, Vec<_>) = fetch.into_iter().partition(|slice| keys.on_disk.contains(slice));
+        keys.urgent = fetch.iter().take(urgent as usize).copied().collect();
+        let (mut held, missing): (Vec<_>, Vec<_>) = fetch.into_iter().partition(|slice| keys.on_disk.contains(slice));
         keys.to_fetch = missing.into();
         keys.home_slices = homes;
         // The leader has no record of a key that it had no use for when the inventory came.
-        reports.extend(held.into_iter().map(|slice| Report::KeyHeld(KeyId { srs, slice })));
+        held.retain(|slice| !keys.unreported.contains(slice));
+        keys.unreported.extend(&held);
+        if !held.is_empty() || keys.to_fetch.is_empty() {
+            keys.report(srs, reports);
+        }
+    }
+
+    /// A batch has ended, so the byte budget starts afresh.
+    pub(super) fn renew_key_reports(&mut self, reports: &mut Vec<Report>) {
+        for (&srs, keys) in &mut self.keys {
+            keys.report(srs, reports);
+            keys.reported = 0;
+        }
     }
 
     pub(super) fn is_on_disk(&self, key: KeyId) -> bool {

@@ -198,6 +198,9 @@ impl<S> Agenda<S> {
             Order::KeySets(sets) => self.follow_key_sets(sets),
             Order::Batches(batches) => {
                 self.runs.retain(|run| batches.contains(&run.id.job));
+                if self.batches.iter().any(|job| !batches.contains(job)) {
+                    self.renew_key_reports(reports);
+                }
                 self.batches = batches;
             }
             Order::Assign(assignment) => self.assign(assignment, reports),
@@ -207,7 +210,9 @@ impl<S> Agenda<S> {
                 self.runs.clear();
                 self.must_restart = true;
             }
-            Order::Keys { srs, fetch, home_slices } => self.on_key_orders(srs, fetch, home_slices, reports),
+            Order::Keys { srs, fetch, urgent, home_slices } => {
+                self.on_key_orders(srs, fetch, urgent, home_slices, reports)
+            }
             Order::DropKey(key) => {
                 self.to_delete.insert(key);
                 self.on_key_lost(key, reports);

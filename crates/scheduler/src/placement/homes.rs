@@ -17,12 +17,12 @@ use super::Placement;
 use crate::Tuning;
 use crate::workers::{WorkerId, Workers};
 
-/// Where a slice started before a worker's absence moved it.
+/// Where a slice belongs: where it started before a worker's absence moved it, or a newcomer that was promised it.
 #[derive(Clone, Copy, Debug)]
-pub(super) struct FormerHome {
+pub(super) struct DueHome {
     pub home: WorkerId,
-    /// The worker that went away: the home itself, or one whose slices pushed this one along a chain.
-    pub absent: WorkerId,
+    /// The worker that must be there first: the home itself, or one whose absence pushed this one along a chain.
+    pub awaited: WorkerId,
 }
 
 impl Placement {
@@ -31,23 +31,26 @@ impl Placement {
         for slice in 0..self.homes.len() {
             if let Some(home) = self.homes[slice].filter(|&home| !self.is_staying(home, workers)) {
                 self.homes[slice] = None;
-                self.former_homes[slice].get_or_insert(FormerHome { home, absent: home });
+                self.due_homes[slice].get_or_insert(DueHome { home, awaited: home });
             }
         }
         let staying = workers.ids().map(|id| self.is_staying(id, workers)).collect();
-        let sizes = Vec::from_iter(
-            self.smaller_sizes.iter().copied().filter(|&size| size < self.slices()).chain([self.slices()]),
-        );
+        let bands = self.bands();
         let (slices, costs) = (vec![Vec::new(); self.disks.len()], vec![0.0; self.disks.len()]);
         let mut loads = Loads { placement: self, workers, band: 0..0, slices, costs, staying };
-        for size in sizes {
-            loads.add_band(size);
+        for band in bands {
+            loads.add_band(band);
             loads.assign_missing_homes();
-            loads.restore_former_homes();
+            loads.move_to_due_homes();
             if may_even_out {
                 loads.even_out(tuning.home_gain_min);
             }
         }
+    }
+
+    pub(super) fn bands(&self) -> Vec<Range<SliceId>> {
+        let sizes = self.smaller_sizes.iter().copied().filter(|&size| size < self.slices());
+        [0].into_iter().chain(sizes.clone()).zip(sizes.chain([self.slices()])).map(|(start, end)| start..end).collect()
     }
 
     fn cost_of(&self, slices: &[SliceId]) -> f32 {
@@ -69,9 +72,8 @@ struct Loads<'a> {
 }
 
 impl Loads<'_> {
-    /// Goes on to the band that ends before this slice.
-    fn add_band(&mut self, end: SliceId) {
-        self.band = self.band.end..end;
+    fn add_band(&mut self, band: Range<SliceId>) {
+        self.band = band;
         for slice in self.band.clone() {
             if let Some(home) = self.placement.homes[slice as usize] {
                 self.slices[home.index()].push(slice);
@@ -91,13 +93,13 @@ impl Loads<'_> {
     }
 
     /// When a worker is back, every move that its absence caused is undone. So a restart leaves the cluster as it was.
-    fn restore_former_homes(&mut self) {
+    fn move_to_due_homes(&mut self) {
         for slice in self.band.clone() {
-            if let Some(FormerHome { home, absent }) = self.placement.former_homes[slice as usize]
-                && self.is_staying(absent)
+            if let Some(DueHome { home, awaited }) = self.placement.due_homes[slice as usize]
+                && self.is_staying(awaited)
                 && self.staying_holders(slice).any(|holder| holder == home)
             {
-                self.placement.former_homes[slice as usize] = None;
+                self.placement.due_homes[slice as usize] = None;
                 self.set_home(slice, home);
             }
         }
@@ -136,10 +138,11 @@ impl Loads<'_> {
             }
             let last = self.soonest_done(reached.iter().copied(), |taker| takes[&taker].0);
             if let Some(mut taker) = last.filter(|&taker| self.time_with(taker, takes[&taker].0) < time_max) {
-                let cause = self.slices[start.index()].iter().find_map(|&it| self.placement.former_homes[it as usize]);
+                let mut due = self.slices[start.index()].iter().filter_map(|&it| self.placement.due_homes[it as usize]);
+                let cause = due.find(|due| !self.is_staying(due.awaited));
                 while let Some(&(slice, giver)) = takes.get(&taker) {
-                    if let Some(FormerHome { absent, .. }) = cause {
-                        self.placement.former_homes[slice as usize].get_or_insert(FormerHome { home: giver, absent });
+                    if let Some(DueHome { awaited, .. }) = cause {
+                        self.placement.due_homes[slice as usize].get_or_insert(DueHome { home: giver, awaited });
                     }
                     self.set_home(slice, taker);
                     taker = giver;

@@ -4,17 +4,23 @@
 //! each is kept on several workers' disks. Workers say what they hold and the leader starts from that, so restarts and
 //! new leaders move nothing.
 
+mod absence;
 mod homes;
+mod newcomers;
 mod replication;
+mod surplus;
 #[cfg(test)]
 mod tests;
+mod zones;
 
 use std::collections::BTreeSet;
 use std::time::Duration;
 
 use tutti_protocol::{HeldKeys, Order, SliceId, SrsId};
 
-use self::homes::FormerHome;
+use self::absence::Presumed;
+use self::homes::DueHome;
+use self::zones::Confined;
 use crate::event::Outbox;
 use crate::workers::{Health, WorkerId, Workers};
 
@@ -31,8 +37,11 @@ pub(crate) struct Placement {
     pub smaller_sizes: Vec<u32>,
     /// By slice: the holder that is given it when a batch starts.
     pub homes: Vec<Option<WorkerId>>,
-    /// By slice: the home that it had until some worker went away, and goes back to if that worker returns.
-    former_homes: Vec<Option<FormerHome>>,
+    /// By slice: the home that it goes to once some worker has returned, or has fetched the key.
+    due_homes: Vec<Option<DueHome>>,
+    /// `None` until the leader first hands out keys.
+    presumed: Option<Presumed>,
+    pub confined: Option<Confined>,
     /// Whether a disk has changed since this was last cleared.
     pub has_changed: bool,
 }
@@ -43,6 +52,8 @@ struct Disk {
     held: BTreeSet<SliceId>,
     /// Those that it should fetch, the most urgent first.
     to_fetch: Vec<SliceId>,
+    /// Those of them that no other download should take bandwidth from.
+    urgent: BTreeSet<SliceId>,
     /// Since when it has had keys to fetch, and none has come.
     waiting_since: Option<Duration>,
     /// What it was last told: the keys to fetch that have not come since, and its home slices.
@@ -52,6 +63,11 @@ struct Disk {
 impl Disk {
     fn len(&self) -> usize {
         self.held.len() + self.to_fetch.len()
+    }
+
+    fn fetch_first(&mut self, slice: SliceId) {
+        self.to_fetch.insert(0, slice);
+        self.urgent.insert(slice);
     }
 }
 
@@ -72,10 +88,11 @@ impl Placement {
         self.holders.resize(slices as usize, Vec::new());
         self.costs.resize(slices as usize, 1.0);
         self.homes.resize(slices as usize, None);
-        self.former_homes.resize(slices as usize, None);
+        self.due_homes.resize(slices as usize, None);
         for disk in &mut self.disks {
             disk.held.retain(|&slice| slice < slices);
             disk.to_fetch.retain(|&slice| slice < slices);
+            disk.urgent.retain(|&slice| slice < slices);
             disk.told = None;
         }
     }
@@ -116,8 +133,8 @@ impl Placement {
             self.remove_key(worker, slice);
         }
         self.disks[worker.index()] = Disk::default();
-        for former in &mut self.former_homes {
-            former.take_if(|former| former.home == worker || former.absent == worker);
+        for due in &mut self.due_homes {
+            due.take_if(|due| due.home == worker || due.awaited == worker);
         }
     }
 
@@ -143,6 +160,7 @@ impl Placement {
         if disk.held.insert(slice) {
             holders.push(worker);
             disk.waiting_since = None;
+            disk.urgent.remove(&slice);
             disk.to_fetch.retain(|&other| other != slice);
             disk.told.iter_mut().for_each(|(to_fetch, _)| to_fetch.retain(|&other| other != slice));
             self.has_changed = true;
@@ -162,7 +180,8 @@ impl Placement {
             let news = (disk.to_fetch.clone(), home_slices);
             if workers[id].health != Health::Gone && disk.told.as_ref() != Some(&news) {
                 let (fetch, home_slices) = disk.told.insert(news).clone();
-                out.send(&workers[id], Order::Keys { srs: self.srs, fetch, home_slices });
+                let urgent = fetch.iter().take_while(|slice| disk.urgent.contains(slice)).count() as u32;
+                out.send(&workers[id], Order::Keys { srs: self.srs, fetch, urgent, home_slices });
             }
         }
     }

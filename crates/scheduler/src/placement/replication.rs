@@ -1,17 +1,17 @@
 //! Replication of keys: which further keys each worker should fetch.
 //!
-//! Each slice's key should be on `key_copies` workers, on different hosts where possible. Each worker should hold a
-//! share of all the copies in proportion to its cores, or a new worker could not be given work. Copies are scattered,
-//! so that a lost worker's slices spread over many others. A worker that took more than its share while others were
-//! missing gives the surplus up once they hold it.
+//! Each slice's key should be on `key_copies` workers, in every zone, and on different hosts where possible. Each worker
+//! should hold a share of all the copies in proportion to its cores, or a new worker could not be given work.
+//! Copies are scattered, so that a lost worker's slices spread over many others.
 
 use std::cmp::Reverse;
-use std::collections::{BTreeSet, BinaryHeap};
+use std::collections::{BTreeMap, BTreeSet, BinaryHeap};
 use std::time::Duration;
 
 use tutti_protocol::{KeyId, Order, SliceId};
 
 use super::Placement;
+use super::zones::{Need, Zone, Zones};
 use crate::Config;
 use crate::event::Outbox;
 use crate::workers::{WorkerId, Workers};
@@ -22,13 +22,6 @@ const HOSTS_TRIED_MAX: usize = 8;
 /// A slice needs a worker and a stand-in. A key with fewer copies than that on live workers is copied at once, even if
 /// its other holders are expected back.
 const LIVE_COPIES_MIN: usize = 2;
-/// A fleet that has all its workers still expects one absent worker back for every this many that are staying. So a
-/// restart moves no key, even where more workers run than `--workers` says.
-const STAYING_PER_ABSENT: usize = 8;
-/// A worker keeps up to this many times its share of the keys, so that small changes in the fleet delete nothing.
-const SURPLUS_FACTOR: f32 = 1.25;
-/// The most keys that a worker is told to drop at once. Each costs it a report.
-const DROPS_MAX: usize = 8;
 
 impl Placement {
     /// Decides on the keys to fetch. Each slice in `distrusted` needs a holder besides those named with it.
@@ -40,8 +33,9 @@ impl Placement {
         now: Duration,
         out: &mut Outbox,
     ) {
+        self.promise_homes(workers);
         let mut replicator = Replicator::new(self, workers, config, now);
-        for copies in 1..=config.tuning.key_copies {
+        for copies in 1..=replicator.copies {
             for slice in 0..replicator.placement.slices() {
                 if replicator.is_short(slice, copies) && !replicator.add_copy(slice, copies == 1, out) && copies == 1 {
                     replicator.fall_back_on_draining(slice, &[]);
@@ -54,61 +48,10 @@ impl Placement {
                 replicator.fall_back_on_draining(*slice, holders);
             }
         }
+        replicator.fill_zones(out);
         replicator.top_up();
-    }
-
-    /// Has each worker with far more than its share of the keys drop some that have copies to spare, unless `is_in_use`.
-    pub fn drop_surplus_keys(
-        &mut self,
-        workers: &Workers,
-        is_in_use: impl Fn(WorkerId, SliceId) -> bool,
-        config: &Config,
-        out: &mut Outbox,
-    ) {
-        let staying = Vec::from_iter(workers.ids().filter(|&id| self.is_staying(id, workers)));
-        let cores: u32 = staying.iter().map(|&id| workers[id].cores).sum();
-        let copies_wanted = config.tuning.key_copies;
-        let share_per_core = (copies_wanted * self.holders.len()) as f32 / cores as f32;
-        // The workers take turns, so that the first does not use up the spare copies of all the keys that others hold.
-        for id in (0..DROPS_MAX).flat_map(|_| staying.iter().copied()) {
-            let keys_max = (share_per_core * workers[id].cores as f32 * SURPLUS_FACTOR).ceil() as usize;
-            if self.held_by(id).len() <= keys_max {
-                continue;
-            }
-            let copies_elsewhere = |slice: SliceId| {
-                let holders = self.holders[slice as usize].iter().copied();
-                let is_stand_in = |&other: &WorkerId| {
-                    other != id
-                        && self.is_staying(other, workers)
-                        && workers[other].is_as_able_as(&workers[id], self.srs)
-                };
-                let others = Vec::from_iter(holders.filter(is_stand_in));
-                let hosts = BTreeSet::from_iter(others.iter().map(|&other| &workers[other].host));
-                let keeps_hosts = hosts.contains(&workers[id].host) || hosts.len() >= copies_wanted;
-                (others.len() >= copies_wanted && keeps_hosts).then_some((others.len(), slice))
-            };
-            let is_idle = |&slice: &SliceId| self.homes[slice as usize] != Some(id) && !is_in_use(id, slice);
-            if let Some((_, slice)) =
-                self.held_by(id).iter().copied().filter(is_idle).filter_map(copies_elsewhere).max()
-            {
-                self.remove_key(id, slice);
-                out.send(&workers[id], Order::DropKey(KeyId { srs: self.srs, slice }));
-            }
-        }
-    }
-
-    /// The workers that are not staying, and whose keys count as copies all the same. They were heard from lately, and the
-    /// fleet has places for them: where machines come back under new names, the old names never return.
-    fn expected_back(&self, workers: &Workers, config: &Config, now: Duration) -> BTreeSet<WorkerId> {
-        let (staying, mut absent): (Vec<_>, Vec<_>) = workers.ids().partition(|&id| self.is_staying(id, workers));
-        absent.retain(|&id| {
-            let worker = &workers[id];
-            let is_recent = now < worker.contact.heard_at + config.tuning.absence_max;
-            is_recent && worker.boot.is_some() && !worker.has_no_use_for(self.srs)
-        });
-        absent.sort_by_key(|&id| Reverse(workers[id].contact.heard_at));
-        let missing = (config.workers_expected as usize).saturating_sub(staying.len());
-        absent.into_iter().take(missing.max(staying.len().div_ceil(STAYING_PER_ABSENT))).collect()
+        self.order_fetches(workers);
+        self.count_confined_keys(workers, config, now);
     }
 }
 
@@ -117,20 +60,40 @@ struct Replicator<'a> {
     workers: &'a Workers,
     config: &'a Config,
     now: Duration,
+    /// How many copies each key should have.
+    copies: usize,
+    zones: Zones,
+    /// See [`Placement::presume_copies`].
+    presumed: Vec<usize>,
     /// See [`Placement::expected_back`].
     expected_back: BTreeSet<WorkerId>,
     /// By slice: the workers that hold its key or are to fetch it, and that are here or expected back.
     planned_holders: Vec<Vec<WorkerId>>,
-    /// The workers that can fetch, the one with the fewest keys for each core first.
-    emptiest: BinaryHeap<Reverse<(usize, u32, WorkerId)>>,
+    /// By zone: the workers that can fetch, the one with the fewest keys for each core first.
+    emptiest: Vec<BinaryHeap<Reverse<(usize, u32, WorkerId)>>>,
 }
 
 impl<'a> Replicator<'a> {
     fn new(placement: &'a mut Placement, workers: &'a Workers, config: &'a Config, now: Duration) -> Replicator<'a> {
         let planned_holders = vec![Vec::new(); placement.slices() as usize];
         let expected_back = placement.expected_back(workers, config, now);
-        let mut replicator =
-            Replicator { placement, workers, config, now, expected_back, planned_holders, emptiest: BinaryHeap::new() };
+        let copies = config.key_copies(placement.slices());
+        let is_expected = |id| placement.is_staying(id, workers) || expected_back.contains(&id);
+        let expected = Vec::from_iter(workers.ids().filter(|&id| is_expected(id)));
+        let zones = Zones::new(workers, is_expected, copies);
+        let (emptiest, presumed) = (vec![BinaryHeap::new(); zones.all().len()], Vec::new());
+        let mut replicator = Replicator {
+            placement,
+            workers,
+            config,
+            now,
+            copies,
+            zones,
+            presumed,
+            expected_back,
+            planned_holders,
+            emptiest,
+        };
         for id in workers.ids() {
             let disk = &mut replicator.placement.disks[id.index()];
             disk.waiting_since = (!disk.to_fetch.is_empty()).then(|| disk.waiting_since.unwrap_or(now));
@@ -143,6 +106,8 @@ impl<'a> Replicator<'a> {
                 replicator.enqueue(id);
             }
         }
+        let missing = replicator.planned_holders.iter().map(|holders| copies.saturating_sub(holders.len())).collect();
+        replicator.presumed = replicator.placement.presume_copies(missing, &expected, workers, config, now);
         replicator
     }
 
@@ -150,19 +115,43 @@ impl<'a> Replicator<'a> {
         if copies <= LIVE_COPIES_MIN {
             self.staying_planned_holders(slice).count() < copies
         } else {
-            self.planned_holders[slice as usize].len() < copies
+            self.planned_holders[slice as usize].len() + self.presumed[slice as usize] < copies
         }
     }
 
-    /// Has one of the workers with the fewest keys fetch this key. If it `is_vital`, which means that a proof cannot go
+    /// Adds a copy in the zone that needs it most, or else that has the emptiest worker. A vital copy goes by that worker
+    /// alone, so that a new fleet's workers fetch equal parts of the first copies.
+    fn add_copy(&mut self, slice: SliceId, is_vital: bool, out: &mut Outbox) -> bool {
+        let rank = |zone: Zone| {
+            let need = (!is_vital).then(|| self.zones.need(zone, &self.planned_holders[slice as usize]));
+            Some((need, self.emptiest[zone].peek()?.0, zone))
+        };
+        let mut ranked = Vec::from_iter(self.zones.all().filter_map(rank));
+        ranked.sort_unstable();
+        ranked.into_iter().any(|(.., zone)| self.add_copy_in(zone, slice, is_vital, out))
+    }
+
+    /// Gives each large zone the keys that it lacks though they have enough copies, as when a zone is new.
+    fn fill_zones(&mut self, out: &mut Outbox) {
+        for zone in Vec::from_iter(self.zones.all().filter(|&zone| self.zones.must_hold_every_key(zone))) {
+            for slice in 0..self.placement.slices() {
+                let need = self.zones.need(zone, &self.planned_holders[slice as usize]);
+                if need == Need::Lacking && self.presumed[slice as usize] == 0 {
+                    self.add_copy_in(zone, slice, false, out);
+                }
+            }
+        }
+    }
+
+    /// Has one of a zone's emptiest workers fetch this key. If it `is_vital`, which means that a proof cannot go
     /// on without it, it goes to the front of that worker's list, and a worker at its limit gives up another key for
     /// it. Returns whether a worker was found.
-    fn add_copy(&mut self, slice: SliceId, is_vital: bool, out: &mut Outbox) -> bool {
+    fn add_copy_in(&mut self, zone: Zone, slice: SliceId, is_vital: bool, out: &mut Outbox) -> bool {
         let planned_holders = &self.planned_holders[slice as usize];
         let mut seen = Vec::new();
         let mut chosen = None;
         while seen.len() < HOSTS_TRIED_MAX + planned_holders.len()
-            && let Some(Reverse((.., id))) = self.emptiest.pop()
+            && let Some(Reverse((.., id))) = self.emptiest[zone].pop()
         {
             seen.push(id);
             if planned_holders.contains(&id) || (self.is_full(id) && !is_vital) {
@@ -177,8 +166,8 @@ impl<'a> Replicator<'a> {
         let chosen = chosen.filter(|&id| !self.is_full(id) || self.make_room(id, out));
         if let Some(id) = chosen {
             self.planned_holders[slice as usize].push(id);
-            let to_fetch = &mut self.placement.disks[id.index()].to_fetch;
-            to_fetch.insert(if is_vital { 0 } else { to_fetch.len() }, slice);
+            let disk = &mut self.placement.disks[id.index()];
+            if is_vital { disk.fetch_first(slice) } else { disk.to_fetch.push(slice) }
         }
         seen.into_iter().for_each(|id| self.enqueue(id));
         chosen.is_some()
@@ -198,7 +187,7 @@ impl<'a> Replicator<'a> {
         };
         let able = draining().filter(|&id| !self.is_full(id) && !self.is_stuck(id));
         if let Some(id) = able.min_by_key(|id| disks[id.index()].len()).filter(|_| !draining().any(has_key)) {
-            self.placement.disks[id.index()].to_fetch.insert(0, slice);
+            self.placement.disks[id.index()].fetch_first(slice);
         }
     }
 
@@ -215,23 +204,28 @@ impl<'a> Replicator<'a> {
         true
     }
 
-    /// Gives each worker more keys, the rarest first, until it holds its part of all the copies.
+    /// Gives each worker more keys, until it holds its part of all the copies.
     fn top_up(&mut self) {
         let expected = self.workers.ids().filter(|&id| self.is_expected(id));
         let cores: usize = expected.map(|id| self.workers[id].cores as usize).sum();
         let slices = self.planned_holders.len();
-        let copies = self.config.tuning.key_copies * slices;
-        let rarity = |planned_holders: &[Vec<WorkerId>], slice: SliceId| {
-            let copies = planned_holders[slice as usize].len();
-            Reverse((copies, scatter(slice, copies), slice))
-        };
-        let mut rarest: BinaryHeap<_> =
-            (0..slices as SliceId).map(|slice| rarity(&self.planned_holders, slice)).collect();
-        for id in Vec::from_iter(self.workers.ids().filter(|&id| self.is_staying(id))) {
+        let copies = self.copies * slices - self.presumed.iter().sum::<usize>();
+        let mut parts = BTreeMap::<Zone, Vec<_>>::new();
+        for id in self.workers.ids().filter(|&id| self.is_staying(id) && !self.is_stuck(id)) {
             let part = (copies * self.workers[id].cores as usize / cores).clamp(1, slices);
+            if self.placement.disks[id.index()].len() < part {
+                parts.entry(self.zones.of(id)).or_default().push((id, part));
+            }
+        }
+        parts.into_iter().for_each(|(zone, parts)| self.top_up_zone(zone, parts));
+    }
+
+    /// Brings some of a zone's workers up to their parts, with the keys that are rarest there.
+    fn top_up_zone(&mut self, zone: Zone, parts: Vec<(WorkerId, usize)>) {
+        let mut rarest = BinaryHeap::from_iter((0..self.placement.slices()).map(|slice| self.rarity(zone, slice)));
+        for (id, part) in parts {
             let mut seen = Vec::new();
             while self.placement.disks[id.index()].len() < part
-                && !self.is_stuck(id)
                 && !self.is_full(id)
                 && let Some(Reverse((.., slice))) = rarest.pop()
             {
@@ -241,13 +235,19 @@ impl<'a> Replicator<'a> {
                     self.placement.disks[id.index()].to_fetch.push(slice);
                 }
             }
-            rarest.extend(seen.into_iter().map(|slice| rarity(&self.planned_holders, slice)));
+            rarest.extend(seen.into_iter().map(|slice| self.rarity(zone, slice)));
         }
+    }
+
+    fn rarity(&self, zone: Zone, slice: SliceId) -> Reverse<(usize, usize, u32, SliceId)> {
+        let holders = &self.planned_holders[slice as usize];
+        Reverse((self.zones.copies_in(zone, holders), holders.len(), scatter(slice, holders.len()), slice))
     }
 
     fn enqueue(&mut self, id: WorkerId) {
         let keys = self.placement.disks[id.index()].len();
-        self.emptiest.push(Reverse((keys / self.workers[id].cores as usize, scatter(id.0, keys), id)));
+        let keys_per_1024_cores = 1024 * keys / self.workers[id].cores as usize;
+        self.emptiest[self.zones.of(id)].push(Reverse((keys_per_1024_cores, scatter(id.0, keys), id)));
     }
 
     fn staying_planned_holders(&self, slice: SliceId) -> impl Iterator<Item = WorkerId> {

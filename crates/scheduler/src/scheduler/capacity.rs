@@ -171,13 +171,13 @@ impl Scheduler {
         let mut by_srs = BTreeMap::<SrsId, u64>::new();
         for (srs, workload) in self.open_workloads().chain([(srs, workload)]) {
             let bytes = by_srs.entry(srs).or_default();
-            *bytes = (workload.key_bytes * u64::from(workload.slices())).max(*bytes);
+            let copies = self.config.key_copies(workload.slices()).min(self.workers.alive() as usize) as u64;
+            *bytes = (workload.key_bytes * u64::from(workload.slices()) * copies).max(*bytes);
         }
         let alive = self.workers.live();
         let cores: u64 = alive.clone().map(|worker| u64::from(worker.cores)).sum();
-        let copies = self.config.tuning.key_copies.min(alive.clone().count()) as u64;
         let least = alive.map(|worker| worker.disk_bytes / u64::from(worker.cores)).min().unwrap_or(0);
-        (least, (by_srs.values().sum::<u64>() * copies).div_ceil(cores.max(1)))
+        (least, by_srs.values().sum::<u64>().div_ceil(cores.max(1)))
     }
 }
 

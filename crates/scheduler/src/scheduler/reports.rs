@@ -25,9 +25,9 @@ impl Scheduler {
             Report::Refused(tag) => self.on_refused(id, tag),
             Report::Crashed(run) => self.on_crashed(id, run),
             Report::Failed => self.convict(self.workers.author(id), "its prover failed".into()),
-            Report::KeyHeld(key) => {
-                if let Some(placement) = self.key_sets.placements.get_mut(&key.srs) {
-                    placement.on_key_held(id, key.slice);
+            Report::KeysHeld(srs, slices) => {
+                if let Some(placement) = self.key_sets.placements.get_mut(&srs) {
+                    slices.into_iter().for_each(|slice| placement.on_key_held(id, slice));
                 }
             }
             Report::KeyLost(key) => self.on_key_lost(id, key),

@@ -193,6 +193,13 @@ impl Scheduler {
         if self.key_sets[set].costs.is_none() {
             problems.push(format!("the leader has not opened the keys `{name}`; if that lasts, see its log"));
         }
+        let confined = self.key_sets.placement_of(set).confined;
+        if let Some(confined) = confined.filter(|it| self.now >= it.since + self.config.tuning.absence_max) {
+            problems.push(format!(
+                "{} of the keys `{name}` have holders in only one zone; add workers to the other zones, or check their disks",
+                confined.keys
+            ));
+        }
         problems
     }
 

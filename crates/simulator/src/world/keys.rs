@@ -16,7 +16,6 @@ const FETCH_STEP_MSMS: f64 = 1.0;
 /// A download goes in steps of between these times, each at one rate.
 const DOWNLOAD_STEP_MIN: Duration = Duration::from_millis(10);
 const DOWNLOAD_STEP_MAX: Duration = Duration::from_millis(100);
-const DOWNLOADS_AT_ONCE: usize = 1;
 
 impl World<'_> {
     /// What a leader learns by opening a set of keys.
@@ -80,9 +79,9 @@ impl World<'_> {
         }
         for (keys, set) in self.scenario.keys.iter().enumerate() {
             let (srs, is_hidden) = (model::srs_id(set), self.now < self.hidden_until[keys]);
-            let at_once = if self.scenario.network.downloads.is_some() { DOWNLOADS_AT_ONCE } else { 1 };
+            let is_downloaded = self.scenario.network.downloads.is_some();
             while let process = self.process(index)
-                && process.fetching.iter().filter(|key| key.srs == srs).count() < at_once
+                && (is_downloaded || process.fetching.iter().all(|key| key.srs != srs))
                 && process.agenda.is_open(model::set_id(keys))
                 && let Some(key) = process.agenda.next_fetch(srs, set.workload.slices())
             {

@@ -1,0 +1,71 @@
+//! Which absent workers' keys still count as copies, so that a restart or a brief loss of a zone moves no key.
+
+use std::cmp::Reverse;
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use super::Placement;
+use crate::Config;
+use crate::workers::{WorkerId, Workers};
+
+/// A fleet that has all its workers still expects one absent worker back for every this many that are staying. So a
+/// restart moves no key, even where more workers run than `--workers` says.
+const STAYING_PER_ABSENT: usize = 8;
+/// Workers that a leader has not met are taken to hold at most this many times as many keys as those that it has.
+const UNMET_KEYS_FACTOR: f64 = 1.25;
+
+/// The copies that a new leader presumes to be on workers that it has not met, as when a zone was lost with the last leader.
+#[derive(Debug)]
+pub(super) struct Presumed {
+    /// By slice. These only ever fall, so a copy that is lost later in the term is made good as usual.
+    copies: Vec<usize>,
+    until: Duration,
+}
+
+impl Placement {
+    /// The workers that are not staying, and whose keys count as copies all the same. They were heard from lately, and the
+    /// fleet has places for them: where machines come back under new names, the old names never return.
+    pub(super) fn expected_back(&self, workers: &Workers, config: &Config, now: Duration) -> BTreeSet<WorkerId> {
+        let (staying, mut absent): (Vec<_>, Vec<_>) = workers.ids().partition(|&id| self.is_staying(id, workers));
+        absent.retain(|&id| {
+            let worker = &workers[id];
+            let is_recent = now < worker.contact.heard_at + config.tuning.absence_max;
+            is_recent && worker.boot.is_some() && !worker.has_no_use_for(self.srs)
+        });
+        absent.sort_by_key(|&id| Reverse(workers[id].contact.heard_at));
+        let missing = (config.workers_expected as usize).saturating_sub(staying.len());
+        absent.into_iter().take(missing.max(staying.len().div_ceil(STAYING_PER_ABSENT))).collect()
+    }
+
+    /// By slice: how many of the `missing` copies are presumed to come back, with workers that are not among the `known`.
+    ///
+    /// Nothing is saved of those workers, so they are taken to be like the known ones: as often transient, and with as
+    /// many keys. So nothing is presumed in a fleet that is new, or transient, or has all its workers.
+    pub(super) fn presume_copies(
+        &mut self,
+        missing: Vec<usize>,
+        known: &[WorkerId],
+        workers: &Workers,
+        config: &Config,
+        now: Duration,
+    ) -> Vec<usize> {
+        let named = known.iter().filter(|&&id| !workers[id].is_transient);
+        let keys_each = named.map(|&id| self.held_by(id).len()).sum::<usize>() as f64 / known.len().max(1) as f64;
+        let first = || Presumed { copies: missing.clone(), until: now + config.tuning.absence_max };
+        let Presumed { copies, until } = self.presumed.get_or_insert_with(first);
+        copies.resize(missing.len(), 0);
+        copies.iter_mut().zip(missing).for_each(|(copies, missing)| *copies = missing.min(*copies));
+
+        let unmet = if now < *until { (config.workers_expected as usize).saturating_sub(known.len()) } else { 0 };
+        let total_max = (unmet as f64 * keys_each * UNMET_KEYS_FACTOR) as usize;
+        let mut excess = copies.iter().sum::<usize>().saturating_sub(total_max);
+        // The keys that have the fewest real copies are the first to get more.
+        for most in (1..=copies.iter().copied().max().unwrap_or(0)).rev() {
+            for copies in copies.iter_mut().filter(|copies| **copies == most).take(excess) {
+                *copies -= 1;
+                excess -= 1;
+            }
+        }
+        copies.clone()
+    }
+}
