@@ -88,6 +88,9 @@ pub struct Options {
     /// worker is alive, until the backlog is full
     #[arg(long, value_name = "N", default_value_t = 1)]
     pub workers_needed: u32,
+    /// How many workers hold each key. More balance the work better, and take more disk [default: by the fleet]
+    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u8).range(1..))]
+    pub key_copies: Option<u8>,
     /// With this many batches waiting for their proofs, new ones are refused
     #[arg(long, value_name = "N", default_value_t = 16, value_parser = clap::value_parser!(u32).range(1..))]
     pub backlog_max: u32,
@@ -154,7 +157,7 @@ impl Options {
             workers_min: self.workers_needed,
             upload_time_max: Duration::from_secs(self.upload_time_max.into()),
             defaults,
-            tuning: Tuning::default(),
+            tuning: Tuning { key_copies: self.key_copies.map(usize::from), ..Tuning::default() },
         })
     }
 }
