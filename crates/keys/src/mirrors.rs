@@ -3,6 +3,9 @@
 //! One mirror is asked first. If it fails, the next is asked at once. If it is slow, the next is asked as well, and the
 //! first whole and right answer wins. So a bad mirror costs a reader one [`TICK`], and a mirror that is merely busy is
 //! never given up on. A mirror that has had trouble is asked last for a while.
+//!
+//! When a whole fleet fetches at once, every mirror is slow, and hedges only multiply the load. So a hedge that is hardly
+//! faster is called off, and no mirror is asked that has lately been as slow.
 
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::sync::{Arc, Mutex};
@@ -10,6 +13,7 @@ use std::time::Duration;
 use std::{fmt, io};
 
 use bytes::Bytes;
+use futures::future::{AbortHandle, Aborted, abortable};
 use futures::stream::{BoxStream, FuturesUnordered};
 use futures::{StreamExt, TryStreamExt};
 use object_store::path::Path;
@@ -28,6 +32,8 @@ const TICK_BYTES_MIN: usize = 8 << 20;
 const TICKS_MAX: u32 = 15;
 /// A mirror that no other has beaten is called slow only after so many slow ticks, since the reader may be what is slow.
 const SLOW_TICKS_MAX: u32 = 3;
+/// A hedge is worth its bytes only if it is more than this many times as fast as the download that it races.
+const HEDGE_GAIN_MIN: usize = 2;
 /// A download that brings nothing for this long has failed.
 const SILENCE_MAX: Duration = Duration::from_secs(30);
 /// How long a mirror's trouble is remembered, unless it serves a file well before then.
@@ -60,6 +66,8 @@ pub(crate) struct Mirror {
     pub location: String,
     source: Source,
     trouble: Arc<Mutex<Option<(Trouble, Instant)>>>,
+    /// The bytes that a slow download last brought in a tick, and when.
+    slow_pace: Arc<Mutex<Option<(usize, Instant)>>>,
 }
 
 #[derive(Clone)]
@@ -79,7 +87,12 @@ impl Mirror {
         } else {
             Source::Folder(Readers::new())
         };
-        Ok(Mirror { location: location.trim_end_matches('/').into(), source, trouble: Arc::default() })
+        Ok(Mirror {
+            location: location.trim_end_matches('/').into(),
+            source,
+            trouble: Arc::default(),
+            slow_pace: Arc::default(),
+        })
     }
 
     /// The mirror of a folder inside this one.
@@ -115,6 +128,16 @@ impl Mirror {
     pub fn trouble(&self) -> Option<Trouble> {
         let noted = *self.trouble.lock().expect("no thread panics with the lock");
         noted.filter(|(_, when)| when.elapsed() < TROUBLE_TIME).map(|(trouble, _)| trouble)
+    }
+
+    /// Whether asking it may help a download that brings this many bytes in a tick.
+    fn may_beat(&self, pace: usize) -> bool {
+        let noted = *self.slow_pace.lock().expect("no thread panics with the lock");
+        noted.is_none_or(|(own, when)| own > HEDGE_GAIN_MIN * pace || when.elapsed() >= TROUBLE_TIME)
+    }
+
+    fn note_slow_pace(&self, pace: Option<usize>) {
+        *self.slow_pace.lock().expect("no thread panics with the lock") = pace.map(|pace| (pace, Instant::now()));
     }
 
     fn note(&self, trouble: Option<Trouble>) {
@@ -185,15 +208,39 @@ struct Attempt<'a> {
     received_by_last_tick: usize,
     ticks: u32,
     slow_ticks: u32,
-    has_failed: bool,
+    /// The bytes of its last tick.
+    pace: usize,
+    /// Whether it has failed, or was called off.
+    has_ended: bool,
+    abort: AbortHandle,
 }
 
-impl Attempt<'_> {
+impl<'a> Attempt<'a> {
+    fn new(mirror: &'a Mirror, received: Arc<AtomicUsize>, abort: AbortHandle) -> Self {
+        Attempt {
+            mirror,
+            received,
+            received_by_last_tick: 0,
+            ticks: 0,
+            slow_ticks: 0,
+            pace: 0,
+            has_ended: false,
+            abort,
+        }
+    }
+
+    /// Its pace, if it brings few bytes, but some.
+    fn slow_pace(&self) -> Option<usize> {
+        Some(self.pace).filter(|pace| (1..TICK_BYTES_MIN).contains(pace))
+    }
+
     fn tick(&mut self) {
         let received = self.received.load(Ordering::Relaxed);
         self.ticks += 1;
-        let is_slow = received - self.received_by_last_tick < TICK_BYTES_MIN || self.ticks > TICKS_MAX;
+        self.pace = received - self.received_by_last_tick;
         self.received_by_last_tick = received;
+        self.mirror.note_slow_pace(self.slow_pace());
+        let is_slow = self.pace < TICK_BYTES_MIN || self.ticks > TICKS_MAX;
         self.slow_ticks = if is_slow { self.slow_ticks + 1 } else { 0 };
         if self.slow_ticks >= SLOW_TICKS_MAX {
             self.blame();
@@ -209,6 +256,24 @@ impl Attempt<'_> {
     }
 }
 
+/// Ends the hedges that are behind an earlier download, and hardly faster. Returns their mirrors.
+fn call_off_vain_hedges<'a>(attempts: &mut [Attempt<'a>]) -> Vec<&'a Mirror> {
+    let mut called_off = Vec::new();
+    for index in 1..attempts.len() {
+        let (hedge, earlier) = attempts[..=index].split_last_mut().expect("the range is not empty");
+        let Some(pace) = hedge.slow_pace().filter(|_| !hedge.has_ended) else { continue };
+        let is_better = |other: &Attempt| {
+            other.received_by_last_tick > hedge.received_by_last_tick && HEDGE_GAIN_MIN * other.pace >= pace
+        };
+        if earlier.iter().any(|other| !other.has_ended && is_better(other)) {
+            hedge.abort.abort();
+            hedge.has_ended = true;
+            called_off.push(hedge.mirror);
+        }
+    }
+    called_off
+}
+
 /// Asks these mirrors for a file, in this order. `take` reads one download and checks it.
 pub(crate) async fn read<'a, T, Taking: Future<Output = Result<T, Error>>>(
     mirrors: impl IntoIterator<Item = &'a Mirror>,
@@ -217,27 +282,23 @@ pub(crate) async fn read<'a, T, Taking: Future<Output = Result<T, Error>>>(
     take: impl Fn(Download) -> Taking,
 ) -> Result<T, Error> {
     let mut unasked = Vec::from_iter(mirrors);
-    unasked.reverse();
     let mut attempts: Vec<Attempt> = Vec::new();
     let mut under_way = FuturesUnordered::new();
     let mut failure = None;
     let mut ticks = interval_at(Instant::now() + TICK, TICK);
     ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
     loop {
-        if attempts.iter().all(|attempt| attempt.has_failed || attempt.slow_ticks > 0)
-            && let Some(mirror) = unasked.pop()
+        // A download that is fast, and only lasts too long, may be of no use at all.
+        let pace =
+            attempts.iter().filter(|attempt| !attempt.has_ended).filter_map(Attempt::slow_pace).max().unwrap_or(0);
+        if attempts.iter().all(|attempt| attempt.has_ended || attempt.slow_ticks > 0)
+            && let Some(next) = unasked.iter().position(|mirror| mirror.may_beat(pace))
         {
+            let mirror = unasked.remove(next);
             let download = Download::start(mirror, name, bytes_max);
             let received = download.received.clone();
-            let (index, taking) = (attempts.len(), take(download));
-            attempts.push(Attempt {
-                mirror,
-                received,
-                received_by_last_tick: 0,
-                ticks: 0,
-                slow_ticks: 0,
-                has_failed: false,
-            });
+            let (index, (taking, abort)) = (attempts.len(), abortable(take(download)));
+            attempts.push(Attempt::new(mirror, received, abort));
             under_way.push(async move { (index, taking.await) });
             ticks.reset();
         }
@@ -245,20 +306,25 @@ pub(crate) async fn read<'a, T, Taking: Future<Output = Result<T, Error>>>(
             biased;
             ended = under_way.next() => ended,
             _ = ticks.tick() => {
-                attempts.iter_mut().filter(|attempt| !attempt.has_failed).for_each(Attempt::tick);
+                attempts.iter_mut().filter(|attempt| !attempt.has_ended).for_each(Attempt::tick);
+                unasked.extend(call_off_vain_hedges(&mut attempts));
                 continue;
             }
         };
         match ended {
             None => return Err(failure.expect("a store has a mirror, and each has failed")),
-            Some((winner, Ok(taken))) => {
-                attempts[..winner].iter().filter(|attempt| !attempt.has_failed).for_each(Attempt::blame);
+            Some((_, Err(Aborted))) => {}
+            Some((winner, Ok(Ok(taken)))) => {
+                attempts[..winner].iter().filter(|attempt| !attempt.has_ended).for_each(Attempt::blame);
                 if attempts[winner].slow_ticks < SLOW_TICKS_MAX {
                     attempts[winner].mirror.note(None);
                 }
+                if attempts[winner].ticks == 0 {
+                    attempts[winner].mirror.note_slow_pace(None);
+                }
                 return Ok(taken);
             }
-            Some((index, Err(error))) => {
+            Some((index, Ok(Err(error)))) => {
                 let trouble = match error {
                     Error::Unreachable { .. } => Trouble::Down,
                     Error::Missing(_) | Error::Damaged { .. } | Error::Replaced(_) | Error::Format { .. } => {
@@ -266,7 +332,7 @@ pub(crate) async fn read<'a, T, Taking: Future<Output = Result<T, Error>>>(
                     }
                     _ => return Err(error),
                 };
-                attempts[index].has_failed = true;
+                attempts[index].has_ended = true;
                 attempts[index].mirror.note(Some(trouble));
                 if !unasked.is_empty() || !under_way.is_empty() {
                     warn!("{error}");
@@ -283,9 +349,43 @@ pub(crate) async fn read<'a, T, Taking: Future<Output = Result<T, Error>>>(
 #[cfg(test)]
 mod tests {
     use futures::FutureExt;
+    use object_store::chunked::ChunkedStore;
+    use object_store::memory::InMemory;
 
     use super::*;
     use crate::folder::THREADS_MAX;
+
+    /// Reads a file of 100 chunks `times` times, from mirrors that take these milliseconds for a chunk. Returns the chunks
+    /// that they sent, and the seconds that it took.
+    async fn read_slowly(chunk_ms: [u64; 3], times: usize) -> (usize, u64) {
+        let objects = Arc::new(ChunkedStore::new(Arc::new(InMemory::new()), 10));
+        objects.put(&"file".into(), vec![0; 1000].into()).await.unwrap();
+        let source = Source::Url(objects, Path::default());
+        let mirrors = chunk_ms.map(|ms| Mirror { source: source.clone(), ..Mirror::open(&ms.to_string()).unwrap() });
+        let (sent, began) = (AtomicUsize::new(0), Instant::now());
+        let take = async |mut file: Download| {
+            while file.next().await?.is_some() {
+                sent.fetch_add(1, Ordering::Relaxed);
+                tokio::time::sleep(Duration::from_millis(file.place.trim_end_matches("/file").parse().unwrap())).await;
+            }
+            Ok(())
+        };
+        for _ in 0..times {
+            timeout(Duration::from_secs(600), read(&mirrors, "file", 1000, take)).await.expect("it hangs").unwrap();
+        }
+        (sent.into_inner(), began.elapsed().as_secs())
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn mirrors_that_are_all_busy_send_a_file_about_once() {
+        let (chunks, seconds) = read_slowly([100; 3], 5).await;
+        assert!(chunks < 550 && seconds == 50, "{chunks} chunks in {seconds} s");
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_slow_mirror_still_helps_one_that_is_far_slower() {
+        assert_eq!(read_slowly([1000, 1000, 100], 2).await.1, (4 + 10) + (2 + 10));
+    }
 
     #[tokio::test]
     async fn a_folder_that_hangs_is_named_and_passed_over() {
