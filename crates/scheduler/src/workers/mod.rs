@@ -2,6 +2,7 @@
 
 mod detector;
 mod flapping;
+mod slow_zones;
 mod speed;
 mod worker;
 
@@ -54,6 +55,8 @@ pub(crate) struct Workers {
     by_name: HashMap<Arc<str>, WorkerId>,
     by_link: FxHashMap<LinkId, WorkerId>,
     round_trips: RoundTrips,
+    /// The zones that are given no new work.
+    slow_zones: Vec<Arc<str>>,
     /// By SRS: the median of the usual paces.
     typical_paces: BTreeMap<SrsId, f32>,
     /// What the failure detector goes by. The scheduler keeps it up to date.

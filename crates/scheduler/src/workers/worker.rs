@@ -7,6 +7,7 @@ use std::time::Duration;
 use tutti_protocol::{Ability, KeySetId, NamedKeys, RunId, SrsId, Tag, TaskId, Usage};
 
 use super::detector::Contact;
+use super::slow_zones::AnswerTimes;
 use super::speed::Pace;
 use crate::LinkId;
 
@@ -81,6 +82,7 @@ pub(crate) struct Worker {
     pub link: Option<LinkId>,
     pub health: Health,
     pub contact: Contact,
+    pub answer_times: AnswerTimes,
     /// Whether it wants to stop, or an operator wants it to.
     pub is_draining: bool,
     /// Whether it has said that it is draining. It will then tell the next leader too.
