@@ -74,6 +74,12 @@ impl KeyStore {
         })
     }
 
+    /// The same store, with the mirrors of another that has the same set of keys.
+    pub fn or(mut self, other: KeyStore) -> Self {
+        self.mirrors.extend(other.mirrors);
+        self
+    }
+
     /// One store with the mirrors of all these, for an object that each of them has. There must be at least one.
     pub(crate) fn union<'a>(stores: impl IntoIterator<Item = &'a KeyStore>) -> Self {
         let mirrors = Vec::from_iter(stores.into_iter().flat_map(|store| store.mirrors.clone()));

@@ -76,7 +76,12 @@ impl Keys {
     }
 
     fn named(&self) -> NamedKeys {
-        NamedKeys { name: "first".into(), manifest: self.manifest.digest().0, srs: self.manifest.srs() }
+        NamedKeys {
+            name: "first".into(),
+            other_folders: Vec::new(),
+            manifest: self.manifest.digest().0,
+            srs: self.manifest.srs(),
+        }
     }
 
     fn cached_file(&self) -> PathBuf {

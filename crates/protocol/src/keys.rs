@@ -9,6 +9,8 @@ use crate::SliceId;
 pub struct NamedKeys {
     /// Its folder there.
     pub name: String,
+    /// The folders in which other queues have the same set. They serve as mirrors.
+    pub other_folders: Vec<String>,
     /// The digest of its manifest.
     pub manifest: [u8; 32],
     /// The slices' keys that it uses.

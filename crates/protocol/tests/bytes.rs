@@ -64,9 +64,9 @@ fn from_a_coordinator() {
     ];
     check(&[(Down::Bundle(bundle), &format!("0303{}", entries.concat()))]);
     let ledger = LedgerIdentity { id: LedgerId { made_ms: 1, random: 2 }, restore_epoch: 3, is_embedded: true };
-    let keys = NamedKeys { name: "n".into(), manifest: [1; 32], srs: SrsId(6) };
+    let keys = NamedKeys { name: "n".into(), other_folders: vec!["o".into()], manifest: [1; 32], srs: SrsId(6) };
     check(&[
-        (Down::Order(Order::KeySets(vec![keys])), &format!("000001016e{}06", "01".repeat(32))),
+        (Down::Order(Order::KeySets(vec![keys])), &format!("000001016e01016f{}06", "01".repeat(32))),
         (Down::Order(Order::Batches(vec![JobId(7), JobId(8)])), "0001020708"),
         (Down::Order(Order::Assign(assignment)), "000207ac020101010101010101030102696e0109010163820405"),
         (Down::Order(Order::Discard(RUN)), "000307ac02"),

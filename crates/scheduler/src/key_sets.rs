@@ -3,7 +3,7 @@
 //! A slice's key depends on the ceremony and the shape, and not on the circuit. So all the sets that name one
 //! structured reference string (SRS) share one [`Placement`].
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Index;
 use std::sync::Arc;
 use std::time::Duration;
@@ -87,8 +87,16 @@ impl KeySets {
 
         let mut before = std::mem::take(&mut self.list);
         let mut slices_by_srs = BTreeMap::<SrsId, u32>::new();
-        for (_, record) in records {
-            let keys = NamedKeys { name: record.name.clone(), manifest: record.manifest, srs: SrsId(record.srs) };
+        for (_, record) in &records {
+            let others =
+                records.iter().filter(|(_, other)| other.manifest == record.manifest && other.name != record.name);
+            let other_folders = Vec::from_iter(BTreeSet::from_iter(others.map(|(_, other)| other.name.clone())));
+            let keys = NamedKeys {
+                name: record.name.clone(),
+                other_folders,
+                manifest: record.manifest,
+                srs: SrsId(record.srs),
+            };
             let most = slices_by_srs.entry(keys.srs).or_default();
             *most = record.slices.max(*most);
             if let Some(index) = before.iter().position(|known| known.keys.id() == keys.id()) {

@@ -5,7 +5,7 @@ use std::time::Instant;
 
 use tokio::task::JoinSet;
 use tracing::{error, info};
-use tutti_keys::SliceKeys;
+use tutti_keys::{KeySet, SliceKeys};
 use tutti_protocol::{KeyId, SrsId};
 
 use crate::pools::{new_pool, run_on};
@@ -46,7 +46,9 @@ async fn fetch(worker: &Worker, key: KeyId, threads: usize) -> anyhow::Result<()
         if let [set] = sets.as_slice() {
             set.assets.fetch(key.slice)?;
         }
-        cache.fetch(&Vec::from_iter(sets.iter().map(|set| &set.keys)), key.slice)
+        let keys =
+            Vec::from_iter(sets.iter().map(|set| KeySet { store: set.folders.lock().clone(), ..set.keys.clone() }));
+        cache.fetch(&Vec::from_iter(&keys), key.slice)
     };
     let pool = new_pool("keys", threads, worker.options.nice + KEY_THREAD_NICENESS)?;
     Ok(run_on(&pool, fetch).await?)

@@ -9,6 +9,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Result;
+use parking_lot::Mutex;
 use tokio::task::JoinSet;
 use tracing::{error, info, warn};
 use tutti_keys::{AssetCache, Hash, INSECURE_WARNING, KeySet, KeyStore};
@@ -22,10 +23,14 @@ use crate::{RETRY_PAUSE, Worker, fetcher};
 /// The pause before a set is opened again doubles up to this, since every worker may be asking the key store.
 const RETRY_PAUSE_MAX: Duration = Duration::from_secs(16);
 
+/// All the folders that have one set. They change as queues with that set come and go, while the set stays open.
+type Folders = Arc<Mutex<KeyStore>>;
+
 /// A set of keys that the worker can prove with.
 pub(crate) struct OpenSet {
     pub named: NamedKeys,
     pub keys: KeySet,
+    pub folders: Folders,
     pub assets: Arc<AssetCache>,
     pub prover: Box<dyn SetProver>,
 }
@@ -37,11 +42,17 @@ struct Tasks {
     fetchers: BTreeMap<SrsId, JoinSet<()>>,
 }
 
-/// The task that keeps one set open. It is replaced if the leader names another folder for the set.
+/// The task that keeps one set open. It is replaced if the leader names another first folder for the set.
 struct Keeper {
     named: NamedKeys,
-    store: KeyStore,
+    folders: Folders,
     _task: JoinSet<()>,
+}
+
+impl Keeper {
+    fn serves(&self, named: &NamedKeys) -> bool {
+        self.named.manifest == named.manifest && self.named.name == named.name
+    }
 }
 
 /// Follows the leader's list of the sets in service, and reports the problems of their stores.
@@ -58,7 +69,7 @@ pub(crate) async fn follow(worker: Arc<Worker>) -> Infallible {
             in_service = sets;
         }
         recount_runs(&worker);
-        let of_store = |keeper: &Keeper| std::iter::repeat(keeper.named.id()).zip(keeper.store.problems());
+        let of_store = |keeper: &Keeper| std::iter::repeat(keeper.named.id()).zip(keeper.folders.lock().problems());
         let latest = Vec::from_iter(tasks.keepers.iter().flat_map(of_store));
         if latest != problems {
             problems = latest.clone();
@@ -69,7 +80,7 @@ pub(crate) async fn follow(worker: Arc<Worker>) -> Infallible {
 
 impl Tasks {
     async fn close_all_but(&mut self, worker: &Arc<Worker>, sets: Vec<NamedKeys>) {
-        self.keepers.retain(|keeper| sets.contains(&keeper.named));
+        self.keepers.retain(|keeper| sets.iter().any(|named| keeper.serves(named)));
         self.fetchers.retain(|&srs, _| sets.iter().any(|named| named.srs == srs));
         let closed = Vec::from_iter(
             worker.open_sets.lock().extract_if(.., |&set, _| sets.iter().all(|named| named.id() != set)),
@@ -93,25 +104,35 @@ impl Tasks {
         if self.keepers.iter().any(|keeper| keeper.named == *named) {
             return;
         }
-        // The store is opened afresh, so that it shares no threads or connections with another set's.
-        let store = KeyStore::open(&worker.options.keys).and_then(|store| store.named(&named.name));
-        match store.and_then(|store| store.with_own_copy(&worker.cache.set_dir(named))) {
-            Ok(store) => {
-                let (worker, its_name, its_store) = (worker.clone(), named.clone(), store.clone());
-                let open = move || keep_open(worker.clone(), its_name.clone(), its_store.clone());
-                let _task = JoinSet::from_iter([keep_running("opens a set of keys", open)]);
-                self.keepers.push(Keeper { named: named.clone(), store, _task });
+        match (open_store(worker, named), self.keepers.iter_mut().find(|keeper| keeper.serves(named))) {
+            (Ok(store), Some(keeper)) => {
+                *keeper.folders.lock() = store;
+                keeper.named = named.clone();
             }
-            Err(error) => report_unable(worker, named, error.to_string()),
+            (Ok(store), None) => {
+                let folders = Folders::new(store.into());
+                let (worker, its_name, its_folders) = (worker.clone(), named.clone(), folders.clone());
+                let open = move || keep_open(worker.clone(), its_name.clone(), its_folders.clone());
+                let _task = JoinSet::from_iter([keep_running("opens a set of keys", open)]);
+                self.keepers.push(Keeper { named: named.clone(), folders, _task });
+            }
+            (Err(error), _) => report_unable(worker, named, error.to_string()),
         }
     }
 }
 
+/// The store is opened afresh, so that it shares no threads or connections with another set's.
+fn open_store(worker: &Worker, named: &NamedKeys) -> Result<KeyStore, tutti_keys::Error> {
+    let top = KeyStore::open(&worker.options.keys)?;
+    let first = top.named(&named.name)?.with_own_copy(&worker.cache.set_dir(named))?;
+    named.other_folders.iter().try_fold(first, |store, folder| Ok(store.or(top.named(folder)?)))
+}
+
 /// Opens a set, and opens it again whenever the worker has been unable to prove with it.
-async fn keep_open(worker: Arc<Worker>, named: NamedKeys, store: KeyStore) {
+async fn keep_open(worker: Arc<Worker>, named: NamedKeys, folders: Folders) {
     let mut pause = RETRY_PAUSE;
     loop {
-        match open_and_serve(&worker, &named, &store).await {
+        match open_and_serve(&worker, &named, &folders).await {
             Ok(()) => pause = RETRY_PAUSE,
             Err(error) => {
                 worker.seniority.lock().set_claim(named.id(), false);
@@ -151,12 +172,13 @@ fn report_unable(worker: &Worker, named: &NamedKeys, reason: String) {
 }
 
 /// Opens a set, and returns once the agenda has closed it.
-async fn open_and_serve(worker: &Arc<Worker>, named: &NamedKeys, store: &KeyStore) -> Result<()> {
-    let keys = KeySet::open_with_digest(store.clone(), Hash(named.manifest)).await?;
+async fn open_and_serve(worker: &Arc<Worker>, named: &NamedKeys, folders: &Folders) -> Result<()> {
+    let store = folders.lock().clone();
+    let keys = KeySet::open_with_digest(store, Hash(named.manifest)).await?;
     // The set's first executors end with these threads, which start them.
     let pool = new_pool("keys", worker.threads, worker.options.nice)?;
-    let (for_pool, named) = (worker.clone(), named.clone());
-    let set = Arc::new(run_on(&pool, move || open(&for_pool, named, keys)).await?);
+    let (for_pool, named, folders) = (worker.clone(), named.clone(), folders.clone());
+    let set = Arc::new(run_on(&pool, move || open(&for_pool, named, keys, folders)).await?);
     let (id, runs_max) = (set.named.id(), set.prover.runs_max(worker));
     info!(keys = set.named.name, runs_max, "ready to prove");
     worker.open_sets.lock().insert(id, set.clone());
@@ -187,7 +209,7 @@ async fn open_and_serve(worker: &Arc<Worker>, named: &NamedKeys, store: &KeyStor
 
 /// A set is open only once the circuit's files are on disk for the keys that are held, since the leader may give the
 /// worker any of those slices.
-fn open(worker: &Worker, named: NamedKeys, mut keys: KeySet) -> Result<OpenSet> {
+fn open(worker: &Worker, named: NamedKeys, mut keys: KeySet, folders: Folders) -> Result<OpenSet> {
     if keys.manifest.is_insecure() {
         warn!(keys = named.name, "{INSECURE_WARNING}");
     }
@@ -197,7 +219,7 @@ fn open(worker: &Worker, named: NamedKeys, mut keys: KeySet) -> Result<OpenSet> 
     fetch_assets(&assets, &held)?;
     let prover = prover::open(worker, named.id(), &keys)?;
     tutti_kernels::release_free_heap();
-    Ok(OpenSet { named, keys, assets, prover })
+    Ok(OpenSet { named, keys, folders, assets, prover })
 }
 
 fn fetch_assets(assets: &AssetCache, slices: &[SliceId]) -> Result<(), tutti_keys::Error> {

@@ -57,7 +57,12 @@ impl Scheduler {
         let others = self.queues.iter().filter(|queue| **queue.name() != *name);
         let mut demands =
             Vec::from_iter(others.filter_map(|queue| self.demand_of(queue, Estimate::EnoughWhenFull, ANY_SIZE)));
-        let keys = NamedKeys { name: keys.name.clone(), manifest: keys.manifest, srs: SrsId(keys.srs) };
+        let keys = NamedKeys {
+            name: keys.name.clone(),
+            other_folders: Vec::new(),
+            manifest: keys.manifest,
+            srs: SrsId(keys.srs),
+        };
         let learned = self.key_sets.costs(keys.id()).cloned();
         let costs = learned.unwrap_or_else(|| Costs::new(workload.clone()));
         let early_share = self.queues.named(name).map_or(0.0, |queue| queue.history.early_share);

@@ -132,7 +132,7 @@ pub fn agenda(boot: u32, slices: impl IntoIterator<Item = SliceId>) -> Agenda<()
 
 pub fn agenda_with_cores(cores: u32, boot: u32, slices: impl IntoIterator<Item = SliceId>) -> Agenda<()> {
     let mut agenda = Agenda::new(Machine { cores, disk_bytes: 0, point_ns: 1 }, boot, slices.into_iter().map(key));
-    let keys = NamedKeys { name: String::new(), manifest: MANIFEST, srs: SRS };
+    let keys = NamedKeys { name: String::new(), other_folders: Vec::new(), manifest: MANIFEST, srs: SRS };
     agenda.handle(Order::KeySets(vec![keys]), &mut Vec::new());
     tend_keys(&mut agenda, 0, &mut Vec::new());
     agenda

@@ -189,7 +189,6 @@ async fn a_fleets_settings_do_not_mean_removed_keys_that_are_also_at_the_top() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "known issue: the other folder is not tried")]
 async fn a_missing_folder_does_not_stop_a_queue_that_has_the_same_keys_in_its_own() {
     let mut cluster = Cluster::start(&format!("{TINY} --workers 1")).await;
     for queue in ["lost", "whole"] {
@@ -208,5 +207,5 @@ async fn a_missing_folder_does_not_stop_a_queue_that_has_the_same_keys_in_its_ow
         has_opened_both() || count("cannot open the keys") >= 3
     })
     .await;
-    assert!(has_opened_both(), "known issue: the other folder is not tried");
+    assert!(has_opened_both(), "the other folder is not tried");
 }
