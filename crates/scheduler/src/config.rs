@@ -6,6 +6,9 @@ use tutti_ledger::{Digest, QueueSettings};
 
 use crate::Tuning;
 
+/// With this many slices for each worker, six copies of each key balance the work as well as eight.
+const MANY_SLICES_EACH: u32 = 8;
+
 /// The scheduler's settings.
 #[derive(Clone, Debug)]
 pub struct Config {
@@ -64,9 +67,11 @@ impl Config {
         }
     }
 
-    /// How many workers hold each key of a circuit of `slices` slices.
-    pub fn key_copies(&self, _slices: u32) -> usize {
-        self.tuning.key_copies.unwrap_or(8)
+    /// How many workers hold each key of a circuit of `slices` slices. A late worker can be helped by any holder of any
+    /// of its slices, so the more slices it has, the fewer copies it takes: journal/zones.md.
+    pub fn key_copies(&self, slices: u32) -> usize {
+        let by_fleet = if slices / self.workers_expected >= MANY_SLICES_EACH { 6 } else { 8 };
+        self.tuning.key_copies.unwrap_or(by_fleet)
     }
 
     /// The most keys of a circuit of `slices` slices that a worker is asked to hold for each of its cores, and so the

@@ -38,7 +38,7 @@ pub fn print(table: Table, fleet: Fleet, seeds: u64) -> Result<(), Violation> {
 
 fn copies(mut fleet: Fleet, seeds: u64) -> Result<(), Violation> {
     println!("Filled for {:?}: copies | calm | stragglers | a zone lost | the batch after", fleet.fill_time);
-    for copies in [2, 3, 4, 5, 6, 8, 12] {
+    for copies in [3, 4, 6, 8, 12] {
         fleet.tuning.key_copies = Some(copies);
         let calm = each(seeds, |seed, _| fleet.waits(seed, &[]))?.concat();
         let stragglers = each(seeds, |seed, _| fleet.waits(seed, &fleet.stragglers()))?.concat();
@@ -50,21 +50,27 @@ fn copies(mut fleet: Fleet, seeds: u64) -> Result<(), Violation> {
 }
 
 fn loss(fleet: Fleet, seeds: u64) -> Result<(), Violation> {
-    println!("Filled for {:?}: with the leader | wait | excess | idle | next wait | keys fetched", fleet.fill_time);
+    println!("Filled for {:?}: with the leader | wait | excess | next wait | keys fetched", fleet.fill_time);
     for has_leader in [false, true] {
         let losses = each(seeds, |seed, share| fleet.lose_zone(seed, share, has_leader))?;
-        let row = figures(&losses, |it| [it.wait, it.excess, it.idle, it.next_wait, it.keys_fetched.into()]);
+        let row = figures(&losses, |it| [it.wait, it.excess, it.next_wait, it.keys_fetched.into()]);
         println!("{has_leader} | {row}");
     }
     Ok(())
 }
 
 fn slow(fleet: Fleet, seeds: u64) -> Result<(), Violation> {
-    println!("Filled for {:?}: the zone | the waits of four batches", fleet.fill_time);
+    println!(
+        "Filled for {:?}: the zone, with its bandwidth if there were 128 workers | the waits of four batches",
+        fleet.fill_time
+    );
     let paths = [(1, 0.0, 8e3), (50, 0.0, 8e3), (250, 0.0, 8e3), (600, 0.0, 8e3), (2000, 0.0, 8e3), (1, 5.0, 8e3)];
-    let more = [(1, 20.0, 8e3), (1, 0.0, 20.0), (1, 0.0, 5.0), (1, 0.0, 1.0), (100, 5.0, 20.0), (300, 10.0, 10.0)];
+    let more = [(1, 20.0, 8e3), (1, 0.0, 30.0), (1, 0.0, 10.0), (1, 0.0, 1.0), (100, 5.0, 100.0), (300, 10.0, 10.0)];
     let named = |(ms, percent, mbit): (u64, f64, f64)| {
-        (format!("{ms} ms, {percent}% lost, {mbit} Mbit/s"), Fleet::slow_zone(path(ms, percent, mbit)))
+        (
+            format!("{ms} ms, {percent}% lost, {mbit} Mbit/s"),
+            Fleet::slow_zone(path(ms, percent, mbit * f64::from(fleet.workers) / 128.0)),
+        )
     };
     for (name, fault) in paths.into_iter().chain(more).map(named).chain([("dead".into(), Fleet::lost_zone(false))]) {
         let waits = each(seeds, |seed, _| fleet.waits(seed, &[fault]))?;

@@ -67,6 +67,9 @@ enum Command {
         /// The largest rollup's slices [default: 1,364 for 128 workers]
         #[arg(long)]
         slices: Option<u32>,
+        /// One-core machines of this kind instead.
+        #[arg(long, value_enum)]
+        size: Option<Size>,
         #[arg(long, default_value_t = 16)]
         seeds: u64,
     },
@@ -121,6 +124,12 @@ enum Size {
     Plain,
 }
 
+impl Size {
+    fn machines(self) -> Machines {
+        [Machines::SMALL, Machines::FINE, Machines::RESTLESS, Machines::REAL][self as usize]
+    }
+}
+
 fn main() -> ExitCode {
     let result = match Command::parse() {
         Command::Chaos { from, seeds, draw } => return chaos(from..from + seeds, draw),
@@ -130,14 +139,16 @@ fn main() -> ExitCode {
             run(&scenario).map(drop)
         }
         Command::Stragglers { slices, workers, size, cores, seeds, calm, warm_ups } => {
-            let machines = [Machines::SMALL, Machines::FINE, Machines::RESTLESS, Machines::REAL][size as usize];
+            let machines = size.machines();
             let setup = Setup { warm_ups, ..Setup::new(slices, workers, Machines { cores, ..machines }) };
             stragglers(setup, seeds, calm)
         }
         Command::Loads { seeds } => loads(seeds),
-        Command::Fleet { table, workers, slices, seeds } => {
+        Command::Fleet { table, workers, slices, size, seeds } => {
             let fleet = Fleet::of(workers);
-            fleet_tables::print(table, Fleet { slices: slices.unwrap_or(fleet.slices), ..fleet }, seeds)
+            let machines =
+                size.map_or(fleet.machines, |size| Machines { zones: fleet.machines.zones, ..size.machines() });
+            fleet_tables::print(table, Fleet { slices: slices.unwrap_or(fleet.slices), machines, ..fleet }, seeds)
         }
         Command::Backlog => backlog(),
         Command::Scale => scale(),

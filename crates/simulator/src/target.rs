@@ -43,10 +43,8 @@ pub struct Fleet {
 pub struct Loss {
     /// The wait of the batch in hand.
     pub wait: f64,
-    /// The same, less what the remaining cores need: the rest of a calm batch, in proportion to the cores that are left.
+    /// The same, less what the remaining cores need. That allows nothing for building the lost slices' state again.
     pub excess: f64,
-    /// The same, less also the remaining cores' time for the work that is done again.
-    pub idle: f64,
     /// The wait of the next batch, which has only the remaining workers.
     pub next_wait: f64,
     /// The keys that were fetched for the loss.
@@ -78,6 +76,11 @@ impl Fleet {
         let downloads = Downloads { connection: GIGABIT / 2.0, worker: GIGABIT, store: GIGABIT * f64::from(workers) };
         let slices = 1364 * workers / 128;
         Fleet { workers, slices, machines, downloads, tuning: Tuning::default(), fill_time: Duration::ZERO }
+    }
+
+    /// The same fleet on machines that all have one speed, so that two runs differ only by their faults.
+    pub fn steady(&self) -> Fleet {
+        Fleet { machines: Machines { spread: 0.0, noisy_share: 0.0, ..self.machines }, ..*self }
     }
 
     /// The warm-ups, and then `batches` more of the largest rollup, one after the other.
@@ -117,20 +120,23 @@ impl Fleet {
 
     /// A zone loses power once this `share` of a calm batch's wait has passed.
     pub fn lose_zone(&self, seed: u64, share: f64, has_leader: bool) -> Result<Loss, Violation> {
-        let calm = self.wait(&run(&self.scenario(seed, 1))?, WARM_UPS);
+        let calm = self.calm_wait(seed)?;
         let mut scenario = self.scenario(seed, 2);
         let after = self.fill_time + Duration::from_secs_f64(calm * share);
         scenario.faults.push((When { batch: WARM_UPS, after }, Fleet::lost_zone(has_leader)));
         let record = run(&scenario)?;
-        let remaining = f64::from(self.workers - self.workers.div_ceil(3));
-        let needed = calm * (share + (1.0 - share) * f64::from(self.workers) / remaining);
-        let [before, batch] = [&record.batches[WARM_UPS - 1], &record.batches[WARM_UPS]];
-        let done_again = batch.busy.as_secs_f64() * (1.0 - before.work / batch.work).max(0.0) / (8.0 * remaining);
+        let slowdown = f64::from(self.workers) / f64::from(self.workers - self.workers.div_ceil(3));
+        let needed = if has_leader {
+            // The zone's replies are lost with the leader, so all its work is done again, that before the seal too.
+            let whole = Fleet { fill_time: Duration::ZERO, ..*self };
+            calm + if self.fill_time.is_zero() { calm } else { whole.calm_wait(seed)? } * (slowdown - 1.0)
+        } else {
+            calm + calm * (1.0 - share) * (slowdown - 1.0)
+        };
         let wait = self.wait(&record, WARM_UPS);
         Ok(Loss {
             wait,
             excess: wait - needed,
-            idle: wait - needed - done_again,
             next_wait: self.wait(&record, WARM_UPS + 1),
             keys_fetched: record.keys_fetched - record.keys_fetched_at_start,
         })
@@ -138,9 +144,8 @@ impl Fleet {
 
     /// A machine with an empty disk joins the busy fleet, this long into a batch.
     pub fn join(&self, seed: u64, after: Duration) -> Result<Arrival, Violation> {
-        let mut scenario = self.scenario(seed, 9);
         // Its share would otherwise depend on its speed.
-        (scenario.machines.spread, scenario.machines.noisy_share) = (0.0, 0.0);
+        let mut scenario = self.steady().scenario(seed, 9);
         scenario.faults.push((When { batch: WARM_UPS, after }, Fault::Join { workers: 1 }));
         let record = run(&scenario)?;
         let (worker, joined_at) = (&record.workers[&self.workers], record.batches[WARM_UPS].submitted_at + after);
@@ -180,6 +185,10 @@ impl Fleet {
         let when = When { batch: 3, after: SLOT + Duration::from_secs(1) };
         scenario.faults.extend(faults.iter().map(|&fault| (when, fault)));
         scenario
+    }
+
+    fn calm_wait(&self, seed: u64) -> Result<f64, Violation> {
+        Ok(self.wait(&run(&self.scenario(seed, 1))?, WARM_UPS))
     }
 
     fn wait(&self, record: &Record, batch: usize) -> f64 {

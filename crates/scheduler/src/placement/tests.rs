@@ -1,3 +1,5 @@
+mod zones;
+
 use std::time::Duration;
 
 use rand::seq::{IteratorRandom, SliceRandom};

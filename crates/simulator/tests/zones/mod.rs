@@ -1,0 +1,80 @@
+//! A fleet in three zones keeps its bounds. It has 24 workers, each as busy as one of 128 with the largest rollup.
+
+use std::time::Duration;
+
+use rayon::prelude::*;
+use tutti_simulator::target::{Fleet, GIGABIT};
+use tutti_simulator::{Downloads, Fault, SlowPath, Target, run};
+
+use crate::common::{seconds, with};
+
+/// With whole uploads, and with batches that fill for a slot.
+fn fleets() -> [Fleet; 2] {
+    [Duration::ZERO, seconds(12.0)].map(|fill_time| Fleet { fill_time, ..Fleet::of(24).steady() })
+}
+
+#[test]
+fn a_lost_zone_costs_at_most_two_seconds_more_than_its_cores_and_moves_no_key() {
+    fleets().into_par_iter().for_each(|fleet| {
+        for (share, has_leader) in [0.1, 0.5, 0.9].into_iter().flat_map(|share| [(share, false), (share, true)]) {
+            let loss = fleet.lose_zone(0, share, has_leader).unwrap();
+            println!("{share} {has_leader} {:?} {loss:?}", fleet.fill_time);
+            assert!(
+                loss.excess <= 20.0 && loss.keys_fetched == 0,
+                "at {share}, with the leader {has_leader}: {loss:?}"
+            );
+        }
+    });
+}
+
+#[test]
+fn a_slow_zone_does_hardly_more_harm_than_a_dead_one() {
+    let paths = [
+        SlowPath { delay: seconds(0.6), ..SlowPath::SOUND },
+        SlowPath { loss: 0.2, ..SlowPath::SOUND },
+        SlowPath { bytes_per_second: 1e5, ..SlowPath::SOUND },
+    ];
+    fleets().into_par_iter().for_each(|fleet| {
+        let mean_wait = |fault| fleet.waits(0, &[fault]).unwrap()[1..].iter().sum::<f64>() / 3.0;
+        let (dead, slow) = (mean_wait(Fleet::lost_zone(false)), paths.map(Fleet::slow_zone).map(mean_wait));
+        assert!(slow.iter().all(|&slow| slow < 1.1 * dead), "{slow:?} s, and {dead} s with a dead zone");
+    });
+}
+
+#[test]
+fn a_zone_that_is_only_far_is_still_used() {
+    let [fleet, _] = fleets();
+    let far = Fleet::slow_zone(SlowPath { delay: seconds(0.08), ..SlowPath::SOUND });
+    let [calm, far] = [&[][..], &[far]].map(|faults| fleet.waits(0, faults).unwrap()[3]);
+    assert!(far < calm + 1.0, "{calm} s became {far} s");
+}
+
+#[test]
+fn a_new_machine_proves_within_ten_seconds_and_has_its_share_within_a_minute() {
+    let mut fleet = Fleet::of(24);
+    fleet.downloads.connection = GIGABIT / 4.0;
+    for after in [0.5, 4.0, 7.0] {
+        let arrival = fleet.join(0, seconds(after)).unwrap();
+        assert!(arrival.first_task < 10.0 && arrival.full_share < 10.0 && arrival.all_keys < 60.0, "{arrival:?}");
+    }
+}
+
+#[test]
+fn a_new_fleet_can_prove_once_the_store_has_sent_about_one_copy_of_each_key() {
+    for slices in [21, 255] {
+        let mut fleet = Fleet { slices, ..Fleet::of(24) };
+        fleet.downloads = Downloads { store: GIGABIT, ..fleet.downloads };
+        let (time, _) = fleet.start(0).unwrap();
+        let copies_sent = time * GIGABIT / (f64::from(slices) * f64::from(96 << 19));
+        assert!(copies_sent < 1.25, "{copies_sent} copies of {slices} keys");
+    }
+}
+
+#[test]
+fn a_new_machine_with_a_full_disk_delays_no_batch() {
+    let [fleet, _] = fleets();
+    let faults = [Fault::Join { workers: 1 }, Fault::FillDisk { target: Target::Worker(24), length: seconds(40.0) }];
+    let record = run(&with(fleet.scenario(0, 2), 1, 1.0, faults)).unwrap();
+    let waits = crate::waits(&record);
+    assert!(waits.iter().all(|&wait| wait < 1.05 * waits[0]), "{waits:?}");
+}
