@@ -18,9 +18,8 @@ fn a_lost_zone_costs_at_most_two_seconds_more_than_its_cores_and_moves_no_key() 
     fleets().into_par_iter().for_each(|fleet| {
         for (share, has_leader) in [0.1, 0.5, 0.9].into_iter().flat_map(|share| [(share, false), (share, true)]) {
             let loss = fleet.lose_zone(0, share, has_leader).unwrap();
-            println!("{share} {has_leader} {:?} {loss:?}", fleet.fill_time);
             assert!(
-                loss.excess <= 20.0 && loss.keys_fetched == 0,
+                loss.excess <= 2.0 && loss.keys_fetched == 0,
                 "at {share}, with the leader {has_leader}: {loss:?}"
             );
         }
