@@ -26,6 +26,7 @@
 
 mod archive;
 mod chaos;
+pub mod churn;
 mod disasters;
 mod history;
 pub mod loads;
@@ -43,8 +44,8 @@ mod zones;
 pub use model::{slice_cost, tasks};
 pub use referee::{BatchRecord, QueueRecord, Record, Tally, Violation, WorkerRecord};
 pub use scenario::{
-    Archiving, Batch, Defect, Disaster, Downloads, Fault, Filling, Flaw, Interruption, Keys, Kind, LeaderCosts, Lie,
-    Machines, Network, Operation, Outage, Queue, Scenario, SlowPath, Target, When,
+    Archiving, Batch, Defect, Departure, Disaster, Downloads, Fault, Filling, Flaw, Interruption, Keys, Kind,
+    LeaderCosts, Lie, Machines, Network, Operation, Outage, Queue, Scenario, SlowPath, Target, When,
 };
 
 /// Plays a scenario to its end, or to the first broken promise.

@@ -41,6 +41,7 @@ impl Scenario {
             let loss = Fault::LoseZone { zone, length, is_cut: rng.random(), has_leader: rng.random() };
             scenario.faults.push((When { batch, after }, pick(rng, &[loss, Fault::SlowZone { zone, length, path }])));
         }
+        scenario.transient_workers = pick(rng, &[0, 0, workers / 2]);
         scenario
     }
 }

@@ -56,6 +56,7 @@ mod seniority;
 mod sets;
 mod shared;
 mod speed;
+mod stop;
 mod uplink;
 mod usage;
 
@@ -66,12 +67,11 @@ use std::time::Duration;
 
 use anyhow::Context;
 use parking_lot::Mutex;
-use tokio::signal::unix::{SignalKind, signal};
 use tracing::{info, warn};
 use tutti_kernels::Backend;
 use tutti_keys::{Cache, Catalog, KeyStore};
 use tutti_net::credentials::workers;
-use tutti_net::{Connector, host, keep_running};
+use tutti_net::{Connector, Joiner, host, keep_running};
 use tutti_protocol::{Hello, KeySetId, SrsId};
 use tutti_prover::Budget;
 use tutti_scheduler::{Agenda, Machine};
@@ -86,10 +86,8 @@ use crate::pools::new_pool;
 use crate::seniority::Seniority;
 use crate::sets::OpenSet;
 pub use crate::shared::{RunState, SharedAgenda};
-use crate::uplink::Uplink;
+use crate::uplink::{Dialler, Uplink};
 
-/// How long a worker that was asked to stop waits for the leader to take its slices away.
-const DRAIN_TIME_MAX: Duration = Duration::from_secs(80);
 /// The pause before the key store is asked again for something that it did not give.
 const RETRY_PAUSE: Duration = Duration::from_secs(2);
 /// At this niceness, fetching keys and warming caches get about a tenth of a core that is also proving. At a lower
@@ -103,7 +101,7 @@ const KEY_THREAD_NICENESS: i32 = 10;
 pub async fn run(options: Options, catalog: Arc<dyn Catalog>) -> anyhow::Result<()> {
     tutti_kernels::unmap_large_blocks_when_freed();
     let name = options.name.clone().or_else(|| workers::own_name(&options.credentials)).unwrap_or_else(host::name);
-    let connector = connector(&options.credentials, &name)?;
+    let dialler = dialler(&options.credentials, options.join_token_file.as_deref(), &name)?;
     let hello = Hello {
         name,
         host: options.host.clone().unwrap_or_else(host::name),
@@ -119,14 +117,14 @@ pub async fn run(options: Options, catalog: Arc<dyn Catalog>) -> anyhow::Result<
     let worker = Worker::start(options, catalog, boot)?;
     dial(&worker.shared, &worker.options.coordinators, |address| Uplink {
         address,
-        connector: connector.clone(),
+        dialler: dialler.clone(),
         credentials: worker.options.credentials.clone(),
         hello: hello.clone(),
         trust_poll_period: uplink::TRUST_POLL_PERIOD,
     });
     let hang_limit = worker.options.hang_limit;
     tokio::select! {
-        stopped = until_asked_to_stop(&worker.shared) => stopped,
+        stopped = stop::until_asked(&worker.shared, worker.options.drain_timeout) => stopped,
         () = worker.shared.until(|agenda| agenda.must_restart().then_some(())) => {
             warn!("restarting, since the leader doubts this worker's replies; if this recurs, test this machine's memory");
             Err(restart::restart(boot)).context("cannot execute this program again; start it again")
@@ -148,10 +146,10 @@ pub fn link(
     credentials: &Path,
 ) -> anyhow::Result<Arc<SharedAgenda>> {
     let shared = Arc::new(SharedAgenda::new(agenda, Arc::default(), coordinators));
-    let connector = connector(credentials, &hello.name)?;
+    let dialler = dialler(credentials, None, &hello.name)?;
     dial(&shared, coordinators, |address| Uplink {
         address,
-        connector: connector.clone(),
+        dialler: dialler.clone(),
         credentials: credentials.into(),
         hello: hello.clone(),
         // Each poll checks a signature, which for thousands of links takes whole cores.
@@ -160,9 +158,12 @@ pub fn link(
     Ok(shared)
 }
 
-fn connector(credentials: &Path, name: &str) -> anyhow::Result<Connector> {
+fn dialler(credentials: &Path, join_token_file: Option<&Path>, name: &str) -> anyhow::Result<Dialler> {
+    if let Some(file) = join_token_file {
+        return Ok(Dialler::JoinToken(Joiner::new(credentials, file, name)?.into()));
+    }
     let (credentials, name) = (credentials.to_owned(), name.to_owned());
-    Ok(Connector::reloading(move || workers::identity(&credentials, &name))?)
+    Ok(Dialler::Certificate(Connector::reloading(move || workers::identity(&credentials, &name))?))
 }
 
 fn dial(shared: &Arc<SharedAgenda>, coordinators: &[String], uplink_to: impl Fn(String) -> Uplink) {
@@ -230,22 +231,4 @@ impl Worker {
     fn sets_of(&self, srs: SrsId) -> Vec<Arc<OpenSet>> {
         self.open_sets.lock().values().filter(|set| set.named.srs == srs).cloned().collect()
     }
-}
-
-async fn until_asked_to_stop(shared: &SharedAgenda) -> anyhow::Result<()> {
-    let (mut interrupt, mut terminate) = (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);
-    let drain = async {
-        terminate.recv().await;
-        if shared.has_leader() {
-            info!("draining");
-            shared.update(Agenda::drain);
-            let _ = tokio::time::timeout(DRAIN_TIME_MAX, terminate.recv()).await;
-        }
-    };
-    tokio::select! {
-        () = shared.until(|agenda| agenda.is_dismissed().then_some(())) => info!("dismissed"),
-        () = drain => {}
-        _ = interrupt.recv() => {}
-    }
-    Ok(())
 }

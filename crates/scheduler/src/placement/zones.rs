@@ -92,7 +92,8 @@ impl Placement {
     /// Counts the keys whose holders are all in one zone, if the fleet is meant to be in several.
     pub(super) fn count_confined_keys(&mut self, workers: &Workers, config: &Config, now: Duration) {
         let is_short = workers.alive() < config.workers_expected;
-        let fleet = workers.iter().filter(|worker| !worker.zone.is_empty() && (is_short || worker.is_staying()));
+        let fleet = workers.iter().filter(|worker| !worker.is_forgotten);
+        let fleet = fleet.filter(|worker| !worker.zone.is_empty() && (is_short || worker.is_staying()));
         let has_several_zones = BTreeSet::from_iter(fleet.map(|worker| &worker.zone)).len() > 1;
         let is_confined = |holders: &&Vec<WorkerId>| {
             let mut zones = holders.iter().filter(|&&id| self.is_staying(id, workers)).map(|&id| &workers[id].zone);

@@ -12,18 +12,19 @@ use super::{WorkerId, Workers};
 /// A shorter round trip may only be a busy machine's, and never makes a zone slow.
 const ROUND_TRIP_MIN: Duration = Duration::from_millis(100);
 
-/// How long a worker took to answer its last two probes.
+/// How long a worker took to answer its last few probes.
 #[derive(Clone, Copy, Debug, Default)]
-pub(crate) struct AnswerTimes([Duration; 2]);
+pub(crate) struct AnswerTimes([Duration; 8]);
 
 impl AnswerTimes {
     pub fn push(&mut self, time: Duration) {
-        self.0 = [self.0[1], time];
+        self.0.rotate_right(1);
+        self.0[0] = time;
     }
 
-    /// One late answer may be from a pause, so this is the shorter.
-    fn round_trip(self) -> Duration {
-        self.0[0].min(self.0[1])
+    /// The second longest. A round waits for its unluckiest message, but one late answer may be from a pause.
+    fn round_trip(mut self) -> Duration {
+        *self.0.select_nth_unstable_by(1, |a, b| b.cmp(a)).1
     }
 }
 
@@ -32,8 +33,10 @@ impl Workers {
         self.slow_zones.contains(&self[id].zone)
     }
 
-    /// Decides which zones to leave out, when the batches in hand take `work` of one core, in so many `rounds`.
-    pub fn find_slow_zones(&mut self, work: Duration, rounds: u32) {
+    /// Decides which zones to leave out, when the batches in hand take `round_work` of one core for each round. With
+    /// `None`, no round waits, and the last figure stands, so that open batches start where they will be ended.
+    pub fn find_slow_zones(&mut self, round_work: Option<Duration>) {
+        self.round_work = round_work.unwrap_or(self.round_work);
         self.slow_zones.clear();
         if self.iter().all(|worker| worker.answer_times.round_trip() < ROUND_TRIP_MIN) {
             return;
@@ -41,7 +44,7 @@ impl Workers {
         let zones = self.zones_by_round_trip();
         let waits = zones.iter().scan(0, |cores, &(round_trip, more_cores, _)| {
             *cores += more_cores;
-            Some(work / *cores + if round_trip < ROUND_TRIP_MIN { Duration::ZERO } else { round_trip * rounds })
+            Some(self.round_work / *cores + if round_trip < ROUND_TRIP_MIN { Duration::ZERO } else { round_trip })
         });
         let best = (1..).zip(waits).reduce(|best, next| if next.1 <= best.1 { next } else { best });
         let used = best.map_or(0, |(zones, _)| zones);

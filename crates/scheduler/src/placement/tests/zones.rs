@@ -39,7 +39,7 @@ impl Fleet {
 
     fn add(&mut self, zone: &str, cores: u32, slices: Vec<SliceId>) -> WorkerId {
         let name = self.workers.len().to_string();
-        let id = self.workers.add(&name, self.now, Duration::ZERO);
+        let id = self.workers.add(&name, |_| false, self.now, &self.config.tuning);
         self.placement.add_worker(id);
         (self.workers[id].host, self.workers[id].zone) = (name.into(), zone.into());
         self.workers.on_inventory(id, &Inventory { cores, ..Inventory::default() }, self.now);
