@@ -132,7 +132,7 @@ fn slices_name_their_workers_by_their_places_among_those_that_are_shown() {
 /// Each key has its three copies, one of them on the transient worker 2. Worker 3 lacks the last key.
 fn with_a_spare() -> Fleet {
     let mut config = Config::new(2);
-    config.tuning.key_copies = 3;
+    config.tuning.key_copies = Some(3);
     let mut fleet = Fleet::with_config(4, config, JOB);
     fleet.start_transient(2, "spot", 0, 0..4);
     fleet.start_transient(3, "spare", 0, 0..3);

@@ -23,6 +23,7 @@ pub(super) struct DueHome {
     pub home: WorkerId,
     /// The worker that must be there first: the home itself, or one whose absence pushed this one along a chain.
     pub awaited: WorkerId,
+    pub is_promised: bool,
 }
 
 impl Placement {
@@ -31,7 +32,7 @@ impl Placement {
         for slice in 0..self.homes.len() {
             if let Some(home) = self.homes[slice].filter(|&home| !self.is_staying(home, workers)) {
                 self.homes[slice] = None;
-                self.due_homes[slice].get_or_insert(DueHome { home, awaited: home });
+                self.due_homes[slice].get_or_insert(DueHome { home, awaited: home, is_promised: false });
             }
         }
         let staying = workers.ids().map(|id| self.is_staying(id, workers)).collect();
@@ -139,10 +140,14 @@ impl Loads<'_> {
             let last = self.soonest_done(reached.iter().copied(), |taker| takes[&taker].0);
             if let Some(mut taker) = last.filter(|&taker| self.time_with(taker, takes[&taker].0) < time_max) {
                 let mut due = self.slices[start.index()].iter().filter_map(|&it| self.placement.due_homes[it as usize]);
-                let cause = due.find(|due| !self.is_staying(due.awaited));
+                let cause = due.find(|due| !due.is_promised);
                 while let Some(&(slice, giver)) = takes.get(&taker) {
                     if let Some(DueHome { awaited, .. }) = cause {
-                        self.placement.due_homes[slice as usize].get_or_insert(DueHome { home: giver, awaited });
+                        self.placement.due_homes[slice as usize].get_or_insert(DueHome {
+                            home: giver,
+                            awaited,
+                            is_promised: false,
+                        });
                     }
                     self.set_home(slice, taker);
                     taker = giver;

@@ -36,7 +36,7 @@ impl Placement {
             while let Some((giver_time, giver)) = givers.pop() {
                 let Some(slice) = offers[giver.index()].pop() else { continue };
                 let Some(Reverse((_, taker))) = takers.pop().filter(|taker| taker.0.0 < giver_time) else { break };
-                self.due_homes[slice as usize] = Some(DueHome { home: taker, awaited: taker });
+                self.due_homes[slice as usize] = Some(DueHome { home: taker, awaited: taker, is_promised: true });
                 self.disks[taker.index()].to_fetch.push(slice);
                 counts[giver.index()] -= 1;
                 counts[taker.index()] += 1;

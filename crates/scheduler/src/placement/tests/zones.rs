@@ -104,7 +104,7 @@ fn a_zone_of_one_small_machine_holds_only_its_share_and_the_other_keys_count_as_
     fleet.settle();
     fleet.plan();
     let held = fleet.placement.held_by(small).len();
-    assert!((7..=9).contains(&held), "{held}");
+    assert!((15..=17).contains(&held), "{held}");
     assert_eq!(fleet.placement.confined.unwrap().keys, SLICES as usize - held);
 }
 
