@@ -82,7 +82,7 @@ impl World<'_> {
     /// The client gives up its open upload of a batch, if it has one.
     pub(super) fn break_off(&mut self, batch: usize, unnoticed_for: Duration) {
         let Some(Upload { coordinator, job, .. }) = self.uploads.remove(&batch) else { return };
-        let (term, news) = (self.coordinators[coordinator].term, News::Event(Event::Withdrawn { job }));
+        let (term, news) = (self.coordinators[coordinator].term, News::BrokenOff(job));
         if unnoticed_for.is_zero() && self.coordinators[coordinator].leading.is_some() {
             self.tell_coordinator(coordinator, term, news);
         } else {
