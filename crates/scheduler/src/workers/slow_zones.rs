@@ -12,19 +12,18 @@ use super::{WorkerId, Workers};
 /// A shorter round trip may only be a busy machine's, and never makes a zone slow.
 const ROUND_TRIP_MIN: Duration = Duration::from_millis(100);
 
-/// How long a worker took to answer its last few probes.
+/// How long a worker took to answer its last two probes.
 #[derive(Clone, Copy, Debug, Default)]
-pub(crate) struct AnswerTimes([Duration; 8]);
+pub(crate) struct AnswerTimes([Duration; 2]);
 
 impl AnswerTimes {
     pub fn push(&mut self, time: Duration) {
-        self.0.rotate_right(1);
-        self.0[0] = time;
+        self.0 = [self.0[1], time];
     }
 
-    /// The second longest. A round waits for its unluckiest message, but one late answer may be from a pause.
-    fn round_trip(mut self) -> Duration {
-        *self.0.select_nth_unstable_by(1, |a, b| b.cmp(a)).1
+    /// One late answer may be from a pause, so this is the shorter.
+    fn round_trip(self) -> Duration {
+        self.0[0].min(self.0[1])
     }
 }
 
