@@ -168,9 +168,11 @@ impl Fleet {
     }
 
     /// Sixteen rollups fill their batches for fifteen slots: the largest and three small ones in each slot, and twelve
-    /// smaller ones in every fifth. The faults strike a second after the largest rollup's fourth seal.
+    /// smaller ones in every fifth. The faults strike a second after the largest rollup's fourth seal. The cores are half
+    /// as fast again as the fleet's, on which these batches would leave no time to spare.
     pub fn sixteen_rollups(&self, seed: u64, faults: &[Fault]) -> Scenario {
         let mut scenario = self.scenario(seed, 0);
+        scenario.machines.msm = self.machines.msm * 2 / 3;
         scenario.keys.extend([keys(self.slices / 12, 1), keys(self.slices / 24, 2)]);
         (scenario.queues, scenario.batches) = (Vec::new(), Vec::new());
         for queue in 0..16 {
