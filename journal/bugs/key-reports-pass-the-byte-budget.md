@@ -1,13 +1,12 @@
 # Reports of fetched keys take a worker past its byte budget
 
-**This is not fixed.**
-
 **How it showed.** In `replay 9335120 --rollups`, a worker that served one slice wrote 4,571 bytes during one proof, of 4,096.
 
-**Cause.** Other workers had hung or left, and it fetched over 110 keys meanwhile. It reports each key in a message of its own, of about 37 bytes.
+**Cause.** Other workers had hung or left, and it fetched over 110 keys meanwhile. It reported each key in a message of its own, of about 37 bytes.
 
-**Fix.** None was tried. To report several keys in one message would change the protocol, and would only put the limit off.
+**Fix.** During a batch, a report waits until it has half as many keys as all the earlier ones, or the last key of the list. A thousand keys then take 18 reports, and one or two bytes each.
+A hard limit was rejected: keys that went unreported behind one stalled batch would get other queues' batches refused. So a worker that is sent for one key at a time still spends a report on each.
 
-**Test.** `fetching_many_keys_takes_no_worker_past_its_byte_budget`, in `crates/simulator/tests/chaos.rs`, is expected to fail.
+**Test.** `fetching_many_keys_takes_no_worker_past_its_byte_budget`, in `crates/simulator/tests/chaos.rs`. A test in `scheduler/tests/agenda.rs` counts the reports.
 
 **Found by** the simulator.

@@ -40,4 +40,4 @@ whatever the reason. It has not been tried on a real fleet.
   worker with more cores than slices could then always take more. That cost was not measured.
 
 **Also seen.** A new leader does not know that the absent workers are expected back, so it has a third of all keys copied at once:
-9,325 in a simulation of this fleet.
+9,325 in a simulation of this fleet. That [has since been fixed](../zones.md#a-new-leader-and-an-absent-zone).

@@ -96,7 +96,7 @@ impl Loads<'_> {
     /// When a worker is back, every move that its absence caused is undone. So a restart leaves the cluster as it was.
     fn move_to_due_homes(&mut self) {
         for slice in self.band.clone() {
-            if let Some(DueHome { home, awaited }) = self.placement.due_homes[slice as usize]
+            if let Some(DueHome { home, awaited, .. }) = self.placement.due_homes[slice as usize]
                 && self.is_staying(awaited)
                 && self.staying_holders(slice).any(|holder| holder == home)
             {
