@@ -188,7 +188,8 @@ fn absence_max() {
 #[test]
 fn home_gain_min() {
     check(small(10), |it| it.home_gain_min = 1.0, keys_loaded, 1.5);
-    let uneven = with(Scenario::calm(0, 48, 6, Machines::FINE, 5), 0, 1.0, (0..3).map(|worker| slow(worker, 3.0, 1000.0)));
+    let uneven =
+        with(Scenario::calm(0, 48, 6, Machines::FINE, 5), 0, 1.0, (0..3).map(|worker| slow(worker, 3.0, 1000.0)));
     check(uneven, |it| it.home_gain_min = HUGE, stand_ins, 1.4);
 }
 
