@@ -63,7 +63,19 @@ If the leader goes too, so do the replies that the zone had sent. The need then 
 If the lost replies are not counted as needed, the excess with the leader was 3.4 / 5.5 s for filled batches, with eight copies. Sending each reply on to a standby would save most of that. It was not built.
 The 24 keys only even out the disks of zones of 43 and 42.
 
-@@ROLLUPS@@
+### Sixteen rollups
+
+Every batch is full, and the zone is cut off or slow for 60 s. On the cores above, that load alone is more than the fleet can do: the median wait was 12.9 s with no fault. So here they are half as fast again,
+and two zones can only just keep the cadence. These are 2 seeds, and a wait includes the time for which the batch was refused.
+
+| The zone | Median wait from the seal, s | Worst wait | Refusals |
+|---|---|---|---|
+| sound | 1.7 / 1.9 | 6.2 / 6.6 | 0 |
+| 100 ms each way, 5% lost, 20 Mbit/s | 4.2 / 5.1 | 14.0 / 16.1 | 0 |
+| cut off | 3.0 / 3.7 | 11.1 / 13.3 | 2 / 4 |
+| cut off with the leader | 5.3 / 5.7 | 27.7 / 34.5 | 35 / 47 |
+
+**The last two rows miss the aim of no refusal, and the last that of no wait over 22 s.** The cause was not traced. Our guess is admission, which judges the fleet by proofs that the fault has slowed.
 
 ### A new leader and an absent zone
 
