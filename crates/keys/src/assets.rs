@@ -3,7 +3,7 @@
 use std::fs;
 use std::io::{self, Write};
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -52,6 +52,8 @@ pub struct AssetCache {
     dir: PathBuf,
     stored: Assets,
     store: KeyStore,
+    /// A file is held whole in memory until it has passed its hash, so only one is fetched at a time.
+    fetching: Mutex<()>,
 }
 
 impl AssetCache {
@@ -59,7 +61,12 @@ impl AssetCache {
     /// the common file, and those of the slices that are `held`.
     pub fn open(set_dir: &Path, keys: &mut KeySet, held: &[SliceId]) -> Arc<Self> {
         let stored = keys.recipe.assets.clone();
-        let cache = Arc::new(AssetCache { dir: set_dir.join("assets"), stored, store: keys.store.clone() });
+        let cache = Arc::new(AssetCache {
+            dir: set_dir.join("assets"),
+            stored,
+            store: keys.store.clone(),
+            fetching: Mutex::new(()),
+        });
         let kept = Vec::from_iter(held.iter().map(|&slice| slice_asset(slice)).chain([COMMON_ASSET.into()]));
         for path in entries(&cache.dir).filter(|path| !kept.iter().any(|name| path.ends_with(name))) {
             let _ = fs::remove_file(path);
@@ -76,6 +83,7 @@ impl AssetCache {
 
     /// Puts a file on disk, unless it is there or the circuit has none of that name.
     fn fetch_file(&self, name: &str) -> Result<(), Error> {
+        let _fetching = self.fetching.lock().expect("no thread panics with the lock");
         if !self.stored.hashes().contains_key(name) || self.dir.join(name).exists() {
             return Ok(());
         }

@@ -1,5 +1,7 @@
 //! The simulator's command line: `cargo run --release -p tutti-simulator -- --help`.
 
+mod fleet_tables;
+
 use std::process::ExitCode;
 use std::time::Duration;
 
@@ -8,7 +10,7 @@ use rayon::prelude::*;
 use tutti_simulator::churn::{Cost, Fleet, NOTICE};
 use tutti_simulator::loads::{Figures, Load};
 use tutti_simulator::studies::{Setup, Trial, Trouble, quantile};
-use tutti_simulator::{Departure, Machines, Scenario, Violation, run};
+use tutti_simulator::{Departure, Machines, Scenario, Violation, run, target};
 
 /// Runs a simulated Tutti cluster.
 #[derive(Parser)]
@@ -57,6 +59,20 @@ enum Command {
         #[arg(long, default_value_t = 16)]
         seeds: u64,
     },
+    /// Measures a fleet of eight-core machines in three zones, with real keys.
+    Fleet {
+        table: fleet_tables::Table,
+        #[arg(long, default_value_t = 128)]
+        workers: u32,
+        /// The largest rollup's slices [default: 1,364 for 128 workers]
+        #[arg(long)]
+        slices: Option<u32>,
+        /// One-core machines of this kind instead.
+        #[arg(long, value_enum)]
+        size: Option<Size>,
+        #[arg(long, default_value_t = 16)]
+        seeds: u64,
+    },
     /// Measures what a machine of eight cores adds to a wait of 4 s, by leaving with notice and without.
     Leaving {
         #[arg(long, default_value_t = 128)]
@@ -94,6 +110,10 @@ struct Draw {
     // Off for the same reason. Run it after changing the ledger: journal/simulator.md.
     #[arg(long, conflicts_with_all = ["workers", "mayhem", "rollups", "streams"])]
     disasters: bool,
+    /// The same as --streams, in zones that are lost or slow.
+    // Off for the same reason. Run it after changing the placement or the failure detector: journal/zones.md.
+    #[arg(long, conflicts_with_all = ["workers", "mayhem", "rollups", "streams", "disasters", "churn"])]
+    zones: bool,
     /// Any of the first four, while machines are replaced by ones with new names and empty disks.
     // Off for the same reason. Run it after changing how workers come and go: journal/leaving.md.
     #[arg(long, conflicts_with_all = ["workers", "mayhem", "rollups", "streams", "disasters"])]
@@ -117,6 +137,12 @@ enum Size {
     Plain,
 }
 
+impl Size {
+    fn machines(self) -> Machines {
+        [Machines::SMALL, Machines::FINE, Machines::RESTLESS, Machines::REAL][self as usize]
+    }
+}
+
 fn main() -> ExitCode {
     let result = match Command::parse() {
         Command::Chaos { from, seeds, draw } => return chaos(from..from + seeds, draw),
@@ -126,11 +152,21 @@ fn main() -> ExitCode {
             run(&scenario).map(drop)
         }
         Command::Stragglers { slices, workers, size, cores, seeds, calm, warm_ups } => {
-            let machines = [Machines::SMALL, Machines::FINE, Machines::RESTLESS, Machines::REAL][size as usize];
+            let machines = size.machines();
             let setup = Setup { warm_ups, ..Setup::new(slices, workers, Machines { cores, ..machines }) };
             stragglers(setup, seeds, calm)
         }
         Command::Loads { seeds } => loads(seeds),
+        Command::Fleet { table, workers, slices, size, seeds } => {
+            let fleet = target::Fleet::of(workers);
+            let machines =
+                size.map_or(fleet.machines, |size| Machines { zones: fleet.machines.zones, ..size.machines() });
+            fleet_tables::print(
+                table,
+                target::Fleet { slices: slices.unwrap_or(fleet.slices), machines, ..fleet },
+                seeds,
+            )
+        }
         Command::Leaving { workers, slices, seeds } => leaving(workers, slices, seeds),
         Command::Backlog => backlog(),
         Command::Scale => scale(),
@@ -146,6 +182,7 @@ impl Draw {
             None if self.rollups => Scenario::rollups(seed),
             None if self.streams => Scenario::streams(seed),
             None if self.disasters => Scenario::disasters(seed),
+            None if self.zones => Scenario::zones(seed),
             None if self.churn => Scenario::churn(seed),
             None => Scenario::chaos(seed),
         };
