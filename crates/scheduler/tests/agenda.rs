@@ -5,7 +5,9 @@ mod common;
 use std::time::Duration;
 
 use bytes::Bytes;
-use tutti_protocol::{Ability, Assignment, JobId, KeyId, Order, Report, RunId, SliceId, SrsId, Usage};
+use tutti_protocol::{
+    Ability, Assignment, Grouping, JobId, KeyId, Order, Report, RunId, SliceId, SrsId, TaskId, TaskSet, Usage,
+};
 use tutti_scheduler::{Agenda, KeyAction, TaskResult, Work};
 
 fn assign(job: u64, slice: SliceId) -> Order {
@@ -20,6 +22,8 @@ fn assign(job: u64, slice: SliceId) -> Order {
         challenges: Vec::new(),
         tasks,
         witness_ms_max: 1000,
+        grouping: None,
+        resend: TaskSet::NONE,
     })
 }
 
@@ -168,4 +172,26 @@ fn reports_may_be_held_only_until_the_last_that_a_round_waits_for() {
     assert_eq!(parts_done, [0, 0, 0, 0, 0, 1, 1, 1]);
     let echo = obey(&mut agenda, [Order::Probe(0)]);
     assert_eq!(agenda.hold(&echo[0]), Duration::ZERO);
+}
+
+#[test]
+fn an_open_batchs_sums_wait_for_more_slices_until_the_seal_or_a_drain() {
+    let grouped = |slice, is_open| {
+        let Order::Assign(plain) = assign(1, slice) else { unreachable!() };
+        let grouping = Some(Grouping { slices_max: 16, is_open, hold_us: 0 });
+        Order::Assign(Assignment { grouping, input: is_open.then(Bytes::new), ..plain })
+    };
+    for orders in [vec![grouped(0, false), grouped(1, false)], vec![Order::Drain]] {
+        let (mut agenda, mut reports) = (common::agenda(0, 0..2), Vec::new());
+        let table = common::table().with_sums(TaskId(1).into(), |replies| Some(replies.concat().into()));
+        agenda.on_opened(common::set(), table.into(), 2, &mut reports);
+        obey(&mut agenda, [Order::Batches(vec![JobId(1)]), grouped(0, true), grouped(1, true)]);
+        while let Some(mut work) = agenda.next_work() {
+            work.state = Some(());
+            agenda.finish(work, TaskResult::Done("r".into(), Default::default()), Default::default, &mut reports);
+        }
+        let sum = |report| if let Report::Sum(sum) = report { Some((sum.slices, sum.reply)) } else { None };
+        assert_eq!(reports.into_iter().find_map(sum), None);
+        assert_eq!(obey(&mut agenda, orders).into_iter().find_map(sum), Some((vec![0, 1], "rr".into())));
+    }
 }
