@@ -24,6 +24,7 @@
 //! # Ok::<(), Box<dyn std::error::Error>>(())
 //! ```
 
+mod autoscale;
 mod bench;
 mod blocking;
 mod builtin;

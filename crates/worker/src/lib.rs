@@ -51,6 +51,7 @@ mod memory;
 mod options;
 mod pools;
 mod prover;
+mod ready;
 mod restart;
 mod seniority;
 mod sets;
@@ -102,6 +103,7 @@ const KEY_THREAD_NICENESS: i32 = 10;
 /// If the leader doubts its memory, it executes this program again, with the same arguments and process id.
 pub async fn run(options: Options, catalog: Arc<dyn Catalog>) -> anyhow::Result<()> {
     tutti_kernels::unmap_large_blocks_when_freed();
+    options.ready_file.as_deref().map(ready::clear).transpose()?;
     let name = options.name.clone().or_else(|| workers::own_name(&options.credentials)).unwrap_or_else(host::name);
     let connector = connector(&options.credentials, &name)?;
     let hello = Hello {
@@ -131,6 +133,7 @@ pub async fn run(options: Options, catalog: Arc<dyn Catalog>) -> anyhow::Result<
             warn!("restarting, since the leader doubts this worker's replies; if this recurs, test this machine's memory");
             Err(restart::restart(boot)).context("cannot execute this program again; start it again")
         }
+        Err(error) = ready::announce(worker.options.ready_file.as_deref(), &worker.shared) => Err(error),
         never = sets::follow(worker.clone()) => match never {},
         () = worker.shared.until_hung(hang_limit) => anyhow::bail!(
             "a task has hung for {hang_limit} s; start the worker again, or raise --hang-limit if it was only slow"

@@ -37,6 +37,9 @@ pub struct Options {
     // disk".
     #[arg(long, value_name = "DIR")]
     pub shared_dir: Option<PathBuf>,
+    /// Make this empty file once the worker follows a leader and has its keys, for a rollout to wait on
+    #[arg(long, value_name = "FILE")]
+    pub ready_file: Option<PathBuf>,
     /// Threads for proving. Each runs a slice of its own, or else helps the others [default: one for each core]
     #[arg(long)]
     pub threads: Option<usize>,

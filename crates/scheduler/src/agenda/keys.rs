@@ -25,7 +25,7 @@ pub enum KeyAction {
 pub(super) struct Keys {
     pub on_disk: BTreeSet<SliceId>,
     /// The most urgent first.
-    to_fetch: VecDeque<SliceId>,
+    pub to_fetch: VecDeque<SliceId>,
     pub home_slices: Vec<SliceId>,
     /// Seconds of one core for a task of cost 1. A new leader takes this for the worker's usual pace.
     pub pace: Option<f32>,

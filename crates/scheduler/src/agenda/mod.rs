@@ -9,6 +9,7 @@
 mod cores;
 mod keys;
 mod memory;
+mod ready;
 mod run;
 
 use std::collections::{BTreeMap, BTreeSet};

@@ -7,7 +7,7 @@ const GROUPS: [(&str, &[&str]); 6] = [
     ("For a rollup that sends batches", &["payments", "circom", "submit", "cancel", "outcomes", "receipt"]),
     ("For whoever checks proofs and keys", &["verify", "export-verifier", "ceremony", "audit"]),
     ("For an operator", &["size", "setup", "credentials", "status", "queue", "keys", "drain", "revoke", "bench"]),
-    ("For a fleet's machines", &["coordinator", "worker", "ledger"]),
+    ("For a fleet's machines", &["coordinator", "worker", "ledger", "autoscale"]),
     ("For your shell", &["completions"]),
 ];
 

@@ -35,7 +35,7 @@ use tutti_net::host::interruption;
 
 use crate::blocking::blocking;
 use crate::connection::{BRIEFLY, Connection, PATIENTLY};
-use crate::{Circuits, bench, local, logs};
+use crate::{Circuits, autoscale, bench, local, logs};
 
 /// A cluster that proves a rollup's batches, and keeps its pace while machines fail.
 #[derive(clap::Parser)]
@@ -124,6 +124,8 @@ pub enum Command {
     Worker(tutti_worker::Options),
     /// Run a member of the replicated ledger, or create, back up or restore a ledger
     Ledger(ledger::Options),
+    /// Keep a Kubernetes Deployment at the number of workers that the leader wants
+    Autoscale(autoscale::Options),
     /// Move a worker's slices to others, and then stop it
     Drain {
         /// The worker's name
@@ -186,6 +188,7 @@ impl Cli {
             Command::Coordinator(options) => tutti_coordinator::run(options, circuits).await?,
             Command::Worker(options) => tutti_worker::run(options, circuits).await?,
             Command::Ledger(options) => options.run().await?,
+            Command::Autoscale(options) => options.run().await?,
             Command::Drain { worker, connection } => {
                 connection.client(BRIEFLY)?.drain(&worker).await?;
                 eprintln!("{worker} is handing its slices over, and will then exit. Start it again to bring it back.");
