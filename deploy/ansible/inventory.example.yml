@@ -30,9 +30,10 @@ all:
         coordinator-2:
 
     # Workers of one rack are restarted together, and do not stand in for each other. By default each is its own rack.
+    # Each key has a holder in every zone. Leave tutti_zone out if the fleet is in one place.
     workers:
       hosts:
-        worker-a[01:32]: { tutti_rack: a }
-        worker-b[01:32]: { tutti_rack: b }
-        worker-c[01:32]: { tutti_rack: c }
-        worker-d[01:32]: { tutti_rack: d }
+        worker-a[01:32]: { tutti_rack: a, tutti_zone: east }
+        worker-b[01:32]: { tutti_rack: b, tutti_zone: east }
+        worker-c[01:32]: { tutti_rack: c, tutti_zone: west }
+        worker-d[01:32]: { tutti_rack: d, tutti_zone: west }

@@ -189,11 +189,25 @@
   become: true
   gather_facts: false
   tasks:
+    - name: Make the folder for the worker's overrides
+      ansible.builtin.file:
+        path: /etc/systemd/system/tutti-worker.service.d
+        state: directory
+        mode: "755"
+
+    - name: Give the worker its time to hand its tasks over
+      ansible.builtin.template:
+        src: drain.conf.j2
+        dest: /etc/systemd/system/tutti-worker.service.d/drain.conf
+        mode: "644"
+      register: override
+
     - name: Start the service
       ansible.builtin.systemd_service:
         name: tutti-worker
         enabled: true
         state: started
+        daemon_reload: "{{ override is changed }}"
 
 - name: Wait for the cluster
   hosts: coordinators[0]

@@ -23,6 +23,8 @@ def check_all():
         coordinators_alone_get_the_archive,
         an_archive_is_declined_only_by_name,
         a_secret_is_quoted,
+        a_worker_knows_its_zone,
+        systemd_waits_for_a_drain,
     ]:
         check()
         say(check.__name__.replace("_", " "))
@@ -67,6 +69,17 @@ def an_archive_is_declined_only_by_name():
 def a_secret_is_quoted():
     lines = render("environment", "coordinator-1", variables={"A": 'x "y\\', "B": 7}).splitlines()
     assert lines[1:] == [r'A="x \"y\\"', 'B="7"'], lines
+
+
+def a_worker_knows_its_zone():
+    assert tomllib.loads(render("tutti.toml", "worker-c01"))["worker"]["zone"] == "west"
+    assert tomllib.loads(render("tutti.toml", "worker-c01", tutti_zone=2))["worker"]["zone"] == "2"
+
+
+def systemd_waits_for_a_drain():
+    default = render("drain.conf", "worker-a01").splitlines()[-1]
+    assert default in (REPOSITORY / "deploy/systemd/tutti-worker.service").read_text().splitlines(), default
+    assert "\nTimeoutStopSec=95\n" in render("drain.conf", "worker-a01", tutti_worker_settings={"drain-timeout": 90})
 
 
 if __name__ == "__main__":
