@@ -23,8 +23,7 @@ archive:
   # so they must give access to the key store too.
   secret: ""
 
-# The Secrets with the credentials are named PREFIX-api, PREFIX-coordinator, PREFIX-ledger and PREFIX-worker.
-# The last needs a certificate for every worker pod that may ever run: see docs/kubernetes.md.
+# The Secrets with the credentials are named PREFIX-api, PREFIX-coordinator, PREFIX-ledger and PREFIX-join.
 credentialsPrefix: tutti
 
 # More rollups on the same fleet: each one's name, and its flags for `tutti queue add`. Its keys are in the key store's
@@ -32,7 +31,7 @@ credentialsPrefix: tutti
 queues: []
 
 workers:
-  # How many workers the cluster has when all is well. Autoscaling only adds to them.
+  # How many workers run. With autoscaling, the fewest that do, which may be 0.
   replicas: 512
   # A worker's budget in MiB. Keep the pod's limit about a quarter above it.
   memory: 3200
@@ -40,24 +39,37 @@ workers:
   resources:
     requests: { cpu: 1, memory: 4Gi }
     limits: { memory: 4Gi }
-  # The key cache. It is safe to lose. To change any disk of a running release, see docs/kubernetes.md.
+  # The key cache, which goes with its pod. With no class it is on the node's own disk, and the pod requests this much.
   disk: { size: 10Gi, storageClass: "" }
-  # How many may be evicted at once. Keep it below the number of spare workers.
-  maxUnavailable: 5%
-  # A worker listens on nothing, so it counts as ready once it has had this long to load its keys.
-  minReadySeconds: 30
+  # How many a rollout may stop before their successors are ready, and how many may be evicted at once. Keep it below
+  # the number of spare workers.
+  maxUnavailable: 10%
+  # How many more a rollout may start, if the nodes have room.
+  maxSurge: 10%
+  # How long a rollout watches a new worker that has its keys, before it counts on that worker.
+  minReadySeconds: 5
+  # The seconds that a worker may take to hand its tasks over. Keep it 5 s below your spot machines' notice.
+  drainTimeout: 10
+  # A fleet that is too large loses a tenth of its workers every so many seconds.
+  shrinkEvery: 30
   autoscaling:
-    # Needs the external metric tutti_workers_for_cadence: see docs/kubernetes.md.
-    # Adds workers when the cadence needs them. Off, since it takes a metrics adapter and spare certificates. Turn it
-    # on, with those in place, if the load varies. The gain was not measured. No journal entry covers the switch;
-    # journal/credentials.md says why the certificates come first.
+    # Follows tutti_workers_wanted, so that quiet hours run on fewer workers. Off, since pods cost the same on a fixed
+    # set of nodes. Turn it on if the load varies and your nodes scale with their pods: journal/chart.md.
     enabled: false
-    # Each needs a certificate in the Secret beforehand.
     maxReplicas: 1024
-    # The share of the workers that the cadence should take. The rest are spares.
-    targetPercent: 85
-  # An account of your own, for web identity in place of keysSecret. It must not give access to the archive.
+    # More workers than the leader wants, which is already a quarter more than the load takes. 50 covers a zone of three.
+    sparePercent: 0
+    # Leaves the chart's scaler and its Role out. Off, since nothing then sets the number of workers. Turn it on, in
+    # place of `enabled`, if KEDA or the like is to: journal/chart.md.
+    external: false
+  # The chart makes an account, unless you name your own. For web identity in place of keysSecret, annotate it with a
+  # role. That role must not give access to the archive.
   serviceAccountName: ""
+  serviceAccountAnnotations: {}
+  # Keep it below the coordinators' and the ledger's, so that a growing fleet pushes neither out.
+  priorityClassName: ""
+  podAnnotations: {}
+  podLabels: {}
   extraArgs: []
   nodeSelector: {}
   tolerations: []
@@ -69,28 +81,51 @@ coordinators:
   # More names for the API's certificate, such as a load balancer's.
   apiNames: []
   serviceType: ClusterIP
+  serviceAnnotations: {}
   resources:
     requests: { cpu: 4, memory: 8Gi }
   # For the high-water mark, by which a ledger that has gone back is noticed.
   disk: { size: 1Gi, storageClass: "" }
-  # An account of your own, for web identity in place of keysSecret and archive.secret.
+  # As for the workers. Here web identity takes the place of archive.secret too.
   serviceAccountName: ""
+  serviceAccountAnnotations: {}
+  priorityClassName: ""
+  podAnnotations: {}
+  podLabels: {}
   extraArgs: []
   nodeSelector: {}
   tolerations: []
 
 ledger:
-  # 3 or 5, each on a node of its own. Five go on working if one is dead and another restarts. Never change it on a
-  # ledger that exists: see docs/ledger.md.
-  members: 3
+  # 3 or 5, each on a node of its own. Five go on working if one is dead and another restarts. `auto` is 5 for a new
+  # ledger, and keeps the number of one that exists. A tool that only renders the chart, as Argo CD does, needs a number.
+  members: auto
   # A member keeps to 1 GiB, unless --memory-mib is in extraArgs: see docs/ledger.md.
   resources:
     requests: { cpu: 1, memory: 2Gi }
   # It must sync quickly.
   disk: { size: 20Gi, storageClass: "" }
+  serviceAccountName: ""
+  serviceAccountAnnotations: {}
+  priorityClassName: ""
+  podAnnotations: {}
+  podLabels: {}
   extraArgs: []
   nodeSelector: {}
   tolerations: []
+
+# For the Prometheus Operator.
+monitoring:
+  # These have the coordinators scraped, and add deploy/monitoring/alerts.yml. Off, since Kubernetes refuses both
+  # without the operator. Turn them on if you run it: journal/chart.md. One release's alerts cover every release.
+  podMonitor: false
+  alerts: false
+  # The labels by which your Prometheus selects them, such as { release: kube-prometheus-stack }.
+  labels: {}
+  # With any queue other than `default`: a Secret whose entry `token` was made with `--role read --all-queues`.
+  tokenSecret: ""
+  # What to put before docs/runbook.md in each alert's link, such as https://git.example/tutti/blob/main/
+  repositoryUrl: ""
 
 networkPolicy:
   enabled: true

@@ -1,4 +1,9 @@
-{{/* A template that takes a list wants the chart's context, then a component: coordinator, ledger or worker. */}}
+{{/*
+A template that takes a list wants the chart's context, then a component, such as coordinator, ledger or worker.
+
+`helm upgrade --reuse-values` puts the installed chart's defaults in place of values.yaml. So a value that an earlier
+chart lacked must work when it is missing, and `dig` repeats its default.
+*/}}
 
 {{- define "tutti.selector" -}}
 app.kubernetes.io/name: tutti
@@ -18,8 +23,11 @@ labels:
 {{/* A StatefulSet's metadata. The list goes on with the component's values. */}}
 {{- define "tutti.setMetadata" -}}
 {{ include "tutti.metadata" . }}
-# For refusals.yaml. Kubernetes respells a claim's size, as 1024Mi to 1Gi, and a template cannot compare the two.
-annotations: { tutti/disk-size: {{ (index . 2).disk.size | quote }} }
+# For _refusals.tpl.
+annotations:
+  tutti/chart: {{ (index . 0).Chart.Version | quote }}
+  # Kubernetes respells a claim's size, as 1024Mi to 1Gi, and a template cannot compare the two.
+  tutti/disk-size: {{ (index . 2).disk.size | quote }}
 {{- end }}
 
 {{/* The domain in which each of a component's pods has its own name. */}}
@@ -37,15 +45,49 @@ annotations: { tutti/disk-size: {{ (index . 2).disk.size | quote }} }
 {{ join "," $addresses }}
 {{- end }}
 
-{{- define "tutti.members" -}}
-{{ include "tutti.addresses" (list . "ledger" (int .Values.ledger.members) "%s:7702") }}
+{{- define "tutti.urls" -}}
+{{ include "tutti.addresses" (list . "coordinator" .Values.coordinators.replicas "https://%s:7700") }}
+{{- end }}
+
+{{/* The fleet at its largest. */}}
+{{- define "tutti.workersMax" -}}
+{{- $autoscaling := .Values.workers.autoscaling -}}
+{{- if or $autoscaling.enabled $autoscaling.external }}{{ int $autoscaling.maxReplicas }}
+{{- else }}{{ int .Values.workers.replicas }}
+{{- end }}
+{{- end }}
+
+{{/* A pod's metadata. The list goes on with the component's values. */}}
+{{- define "tutti.podMetadata" -}}
+labels: {{ merge (include "tutti.selector" . | fromYaml) ((index . 2).podLabels | default dict) | toJson }}
+annotations: {{ (index . 2).podAnnotations | default dict | toJson }}
+{{- end }}
+
+{{/* The name of a component's service account. The list goes on with the component's values. */}}
+{{- define "tutti.account" -}}
+{{ (index . 2).serviceAccountName | default (printf "%s-%s" (index . 0).Release.Name (index . 1)) | quote }}
+{{- end }}
+
+{{/* The values, as JSON, of a small pod that runs wherever coordinators may. */}}
+{{- define "tutti.besideCoordinators" -}}
+{{- $values := pick .Values.coordinators "nodeSelector" "tolerations" "priorityClassName" "podLabels" -}}
+{{ set $values "resources" (dict "requests" (dict "cpu" "100m" "memory" "64Mi")) | toJson }}
+{{- end }}
+
+{{/* A component's values, as JSON, such that a pod on a silent node is replaced after 30 s, and not five minutes. */}}
+{{- define "tutti.quickToMove" -}}
+{{- $tolerations := .tolerations | default list -}}
+{{- range list "node.kubernetes.io/unreachable" "node.kubernetes.io/not-ready" -}}
+{{- $tolerations = append $tolerations (dict "key" . "operator" "Exists" "effect" "NoExecute" "tolerationSeconds" 30) -}}
+{{- end -}}
+{{ set (deepCopy .) "tolerations" $tolerations | toJson }}
 {{- end }}
 
 {{/* What all pods share. The list's second item is the component's values. */}}
 {{- define "tutti.pod" -}}
 automountServiceAccountToken: false
-{{- with (index . 1).serviceAccountName }}
-serviceAccountName: {{ . | quote }}
+{{- with (index . 1).priorityClassName }}
+priorityClassName: {{ . | quote }}
 {{- end }}
 # Service links are variables such as TUTTI_API_PORT, and Tutti takes its flags from TUTTI_*.
 enableServiceLinks: false
@@ -96,15 +138,28 @@ securityContext:
       {{- end }}
 {{- end }}
 
-{{/* A StatefulSet's claim, from a component's `disk`. */}}
+{{/* The spec of a claim, from a component's `disk`. */}}
+{{- define "tutti.claim" -}}
+accessModes: [ReadWriteOnce]
+resources: { requests: { storage: {{ .size | quote }} } }
+{{- with .storageClass }}
+storageClassName: {{ . | quote }}
+{{- end }}
+{{- end }}
+
+{{/* A StatefulSet's claims. */}}
 {{- define "tutti.disk" -}}
 - metadata: { name: data }
-  spec:
-    accessModes: [ReadWriteOnce]
-    resources: { requests: { storage: {{ .size | quote }} } }
-    {{- with .storageClass }}
-    storageClassName: {{ . | quote }}
-    {{- end }}
+  spec: {{- include "tutti.claim" . | nindent 4 }}
+{{- end }}
+
+{{/* A component's pods spread evenly over the zones that have room. */}}
+{{- define "tutti.overZones" -}}
+topologyKey: topology.kubernetes.io/zone
+maxSkew: 1
+whenUnsatisfiable: ScheduleAnyway
+labelSelector:
+  matchLabels: {{- include "tutti.selector" . | nindent 4 }}
 {{- end }}
 
 {{/* No two pods of a component share a node, and they spread over zones where they can. */}}
@@ -116,9 +171,5 @@ affinity:
         labelSelector:
           matchLabels: {{- include "tutti.selector" . | nindent 12 }}
 topologySpreadConstraints:
-  - topologyKey: topology.kubernetes.io/zone
-    maxSkew: 1
-    whenUnsatisfiable: ScheduleAnyway
-    labelSelector:
-      matchLabels: {{- include "tutti.selector" . | nindent 8 }}
+  - {{- include "tutti.overZones" . | nindent 4 }}
 {{- end }}

@@ -10,6 +10,7 @@
 {{- if and $archive.url (not (hasPrefix "s3://" $archive.url)) -}}
 {{- fail "archive.url must begin with s3://; for a folder, set archive.claim" -}}
 {{- end -}}
+{{- $members := include "tutti.members" . -}}
 {{- $archiveFolder := "/mnt/tutti-archive" -}}
 apiVersion: apps/v1
 kind: StatefulSet
@@ -25,10 +26,10 @@ spec:
     matchLabels: {{- include "tutti.selector" $coordinator | nindent 6 }}
   volumeClaimTemplates: {{- include "tutti.disk" $values.disk | nindent 4 }}
   template:
-    metadata:
-      labels: {{- include "tutti.selector" $coordinator | nindent 8 }}
+    metadata: {{- include "tutti.podMetadata" (append $coordinator $values) | nindent 6 }}
     spec:
       {{- include "tutti.pod" (list . $values) | nindent 6 }}
+      serviceAccountName: {{ include "tutti.account" (append $coordinator $values) }}
       {{- include "tutti.apart" $coordinator | nindent 6 }}
       containers:
         - {{- include "tutti.container" (list . $values) | nindent 10 }}
@@ -36,11 +37,11 @@ spec:
             - coordinator
             - {{ include "tutti.keys" . }}
             - --data-dir=/var/lib/tutti
-            - --ledger={{ include "tutti.members" . }}
+            - --ledger={{ $members }}
             - --advertise={{ $ownName }}:7701
             - --api-tls
             - --api-name={{ concat $apiNames $values.apiNames | join "," }}
-            - --workers={{ int .Values.workers.replicas }}
+            - --workers={{ max 1 (include "tutti.workersMax" .) }}
             - --cadence={{ int $values.cadence }}
             {{- if $archive.none }}
             - --no-archive
@@ -52,12 +53,11 @@ spec:
             {{- include "tutti.env" . | nindent 12 }}
             - { name: POD_NAME, valueFrom: { fieldRef: { fieldPath: metadata.name } } }
             # For `kubectl exec … tutti status`.
-            - name: TUTTI_URL
-              value: {{ include "tutti.addresses" (list . "coordinator" $values.replicas "https://%s:7700") | quote }}
+            - { name: TUTTI_URL, value: {{ include "tutti.urls" . | quote }} }
             - { name: TUTTI_TOKEN_FILE, value: /etc/tutti/credentials/token }
             - { name: TUTTI_CA, value: /etc/tutti/credentials/api-ca.pem }
             # For `kubectl exec … tutti ledger init` and `restore`, which so get the coordinator's own archive.
-            - { name: TUTTI_MEMBERS, value: {{ include "tutti.members" . | quote }} }
+            - { name: TUTTI_MEMBERS, value: {{ $members | quote }} }
             {{- if not $archive.none }}
             - { name: TUTTI_ARCHIVE, value: {{ $archive.url | default $archiveFolder | quote }} }
             {{- end }}
@@ -87,10 +87,13 @@ spec:
             timeoutSeconds: 2
             failureThreshold: 2
           volumeMounts: {{- include "tutti.mounts" . | nindent 12 }}
+            - { name: scratch, mountPath: /scratch }
             {{- if $archive.claim }}
             - { name: archive, mountPath: {{ $archiveFolder }} }
             {{- end }}
       volumes:
+        # For a backup on its way into or out of the pod.
+        - { name: scratch, emptyDir: {} }
         {{- with $archive.claim }}
         - { name: archive, persistentVolumeClaim: { claimName: {{ . | quote }} } }
         {{- end }}
@@ -122,6 +125,7 @@ spec:
 apiVersion: v1
 kind: Service
 metadata: {{- include "tutti.metadata" (list . "api") | nindent 2 }}
+  annotations: {{ toJson ($values.serviceAnnotations | default dict) }}
 spec:
   type: {{ $values.serviceType }}
   selector: {{- include "tutti.selector" $coordinator | nindent 4 }}

@@ -1,10 +1,9 @@
 {{- $ledger := list . "ledger" -}}
-{{- if not (has (int .Values.ledger.members) (list 3 5)) }}{{ fail "ledger.members must be 3 or 5" }}{{ end -}}
 apiVersion: apps/v1
 kind: StatefulSet
 metadata: {{- include "tutti.setMetadata" (append $ledger .Values.ledger) | nindent 2 }}
 spec:
-  replicas: {{ .Values.ledger.members }}
+  replicas: {{ include "tutti.memberCount" . }}
   serviceName: {{ .Release.Name }}-ledger
   # No member is ready until all of them run.
   podManagementPolicy: Parallel
@@ -12,10 +11,10 @@ spec:
     matchLabels: {{- include "tutti.selector" $ledger | nindent 6 }}
   volumeClaimTemplates: {{- include "tutti.disk" .Values.ledger.disk | nindent 4 }}
   template:
-    metadata:
-      labels: {{- include "tutti.selector" $ledger | nindent 8 }}
+    metadata: {{- include "tutti.podMetadata" (append $ledger .Values.ledger) | nindent 6 }}
     spec:
       {{- include "tutti.pod" (list . .Values.ledger) | nindent 6 }}
+      serviceAccountName: {{ include "tutti.account" (append $ledger .Values.ledger) }}
       {{- include "tutti.apart" $ledger | nindent 6 }}
       containers:
         - {{- include "tutti.container" (list . .Values.ledger) | nindent 10 }}

@@ -13,12 +13,12 @@ spec:
   ingress:
     - ports: [{ port: 7700 }]
       from: {{ toJson .Values.networkPolicy.apiFrom }}
-    {{- if .Values.queues }}
     - ports: [{ port: 7700 }]
       from:
+        {{- range list "queues" "scaler" }}
         - podSelector:
-            matchLabels: {{- include "tutti.selector" (list . "queues") | nindent 14 }}
-    {{- end }}
+            matchLabels: {{- include "tutti.selector" (list $ .) | nindent 14 }}
+        {{- end }}
     - ports: [{ port: 7700 }, { port: 7701 }]
       from:
         - podSelector:

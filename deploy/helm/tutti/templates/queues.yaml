@@ -1,8 +1,8 @@
 {{- if .Values.queues }}
 {{- $queues := list . "queues" -}}
-{{- $small := dict "resources" (dict "requests" (dict "cpu" "100m" "memory" "64Mi")) -}}
+{{- $small := include "tutti.besideCoordinators" . | fromJson -}}
 {{- $metadata := include "tutti.metadata" $queues | fromYaml -}}
-{{- $settings := list .Values.queues .Values.image .Values.coordinators .Values.credentialsPrefix -}}
+{{- $settings := list .Values.queues .Values.image $small .Values.credentialsPrefix .Chart.Version -}}
 {{- $url := printf "--url=https://%s-api.%s.svc:7700" .Release.Name .Release.Namespace -}}
 {{- $access := list $url "--token-file=/etc/tutti/api/token" "--ca=/etc/tutti/api/api-ca.pem" -}}
 # Adds or changes each queue in turn. It never removes one.
@@ -14,10 +14,9 @@ spec:
   # It fails until the ledger exists, and enough workers have connected for the queues to fit.
   backoffLimit: 20
   template:
-    metadata:
-      labels: {{- include "tutti.selector" $queues | nindent 8 }}
+    metadata: {{- include "tutti.podMetadata" (append $queues $small) | nindent 6 }}
     spec:
-      {{- include "tutti.pod" (list . (omit .Values.coordinators "serviceAccountName")) | nindent 6 }}
+      {{- include "tutti.pod" (list . $small) | nindent 6 }}
       restartPolicy: OnFailure
       initContainers:
         {{- range $place, $queue := .Values.queues }}

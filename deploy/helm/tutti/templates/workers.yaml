@@ -1,30 +1,32 @@
 {{- $worker := list . "worker" -}}
-{{- $values := .Values.workers -}}
-{{- $replicas := $values.replicas -}}
-{{- if $values.autoscaling.enabled -}}
-{{- $running := lookup "apps/v1" "StatefulSet" .Release.Namespace (printf "%s-worker" .Release.Name) -}}
-{{- $replicas = dig "spec" "replicas" 0 $running | default $replicas -}}
+{{- $values := deepCopy .Values.workers -}}
+{{- if not $values.disk.storageClass -}}
+{{- $values = merge $values (dict "resources" (dict "requests" (dict "ephemeral-storage" $values.disk.size))) -}}
 {{- end -}}
-# A StatefulSet, so that a worker comes back under its name and with its keys.
+{{- $drainSeconds := int (dig "drainTimeout" 10 $values) -}}
+{{- $readyFile := "/run/tutti/ready" -}}
 apiVersion: apps/v1
-kind: StatefulSet
-metadata: {{- include "tutti.setMetadata" (append $worker $values) | nindent 2 }}
+kind: Deployment
+metadata: {{- include "tutti.metadata" $worker | nindent 2 }}
 spec:
-  # Under an autoscaler this is the count that runs now. Kubernetes takes a count that leaves the manifest for 1.
-  replicas: {{ int $replicas }}
-  serviceName: {{ .Release.Name }}-worker
-  podManagementPolicy: Parallel
+  # There is no `replicas`: the scaler alone sets the count, so no upgrade or rollback can reset it, or conflict over it.
+  strategy:
+    rollingUpdate:
+      maxSurge: {{ dig "maxSurge" "10%" $values }}
+      maxUnavailable: {{ $values.maxUnavailable }}
+  minReadySeconds: {{ int $values.minReadySeconds }}
   selector:
     matchLabels: {{- include "tutti.selector" $worker | nindent 6 }}
-  volumeClaimTemplates: {{- include "tutti.disk" $values.disk | nindent 4 }}
-  persistentVolumeClaimRetentionPolicy: { whenDeleted: Delete, whenScaled: Delete }
   template:
-    metadata:
-      labels: {{- include "tutti.selector" $worker | nindent 8 }}
+    metadata: {{- include "tutti.podMetadata" (append $worker $values) | nindent 6 }}
     spec:
-      {{- include "tutti.pod" (list . $values) | nindent 6 }}
-      # On SIGTERM a worker hands its slices over first, which can take 80 s.
-      terminationGracePeriodSeconds: 90
+      {{- include "tutti.pod" (list . (include "tutti.quickToMove" $values | fromJson)) | nindent 6 }}
+      serviceAccountName: {{ include "tutti.account" (append $worker $values) }}
+      terminationGracePeriodSeconds: {{ add $drainSeconds 5 }}
+      topologySpreadConstraints:
+        - {{- include "tutti.overZones" $worker | nindent 10 }}
+          # Each revision spreads by itself, or a rollout would end unevenly.
+          matchLabelKeys: [pod-template-hash]
       containers:
         - {{- include "tutti.container" (list . $values) | nindent 10 }}
           args:
@@ -32,7 +34,11 @@ spec:
             - {{ include "tutti.keys" . }}
             - --data-dir=/var/lib/tutti
             - --coordinators={{ include "tutti.addresses" (list . "coordinator" .Values.coordinators.replicas "%s:7701") }}
+            - --join-token-file=/etc/tutti/credentials/join-token
             - --host=$(NODE_NAME)
+            - --zone=$(NODE_ZONE)
+            - --drain-timeout={{ $drainSeconds }}
+            - --ready-file={{ $readyFile }}
             - --memory={{ int $values.memory }}
             - --threads={{ int $values.threads }}
             {{- range $values.extraArgs }}
@@ -40,59 +46,47 @@ spec:
             {{- end }}
           env:
             {{- include "tutti.env" . | nindent 12 }}
-            - { name: POD_NAME, valueFrom: { fieldRef: { fieldPath: metadata.name } } }
             - { name: NODE_NAME, valueFrom: { fieldRef: { fieldPath: spec.nodeName } } }
+            # Kubernetes copies this label from the node. Where it does not, the zone is empty, which means none.
+            - name: NODE_ZONE
+              valueFrom: { fieldRef: { fieldPath: "metadata.labels['topology.kubernetes.io/zone']" } }
           {{- with .Values.keysSecret }}
           envFrom: [{ secretRef: { name: {{ . | quote }} } }]
           {{- end }}
-          # Only a wait, in which the worker loads its keys. Older Kubernetes ignores minReadySeconds in a Parallel set, and
-          # no eviction heeds it.
+          # Passes once the worker has joined and has its keys. So a rollout of workers that cannot do so goes no further.
           startupProbe:
-            exec: { command: [tutti, --version] }
-            initialDelaySeconds: {{ int $values.minReadySeconds }}
-            periodSeconds: 2
+            exec: { command: [sh, -c, test -e {{ $readyFile }}] }
+            periodSeconds: 3
             timeoutSeconds: 10
-            failureThreshold: 30
-          # The container sees its own certificate and no other. Files mounted this way change only when it starts.
-          volumeMounts:
-            - { name: credentials, subPath: ca.pem, mountPath: /etc/tutti/credentials/worker/ca.pem, readOnly: true }
-            - name: credentials
-              subPathExpr: $(POD_NAME).pem
-              mountPath: /etc/tutti/credentials/worker/own.pem
-              readOnly: true
-            - { name: data, mountPath: /var/lib/tutti }
+            failureThreshold: 1200
+          volumeMounts: {{- include "tutti.mounts" . | nindent 12 }}
+            - { name: run, mountPath: {{ dir $readyFile }} }
       volumes:
+        - { name: run, emptyDir: {} }
+        # Either kind of disk goes with its pod, and so ties no later pod to a node or a zone.
+        - name: data
+          {{- if $values.disk.storageClass }}
+          ephemeral:
+            volumeClaimTemplate:
+              spec: {{- include "tutti.claim" $values.disk | nindent 16 }}
+          {{- else }}
+          # No sizeLimit: a worker goes by the free space that it sees, and a limit would have it evicted.
+          emptyDir: {}
+          {{- end }}
         - name: credentials
-          projected:
+          secret:
+            secretName: {{ .Values.credentialsPrefix }}-join
             defaultMode: 0440
-            sources:
-              - secret: { name: {{ .Values.credentialsPrefix }}-worker }
+            items:
+              - { key: ca.pem, path: worker/ca.pem }
+              - { key: join-token, path: join-token }
 ---
 apiVersion: policy/v1
 kind: PodDisruptionBudget
 metadata: {{- include "tutti.metadata" $worker | nindent 2 }}
 spec:
-  maxUnavailable: {{ $values.maxUnavailable }}
+  # A rollout may do with none unavailable, but a node's drain cannot.
+  maxUnavailable: {{ ternary 1 $values.maxUnavailable (has (toString $values.maxUnavailable) (list "0" "0%")) }}
+  unhealthyPodEvictionPolicy: AlwaysAllow
   selector:
     matchLabels: {{- include "tutti.selector" $worker | nindent 6 }}
-{{- if $values.autoscaling.enabled }}
----
-apiVersion: autoscaling/v2
-kind: HorizontalPodAutoscaler
-metadata: {{- include "tutti.metadata" $worker | nindent 2 }}
-spec:
-  scaleTargetRef: { apiVersion: apps/v1, kind: StatefulSet, name: {{ .Release.Name }}-worker }
-  minReplicas: {{ int $values.replicas }}
-  maxReplicas: {{ int $values.autoscaling.maxReplicas }}
-  metrics:
-    # Replicas = the metric / averageValue.
-    - type: External
-      external:
-        metric: { name: tutti_workers_for_cadence }
-        target: { type: AverageValue, averageValue: {{ mul $values.autoscaling.targetPercent 10 }}m }
-  behavior:
-    # A worker that leaves makes others fetch its keys, so they leave late and few at a time.
-    scaleDown:
-      stabilizationWindowSeconds: 1800
-      policies: [{ type: Percent, value: 5, periodSeconds: 300 }]
-{{- end }}

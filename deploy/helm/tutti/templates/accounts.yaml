@@ -1,0 +1,10 @@
+{{- range $component, $values := dict "coordinator" .Values.coordinators "ledger" .Values.ledger "worker" .Values.workers }}
+{{- if not $values.serviceAccountName }}
+---
+# It has no rights in Kubernetes. Each role has its own, so that a cloud can open the archive to coordinators alone.
+apiVersion: v1
+kind: ServiceAccount
+metadata: {{- include "tutti.metadata" (list $ $component) | nindent 2 }}
+  annotations: {{ toJson ($values.serviceAccountAnnotations | default dict) }}
+{{- end }}
+{{- end }}
