@@ -17,9 +17,12 @@ import time
 REPOSITORY = pathlib.Path(__file__).resolve().parents[2]
 # The network exists only inside the test's own network namespace, and has no way out.
 OWN_ADDRESS = "172.29.0.1"
-KEYS_URL = "http://keys.internal:8000"
+KEYS_HOST = "keys.internal"
+KEYS_PORT = 8000
+KEYS_URL = f"http://{KEYS_HOST}:{KEYS_PORT}"
 WAIT_MAX_S = 120
-BATCHES_MAX = 1000
+ROLLOUT_MAX_S = 900
+BATCHES_MAX = 10000
 
 
 def run(*argv, **options):
@@ -35,10 +38,10 @@ def works(*argv):
     return subprocess.run([str(word) for word in argv], capture_output=True, timeout=WAIT_MAX_S).returncode == 0
 
 
-def eventually(what, condition):
-    deadline = time.monotonic() + WAIT_MAX_S
+def eventually(what, condition, seconds=WAIT_MAX_S):
+    deadline = time.monotonic() + seconds
     while not condition():
-        assert time.monotonic() < deadline, f"waited {WAIT_MAX_S} s until {what}"
+        assert time.monotonic() < deadline, f"waited {seconds} s until {what}"
         time.sleep(0.5)
 
 
@@ -68,7 +71,7 @@ class Network:
 
     def __init__(self, work):
         self.hosts_file = work / "hosts"
-        self.names = {"127.0.0.1": ["localhost"], OWN_ADDRESS: ["keys.internal"]}
+        self.names = {"127.0.0.1": ["localhost"], OWN_ADDRESS: [KEYS_HOST]}
         self.numbers = itertools.count(2)
         self.hosts_file.touch(0o644)
         self.publish()
@@ -108,16 +111,19 @@ class QuietHandler(http.server.SimpleHTTPRequestHandler):
 
 
 class Rollup:
-    """Makes real keys and credentials, serves the keys at KEYS_URL, and sends batches."""
+    """Makes real keys and credentials, serves the keys at `keys_url`, and sends batches."""
 
-    def __init__(self, tutti, work):
+    def __init__(self, tutti, work, port=KEYS_PORT):
         self.tutti = tutti
         self.dir = work / "rollup"
         self.credentials = self.dir / "credentials"
         self.waits = []
+        self.proofs = []
+        self.failures = []
         run(tutti, "setup", "--dir", self.dir, *"--curve bn254 --circuit random --slices 4 --rows-log2 12".split())
         handler = functools.partial(QuietHandler, directory=self.dir / "keys")
-        server = http.server.ThreadingHTTPServer((OWN_ADDRESS, 8000), handler)
+        server = http.server.ThreadingHTTPServer((OWN_ADDRESS, port), handler)
+        self.keys_url = f"http://{KEYS_HOST}:{server.server_port}"
         threading.Thread(target=server.serve_forever, daemon=True).start()
 
     def prove(self, urls):
@@ -126,25 +132,38 @@ class Rollup:
         batch = self.dir / "batch"
         receipt = self.dir / "receipt.json"
         run(self.tutti, "generate", "--dir", self.dir, "--keys", self.dir / "keys", "--seed", batch_id, "--out", batch)
-        access = ["--token-file", self.credentials / "token", "--ca", self.credentials / "api-ca.pem"]
         began = time.monotonic()
-        receipt.write_text(run(self.tutti, "submit", batch, "--wait", "--url", ",".join(urls), *access))
+        receipt.write_text(run(self.tutti, "submit", batch, "--wait", *self.access(urls)))
         self.waits.append(time.monotonic() - began)
         assert json.loads(receipt.read_text())["batch_id"] == batch_id, receipt.read_text()
         run(self.tutti, "verify", "--key", self.dir / "keys/verifying-key.hex", receipt)
+        self.proofs.append((batch_id, json.loads(receipt.read_text())["proof"]))
+
+    def check_outcomes(self, urls):
+        """The cluster must still show every proof that it has given, and nothing else."""
+        outcomes = map(json.loads, run(self.tutti, "outcomes", *self.access(urls)).splitlines())
+        assert [(outcome["batch_id"], outcome.get("proof")) for outcome in outcomes] == self.proofs
+
+    def access(self, urls):
+        return ["--url", ",".join(urls), "--token-file", self.credentials / "token", "--ca", self.credentials / "api-ca.pem"]
+
+    def wait_for_proofs(self, count):
+        """Waits until `load` has had so many more batches proven."""
+        goal = len(self.proofs) + count
+        eventually("more batches are proven", lambda: self.failures or len(self.proofs) >= goal)
+        assert not self.failures, self.failures
 
     @contextlib.contextmanager
     def load(self, urls):
         """Sends one batch after another while the block runs, and one more after it."""
         is_over = threading.Event()
-        failures = []
 
         def send():
             try:
                 while len(self.waits) < BATCHES_MAX and not is_over.wait(0.5):
                     self.prove(urls)
             except Exception as failure:
-                failures.append(failure)
+                self.failures.append(failure)
 
         before = len(self.waits)
         client = threading.Thread(target=send, daemon=True)
@@ -152,8 +171,8 @@ class Rollup:
         yield
         is_over.set()
         client.join()
-        if failures:
-            raise failures[0]
+        if self.failures:
+            raise self.failures[0]
         self.prove(urls)
         waits = sorted(self.waits[before:])
         say(f"{len(waits)} batches proven meanwhile: median {waits[len(waits) // 2]:.1f} s, worst {waits[-1]:.1f} s")

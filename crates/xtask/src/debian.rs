@@ -19,6 +19,8 @@ pub enum Release {
 
 /// Debian 13, for etcd 3.5.16. That program also runs on Debian 12.
 pub const WITH_ETCD: Release = Release::Named("trixie");
+/// Debian 13, for containerd 1.7. That program also runs on Debian 12.
+pub const WITH_CONTAINERD: Release = Release::Named("trixie");
 /// Debian 12, for etcd 3.4.
 pub const WITH_OLD_ETCD: Release = Release::Named("bookworm");
 

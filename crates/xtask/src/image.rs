@@ -10,20 +10,28 @@ use crate::dist::{self, OUT, VERSION};
 use crate::tools::{self, Tool};
 
 /// Each Debian package, and the files taken from it. The ledger's guard starts etcd through setpriv and sh.
-const PACKAGES: [(&str, &[&str]); 7] = [
+const PACKAGES: [(&str, &[&str]); 8] = [
     ("libc6", &["*/ld-linux*", "*/libc.so.6", "*/libm.so.6"]),
     ("libgcc-s1", &["*/libgcc_s.so.1"]),
     ("gcc-12-base", &[]), // For libgcc's licence.
     ("util-linux", &["*/bin/setpriv"]),
     ("libcap-ng0", &["*/libcap-ng.so.*"]),
     ("dash", &["*/bin/dash", "*/bin/sh"]),
+    ("coreutils", &["*/bin/cat", "*/bin/rm"]), // To copy a backup into or out of a pod.
     ("ca-certificates", &[]),
 ];
 
 /// Writes the image to [`OUT`] as an OCI archive, and returns its path.
 pub fn build(sh: &Shell) -> Result<PathBuf> {
+    let out = sh.create_dir(OUT)?.join(format!("tutti-{VERSION}-{}-image.tar", std::env::consts::ARCH));
+    pack(sh, &dist::program(sh)?, debian::WITH_ETCD, &out)?;
+    println!("The image is {}.", out.display());
+    Ok(out)
+}
+
+/// Writes an image of `program` to `out`, with the etcd of the Debian release `with_etcd`.
+pub fn pack(sh: &Shell, program: &Path, with_etcd: Release, out: &Path) -> Result<()> {
     tools::install(sh, &[Tool::Buildah])?;
-    let program = dist::program(sh)?;
     let scratch = sh.create_temp_dir()?;
     let root = sh.create_dir(scratch.path().join("root"))?;
     cmd!(sh, "install -D {program} {root}/usr/bin/tutti").run()?;
@@ -32,7 +40,7 @@ pub fn build(sh: &Shell) -> Result<PathBuf> {
     for (package, patterns) in PACKAGES {
         take(sh, Release::ThisMachine, package, patterns, &scratch.path().join(package), &root)?;
     }
-    take(sh, debian::WITH_ETCD, "etcd-server", &["*/bin/etcd"], &scratch.path().join("etcd-server"), &root)?;
+    take(sh, with_etcd, "etcd-server", &["*/bin/etcd"], &scratch.path().join("etcd-server"), &root)?;
     // From the package, and not this machine's own list, which may trust more.
     let authorities = sh.read_dir(scratch.path().join("ca-certificates/files/usr/share/ca-certificates/mozilla"))?;
     let bundle = authorities.iter().map(|file| sh.read_file(file)).collect::<Result<Vec<_>, _>>()?;
@@ -41,14 +49,12 @@ pub fn build(sh: &Shell) -> Result<PathBuf> {
     sh.write_file(root.join("etc/group"), "tutti:x:65532:\n")?;
     cmd!(sh, "chmod -R u=rwX,go=rX {root}").run()?;
 
-    let out = sh.create_dir(OUT)?.join(format!("tutti-{VERSION}-{}-image.tar", std::env::consts::ARCH));
     let store = scratch.path().display();
     let store = &[format!("--root={store}/store"), format!("--runroot={store}/run"), "--storage-driver=vfs".into()];
     cmd!(sh, "buildah {store...} build --quiet --file deploy/image/Containerfile --tag tutti {root}").run()?;
     cmd!(sh, "buildah {store...} push --quiet tutti oci-archive:{out}:tutti:{VERSION}").run()?;
     cmd!(sh, "buildah {store...} rmi tutti").ignore_stdout().run()?;
-    println!("The image is {}.", out.display());
-    Ok(out)
+    Ok(())
 }
 
 /// Copies the files that match `patterns` into `root`, with the package's licence and the record that scanners look for.

@@ -3,6 +3,7 @@
 //! This crate knows nothing of Tutti's code: it runs other programs, and reads the imports.
 
 mod debian;
+mod deploy_test;
 mod dist;
 mod image;
 mod known_issues;
@@ -41,8 +42,8 @@ usage: cargo xtask test [ARGS]   install what the tests need, then run them all;
        cargo xtask deny [CHECKS] cargo-deny's checks: advisories, bans, licenses and sources [default: all]
        cargo xtask dist          build the release archive and the Debian package, in target/dist
        cargo xtask image         build the container image, in target/dist
-       cargo xtask deploy-test [chart|playbook]
-                                 run the Helm chart's pods, and the Ansible playbooks, on test hosts";
+       cargo xtask deploy-test [playbook | chart [--tutti PROGRAM] [--earlier-tutti PROGRAM] [STORY...]]
+                                 run the Helm chart on a real Kubernetes, and the Ansible playbooks on test hosts";
 
 fn main() -> Result<()> {
     shed_package_variables()?;
@@ -63,9 +64,9 @@ fn main() -> Result<()> {
         Some(("deny", checks)) => deny(&sh, checks),
         Some(("dist", [])) => dist::build(&sh).map(drop),
         Some(("image", [])) => image::build(&sh).map(drop),
-        Some(("deploy-test", [])) => chart_test(&sh).and_then(|()| playbook_test(&sh)),
-        Some(("deploy-test", [part])) if part == "chart" => chart_test(&sh),
-        Some(("deploy-test", [part])) if part == "playbook" => playbook_test(&sh),
+        Some(("deploy-test", [])) => deploy_test::chart(&sh, &[]).and_then(|()| deploy_test::playbook(&sh)),
+        Some(("deploy-test", [part, rest @ ..])) if part == "chart" => deploy_test::chart(&sh, rest),
+        Some(("deploy-test", [part])) if part == "playbook" => deploy_test::playbook(&sh),
         _ => bail!("{USAGE}"),
     }
 }
@@ -130,32 +131,6 @@ fn soundness(sh: &Shell) -> Result<()> {
 fn faults(sh: &Shell, args: &[String]) -> Result<()> {
     cmd!(sh, "cargo build --release --locked").run()?;
     Ok(cmd!(sh, ".venv/bin/python3 harness/run.py {args...}").run()?)
-}
-
-fn chart_test(sh: &Shell) -> Result<()> {
-    tools::install(sh, &[Tool::Network, Tool::Helm, Tool::Kubernetes, Tool::Etcd])?;
-    cmd!(sh, ".venv/bin/python3 -B tests/deploy/releases.py").run()?;
-    deployment_test(sh, "tests/deploy/chart.py", &[image::build(sh)?])
-}
-
-fn playbook_test(sh: &Shell) -> Result<()> {
-    tools::install(sh, &[Tool::Network, Tool::Ansible])?;
-    let scratch = sh.create_temp_dir()?;
-    let next = dist::debian_package(
-        sh,
-        &next_release::build(sh, &dist::target_dir(sh))?,
-        &next_release::version(),
-        scratch.path(),
-    )?;
-    deployment_test(sh, "tests/deploy/playbook.py", &[dist::build(sh)?, scratch.path().join(next)])
-}
-
-/// It runs as root, to make its hosts.
-fn deployment_test(sh: &Shell, script: &str, releases: &[PathBuf]) -> Result<()> {
-    let as_root = debian::as_root(sh)?;
-    let path = sh.var("PATH")?;
-    let program = dist::program(sh)?;
-    Ok(cmd!(sh, "{as_root} PATH={path} .venv/bin/python3 -B {script} {program} {releases...}").run()?)
 }
 
 fn tidy(sh: &Shell) -> Result<()> {

@@ -38,7 +38,7 @@ pub enum Tool {
     Buildah,
     /// Helm, and Kubernetes's schemas.
     Helm,
-    /// Kubernetes's API server, and kubectl.
+    /// All of Kubernetes, with containerd, a network for pods and CoreDNS.
     Kubernetes,
     /// Ansible, and what it takes to make and boot Debian hosts for it.
     Ansible,
@@ -77,7 +77,12 @@ impl Tool {
                 ),
                 (&["coqtop", "-batch", "-require-import", "mathcomp.zify.zify"], "libcoq-mathcomp-zify"),
             ],
-            Self::Etcd | Self::OldEtcd | Self::Seaweed | Self::Kubernetes | Self::Promtool | Self::CargoDeny => &[],
+            Self::Kubernetes => &[
+                (&["/usr/bin/python3", "--version"], "python3"),
+                (&["openssl", "version"], "openssl"),
+                (&["sysctl", "--version"], "procps"),
+            ],
+            Self::Etcd | Self::OldEtcd | Self::Seaweed | Self::Promtool | Self::CargoDeny => &[],
         }
     }
 
@@ -92,8 +97,7 @@ impl Tool {
             Self::Etcd => etcd(sh, "etcd", "3.5", debian::WITH_ETCD),
             Self::OldEtcd => etcd(sh, "etcd-3.4", "3.4", debian::WITH_OLD_ETCD),
             Self::Seaweed => from_conda_forge(sh, &["weed", "version"], "seaweedfs=4.18"),
-            Self::Kubernetes => from_conda_forge(sh, &["kube-apiserver", "--version"], "kubernetes-server")
-                .and_then(|()| from_conda_forge(sh, &["kubectl", "version", "--client"], "kubernetes-client")),
+            Self::Kubernetes => kubernetes(sh),
             Self::Promtool if works(sh, &["promtool", "--version"]) => Ok(()),
             Self::Promtool => unpack(sh, Release::ThisMachine, "prometheus", "promtool", "promtool"),
             Self::Emulator => Ok(cmd!(sh, "rustup target add aarch64-unknown-linux-gnu").run()?),
@@ -163,16 +167,53 @@ fn from_conda_forge(sh: &Shell, probe: &[&str], package: &str) -> Result<()> {
     if works(sh, probe) {
         return Ok(());
     }
-    let program = probe[0];
+    let (program, scratch) = (probe[0], sh.create_temp_dir()?);
+    let programs = conda_forge_programs(sh, program, &[package], scratch.path())?;
+    Ok(cmd!(sh, "install -D {programs}/{program} bin/{program}").run()?)
+}
+
+/// Installs `packages` under `scratch`, for the sake of `program`, and returns the folder with their programs.
+fn conda_forge_programs(sh: &Shell, program: &str, packages: &[&str], scratch: &Path) -> Result<PathBuf> {
     ensure!(
         works(sh, &["micromamba", "--version"]),
-        "the tests need the program `{program}`, which Debian lacks. Put it on the PATH or in bin/. \
-         Or install micromamba and run this again, which takes {package} from conda-forge"
+        "the tests need the program `{program}`, which Debian lacks. Put it in bin/. \
+         Or install micromamba and run this again, which takes {} from conda-forge",
+        packages.join(", ")
     );
+    let prefix = scratch.join("prefix");
+    cmd!(sh, "micromamba create --quiet --yes --prefix {prefix} --channel conda-forge {packages...}").run()?;
+    Ok(prefix.join("bin"))
+}
+
+/// Puts Kubernetes into bin/, whatever the machine has: its programs must be of one release.
+fn kubernetes(sh: &Shell) -> Result<()> {
+    const FROM_CONDA_FORGE: [&str; 7] =
+        ["kube-apiserver", "kube-controller-manager", "kube-scheduler", "kube-proxy", "kubelet", "kubectl", "coredns"];
+    const FROM_DEBIAN: [(Release, &str, &str, &[&str]); 4] = [
+        (debian::WITH_CONTAINERD, "containerd", "usr/bin", &["containerd", "containerd-shim-runc-v2", "ctr"]),
+        (Release::ThisMachine, "runc", "usr/sbin", &["runc"]),
+        (Release::ThisMachine, "containernetworking-plugins", "usr/lib/cni", &["ptp", "host-local", "loopback"]),
+        (Release::ThisMachine, "catatonit", "usr/bin", &["catatonit"]),
+    ];
+    let are_there = |programs: &[&str]| programs.iter().all(|program| sh.path_exists(format!("bin/{program}")));
+    let install = |folder: PathBuf, programs: &[&str]| {
+        let files = programs.iter().map(|program| folder.join(program));
+        cmd!(sh, "install {files...} bin").run()
+    };
     let scratch = sh.create_temp_dir()?;
-    let prefix = scratch.path().join("prefix");
-    cmd!(sh, "micromamba create --quiet --yes --prefix {prefix} --channel conda-forge {package}").run()?;
-    Ok(cmd!(sh, "install -D {prefix}/bin/{program} bin/{program}").run()?)
+    if !are_there(&FROM_CONDA_FORGE) {
+        let packages = ["kubernetes-server=1.34.3", "kubernetes-client=1.34.3", "coredns"];
+        install(conda_forge_programs(sh, "kubelet", &packages, scratch.path())?, &FROM_CONDA_FORGE)?;
+    }
+    for (release, package, folder, programs) in FROM_DEBIAN {
+        if !are_there(programs) {
+            update_package_lists(sh)?;
+            let unpacked = scratch.path().join(package);
+            debian::unpack(sh, release, package, &unpacked)?;
+            install(unpacked.join("files").join(folder), programs)?;
+        }
+    }
+    Ok(())
 }
 
 /// Installs `packages` into `.venv`, unless the Python statement `probe` works there.
