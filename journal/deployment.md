@@ -2,8 +2,7 @@
 
 *Begun on 2027-01-04, and last changed on 2027-01-08.*
 
-**We ship an Ansible playbook and a Helm chart, and the daemons have no code for either.** Operators already run those tools. The
-price is that the chart's pods are tested only against our own stand-in for a kubelet, and that it replaces workers one at a time.
+**We ship an Ansible playbook and a Helm chart.** Operators already run those tools. [chart.md](chart.md) covers the chart's workers, its scaler and its test.
 An upgrade is a rolling restart, since [two releases can share a cluster](#two-releases-can-share-a-cluster).
 
 ## The problem
@@ -29,15 +28,7 @@ only for those who have an archive. Dropping the Job also dropped the hook that 
 
 ## What only an API server shows
 
-Schemas and rendering passed a chart with the two faults below. `tests/deploy/releases.py` shows both in 15 s, on an API server with no nodes.
-
-**Turning the autoscaler on stopped all workers but one, and deleted their disks.** The chart followed the usual advice, and left `replicas` out under an autoscaler.
-A field that leaves a manifest is reset, and this one to 1.
-
-| | |
-|---|---|
-| Always render `workers.replicas` | Each upgrade would stop the workers that the autoscaler had added. |
-| **Render the count that runs, from `lookup`** | Chosen. Where `lookup` finds nothing, as under `helm template`, the count is `workers.replicas`, and never 1. |
+Schemas and rendering passed a chart with two faults. [One was in the count of workers](chart.md#who-sets-the-number-of-workers).
 
 **A larger disk failed half-way.** A StatefulSet's claims cannot change, and Helm had by then applied the other resources.
 
@@ -49,9 +40,8 @@ A field that leaves a manifest is reset, and this one to 1.
 
 ## Waiting between pods
 
-Older Kubernetes ignores `minReadySeconds` in the rollout of a `Parallel` set (its issues 119234 and 112307), and a worker had no probe, so the next worker went as soon as a container ran.
-`OrderedReady` would start 512 workers one by one, and cannot be set on a set that exists. So the wait is now a startup probe's delay, which is part of becoming ready on every release, and
-which evictions heed too. We read this in those issues, and did not run an old controller.
+Older Kubernetes ignores `minReadySeconds` in the rollout of a `Parallel` set (its issues 119234 and 112307). `OrderedReady` cannot be set on a set that exists. So the coordinators' wait is also a
+probe's delay, which is part of becoming ready on every release, and which evictions heed too. We read this in those issues, and did not run an old controller.
 
 ## Alerts that misfired
 
@@ -72,30 +62,19 @@ The price is that one dead member makes all three look unready. Nothing routes b
 Members have no liveness probe. One that restarts needs both the others, so a probe that killed slow members could turn a
 slow ledger into a stopped one.
 
-## Workers as a StatefulSet
-
-A Deployment rolls faster, but each new pod has a new name and an empty disk, and must fetch all its keys again. In a
-StatefulSet it keeps both. The price is a rollout of one pod at a time: over four hours for 512.
-
 ## The image
 
 It holds no distribution, only the files that we need from Debian's packages, with their licences and package records. It
 has to hold etcd 3.4, which was then all that the guard accepted, and `setpriv` and `sh`, through which the guard starts etcd. It is 29 MB
 compressed. Building it pulls nothing and needs no daemon, so the test runs the very image that is shipped.
 
-## Testing without Kubernetes
-
-Schemas do not catch a wrong flag, a missing library or a port that the policy forgot. So `tests/deploy/pods.py` plays the
-kubelet for the few fields that the chart uses. It gives a replaced pod a new address, as Kubernetes does, because a client
-that resolved a name only once would pass any other test. It is our own reading of those fields, and
-[the guide](../docs/kubernetes.md#what-is-tested) lists what it leaves out.
+## The playbooks under load
 
 With one client sending batches of 4 slices of 2^12 rows, on a busy 32-core machine, no batch failed. The client retries by
 itself, so a refusal would show only as a longer wait.
 
 | Meanwhile | Batches in each run | Worst wait in each |
 |---|---|---|
-| The chart's 10 pods are replaced in turn | 94, 104, 102 | 0.8, 0.4, 0.4 s |
 | `restart.yml` restarts 11 services | 45, 56, 56 | 0.2, 0.2, 0.2 s |
 | A coordinator's machine is replaced, and a worker added | 78, 80, 82 | 0.7, 0.9, 0.4 s |
 

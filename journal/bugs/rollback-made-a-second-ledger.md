@@ -9,7 +9,7 @@ its disks had been lost, it made a new one, where the members should have waited
 left a release that was never upgraded armed: [deployment.md](../deployment.md#who-creates-the-ledger) has each option. A `pre-rollback` hook that disarmed it too
 needed a second ConfigMap of the same name, which kustomize refuses.
 
-**Test.** `no_manifest_makes_a_ledger` in `tests/deploy/manifests.py`, and `a_rollback_brings_back_nothing_that_makes_a_ledger` in `tests/deploy/releases.py`, on a real API server.
+**Test.** `no_manifest_makes_a_ledger` in `tests/deploy/manifests.py`, and `lose_every_disk` in `tests/deploy/chart_faults.py`, on a real Kubernetes.
 
 **Cost.** An install takes one more command.
 

@@ -105,7 +105,9 @@ def backup(world):
     copy = release.rollup.dir / "ledger.backup"
     take = "tutti ledger backup --out /scratch/backup >&2 && cat /scratch/backup && rm /scratch/backup"
     with copy.open("wb") as file:
-        subprocess.run(release.in_coordinator("sh", "-c", take), input=b"", stdout=file, check=True, timeout=lab.WAIT_MAX_S)
+        subprocess.run(
+            release.in_coordinator("sh", "-c", take), input=b"", stdout=file, check=True, timeout=lab.WAIT_MAX_S
+        )
 
     release.helm("uninstall", "proofs")
     release.kubectl("delete", "persistentvolumeclaims", "--all")

@@ -51,7 +51,9 @@ def watch_workers(release, count):
 
 def check_stalled(release, before, count):
     def set_patience(seconds):
-        release.kubectl("patch", "deployment/proofs-worker", f'--patch={{"spec":{{"progressDeadlineSeconds":{seconds}}}}}')
+        release.kubectl(
+            "patch", "deployment/proofs-worker", f'--patch={{"spec":{{"progressDeadlineSeconds":{seconds}}}}}'
+        )
 
     def has_stalled():
         conditions = release.get("deployment/proofs-worker")["status"]["conditions"]

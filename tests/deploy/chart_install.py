@@ -105,7 +105,9 @@ def fetch(release, address, name, path):
     with context.wrap_socket(socket.create_connection((address, 7700), lab.WAIT_MAX_S), server_hostname=name) as link:
         connection = http.client.HTTPConnection(name)
         connection.sock = link
-        connection.request("GET", path, headers={"Authorization": f"Bearer {(credentials / 'token').read_text().strip()}"})
+        connection.request(
+            "GET", path, headers={"Authorization": f"Bearer {(credentials / 'token').read_text().strip()}"}
+        )
         return connection.getresponse().read().decode()
 
 

@@ -73,8 +73,13 @@ def roll_back_too_far(release):
     for component in ["ledger", "coordinator"]:
         eventually(f"an earlier {component} has started", lambda it=component: any(map(has_tried, release.pods(it))))
     time.sleep(60)  # TRIAL
-    print(release.kubectl("get", "pods"), *(release.kubectl("logs", "--tail=12", f"proofs-{it}") for it in ["ledger-2", "coordinator-2", "worker-0"]))  # TRIAL
-    assert not any(kubernetes.is_ready(pod) for pod in release.pods("ledger") + release.pods("coordinator") if has_tried(pod))
+    print(
+        release.kubectl("get", "pods"),
+        *(release.kubectl("logs", "--tail=12", f"proofs-{it}") for it in ["ledger-2", "coordinator-2", "worker-0"]),
+    )  # TRIAL
+    assert not any(
+        kubernetes.is_ready(pod) for pod in release.pods("ledger") + release.pods("coordinator") if has_tried(pod)
+    )
     release.kubectl("delete", "statefulset", "proofs-coordinator", "proofs-ledger", "--cascade=foreground")
     release.helm("rollback", "proofs", revision)
     release.settle(workers=6)

@@ -162,7 +162,11 @@ def each_role_has_its_own_account():
     settings = "workers.serviceAccountName=keys,coordinators.serviceAccountName=archive"
     accounts = [pod(component, settings).get("serviceAccountName") for component in ["worker", "coordinator", "ledger"]]
     assert accounts == ["keys", "archive", "proofs-ledger"], accounts
-    made = [it["metadata"] for it in render("coordinators.serviceAccountAnnotations.role=a") if it["kind"] == "ServiceAccount"]
+    made = [
+        it["metadata"]
+        for it in render("coordinators.serviceAccountAnnotations.role=a")
+        if it["kind"] == "ServiceAccount"
+    ]
     assert [it["name"] for it in made if it.get("annotations") == {"role": "a"}] == ["proofs-coordinator"], made
 
 

@@ -37,7 +37,9 @@ def table(resources):
         for rule in policy["spec"].get("ingress", []):
             sources = f"ip saddr {addresses(near, rule['from'])}" if rule.get("from") else ""
             accepted += [f"{targets} {sources} tcp dport {port['port']} accept" for port in rule["ports"]]
-    rules = "\n".join(["type filter hook forward priority 0", "ct state established,related accept", *accepted, *dropped])
+    rules = "\n".join(
+        ["type filter hook forward priority 0", "ct state established,related accept", *accepted, *dropped]
+    )
     return f"add table ip policies\ndelete table ip policies\ntable ip policies {{\nchain inbound {{\n{rules}\n}}\n}}\n"
 
 

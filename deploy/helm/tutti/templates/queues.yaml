@@ -2,7 +2,8 @@
 {{- $queues := list . "queues" -}}
 {{- $small := include "tutti.besideCoordinators" . | fromJson -}}
 {{- $metadata := include "tutti.metadata" $queues | fromYaml -}}
-{{- $settings := list .Values.queues .Values.image $small .Values.credentialsPrefix .Chart.Version -}}
+{{- $pod := list (include "tutti.podMetadata" (append $queues $small)) (include "tutti.pod" (list . $small)) -}}
+{{- $settings := list .Values.queues .Values.image $pod .Values.credentialsPrefix .Chart.Version -}}
 {{- $url := printf "--url=https://%s-api.%s.svc:7700" .Release.Name .Release.Namespace -}}
 {{- $access := list $url "--token-file=/etc/tutti/api/token" "--ca=/etc/tutti/api/api-ca.pem" -}}
 # Adds or changes each queue in turn. It never removes one.
