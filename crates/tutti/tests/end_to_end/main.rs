@@ -48,6 +48,7 @@ mod pages;
 mod poison;
 mod pruning;
 mod queues;
+mod ready_file;
 mod rewinding;
 mod safe_defaults;
 mod separate_ledgers;
