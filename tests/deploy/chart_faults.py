@@ -31,7 +31,7 @@ def dead_node(world):
         for member in [name_of(pod) for pod in release.pods("ledger") if is_elsewhere(pod)][:2]:
             release.kubectl("delete", "pod", member)
             release.rollup.wait_for_proofs(2)
-            eventually(f"{member} has joined again", lambda: working_members(release) == 4)
+            eventually(f"{member} has joined again", lambda: release.working_members(member) == 4)
             say(f"{member} has restarted and joined again, beside the dead member")
 
         eventually("the node's workers are replaced", lambda: len(ready_workers()) == 12, lab.ROLLOUT_MAX_S)
@@ -42,7 +42,7 @@ def dead_node(world):
             release.kubectl("delete", "persistentvolumeclaim", f"data-{pod}", "--wait=false")
             release.kubectl("delete", "pod", pod, "--force", "--ignore-not-found")
         release.settle(workers=12)
-        eventually("the ledger is whole", release.is_ledger_whole)
+        eventually("the ledger is whole", lambda: release.working_members("proofs-ledger-0") == 5)
         assert all(map(is_elsewhere, release.pods("ledger") + release.pods("coordinator")))
         say("the node's member and coordinator run elsewhere")
     release.rollup.check_outcomes(release.urls)
@@ -53,10 +53,6 @@ def busiest_node(release):
     nodes = [{pod["spec"]["nodeName"] for pod in release.pods(it)} for it in ["ledger", "coordinator", "worker"]]
     leaders = release.get("pod", release.status()["leader"])["spec"]["nodeName"]
     return max(sorted(set.intersection(*nodes)), key=lambda node: node == leaders)
-
-
-def working_members(release):
-    return sum(member["works"] for member in release.status()["ledger"])
 
 
 def name_of(pod):

@@ -4,7 +4,6 @@ import re
 import shlex
 import time
 
-import kubernetes
 from lab import eventually, run, say
 from release import CHART, EARLIER_IMAGE, IMAGE
 
@@ -62,25 +61,19 @@ def install_earlier(release, chart):
 
 
 def roll_back_too_far(release):
-    """No chart can refuse a rollback. The earlier program cannot serve today's ledger, and must do it no harm."""
-
-    def has_tried(pod):
-        statuses = pod["status"].get("containerStatuses", [])
-        return pod["spec"]["containers"][0]["image"] == EARLIER_IMAGE and any("containerID" in it for it in statuses)
-
+    """No chart can refuse a rollback. One to the earlier chart stops the proving, and must lose nothing."""
     revision = release.revision()
     release.helm("rollback", "proofs", "1")
-    for component in ["ledger", "coordinator"]:
-        eventually(f"an earlier {component} has started", lambda it=component: any(map(has_tried, release.pods(it))))
-    time.sleep(60)  # TRIAL
-    print(
-        release.kubectl("get", "pods"),
-        *(release.kubectl("logs", "--tail=12", f"proofs-{it}") for it in ["ledger-2", "coordinator-2", "worker-0"]),
-    )  # TRIAL
-    assert not any(
-        kubernetes.is_ready(pod) for pod in release.pods("ledger") + release.pods("coordinator") if has_tried(pod)
-    )
-    release.kubectl("delete", "statefulset", "proofs-coordinator", "proofs-ledger", "--cascade=foreground")
+    release.kubectl("rollout", "status", "statefulset/proofs-worker")
+    eventually("the leader has none of the earlier workers", lambda: release.status()["workers"]["alive"] == 0)
+
+    # That rollback stalls at its first member. This one starts the earlier program on every disk.
+    stop(release)
+    release.helm("rollback", "proofs", "1")
+    logs = ["logs", "--selector=app.kubernetes.io/component=ledger", "--tail=-1", "--ignore-errors"]
+    eventually("the earlier etcd has refused the disks", lambda: release.kubectl(*logs).count("invalid downgrade") >= 6)
+
+    stop(release)
     release.helm("rollback", "proofs", revision)
     release.settle(workers=6)
     release.rollup.prove(release.urls)
@@ -88,9 +81,13 @@ def roll_back_too_far(release):
     say("a rollback to the earlier chart does not work, and rolling forward again loses nothing")
 
 
-def go_to_five_members(release):
+def stop(release):
     for component in ["coordinator", "ledger"]:
         release.kubectl("delete", "statefulset", f"proofs-{component}", "--cascade=foreground")
+
+
+def go_to_five_members(release):
+    stop(release)
     release.kubectl("delete", "persistentvolumeclaims", "--selector=app.kubernetes.io/component=ledger")
     release.upgrade("ledger.members=5")
     release.start_ledger("restore")

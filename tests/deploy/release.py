@@ -5,7 +5,7 @@ import subprocess
 
 import kubernetes
 import lab
-from lab import eventually, run, works
+from lab import eventually, run
 
 CHART = lab.REPOSITORY / "deploy/helm/tutti"
 IMAGE, NEXT_IMAGE, EARLIER_IMAGE = (f"lab.invalid/tutti:{tag}" for tag in ["this", "next", "earlier"])
@@ -123,8 +123,10 @@ class Release:
         assert done.stdout, done.stderr
         return json.loads(done.stdout)
 
-    def is_ledger_whole(self):
-        return works("kubectl", "exec", "-n", self.namespace, "proofs-ledger-0", "--", "tutti", "ledger", "status")
+    def working_members(self, pod):
+        """Asks the members themselves, from `pod`. What the leader's status says of them is some seconds old."""
+        report = self.kubectl("exec", pod, "--", "sh", "-c", "tutti ledger status --quick || true")
+        return sum(line.endswith(", works") for line in report.splitlines())
 
     def in_coordinator(self, *argv):
         return ["kubectl", "exec", "--stdin", f"--namespace={self.namespace}", "proofs-coordinator-0", "--", *argv]

@@ -101,7 +101,7 @@ spec:
           projected:
             defaultMode: 0440
             sources:
-              {{- include "tutti.credentials" (list . "coordinator" "api-ca.key" "ca.pem" "cert.pem" "key.pem" "tokens") | nindent 14 }}
+              {{- include "tutti.credentials" (list . "coordinator" "api-ca.key" "ca.pem" "cert.pem" "join-tokens" "key.pem" "tokens") | nindent 14 }}
               {{- include "tutti.credentials" (list . "ledger" "ca.pem" "cert.pem" "key.pem") | nindent 14 }}
               - secret:
                   name: {{ .Values.credentialsPrefix }}-api

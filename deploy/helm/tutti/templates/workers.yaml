@@ -55,7 +55,7 @@ spec:
           {{- end }}
           # Passes once the worker has joined and has its keys. So a rollout of workers that cannot do so goes no further.
           startupProbe:
-            exec: { command: [sh, -c, test -e {{ $readyFile }}] }
+            exec: { command: [sh, -c, "test -e {{ $readyFile }} || ! echo the worker has yet to join or to fetch its keys"] }
             periodSeconds: 3
             timeoutSeconds: 10
             failureThreshold: 1200
