@@ -28,6 +28,10 @@ pub struct Options {
     /// Given the whole folder instead, the worker certifies itself
     #[arg(long, value_name = "DIR")]
     pub credentials: PathBuf,
+    /// Join with the token in this file, from `tutti credentials add-join-token`. Then --credentials needs only
+    /// worker/ca.pem, and the worker is not expected back once it has gone
+    #[arg(long, value_name = "FILE")]
+    pub join_token_file: Option<PathBuf>,
     /// Where to cache keys. It is safe to lose
     #[arg(long, value_name = "DIR")]
     pub data_dir: PathBuf,
@@ -53,6 +57,10 @@ pub struct Options {
     /// machine's or its control group's, and a share of that if --threads takes only a share of the cores]
     #[arg(long, value_name = "MIB")]
     pub memory: Option<usize>,
+    /// Exit within this time of SIGTERM. Until then the worker finishes its tasks or hands them over. Set it to the
+    /// notice that the machine gets
+    #[arg(long, value_name = "SECONDS", default_value_t = 10)]
+    pub drain_timeout: u32,
     /// Exit if one task takes longer than this, so that a supervisor starts the worker afresh
     #[arg(long, value_name = "SECONDS", default_value_t = 600, value_parser = clap::value_parser!(u32).range(1..))]
     pub hang_limit: u32,
