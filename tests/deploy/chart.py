@@ -48,7 +48,7 @@ def main():
     for name in FILES:
         parser.add_argument(name)
     parser.add_argument("stories", nargs="*", help=f"any of {', '.join(STORIES)} [default: all]")
-    parser.add_argument("--workers", type=int, default=20, help="the fleet in the story `rollout`, up to 512")
+    parser.add_argument("--workers", type=int, default=20, help="the fleet in the story `rollout`")
     args = parser.parse_intermixed_args()
     if unknown := set(args.stories) - set(STORIES):
         parser.error(f"there is no story {', '.join(unknown)}")

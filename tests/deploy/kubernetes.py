@@ -2,6 +2,7 @@
 
 The test's own network namespace has the control plane and CoreDNS. Each node has a network and processes of its own,
 with containerd, a kubelet and kube-proxy. Volumes are folders that are tied to a node. No control group limits a pod.
+Each pod takes two of the keyrings that `kernel.keys.maxkeys` allows a user, so by default 100 pods fit.
 """
 
 import hashlib
