@@ -29,7 +29,7 @@ pub enum KeyAction {
 pub(super) struct Keys {
     pub on_disk: BTreeSet<SliceId>,
     /// The most urgent first.
-    to_fetch: VecDeque<SliceId>,
+    pub to_fetch: VecDeque<SliceId>,
     /// The keys that no spare one may take bandwidth from.
     urgent: BTreeSet<SliceId>,
     /// The keys that are on their way.

@@ -1,0 +1,107 @@
+"""The way from the earlier chart, which had three ledger members, workers with fixed names and no archive."""
+
+import re
+import shlex
+import time
+
+from lab import eventually, run, say
+from release import CHART, EARLIER_IMAGE, IMAGE
+
+
+def from_the_earlier_chart(world):
+    release = world.release("upgrade", "earlier_tutti")
+    rollup = release.rollup
+    install_earlier(release, world.files["earlier_chart"])
+    for _ in range(3):
+        rollup.prove([release.api])
+    claims = ledger_claims(release)
+
+    release.chart, rollup.tutti = CHART, world.files["tutti"]
+    release.refuses("", "set one of archive.url and archive.claim")
+    additions = release.make_archive()
+    release.refuses(additions, "image.name is still")
+    additions += f",image.name={IMAGE}"
+    release.refuses(f"{additions},ledger.members=5", "has 3 members")
+    release.refuses(additions, "add-join-token")
+    release.add_join_token()
+    obey(release.refuses(additions, "kubectl delete configmap"))
+    advice = release.refuses(additions, "takes a stop")
+
+    rollup.tutti = world.files["earlier_tutti"]
+    rollup.prove([release.api])
+    say("after six refusals, the earlier release still proves")
+    rollup.tutti = world.files["tutti"]
+    stopped_at = time.monotonic()
+    obey(advice)
+    release.refuses(f"{additions},ledger.members=5", "has 3 members")
+    release.upgrade(additions)
+    rollup.prove(release.urls)
+    say(f"the next batch is proven {time.monotonic() - stopped_at:.0f} s after the stop began")
+    release.settle(workers=6)
+    assert len(release.pods("ledger")) == 3 and ledger_claims(release) == claims
+    rollup.check_outcomes(release.urls)
+    say("the ledger has its three members, their disks and every proof")
+
+    roll_back_too_far(release)
+    assert len(release.pods("ledger")) == 3 and ledger_claims(release) == claims
+    go_to_five_members(release)
+
+
+def install_earlier(release, chart):
+    rollup = release.rollup
+    names = [f"proofs-worker-{k}" for k in range(8)]
+    run(rollup.tutti, "credentials", "add-worker", *names, "--credentials", rollup.credentials)
+    release.put_secret("api", "token", "api-ca.pem")
+    release.put_secret("worker", "worker", "workers")
+    for role in ["coordinator", "ledger"]:
+        release.put_secret(role, role)
+    release.chart = chart
+    release.upgrade(f"image.name={EARLIER_IMAGE}")
+    eventually("the earlier release has its workers", lambda: release.status()["workers"]["alive"] == 6)
+
+
+def roll_back_too_far(release):
+    """No chart can refuse a rollback. One to the earlier chart stops the proving, and must lose nothing."""
+    revision = release.revision()
+    release.helm("rollback", "proofs", "1")
+    release.kubectl("rollout", "status", "statefulset/proofs-worker")
+    eventually("the leader has none of the earlier workers", lambda: release.status()["workers"]["alive"] == 0)
+
+    # That rollback stalls at its first member. This one starts the earlier program on every disk.
+    stop(release)
+    release.helm("rollback", "proofs", "1")
+    logs = ["logs", "--selector=app.kubernetes.io/component=ledger", "--tail=-1", "--ignore-errors"]
+    eventually("the earlier etcd has refused the disks", lambda: release.kubectl(*logs).count("invalid downgrade") >= 6)
+
+    stop(release)
+    release.helm("rollback", "proofs", revision)
+    release.settle(workers=6)
+    release.rollup.prove(release.urls)
+    release.rollup.check_outcomes(release.urls)
+    say("a rollback to the earlier chart does not work, and rolling forward again loses nothing")
+
+
+def stop(release):
+    for component in ["coordinator", "ledger"]:
+        release.kubectl("delete", "statefulset", f"proofs-{component}", "--cascade=foreground")
+
+
+def go_to_five_members(release):
+    stop(release)
+    release.kubectl("delete", "persistentvolumeclaims", "--selector=app.kubernetes.io/component=ledger")
+    release.upgrade("ledger.members=5")
+    release.start_ledger("restore")
+    assert len(release.pods("ledger")) == 5
+    release.rollup.prove(release.urls)
+    release.rollup.check_outcomes(release.urls)
+    say("the ledger has gone from three members to five, with every proof")
+
+
+def obey(refusal):
+    """Runs the command that a refusal names."""
+    run(*shlex.split(re.search(r"Run `(kubectl [^`]+)`", refusal)[1]))
+
+
+def ledger_claims(release):
+    claims = release.get("persistentvolumeclaims", "--selector=app.kubernetes.io/component=ledger")["items"]
+    return {claim["metadata"]["uid"] for claim in claims}
