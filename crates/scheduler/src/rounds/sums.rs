@@ -68,7 +68,8 @@ mod tests {
     fn batch() -> ProvingBatch {
         let needs = TaskSet::NONE;
         let task = Task { name: "", round: 0, challenges: 0, needs, needs_key: true, cost: 1.0, reply_bytes: 1 };
-        let keys = NamedKeys { name: String::new(), manifest: [0; 32], srs: Default::default() };
+        let keys =
+            NamedKeys { name: String::new(), manifest: [0; 32], srs: Default::default(), other_folders: Vec::new() };
         ProvingBatch::new(JOB, Some(1), &keys, &Workload::even(TaskTable::new(vec![""], vec![task]), 3), Duration::ZERO)
     }
 
