@@ -66,14 +66,17 @@ fn from_a_coordinator() {
     ];
     check(&[(Down::Bundle(bundle), &format!("0303{}", entries.concat()))]);
     let ledger = LedgerIdentity { id: LedgerId { made_ms: 1, random: 2 }, restore_epoch: 3, is_embedded: true };
-    let keys = NamedKeys { name: "n".into(), manifest: [1; 32], srs: SrsId(6) };
+    let keys = NamedKeys { name: "n".into(), other_folders: vec!["o".into()], manifest: [1; 32], srs: SrsId(6) };
     check(&[
-        (Down::Order(Order::KeySets(vec![keys])), &format!("000001016e{}06", "01".repeat(32))),
+        (Down::Order(Order::KeySets(vec![keys])), &format!("000001016e01016f{}06", "01".repeat(32))),
         (Down::Order(Order::Batches(vec![JobId(7), JobId(8)])), "0001020708"),
         (Down::Order(Order::Assign(assignment)), "000207ac020101010101010101030102696e01090101638204050110010902"),
         (Down::Order(Order::Discard(RUN)), "000307ac02"),
         (Down::Order(Order::Reset), "0004"),
-        (Down::Order(Order::Keys { srs: SrsId(6), fetch: vec![1], home_slices: vec![2, 3] }), "0005060101020203"),
+        (
+            Down::Order(Order::Keys { srs: SrsId(6), fetch: vec![1], urgent: 0, home_slices: vec![2, 3] }),
+            "000506010100020203",
+        ),
         (Down::Order(Order::DropKey(KEY)), "00060605"),
         (Down::Order(Order::Probe(9)), "000709"),
         (Down::Order(Order::Dismiss), "0008"),
@@ -113,7 +116,7 @@ fn from_a_worker() {
         (Up::Report(Report::Echo { number: 9, is_computing: true }), "00020901"),
         (Up::Report(Report::Refused(Tag::first(RUN))), "0003b8c756275eb1b4c4"),
         (Up::Report(Report::Failed), "0004"),
-        (Up::Report(Report::KeyHeld(KEY)), "00050605"),
+        (Up::Report(Report::KeysHeld(KEY.srs, vec![KEY.slice])), "0005060105"),
         (Up::Report(Report::KeyLost(KEY)), "00060605"),
         (Up::Report(Report::Ability(set(), Ability::Unable("u".into()))), "00070101010101010101010175"),
         (Up::Report(Report::Draining), "0008"),

@@ -215,8 +215,8 @@ fn unused_pace_decay() {
 #[test]
 fn key_copies() {
     let rack = with(on(fine(2), |it| it.fetch_msms = 40.0), 1, 3.0, (0..3).map(|worker| kill(worker, 40.0)));
-    check(rack, |it| it.key_copies = 1, last_wait, 1.4);
-    check(plain(6), |it| it.key_copies = 4, later_wait, 1.02);
+    check(rack, |it| it.key_copies = Some(1), last_wait, 1.4);
+    check(plain(6), |it| it.key_copies = Some(4), later_wait, 1.02);
 }
 
 #[test]
@@ -228,8 +228,9 @@ fn absence_max() {
 #[test]
 fn home_gain_min() {
     check(small(10), |it| it.home_gain_min = 1.0, keys_loaded, 1.5);
-    let grown = with(Scenario::calm(0, 48, 6, Machines::FINE, 5), 0, 1.0, [Fault::Join { workers: 6 }]);
-    check(grown, |it| it.home_gain_min = HUGE, stand_ins, 1.4);
+    let uneven =
+        with(Scenario::calm(0, 48, 6, Machines::FINE, 5), 0, 1.0, (0..3).map(|worker| slow(worker, 3.0, 1000.0)));
+    check(uneven, |it| it.home_gain_min = HUGE, stand_ins, 1.4);
 }
 
 #[test]
@@ -338,4 +339,19 @@ fn hint_share_of_shortage() {
     let mut outage = with(small(2), 0, 0.0, (0..12).map(|worker| kill(worker, 300.0)));
     outage.config.workers_min = 18;
     check(outage, |it| it.hint_share_of_shortage = 0.0, |record| record.refusals.into(), 3.0);
+}
+
+/// A fleet with a fifth to spare loses a third of its machines for five cadences.
+#[test]
+fn growth_time() {
+    let steady = Machines { noisy_share: 0.0, ..Machines::FINE };
+    let cadence = 1.2 * wait(&run(&Scenario::calm(0, 42, 6, steady, 2)).unwrap(), 1);
+    let mut loss = with(Scenario::calm(0, 42, 6, steady, 8), 2, 0.0, (0..2).map(|worker| kill(worker, 5.0 * cadence)));
+    loss.config.defaults.cadence = seconds(cadence);
+    loss.config.defaults.deadline = Some(seconds(cadence));
+    for batch in &mut loss.batches {
+        (batch.waits_for_last, batch.delay) = (false, seconds(cadence));
+    }
+    assert_eq!(run(&loss).unwrap().refusals, 0);
+    check_over(3, loss, |it| it.growth_time = Duration::ZERO, |record| record.refusals.into(), HUGE.into());
 }

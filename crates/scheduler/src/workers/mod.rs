@@ -3,6 +3,7 @@
 mod departures;
 mod detector;
 mod flapping;
+mod slow_zones;
 mod speed;
 mod worker;
 
@@ -57,6 +58,10 @@ pub(crate) struct Workers {
     by_link: FxHashMap<LinkId, WorkerId>,
     offenders: Offenders,
     round_trips: RoundTrips,
+    /// The zones that are given no new work.
+    slow_zones: Vec<Arc<str>>,
+    /// See [`Workers::find_slow_zones`].
+    round_work: Duration,
     /// By SRS: the median of the usual paces.
     typical_paces: BTreeMap<SrsId, f32>,
     /// What the failure detector goes by. The scheduler keeps it up to date.

@@ -97,7 +97,8 @@ impl World<'_> {
         let host = self.scenario.machines.hosts.map_or(worker, |hosts| worker % hosts);
         let name = self.workers[worker as usize].name(worker);
         let is_transient = worker < self.scenario.transient_workers;
-        let hello = Hello { name, host: host.to_string(), is_transient, ..Hello::default() };
+        let hello =
+            Hello { name, host: host.to_string(), zone: self.zone_of(worker).into(), is_transient, ..Hello::default() };
         self.send_up(link, Event::Joined { link: LinkId(link as u64), hello }, None);
         self.with_agenda(worker, |agenda, reports| agenda.send_inventory(reports));
         self.process(worker).expected = None;
@@ -126,6 +127,9 @@ impl World<'_> {
         let framing = if is_first { PACKET_BYTES + FRAME_BYTES } else { FRAME_BYTES };
         let bytes = framing + postcard::to_stdvec(&message).expect("reports are plain data").len();
         self.links[link].bytes += bytes;
+        if matches!(report, Report::Done(_) | Report::Sum(_)) {
+            self.referee.record.workers.entry(worker).or_default().first_task_at.get_or_insert(self.now);
+        }
         let event = Event::Report { link: LinkId(link as u64), report, bytes: bytes as u64 };
         self.links[link].held.push((event, self.reporting_on));
         if is_first || self.now + hold < self.links[link].held_until {
@@ -168,11 +172,16 @@ impl World<'_> {
             }
             bytes += assignment.input.as_ref().map_or(0, |input| input.len());
         }
+        let Link { worker, down_by, .. } = self.links[link];
+        if let Some(Order::Keys { srs, home_slices, .. }) = &order {
+            self.record_homes(worker, *srs, home_slices.len());
+        }
         // Connections share the card fairly, so only large orders queue behind each other.
         let sending = Duration::from_secs_f64(bytes as f64 / self.scenario.network.bytes_per_second);
         let written = self.now.max(self.leading(self.links[link].coordinator).inbox.busy_until);
         self.sent_by = self.sent_by.max(written) + sending;
         let sent = if bytes > 100 { self.sent_by } else { written };
+        let sent = self.cross_zones(worker, sent, down_by, bytes - 100);
         for _ in 0..1 + u32::from(self.is_mischief()) {
             let at = self.links[link].down_by.max(sent + self.delay() + self.scheduling_delay());
             self.links[link].down_by = at;
@@ -284,7 +293,8 @@ impl World<'_> {
     }
 
     fn send_up(&mut self, link: usize, event: Event, job: Option<JobId>) {
-        let at = self.links[link].up_by.max(self.now + self.delay());
+        let Link { worker, up_by, .. } = self.links[link];
+        let at = up_by.max(self.cross_zones(worker, self.now, up_by, 0) + self.delay());
         self.links[link].up_by = at;
         self.links[link].up.push_back((event, job));
         self.calendar.push(at, Step::Up(link));
