@@ -5,7 +5,9 @@ mod common;
 use std::time::Duration;
 
 use bytes::Bytes;
-use tutti_protocol::{Ability, Assignment, JobId, KeyId, Order, Report, RunId, SliceId, SrsId, Usage};
+use tutti_protocol::{
+    Ability, Assignment, Grouping, JobId, KeyId, Order, Report, RunId, SliceId, SrsId, TaskId, TaskSet, Usage,
+};
 use tutti_scheduler::{Agenda, KeyAction, TaskResult, Work};
 
 fn assign(job: u64, slice: SliceId) -> Order {
@@ -20,6 +22,8 @@ fn assign(job: u64, slice: SliceId) -> Order {
         challenges: Vec::new(),
         tasks,
         witness_ms_max: 1000,
+        grouping: None,
+        resend: TaskSet::NONE,
     })
 }
 
@@ -90,17 +94,56 @@ fn an_order_that_counts_on_keys_from_before_they_left_the_service_is_answered() 
 #[test]
 fn a_key_that_cannot_be_fetched_holds_up_no_other() {
     let (mut agenda, [one, two]) = (common::agenda(0, []), [SrsId(1), SrsId(2)]);
-    let fetch = |srs, fetch| Order::Keys { srs, fetch, home_slices: Vec::new() };
+    let fetch = |srs, fetch| Order::Keys { srs, fetch, urgent: 0, home_slices: Vec::new() };
     obey(&mut agenda, [fetch(one, vec![7, 2, 3]), fetch(two, vec![5])]);
-    assert_eq!([(); 3].map(|()| agenda.next_fetch(one, 4).unwrap().slice), [2, 3, 2]);
-    assert_eq!(agenda.next_fetch(two, 8), Some(KeyId { srs: two, slice: 5 }));
+    let fail = |()| {
+        let key = agenda.next_fetch(one, 4).unwrap();
+        agenda.on_fetch_failed(key, &mut Vec::new());
+        key.slice
+    };
+    assert_eq!([(); 3].map(fail), [2, 3, 2]);
     assert_eq!(agenda.next_fetch(two, 0), None);
+    assert_eq!(agenda.next_fetch(two, 8), Some(KeyId { srs: two, slice: 5 }));
+}
+
+#[test]
+fn urgent_keys_are_fetched_four_at_once_and_spare_ones_follow_ever_faster() {
+    let (mut agenda, srs) = (common::agenda(0, []), common::SRS);
+    obey(&mut agenda, [Order::Keys { srs, fetch: (0..17).collect(), urgent: 6, home_slices: Vec::new() }]);
+    let at_once = [(); 7].map(|()| {
+        let keys = Vec::from_iter(std::iter::from_fn(|| agenda.next_fetch(srs, 17)));
+        keys.iter().for_each(|&key| agenda.on_key_fetched(key, &mut Vec::new()));
+        keys.len()
+    });
+    assert_eq!(at_once, [4, 2, 1, 2, 4, 4, 0]);
+}
+
+#[test]
+fn downloads_that_hang_leave_one_for_each_other_srs() {
+    let (mut agenda, all) = (common::agenda(0, []), [SrsId(1), SrsId(2)]);
+    obey(&mut agenda, all.map(|srs| Order::Keys { srs, fetch: (0..8).collect(), urgent: 8, home_slices: Vec::new() }));
+    assert_eq!(all.map(|srs| std::iter::from_fn(|| agenda.next_fetch(srs, 8)).count()), [4, 1]);
+}
+
+#[test]
+fn during_a_batch_a_thousand_keys_take_few_reports_and_otherwise_each_is_reported_at_once() {
+    for (batches, count) in [(vec![JobId(1)], 18), (Vec::new(), 1000)] {
+        let (mut agenda, srs) = (common::agenda(0, []), common::SRS);
+        let keys = Order::Keys { srs, fetch: (0..1000).collect(), urgent: 0, home_slices: Vec::new() };
+        let mut reports = obey(&mut agenda, [Order::Batches(batches), keys]);
+        while let Some(key) = agenda.next_fetch(srs, 1000) {
+            agenda.on_key_fetched(key, &mut reports);
+        }
+        assert_eq!(reports.len(), count);
+        let slices = |report| if let Report::KeysHeld(_, slices) = report { slices } else { Vec::new() };
+        assert!(reports.into_iter().flat_map(slices).eq(0..1000));
+    }
 }
 
 #[test]
 fn precomputing_comes_last_and_only_while_idle() {
     let (mut agenda, set, srs) = (common::agenda(0, [1]), common::set(), common::SRS);
-    obey(&mut agenda, [Order::Keys { srs, fetch: vec![2], home_slices: vec![1] }]);
+    obey(&mut agenda, [Order::Keys { srs, fetch: vec![2], urgent: 0, home_slices: vec![1] }]);
     assert_eq!(agenda.next_key_action(), Some(KeyAction::Prepare(set, vec![1])));
     agenda.on_prepared(vec![1]);
     assert_eq!(agenda.next_key_action(), None);
@@ -129,4 +172,26 @@ fn reports_may_be_held_only_until_the_last_that_a_round_waits_for() {
     assert_eq!(parts_done, [0, 0, 0, 0, 0, 1, 1, 1]);
     let echo = obey(&mut agenda, [Order::Probe(0)]);
     assert_eq!(agenda.hold(&echo[0]), Duration::ZERO);
+}
+
+#[test]
+fn an_open_batchs_sums_wait_for_more_slices_until_the_seal_or_a_drain() {
+    let grouped = |slice, is_open| {
+        let Order::Assign(plain) = assign(1, slice) else { unreachable!() };
+        let grouping = Some(Grouping { slices_max: 16, is_open, hold_us: 0 });
+        Order::Assign(Assignment { grouping, input: is_open.then(Bytes::new), ..plain })
+    };
+    for orders in [vec![grouped(0, false), grouped(1, false)], vec![Order::Drain]] {
+        let (mut agenda, mut reports) = (common::agenda(0, 0..2), Vec::new());
+        let table = common::table().with_sums(TaskId(1).into(), |replies| Some(replies.concat().into()));
+        agenda.on_opened(common::set(), table.into(), 2, &mut reports);
+        obey(&mut agenda, [Order::Batches(vec![JobId(1)]), grouped(0, true), grouped(1, true)]);
+        while let Some(mut work) = agenda.next_work() {
+            work.state = Some(());
+            agenda.finish(work, TaskResult::Done("r".into(), Default::default()), Default::default, &mut reports);
+        }
+        let sum = |report| if let Report::Sum(sum) = report { Some((sum.slices, sum.reply)) } else { None };
+        assert_eq!(reports.into_iter().find_map(sum), None);
+        assert_eq!(obey(&mut agenda, orders).into_iter().find_map(sum), Some((vec![0, 1], "rr".into())));
+    }
 }
