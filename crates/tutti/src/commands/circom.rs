@@ -116,7 +116,7 @@ pub fn pack(keys: &Keys, inputs: &[PathBuf], out: Sink, calculating: &Calculatin
 
 /// Whether a plain circuit takes this file as its input, and not as its witness.
 pub fn is_json(path: &Path) -> bool {
-    path.extension() == Some("json".as_ref())
+    path.extension().is_some_and(|extension| extension.eq_ignore_ascii_case("json"))
 }
 
 fn pack_over<F: PrimeField>(
