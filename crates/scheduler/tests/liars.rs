@@ -167,7 +167,10 @@ impl Game {
             0 => Report::Draining,
             19 => Report::Crashed(self.claim().0),
             1..4 => Report::KeyLost(self.key()),
-            4..12 => Report::KeyHeld(self.key()),
+            4..12 => {
+                let key = self.key();
+                Report::KeysHeld(key.srs, vec![key.slice])
+            }
             12 => Report::Ability(self.set(), self.ability()),
             _ => Report::Inventory(Inventory {
                 boot: self.rng.random_range(0..3),
@@ -252,7 +255,7 @@ impl Game {
                 Action::Load { job, .. } => self.events.push(common::all_inputs(job, inputs())),
                 Action::Unload { job } => assert!(self.loaded.remove(&job) || self.cancelled.contains(&job)),
                 Action::Forget { job } => _ = self.loaded.remove(&job),
-                Action::CombineAhead { .. } => {}
+                Action::CombineAhead { .. } | Action::Moved { .. } => {}
                 Action::Combine { job, attempt, round, replies, .. } => {
                     assert!(self.loaded.contains(&job));
                     assert!(replies.iter().flat_map(|slice| slice.iter()).all(|reply| reply.len() <= REPLY_BYTES));

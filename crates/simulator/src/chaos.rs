@@ -100,6 +100,20 @@ impl Scenario {
         }
         scenario
     }
+
+    /// The same scenario, with workers that reply for groups however few slices they have. Some lies are told in sums.
+    #[must_use]
+    pub fn in_groups(mut self) -> Scenario {
+        let rng = &mut ChaCha8Rng::seed_from_u64(self.seed.rotate_left(16));
+        self.config.tuning.ungrouped_slices_max = pick(rng, &[0, 0, 2]);
+        self.config.tuning.group_slices_max = pick(rng, &[2, 3, 16]);
+        for (_, fault) in &mut self.faults {
+            if let Fault::Lie { lie, .. } = fault {
+                *lie = pick(rng, &[*lie, *lie, Lie::Sum]);
+            }
+        }
+        self
+    }
 }
 
 const WORKER_FAULT_KINDS: u32 = 7;
@@ -128,7 +142,7 @@ fn config(rng: &mut ChaCha8Rng, slices: u32, workers: u32) -> Config {
     let copies = pick(rng, &[1, 2, 4]);
     // Where a worker has only one or two slices, it may hold more copies.
     let extra_copies = pick(rng, &[0, 3]);
-    config.tuning.key_copies = copies + if slices <= 2 * workers { extra_copies } else { 0 };
+    config.tuning.key_copies = Some(copies + if slices <= 2 * workers { extra_copies } else { 0 });
     config.tuning.absence_max = Duration::from_secs(pick(rng, &[2, 120]));
     config.defaults.backlog_max = pick(rng, &[1, 3, 16]);
     config.tuning.batches_at_once = pick(rng, &[1, 2, 2]);

@@ -1,14 +1,17 @@
 //! The simulator's command line: `cargo run --release -p tutti-simulator -- --help`.
 
+mod fleet_tables;
+
 use std::process::ExitCode;
 use std::time::Duration;
 
 use clap::{Args, Parser, ValueEnum};
 use rayon::prelude::*;
+use tutti_scheduler::Tuning;
 use tutti_simulator::churn::{Cost, Fleet, NOTICE};
 use tutti_simulator::loads::{Figures, Load};
 use tutti_simulator::studies::{Setup, Trial, Trouble, quantile};
-use tutti_simulator::{Departure, Machines, Scenario, Violation, run};
+use tutti_simulator::{Departure, Keys, Kind, Machines, Scenario, Violation, run, target};
 
 /// Runs a simulated Tutti cluster.
 #[derive(Parser)]
@@ -57,6 +60,34 @@ enum Command {
         #[arg(long, default_value_t = 16)]
         seeds: u64,
     },
+    /// Measures a fleet of eight-core machines in three zones, with real keys.
+    Fleet {
+        table: fleet_tables::Table,
+        #[arg(long, default_value_t = 128)]
+        workers: u32,
+        /// The largest rollup's slices [default: 1,364 for 128 workers]
+        #[arg(long)]
+        slices: Option<u32>,
+        /// One-core machines of this kind instead.
+        #[arg(long, value_enum)]
+        size: Option<Size>,
+        #[arg(long, default_value_t = 16)]
+        seeds: u64,
+    },
+    /// Compares replies for each slice with replies for groups, on machines of eight cores.
+    Groups {
+        #[arg(long, default_value_t = 64)]
+        workers: u32,
+        #[arg(long, default_value_t = 34)]
+        slices_each: u32,
+        /// Machines differ by 12% and not by 5%, and have noisy neighbours.
+        // Shows what the fastest machine sends, with half as many slices again. Off, since it blurs what each trouble
+        // costs. Turn it on to study bytes: journal/grouped-replies.md.
+        #[arg(long)]
+        uneven: bool,
+        #[arg(long, default_value_t = 16)]
+        seeds: u64,
+    },
     /// Measures what a machine of eight cores adds to a wait of 4 s, by leaving with notice and without.
     Leaving {
         #[arg(long, default_value_t = 128)]
@@ -94,6 +125,10 @@ struct Draw {
     // Off for the same reason. Run it after changing the ledger: journal/simulator.md.
     #[arg(long, conflicts_with_all = ["workers", "mayhem", "rollups", "streams"])]
     disasters: bool,
+    /// The same as --streams, in zones that are lost or slow.
+    // Off for the same reason. Run it after changing the placement or the failure detector: journal/zones.md.
+    #[arg(long, conflicts_with_all = ["workers", "mayhem", "rollups", "streams", "disasters", "churn"])]
+    zones: bool,
     /// Any of the first four, while machines are replaced by ones with new names and empty disks.
     // Off for the same reason. Run it after changing how workers come and go: journal/leaving.md.
     #[arg(long, conflicts_with_all = ["workers", "mayhem", "rollups", "streams", "disasters"])]
@@ -103,6 +138,11 @@ struct Draw {
     // Turn it on after changing how crashes are confirmed: journal/bugs/old-orders-held-a-workers-memory.md.
     #[arg(long)]
     crashing_checks: bool,
+    /// Workers reply for groups, however few slices they have.
+    // Reaches sums, which the small clusters of the other draws seldom use. Off, since it gives each seed another meaning.
+    // Turn it on after changing the scheduler: journal/grouped-replies.md.
+    #[arg(long)]
+    groups: bool,
 }
 
 #[derive(Clone, Copy, ValueEnum)]
@@ -117,6 +157,12 @@ enum Size {
     Plain,
 }
 
+impl Size {
+    fn machines(self) -> Machines {
+        [Machines::SMALL, Machines::FINE, Machines::RESTLESS, Machines::REAL][self as usize]
+    }
+}
+
 fn main() -> ExitCode {
     let result = match Command::parse() {
         Command::Chaos { from, seeds, draw } => return chaos(from..from + seeds, draw),
@@ -126,11 +172,22 @@ fn main() -> ExitCode {
             run(&scenario).map(drop)
         }
         Command::Stragglers { slices, workers, size, cores, seeds, calm, warm_ups } => {
-            let machines = [Machines::SMALL, Machines::FINE, Machines::RESTLESS, Machines::REAL][size as usize];
+            let machines = size.machines();
             let setup = Setup { warm_ups, ..Setup::new(slices, workers, Machines { cores, ..machines }) };
             stragglers(setup, seeds, calm)
         }
         Command::Loads { seeds } => loads(seeds),
+        Command::Fleet { table, workers, slices, size, seeds } => {
+            let fleet = target::Fleet::of(workers);
+            let machines =
+                size.map_or(fleet.machines, |size| Machines { zones: fleet.machines.zones, ..size.machines() });
+            fleet_tables::print(
+                table,
+                target::Fleet { slices: slices.unwrap_or(fleet.slices), machines, ..fleet },
+                seeds,
+            )
+        }
+        Command::Groups { workers, slices_each, seeds, uneven } => groups(workers, slices_each, seeds, uneven),
         Command::Leaving { workers, slices, seeds } => leaving(workers, slices, seeds),
         Command::Backlog => backlog(),
         Command::Scale => scale(),
@@ -146,9 +203,11 @@ impl Draw {
             None if self.rollups => Scenario::rollups(seed),
             None if self.streams => Scenario::streams(seed),
             None if self.disasters => Scenario::disasters(seed),
+            None if self.zones => Scenario::zones(seed),
             None if self.churn => Scenario::churn(seed),
             None => Scenario::chaos(seed),
         };
+        let scenario = if self.groups { scenario.in_groups() } else { scenario };
         Scenario { do_checks_crash: self.crashing_checks, ..scenario }
     }
 }
@@ -212,6 +271,46 @@ fn loads(seeds: u64) -> Result<(), Violation> {
                 batches.iter().map(|batch| batch.bytes_max).max().unwrap_or(0),
             );
         }
+    }
+    Ok(())
+}
+
+fn groups(workers: u32, slices_each: u32, seeds: u64, is_uneven: bool) -> Result<(), Violation> {
+    use Trouble::*;
+    const TROUBLES: [Trouble; 8] = [Calm, ShortPause, LongPause, Kill, Hang, Crawl, Leader, WrongReply];
+    let usual = Tuning { ungrouped_slices_max: 0, ..Tuning::default() };
+    let designs = [
+        ("each slice", Tuning { ungrouped_slices_max: usize::MAX, ..usual }),
+        ("sums alone", Tuning { long_hold_tasks: 0.0, ..usual }),
+        ("groups", usual),
+        ("unbounded groups", Tuning { group_slices_max: u32::MAX, ..usual }),
+    ];
+    let kinds = &[Kind { threads: 8, slowness: 1.0 }];
+    let uneven = Machines { msm: Duration::from_millis(350), kinds, ..Machines::FINE };
+    let machines = if is_uneven { uneven } else { Machines { noisy_share: 0.0, spread: 0.05, ..uneven } };
+    println!("Waits in seconds, as the mean / the worst.");
+    for (design, tuning) in designs {
+        let setup = Setup {
+            tuning,
+            keys: Keys::on_bls12_381,
+            warm_ups: 1,
+            ..Setup::new(workers * slices_each, workers, machines)
+        };
+        let calm = setup.trials(Calm, seeds)?;
+        let mean = |trials: &[Trial], figure: fn(&Trial) -> f64| trials.iter().map(figure).sum::<f64>() / seeds as f64;
+        println!(
+            "{design}: {:.3} times balanced, {:.1}% duplicate work, {:.0} bytes from a worker, and {:.0} / {:.0} from the busiest",
+            mean(&calm, |trial| trial.imbalance),
+            mean(&calm, |trial| trial.duplicate * 100.0),
+            mean(&calm, |trial| trial.batch.stats.sent.bytes as f64) / f64::from(workers),
+            mean(&calm, |trial| trial.batch.bytes_max as f64),
+            quantile(calm.iter().map(|trial| trial.batch.bytes_max as f64), 1.0),
+        );
+        let cost = |trouble| {
+            let (trials, wait) = (setup.trials(trouble, seeds)?, |trial: &Trial| trial.batch.wait.as_secs_f64());
+            Ok(format!("{trouble:?} {:.1} / {:.1}", mean(&trials, wait), quantile(trials.iter().map(wait), 1.0)))
+        };
+        println!("  {}", TROUBLES.into_iter().map(cost).collect::<Result<Vec<_>, _>>()?.join(", "));
     }
     Ok(())
 }
