@@ -18,7 +18,7 @@ Tutti cuts one Plonk circuit into *slices*, which *workers* prove and a *leader*
 4. **[The kernels are our own, in SIMD](kernels.md),** because the best library took 9 s for an MSM that ours does in about half a
    second. The price is a crate of `unsafe`, with three sets of arithmetic.
 5. **[Idle workers steal small tasks](balancing.md),** because each round waits for its slowest machine, whether that is slow,
-   paused or dead. The price is about 3% of the work done twice, and eight copies of each key.
+   paused or dead. The price is about 3% of the work done twice, and six or eight copies of each key.
 6. **[A worker sends at most 4 KiB for a slice, and no heartbeats](byte-budget.md),** so that its traffic grows with neither the
    slice nor the time. The price is our own framing, and a failure detector that must ration its probes.
 7. **[Only the leader's own check fails a batch](checks.md),** so that no stolen credential, bug or bad bit in a worker can fail a
@@ -52,7 +52,8 @@ Tutti cuts one Plonk circuit into *slices*, which *workers* prove and a *leader*
 | [A batch is sections of payments, with each hash written once](batch-format.md) | it is 26 MB, not 70, and is split by copying | the packer must guess a slice's size |
 | [A batch is bound to its blobs in a few slices of their own](blobs.md) | the point is known only at the seal, and all other slices must start before it | BLS12-381 only, and a third template |
 | [circom's constraints are lowered by linear algebra](circom.md#circoms-constraints-are-lowered-by-linear-algebra) | Poseidon takes 164 rows, not 601, with no pattern to trust | soundness depends on a compiler |
-| [Any circom circuit is cut into slices as it is](circom.md) | nobody will rewrite a circuit for us | its witness is computed outside the cluster |
+| [Any circom circuit is cut into slices as it is](circom.md) | nobody will rewrite a circuit for us | its witness is computed outside the cluster, unless it is made of steps |
+| [Workers compute the witness of circom's steps](circom-in-the-cluster.md) | the client's CPU falls about a thousand times, and a worker's rises by 4% | a bad step is found after the save, and nodes run a user's wasm |
 
 | The prover | Because | The price |
 |---|---|---|
@@ -71,6 +72,11 @@ Tutti cuts one Plonk circuit into *slices*, which *workers* prove and a *leader*
 | [A batch is proven while it fills](streaming.md) | two fifths of the work needs no challenge | a broken upload is sent again whole |
 | [Admission goes by measured speed](admission.md) | a saved batch must be proven, and a count of workers does not say whether it will be in time | only a proof measures that speed |
 | [Workers say which keys they hold, and the leader only adds to that](placement.md) | a saved placement is wrong whenever a disk is lost | a new leader first waits to hear from them |
+| [Every zone holds every key, six copies are enough, and a far zone is left out](zones.md) | it was luck whether a key survived a zone in enough places | a lossy zone can still cost more than a dead one |
+| [A new machine is promised its home slices, and fetches their keys first](new-machines.md) | a newcomer lacked its share of the work nine batches later | its first task ends a second later |
+| [A joined worker is forgotten once it has gone](leaving.md) | spot machines never return, and the dead counted as holders of keys | a notice just before a seal costs as much as a kill |
+| [One damped number, from whole proofs' core-seconds, tells an autoscaler the fleet's size](scaling-signal.md) | the earlier gauge was 0 with no workers, and under each new leader | a fleet that nobody grows has a longer backlog for five minutes |
+| [A worker with many slices sends sums, and keeps the parts](grouped-replies.md) | a machine's bytes grew with its cores | a lost worker's unsent sums are computed again |
 | [Setup picks the size of a slice](shape.md) | the keys fix it for good, and nobody could guess it | a model to fit again when the prover changes |
 | [The verified proof decides who was wrong](wrong-replies.md) | of two workers that disagree, either may be | a batch with a wrong commitment takes twice as long |
 | [Keys change without a restart](changing-keys.md) | restarts made a proof of 0.4 s wait 12 s | workers keep several sets of keys open |
@@ -94,8 +100,11 @@ Tutti cuts one Plonk circuit into *slices*, which *workers* prove and a *leader*
 | [The client names each batch's id, and a rewind names the chain's end](named-ids.md) | order must depend on no timing, and only the ledger can check where a chain ends | a client must count its ids |
 | [One crate writes every file of a user's](files.md) | each command's own writer had the same bugs | about 50 ms more to read 40,000 payments exactly |
 | [Each worker has its own certificate, and all credentials can change](credentials.md) | a leak must not mean stopping everything | long-lived certificates |
+| [Each coordinator certifies joining workers with an authority in its memory](joining.md) | a spot machine needs a certificate, and no machine should hold the cluster's authority | a second handshake, and each coordinator decides alone which names are in use |
 | [The status names every fault that the cluster rides out](watching.md) | otherwise it is one fault from a stop, unnoticed | polling |
-| [A playbook and a chart deploy it](deployment.md) | operators already run Ansible or Kubernetes | the chart's pods are tested only against a stand-in |
+| [A playbook and a chart deploy it](deployment.md) | operators already run Ansible or Kubernetes | two sets of files to keep, and to test |
+| [The chart's workers are a Deployment, and a pod of our own sets their number](chart.md) | a StatefulSet took a minute to replace each worker, and a count in a manifest has two owners | one more pod, and each new worker fetches its keys afresh |
+| [The settler stores nothing, and each step's nonce follows from the chain](settler.md) | a crash, a rival and a reorg are then one case | the operator's account may send nothing else |
 | [Two releases can share a cluster](deployment.md#two-releases-can-share-a-cluster) | an upgrade must not be a stop | a new format of the ledger takes two releases |
 | [One command runs 1,000 real workers on one host](local-cluster.md) | tests should run what a fleet runs | measures that only a crowded host needs |
 

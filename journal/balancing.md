@@ -5,7 +5,7 @@
 **Each machine has several small slices, and a worker that has finished its part of a round takes tasks from the one that will
 finish last.** A round waits for its slowest machine, and this one mechanism deals with the slow, the paused and the dead alike.
 It took the wait from 1.85 times that of perfect balance to between 1.05 and 1.22. The price is about 3% of the work done twice,
-eight copies of each key, and a scheduler with [many numbers](simulator.md#each-of-the-schedulers-numbers-has-a-test).
+[six or eight copies](zones.md#how-many-copies) of each key, and a scheduler with [many numbers](simulator.md#each-of-the-schedulers-numbers-has-a-test).
 
 Below, *the real batch* is 40,000 payments in 2^30 rows.
 

@@ -5,7 +5,7 @@
 **Each worker has a certificate of its own, a revoked name is written to the ledger, tokens have roles, and all of them can be
 replaced while the cluster runs.** So a leak does not mean stopping everything. The price is that certificates are long-lived,
 that a revoked name is gone for good, and that the list of tokens must be copied to each coordinator. Connections that have shown
-no credentials yet wait in [a lobby of fixed size](#strangers).
+no credentials yet wait in [a lobby of fixed size](#strangers). Machines that come and go [join with a token](joining.md) instead.
 
 ## The problem
 

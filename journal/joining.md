@@ -1,7 +1,9 @@
 # Joining with a token
 
-**Decision.** Each coordinator certifies the holders of a join token with an authority that it makes at its start, keeps in
-memory, and alone trusts. A certificate is renewed only when a new link needs one. A token is withdrawn by revoking its id in the ledger.
+*2027-01-08.*
+
+**Each coordinator certifies the holders of a join token with an authority that it makes at its start, keeps in
+memory, and alone trusts.** A certificate is renewed only when a new link needs one. A token is withdrawn by revoking its id in the ledger.
 
 ## The problem
 
@@ -15,7 +17,7 @@ Only the last of these was built. The others fell on paper.
 
 | Design | Why not |
 |---|---|
-| An intermediate authority for workers, as was first proposed | The existing roots have a path length of zero, so every cluster would need a rotation first. An intermediate can sign for `coordinator.tutti` unless each verifier enforces constraints, and a coordinator's certificate opens the whole API. |
+| An intermediate authority for workers, our first plan | The existing roots have a path length of zero, so every cluster would need a rotation first. An intermediate can sign for `coordinator.tutti` unless each verifier enforces constraints, and a coordinator's certificate opens the whole API. |
 | A fourth authority, in `coordinator/` | A key at rest that must reach each coordinator, be loaded with no restart, and be rotated. One coordinator's clock would date a certificate that another's checks. |
 | The token is a signing key, and the worker certifies itself | No secret is sent, and there is one handshake. But the worker chooses its own dates, so either they mean nothing or its clock matters. |
 | The token in each hello, with no certificate | One handshake, but the secret crosses the network on every link, and every worker's link starts as an unauthenticated one. |

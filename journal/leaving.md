@@ -1,6 +1,12 @@
 # Workers that leave
 
-**The problem.** A spot machine goes each minute, and its successor has a new name. The leader took each for a broken machine that would return. It counted the dead
+*2027-01-08.*
+
+**A worker exits within 10 s of its notice, and one that joined with a token is then forgotten.**
+
+## The problem
+
+A spot machine goes each minute, and its successor has a new name. The leader took each for a broken machine that would return. It counted the dead
 as holders of keys for two minutes, and showed them in red. And a worker that got SIGTERM kept its tasks of an open upload, so it stayed until the seal, or for 80 s.
 
 ## Forgetting
@@ -47,7 +53,7 @@ Each cell is the mean and the worst, of 12 seeds on 128 machines and of 24 on 16
 | 16 | while it fills | 3.0%, 15.2% | 8.4%, 15.4% | 12.1%, 25.4% |
 
 With 32 seeds, the bold cell has a mean of 0.1%, and two seeds over 3%. Any fault changes every later step, and the best seed was 3.9% *faster*, so one seed says little.
-The first study had busy neighbours, which made a kill look 2% faster than calm. A lost machine's ten slices go to about ten others, so the failure detector and the balancing needed no change.
+The first simulation had busy neighbours, which made a kill look 2% faster than calm. A lost machine's ten slices go to about ten others, so the failure detector and the balancing needed no change.
 
 Eight real workers of one thread proved 64 random slices of 2^14 rows, sent whole, twelve times for each signal in turn. The host had 32 cores and a load of 60 to 130, so the range is mostly noise.
 

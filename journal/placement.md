@@ -2,9 +2,9 @@
 
 *Begun on 2027-01-04, and last changed on 2027-01-05.*
 
-**Each slice's key is on eight workers' disks, scattered over the fleet. Workers say what they hold, and the leader only adds to
+**Each slice's key is on [six or eight](zones.md#how-many-copies) workers' disks, scattered over the fleet. Workers say what they hold, and the leader only adds to
 that.** A key takes seconds to fetch, so only a worker that has it can take a slice over, and a placement that is saved nowhere
-cannot be wrong after a lost disk or leader. The price is 0.9 GiB of disk on each of 512 machines, or 3.6 on 128. Workers fetch
+cannot be wrong after a lost disk or leader. With eight, the price is 0.9 GiB of disk on each of 512 machines, or 3.6 on 128. Workers fetch
 keys from a store, and [ask the next mirror as well when one is slow](#mirrors-of-the-key-store).
 
 ## The problem

@@ -1,5 +1,9 @@
 # One signal to scale on
 
+*2027-01-08.*
+
+**The leader gives autoscalers one damped number, from the core-seconds of whole proofs, and admission waits five minutes for the fleet to follow that number.**
+
 ## The problem
 
 Autoscalers were told to follow the highest `tutti_workers_for_cadence`. That gauge was 0 with no workers and under each new leader, and knew nothing of the backlog or of refusals.
@@ -21,7 +25,7 @@ The hint is written when the number changes, and otherwise at most once a minute
 
 Following the number must not change it. In the simulator, with a cadence of 14 s and equal machines, fleets of 6, 16 and 28 workers want the same count to within one or two, that count keeps
 the cadence, and three quarters of it do not. With machines that differ by 12%, a straggler and a slow spell, they wanted 15, 15 and 13, and the 15 took 12.1 s and wanted 16.
-I had expected the margin of a quarter to be spare. About half of it goes on imbalance.
+We had expected the margin of a quarter to be spare. About half of it goes on imbalance.
 
 ## Admission
 
@@ -50,7 +54,7 @@ In that run the host could not give twelve workers their three cores, so the bac
 
 ## Sixteen rollups on a crowded host
 
-Two runs had six workers, three coordinators and all the target's faults, on a host with a load of 110 to 250. They say something about refusals, and little about waits.
+Two runs had six workers, three coordinators and all the scenario's faults, on a host with a load of 110 to 250. They say something about refusals, and little about waits.
 
 | Run | Batches | Refused | Median wait | Worst wait |
 |---|---|---|---|---|

@@ -34,6 +34,7 @@ Wrong answers:
 - [One bad bit in a queue's name denied the queue, or showed another's outcomes](../bugs/queue-denied-by-a-bad-bit.md)
 - [One bad bit in `--batch-max` refused every batch](../bugs/uploads-refused-by-a-bad-bit.md)
 - [A bad bit in a revoked name revoked a sound worker, or left the cluster with no leader](../bugs/bad-bit-in-a-revoked-name.md)
+- [A member that had skipped a write was believed](../bugs/a-member-that-skipped-a-write-was-believed.md)
 
 Crashes and hangs:
 

@@ -28,6 +28,7 @@ Crashes and hangs:
 - [Elections never ended if the backlog took long to read](../bugs/elections-never-ended.md)
 - [Uploads that came at once overfilled etcd, and nobody could lead again](../bugs/uploads-at-once-overfilled-etcd.md)
 - [A ledger that was slow, and over its quota, lost its leader](../bugs/slow-and-full-ledger-lost-its-leader.md)
+- [A member that had moved got no bodies](../bugs/a-moved-member-got-no-bodies.md)
 
 Other broken promises:
 

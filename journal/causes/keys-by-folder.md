@@ -17,6 +17,7 @@ Lost data:
 
 - [A queue that was added again did not come back with its keys](../bugs/queue-that-was-added-again-lost-its-keys.md)
 - [A queue whose current keys had moved came back without its previous set](../bugs/moved-keys-retired-the-previous-set.md)
+- [A smaller size's key left with its set](../bugs/a-smaller-sizes-key-left-with-its-set.md)
 
 Forgeries:
 

@@ -37,6 +37,8 @@ Crashes and hangs:
 - [A wrong worker hid by sharing its slices with sound ones](../bugs/wrong-worker-hid-among-sound-ones.md)
 - [A worker in a crash loop kept a new leader from handing out keys](../bugs/crash-loop-kept-a-leader-waiting.md)
 - [Two workers with one certificate took the link from each other](../bugs/twin-workers-fought-for-a-link.md)
+- [A dead process kept a worker's name from the live one](../bugs/dead-process-kept-its-successors-name.md)
+- [Refused seals starved the scheduler's ticks](../bugs/refused-seals-starved-the-ticks.md)
 
 Other broken promises:
 
@@ -50,3 +52,4 @@ Other broken promises:
 - [Names that had been replaced counted as holders of keys](../bugs/replaced-names-held-keys.md)
 - [Costs and paces drifted apart within a batch](../bugs/costs-drifted-within-a-batch.md)
 - [The worst wait came after a zone had returned](../bugs/zone-return.md)
+- [One late batch put off all of its queue's due times](../bugs/late-batch-shifted-the-reservation.md)
