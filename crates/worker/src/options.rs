@@ -42,6 +42,8 @@ pub struct Options {
     #[arg(long, value_name = "DIR")]
     pub shared_dir: Option<PathBuf>,
     /// Make this empty file once the worker follows a leader and has its keys, for a rollout to wait on
+    // Stops a rollout of workers that cannot prove. Off, since only a supervisor's probe reads the file. Turn it on under
+    // such a supervisor, as the chart does: journal/chart.md.
     #[arg(long, value_name = "FILE")]
     pub ready_file: Option<PathBuf>,
     /// Threads for proving. Each runs a slice of its own, or else helps the others [default: one for each core]

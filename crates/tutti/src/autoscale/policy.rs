@@ -14,6 +14,8 @@ pub struct Limits {
     #[arg(long, value_name = "N")]
     pub workers_max: u32,
     /// Run this many more workers than the leader wants. With 50, the fleet can lose one zone of three
+    // Keeps the cadence through a large loss. Off, since the leader's number has a margin, and spares cost machines. Turn
+    // it on if proofs must not be late while a zone is replaced: journal/zones.md.
     #[arg(long, value_name = "PERCENT", default_value_t = 0)]
     pub spare_percent: u32,
     /// The pause before each tenth of the workers is stopped, in which the rest fetch the last leavers' keys

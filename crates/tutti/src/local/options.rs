@@ -25,6 +25,8 @@ pub struct Options {
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u32).range(1..), help_heading = "The nodes")]
     pub zones: Option<u32>,
     /// The share of the workers that join by token, as spot machines do [default: 0, or 50 for a benchmark's churn]
+    // Tries joining and forgetting. Off, since the status does not name a joined worker that has died. Turn it on to
+    // try a fleet of spot machines: journal/leaving.md.
     #[arg(long, value_name = "PERCENT", value_parser = clap::value_parser!(u32).range(..=100), help_heading = "The nodes")]
     pub spot_percent: Option<u32>,
     /// The etcd program, for several coordinators [default: the one on the PATH]
