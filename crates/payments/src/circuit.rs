@@ -136,7 +136,7 @@ impl<F: PaymentField> Payments<F> {
             slots: (slots, slot_inputs),
             signatures,
             binding: None,
-            padding_entries: entry_values(&padding_section(chain_id), cut),
+            padding_entries: entry_values(&[padding_section(chain_id)], cut, |_| false),
             kinds: OnceLock::new(),
             late: OnceLock::new(),
             cut_kinds: OnceLock::new(),

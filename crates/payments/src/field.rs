@@ -92,6 +92,16 @@ pub(crate) fn hash_all<F: PaymentField>(pairs: impl IndexedParallelIterator<Item
     F::constants().poseidon2.hash_columns(&[&left, &right])
 }
 
+/// 2^256. In memory, each element is a number that is this many times its value.
+pub(crate) fn radix<F: PaymentField>() -> F {
+    F::from(2).pow([256])
+}
+
+/// `number` over the [`radix`], which takes no arithmetic. A formula can then make up for that in vector lanes.
+pub(crate) fn over_radix<F: PaymentField>(number: u64) -> F {
+    F::from_montgomery_words([number, 0, 0, 0]).expect("one word is below the modulus")
+}
+
 /// Baby Jubjub as ERC-2494 and circomlib give it, with their base point `B8`. arkworks' own has other coordinates.
 pub struct BabyJubjub;
 

@@ -1,9 +1,10 @@
 //! The packer: from signed payments to a batch, a section at a time.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use rayon::prelude::*;
+use rustc_hash::FxHashMap;
 use tutti_circuit::batch::to_word;
 
 use crate::batch::{Entry, Notes, Owner, SECTION_PAYMENTS_MAX, Section, Writer};
@@ -96,7 +97,7 @@ impl<F: PaymentField> State<F> {
             first: self.checkpoint(),
             records: packing.blobs.then(Vec::new),
             notes: packing.cut.filter(|cut| cut.is_possible()).map(|cut| Notes::new(cut, &self.tree)),
-            undo: Some(Undo { payments_hash: self.payments_hash, funds: HashMap::new() }),
+            undo: Some(Undo { payments_hash: self.payments_hash, funds: FxHashMap::default() }),
             state: self,
             unchecked: packing.unchecked,
             capacity: packing.capacity,
@@ -149,7 +150,7 @@ pub struct Packer<'a, F: PaymentField> {
 /// What the batch has changed, as it was before.
 struct Undo<F> {
     payments_hash: F,
-    funds: HashMap<u32, Funds>,
+    funds: FxHashMap<u32, Funds>,
 }
 
 impl<F: PaymentField> Packer<'_, F> {
@@ -353,7 +354,7 @@ impl<F: PaymentField> State<F> {
         payments: &[Payment<F>],
         touched: &[Touched],
         times: &[u32],
-        key_hashes: &HashMap<u32, F>,
+        key_hashes: &FxHashMap<u32, F>,
         cut: Option<Cut>,
     ) -> History<F> {
         let before = |place| self.tree.node(place);
@@ -382,12 +383,12 @@ impl<F: PaymentField> State<F> {
 /// The accounts' funds as some payments would leave them.
 pub(crate) struct Overlay<'a, F> {
     state: &'a State<F>,
-    changed: HashMap<u32, Funds>,
+    changed: FxHashMap<u32, Funds>,
 }
 
 impl<'a, F: PaymentField> Overlay<'a, F> {
     pub fn new(state: &'a State<F>) -> Self {
-        Overlay { state, changed: HashMap::new() }
+        Overlay { state, changed: FxHashMap::default() }
     }
 
     /// `None` if there is no such account.
@@ -406,7 +407,7 @@ impl<'a, F: PaymentField> Overlay<'a, F> {
     }
 
     /// The accounts that the payments named, and their funds.
-    pub fn into_changed(self) -> HashMap<u32, Funds> {
+    pub fn into_changed(self) -> FxHashMap<u32, Funds> {
         self.changed
     }
 

@@ -1,9 +1,10 @@
 //! From a section to its slots: plays the payments against the multiproof, to learn each one's paths.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::BTreeMap;
 use std::ops::Range;
 
 use rayon::prelude::*;
+use rustc_hash::FxHashMap;
 use tutti_circuit::Refusal;
 
 use crate::batch::Section;
@@ -25,7 +26,7 @@ pub(crate) struct Replay<'a, F> {
     /// The slot of the first move.
     first: u64,
     moves: Vec<Move<'a, F>>,
-    key_hashes: HashMap<u32, F>,
+    key_hashes: FxHashMap<u32, F>,
     history: History<F>,
     /// The one before each move, and the one after the last.
     checkpoints: Vec<Checkpoint<F>>,
@@ -51,7 +52,7 @@ impl<'a, F: PaymentField> Replay<'a, F> {
         }
         let mut writes: Vec<_> = funds.iter().map(|(&index, &funds)| Write { index, time: 0, funds }).collect();
         let moves = (0..).zip(own).map(|(k, payment)| Move::play(payment, 2 * k, &mut funds, &mut writes)).collect();
-        let key_hashes = section.key_hashes();
+        let key_hashes = Section::key_hashes(std::slice::from_ref(section)).remove(0);
         let history = History::new(writes, &key_hashes, |place| proven(section, place));
 
         let mut payments_hash =
@@ -172,15 +173,32 @@ impl<'a, F> Move<'a, F> {
     }
 }
 
-/// The [`memory::values`] of a section's accesses. It hashes only up to the cut.
-pub(crate) fn entry_values<F: PaymentField>(section: &Section<F>, cut: Cut) -> Vec<[F; 2]> {
-    let mut funds: BTreeMap<_, _> = section.accounts.iter().map(|(&index, entry)| (index, entry.funds)).collect();
-    let mut writes: Vec<_> = funds.iter().map(|(&index, &funds)| Write { index, time: 0, funds }).collect();
-    writes.extend(writes_of(&section.payments, &mut funds));
-    let before = |place| proven(section, place);
-    let history = History::of_leaves(writes, &section.key_hashes()).up_to(cut.height.into(), before, |time| time);
-    let node = |place, time| history.node(place, time).unwrap_or_else(|| before(place));
-    memory::values(cut, &section.payments, node).collect()
+/// The [`memory::values`] of some sections' accesses, each from its own multiproof. It hashes only up to the cut.
+///
+/// An old value means nothing if its account's entry `is_known`. That spares the hashes of the path as it was.
+pub(crate) fn entry_values<F: PaymentField>(
+    sections: &[Section<F>],
+    cut: Cut,
+    is_known: impl Fn(u32) -> bool,
+) -> Vec<[F; 2]> {
+    let writes = |section: &Section<F>| {
+        let mut funds: BTreeMap<_, _> = section.accounts.iter().map(|(&index, entry)| (index, entry.funds)).collect();
+        let named = Vec::from_iter(Section::named(&section.payments).into_keys());
+        let by_entry = named.chunk_by(|&one, &other| cut.entry_of(one) == cut.entry_of(other));
+        // Accounts below one entry are on each other's paths, where the multiproof has no node.
+        let needed = by_entry.filter(|accounts| accounts.len() > 1 || !is_known(accounts[0])).flatten();
+        let mut writes =
+            Vec::from_iter(needed.filter_map(|&index| Some(Write { index, time: 0, funds: *funds.get(&index)? })));
+        writes.extend(writes_of(&section.payments, &mut funds));
+        writes
+    };
+    let (key_hashes, before) = (Section::key_hashes(sections), |k, place| proven(&sections[k], place));
+    let histories = History::several(sections.iter().map(writes).zip(&key_hashes), cut.height.into(), before);
+    let values = histories.iter().enumerate().flat_map(|(k, history)| {
+        let node = move |place, time| history.node(place, time).unwrap_or_else(|| before(k, place));
+        memory::values(cut, &sections[k].payments, node)
+    });
+    values.collect()
 }
 
 /// Applies `payments` to `accounts`, and gives each debit and each credit a time of its own, from 1.

@@ -1,8 +1,7 @@
 //! The Merkle tree of accounts, and its history over a run of writes.
 
-use std::collections::HashMap;
-
 use rayon::prelude::*;
+use rustc_hash::FxHashMap;
 
 use crate::field::hash_all;
 use crate::{DEPTH, Funds, PaymentField};
@@ -37,7 +36,11 @@ impl<F: PaymentField> Tree<F> {
     /// Moves on to the end of a history that started from this tree.
     pub fn advance(&mut self, history: &History<F>) {
         for (level, writes) in self.levels.iter_mut().zip(&history.levels) {
-            writes.moments.iter().zip(&writes.values).for_each(|(&(index, _), &value)| level[index as usize] = value);
+            writes
+                .moments
+                .iter()
+                .zip(&writes.values)
+                .for_each(|(moment, &value)| level[moment.index() as usize] = value);
         }
     }
 }
@@ -59,48 +62,125 @@ pub(crate) struct History<F> {
 }
 
 /// The changes to the nodes of one height.
-struct Level<F> {
-    /// Each change's index and time, in that order.
-    moments: Vec<(u32, u32)>,
-    values: Vec<F>,
+struct Level<T> {
+    /// In order.
+    moments: Vec<Moment>,
+    values: Vec<T>,
+}
+
+/// A node's index, and below that the time of a change to it. One number makes a search quick.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+struct Moment(u64);
+
+impl Moment {
+    fn new(index: u32, time: u32) -> Self {
+        Moment(u64::from(index) << u32::BITS | u64::from(time))
+    }
+
+    fn index(self) -> u32 {
+        (self.0 >> u32::BITS) as u32
+    }
+
+    fn time(self) -> u32 {
+        self.0 as u32
+    }
 }
 
 impl<F: PaymentField> History<F> {
     /// No account may be written twice at one time. `before` gives a node that has not been written yet.
-    pub fn new(writes: Vec<Write>, key_hashes: &HashMap<u32, F>, before: impl Fn(Place) -> F + Sync) -> Self {
+    pub fn new(writes: Vec<Write>, key_hashes: &FxHashMap<u32, F>, before: impl Fn(Place) -> F) -> Self {
         Self::of_leaves(writes, key_hashes).up_to(DEPTH, before, |time| time)
     }
 
     /// The same for the leaves alone.
-    pub fn of_leaves(mut writes: Vec<Write>, key_hashes: &HashMap<u32, F>) -> Self {
-        writes.sort_unstable_by_key(|write| (write.index, write.time));
-        let values = hash_all(writes.par_iter().map(|write| (key_hashes[&write.index], write.funds.word())));
-        let moments = writes.iter().map(|write| (write.index, write.time)).collect();
-        History { levels: vec![Level { moments, values }] }
+    pub fn of_leaves(writes: Vec<Write>, key_hashes: &FxHashMap<u32, F>) -> Self {
+        History { levels: hash_levels(vec![Level::of_leaves(writes, key_hashes)]) }
     }
 
     /// Adds the levels up to `top`. In those, a write counts from the time that `round_up` gives, which saves hashes.
-    pub fn up_to(mut self, top: usize, before: impl Fn(Place) -> F + Sync, round_up: impl Fn(u32) -> u32) -> Self {
+    pub fn up_to(mut self, top: usize, before: impl Fn(Place) -> F, round_up: impl Fn(u32) -> u32) -> Self {
         for height in self.levels.len() - 1..top {
-            let mut moments: Vec<_> =
-                self.levels[height].moments.iter().map(|&(index, time)| (index / 2, round_up(time))).collect();
-            moments.sort();
-            moments.dedup();
-            let child = |index, time| self.node((height, index), time).unwrap_or_else(|| before((height, index)));
-            let children =
-                moments.par_iter().map(|&(index, time)| (child(2 * index, time), child(2 * index + 1, time)));
-            let values = hash_all(children);
-            self.levels.push(Level { moments, values });
+            let parents = self.levels[height].parents(|index| before((height, index)), &round_up);
+            self.levels.extend(hash_levels(vec![parents]));
         }
         self
+    }
+
+    /// Separate histories up to `top`, which share the vector lanes. `before` is told which of them asks.
+    pub fn several<'a>(
+        writes: impl Iterator<Item = (Vec<Write>, &'a FxHashMap<u32, F>)>,
+        top: usize,
+        before: impl Fn(usize, Place) -> F,
+    ) -> Vec<Self> {
+        let leaves = hash_levels(writes.map(|(writes, key_hashes)| Level::of_leaves(writes, key_hashes)).collect());
+        let mut histories = Vec::from_iter(leaves.into_iter().map(|leaves| History { levels: vec![leaves] }));
+        for height in 0..top {
+            let parents = |(k, history): (usize, &Self)| {
+                history.levels[height].parents(|index| before(k, (height, index)), |time| time)
+            };
+            let levels = hash_levels(histories.iter().enumerate().map(parents).collect());
+            histories.iter_mut().zip(levels).for_each(|(history, level)| history.levels.push(level));
+        }
+        histories
     }
 
     /// A node once the writes at `time` are done, if it has been written by then.
     pub fn node(&self, (height, index): Place, time: u32) -> Option<F> {
         let Level { moments, values } = &self.levels[height];
-        let latest = moments.partition_point(|&moment| moment <= (index, time)).checked_sub(1)?;
-        (moments[latest].0 == index).then(|| values[latest])
+        let latest = moments.partition_point(|&moment| moment <= Moment::new(index, time)).checked_sub(1)?;
+        (moments[latest].index() == index).then(|| values[latest])
     }
+}
+
+impl<F: PaymentField> Level<F> {
+    /// What each written leaf is the hash of.
+    fn of_leaves(mut writes: Vec<Write>, key_hashes: &FxHashMap<u32, F>) -> Level<[F; 2]> {
+        let moment = |write: &Write| Moment::new(write.index, write.time);
+        writes.sort_unstable_by_key(moment);
+        let values = writes.iter().map(|write| [key_hashes[&write.index], write.funds.word()]).collect();
+        Level { moments: writes.iter().map(moment).collect(), values }
+    }
+
+    /// The changes to the level above, each with the two children that it is the hash of. It merges siblings by time.
+    fn parents(&self, before: impl Fn(u32) -> F, round_up: impl Fn(u32) -> u32) -> Level<[F; 2]> {
+        let count_max = self.moments.len();
+        let mut parents = Level { moments: Vec::with_capacity(count_max), values: Vec::with_capacity(count_max) };
+        let mut start = 0;
+        for family in self.moments.chunk_by(|one, other| one.index() / 2 == other.index() / 2) {
+            let parent = family[0].index() / 2;
+            let ends = [start + family.partition_point(|moment| moment.index() % 2 == 0), start + family.len()];
+            let firsts = [start, ends[0]];
+            let mut next = firsts;
+            let time_of = |next: [usize; 2], side: usize| Some(self.moments[next[side]..ends[side]].first()?.time());
+            while let Some(time) = (0..2).filter_map(|side| time_of(next, side)).min().map(&round_up) {
+                parents.moments.push(Moment::new(parent, time));
+                parents.values.push([0, 1].map(|side| {
+                    while time_of(next, side).is_some_and(|written| written <= time) {
+                        next[side] += 1;
+                    }
+                    if next[side] == firsts[side] {
+                        before(2 * parent + side as u32)
+                    } else {
+                        self.values[next[side] - 1]
+                    }
+                }));
+            }
+            start = ends[1];
+        }
+        parents
+    }
+}
+
+fn hash_levels<F: PaymentField>(levels: Vec<Level<[F; 2]>>) -> Vec<Level<F>> {
+    let mut columns = (Vec::new(), Vec::new());
+    levels.iter().for_each(|level| columns.extend(level.values.iter().map(|&[left, right]| (left, right))));
+    let hashes = F::constants().poseidon2.hash_columns(&[&columns.0, &columns.1]);
+    let mut rest = &hashes[..];
+    let hashed = |Level { moments, .. }| {
+        let values = rest.split_off(..moments.len()).expect("each change has a hash").to_vec();
+        Level { moments, values }
+    };
+    levels.into_iter().map(hashed).collect()
 }
 
 /// The siblings of a leaf's path, from the bottom.

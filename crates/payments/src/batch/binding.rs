@@ -26,12 +26,14 @@ pub(super) fn split<F: PaymentField>(
     for slice in 0..arrangement.binding_slices {
         let mut input = evaluation.carried().map(to_word).concat();
         let slots = arrangement.payments(slice);
+        let mut real = Vec::new();
         for &record in records.iter().take(slots.end as usize).skip(slots.start as usize) {
             input.put_u128(record);
             if record != 0 {
-                evaluation.add(record);
+                real.push(F::from(record));
             }
         }
+        evaluation.add(&[0, 1].map(|turn| real.iter().skip(turn).step_by(2).copied().collect()));
         inputs.push(input);
     }
     let mut public_inputs = public_inputs(first, last);

@@ -10,13 +10,15 @@
 //! ```
 
 use bytes::BufMut;
-use tutti_circuit::batch::{Reader, malformed, open_input, to_word};
+use tutti_circuit::batch::{Reader, WORD_BYTES, malformed, open_input, to_word};
 use tutti_circuit::{BatchError, Shape};
 
 use crate::cut::Map;
 use crate::cut::memory::{Access, Change};
 use crate::gadgets::SLOT_STATE;
 use crate::{Cut, DEPTH, PaymentField};
+
+pub(super) const ACCESS_BYTES: usize = 8 + 2 * WORD_BYTES;
 
 pub(crate) struct HeadInput<F> {
     pub public_inputs: Vec<F>,
@@ -61,18 +63,6 @@ pub(crate) struct CollectorInput<F> {
 }
 
 impl<F: PaymentField> CollectorInput<F> {
-    pub(super) fn to_bytes(&self) -> Vec<u8> {
-        let mut bytes = Vec::with_capacity(size_of_val(&self.entering[..]) + size_of_val(&self.slots[..]));
-        bytes.extend(self.entering.iter().copied().flat_map(to_word));
-        bytes.put_u32(self.time);
-        bytes.put_u32(self.slots_fed as u32);
-        for slot in &self.slots {
-            bytes.put_u128(slot.map_or(0, |slot| slot.record));
-            slot.iter().for_each(|slot| put_accesses(&mut bytes, &slot.accesses));
-        }
-        bytes
-    }
-
     pub fn read(carried: usize, slots_max: u64, input: &[u8]) -> Result<Self, BatchError> {
         let mut reader = Reader::new(input);
         let (entering, time, slots_fed) = (reader.scalars(carried)?, reader.u32()?, reader.u32()? as usize);

@@ -25,6 +25,7 @@
 //! followed by the digest and the time, a u32, and each section by its accesses. The [late] slices have other inputs.
 
 mod binding;
+mod collector;
 mod input;
 mod late;
 mod note;

@@ -7,11 +7,12 @@
 //!         their multiproof, by height and then by index
 //! ```
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::BTreeMap;
 use std::ops::Range;
 
 use bytes::BufMut;
 use rayon::prelude::*;
+use rustc_hash::FxHashMap;
 use tutti_circuit::BatchError;
 use tutti_circuit::batch::{Reader, WORD_BYTES, malformed, to_word};
 
@@ -80,17 +81,17 @@ impl<F: PaymentField> Section<F> {
         }
     }
 
-    /// The hash of each account's key.
-    pub fn key_hashes(&self) -> HashMap<u32, F> {
-        let (mut hashes, mut keys) = (HashMap::new(), Vec::new());
-        for (&index, entry) in &self.accounts {
-            match entry.owner {
-                Owner::Key(key) => keys.push((index, key)),
-                Owner::KeyHash(key_hash) => hashes.extend([(index, key_hash)]),
-            }
-        }
-        hashes.extend(keys.iter().map(|&(index, _)| index).zip(hash_all(keys.par_iter().map(|&(_, key)| key.into()))));
-        hashes
+    /// For each section, the hash of each account's key.
+    pub fn key_hashes(sections: &[Self]) -> Vec<FxHashMap<u32, F>> {
+        let owners = sections.iter().flat_map(|section| section.accounts.values().map(|entry| entry.owner));
+        let keys =
+            Vec::from_iter(owners.filter_map(|owner| if let Owner::Key(key) = owner { Some(key) } else { None }));
+        let mut hashes = hash_all(keys.into_par_iter().map(Into::into)).into_iter();
+        let mut key_hash = |(&index, entry): (&u32, &Entry<F>)| match entry.owner {
+            Owner::Key(_) => (index, hashes.next().expect("each key has a hash")),
+            Owner::KeyHash(key_hash) => (index, key_hash),
+        };
+        sections.iter().map(|section| section.accounts.iter().map(&mut key_hash).collect()).collect()
     }
 
     /// The body and the words.
@@ -120,14 +121,18 @@ impl<F: PaymentField> Section<F> {
 
     pub(super) fn decode(first: u64, count: u32, body: &[u8], words: &mut Reader) -> Result<Self, BatchError> {
         let mut section = Self::decode_without_multiproof(first, count, body, words)?;
-        section.decode_multiproof(words.clone())?;
+        section.decode_multiproof(words.clone(), DEPTH)?;
         Ok(section)
     }
 
-    /// Reads the words that [`Section::decode_without_multiproof`] has left.
-    pub(super) fn decode_multiproof(&mut self, mut words: Reader) -> Result<(), BatchError> {
-        for place in tree::multiproof(self.accounts.keys().copied()) {
-            self.multiproof.push((place, words.scalar()?));
+    /// Reads the words that [`Section::decode_without_multiproof`] has left, and skips those above the height `top`.
+    pub(super) fn decode_multiproof(&mut self, mut words: Reader, top: usize) -> Result<(), BatchError> {
+        for place @ (height, _) in tree::multiproof(self.accounts.keys().copied()) {
+            if height <= top {
+                self.multiproof.push((place, words.scalar()?));
+            } else {
+                words.bytes(WORD_BYTES)?;
+            }
         }
         words.finish()
     }

@@ -6,11 +6,12 @@ use bytes::{BufMut, Bytes};
 use tutti_circuit::batch::{HEADER_BYTES, Header, Reader, WORD_BYTES, Word, malformed, to_word};
 use tutti_circuit::{BatchError, SliceId, Split, Splitter};
 
-use super::late::put_accesses;
+use super::late::{ACCESS_BYTES, put_accesses};
 use super::section::{KEY_WORDS_PER_PAYMENT_MAX, read_records};
 use super::top::Top;
 use super::{CHECKPOINT_BYTES, END, NOTE, PADDING, PLACE_BYTES, SIZES_BYTES, Section, Sizes};
 use super::{binding, end_bytes, header, note, public_inputs, put_checkpoint, read_checkpoint};
+use crate::cut::memory::Clock;
 use crate::slices::Slices;
 use crate::{Checkpoint, PaymentField, Role};
 
@@ -35,6 +36,8 @@ pub(crate) struct PaymentsSplitter<F> {
     padding: u32,
     /// Each section between its two checkpoints, with its repeated words written out.
     full: Pieces,
+    /// The next sections for `full`, as far as their words. Each starts with room for the state before it.
+    unfinished: Vec<Vec<u8>>,
     /// Each section without most of its multiproof, if there are plain slices.
     plain: Pieces,
     /// With blobs and no cut, the record in each slot that is filled, or zero for padding.
@@ -62,7 +65,7 @@ impl<F: PaymentField> Splitter<F> for PaymentsSplitter<F> {
         }
         self.make_final_inputs();
         let (first, last) = (self.checkpoints[0], self.checkpoints[self.sections.len()]);
-        let mut split = match (&self.top, &self.slices, self.point) {
+        let mut split = match (self.top.take(), &self.slices, self.point) {
             (Some(top), _, point) => top.split([first, last], point, self.filled)?,
             (_, Slices::Uncut(arrangement), Some(point)) => {
                 binding::split(arrangement, [first, last], point, &self.records)
@@ -94,6 +97,7 @@ impl<F: PaymentField> PaymentsSplitter<F> {
             filled: 0,
             padding: 0,
             full: Pieces::default(),
+            unfinished: Vec::new(),
             plain: Pieces::default(),
             records: Vec::new(),
             point: None,
@@ -118,6 +122,7 @@ impl<F: PaymentField> PaymentsSplitter<F> {
         if self.has_ended && body.len() > self.offset {
             return Err(malformed("it goes on after its end"));
         }
+        self.finish_sections();
         Ok(())
     }
 
@@ -146,7 +151,7 @@ impl<F: PaymentField> PaymentsSplitter<F> {
         if self.checkpoints.is_empty() {
             self.checkpoints.push(read_checkpoint(part)?);
             self.top.iter_mut().for_each(|top| top.start_at(to_word(self.checkpoints[0].root)));
-            self.full.start = self.state().into();
+            self.full.start = state(self.checkpoints[0], self.top.as_ref().map(Top::clock)).into();
             return Ok(());
         }
         let marker = part.clone().u32()?;
@@ -197,8 +202,9 @@ impl<F: PaymentField> PaymentsSplitter<F> {
         };
 
         let words_start = self.full.start.len() + PLACE_BYTES + SIZES_BYTES + body_bytes;
-        let mut piece = Vec::with_capacity(words_start + words * WORD_BYTES + CHECKPOINT_BYTES);
-        piece.extend(self.state());
+        let accesses_bytes = if self.top.is_some() { 2 * payments as usize * ACCESS_BYTES } else { 0 };
+        let mut piece = Vec::with_capacity(words_start + words * WORD_BYTES + accesses_bytes + self.full.start.len());
+        piece.put_bytes(0, self.full.start.len());
         put_start(&mut piece, words);
         let repeats = part.bytes(words.div_ceil(8))?;
         for index in 0..words {
@@ -215,9 +221,7 @@ impl<F: PaymentField> PaymentsSplitter<F> {
         if let Some(top) = &mut self.top {
             let mut words = Reader::new(&piece[words_start..]);
             let section = Section::decode_without_multiproof(self.filled.into(), payments, section_body, &mut words)?;
-            let accesses = top.read_section(section, words, self.checkpoints[self.sections.len()].payments_hash)?;
-            piece.reserve_exact(size_of_val(&accesses[..]) + self.full.start.len());
-            put_accesses(&mut piece, accesses.as_flattened());
+            top.read_section(section, words, self.checkpoints[self.sections.len()].payments_hash)?;
         } else if self.slices.has_blobs() {
             self.records.resize(self.filled as usize, 0);
             self.records.extend(read_records(payments, section_body)?);
@@ -230,22 +234,23 @@ impl<F: PaymentField> PaymentsSplitter<F> {
             self.plain.pieces.push(plain.into());
         }
         self.checkpoints.push(read_checkpoint(part)?);
-        piece.extend(self.state());
-        self.full.pieces.push(piece.into());
+        self.unfinished.push(piece);
         self.sections.push(self.filled.into()..(self.filled + payments).into());
         self.filled += payments;
         Ok(())
     }
 
-    /// The latest checkpoint, and the clock if the tree is cut, as an input has them.
-    fn state(&self) -> Vec<u8> {
-        let mut bytes = Vec::new();
-        put_checkpoint(&mut bytes, self.checkpoints[self.checkpoints.len() - 1]);
-        if let Some(clock) = self.top.as_ref().map(Top::clock) {
-            bytes.extend(to_word(clock.digest));
-            bytes.put_u32(clock.time);
+    /// Adds what may have needed hashing, which is cheaper for many sections at once: the accesses and the states.
+    fn finish_sections(&mut self) {
+        let mut played = self.top.as_mut().map(Top::take_played).into_iter().flatten();
+        for mut piece in self.unfinished.drain(..) {
+            let done = self.full.pieces.len();
+            let (before, (accesses, clock)) = (self.full.join(done..done), played.next().unzip());
+            piece[..before.len()].copy_from_slice(&before);
+            put_accesses(&mut piece, accesses.unwrap_or_default().as_flattened());
+            piece.extend(state(self.checkpoints[done + 1], clock));
+            self.full.pieces.push(piece.into());
         }
-        bytes
     }
 
     /// The early slices are numbered in the order in which they fill, so the final ones are the first.
@@ -267,6 +272,17 @@ impl<F: PaymentField> PaymentsSplitter<F> {
         let to = self.sections.partition_point(|section| section.start < slots.end);
         if self.slices.role(slice) == Role::Signatures { self.plain.join(from..to) } else { self.full.join(from..to) }
     }
+}
+
+/// A checkpoint, and the clock if the tree is cut, as an input has them.
+fn state<F: PaymentField>(checkpoint: Checkpoint<F>, clock: Option<Clock<F>>) -> Vec<u8> {
+    let mut bytes = Vec::new();
+    put_checkpoint(&mut bytes, checkpoint);
+    if let Some(clock) = clock {
+        bytes.extend(to_word(clock.digest));
+        bytes.put_u32(clock.time);
+    }
+    bytes
 }
 
 fn is_repeated(repeats: &[u8], word: usize) -> bool {

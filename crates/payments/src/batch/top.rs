@@ -10,13 +10,20 @@ use rayon::prelude::*;
 use tutti_circuit::batch::{Reader, Word};
 use tutti_circuit::{BatchError, Split};
 
-use super::{Collected, CollectorInput, HeadInput, Section, TreeInput, note, public_inputs};
+use super::collector::Collector;
+use super::{Collected, HeadInput, Section, TreeInput, note, public_inputs};
 use crate::cut::Map;
-use crate::cut::memory::{Access, Change, Clock, Memory, Products};
+use crate::cut::memory::{Access, Change, Clock, Memory, Products, Tuples};
 use crate::field::{hash, hash_all};
 use crate::gadgets::{Evaluation, SLOT_STATE};
 use crate::replay::entry_values;
 use crate::{Checkpoint, DEPTH, PaymentField, tree};
+
+/// Sections with no note wait until they span this many slots. Fewer would leave vector lanes empty, and more would leave the cache.
+const WAITING_SLOTS_MAX: u64 = 2048;
+
+/// A section's accesses, and the clock after it.
+pub(super) type Played<F> = (Vec<[Access<F>; 2]>, Clock<F>);
 
 pub(super) struct Top<F> {
     map: Arc<Map>,
@@ -27,8 +34,10 @@ pub(super) struct Top<F> {
     nodes: Vec<Word>,
     /// The siblings of the path from the top to the root.
     siblings: Vec<Word>,
-    /// Each slot that is filled. `None` is padding.
-    slots: Vec<Option<Collected<F>>>,
+    /// The sections with no note that wait to be hashed together, and the payments hash before each.
+    waiting: (Vec<Section<F>>, Vec<F>),
+    played: Vec<Played<F>>,
+    collectors: Vec<Collector<F>>,
     /// The slots' state at the end of each size that the batch has outgrown.
     ends: Vec<[F; SLOT_STATE]>,
 }
@@ -40,7 +49,9 @@ impl<F: PaymentField> Top<F> {
             note: None,
             nodes: vec![Word::default(); 2 * map.cut.entries()],
             siblings: vec![Word::default(); DEPTH - map.cut.top_height()],
-            slots: Vec::new(),
+            waiting: Default::default(),
+            played: Vec::new(),
+            collectors: map.collectors().map(|_| Collector::new()).collect(),
             ends: Vec::new(),
             map,
         }
@@ -54,33 +65,72 @@ impl<F: PaymentField> Top<F> {
         self.note = note.strip_prefix(&note::name(self.map.cut)).map(<[u8]>::to_vec);
     }
 
-    /// Gives the accesses of a section, which comes without its `multiproof`, and starts at `payments_hash`.
+    /// Takes a section, which comes without its `multiproof`, and starts at `payments_hash`.
     pub fn read_section(
         &mut self,
         mut section: Section<F>,
         multiproof: Reader,
         payments_hash: F,
-    ) -> Result<Vec<[Access<F>; 2]>, BatchError> {
+    ) -> Result<(), BatchError> {
         self.keep_nodes(&section, multiproof.clone())?;
-        let before = self.clock();
-        let accesses = match self.note.take() {
-            Some(words) => note::play(&mut self.memory, &section.payments, Reader::new(&words))?,
-            None => {
-                section.decode_multiproof(multiproof)?;
-                self.memory.play(&section.payments, entry_values(&section, self.map.cut).into_iter()).0
-            }
-        };
+        if let Some(words) = self.note.take() {
+            self.play_waiting();
+            let before = self.clock();
+            let accesses = note::play(&mut self.memory, &section.payments, Reader::new(&words))?;
+            self.collect(&section, payments_hash, accesses, [before, self.clock()]);
+            return Ok(());
+        }
+        section.decode_multiproof(multiproof, self.map.cut.height.into())?;
+        if self.waiting.0.first().is_some_and(|oldest| section.first - oldest.first >= WAITING_SLOTS_MAX) {
+            self.play_waiting();
+        }
+        self.waiting.extend([(section, payments_hash)]);
+        Ok(())
+    }
 
+    /// What came of each section since the last call.
+    pub fn take_played(&mut self) -> Vec<Played<F>> {
+        self.play_waiting();
+        std::mem::take(&mut self.played)
+    }
+
+    fn play_waiting(&mut self) {
+        let ((sections, payments_hashes), mut before) = (std::mem::take(&mut self.waiting), self.clock());
+        if sections.is_empty() {
+            return;
+        }
+        let values = entry_values(&sections, self.map.cut, |account| self.memory.has_touched(account));
+        let payments = Vec::from_iter(sections.iter().flat_map(|section| &section.payments).copied());
+        let (accesses, clocks) = self.memory.play(&payments, values.into_iter());
+        let mut start = 0;
+        for (section, payments_hash) in sections.iter().zip(payments_hashes) {
+            let end = start + section.payments.len();
+            self.collect(section, payments_hash, accesses[start..end].to_vec(), [before, clocks[end - 1]]);
+            (start, before) = (end, clocks[end - 1]);
+        }
+    }
+
+    /// Hands a section's accesses to the collectors, given the clock on either side of it.
+    fn collect(
+        &mut self,
+        section: &Section<F>,
+        payments_hash: F,
+        accesses: Vec<[Access<F>; 2]>,
+        [before, after]: [Clock<F>; 2],
+    ) {
         // A size ends inside a section only if the packer did not know the slices.
         while let Some(size) = self.map.sizes.get(self.ends.len()).filter(|size| size.slots < section.range().end) {
             let inside = &section.payments[..size.slots.saturating_sub(section.first) as usize];
             let payments_hash = inside.iter().fold(payments_hash, |so_far, payment| hash(so_far, payment.data()));
             self.ends.push(state(payments_hash, before.after(inside, &accesses)));
         }
-        self.slots.resize(section.first as usize, None);
-        let collected = section.payments.iter().zip(&accesses);
-        self.slots.extend(collected.map(|(payment, &accesses)| Some(Collected { record: payment.record(), accesses })));
-        Ok(accesses)
+        for (k, ((slot, payment), &accesses)) in (0..).zip(section.range().zip(&section.payments).zip(&accesses)) {
+            let slice = self.map.collector_of(slot);
+            let collector = &mut self.collectors[(slice - self.map.collectors().start) as usize];
+            let place = (slot - self.map.slots(slice).start) as usize;
+            collector.fill(place, Collected { record: payment.record(), accesses }, before.time + 2 * k);
+        }
+        self.played.push((accesses, after));
     }
 
     fn keep_nodes(&mut self, section: &Section<F>, mut multiproof: Reader) -> Result<(), BatchError> {
@@ -98,17 +148,17 @@ impl<F: PaymentField> Top<F> {
 
     /// The batch's public inputs, and the inputs of the slices that wait for the seal.
     pub fn split(
-        &self,
+        mut self,
         [first, last]: [Checkpoint<F>; 2],
         point: Option<F>,
         slots_filled: u32,
     ) -> Result<Split<F>, BatchError> {
-        let (map, times) = (&self.map, self.sums_of_times());
+        let (map, times) = (self.map.clone(), self.sums_of_times());
         let times_hashes = self.memory.times_hashes(map.time_bits());
         let mut products = Products::start(self.clock().digest, [first.root, last.root], &times_hashes);
         let mut evaluation = point.map(Evaluation::start);
         let slots_fed = map.sizes[map.size_for(slots_filled.into())].slots;
-        let collectors = self.collectors(&mut products, &mut evaluation, slots_fed);
+        let collectors = self.finish_collectors(&mut products, &mut evaluation, slots_fed);
         let tree_slices = self.tree_slices(&mut products, &times)?;
 
         let mut public_inputs = public_inputs(first, last);
@@ -124,7 +174,7 @@ impl<F: PaymentField> Top<F> {
         let path = siblings.into_iter().flat_map(|sibling| [sibling, first.root]).collect();
         let head = HeadInput { public_inputs, ends: ends.concat(), branches, nodes, path };
 
-        let inputs = [head.to_bytes()].into_iter().chain(collectors).chain(tree_slices).map(Bytes::from).collect();
+        let inputs = [head.to_bytes().into()].into_iter().chain(collectors).chain(tree_slices).collect();
         Ok(Split { public_inputs: head.public_inputs, inputs })
     }
 
@@ -133,41 +183,34 @@ impl<F: PaymentField> Top<F> {
         self.nodes[1] = root;
     }
 
-    fn collectors(&self, products: &mut Products<F>, evaluation: &mut Option<Evaluation<F>>, fed: u64) -> Vec<Vec<u8>> {
+    fn finish_collectors(
+        &mut self,
+        products: &mut Products<F>,
+        evaluation: &mut Option<Evaluation<F>>,
+        fed: u64,
+    ) -> Vec<Bytes> {
         let mut time = 0;
-        let input = |slice| {
-            let slots = self.map.slots(slice);
-            let input = CollectorInput {
-                entering: products
-                    .carried()
-                    .into_iter()
-                    .chain(evaluation.iter().flat_map(Evaluation::carried))
-                    .collect(),
-                time,
-                slots_fed: (fed.clamp(slots.start, slots.end) - slots.start) as usize,
-                slots: self.slots.iter().take(slots.end as usize).skip(slots.start as usize).copied().collect(),
-            };
-            for &Collected { record, accesses } in input.slots.iter().flatten() {
-                products.multiply(&Access::tuples(accesses, time));
-                evaluation.iter_mut().for_each(|evaluation| evaluation.add(record));
-                time += 2;
-            }
-            input.to_bytes()
+        let input = |(slice, collector): (_, Collector<F>)| {
+            let (slots, before) = (self.map.slots(slice), time);
+            time += 2 * collector.payments();
+            collector.finish(products, evaluation, before, (fed.clamp(slots.start, slots.end) - slots.start) as u32)
         };
-        self.map.collectors().map(input).collect()
+        self.map.collectors().zip(self.collectors.drain(..)).map(input).collect()
     }
 
-    fn tree_slices(&self, products: &mut Products<F>, times: &[u64]) -> Result<Vec<Vec<u8>>, BatchError> {
+    fn tree_slices(&self, products: &mut Products<F>, times: &[u64]) -> Result<Vec<Bytes>, BatchError> {
         let per_branch = self.map.cut.entries_per_branch();
         let input = |slice| {
             let branches = self.map.branches(slice);
             let entries = branches.start * per_branch..branches.end * per_branch;
             let entering = [&products.carried()[..], &[F::from(entries.start as u64)]].concat();
-            for entry in entries.filter(|&entry| self.memory.entries[entry].time > 0) {
-                products.multiply(&self.memory.entries[entry].tuples(entry as u32));
+            let mut tuples = Tuples::default();
+            for entry in entries.filter(|&entry| times[self.map.cut.entries() + entry] > 0) {
+                tuples.push_change(entry as u32, self.memory.entries[entry]);
             }
+            products.multiply(&tuples);
             let branches = branches.map(|branch| self.branch(branch, times)).collect::<Result<_, _>>()?;
-            Ok(TreeInput { entering, branches }.to_bytes())
+            Ok(TreeInput { entering, branches }.to_bytes().into())
         };
         self.map.tree_slices().map(input).collect()
     }

@@ -3,8 +3,11 @@
 //! The `k`th payment of a batch, from 0, debits at time `2k + 1` and credits at time `2k + 2`. Each of those is an
 //! *access*: it reads an entry as it was last written, and writes it again. The batch's start writes at time 0.
 
+use rustc_hash::FxHashMap;
+use tutti_kernels::{Formula, running_product};
+
 use super::Cut;
-use crate::field::hash;
+use crate::field::{hash, over_radix, radix};
 use crate::payment::shifted;
 use crate::tree::Place;
 use crate::{DEPTH, Payment, PaymentField};
@@ -97,13 +100,6 @@ pub(crate) struct Change<F> {
     pub new: F,
 }
 
-impl<F: PaymentField> Change<F> {
-    /// The batch's end reads the last value, and its start wrote the first.
-    pub fn tuples(self, entry: u32) -> [[F; 2]; 2] {
-        [[tag(entry, self.time.into()), self.new], [tag(entry, 0), self.old]]
-    }
-}
-
 /// The entries, as far as a batch has come.
 pub(crate) struct Memory<F> {
     pub cut: Cut,
@@ -159,8 +155,18 @@ impl<F: PaymentField> Memory<F> {
             let append = |word, entry: &Change<F>| word << time_bits | F::BigInt::from(entry.time);
             F::from_bigint(entries.iter().fold(F::BigInt::default(), append)).expect("a word is below the order")
         };
-        let words = |branch: &[Change<F>]| branch.chunks(times_per_word::<F>(time_bits)).map(word).collect();
-        absorb(&Vec::from_iter(self.entries.chunks(self.cut.entries_per_branch()).map(words)))
+        // Branches that are untouched have one hash, and in a tree with few accounts they are most.
+        let (mut lists, mut places) = (Vec::new(), FxHashMap::default());
+        let place = |(number, branch): (usize, &[Change<F>])| {
+            let if_touched = branch.iter().any(|entry| entry.time > 0).then_some(number);
+            *places.entry(if_touched).or_insert_with(|| {
+                lists.push(branch.chunks(times_per_word::<F>(time_bits)).map(word).collect());
+                lists.len() - 1
+            })
+        };
+        let places = Vec::from_iter(self.entries.chunks(self.cut.entries_per_branch()).enumerate().map(place));
+        let hashes = absorb(&lists);
+        places.into_iter().map(|place| hashes[place]).collect()
     }
 
     /// An account beyond the entries wraps round. Its payment is invalid, and it is for a worker to say so.
@@ -192,12 +198,38 @@ impl<F: PaymentField> Products<F> {
         Products { r, s: hash(r, r), reads: F::ONE, writes: F::ONE }
     }
 
-    /// Takes in reads and writes, in turns.
-    pub fn multiply(&mut self, tuples: &[[F; 2]]) {
-        for &[read, write] in tuples.as_chunks().0 {
-            let [read, write] = [read, write].map(|[tag, value]| self.r + tag + self.s * value);
-            self.reads *= read;
-            self.writes *= write;
+    /// Takes in some reads and writes.
+    pub fn multiply(&mut self, Tuples { reads, writes }: &Tuples<F>) {
+        for (product, (tags, values)) in [(&mut self.reads, reads), (&mut self.writes, writes)] {
+            let (rows, mut fingerprints) = (Formula::new(tags.len()), vec![F::ZERO; tags.len()]);
+            (rows.column(tags) * radix::<F>() + rows.column(values) * self.s + self.r).store(&mut fingerprints);
+            *product *= running_product(&mut fingerprints);
+        }
+    }
+}
+
+/// Reads and writes that wait for the challenge, as columns for vector lanes: the tags [`over_radix`], and the values.
+#[derive(Default)]
+pub(crate) struct Tuples<F> {
+    reads: (Vec<F>, Vec<F>),
+    writes: (Vec<F>, Vec<F>),
+}
+
+impl<F: PaymentField> Tuples<F> {
+    /// The access must be one that a [`Memory`] made at the time `now`.
+    pub fn push_access(&mut self, Access { entry, gap, old, new }: Access<F>, now: u32) {
+        self.push(entry, [(now - gap - 1, old), (now, new)]);
+    }
+
+    /// The batch's end reads the last value, and its start wrote the first.
+    pub fn push_change(&mut self, entry: u32, Change { time, old, new }: Change<F>) {
+        self.push(entry, [(time, new), (0, old)]);
+    }
+
+    fn push(&mut self, entry: u32, read_and_write: [(u32, F); 2]) {
+        for ((tags, values), (time, value)) in [&mut self.reads, &mut self.writes].into_iter().zip(read_and_write) {
+            tags.push(over_radix(u64::from(entry) + (u64::from(time) << TIME_SHIFT)));
+            values.push(value);
         }
     }
 }

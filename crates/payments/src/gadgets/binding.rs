@@ -4,6 +4,7 @@
 //! `1, 2^127, z, 2^127·z, z^2` and so on, so each weight is `z` times the last but one.
 
 use tutti_circuit::{Accumulator, BatchValues, Builder, Step, Variable};
+use tutti_kernels::evaluate_at;
 
 use crate::{PaymentField, RECORD_BITS};
 
@@ -39,12 +40,14 @@ impl<F: PaymentField> Evaluation<F> {
         Evaluation { point, sum: F::ZERO, count: F::ZERO, weights: [F::ONE, F::from(1u128 << RECORD_BITS)] }
     }
 
-    /// What the rows do with a real payment's record.
-    pub fn add(&mut self, record: u128) {
-        let [weight, next] = self.weights;
-        self.sum += weight * F::from(record);
-        self.count += F::ONE;
-        self.weights = [next, weight * self.point];
+    /// What the rows do with some real payments' records, which are in the two lists by turns.
+    pub fn add(&mut self, records: &[Vec<F>; 2]) {
+        for (weight, records) in self.weights.iter_mut().zip(records) {
+            self.sum += *weight * evaluate_at(records, self.point);
+            self.count += F::from(records.len() as u64);
+            *weight *= self.point.pow([records.len() as u64]);
+        }
+        self.weights.rotate_left(records[0].len() - records[1].len());
     }
 }
 
