@@ -3,11 +3,12 @@
 use ark_crypto_primitives::sponge::poseidon::find_poseidon_ark_and_mds;
 use ark_ff::PrimeField;
 use tutti_circuit::fifth_power;
+use tutti_kernels::Scalar;
 
 use super::native::rescale;
 use super::{FULL_ROUNDS, Poseidon, SBOXES_MAX, Sum};
 
-impl<F: PrimeField, const T: usize> Poseidon<F, T> {
+impl<F: Scalar, const T: usize> Poseidon<F, T> {
     /// Runs the rounds on symbols, with the reference constants from the Grain generator.
     pub fn new(partial_rounds: usize) -> Self {
         let (constants, matrix) = reference_constants::<F>(T, partial_rounds);
@@ -29,7 +30,8 @@ impl<F: PrimeField, const T: usize> Poseidon<F, T> {
             }
         }
         let (native_sums, digest_scale) = rescale(&sums);
-        Poseidon { first_constants: std::array::from_fn(|lane| constants[0][lane]), sums, native_sums, digest_scale }
+        let first_constants = std::array::from_fn(|lane| constants[0][lane]);
+        Poseidon { first_constants, sums, native_sums, digest_scale, few: Default::default() }
     }
 }
 

@@ -9,8 +9,12 @@ use tutti_kernels::Scalar;
 /// A number below `2p`, the lowest word first.
 pub(super) type Words = [u64; 4];
 
-/// [`sum`] divides its constant and its products by two to this power.
-pub(super) const EXTRA_BITS: u32 = u64::BITS;
+/// A factor times 2^128, times the weight of each word in turn, as plain numbers. A product with it has six words and not eight.
+pub(super) type Factor = [Words; 4];
+
+pub(super) fn factor<F: Scalar>(factor: F) -> Factor {
+    [2, 3, 4, 5].map(|words| (factor * F::from(1u128 << u64::BITS).pow([words])).into_bigint().0)
+}
 
 /// `x^5`, for `x < 1.01p`. The square is below `1.47p`, and the fourth and fifth powers below `2p`.
 #[inline(always)]
@@ -19,15 +23,24 @@ pub(super) fn fifth_power<F: Scalar>(x: Words) -> Words {
     reduce::<F>(product(reduce::<F>(square(reduce::<F>(square(x)))), x))
 }
 
-/// `addend + (constant + Σ a·b) / 2^EXTRA_BITS`, below `1.01p`. The extra division brings any short sum that close to `p`.
+/// `addend + constant/2^128 + Σ a·b`, below `1.01p`.
+///
+/// A short sum is below `2^72·p`, so dividing it by 2^128 brings it that close to `p`.
 #[inline(always)]
-pub(super) fn sum<F: Scalar>(addend: Words, constant: Words, terms: impl Iterator<Item = [Words; 2]>) -> Words {
-    let mut total = [0; 9];
-    total[4..8].copy_from_slice(&constant); // A product has the radix 2^256 twice.
-    for [a, b] in terms {
-        total = add(total, product(a, b));
+pub(super) fn sum<'a, F: Scalar>(
+    addend: Words,
+    [c0, c1, c2, c3]: Words,
+    terms: impl Iterator<Item = (&'a Words, &'a Factor)>,
+) -> Words {
+    let mut total = [c0, c1, c2, c3, 0, 0];
+    for (a, b) in terms {
+        for k in 0..4 {
+            total = add(total, row(a[k], b[k]));
+        }
     }
-    less_modulus::<F>(add(clear_low_words::<F, 9>(total), less_modulus::<F>(addend)))
+    let [_, total @ ..] = clear_low_word::<F, 6>(total);
+    let [_, total @ ..] = clear_low_word::<F, 5>(total);
+    less_modulus::<F>(add(total, less_modulus::<F>(addend)))
 }
 
 /// The element that `x` stands for.
@@ -35,24 +48,30 @@ pub(super) fn element<F: Scalar>(x: Words) -> F {
     F::from_montgomery_words(less_modulus::<F>(x)).expect("the number was below twice the modulus")
 }
 
+/// Montgomery's reduction.
 #[inline(always)]
-fn reduce<F: Scalar>(wide: [u64; 8]) -> Words {
-    clear_low_words::<F, 8>(wide)
+fn reduce<F: Scalar>([a, b, c, d, high @ ..]: [u64; 8]) -> Words {
+    let mut low = [a, b, c, d];
+    for _ in 0..4 {
+        let [_, rest @ ..] = clear_low_word::<F, 5>([low[0], low[1], low[2], low[3], 0]);
+        low = rest;
+    }
+    add(low, high)
 }
 
-/// Montgomery's reduction: adds the multiple of `p` that clears all but the top four words, and gives those.
+/// Adds the multiple of `p` that makes the lowest word zero.
 #[inline(always)]
-fn clear_low_words<F: Scalar, const N: usize>(mut wide: [u64; N]) -> Words {
-    let mut overflow = false;
-    for low in 0..N - 4 {
-        let (multiple, mut carry) = (wide[low].wrapping_mul(const { minus_inverse(F::MODULUS.0[0]) }), 0);
-        for k in 0..4 {
-            (wide[low + k], carry) = multiple.carrying_mul_add(F::MODULUS.0[k], wide[low + k], carry);
-        }
-        (wide[low + 4], overflow) = wide[low + 4].carrying_add(carry, overflow);
-    }
-    debug_assert!(!overflow);
-    [wide[N - 4], wide[N - 3], wide[N - 2], wide[N - 1]]
+fn clear_low_word<F: Scalar, const N: usize>(wide: [u64; N]) -> [u64; N] {
+    add(wide, row(wide[0].wrapping_mul(const { minus_inverse(F::MODULUS.0[0]) }), F::MODULUS.0))
+}
+
+/// `a·b`. All products come before the one chain of carries, since a product on x86 spoils the carry flag.
+#[inline(always)]
+fn row(a: u64, b: Words) -> [u64; 5] {
+    let times = |k: usize| a.carrying_mul(b[k], 0);
+    let [p0, p1, p2, p3] = [times(0), times(1), times(2), times(3)];
+    let [w1, w2, w3, w4] = add([p0.1, p1.1, p2.1, p3.1], [p1.0, p2.0, p3.0]);
+    [p0.0, w1, w2, w3, w4]
 }
 
 /// `−1/odd` modulo 2^64. Every odd number's order divides 2^62.
@@ -89,10 +108,23 @@ fn square(x: Words) -> [u64; 8] {
 fn add<const N: usize, const M: usize>(mut long: [u64; N], short: [u64; M]) -> [u64; N] {
     let mut carry = false;
     for (k, word) in long.iter_mut().enumerate() {
-        (*word, carry) = word.carrying_add(short.get(k).copied().unwrap_or(0), carry);
+        (*word, carry) = carrying_add(*word, short.get(k).copied().unwrap_or(0), carry);
     }
     debug_assert!(!carry);
     long
+}
+
+/// With the standard library's, the compiler breaks up a chain of carries on x86, and a sum takes a fifth longer.
+#[inline(always)]
+fn carrying_add(a: u64, b: u64, carry: bool) -> (u64, bool) {
+    #[cfg(target_arch = "x86_64")]
+    {
+        let mut sum = 0;
+        let carry = std::arch::x86_64::_addcarry_u64(carry.into(), a, b, &mut sum);
+        (sum, carry != 0)
+    }
+    #[cfg(not(target_arch = "x86_64"))]
+    a.carrying_add(b, carry)
 }
 
 /// `x − p`, or `x` if that would be negative.
@@ -118,9 +150,9 @@ mod tests {
         }
         for x in small.into_iter().chain([-unit, F::ONE, F::NEG_ONE]) {
             assert_eq!(element::<F>(fifth_power::<F>(x.montgomery_words())), x.pow([5]));
-            let terms = [[above_modulus(x), x.montgomery_words()]; 12];
+            let terms = [(&above_modulus(x), &factor(x)); 12];
             let total = sum::<F>(above_modulus(x), x.montgomery_words(), terms.into_iter());
-            assert_eq!(element::<F>(total), x + (x + F::from(12) * x * x) / F::from(1u128 << EXTRA_BITS));
+            assert_eq!(element::<F>(total), x + x / F::from(2).pow([128]) + F::from(12) * x * x);
         }
     }
 

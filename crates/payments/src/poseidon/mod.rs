@@ -6,12 +6,16 @@
 //! The same sums are the quick way to hash outside the circuit, so both use them.
 
 mod derive;
+mod few;
 mod lazy;
 mod native;
+
+use std::sync::OnceLock;
 
 use ark_ff::PrimeField;
 use tutti_circuit::{Builder, Gate, UNUSED, Variable};
 
+use self::few::Few;
 use self::native::NativeSum;
 
 const FULL_ROUNDS: usize = 8;
@@ -26,6 +30,8 @@ pub(crate) struct Poseidon<F, const T: usize> {
     /// The same for hashing outside the circuit. The last of these, times the scale, is the digest.
     native_sums: Vec<NativeSum<F>>,
     digest_scale: F,
+    /// For [`Backend::Ifma`](tutti_kernels::Backend), which alone has a solver.
+    few: OnceLock<Option<Few<F>>>,
 }
 
 /// `constant + Σ linear[i]·x[first + i] + fifth[i]·x[first + i]^5`, over the S-box inputs `x`.
@@ -93,12 +99,15 @@ mod tests {
             let witness = program.witness(&variables.iter().copied().zip(inputs.to_vec()).collect::<Vec<_>>()).unwrap();
             assert_eq!([poseidon.hash(inputs), witness.values[digest as usize]], [sponge.state[0]; 2]);
         }
-        let columns: Vec<Vec<F>> =
-            (1..T).map(|lane| edges.iter().chain(&constants).map(|row| row[lane]).collect()).collect();
-        let one_by_one: Vec<F> = edges.iter().chain(&constants).map(|row| poseidon.hash(&row[1..])).collect();
-        for backend in Backend::available() {
+        // Each count takes another way to the hashes.
+        for count in [3, 67, 300] {
+            let rows = || edges.iter().chain(&constants).cycle().take(count);
+            let columns: Vec<Vec<F>> = (1..T).map(|lane| rows().map(|row| row[lane]).collect()).collect();
             let columns: Vec<_> = columns.iter().map(Vec::as_slice).collect();
-            assert_eq!(backend.run(2, || poseidon.hash_columns(&columns)), one_by_one);
+            let one_by_one: Vec<F> = rows().map(|row| poseidon.hash(&row[1..])).collect();
+            for backend in Backend::available() {
+                assert_eq!(backend.run(2, || poseidon.hash_columns(&columns)), one_by_one, "{count} on {backend}");
+            }
         }
         program.template().rows.len()
     }
