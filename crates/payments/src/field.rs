@@ -7,7 +7,8 @@ use ark_ec::scalar_mul::BatchMulPreprocessing;
 use ark_ec::twisted_edwards::{Affine, MontCurveConfig, Projective, TECurveConfig};
 use ark_ff::MontFp;
 use rayon::prelude::*;
-use tutti_kernels::Scalar;
+use tutti_circuit::batch::Word;
+use tutti_kernels::{Formula, Scalar};
 
 use crate::DEPTH;
 use crate::poseidon::Poseidon;
@@ -100,6 +101,18 @@ pub(crate) fn radix<F: PaymentField>() -> F {
 /// `number` over the [`radix`], which takes no arithmetic. A formula can then make up for that in vector lanes.
 pub(crate) fn over_radix<F: PaymentField>(number: u64) -> F {
     F::from_montgomery_words([number, 0, 0, 0]).expect("one word is below the modulus")
+}
+
+/// The element of each word, in vector lanes. `None` if any is the modulus or more.
+pub(crate) fn from_words<'a, F: PaymentField>(words: impl Iterator<Item = &'a Word>, elements: &mut [F]) -> Option<()> {
+    let mut unscaled = Vec::with_capacity(elements.len());
+    for word in words {
+        let limb = |k: usize| u64::from_be_bytes(word.as_chunks().0[3 - k]);
+        unscaled.push(F::from_montgomery_words(std::array::from_fn(limb))?);
+    }
+    let rows = Formula::new(unscaled.len());
+    (rows.column(&unscaled) * radix::<F>()).store(elements);
+    Some(())
 }
 
 /// Baby Jubjub as ERC-2494 and circomlib give it, with their base point `B8`. arkworks' own has other coordinates.

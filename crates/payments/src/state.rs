@@ -7,14 +7,12 @@
 //!
 //! The nodes are stored because hashing them again would take longer than packing a batch.
 
-use std::sync::atomic::{AtomicBool, Ordering};
-
 use bytes::BufMut;
 use rayon::prelude::*;
-use tutti_circuit::batch::{Reader, WORD_BYTES, from_word, to_word};
+use tutti_circuit::batch::{Reader, WORD_BYTES, to_word};
 use tutti_kernels::advise_huge_pages;
 
-use crate::field::hash_all;
+use crate::field::{from_words, hash_all};
 use crate::tree::{ROOT, Tree};
 use crate::{Account, Checkpoint, DEPTH, Funds, PackError, PaymentField};
 
@@ -22,6 +20,8 @@ use crate::{Account, Checkpoint, DEPTH, Funds, PackError, PaymentField};
 pub const STATE_MAGIC: &[u8; 8] = b"tutti/s1";
 const NAME_BYTES: usize = 16;
 const ACCOUNT_BYTES: usize = 2 * WORD_BYTES + 12;
+/// So many records are converted together, and stay in the cache meanwhile.
+const RECORDS_AT_ONCE: usize = 1024;
 
 /// The accounts, their tree, and the hash of the payments so far.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -83,12 +83,9 @@ impl<F: PaymentField> State<F> {
         let mut reader =
             Reader::new(bytes.strip_prefix(&Self::prefix()[..]).filter(|_| blake3::hash(bytes) == *digest)?);
         let (chain_id, count, payments_hash) = (reader.u64().ok()?, reader.u32().ok()? as usize, reader.scalar().ok()?);
-        let accounts = read_records(&mut reader, count, |record: &[u8; ACCOUNT_BYTES]| {
-            let mut record = Reader::new(record);
-            let key = [record.scalar().ok()?, record.scalar().ok()?];
-            Some(Account { key, funds: Funds { nonce: record.u32().ok()?, balance: record.u64().ok()? } })
-        })?;
-        let levels = (0..=DEPTH).map(|height| read_records(&mut reader, count.div_ceil(1 << height), from_word));
+        let accounts = read_records(&mut reader, count, read_accounts)?;
+        let read_nodes = |words: &[_], nodes: &mut [F]| from_words(words.iter(), nodes);
+        let levels = (0..=DEPTH).map(|height| read_records(&mut reader, count.div_ceil(1 << height), read_nodes));
         let tree = Tree { levels: levels.collect::<Option<_>>()? };
         (reader.rest().is_empty() && count <= 1 << DEPTH).then_some(State { chain_id, accounts, tree, payments_hash })
     }
@@ -107,20 +104,26 @@ fn put_records<T: Sync>(bytes: &mut Vec<u8>, items: &[T], record_bytes: usize, p
     bytes[start..].par_chunks_mut(record_bytes).zip(items).for_each(|(record, item)| put(record, item));
 }
 
-fn read_records<T: Default + Send, const N: usize>(
+fn read_records<T: Clone + Default + Send, const N: usize>(
     reader: &mut Reader,
     count: usize,
-    read: impl Fn(&[u8; N]) -> Option<T> + Send + Sync,
+    read: impl Fn(&[[u8; N]], &mut [T]) -> Option<()> + Send + Sync,
 ) -> Option<Vec<T>> {
-    let records = reader.bytes(count * N).ok()?.as_chunks().0.par_iter();
-    // Collecting into an `Option` would make the items in pieces, and then copy them.
-    let (mut items, is_damaged) = (large_vec(count), AtomicBool::new(false));
-    let stand_in = || {
-        is_damaged.store(true, Ordering::Relaxed);
-        T::default()
-    };
-    records.map(|record| read(record).unwrap_or_else(stand_in)).collect_into_vec(&mut items);
-    (!is_damaged.into_inner()).then_some(items)
+    let records = reader.bytes(count * N).ok()?.as_chunks().0.par_chunks(RECORDS_AT_ONCE);
+    let mut items = large_vec(count);
+    items.par_extend(rayon::iter::repeat_n(T::default(), count));
+    records.zip(items.par_chunks_mut(RECORDS_AT_ONCE)).try_for_each(|(records, items)| read(records, items))?;
+    Some(items)
+}
+
+fn read_accounts<F: PaymentField>(records: &[[u8; ACCOUNT_BYTES]], accounts: &mut [Account<F>]) -> Option<()> {
+    let mut keys = vec![[F::ZERO; 2]; records.len()];
+    from_words(records.iter().flat_map(|record| record.as_chunks().0), keys.as_flattened_mut())?;
+    for ((account, record), key) in accounts.iter_mut().zip(records).zip(keys) {
+        let mut funds = Reader::new(&record[2 * WORD_BYTES..]);
+        *account = Account { key, funds: Funds { nonce: funds.u32().ok()?, balance: funds.u64().ok()? } };
+    }
+    Some(())
 }
 
 /// An empty vector with room for this many items, in huge pages. A state's small pages cost more to touch than to fill.
