@@ -5,11 +5,15 @@ use std::io::{self, Write};
 use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
 
+use tempfile::NamedTempFile;
+
 use crate::private::OWNER_ONLY;
 use crate::{folder_of, follow_links};
 
 /// What a new file gets, less the umask.
 const READ_AND_WRITE: u32 = 0o666;
+/// A disk takes a few milliseconds for this much of a [`Draft`].
+const UNSYNCED_BYTES_MAX: usize = 1 << 19;
 
 /// Who may read a file.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -46,9 +50,47 @@ fn write_in_one_step(path: &Path, bytes: &[u8], access: Access, kept: Option<Per
         let _ = file.as_file().set_permissions(kept); // Some file systems have no modes.
     }
     file.write_all(bytes)?;
+    persist(file, path)
+}
+
+fn persist(file: NamedTempFile, path: &Path) -> io::Result<()> {
     file.as_file().sync_all()?;
     file.persist(path)?;
     sync_folder(folder_of(path))
+}
+
+/// A file that belongs to the program, and is written in parts before its name is known. Dropping it deletes it.
+pub struct Draft {
+    file: NamedTempFile,
+    unsynced_bytes: usize,
+}
+
+impl Draft {
+    /// Starts one at `path`, in place of any that a crash has left there. Nobody else may use that name meanwhile.
+    pub fn create(path: &Path) -> io::Result<Self> {
+        create_folder(folder_of(path))?;
+        let (usual, name) = (Permissions::from_mode(READ_AND_WRITE), path.file_name().unwrap_or_default());
+        let _ = fs::remove_file(path); // If it stays, the next step fails.
+        let file =
+            tempfile::Builder::new().permissions(usual).prefix(name).rand_bytes(0).tempfile_in(folder_of(path))?;
+        Ok(Draft { file, unsynced_bytes: 0 })
+    }
+
+    /// Adds a part. Now and then it waits for the disk, so that [`Draft::keep_as`] has little to wait for.
+    pub fn append(&mut self, part: &[u8]) -> io::Result<()> {
+        self.file.as_file().write_all(part)?;
+        self.unsynced_bytes += part.len();
+        if self.unsynced_bytes > UNSYNCED_BYTES_MAX {
+            self.file.as_file().sync_data()?;
+            self.unsynced_bytes = 0;
+        }
+        Ok(())
+    }
+
+    /// Gives it a name in the same folder, in one step, durably.
+    pub fn keep_as(self, path: &Path) -> io::Result<()> {
+        persist(self.file, path)
+    }
 }
 
 /// Gives a file that has been synced another name, durably.

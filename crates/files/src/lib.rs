@@ -6,6 +6,7 @@
 //! | refuse names that lead to one file, before anything is changed | [`check_apart`] |
 //! | write a batch in parts, to a file or a pipe | [`Transaction`] |
 //! | write a file that the program named | [`replace`], or [`replace_own`] for a secret or a cached copy |
+//! | write such a file in parts, and name it at the end | [`Draft`] |
 //! | read JSON that a person or another program wrote | [`json`] |
 //!
 //! After a crash, a power cut or a full disk, a file holds its old contents or the new, whole. A user's symbolic link
@@ -37,7 +38,7 @@ pub mod private;
 mod transaction;
 
 pub use apart::check_apart;
-pub use durable::{Access, create_folder, rename, replace, replace_own, sync_folder};
+pub use durable::{Access, Draft, create_folder, rename, replace, replace_own, sync_folder};
 pub use error::Error;
 pub use names::{folder_of, follow_links, place_of};
 pub use output::{Output, is_standard_output_discarded};

@@ -1,19 +1,21 @@
 //! The packer's files: payments and a state in, a batch and the next state out.
 
+use std::collections::BTreeSet;
 use std::fs::File;
 use std::io::{self, Read};
 use std::path::{Path, PathBuf};
+use std::sync::mpsc;
 
 use bytes::Bytes;
 use tutti_circuit::batch::{Word, to_word};
-use tutti_files::{Access, Sink, Transaction};
+use tutti_files::{Access, Draft, Sink, Transaction};
 
 use crate::json::{self, Settings};
 use crate::pipe::Arrivals;
 use crate::state::large_vec;
 use crate::{
-    BlobError, Blobs, CheckpointWords, Invalid, PackError, Packing, Payment, PaymentField, Sealed, Snapshot, State,
-    StateFile, Target, UndoLog, batch,
+    BlobError, Blobs, CheckpointWords, Invalid, PackError, Packer, Packing, Payment, PaymentField, Sealed, Snapshot,
+    State, StateFile, Target, UndoLog, batch,
 };
 
 type Bn254 = ark_bn254::Fr;
@@ -272,7 +274,7 @@ fn pack<F: PaymentField>(
             let packing = packing.for_payments::<F>(payments.len());
             (Box::new([Ok(payments)].into_iter()), packing)
         }
-        Source::Pipe(pipe) => (Box::new(Arrivals::new(pipe)), packing),
+        Source::Pipe(pipe) => (Box::new(Arrivals::new(pipe, packing.slots_max() as usize)), packing),
     };
     admit(&state.packer(packing).finish()).map_err(FileError::WouldBeRefused)?;
     if packing.blobs {
@@ -285,25 +287,17 @@ fn pack<F: PaymentField>(
     let (before, first) = (state.snapshot(), state.checkpoint());
 
     let mut packer = state.packer(packing);
-    let mut packed_json = String::new();
     // The header opens the upload, so it does not wait for a payment.
     out.write(&packer.take())?;
-    for payments in arrivals {
-        let payments = payments.map_err(FileError::PipedJson)?;
-        packer.extend(&payments).map_err(explain)?;
-        out.write(&packer.take())?;
-        if keeps_payments {
-            packed_json.extend(payments.iter().map(Payment::to_json_line));
-        }
-    }
-    let payments = packer.payments();
-    let Sealed { bytes: end, checkpoint: last, blobs } = packer.seal();
+    let Filled { payments, named, draft, sealed: Sealed { bytes: end, checkpoint: last, blobs } } =
+        fill(packer, arrivals, &mut out, keeps_payments.then_some(&log))?;
 
     // Payments from a pipe cannot be read again. So before the batch is sealed, they are saved, and
     // so are its blobs, and the record that can take the state to its end. The state and the openings would hold the seal up.
     let save_blobs = || blobs.map(|blobs| save_blobs(&blobs, files.state, batch_file).map(|path| (path, blobs)));
-    let keep = || (!packed_json.is_empty()).then(|| log.keep_payments(&before, state.checkpoint_words(), &packed_json));
-    let (kept, (blobs, recorded)) = rayon::join(keep, || rayon::join(save_blobs, || log.record(&before, &state)));
+    let keep = || draft.map(|draft| log.keep_payments(&before, state.checkpoint_words(), draft));
+    let record = || log.record_among(named, &before, &state);
+    let (kept, (blobs, recorded)) = rayon::join(keep, || rayon::join(save_blobs, record));
     let (kept, blobs, ()) = (kept.transpose()?, blobs.transpose()?, recorded?);
     let batch = out.seal(&end)?;
     if !packing.unchecked {
@@ -317,6 +311,39 @@ fn pack<F: PaymentField>(
     }
     let blobs = blobs.map(|(path, _)| path);
     Ok(Packed { payments, bytes: batch.len(), public_inputs, blobs, kept })
+}
+
+/// A batch whose end has not been sent.
+struct Filled<F> {
+    payments: usize,
+    /// The accounts that they name.
+    named: BTreeSet<u32>,
+    draft: Option<Draft>,
+    sealed: Sealed<F>,
+}
+
+/// Packs and sends payments as they arrive. Meanwhile, another thread writes them to a draft in `log`, if that is given.
+fn fill<F: PaymentField>(
+    mut packer: Packer<F>,
+    arrivals: impl Iterator<Item = serde_json::Result<Vec<Payment<F>>>>,
+    out: &mut Transaction,
+    log: Option<&UndoLog>,
+) -> Result<Filled<F>, FileError> {
+    std::thread::scope(|scope| {
+        let (to_draft, groups) = mpsc::channel();
+        let drafting = scope.spawn(|| log.map_or(Ok(None), |log| log.draft_payments(groups)));
+        let mut named = BTreeSet::new();
+        for payments in arrivals {
+            let payments = payments.map_err(FileError::PipedJson)?;
+            let _ = to_draft.send(payments.clone()); // If that thread has failed, its result says why.
+            named.extend(payments.iter().flat_map(|payment| [payment.from, payment.to]));
+            packer.extend(&payments).map_err(explain)?;
+            out.write(&packer.take())?;
+        }
+        drop(to_draft);
+        let (payments, sealed) = (packer.payments(), packer.seal());
+        Ok(Filled { payments, named, draft: drafting.join().expect("writing a draft does not panic")?, sealed })
+    })
 }
 
 impl PackFiles<'_> {

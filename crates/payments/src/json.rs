@@ -7,7 +7,7 @@ use std::marker::PhantomData;
 use num_bigint::BigUint;
 use serde::de::{self, Visitor};
 use serde::{Deserialize, Deserializer};
-use serde_json::{Value, from_slice, json};
+use serde_json::{Value, from_slice};
 use tutti_files::json::{Exact, Object, integer, piped_text, text};
 
 use crate::{Account, CHAIN_ID_DEFAULT, Funds, Payment, PaymentField, Signature};
@@ -158,11 +158,9 @@ impl<F: PaymentField> From<PaymentJson<F>> for Payment<F> {
 impl<F: PaymentField> Payment<F> {
     /// The payment as a line of JSON, with its end.
     pub fn to_json_line(&self) -> String {
-        let Payment { from, to, amount, nonce, signature: Signature { r8, s } } = self;
-        let signature = json!({ "R8": r8.map(|coordinate| coordinate.to_string()), "S": s.to_string() });
-        let payment =
-            json!({ "from": from, "to": to, "amount": amount.to_string(), "nonce": nonce, "signature": signature });
-        format!("{payment}\n")
+        let Payment { from, to, amount, nonce, signature: Signature { r8: [x, y], s } } = self;
+        let signature = format_args!(r#"{{"R8":["{x}","{y}"],"S":"{s}"}}"#);
+        format!(r#"{{"amount":"{amount}","from":{from},"nonce":{nonce},"signature":{signature},"to":{to}}}"#) + "\n"
     }
 }
 

@@ -8,15 +8,14 @@ use rustc_hash::FxHashMap;
 use tutti_circuit::batch::to_word;
 
 use crate::batch::{Entry, Notes, Owner, SECTION_PAYMENTS_MAX, Section, Writer};
+use crate::blobs::OpenBlobs;
 use crate::field::{hash, hash_all};
 use crate::gadgets::{Checked, slot_step};
 use crate::record::RECORDS_MAX;
 use crate::replay::writes_of;
 use crate::signature::{Statement, verify_all};
 use crate::tree::{self, History, ROOT, Write};
-use crate::{
-    Blobs, CHAIN_ID_DEFAULT, Checkpoint, Cut, DEPTH, Funds, Invalid, Payment, PaymentField, State, encode_blobs,
-};
+use crate::{Blobs, CHAIN_ID_DEFAULT, Checkpoint, Cut, DEPTH, Funds, Invalid, Payment, PaymentField, State};
 
 /// Up to this many payments, a batch is taken to be for slices of 2^16 rows.
 const SMALL_BATCH_PAYMENTS_MAX: usize = 4096;
@@ -60,6 +59,12 @@ impl Packing {
         let rows_log2 = if count <= SMALL_BATCH_PAYMENTS_MAX { 16 } else { ROWS_LOG2_DEFAULT };
         Packing { per_slice: Some(self.per_slice.unwrap_or_else(|| payments_in_rows::<F>(rows_log2))), ..self }
     }
+
+    /// Whatever the key, a batch's blobs must fit in one transaction.
+    pub(crate) fn slots_max(self) -> u32 {
+        let any_key = if self.blobs { RECORDS_MAX } else { u32::MAX };
+        self.capacity.unwrap_or(any_key).min(any_key)
+    }
 }
 
 fn payments_in_rows<F: PaymentField>(rows_log2: u32) -> u32 {
@@ -95,12 +100,12 @@ impl<F: PaymentField> State<F> {
         Packer {
             writer: Writer::new(self.chain_id, packing.blobs, self.checkpoint()),
             first: self.checkpoint(),
-            records: packing.blobs.then(Vec::new),
+            blobs: packing.blobs.then(OpenBlobs::default),
             notes: packing.cut.filter(|cut| cut.is_possible()).map(|cut| Notes::new(cut, &self.tree)),
             undo: Some(Undo { payments_hash: self.payments_hash, funds: FxHashMap::default() }),
             state: self,
             unchecked: packing.unchecked,
-            capacity: packing.capacity,
+            slots_max: packing.slots_max(),
             per_slice,
             pending: Vec::new(),
             written: 0,
@@ -132,12 +137,11 @@ pub struct Packer<'a, F: PaymentField> {
     /// As the sections that are written leave it.
     state: &'a mut State<F>,
     unchecked: bool,
-    capacity: Option<u32>,
+    slots_max: u32,
     per_slice: u32,
     writer: Writer<F>,
     first: Checkpoint<F>,
-    /// Those of all the payments so far, if there are blobs.
-    records: Option<Vec<u128>>,
+    blobs: Option<OpenBlobs>,
     notes: Option<Notes<F>>,
     /// The payments that wait for their section to fill.
     pending: Vec<Payment<F>>,
@@ -163,7 +167,7 @@ impl<F: PaymentField> Packer<'_, F> {
     pub fn extend(&mut self, payments: &[Payment<F>]) -> Result<(), PackError> {
         if payments.len() > self.room() {
             let slots = u64::from(self.slots()) + payments.len() as u64;
-            return Err(PackError::Full { slots, capacity: self.slots_max() });
+            return Err(PackError::Full { slots, capacity: self.slots_max });
         }
         if !self.unchecked {
             self.check(payments)?;
@@ -174,7 +178,7 @@ impl<F: PaymentField> Packer<'_, F> {
 
     /// Adds padding until this many slots are filled, or all that the key has.
     pub fn pad_to(&mut self, slots: u32) {
-        let padding = slots.min(self.slots_max()).saturating_sub(self.slots());
+        let padding = slots.min(self.slots_max).saturating_sub(self.slots());
         if padding > 0 {
             self.write(self.pending.len());
             self.writer.put_padding(padding);
@@ -195,13 +199,7 @@ impl<F: PaymentField> Packer<'_, F> {
 
     /// How many more payments fit.
     pub fn room(&self) -> usize {
-        self.slots_max().saturating_sub(self.slots()) as usize
-    }
-
-    /// Whatever the key, a batch's blobs must fit in one transaction.
-    fn slots_max(&self) -> u32 {
-        let any_key = if self.records.is_some() { RECORDS_MAX } else { u32::MAX };
-        self.capacity.unwrap_or(any_key).min(any_key)
+        self.slots_max.saturating_sub(self.slots()) as usize
     }
 
     /// The next bytes of the batch. There are none until another slice has filled.
@@ -216,12 +214,10 @@ impl<F: PaymentField> Packer<'_, F> {
 
     /// [`Packer::finish`], and the batch's blobs. Save those before you send the bytes.
     pub fn seal(mut self) -> Sealed<F> {
-        self.write(self.pending.len());
+        self.write_beside(self.pending.len(), OpenBlobs::commit_all);
         let checkpoint = self.state.checkpoint();
         let payments_hashes = [self.first.payments_hash, checkpoint.payments_hash].map(to_word);
-        let blobs = self.records.as_ref().map(|records| {
-            Blobs::commit(encode_blobs(records), payments_hashes).expect("the records fit in a transaction's blobs")
-        });
+        let blobs = self.blobs.take().map(|blobs| blobs.seal(payments_hashes));
         let point = blobs.as_ref().map(|blobs| F::from_be_bytes_mod_order(&blobs.point()));
         if let Some(notes) = &self.notes {
             self.writer.put_note(notes.cut(), notes.before_end(&self.state.tree));
@@ -259,11 +255,23 @@ impl<F: PaymentField> Packer<'_, F> {
     /// Adds payments without checking anything, and writes each section that they fill.
     pub(crate) fn extend_as_they_are(&mut self, payments: &[Payment<F>]) {
         self.pending.extend(payments);
-        if let Some(records) = &mut self.records {
-            records.extend(payments.iter().map(Payment::record));
+        if let Some(blobs) = &mut self.blobs {
+            blobs.records.extend(payments.iter().map(Payment::record));
         }
         let unfilled = if self.room() == 0 { 0 } else { self.slots() % self.per_section() };
-        self.write(self.pending.len().saturating_sub(unfilled as usize));
+        self.write_beside(self.pending.len().saturating_sub(unfilled as usize), OpenBlobs::commit_full);
+    }
+
+    /// After each section that is written, how many slots are filled, and how long the batch is.
+    pub(crate) fn section_ends(&self) -> &[(u64, usize)] {
+        &self.writer.section_ends
+    }
+
+    /// [`Packer::write`], while another thread may `commit` to blobs.
+    fn write_beside(&mut self, count: usize, commit: fn(&mut OpenBlobs)) {
+        let mut blobs = self.blobs.take();
+        rayon::join(|| self.write(count), || blobs.as_mut().map(commit));
+        self.blobs = blobs;
     }
 
     fn per_section(&self) -> u32 {

@@ -9,26 +9,29 @@ use crate::{Payment, PaymentField, json};
 /// How many payments may have been read and not yet packed.
 const PAYMENTS_WAITING_MAX: usize = 4096;
 /// How long a payment waits for others, so that a trickle, too, fills the vector lanes. The pipe's end cuts the wait short.
-const GATHERING_TIME: Duration = Duration::from_millis(100);
-/// This many payments end the wait too. With more, there would be more work between the last payment and the seal.
-const PAYMENTS_ENOUGH: usize = 256;
+const GATHERING_TIME: Duration = Duration::from_millis(200);
+/// Enough payments end the wait too: half of those that still fit, within these bounds. Many at once cost less each,
+/// and few leave less work between the last payment and the seal.
+const PAYMENTS_ENOUGH_MIN: usize = 128;
+const PAYMENTS_ENOUGH_MAX: usize = 1024;
 
 /// Payments that a thread of its own reads, so that packing never waits for a line while there is other work.
 pub(crate) struct Arrivals<F> {
     payments: Receiver<serde_json::Result<Payment<F>>>,
-    /// Rings after every [`PAYMENTS_ENOUGH`] payments, and is closed at the pipe's end.
+    /// Rings whenever enough payments have come, and is closed at the pipe's end.
     bell: Receiver<()>,
 }
 
 impl<F: PaymentField> Arrivals<F> {
-    pub fn new(pipe: Box<dyn Read + Send>) -> Self {
+    pub fn new(pipe: Box<dyn Read + Send>, mut room: usize) -> Self {
         let ((sender, payments), (ringer, bell)) = (sync_channel(PAYMENTS_WAITING_MAX), sync_channel(1));
         std::thread::spawn(move || {
             let mut count = 0;
             let read = json::each_payment(pipe, |payment| {
                 let is_wanted = sender.send(Ok(payment)).is_ok();
                 count += 1;
-                if count % PAYMENTS_ENOUGH == 0 {
+                if count == (room / 2).clamp(PAYMENTS_ENOUGH_MIN, PAYMENTS_ENOUGH_MAX) {
+                    (room, count) = (room.saturating_sub(count), 0);
                     let _ = ringer.try_send(());
                 }
                 is_wanted

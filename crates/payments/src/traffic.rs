@@ -1,5 +1,6 @@
 //! Made-up accounts and payments, for demos, tests and benchmarks. Anyone can derive these accounts' secret keys.
 
+use std::collections::VecDeque;
 use std::ops::Range;
 use std::time::Duration;
 
@@ -90,15 +91,18 @@ pub fn generate_over_time<F: PaymentField>(
     const TICKS: u32 = 1000;
     let (payments, mut packer) = start(state, circuit, traffic, Some(circuit.capacity()));
     let mut parts = vec![(Duration::ZERO, packer.take())];
+    // Packing each tick's few payments would give the same bytes, and leave the vector lanes and the threads idle.
+    packer.extend_as_they_are(&payments);
+    let (mut sent_bytes, mut ends) = (parts[0].1.len(), VecDeque::from(packer.section_ends().to_vec()));
+    let mut unsent = packer.finish();
     for now in (1..=TICKS).map(|tick| fill_time * tick / TICKS) {
-        let arrived = (share_by(now).clamp(0.0, 1.0) * payments.len() as f64).round() as usize;
-        let waiting = payments.get(packer.payments()..arrived).unwrap_or_default();
-        packer.extend_as_they_are(waiting);
-        parts.push((now, packer.take()));
+        let arrived = (share_by(now).clamp(0.0, 1.0) * payments.len() as f64).round() as u64;
+        if let Some((_, end)) = ends.drain(..ends.partition_point(|&(slots, _)| slots <= arrived)).next_back() {
+            parts.push((now, unsent.split_to(end - sent_bytes)));
+            sent_bytes = end;
+        }
     }
-    parts.retain(|(_, part)| !part.is_empty());
-    packer.extend_as_they_are(&payments[packer.payments()..]);
-    parts.push((fill_time, packer.finish()));
+    parts.push((fill_time, unsent));
     Filled { parts }
 }
 

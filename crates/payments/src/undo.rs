@@ -19,15 +19,17 @@ use std::path::{Path, PathBuf};
 use bytes::BufMut;
 use rayon::prelude::*;
 use tutti_circuit::batch::{Reader, Word, to_word};
-use tutti_files::follow_links;
+use tutti_files::{Draft, follow_links};
 
 use crate::field::hash_all;
 use crate::files::{create_folder, read, read_payments, replace};
 use crate::tree::{History, Write};
-use crate::{FileError, Funds, PaymentField, Rewound, State};
+use crate::{FileError, Funds, Payment, PaymentField, Rewound, State};
 
 /// The file in the log's folder that has the first state, until the state has a file of its own.
 const GENESIS: &str = "genesis";
+/// The file there that a pipe's payments go to until the seal. Nothing reads it, and the next pipe replaces it.
+const DRAFT: &str = "unsealed";
 
 /// A root and a payments hash, as a receipt's public inputs have them.
 pub type CheckpointWords = [Word; 2];
@@ -119,13 +121,25 @@ impl UndoLog {
 
     /// Durably records how `state` differs from `before`.
     pub fn record<F: PaymentField>(&self, before: &Snapshot, state: &State<F>) -> Result<(), FileError> {
+        self.record_among(0..state.accounts.len() as u32, before, state)
+    }
+
+    /// The same, if no accounts but these can differ. They are in order.
+    pub(crate) fn record_among<F: PaymentField>(
+        &self,
+        accounts: impl IntoIterator<Item = u32>,
+        before: &Snapshot,
+        state: &State<F>,
+    ) -> Result<(), FileError> {
         let after = state.checkpoint_words();
         if after == before.checkpoint {
             return Ok(());
         }
         let mut bytes = [before.checkpoint, after].as_flattened().as_flattened().to_vec();
-        for (index, (&old, account)) in (0..).zip(before.funds.iter().zip(&state.accounts)) {
-            if old != account.funds {
+        for index in accounts {
+            if let Some((&old, account)) = before.funds.get(index as usize).zip(state.accounts.get(index as usize))
+                && old != account.funds
+            {
                 bytes.put_u32(index);
                 for funds in [old, account.funds] {
                     bytes.put_u32(funds.nonce);
@@ -153,16 +167,32 @@ impl UndoLog {
         let _ = fs::remove_file(self.folder.join(GENESIS));
     }
 
+    /// Writes payments to a draft as they come, if any do. The caller must hold the state's file.
+    pub(crate) fn draft_payments<F: PaymentField>(
+        &self,
+        groups: impl IntoIterator<Item = Vec<Payment<F>>>,
+    ) -> Result<Option<Draft>, FileError> {
+        let (path, mut groups) = (self.folder.join(DRAFT), groups.into_iter().peekable());
+        let draft = groups.peek().is_some().then(|| {
+            let mut draft = Draft::create(&path)?;
+            for payments in groups {
+                draft.append(String::from_iter(payments.iter().map(Payment::to_json_line)).as_bytes())?;
+            }
+            Ok(draft)
+        });
+        draft.transpose().map_err(|error| FileError::Write { path, error })
+    }
+
     /// Durably keeps the payments of the batch from `before` to `end`, and returns their file.
     pub(crate) fn keep_payments(
         &self,
         before: &Snapshot,
         end: CheckpointWords,
-        json: &str,
+        draft: Draft,
     ) -> Result<PathBuf, FileError> {
         let path = self.payments_path(before.checkpoint, end);
-        create_folder(&self.folder)?;
-        replace(&path, json.as_bytes()).map(|()| path)
+        draft.keep_as(&path).map_err(|error| FileError::Write { path: path.clone(), error })?;
+        Ok(path)
     }
 
     /// Takes `state` to `target`.

@@ -1,8 +1,8 @@
 //! The packer's side of the format: writing a batch a section at a time.
 
-use std::collections::HashMap;
-
 use bytes::{BufMut, Bytes};
+use indexmap::IndexMap;
+use rustc_hash::FxBuildHasher;
 use tutti_circuit::batch::to_word;
 
 use super::{END, NOTE, PADDING, Section, header, note, put_checkpoint};
@@ -12,15 +12,17 @@ pub(crate) struct Writer<F> {
     unsent: Vec<u8>,
     /// How many bytes came before those.
     sent_bytes: usize,
-    /// Where each word first stands in the file.
-    offsets: HashMap<F, u32>,
+    /// Where each word first stands in the file. A plain table would scatter a million words over memory.
+    offsets: IndexMap<F, u32, FxBuildHasher>,
+    /// After each section, how many slots are filled, and how long the file is.
+    pub section_ends: Vec<(u64, usize)>,
 }
 
 impl<F: PaymentField> Writer<F> {
     pub fn new(chain_id: u64, blobs: bool, first: Checkpoint<F>) -> Self {
         let mut unsent = header::<F>(chain_id, blobs).to_vec();
         put_checkpoint(&mut unsent, first);
-        Writer { unsent, sent_bytes: 0, offsets: HashMap::new() }
+        Writer { unsent, sent_bytes: 0, offsets: IndexMap::default(), section_ends: Vec::new() }
     }
 
     pub fn put_section(&mut self, section: &Section<F>, end: Checkpoint<F>) {
@@ -40,6 +42,7 @@ impl<F: PaymentField> Writer<F> {
             }
         }
         put_checkpoint(file, end);
+        self.section_ends.push((section.range().end, self.sent_bytes + file.len()));
     }
 
     pub fn put_note(&mut self, cut: Cut, words: Vec<F>) {
@@ -60,6 +63,9 @@ impl<F: PaymentField> Writer<F> {
         if let Some(point) = point {
             self.unsent.extend(to_word(point));
         }
+        // The seal need not wait for so much memory to be freed.
+        let offsets = std::mem::take(&mut self.offsets);
+        rayon::spawn(|| drop(offsets));
     }
 
     /// What was written since the last call.

@@ -23,8 +23,8 @@ use self::encoding::BLOB_WORDS;
 pub use self::encoding::{BLOB_BYTES, BlobError, decode_blobs, encode_blobs};
 use self::kzg::PointBytes;
 pub use self::rebuild::rebuild_files;
-use crate::FileError;
 use crate::files::create_folder;
+use crate::{FileError, RECORDS_PER_BLOB, words};
 
 /// The first byte of a blob's versioned hash.
 const KZG_VERSION: u8 = 1;
@@ -51,8 +51,11 @@ impl Blobs {
     /// not check that they hold payments.
     pub fn commit(bytes: Vec<u8>, payments_hashes: [Word; 2]) -> Result<Self, BlobError> {
         let words = encoding::words_of(&bytes)?;
-        let commitments: Vec<_> = words.par_chunks(BLOB_WORDS).map(kzg::commit).collect();
+        let commitments = words.par_chunks(BLOB_WORDS).map(kzg::commit).collect();
+        Ok(Self::new(bytes, words, commitments, payments_hashes))
+    }
 
+    fn new(bytes: Vec<u8>, words: Vec<Fr>, commitments: Vec<PointBytes>, payments_hashes: [Word; 2]) -> Self {
         // contracts/BlobSettlement.sol does the same.
         let mut hasher = Keccak256::new();
         hasher.update(payments_hashes.as_flattened());
@@ -60,7 +63,7 @@ impl Blobs {
             hasher.update(versioned_hash(commitment));
         }
         let point = to_word(Fr::from_be_bytes_mod_order(&hasher.finalize()));
-        Ok(Blobs { bytes, words, commitments, point })
+        Blobs { bytes, words, commitments, point }
     }
 
     /// The blobs, one after another. An empty batch has none.
@@ -121,6 +124,45 @@ impl Blobs {
     pub fn save_openings(&self, path: &Path) -> Result<(), FileError> {
         let openings = self.openings().to_string();
         Ok(Output::new(&path.with_added_extension("json")).write(openings.as_bytes(), Access::Usual)?)
+    }
+}
+
+/// The blobs of a batch that is filling. Each is committed to once it is full, so the seal waits for one at most.
+#[derive(Default)]
+pub(crate) struct OpenBlobs {
+    /// Those that are in no blob yet.
+    pub records: Vec<u128>,
+    bytes: Vec<u8>,
+    words: Vec<Fr>,
+    commitments: Vec<PointBytes>,
+}
+
+impl OpenBlobs {
+    /// Commits to each blob that is full.
+    pub fn commit_full(&mut self) {
+        self.commit(self.records.len() - self.records.len() % RECORDS_PER_BLOB as usize);
+    }
+
+    /// Commits to the last blob too. No record may follow.
+    pub fn commit_all(&mut self) {
+        self.commit(self.records.len());
+    }
+
+    /// What [`Blobs::commit`] makes of all the records' encoding.
+    pub fn seal(mut self, payments_hashes: [Word; 2]) -> Blobs {
+        self.commit_all();
+        Blobs::new(self.bytes, self.words, self.commitments, payments_hashes)
+    }
+
+    fn commit(&mut self, count: usize) {
+        for records in self.records.drain(..count).as_slice().chunks(RECORDS_PER_BLOB as usize) {
+            let mut words = words(records);
+            words.resize(BLOB_WORDS, Fr::ZERO);
+            let (commitment, bytes) = rayon::join(|| kzg::commit(&words), || encoding::blob(&words));
+            self.commitments.push(commitment);
+            self.bytes.extend(bytes);
+            self.words.extend(words);
+        }
     }
 }
 
