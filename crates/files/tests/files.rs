@@ -7,7 +7,7 @@ use std::path::{Path, PathBuf};
 use serde_json::json;
 use tempfile::TempDir;
 use tutti_files::json::{Exact, integer, piped_text, text};
-use tutti_files::{Access, Error, Output, Sink, Transaction, check_apart, place_of, replace, replace_own};
+use tutti_files::{Access, Draft, Error, Output, Sink, Transaction, check_apart, place_of, replace, replace_own};
 
 fn folder() -> (TempDir, PathBuf) {
     let folder = TempDir::new().unwrap();
@@ -119,4 +119,24 @@ fn a_byte_order_mark_is_no_part_of_the_text() {
         let piped = piped_text(file[..1].chain(&file[1..])).unwrap();
         assert_eq!(std::io::read_to_string(piped).unwrap(), "[]");
     }
+}
+
+#[test]
+fn a_draft_has_its_name_only_once_it_is_whole_and_replaces_one_that_a_crash_left() {
+    let (_folder, dir) = folder();
+    let start = || {
+        let mut draft = Draft::create(&dir.join("draft")).unwrap();
+        [&vec![1; 1 << 20][..], &[2]].into_iter().for_each(|part| draft.append(part).unwrap());
+        draft
+    };
+    drop(start());
+    assert!(names_in(&dir).is_empty());
+
+    fs::write(dir.join("draft"), vec![3; 2 << 20]).unwrap();
+    fs::write(dir.join("kept"), "old").unwrap();
+    let draft = start();
+    assert_eq!(fs::read(dir.join("kept")).unwrap(), b"old");
+    draft.keep_as(&dir.join("kept")).unwrap();
+    assert_eq!(names_in(&dir), ["kept"]);
+    assert!(fs::read(dir.join("kept")).unwrap() == [vec![1; 1 << 20], vec![2]].concat());
 }

@@ -132,3 +132,26 @@ pub(crate) fn large_vec<T>(capacity: usize) -> Vec<T> {
     advise_huge_pages(&mut vector);
     vector
 }
+
+#[cfg(test)]
+mod tests {
+    use ark_bn254::Fr;
+    use ark_ff::{BigInteger, PrimeField};
+
+    use super::*;
+
+    #[test]
+    fn a_key_or_a_node_outside_the_field_is_refused_whatever_the_digest() {
+        let account = |k: u32| Account { key: [Fr::from(k), -Fr::from(k)], funds: Funds { nonce: k, balance: 9 } };
+        let state = State::genesis((0..=RECORDS_AT_ONCE as u32).map(account).collect(), 7).unwrap();
+        let good = state.to_bytes();
+        assert!(State::from_bytes(&good) == Some(state));
+        let (first_key, end) = (State::<Fr>::prefix().len() + 12 + WORD_BYTES, good.len() - blake3::OUT_LEN);
+        for at in [first_key, end - WORD_BYTES] {
+            let mut bytes = good[..end].to_vec();
+            bytes[at..][..WORD_BYTES].copy_from_slice(&Fr::MODULUS.to_bytes_be());
+            bytes.extend(*blake3::hash(&bytes).as_bytes());
+            assert!(State::<Fr>::from_bytes(&bytes).is_none());
+        }
+    }
+}

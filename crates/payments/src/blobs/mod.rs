@@ -172,3 +172,26 @@ fn versioned_hash(commitment: &PointBytes) -> Word {
     hash[0] = KZG_VERSION;
     hash
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::RECORD_MARK;
+
+    #[test]
+    fn blobs_that_fill_in_steps_are_those_that_are_made_at_once() {
+        for count in [0, RECORDS_PER_BLOB, 2 * RECORDS_PER_BLOB + 1] {
+            let records = Vec::from_iter((0..count).map(|k| RECORD_MARK + u128::from(k)));
+            let mut open = OpenBlobs::default();
+            for some in records.chunks(5001) {
+                open.records.extend(some);
+                open.commit_full();
+            }
+            assert_eq!(open.commitments.len() as u32, count / RECORDS_PER_BLOB);
+            let hashes = [[1; 32], [2; 32]];
+            let [in_steps, at_once] = [open.seal(hashes), Blobs::commit(encode_blobs(&records), hashes).unwrap()]
+                .map(|Blobs { bytes, words, commitments, point }| (bytes, words, commitments, point));
+            assert!(in_steps == at_once, "{count} records");
+        }
+    }
+}

@@ -21,6 +21,7 @@ pub(crate) const GAPS_SHIFT: u32 = 160;
 pub(crate) const REAL_SHIFT: u32 = GAPS_SHIFT + 2 * TIME_BITS_MAX;
 /// How many words each hash of [`absorb`] takes, beside the hash before it.
 pub(crate) const WORDS_PER_HASH: usize = 4;
+const TUPLES_PER_ROW: usize = 8;
 
 /// How many times make a word. The word is below the field's order, so it has one reading.
 pub(crate) fn times_per_word<F: PaymentField>(time_bits: u32) -> usize {
@@ -105,11 +106,18 @@ pub(crate) struct Memory<F> {
     pub cut: Cut,
     pub entries: Vec<Change<F>>,
     pub clock: Clock<F>,
+    /// Whether each branch has an entry that is touched.
+    touched: Vec<bool>,
 }
 
 impl<F: PaymentField> Memory<F> {
     pub fn new(cut: Cut) -> Self {
-        Memory { cut, entries: vec![Change::default(); cut.entries()], clock: Clock::default() }
+        Memory {
+            cut,
+            entries: vec![Change::default(); cut.entries()],
+            clock: Clock::default(),
+            touched: vec![false; cut.branches()],
+        }
     }
 
     /// Makes the accesses of some payments, which have these [`values`], and gives the clock after each too.
@@ -132,6 +140,7 @@ impl<F: PaymentField> Memory<F> {
         let change = &mut self.entries[entry];
         if change.time == 0 {
             (change.old, change.new) = (old, old);
+            self.touched[entry >> self.cut.branch_log2] = true;
         }
         let access = Access { entry: entry as u32, gap: self.clock.time - change.time, old: change.new, new };
         self.clock.time += 1;
@@ -145,8 +154,7 @@ impl<F: PaymentField> Memory<F> {
 
     /// The branches that have an entry which is touched.
     pub fn touched_branches(&self) -> impl Iterator<Item = usize> {
-        let branches = self.entries.chunks(self.cut.entries_per_branch()).enumerate();
-        branches.filter(|(_, entries)| entries.iter().any(|entry| entry.time > 0)).map(|(branch, _)| branch)
+        (0..self.touched.len()).filter(|&branch| self.touched[branch])
     }
 
     /// For each branch, the hash of its entries' last times.
@@ -158,8 +166,7 @@ impl<F: PaymentField> Memory<F> {
         // Branches that are untouched have one hash, and in a tree with few accounts they are most.
         let (mut lists, mut places) = (Vec::new(), FxHashMap::default());
         let place = |(number, branch): (usize, &[Change<F>])| {
-            let if_touched = branch.iter().any(|entry| entry.time > 0).then_some(number);
-            *places.entry(if_touched).or_insert_with(|| {
+            *places.entry(self.touched[number].then_some(number)).or_insert_with(|| {
                 lists.push(branch.chunks(times_per_word::<F>(time_bits)).map(word).collect());
                 lists.len() - 1
             })
@@ -200,11 +207,24 @@ impl<F: PaymentField> Products<F> {
 
     /// Takes in some reads and writes.
     pub fn multiply(&mut self, Tuples { reads, writes }: &Tuples<F>) {
-        for (product, (tags, values)) in [(&mut self.reads, reads), (&mut self.writes, writes)] {
-            let (rows, mut fingerprints) = (Formula::new(tags.len()), vec![F::ZERO; tags.len()]);
-            (rows.column(tags) * radix::<F>() + rows.column(values) * self.s + self.r).store(&mut fingerprints);
-            *product *= running_product(&mut fingerprints);
+        self.reads *= self.product(&reads.0, &reads.1);
+        self.writes *= self.product(&writes.0, &writes.1);
+    }
+
+    /// That of some tuples' fingerprints. Each row of a formula takes several, so that little is left to multiply after it.
+    fn product(&self, tags: &[F], values: &[F]) -> F {
+        let (rows, radix) = (tags.len() / TUPLES_PER_ROW, radix::<F>());
+        let rest = (rows * TUPLES_PER_ROW..tags.len()).map(|k| tags[k] * radix + values[k] * self.s + self.r).product();
+        if rows == 0 {
+            return rest;
         }
+        let (formula, mut products) = (Formula::new(rows), vec![F::ZERO; rows]);
+        let fingerprints = (0..TUPLES_PER_ROW).map(|k| {
+            let [tag, value] = [tags, values].map(|all| formula.column(&all[k * rows..][..rows]));
+            tag * radix + value * self.s + self.r
+        });
+        fingerprints.fold(formula.constant(F::ONE), |product, fingerprint| product * fingerprint).store(&mut products);
+        running_product(&mut products) * rest
     }
 }
 

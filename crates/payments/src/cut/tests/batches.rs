@@ -94,6 +94,27 @@ fn notes_change_no_input() {
     }
 }
 
+/// The leader hashes together the sections with no notes that arrive together, and skips the paths that it knows.
+#[test]
+fn any_notes_may_be_missing_however_the_sections_arrive() {
+    let circuit = Arc::new(circuit());
+    // Entries are touched again, by one account and by two. Account 202 does not exist, and its entry does.
+    let accounts = [(0, 9), (200, 20), (1, 10), (21, 22), (201, ACCOUNTS), (3, 3), (8, ACCOUNTS), (40, 250), (2, 200)];
+    let noted = genesis().pack(&payments(&accounts), Packing { unchecked: true, ..packing(&circuit) }).unwrap();
+    let notes = Vec::from_iter((0..noted.len()).filter(|&at| noted[at..].starts_with(&[255, 255, 255, 254])));
+    assert_eq!(notes.len(), 6);
+    for missing in 0..1 << notes.len() {
+        let mut batch = noted.to_vec();
+        // A note on another cut is skipped.
+        (0..notes.len()).filter(|k| missing >> k & 1 == 1).for_each(|k| batch[notes[k] + 8] += 1);
+        for piece in [100, 2000, batch.len()] {
+            let split =
+                split_in_pieces(circuit.clone().splitter(), &batch.clone().into(), vec![piece; batch.len() / piece]);
+            assert!(split.unwrap() == circuit.split(&noted).unwrap(), "notes {missing:b}, pieces of {piece}");
+        }
+    }
+}
+
 #[test]
 fn any_sections_and_any_padding_hold_however_they_arrive() {
     let circuit = Arc::new(circuit());
