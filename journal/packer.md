@@ -1,7 +1,7 @@
 # The packer works in vector lanes, and never pads early
 
 *2027-01-08.* A full batch, of 49,152 payments on BLS12-381 with six blobs, cost the packer 28 to 30 CPU-seconds. The aims were 6, and a seal within
-100 ms of the last payment. **It now takes 9 to 10, so the first aim is missed. The second was not met either, on a machine too busy to judge it.**
+100 ms of the last payment. The work on this page brought it to 9 or 10. [A second pass](packer-seal.md) has today's figures, and what is left.
 
 All figures are from a Xeon with IFMA whose 32 hardware threads had a load of 50 to 320 from other work. So CPU times err on the slow side, and
 wall times mean little. The state has a million accounts, a section has 60 payments, and the packer has four threads. The new figures are of
@@ -69,12 +69,6 @@ Feist and Khovratovich's method has a sixteenth of the terms. Its bases take 0.3
 
 - Scaling Poseidon's sums saves a tenth of the vector products by count, and gained 3% in the lanes.
 - The first lazy hash was fast and wrong: its constant lacked a factor of the radix. The batch's digest, which the benchmark prints, showed that.
-
-## What is left
-
-- The levels above the cut are hashed once for each section, since a section carries its own multiproof and root. By count that is a third of the tree's hashes.
-- The writer's table of repeated words, the searches in the tree's history, and the state's conversions take about 0.4 s each.
-- The payments from a pipe, 16 MB, are written and synced only at the seal. They could be written as they come.
 
 ## No timer, and no left-over file
 
