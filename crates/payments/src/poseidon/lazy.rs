@@ -150,7 +150,8 @@ mod tests {
         }
         for x in small.into_iter().chain([-unit, F::ONE, F::NEG_ONE]) {
             assert_eq!(element::<F>(fifth_power::<F>(x.montgomery_words())), x.pow([5]));
-            let terms = [(&above_modulus(x), &factor(x)); 12];
+            let (a, b) = (above_modulus(x), factor(x));
+            let terms = [(&a, &b); 12];
             let total = sum::<F>(above_modulus(x), x.montgomery_words(), terms.into_iter());
             assert_eq!(element::<F>(total), x + x / F::from(2).pow([128]) + F::from(12) * x * x);
         }
