@@ -98,19 +98,24 @@ fn notes_change_no_input() {
 #[test]
 fn any_notes_may_be_missing_however_the_sections_arrive() {
     let circuit = Arc::new(circuit());
-    // Entries are touched again, by one account and by two. Account 202 does not exist, and its entry does.
-    let accounts = [(0, 9), (200, 20), (1, 10), (21, 22), (201, ACCOUNTS), (3, 3), (8, ACCOUNTS), (40, 250), (2, 200)];
-    let noted = genesis().pack(&payments(&accounts), Packing { unchecked: true, ..packing(&circuit) }).unwrap();
-    let notes = Vec::from_iter((0..noted.len()).filter(|&at| noted[at..].starts_with(&[255, 255, 255, 254])));
-    assert_eq!(notes.len(), 6);
-    for missing in 0..1 << notes.len() {
-        let mut batch = noted.to_vec();
-        // A note on another cut is skipped.
-        (0..notes.len()).filter(|k| missing >> k & 1 == 1).for_each(|k| batch[notes[k] + 8] += 1);
-        for piece in [100, 2000, batch.len()] {
-            let split =
-                split_in_pieces(circuit.clone().splitter(), &batch.clone().into(), vec![piece; batch.len() / piece]);
-            assert!(split.unwrap() == circuit.split(&noted).unwrap(), "notes {missing:b}, pieces of {piece}");
+    // Entries are touched again, by one account and by two. Accounts 202 and 250 do not exist.
+    for [near, far] in [[200, 100], [ACCOUNTS, 250]] {
+        let accounts = [(0, 9), (200, 20), (1, 10), (21, 22), (201, near), (3, 3), (8, near), (40, far), (2, 200)];
+        let noted = genesis().pack(&payments(&accounts), Packing { unchecked: true, ..packing(&circuit) }).unwrap();
+        let notes = Vec::from_iter((0..noted.len()).filter(|&at| noted[at..].starts_with(&[255, 255, 255, 254])));
+        assert_eq!(notes.len(), 6);
+        for missing in 0..1 << notes.len() {
+            let mut batch = noted.to_vec();
+            // A note on another cut is skipped.
+            (0..notes.len()).filter(|k| missing >> k & 1 == 1).for_each(|k| batch[notes[k] + 8] += 1);
+            let batch = Bytes::from(batch);
+            let whole = circuit.split(&batch).unwrap();
+            // No section has the path of an account that does not exist, so there only a note knows the entry.
+            assert!(far >= ACCOUNTS || whole == circuit.split(&noted).unwrap(), "notes {missing:b}");
+            for piece in [100, 4000] {
+                let split = split_in_pieces(circuit.clone().splitter(), &batch, vec![piece; batch.len() / piece]);
+                assert!(split.unwrap() == whole, "notes {missing:b}, pieces of {piece}");
+            }
         }
     }
 }
