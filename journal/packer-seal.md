@@ -1,7 +1,7 @@
 # Little is left for the seal, and small groups share their formulas
 
 *2027-01-08.* After [the packer went into lanes](packer.md), the aims were still 6 CPU-seconds for 49,152 payments, and a seal within 100 ms of the last.
-**The first is missed: a pack takes 8.3 to 10.6. The seal took 58 to 124 ms at a load near 130, and has not been timed on a quiet machine.**
+**The first is missed: a pack takes 6.8 to 10.6, as the machine's other work varies. The seal came within 100 ms in five of ten runs, and has not been timed on a quiet machine.**
 
 The machine and the commands are those of that page. Each core was shared, and scalar arithmetic ran at 0.6 of its best speed. The keys have slices of 2^19 rows,
 67 payments in each, six blobs, and a cut at height 8. There are a million accounts. The batch, the state, the blobs, the openings, the undo record, the kept payments
@@ -30,8 +30,17 @@ Three runs of each, old and new in turns, at a load of 140 to 260.
 At that load both packers fell behind, which made their groups larger, and both sealed after 0.3 to 0.8 s. At a load of 100 to 140 a pack over 12 s cost 14.3 s before,
 once, and 9.9 to 10.6 s after. Its seal came after 168 ms before, and after 124, 58, 87 and 111 ms after. For 23,000 payments that was 82, 110 and 92 ms.
 
-On four AVX2 threads, generating a batch over time took 21.8 s by the clock at a load near 80, and now takes 7.1 s at a load of 150. Reading and encoding the state add 0.5 CPU-seconds.
-`tutti generate` also makes the openings, for 1.8. So four such cores make a batch every 12 s.
+Three later runs of each over 12 s, in turns, had a load of 175 to 220, but quicker cores.
+
+| | CPU-seconds | The seal, ms |
+|---|---|---|
+| Before | 10.3, 9.0, 9.6 | 200, 156, 165 |
+| After, but with no solver | 8.3, 7.6, 6.9 | 125, 139, 125 |
+| After | 7.6, 6.8, 6.9 | 70, 67, 60 |
+
+On four AVX2 threads, generating a batch over time took 21.8 s by the clock at a load near 80, and now takes 7.1 s at a load of 150, or 10 to 16 s at 200 to 260.
+Reading and encoding the state add 0.5 CPU-seconds.
+`tutti generate` also makes the openings, for 1.8. So four such cores make a batch every 12 s, if they have no other work.
 
 ## Each change
 
