@@ -26,6 +26,13 @@ pub struct Tuning {
     /// A task that is a second overdue is expected to take this many seconds more.
     pub overdue_growth: f32,
 
+    /// A worker with more slices of a batch than this replies for groups of them. With fewer, it sends few bytes anyway.
+    pub ungrouped_slices_max: usize,
+    /// The most slices in a group. A worker that is lost takes its unfinished groups' replies with it.
+    pub group_slices_max: u32,
+    /// How long a worker that replies for groups may hold a report back early in a round, in task times.
+    pub long_hold_tasks: f32,
+
     /// How much work a worker's *recent* pace is averaged over, in task times. That pace forecasts the rest of a round.
     pub recent_pace_tasks: f32,
     /// How much work a worker's *usual* pace is averaged over, in task times. That pace forecasts the next batch, and
@@ -39,7 +46,8 @@ pub struct Tuning {
     pub unused_pace_decay: f32,
 
     /// How many workers hold each key. More copies give a late slice more places to go, and take more disk.
-    pub key_copies: usize,
+    /// With `None`, [`Config::key_copies`](crate::Config::key_copies) picks the number by the fleet.
+    pub key_copies: Option<usize>,
     /// A worker that has been away for less than this is expected back, unless others have taken its place, so its
     /// keys are not all copied elsewhere. A worker that has fetched none of its keys for this long is assumed to be
     /// unable to.
@@ -71,6 +79,9 @@ pub struct Tuning {
     /// A proof is taken to last this many times as long as perfect balance would give, in the number of workers that
     /// the status advises, and when a queue is added. No batch is refused by it.
     pub cadence_margin: f32,
+    /// How long an autoscaler may take to bring more workers. For this long, a queue is not refused because its batches
+    /// have grown, and a fleet that has lost a zone admits what it can prove in time.
+    pub growth_time: Duration,
     /// Only a proof measures the workers. So an idle cluster that has refused batches as too slow for this many cadences
     /// admits one, in case its workers have got faster.
     pub remeasure_after_cadences: f32,
@@ -90,12 +101,16 @@ impl Default for Tuning {
             tick_gap_tasks: 0.25,
             overdue_growth: 3.0,
 
+            ungrouped_slices_max: 16,
+            group_slices_max: 16,
+            long_hold_tasks: 1.0,
+
             recent_pace_tasks: 2.0,
             usual_pace_tasks: 16.0,
             cost_learning_rate: 0.03,
             unused_pace_decay: 0.05,
 
-            key_copies: 8,
+            key_copies: None,
             absence_max: Duration::from_secs(120),
             home_gain_min: 1.15,
 
@@ -110,6 +125,7 @@ impl Default for Tuning {
             quiet_before_keys: Duration::from_secs(3),
             batches_at_once: 2,
             cadence_margin: 1.25,
+            growth_time: Duration::from_secs(300),
             remeasure_after_cadences: 0.5,
             hint_share_of_shortage: 0.125,
         }

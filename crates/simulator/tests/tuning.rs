@@ -9,7 +9,7 @@ use std::time::Duration;
 use common::{hang, kill, seconds, slow, wait, with};
 use rayon::prelude::*;
 use tutti_scheduler::Tuning;
-use tutti_simulator::{Fault, Lie, Machines, Record, Scenario, Target, run, slice_cost, tasks};
+use tutti_simulator::{Fault, Keys, Kind, Lie, Machines, Record, Scenario, Target, run, slice_cost, tasks};
 
 const SEEDS: u64 = 20;
 /// These stand for infinity.
@@ -144,6 +144,46 @@ fn overdue_growth() {
     check(with(small(2), 1, 0.2, [stuck]), |it| it.overdue_growth = 0.0, last_wait, 2.0);
 }
 
+/// Machines of eight cores, with 34 slices on BLS12-381 each.
+fn many_cores(workers: u32, batches: usize) -> Scenario {
+    let kinds = &[Kind { threads: 8, slowness: 1.0 }];
+    let machines = Machines { kinds, spread: 0.05, noisy_share: 0.0, ..Machines::FINE };
+    let slices = 34 * workers;
+    Scenario { keys: vec![Keys::on_bls12_381(slices)], ..Scenario::calm(0, slices, workers, machines, batches) }
+}
+
+fn last_bytes(record: &Record) -> f64 {
+    record.batches[record.batches.len() - 1].bytes_max as f64
+}
+
+/// The MSMs of the last batch that were done more than once.
+fn repeated_msms(record: &Record) -> f64 {
+    record.batches[record.batches.len() - 1].msms.iter().map(|msms| f64::from(msms - 10)).sum()
+}
+
+#[test]
+fn a_machine_of_eight_cores_sends_at_most_32_kb() {
+    let bytes = last_bytes(&run(&many_cores(8, 2)).unwrap());
+    assert!(bytes <= 32e3, "{bytes}");
+}
+
+#[test]
+fn ungrouped_slices_max() {
+    check_over(2, many_cores(3, 2), |it| it.ungrouped_slices_max = usize::MAX, last_bytes, 1.6);
+    check(with(fine(1), 0, 7.0, [kill(0, 30.0)]), |it| it.ungrouped_slices_max = 0, repeated_msms, 1.5);
+}
+
+#[test]
+fn group_slices_max() {
+    let scenario = with(many_cores(3, 1), 0, 4.0, [kill(0, 30.0)]);
+    check_over(8, scenario, |it| it.group_slices_max = u32::MAX, repeated_msms, 1.5);
+}
+
+#[test]
+fn long_hold_tasks() {
+    check_over(2, many_cores(3, 2), |it| it.long_hold_tasks = 0.0, last_bytes, 1.2);
+}
+
 #[test]
 fn recent_pace_tasks() {
     check(plain(6), |it| it.recent_pace_tasks = HUGE, later_wait, 1.04);
@@ -175,8 +215,8 @@ fn unused_pace_decay() {
 #[test]
 fn key_copies() {
     let rack = with(on(fine(2), |it| it.fetch_msms = 40.0), 1, 3.0, (0..3).map(|worker| kill(worker, 40.0)));
-    check(rack, |it| it.key_copies = 1, last_wait, 1.4);
-    check(plain(6), |it| it.key_copies = 4, later_wait, 1.02);
+    check(rack, |it| it.key_copies = Some(1), last_wait, 1.4);
+    check(plain(6), |it| it.key_copies = Some(4), later_wait, 1.02);
 }
 
 #[test]
@@ -188,8 +228,9 @@ fn absence_max() {
 #[test]
 fn home_gain_min() {
     check(small(10), |it| it.home_gain_min = 1.0, keys_loaded, 1.5);
-    let grown = with(Scenario::calm(0, 48, 6, Machines::FINE, 5), 0, 1.0, [Fault::Join { workers: 6 }]);
-    check(grown, |it| it.home_gain_min = HUGE, stand_ins, 1.4);
+    let uneven =
+        with(Scenario::calm(0, 48, 6, Machines::FINE, 5), 0, 1.0, (0..3).map(|worker| slow(worker, 3.0, 1000.0)));
+    check(uneven, |it| it.home_gain_min = HUGE, stand_ins, 1.4);
 }
 
 #[test]
@@ -298,4 +339,19 @@ fn hint_share_of_shortage() {
     let mut outage = with(small(2), 0, 0.0, (0..12).map(|worker| kill(worker, 300.0)));
     outage.config.workers_min = 18;
     check(outage, |it| it.hint_share_of_shortage = 0.0, |record| record.refusals.into(), 3.0);
+}
+
+/// A fleet with a fifth to spare loses a third of its machines for five cadences.
+#[test]
+fn growth_time() {
+    let steady = Machines { noisy_share: 0.0, ..Machines::FINE };
+    let cadence = 1.2 * wait(&run(&Scenario::calm(0, 42, 6, steady, 2)).unwrap(), 1);
+    let mut loss = with(Scenario::calm(0, 42, 6, steady, 8), 2, 0.0, (0..2).map(|worker| kill(worker, 5.0 * cadence)));
+    loss.config.defaults.cadence = seconds(cadence);
+    loss.config.defaults.deadline = Some(seconds(cadence));
+    for batch in &mut loss.batches {
+        (batch.waits_for_last, batch.delay) = (false, seconds(cadence));
+    }
+    assert_eq!(run(&loss).unwrap().refusals, 0);
+    check_over(3, loss, |it| it.growth_time = Duration::ZERO, |record| record.refusals.into(), HUGE.into());
 }

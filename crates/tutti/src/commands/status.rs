@@ -98,7 +98,8 @@ fn by_release<'a>(status: &'a Status, roster: Option<&'a Roster>) -> BTreeMap<&'
 fn print(status: &Status, zones: &Groups, kernels: &Groups, releases: &BTreeMap<&str, Vec<String>>) {
     println!("leader     {}", status.leader);
     println!("admitting  {}", if status.admitting { "yes" } else { "NO" });
-    println!("workers    {} alive, {} needed", status.workers.alive, status.workers.needed);
+    let workers = status.workers;
+    println!("workers    {} alive, {} needed, {} wanted", workers.alive, workers.needed, workers.wanted);
     if zones.keys().any(|zone| !zone.is_empty()) {
         for (&zone, names) in zones {
             println!("zone       {} has {}", if zone.is_empty() { "(none)" } else { zone }, some_of(names));
