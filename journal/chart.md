@@ -26,7 +26,9 @@ the old pod must first make room. So 15 minutes allow twelve rounds, and `maxUna
 
 | Fleet | Kubelets | Time |
 |---|---|---|
-@@ROWS@@
+| 20, with the members and coordinators rolling too | real | 69 s, with never fewer than 18 ready. The worst of 197 batches took 2.2 s |
+| 512, with room for more pods | simulated: ready after 60 s, gone after 10 s | 346 s |
+| 512, with no room | the same | 848 s |
 
 The rows for 512 used the real chart, scaler, API server, scheduler and controllers, with a script in the kubelet's place. The machine could not run 512 real pods: runc gives each container a
 kernel keyring, and the test's user may have 200. Nothing was timed with keys of real size.

@@ -31,7 +31,7 @@ def dead_node(world):
         for member in [name_of(pod) for pod in release.pods("ledger") if is_elsewhere(pod)][:2]:
             release.kubectl("delete", "pod", member)
             release.rollup.wait_for_proofs(2)
-            eventually(f"{member} has joined again", lambda: release.working_members(member) == 4)
+            eventually(f"{member} has joined again", lambda it=member: release.working_members(it) == 4)
             say(f"{member} has restarted and joined again, beside the dead member")
 
         eventually("the node's workers are replaced", lambda: len(ready_workers()) == 12, lab.ROLLOUT_MAX_S)
