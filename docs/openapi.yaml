@@ -1373,7 +1373,7 @@ components:
       description: One queue's settings, and how it is doing.
       properties:
         admitting:
-          description: Whether a new batch would be taken now.
+          description: Whether a new batch would be taken now. If only the smaller sizes would, `problems` says so.
           type: boolean
         backlog:
           description: Batches that are saved and have no outcome yet.
@@ -1651,7 +1651,7 @@ components:
       description: The health of the cluster and of one of its queues, as the leader sees it.
       properties:
         admitting:
-          description: Whether a new batch would be taken now.
+          description: Whether a new batch would be taken now. If only the smaller sizes would, `problems` says so.
           type: boolean
         backlog:
           description: Batches that are saved and have no outcome yet.
@@ -1754,6 +1754,9 @@ components:
     Summary:
       description: The fleet in a few numbers, as the clients of one queue see it.
       properties:
+        admitting_full:
+          description: Whether the workers and the backlog would let in a batch of the largest size.
+          type: boolean
         alive:
           description: Workers that are connected, answering, and neither hung nor in quarantine.
           type: integer
@@ -1795,6 +1798,9 @@ components:
           type: integer
         slices_without_stand_in:
           description: Slices whose key only one live worker holds.
+          type: integer
+        wanted:
+          description: How many workers the fleet should have, for all its queues.
           type: integer
       required:
       - alive
@@ -1941,7 +1947,7 @@ components:
           description: How many there are when all is well.
           type: integer
         for_cadence:
-          description: How many like these it takes to keep the cadence, for an autoscaler. Null until it is measured.
+          description: How many like these it takes to keep the cadence. Null until it is measured.
           type:
           - integer
           - 'null'
@@ -1950,6 +1956,9 @@ components:
           type: integer
         quarantined:
           description: How many are in quarantine, for a wrong reply or for flapping.
+          type: integer
+        wanted:
+          description: How many the fleet should have, for all its queues. An autoscaler follows this.
           type: integer
       required:
       - alive

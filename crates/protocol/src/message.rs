@@ -7,8 +7,8 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Bundle, Delta, JobId, KeyId, KeySetId, KnownTag, LedgerConflict, LedgerIdentity, NamedKeys, RunId, SliceId, SrsId,
-    TaskId, TaskSet,
+    Bundle, Delta, Grouping, JobId, KeyId, KeySetId, KnownTag, LedgerConflict, LedgerIdentity, NamedKeys, RunId,
+    SliceId, SrsId, Sum, TaskId, TaskSet,
 };
 
 /// A worker's first message to any coordinator. The worker's newest protocol version goes before it, in its own frame.
@@ -86,6 +86,8 @@ pub enum Order {
         srs: SrsId,
         /// The keys to have on disk besides those that it has, the most urgent first.
         fetch: Vec<SliceId>,
+        /// How many of the first of those should not share the link with the others.
+        urgent: u32,
         /// The slices that it will be given when a batch starts, so that it can prepare for them.
         home_slices: Vec<SliceId>,
     },
@@ -125,6 +127,10 @@ pub struct Assignment {
     pub tasks: TaskSet,
     /// The most processor time that the circuit's code may take for the witness. Time that it sleeps counts too.
     pub witness_ms_max: u32,
+    /// `None` if each reply is to be sent by itself.
+    pub grouping: Option<Grouping>,
+    /// Replies that were in a sum which the leader could not use. Each is to be sent again, by itself.
+    pub resend: TaskSet,
 }
 
 /// From a worker to the leader.
@@ -146,8 +152,8 @@ pub enum Report {
     Refused(Tag),
     /// The prover gave up on a task, through no fault of the batch.
     Failed,
-    /// This key is now on disk.
-    KeyHeld(KeyId),
+    /// These slices' keys are now on disk.
+    KeysHeld(SrsId, Vec<SliceId>),
     /// This key is no longer on disk: it was dropped, or turned out to be missing or damaged.
     KeyLost(KeyId),
     /// The worker has opened a set of keys, or has found that it cannot prove with it. In that case it has dropped the
@@ -161,6 +167,8 @@ pub enum Report {
     /// The circuit's code crashed on this run's input, or passed its limit of time or memory. The worker has dropped the
     /// run, and every other of that batch whose witness it has never built.
     Crashed(RunId),
+    /// The sum of some replies that were deferred.
+    Sum(Sum),
 }
 
 /// What a worker has and what it has done: its first report to a leader.
@@ -223,7 +231,7 @@ pub struct Done {
     /// The task's time by the worker's clock, times the cores that it ran on. It is zero for a reply that was kept from
     /// earlier.
     pub busy_us: u32,
-    /// Its reply.
+    /// Its reply, or nothing if that is deferred to a [`Sum`].
     pub reply: Bytes,
     /// Sent with a slice's last reply.
     pub usage: Option<Usage>,
@@ -254,6 +262,11 @@ impl Tag {
     /// The tag of the tasks that need one more challenge.
     pub fn then(self, challenge: &[u8]) -> Tag {
         Tag::digest(&self.0, challenge)
+    }
+
+    /// The tag of a sum of replies that have these tags.
+    pub fn of_group(tags: impl IntoIterator<Item = Tag>) -> Tag {
+        Tag::digest(&[], &Vec::from_iter(tags.into_iter().flat_map(|tag| tag.0)))
     }
 
     fn digest(head: &[u8], tail: &[u8]) -> Tag {

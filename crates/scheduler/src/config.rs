@@ -6,6 +6,9 @@ use tutti_ledger::{Digest, QueueSettings};
 
 use crate::Tuning;
 
+/// With this many slices for each worker, six copies of each key balance the work as well as eight.
+const MANY_SLICES_EACH: u32 = 8;
+
 /// The scheduler's settings.
 #[derive(Clone, Debug)]
 pub struct Config {
@@ -64,10 +67,17 @@ impl Config {
         }
     }
 
+    /// How many workers hold each key of a circuit of `slices` slices. A late worker can be helped by any holder of any
+    /// of its slices, so the more slices it has, the fewer copies it takes: journal/zones.md.
+    pub fn key_copies(&self, slices: u32) -> usize {
+        let by_fleet = if slices / self.workers_expected >= MANY_SLICES_EACH { 6 } else { 8 };
+        self.tuning.key_copies.unwrap_or(by_fleet)
+    }
+
     /// The most keys of a circuit of `slices` slices that a worker is asked to hold for each of its cores, and so the
     /// most of them that it serves. It is four times an even share, so that a quarter of the expected workers can still
     /// hold every copy of every key.
     pub fn keys_per_core_max(&self, slices: u32) -> usize {
-        4 * self.tuning.key_copies * slices.div_ceil(self.workers_expected) as usize
+        4 * self.key_copies(slices) * slices.div_ceil(self.workers_expected) as usize
     }
 }

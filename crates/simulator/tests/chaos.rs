@@ -27,6 +27,12 @@ fn clusters_with_hangs_poison_cancellations_and_mixed_machines() {
     assert!(failures.is_empty(), "`tutti-simulator replay SEED --mayhem` shows each step of {failures:#?}");
 }
 
+#[test]
+fn clusters_whose_workers_reply_for_groups() {
+    let failures = failures((0..400).collect(), |seed| Scenario::streams(seed).in_groups());
+    assert!(failures.is_empty(), "`tutti-simulator replay SEED --streams --groups` shows each step of {failures:#?}");
+}
+
 fn mayhem_with_crashing_checks(seed: u64) -> Scenario {
     Scenario { do_checks_crash: true, ..Scenario::mayhem(seed) }
 }
@@ -72,6 +78,12 @@ fn several_queues_with_chains_whose_keys_and_settings_change() {
 fn batches_that_are_sent_while_they_fill() {
     let failures = failures((0..900).chain([15851, 27152]).collect(), Scenario::streams);
     assert!(failures.is_empty(), "`tutti-simulator replay SEED --streams` shows each step of {failures:#?}");
+}
+
+#[test]
+fn zones_that_are_lost_or_slow() {
+    let failures = failures((0..300).collect(), Scenario::zones);
+    assert!(failures.is_empty(), "`tutti-simulator replay SEED --zones` shows each step of {failures:#?}");
 }
 
 #[test]
@@ -175,14 +187,10 @@ fn one_wrong_worker_causes_at_most_eight_replays() {
     }
 }
 
-/// A worker fetches over 110 keys while one batch is stalled, and reports each by itself.
+/// A worker fetches over 110 keys while one batch is stalled.
 #[test]
-#[should_panic(expected = "known issue: reports of keys pass the byte budget")]
 fn fetching_many_keys_takes_no_worker_past_its_byte_budget() {
-    if let Some(violation) = first_violation(Scenario::rollups(9_335_120), 0..400) {
-        assert!(violation.what.contains(" wrote "), "{violation}");
-        panic!("known issue: reports of keys pass the byte budget");
-    }
+    assert_eq!(first_violation(Scenario::rollups(9_335_120), 0..400), None);
 }
 
 /// The only worker repeats an old report of a witness, and then drops that slice as unbuilt when another one crashes.

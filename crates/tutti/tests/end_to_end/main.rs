@@ -53,6 +53,7 @@ mod queues;
 mod ready_file;
 mod rewinding;
 mod safe_defaults;
+mod scaling;
 mod separate_ledgers;
 mod sequencer;
 mod settings;
