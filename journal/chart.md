@@ -26,7 +26,7 @@ the old pod must first make room. So 15 minutes allow twelve rounds, and `maxUna
 
 | Fleet | Kubelets | Time |
 |---|---|---|
-| 20, with the members and coordinators rolling too | real | 69 s, with never fewer than 18 ready. The worst of 197 batches took 2.2 s |
+| 20, with the members and coordinators rolling too | real | 69 and 63 s, with never fewer than 18 ready. The worst batches took 2.2 and 1.4 s |
 | 512, with room for more pods | simulated: ready after 60 s, gone after 10 s | 346 s |
 | 512, with no room | the same | 848 s |
 
@@ -46,7 +46,7 @@ Workers with too little memory to open the keys now stall a rollout at its first
 | Two Deployments: a fixed floor, and the rest | One owner each. But lowering the floor stops those workers before the others start. Not built. |
 | **No count in any manifest, and `tutti autoscale` always runs** | Chosen. A fixed fleet is one whose limits are equal. |
 
-On Helm 4.2, with no `--force-conflicts`, the fleet went 3, 6, 2, 6, 2, 6, 4 through upgrades and rollbacks, and no worker that was to stay was replaced. The worst of 219 batches took 2.6 s.
+On Helm 4.2, with no `--force-conflicts`, the fleet went 3, 6, 2, 6, 2, 6, 4 through upgrades and rollbacks, and no worker that was to stay was replaced. In two runs, the worst of about 200 batches took 2.6 and 3.4 s.
 From no workers, a batch was proven 10 s after autoscaling was turned on.
 
 Autoscaling is off by default, since it saves nothing on a fixed set of nodes. The PodMonitor and the alerts are off, since an API server without the Prometheus Operator refuses them. The chart links to the one
@@ -55,7 +55,7 @@ Autoscaling is off by default, since it saves nothing on a fixed set of nodes. T
 ## Five members, without changing a ledger of three
 
 A plain default of 5 would give five addresses to a ledger of three, whenever the user's values do not name the number. So the default is `auto`: the list in the running StatefulSet, or else the claims that
-outlast it, or else five. Where nothing can be looked up, the chart refuses to guess. The upgrade from chart 0.2 kept three members and every proof, and the next batch was proven 15, 13 and 13 s after the stop began.
+outlast it, or else five. Where nothing can be looked up, the chart refuses to guess. The upgrade from chart 0.2 kept three members and every proof, and the next batch was proven 15, 13, 13 and 15 s after the stop began.
 
 No chart can refuse a rollback, since Helm applies the stored manifest. After a rollback to chart 0.2 no worker could connect. After a stop as well, etcd 3.4 refused each disk. Rolling forward lost nothing.
 
@@ -66,7 +66,7 @@ the pod's labels, by default from 1.35, so the chart reads that label. On older 
 
 ## A dead node
 
-A node with a member, a coordinator and two workers lost power, and two more members were then restarted in turn. The worst of 176 batches took 1.8 s. The workers were replaced after 89 s: about 50 s
+A node with a member, a coordinator and workers lost power, and two more members were then restarted in turn. In two runs the worst batch took 1.8 and 1.3 s, the second with the leader on that node. The workers were replaced after 89 and 81 s: about 50 s
 until Kubernetes gives a node up, and 30 s of toleration in place of the default 300 s.
 
 The first version of that test took the leader's status as the sign that a restarted member had joined. That view is seconds old, so the test stopped a third member, and the ledger with it.
