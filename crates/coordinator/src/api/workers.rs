@@ -8,7 +8,7 @@ use tokio::time::{Instant, sleep};
 use tracing::warn;
 use tutti_api::{Draining, Revoked};
 use tutti_ledger::Error;
-use tutti_net::credentials::JoinToken;
+use tutti_net::credentials::{JoinToken, Tokens};
 use tutti_scheduler::Event;
 
 use super::call::{Answer, Call, Leading};
@@ -46,12 +46,8 @@ pub(super) async fn drain(call: Call, leader: Leading) -> Answer<(StatusCode, Js
 
 /// 200 means that the ledger holds the revocation, and the leader has acted on it. The name may be a join token's id.
 pub(super) async fn revoke(Call { node, item: name, .. }: Call, leader: Leading) -> Answer<Json<Revoked>> {
-    if !tutti_net::is_name(&name) {
-        return Err(Problem::bad_request("no worker can have this name; /v1/cluster lists them"));
-    }
-    // The status would show this secret to every reader, and the token would go on working.
-    if let Some(token) = JoinToken::parse(name.as_bytes()) {
-        return Err(Problem::bad_request(format!("a join token is revoked by its id, which is {}", token.id())));
+    if let Some(why) = why_not_revocable(&name, &node.tokens.borrow()) {
+        return Err(Problem::bad_request(why));
     }
     let was_connected = node.workers.contains(&name) || node.credentials.admissions.has_joined_by(&name);
     match leader.term.revoke(&name).await {
@@ -61,4 +57,21 @@ pub(super) async fn revoke(Call { node, item: name, .. }: Call, leader: Leading)
     node.credentials.add_revoked([name.clone()]);
     warn!(worker = name, "revoked");
     Ok(Json(Revoked { revoked: name, was_connected }))
+}
+
+/// A revoked name is kept for good, and the status shows it to every reader. So revoking a secret would publish it, and
+/// would not stop it from working. Nor may a mistyped id pass for a withdrawal.
+fn why_not_revocable(name: &str, api_tokens: &Tokens) -> Option<String> {
+    let why = if let Some(token) = JoinToken::parse(name.trim().as_bytes()) {
+        return Some(format!("a join token is revoked by its id, which is {}", token.id()));
+    } else if JoinToken::is_in(name) || (JoinToken::resembles_id(name) && !JoinToken::is_id(name)) {
+        "a join token is revoked by its id, exactly as `tutti credentials show` lists it"
+    } else if name.split(|it: char| !it.is_ascii_alphanumeric()).any(|word| api_tokens.find(word).is_some()) {
+        "that is a token of the API; withdraw it with `tutti credentials remove-token`"
+    } else if !tutti_net::is_name(name) || name.trim() != name {
+        "no worker can have this name; /v1/cluster lists them"
+    } else {
+        return None;
+    };
+    Some(why.into())
 }

@@ -30,9 +30,15 @@ impl JoinToken {
         hex::FromHex::from_hex(text.strip_prefix(TOKEN_PREFIX.as_bytes())?).ok().map(JoinToken)
     }
 
+    /// Whether `text` has half a token or more in it, as after a careless paste. Such a text must be shown to nobody.
+    pub fn is_in(text: &str) -> bool {
+        let has_digits = |rest: &str| rest.bytes().take_while(u8::is_ascii_hexdigit).count() >= TOKEN_BYTES;
+        text.to_ascii_lowercase().split(TOKEN_PREFIX).skip(1).any(has_digits)
+    }
+
     /// Reads a file that holds one token. No error quotes the file, since a damaged token is still a secret.
     pub fn read(file: &Path) -> Result<Self, Error> {
-        if Self::parse(file.as_os_str().as_encoded_bytes().trim_ascii()).is_some() {
+        if Self::is_in(&file.to_string_lossy()) {
             return Err(Error::Refused("give the name of a file that holds the join token, not the token".into()));
         }
         let unusable = |why: &str| Error::Refused(format!("cannot use the join token in {}: {why}", file.display()));
@@ -61,9 +67,16 @@ impl JoinToken {
         id_of(&self.hash())
     }
 
-    /// Whether `name` is kept for tokens' ids. Ids are revoked as workers' names are, so the two must never meet.
+    /// Whether `name` is spelled exactly as an id is.
     pub fn is_id(name: &str) -> bool {
-        name.strip_prefix(ID_PREFIX).is_some_and(|digits| hex::decode_to_slice(digits, &mut [0; ID_BYTES]).is_ok())
+        let is_digit = |byte| matches!(byte, b'0'..=b'9' | b'a'..=b'f');
+        name.strip_prefix(ID_PREFIX).is_some_and(|digits| digits.len() == 2 * ID_BYTES && digits.bytes().all(is_digit))
+    }
+
+    /// Whether `name` is an id, or a mistyped one. Ids are revoked as workers' names are, so no worker has such a name.
+    pub fn resembles_id(name: &str) -> bool {
+        let name = name.trim().to_ascii_lowercase();
+        name.strip_prefix(ID_PREFIX).is_some_and(|digits| digits.bytes().all(|byte| byte.is_ascii_hexdigit()))
     }
 
     fn hash(&self) -> blake3::Hash {
@@ -175,6 +188,7 @@ mod tests {
             (read(&token.as_bytes()[..70]), "64 hex digits"),
             (read(format!("{token}\n{token}\n").as_bytes()), "must hold only"),
             (JoinToken::read(Path::new(&token)), "not the token"),
+            (JoinToken::read(Path::new(&format!("\"{token}\""))), "not the token"),
         ] {
             let error = result.unwrap_err().to_string();
             assert!(error.contains(cause) && !error.contains(&token[20..40]), "{error}");

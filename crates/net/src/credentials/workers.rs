@@ -92,7 +92,8 @@ pub(crate) fn anonymous_config(dir: &Path) -> Result<ClientConfig, Error> {
 pub(crate) fn check_worker_name(name: &str) -> Result<(), Error> {
     let why = match name {
         "." | ".." => "no URL could revoke it",
-        _ if JoinToken::is_id(name) => "it could be the id of a join token",
+        _ if JoinToken::is_in(name) => return Err(Error::Refused("a join token cannot be a name".into())),
+        _ if JoinToken::resembles_id(name) => "it could be the id of a join token",
         _ => return check_name(name),
     };
     Err(Error::Refused(format!("{name:?} cannot be a name, since {why}; choose another")))

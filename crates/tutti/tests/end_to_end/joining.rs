@@ -73,6 +73,26 @@ async fn a_revoked_token_is_refused_even_by_a_coordinator_that_was_down() {
 }
 
 #[tokio::test]
+async fn a_secret_or_a_mistyped_id_is_not_taken_for_a_name_to_revoke() {
+    let cluster = Cluster::start(&format!("{TINY} --workers 1")).await;
+    let Token { secret, id, .. } = Token::add(&cluster, "spot");
+    for (slip, advice) in [
+        (format!("{secret} "), id.as_str()),
+        (format!("\"{secret}\""), "by its id"),
+        (secret[..secret.len() - 1].into(), "by its id"),
+        (id.to_uppercase(), "by its id"),
+        (id[..id.len() - 1].into(), "by its id"),
+        (format!("{id} "), "by its id"),
+        (cluster.token().into(), "remove-token"),
+        ("worker-0 ".into(), "no worker can have this name"),
+    ] {
+        let refusal = cluster.client.revoke(&slip).await.unwrap_err().to_string();
+        assert!(refusal.contains(advice) && !refusal.contains(&secret[20..40]), "{refusal}");
+    }
+    assert!(cluster.client.status().await.unwrap().credentials.unwrap().revoked.is_empty());
+}
+
+#[tokio::test]
 async fn joined_workers_that_have_gone_leave_no_trace() {
     let cluster = Cluster::start(&format!("{TINY} --workers 1")).await;
     let token = Token::add(&cluster, "spot");
