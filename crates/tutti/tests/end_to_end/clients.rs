@@ -43,6 +43,19 @@ async fn generated_clients_submit_through_the_leaders_death() {
         assert_eq!(cluster.proof(id).await.into_receipt(), Some(printed.unwrap()));
     }
     assert_eq!(cluster.client.status().await.unwrap().last_accepted, 2);
+
+    cluster.pause_workers();
+    fs::write(cluster.dir().join("batch-3"), cluster.generate(3)).unwrap();
+    succeeds(&mut cluster.tutti("submit batch-3 --id 3"));
+    cluster.client.cancel(3).await.unwrap();
+    for program in ["python3 submit.py", "node submit.mjs"] {
+        for (file, cause) in [("batch-3", "cancelled"), ("mistyped", "such file")] {
+            let mut client = start(&cluster, "failing", &format!("exec {program} {file} 3 2> error"), None);
+            eventually("the client gives up", async || client.0.try_wait().unwrap().is_some()).await;
+            let error = fs::read_to_string(cluster.dir().join("error")).unwrap();
+            assert!(!client.0.wait().unwrap().success() && error.contains(cause), "{program}: {error}");
+        }
+    }
 }
 
 /// Saves the program in a section of the page, and runs its commands. The client tries `first_url` first.
@@ -51,12 +64,16 @@ fn follow(cluster: &Cluster, heading: &str, first_url: &str) -> Running {
     let section = page.split("\n## ").find(|section| section.starts_with(heading)).unwrap();
     let script = pages::blocks(&section.replace("<!-- not run: ", "<!-- "));
     let (preparation, program) = script.trim_end().rsplit_once('\n').unwrap();
+    start(cluster, heading, &format!("{preparation}\nexec {program}"), Some(first_url))
+}
+
+/// The script must end with `exec`, so that a test that fails kills the client itself.
+fn start(cluster: &Cluster, log: &str, script: &str, first_url: Option<&str>) -> Running {
     let urls = cluster.description["urls"].as_array().unwrap().iter().map(|url| url.as_str().unwrap());
-    let log = cluster.new_log(heading);
+    let log = cluster.new_log(log);
     let mut bash = Command::new("bash");
-    // With `exec`, a test that fails kills the client itself.
-    bash.args(["-ec", &format!("{preparation}\nexec {program}")]).current_dir(cluster.dir());
-    bash.env("TUTTI_URL", Vec::from_iter([first_url].into_iter().chain(urls)).join(","));
+    bash.args(["-ec", script]).current_dir(cluster.dir());
+    bash.env("TUTTI_URL", Vec::from_iter(first_url.into_iter().chain(urls)).join(","));
     bash.env("TUTTI_TOKEN", cluster.token()).env("no_proxy", "*").env("npm_config_offline", "true");
     Running(bash.stdin(Stdio::null()).stdout(log.try_clone().unwrap()).stderr(log).spawn().unwrap())
 }
