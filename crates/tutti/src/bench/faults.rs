@@ -69,6 +69,12 @@ impl Fault {
         matches!(self, Fault::Leave | Fault::Vanish | Fault::Churn)
     }
 
+    /// Whether a worker is gone until the proof is out.
+    pub fn takes_a_worker(self) -> bool {
+        self.strikes_spot()
+            || matches!(self, Fault::Freeze | Fault::Kill | Fault::KillMany | Fault::LoseZone | Fault::LoseOtherZone)
+    }
+
     pub fn name(self) -> String {
         clap::ValueEnum::to_possible_value(&self).expect("no variant is skipped").get_name().to_owned()
     }

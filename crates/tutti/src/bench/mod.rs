@@ -149,6 +149,7 @@ impl Options {
                 Cluster::start(dir, &needs::cluster_for(&self.fault, self.cluster.clone())?, logs, circuits).await?
             }
         };
+        needs::check_workers(&self.fault, cluster.fleet.workers)?;
         eprintln!("The cluster was ready in {:.1} s.", start.elapsed().as_secs_f64());
         println!("{}\n", cluster.keys.forecast(cluster.fleet)?);
         let queues = open_queues(&names, &cluster.client, &cluster.dir.join(KEYS).to_string_lossy(), circuits).await?;

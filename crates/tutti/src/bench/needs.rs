@@ -1,6 +1,6 @@
 //! What a benchmark's faults need of the cluster that it starts.
 
-use anyhow::{Result, ensure};
+use anyhow::{Result, bail, ensure};
 
 use super::faults::Fault;
 use crate::local;
@@ -19,4 +19,12 @@ pub fn cluster_for(faults: &[Fault], options: local::Options) -> Result<local::O
     let spot_percent = options.spot_percent.or(any(Fault::strikes_spot).then_some(SPOT_PERCENT));
     ensure!(spot_percent != Some(0) || !any(Fault::strikes_spot), "churn needs a --spot-percent above 0");
     Ok(local::Options { spot_percent, ..options })
+}
+
+/// A batch's fault is repaired only once its proof is out, so some worker must be left to make that proof.
+pub fn check_workers(faults: &[Fault], workers: u32) -> Result<()> {
+    match faults.iter().find(|fault| workers < 2 && fault.takes_a_worker()) {
+        Some(fault) => bail!("--fault {} would leave no worker; give --workers 2 or more", fault.name()),
+        None => Ok(()),
+    }
 }

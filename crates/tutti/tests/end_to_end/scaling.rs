@@ -51,6 +51,7 @@ fn the_benchmark_takes_spot_workers_and_zones_away() {
     let bench = format!("-s KILL 900 {tutti} bench --curve bn254 {TINY} --threads 1 --fill-time 1 --fill 100");
     let run = |flags| program("timeout", dir.path(), &format!("{bench} {flags}"));
     fails_saying(&mut run("--fault lose-other-zone"), "--zones 3");
+    fails_saying(&mut run("--workers 1 --fault calm,vanish"), "--fault vanish would leave no worker");
     let output =
         succeeds(&mut run("--coordinators 3 --batches 5 --fault churn,churn,slow-zone,lose-zone,lose-other-zone"));
     assert!(output.contains("All 5 proofs verified"), "{output}");
