@@ -112,6 +112,8 @@ fn alternatives(command: &str, flag: &str) -> &'static [&'static str] {
 /// The subcommand that is being run, and where its flags are given.
 struct Call<'a> {
     command: &'a Command,
+    /// The global flags of the commands above it, which clap hands down only when it parses.
+    inherited: Vec<&'a Arg>,
     line: ArgMatches,
     /// The file's top, and then each table on the way to the subcommand's own.
     tables: Vec<Option<&'a Table>>,
@@ -121,13 +123,18 @@ impl<'a> Call<'a> {
     fn of(program: &'a Command, args: &[OsString], file: &'a Table) -> Option<Self> {
         // The settings may supply what this parse misses. Any other error comes again from the one that counts.
         let mut line = program.clone().ignore_errors(true).try_get_matches_from(args).ok()?;
-        let (mut command, mut tables) = (program, vec![Some(file)]);
+        let (mut command, mut inherited, mut tables) = (program, Vec::new(), vec![Some(file)]);
         while let Some((name, inner)) = line.remove_subcommand() {
             let Some(subcommand) = command.find_subcommand(&name) else { break };
+            inherited.extend(command.get_arguments().filter(|arg| arg.is_global_set()));
             (command, line) = (subcommand, inner);
             tables.push(tables[tables.len() - 1].and_then(|table| table.get(&name)?.as_table()));
         }
-        Some(Call { command, line, tables })
+        Some(Call { command, inherited, line, tables })
+    }
+
+    fn arguments(&self) -> impl Iterator<Item = &Arg> {
+        self.command.get_arguments().chain(self.inherited.iter().copied())
     }
 
     /// The flags that must not be taken from the settings.
@@ -138,7 +145,7 @@ impl<'a> Call<'a> {
     }
 
     fn flags(&self, is_wanted: impl Fn(&Arg) -> bool) -> BTreeSet<String> {
-        self.command.get_arguments().filter(|arg| is_wanted(arg)).filter_map(Arg::get_long).map(String::from).collect()
+        self.arguments().filter(|arg| is_wanted(arg)).filter_map(Arg::get_long).map(String::from).collect()
     }
 
     /// The flags that the file gives, as a command line would have them. Of a list, only the first value is there.
@@ -170,7 +177,7 @@ impl<'a> Call<'a> {
 
     /// Whether a stronger source gives an alternative.
     fn is_overridden(&self, weak: &Arg) -> bool {
-        self.command.get_arguments().any(|strong| self.overrides(strong, weak))
+        self.arguments().any(|strong| self.overrides(strong, weak))
     }
 
     fn overrides(&self, strong: &Arg, weak: &Arg) -> bool {
@@ -285,6 +292,24 @@ mod tests {
         assert_eq!(name("name = 'top'", "tutti worker"), "top");
         assert_eq!(name("name = 'top'\n[worker]\nname = 'own'", "tutti worker"), "own");
         assert_eq!(name("[worker]\nname = 'own'", "tutti worker --name line"), "line");
+    }
+
+    #[test]
+    fn a_global_flag_overrides_its_alternatives_too() {
+        for (line, expected) in [
+            ("tutti credentials show", Some("fleet")),
+            ("tutti credentials show --dir trial", None),
+            ("tutti credentials --dir trial show", None),
+            ("tutti credentials --credentials own show --dir trial", Some("own")),
+        ] {
+            let flags = ["dir", "credentials"].map(|flag| Arg::new(flag).long(flag).global(true));
+            let credentials = Command::new("credentials").args(flags).subcommand(Command::new("show"));
+            let args = Vec::from_iter(line.split(' ').map(OsString::from));
+            let file = "credentials = 'fleet'".parse().unwrap();
+            let command = with_settings(Command::new("tutti").subcommand(credentials), &args, &file).unwrap();
+            let (_, matches) = command.try_get_matches_from(args).unwrap().remove_subcommand().unwrap();
+            assert_eq!(matches.get_one::<String>("credentials").map(String::as_str), expected, "{line}");
+        }
     }
 
     #[test]
