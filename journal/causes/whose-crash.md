@@ -4,6 +4,7 @@
 
 A failure cannot be taken back, and a batch that is never failed holds its queue. [The leader's check](../checks.md) decides between the two.
 Its rules were spread over four files, with a second form for uploads, so each new rule disturbed admission, the status or the order of slices.
+[One state machine](../inquiry.md) now has the rules for saved batches.
 
 ## What we learned
 

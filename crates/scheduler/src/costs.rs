@@ -154,8 +154,8 @@ impl Costs {
         }
         // Later witnesses get twice the longest of this batch. Workers report time by the clock, pauses included, so
         // only a batch that needed a longer limit raises it.
-        let mut needed = proven.crashes.longest_witness * 2;
-        if !proven.crashes.is_limit_raised() {
+        let mut needed = proven.tries.longest_witness * 2;
+        if !proven.tries.is_limit_raised() {
             needed = needed.min(self.witness_limit_learned);
         }
         self.witness_limit_learned = needed.max(self.witness_limit_learned.mul_f32(WITNESS_LIMIT_DECAY));

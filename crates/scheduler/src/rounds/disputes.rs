@@ -13,7 +13,6 @@ use std::time::Duration;
 use bytes::Bytes;
 use tutti_protocol::{SliceId, Tag, TaskId, TaskSet};
 
-use super::checks::Check;
 use super::{Effect, Phase, ProvingBatch};
 use crate::Note;
 use crate::workers::{Author, WorkerId};
@@ -130,7 +129,7 @@ impl ProvingBatch {
     /// A leader with a bad bit finds fault with sound replies too, but those are the same each time. So an author is
     /// convicted only if it was alone, and the slice's replies have varied. Any other is suspended.
     pub(super) fn stop_failing_authors(&mut self) {
-        if self.checks.get(&None) != Some(&Check::Passed) {
+        if !self.inquiry.is_batch_valid() {
             return;
         }
         let mut tries = Vec::from_iter(self.failed_tries.extract_if(.., |it| self.failed_again.contains(&it.slice)));
@@ -179,7 +178,7 @@ impl ProvingBatch {
     /// The combiner has found that a copy constraint between two slices does not hold. The coordinator's check of the
     /// whole batch will say which.
     pub(super) fn on_inconsistent(&mut self, now: Duration) {
-        if self.checks.get(&None) == Some(&Check::Passed) {
+        if self.inquiry.is_batch_valid() {
             // The check passed the batch and the combiner did not. No reply can be trusted, so every slice is redone.
             self.dispute(&(0..self.slices.len() as SliceId).collect::<Vec<_>>(), false, now);
         } else {

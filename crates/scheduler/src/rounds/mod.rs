@@ -14,11 +14,11 @@
 //!
 //! This module does not choose which worker runs a task: `balancing` does.
 
-mod checks;
-mod crashes;
 mod disputes;
+mod inquiry;
 mod slice;
 mod sums;
+mod tries;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -32,10 +32,10 @@ use tutti_protocol::{
     TaskTable, Verdict,
 };
 
-use self::checks::{Check, Complaint};
-use self::crashes::Crashes;
 use self::disputes::{FailedTry, UnusedReply};
+use self::inquiry::Inquiry;
 pub(crate) use self::slice::SliceState;
+use self::tries::Tries;
 use crate::workers::{Author, WorkerId};
 use crate::{Action, Note, Outcome, Stats, Workload};
 
@@ -64,7 +64,7 @@ pub(crate) struct ProvingBatch {
     pub disputed: BTreeSet<SliceId>,
     /// Whether it takes no more sums, since a fault must be traced to its slice.
     pub is_itemised: bool,
-    pub crashes: Crashes,
+    pub tries: Tries,
     pub started_at: Duration,
     /// Whether its tasks have been planned at all.
     pub was_planned: bool,
@@ -97,11 +97,7 @@ pub(crate) struct ProvingBatch {
     slices_by_tag: FxHashMap<Tag, SliceId>,
     /// The replies that the combiner has not been shown.
     early_replies: Vec<EarlyReply>,
-    complaints: Vec<Complaint>,
-    /// The worker that may confirm a crash alone, since there is no second one even when all is well.
-    lone_worker: Option<WorkerId>,
-    /// The coordinator's own checks, by slice. `None` is the whole batch.
-    checks: BTreeMap<Option<SliceId>, Check>,
+    inquiry: Inquiry,
     unused_replies: Vec<UnusedReply>,
     /// The sums that it has taken, kept to show who sent a wrong one.
     sums: Vec<(Author, Sum)>,
@@ -224,7 +220,7 @@ impl ProvingBatch {
     /// A worker has reported a task of this slice, so it has built the witness, now or under an earlier leader.
     pub fn on_witness_built(&mut self, slice: SliceId, worker: WorkerId) {
         self.slices[slice as usize].builders.insert(worker);
-        self.crashes.on_built(slice);
+        self.tries.on_built(slice);
     }
 
     /// One slice's challenges for the present round.
@@ -260,9 +256,7 @@ impl ProvingBatch {
     pub fn on_saved(&mut self, id: u64, now: Duration) {
         self.id = Some(id);
         self.proof_id = Some(id);
-        for &slice in self.checks.keys() {
-            self.effects.push(Effect::Act(Action::Check { job: self.job, slice }));
-        }
+        self.begin_checks();
         self.close_round(now);
     }
 
@@ -291,7 +285,7 @@ impl ProvingBatch {
             let replies = std::mem::take(&mut self.early_replies);
             self.effects.push(Effect::Act(Action::CombineAhead { job: self.job, id, replies }));
         }
-        self.apply_check_results();
+        self.act_on_findings();
     }
 
     /// Adds a finished task to the batch's statistics.
@@ -308,7 +302,7 @@ impl ProvingBatch {
         }
         state.reported |= done.task;
         if done.task == TaskId::WITNESS {
-            self.crashes.longest_witness = self.crashes.longest_witness.max(Duration::from_micros(done.busy_us.into()));
+            self.tries.longest_witness = self.tries.longest_witness.max(Duration::from_micros(done.busy_us.into()));
         }
         if let Some(usage) = done.usage {
             self.stats.cpu_ms = self.stats.cpu_ms.saturating_add(usage.cpu_ms);

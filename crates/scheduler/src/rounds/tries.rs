@@ -9,6 +9,8 @@
 //! ```
 //!
 //! One report holds nothing back, so that one faulty worker cannot make every batch wait for a check.
+//!
+//! This module only sets times. Whose fault a crash is, `inquiry` decides.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -25,7 +27,7 @@ const LIMIT_GROWTH: u32 = 16;
 const LIMIT_MAX: Duration = Duration::from_secs(3600);
 
 #[derive(Debug, Default)]
-pub(crate) struct Crashes {
+pub(crate) struct Tries {
     state: State,
     /// How many times the limit has grown, if each long try has needed that.
     raises: u32,
@@ -35,8 +37,6 @@ pub(crate) struct Crashes {
     is_next_try_shared: bool,
     /// The slices that workers were given after the limit had grown.
     long_tries: BTreeSet<(SliceId, WorkerId)>,
-    /// Those of these tries that have crashed.
-    confirmed: BTreeSet<(SliceId, WorkerId)>,
     /// The longest that a worker has reported for one of the batch's witnesses.
     pub longest_witness: Duration,
 }
@@ -54,13 +54,12 @@ enum State {
     },
 }
 
-impl Crashes {
+impl Tries {
     /// Takes a worker's report, and returns the slice to check. That is one at a time, however many workers report.
     pub fn on_report(&mut self, slice: SliceId, worker: WorkerId, now: Duration) -> SliceId {
         let suspect = self.choose_suspect(slice, now);
-        if self.long_tries.contains(&(slice, worker)) {
-            self.confirmed.insert((slice, worker));
-            self.long_tries_crashed = self.long_tries_crashed.saturating_add((slice == suspect).into());
+        if slice == suspect && self.is_long(slice, worker) {
+            self.long_tries_crashed = self.long_tries_crashed.saturating_add(1);
         }
         suspect
     }
@@ -92,21 +91,22 @@ impl Crashes {
     }
 
     /// If this slice is the suspect, it gets a long try at once, and the shortest such, to confirm a crash in its check.
-    /// That takes two workers, so if none has yet, they may try side by side.
-    pub fn retry_now(&mut self, slice: SliceId, now: Duration) {
+    /// If the try `is_shared`, a second worker may try beside the first.
+    pub fn retry_now(&mut self, slice: SliceId, is_shared: bool, now: Duration) {
         if self.is_suspect(slice) {
             self.state = State::Holding { suspect: slice, retry_at: now };
             (self.raises, self.long_tries_crashed) = (1, 0);
-            self.is_next_try_shared = !self.is_confirmed(slice);
+            self.is_next_try_shared = is_shared;
         }
     }
 
-    /// Makes this slice the suspect, with a long try at once, unless it is the suspect already.
-    pub fn make_suspect(&mut self, slice: SliceId, now: Duration) {
-        if !self.is_suspect(slice) {
+    /// Makes this slice the suspect. Returns whether it was not already.
+    pub fn make_suspect(&mut self, slice: SliceId) -> bool {
+        let is_new = !self.is_suspect(slice);
+        if is_new {
             self.state = State::Checking { suspect: slice };
-            self.retry_now(slice, now);
         }
+        is_new
     }
 
     /// A hold allows for the whole limit of the suspect's last try, up to an hour. This shortens it if that try has ended
@@ -129,14 +129,9 @@ impl Crashes {
         self.long_tries.iter().map(|&(_, worker)| worker)
     }
 
-    /// Whether a slice has crashed on a worker that had a longer limit than the usual one.
-    pub fn is_confirmed(&self, slice: SliceId) -> bool {
-        self.confirmers(slice).next().is_some()
-    }
-
-    /// The workers on which it has.
-    pub fn confirmers(&self, slice: SliceId) -> impl Iterator<Item = WorkerId> {
-        self.confirmed.iter().filter(move |&&(crashed, _)| crashed == slice).map(|&(_, worker)| worker)
+    /// Whether this worker has been given this slice with a longer limit than the usual one.
+    pub fn is_long(&self, slice: SliceId, worker: WorkerId) -> bool {
+        self.long_tries.contains(&(slice, worker))
     }
 
     /// A check or a worker has built this slice's witness. If it was the suspect, the batch goes on with a longer limit.
@@ -197,35 +192,35 @@ mod tests {
     const SECOND: Duration = Duration::from_secs(1);
     const WORKER: WorkerId = WorkerId(0);
 
-    fn held(crashes: &Crashes, now: Duration) -> Vec<SliceId> {
+    fn held(tries: &Tries, now: Duration) -> Vec<SliceId> {
         // Only slice 0 has been built.
-        (0..3).filter(|&slice| crashes.holds_back(slice, slice == 0, now)).collect()
+        (0..3).filter(|&slice| tries.holds_back(slice, slice == 0, now)).collect()
     }
 
     #[test]
     fn the_second_report_holds_back_the_unbuilt_slices_until_the_suspect_is_built() {
-        let mut crashes = Crashes::default();
-        assert_eq!(crashes.on_report(1, WORKER, SECOND), 1);
-        assert!(held(&crashes, SECOND).is_empty());
-        assert_eq!(crashes.on_report(2, WORKER, SECOND), 1);
-        crashes.on_built(0);
-        assert_eq!(held(&crashes, SECOND), [1, 2]);
-        crashes.on_built(1);
-        assert!(held(&crashes, SECOND).is_empty());
-        assert_eq!(crashes.limit(SECOND), 16 * SECOND);
+        let mut tries = Tries::default();
+        assert_eq!(tries.on_report(1, WORKER, SECOND), 1);
+        assert!(held(&tries, SECOND).is_empty());
+        assert_eq!(tries.on_report(2, WORKER, SECOND), 1);
+        tries.on_built(0);
+        assert_eq!(held(&tries, SECOND), [1, 2]);
+        tries.on_built(1);
+        assert!(held(&tries, SECOND).is_empty());
+        assert_eq!(tries.limit(SECOND), 16 * SECOND);
     }
 
     #[test]
     fn without_a_check_the_suspect_is_tried_alone_for_longer_each_time_and_no_hold_lasts_for_ever() {
-        let mut crashes = Crashes::default();
-        crashes.on_report(1, WORKER, Duration::ZERO);
-        crashes.on_report(1, WORKER, Duration::ZERO);
-        assert_eq!(held(&crashes, RETRY_GAP), [2]);
-        crashes.on_input_sent(1, WORKER, crashes.limit(SECOND), RETRY_GAP);
-        assert_eq!(held(&crashes, 2 * RETRY_GAP), [1, 2]);
-        assert_eq!(crashes.limit(SECOND), 16 * SECOND, "that try may only have been cut short");
-        crashes.on_report(1, WORKER, RETRY_GAP + 16 * SECOND);
-        assert_eq!(crashes.limit(SECOND), 256 * SECOND);
-        assert!(held(&crashes, 4 * RETRY_GAP).is_empty());
+        let mut tries = Tries::default();
+        tries.on_report(1, WORKER, Duration::ZERO);
+        tries.on_report(1, WORKER, Duration::ZERO);
+        assert_eq!(held(&tries, RETRY_GAP), [2]);
+        tries.on_input_sent(1, WORKER, tries.limit(SECOND), RETRY_GAP);
+        assert_eq!(held(&tries, 2 * RETRY_GAP), [1, 2]);
+        assert_eq!(tries.limit(SECOND), 16 * SECOND, "that try may only have been cut short");
+        tries.on_report(1, WORKER, RETRY_GAP + 16 * SECOND);
+        assert_eq!(tries.limit(SECOND), 256 * SECOND);
+        assert!(held(&tries, 4 * RETRY_GAP).is_empty());
     }
 }

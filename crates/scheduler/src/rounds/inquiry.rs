@@ -1,0 +1,518 @@
+//! Whose fault is a refusal or a crash: the batch's, a worker's, or the leader's?
+//!
+//! When a worker refuses a slice's input, or says that the circuit's code crashed on it, the leader builds that witness
+//! itself: a *check*. Each slice is in one state, its [`Finding`]:
+//!
+//! ```text
+//!            a complaint             the check passes
+//!  Unchecked ──────────▶ Checking ─┬─────────────────▶ Valid      the fault of the workers that complained
+//!                           │      │ the check fails
+//!         the check crashes │      └─────────────────▶ Invalid    the batch's fault
+//!                           ▼
+//!                        OnTrial ──────┐
+//!        a long try crashes │          │ a worker builds the slice
+//!                           ▼          ├─────────────▶ Built      the fault of the leader, and of those workers
+//!                     AwaitsSecond ────┤
+//!   a second worker's long  │          │
+//!   try crashes, or a       │          │
+//!   second worker refuses   ▼          │
+//!                       Poisoned ──────┘                          the batch's fault
+//! ```
+//!
+//! Only `Invalid` and `Poisoned` fail a batch, and the way to each leads through the leader's own check. So does the one
+//! other way to fail here: a failed check of the whole batch, which `disputes` asks for.
+//!
+//! Evidence comes in any order, so the state is never stored: [`Inquiry::finding`] works it out. Three things undo a step:
+//!
+//! - A check that no longer matters is stopped, and its slice is `Unchecked` again.
+//! - Workers that say they have built a slice, and do not deliver, can be outvoted. The slice then leaves `Built`.
+//! - In a cluster of one worker, that worker is its own second, but only while no other worker is alive.
+//!
+//! The rest of the scheduler asks what follows: [`ProvingBatch::withheld_slices`], [`ProvingBatch::barred_workers`], and
+//! whether the batch has ended. `tries` times the long tries, and the coordinator's `check` runs the checks.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use tutti_protocol::SliceId;
+
+use super::{Effect, Phase, ProvingBatch, SliceState};
+use crate::workers::{Author, WorkerId};
+use crate::{Action, Failure, Outcome};
+
+/// What the evidence says of one slice.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Finding {
+    Unchecked,
+    Checking,
+    Valid,
+    Invalid,
+    /// The check has crashed, which alone may be the fault of the leader's machine.
+    OnTrial,
+    /// One worker's long try has crashed too. Two faulty machines look the same, so no time limit ends this state:
+    /// journal/inquiry.md.
+    AwaitsSecond,
+    Poisoned,
+    /// The check has crashed, but a worker says that it has built the witness.
+    Built,
+}
+
+/// The evidence about one batch.
+#[derive(Debug, Default)]
+pub(super) struct Inquiry {
+    complaints: Vec<Complaint>,
+    /// The leader's own checks, by slice. `None` is the whole batch.
+    checks: BTreeMap<Option<SliceId>, Check>,
+    /// The long tries that have crashed. A crash within the usual limit may only show that a witness is slow.
+    confirmations: BTreeSet<(SliceId, WorkerId)>,
+    /// The worker that may confirm a crash alone, since there is no second one even when all is well.
+    lone_worker: Option<WorkerId>,
+}
+
+/// A worker has refused a slice, or says that the circuit's code crashed on it.
+#[derive(Clone, Copy, Debug)]
+struct Complaint {
+    slice: SliceId,
+    author: Author,
+    is_crash: bool,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+enum Check {
+    Pending,
+    /// The circuit's code has crashed in the check, which goes on trying. This is the reason, if the batch fails for that.
+    Crashed(String),
+    Passed,
+    Failed(String),
+}
+
+impl Finding {
+    fn has_check_crashed(self) -> bool {
+        matches!(self, Finding::OnTrial | Finding::AwaitsSecond | Finding::Poisoned | Finding::Built)
+    }
+}
+
+impl Inquiry {
+    /// A slice's state. It `is_built` if a worker says so, and has not been outvoted.
+    fn finding(&self, slice: SliceId, is_built: bool) -> Finding {
+        match self.checks.get(&Some(slice)) {
+            None => Finding::Unchecked,
+            Some(Check::Pending) => Finding::Checking,
+            Some(Check::Passed) => Finding::Valid,
+            Some(Check::Failed(_)) => Finding::Invalid,
+            Some(Check::Crashed(_)) if is_built => Finding::Built,
+            Some(Check::Crashed(_)) if !self.is_confirmed(slice) => Finding::OnTrial,
+            Some(Check::Crashed(_)) if !self.is_seconded(slice) => Finding::AwaitsSecond,
+            Some(Check::Crashed(_)) => Finding::Poisoned,
+        }
+    }
+
+    fn is_confirmed(&self, slice: SliceId) -> bool {
+        self.confirmers(slice).next().is_some()
+    }
+
+    /// A refusal counts too, since its worker is not given the slice again.
+    fn is_seconded(&self, slice: SliceId) -> bool {
+        let refusers = self.refusals().filter(|&(refused, _)| refused == slice).map(|(_, worker)| worker);
+        let workers = BTreeSet::from_iter(self.confirmers(slice).chain(refusers));
+        workers.len() > 1 || self.lone_worker.is_some_and(|worker| workers.contains(&worker))
+    }
+
+    /// The workers whose long try of a slice has crashed.
+    fn confirmers(&self, slice: SliceId) -> impl Iterator<Item = WorkerId> {
+        self.confirmations.iter().filter(move |&&(crashed, _)| crashed == slice).map(|&(_, worker)| worker)
+    }
+
+    /// The refused slices, each with the worker that refused it.
+    fn refusals(&self) -> impl Iterator<Item = (SliceId, WorkerId)> {
+        self.complaints.iter().filter(|it| !it.is_crash).map(|it| (it.slice, it.author.worker))
+    }
+
+    /// Whether the whole batch has passed a check.
+    pub fn is_batch_valid(&self) -> bool {
+        self.checks.get(&None) == Some(&Check::Passed)
+    }
+
+    /// Returns whether the worker had not made this complaint before.
+    fn add_complaint(&mut self, new: Complaint) -> bool {
+        let gist = |it: &Complaint| (it.slice, it.author.worker, it.is_crash);
+        let is_new = self.complaints.iter().all(|known| gist(known) != gist(&new));
+        self.complaints.extend(is_new.then_some(new));
+        is_new
+    }
+}
+
+/// Taking evidence.
+impl ProvingBatch {
+    /// A worker says that the slice's input is invalid. Until the coordinator has checked, another worker tries the slice.
+    pub fn on_refusal(&mut self, slice: SliceId, author: Author) {
+        if self.inquiry.add_complaint(Complaint { slice, author, is_crash: false }) {
+            self.doubt(slice, author.worker);
+        }
+        self.act_on_findings();
+    }
+
+    /// A worker says that the circuit's code crashed on the slice's input, or passed a limit. That convicts nobody.
+    pub fn on_crash(&mut self, slice: SliceId, author: Author, now: Duration) {
+        self.inquiry.add_complaint(Complaint { slice, author, is_crash: true });
+        self.doubt(slice, author.worker);
+        if slice >= self.first_invalid_slice() {
+            return; // It no longer matters, and must not hold back the earlier slices, which do.
+        }
+        let before = self.finding(slice);
+        let suspect = self.tries.on_report(slice, author.worker, now);
+        if self.tries.is_long(slice, author.worker) {
+            self.inquiry.confirmations.insert((slice, author.worker));
+        }
+        if (before, self.finding(slice)) == (Finding::OnTrial, Finding::AwaitsSecond) {
+            self.retry_now(slice, now);
+        }
+        self.request_check(Some(suspect));
+        self.act_on_findings();
+    }
+
+    pub fn on_checked(&mut self, slice: Option<SliceId>, result: Result<(), String>, now: Duration) {
+        match (slice, &result) {
+            (Some(slice), Ok(())) => self.tries.on_built(slice),
+            (Some(slice), Err(_)) => self.suspect_earlier_slice(slice),
+            (None, _) => {}
+        }
+        self.inquiry.checks.insert(slice, result.map_or_else(Check::Failed, |()| Check::Passed));
+        self.stop_failing_authors();
+        self.act_on_findings();
+        if self.phase == Phase::Checking {
+            self.on_inconsistent(now);
+        }
+    }
+
+    pub fn on_check_crashed(&mut self, slice: SliceId, reason: String, now: Duration) {
+        let Some(check @ Check::Pending) = self.inquiry.checks.get_mut(&Some(slice)) else { return };
+        *check = Check::Crashed(reason);
+        if !self.tries.has_had_long_try(slice) || self.finding(slice) == Finding::AwaitsSecond {
+            self.retry_now(slice, now);
+        }
+        self.act_on_findings();
+    }
+
+    /// Takes note of who is alive, at each tick. `lone_worker` is the only live worker, if the cluster is meant to have
+    /// no other.
+    pub fn review_findings(
+        &mut self,
+        lone_worker: Option<WorkerId>,
+        is_alive: impl Fn(WorkerId) -> bool,
+        now: Duration,
+    ) {
+        if std::mem::replace(&mut self.inquiry.lone_worker, lone_worker) != lone_worker {
+            self.act_on_findings();
+        }
+        self.outvote_builders(is_alive);
+        if let Some(slice) = self.earlier_trial().filter(|&slice| self.finding(slice) != Finding::Built)
+            && self.tries.make_suspect(slice)
+        {
+            self.retry_now(slice, now);
+        }
+    }
+
+    /// Takes a slice out of [`Finding::Built`] if it has crashed on more workers than say that they have built it, unless
+    /// one of those may yet deliver it. Otherwise one liar could keep a poisoned batch in its queue for ever.
+    fn outvote_builders(&mut self, is_alive: impl Fn(WorkerId) -> bool) {
+        let is_outvoted = |&slice: &SliceId| {
+            let SliceState { builders, missing, .. } = &self.slices[slice as usize];
+            let may_deliver =
+                |&worker: &WorkerId| is_alive(worker) && !self.slice_doubts.contains_key(&(slice, worker));
+            let votes = self.inquiry.confirmers(slice).filter(|worker| !builders.contains(worker)).count();
+            votes > builders.len() && !missing.is_empty() && !builders.iter().any(may_deliver)
+        };
+        let outvoted = self.checked_slices().filter(|&slice| self.finding(slice).has_check_crashed()).find(is_outvoted);
+        if let Some(slice) = outvoted.filter(|_| !self.inquiry.is_batch_valid()) {
+            self.slices[slice as usize].builders.clear();
+            self.act_on_findings();
+        }
+    }
+}
+
+/// What the findings mean for the batch, and for its workers.
+impl ProvingBatch {
+    fn finding(&self, slice: SliceId) -> Finding {
+        self.inquiry.finding(slice, self.slices.get(slice as usize).is_some_and(SliceState::has_witness))
+    }
+
+    /// The slices that are not [`Finding::Unchecked`], lowest first.
+    fn checked_slices(&self) -> impl Iterator<Item = SliceId> {
+        self.inquiry.checks.keys().flatten().copied()
+    }
+
+    fn slices_found(&self, finding: Finding) -> impl Iterator<Item = SliceId> {
+        self.checked_slices().filter(move |&slice| self.finding(slice) == finding)
+    }
+
+    /// Why the batch must fail, if it must.
+    ///
+    /// One bad payment can make later slices invalid too, and the reason must name the first. So an invalid or poisoned
+    /// slice fails the batch only once each slice before it has a reply, or has passed a check. The slice of
+    /// [`Self::earlier_trial`] gives the reason in a poisoned slice's place, once workers have crashed on it or refused it.
+    fn failure(&self) -> Option<&str> {
+        let is_decisive = |slice| match self.finding(slice) {
+            Finding::Unchecked | Finding::Checking | Finding::Valid => false,
+            Finding::Invalid | Finding::Poisoned => self.first_in_doubt_before(slice).is_none(),
+            Finding::OnTrial | Finding::AwaitsSecond | Finding::Built => {
+                self.earlier_trial() == Some(slice) && self.inquiry.is_seconded(slice)
+            }
+        };
+        self.inquiry.checks.iter().find_map(|(slice, check)| match check {
+            Check::Failed(reason) | Check::Crashed(reason) if slice.is_none_or(is_decisive) => Some(reason.as_str()),
+            _ => None,
+        })
+    }
+
+    /// The first slice in doubt before a poisoned one, if its check has crashed too. A crash on the leader alone shows no
+    /// flaw, so workers must try that slice before it is known which one the reason names.
+    fn earlier_trial(&self) -> Option<SliceId> {
+        let earlier = self.first_in_doubt_before(self.first_poisoned_slice()?)?;
+        self.finding(earlier).has_check_crashed().then_some(earlier)
+    }
+
+    /// The slices that no further worker may be given for now: those from the first invalid one on, those held back after
+    /// crashes, the unbuilt ones beside a slice that is on trial, and those of an unsaved batch that may be invalid.
+    /// With a poisoned slice only the reason is open, so it is all slices but an earlier one whose check has crashed.
+    pub fn withheld_slices(&self, now: Duration) -> BTreeSet<SliceId> {
+        if self.first_poisoned_slice().is_some() {
+            let is_due =
+                |&slice: &SliceId| !self.tries.holds_back(slice, self.slices[slice as usize].has_witness(), now);
+            let to_try = self.earlier_trial().filter(is_due);
+            return (0..self.slices.len() as SliceId).filter(|&slice| Some(slice) != to_try).collect();
+        }
+        let (first_invalid, on_trial) = (self.first_invalid_slice(), self.slices_on_trial());
+        let is_withheld = |&slice: &SliceId| {
+            let has_witness = self.slices[slice as usize].has_witness();
+            slice >= first_invalid
+                || self.tries.holds_back(slice, has_witness, now)
+                || !(has_witness || on_trial.is_empty() || on_trial.contains(&slice))
+                || self.awaits_save(slice)
+        };
+        (0..self.slices.len() as SliceId).filter(is_withheld).collect()
+    }
+
+    /// The unbuilt slices that have crashed on a worker and in their checks. The batch fails unless a worker builds them, so
+    /// a long try of any other slice would only keep a worker from that. An invalid batch fails without them.
+    fn slices_on_trial(&self) -> BTreeSet<SliceId> {
+        let is_on_trial = |&slice: &SliceId| {
+            matches!(self.finding(slice), Finding::OnTrial | Finding::AwaitsSecond) && !self.has_invalid_slice()
+        };
+        self.inquiry.complaints.iter().filter(|it| it.is_crash).map(|it| it.slice).filter(is_on_trial).collect()
+    }
+
+    /// A batch that may be invalid gets no more work until it is saved, and can be checked. But while only one worker
+    /// has complained, others may try the slices that it named. If they build them, the work goes on.
+    fn awaits_save(&self, slice: SliceId) -> bool {
+        let unchecked = if self.id.is_none() { &self.inquiry.complaints[..] } else { &[] };
+        let mut standing = unchecked.iter().filter(|it| !self.slices[it.slice as usize].has_witness());
+        let Some(first) = standing.clone().next() else { return false };
+        let is_one_workers_word = standing.clone().all(|it| it.author.worker == first.author.worker);
+        !(is_one_workers_word && standing.any(|it| it.slice == slice))
+    }
+
+    /// Who may not be given which slice: a worker that has refused it, or whose crash on it awaits a second worker's.
+    pub fn barred_workers(&self) -> impl Iterator<Item = (SliceId, WorkerId)> {
+        let confirmers = |slice| self.inquiry.confirmers(slice).map(move |worker| (slice, worker));
+        self.inquiry.refusals().chain(self.slices_found(Finding::AwaitsSecond).flat_map(confirmers))
+    }
+
+    /// The slices that have been disputed or refused, or that wait for a second worker, and may yet be valid.
+    pub fn doubted_slices(&self) -> impl Iterator<Item = SliceId> {
+        let first_invalid = self.first_invalid_slice();
+        let barred = self.barred_workers().map(|(slice, _)| slice);
+        self.disputed.iter().copied().chain(barred.filter(move |&slice| slice < first_invalid))
+    }
+
+    /// The workers on which a slice has crashed that nobody has built, though it has passed its check.
+    pub fn workers_that_cannot_build(&self) -> BTreeSet<WorkerId> {
+        let is_stuck = |slice: SliceId| {
+            self.finding(slice) == Finding::Valid
+                && self.inquiry.is_confirmed(slice)
+                && !self.slices[slice as usize].has_witness()
+        };
+        let crashes = self.inquiry.complaints.iter().filter(|it| it.is_crash && is_stuck(it.slice));
+        crashes.map(|it| it.author.worker).collect()
+    }
+
+    pub fn has_invalid_slice(&self) -> bool {
+        self.inquiry.checks.values().any(|check| matches!(check, Check::Failed(_)))
+    }
+
+    /// The lowest slice that has failed its check. If none has, it is past the last.
+    fn first_invalid_slice(&self) -> SliceId {
+        self.slices_found(Finding::Invalid).next().unwrap_or(SliceId::MAX)
+    }
+
+    fn first_poisoned_slice(&self) -> Option<SliceId> {
+        self.slices_found(Finding::Poisoned).next()
+    }
+
+    /// The lowest slice before this one that has neither had a reply nor passed a check.
+    fn first_in_doubt_before(&self, slice: SliceId) -> Option<SliceId> {
+        (0..slice).find(|&earlier| !self.has_reply(earlier) && self.finding(earlier) != Finding::Valid)
+    }
+
+    fn has_reply(&self, slice: SliceId) -> bool {
+        self.slices[slice as usize].missing != self.table.replies()
+    }
+}
+
+/// Acting on the findings, and seeking the evidence that is still missing.
+impl ProvingBatch {
+    /// Convicts the workers that refused a slice which has passed its check, and fails the batch if a check has shown
+    /// it invalid. Otherwise it asks for the checks that a poisoned slice, or else refusals, still call for.
+    pub(super) fn act_on_findings(&mut self) {
+        self.convict_false_refusers(false);
+        if let Some(reason) = self.failure() {
+            let failure = Failure::Invalid(reason.into());
+            self.stop_checks(|_| true);
+            self.effects.push(Effect::Ended(Outcome::Failure(failure)));
+        } else if let Some(poisoned) = self.first_poisoned_slice() {
+            self.check_slices_before(poisoned);
+        } else if !self.inquiry.complaints.is_empty() {
+            self.check_refused_slices();
+        }
+    }
+
+    /// Checks the next slice that may be invalid before a poisoned one. Checks of later ones would only delay that.
+    fn check_slices_before(&mut self, poisoned: SliceId) {
+        self.stop_checks(|slice| slice > Some(poisoned));
+        if let Some(earlier) = self.first_in_doubt_before(poisoned) {
+            self.request_check(Some(earlier));
+        }
+    }
+
+    /// One bad payment can have hundreds of slices refused, and only the first decides. So of the refused slices that
+    /// have no reply, only the lowest is checked. One that has a reply is checked at once, to convict a false refuser.
+    fn check_refused_slices(&mut self) {
+        let first_invalid = self.first_invalid_slice();
+        let refused = self.inquiry.refusals().map(|(slice, _)| slice).filter(|&slice| slice < first_invalid);
+        let (answered, unanswered): (Vec<_>, Vec<_>) = refused.partition(|&slice| self.has_reply(slice));
+        let lowest = unanswered.into_iter().min();
+        if let Some(lowest) = lowest.filter(|&lowest| !self.inquiry.checks.contains_key(&Some(lowest))) {
+            let has_crashed = self.inquiry.complaints.iter().any(|it| it.is_crash);
+            self.stop_checks(|slice| !has_crashed && slice > Some(lowest));
+        }
+        for slice in lowest.into_iter().chain(answered) {
+            self.request_check(Some(slice));
+        }
+    }
+
+    /// Only the slices before an invalid one matter. So the first of them that is in doubt takes any later suspect's place,
+    /// and its check ends either the batch or the hold.
+    fn suspect_earlier_slice(&mut self, invalid: SliceId) {
+        if let Some(earlier) = self.first_in_doubt_before(invalid)
+            && self.tries.replace_suspect(invalid, earlier)
+        {
+            self.request_check(Some(earlier));
+        }
+    }
+
+    /// A crash takes two workers to confirm, so if none has yet, they may try side by side.
+    fn retry_now(&mut self, slice: SliceId, now: Duration) {
+        let is_shared = !self.inquiry.is_confirmed(slice);
+        self.tries.retry_now(slice, is_shared, now);
+    }
+
+    /// Only a saved batch is checked, since only that can fail. The checks of any other begin once it is saved.
+    pub(super) fn request_check(&mut self, slice: Option<SliceId>) {
+        if !self.inquiry.checks.contains_key(&slice) && self.id.is_some() {
+            self.effects.push(Effect::Act(Action::Check { job: self.job, slice }));
+        }
+        self.inquiry.checks.entry(slice).or_insert(Check::Pending);
+    }
+
+    /// Begins the checks that have waited for the batch to be saved.
+    pub(super) fn begin_checks(&mut self) {
+        for &slice in self.inquiry.checks.keys() {
+            self.effects.push(Effect::Act(Action::Check { job: self.job, slice }));
+        }
+    }
+
+    /// Gives up those checks without an answer that pass a test.
+    pub(super) fn stop_checks(&mut self, is_needless: impl Fn(Option<SliceId>) -> bool) {
+        let is_running = |check: &Check| matches!(check, Check::Pending | Check::Crashed(_));
+        for (slice, _) in self.inquiry.checks.extract_if(.., |&slice, check| is_running(check) && is_needless(slice)) {
+            self.effects.push(Effect::Act(Action::StopCheck { job: self.job, slice }));
+        }
+    }
+
+    /// Convicts those that refused a slice which is known to be valid: any slice, if the batch `is_proven`.
+    pub(super) fn convict_false_refusers(&mut self, is_proven: bool) {
+        let has_passed = |scope| self.inquiry.checks.get(&scope) == Some(&Check::Passed);
+        let is_valid = |slice| is_proven || has_passed(None) || has_passed(Some(slice));
+        for Complaint { slice, author, .. } in
+            self.inquiry.complaints.extract_if(.., |it| !it.is_crash && is_valid(it.slice))
+        {
+            self.effects.push(Effect::Convict(author, format!("it refused slice {slice}, which is valid")));
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const SLICE: SliceId = 1;
+
+    #[derive(Clone, Copy, Debug, PartialEq)]
+    enum Word {
+        None,
+        Refusal,
+        Crash,
+        LongCrash,
+    }
+
+    /// Each of three workers says its word twice. All three have also crashed on another slice, which must not count.
+    fn inquiry(check: Option<Check>, words: [Word; 3], lone_worker: Option<WorkerId>) -> Inquiry {
+        let mut inquiry = Inquiry { lone_worker, ..Inquiry::default() };
+        inquiry.checks.extend(check.map(|check| (Some(SLICE), check)));
+        for (worker, word) in (0..).map(WorkerId).zip(words).cycle().take(6) {
+            let mut author = Author::default();
+            author.worker = worker;
+            if word != Word::None {
+                inquiry.add_complaint(Complaint { slice: SLICE, author, is_crash: word != Word::Refusal });
+            }
+            inquiry.confirmations.extend((word == Word::LongCrash).then_some((SLICE, worker)));
+            inquiry.confirmations.insert((SLICE + 1, worker));
+        }
+        inquiry
+    }
+
+    fn all_words() -> impl Iterator<Item = [Word; 3]> {
+        let words = [Word::None, Word::Refusal, Word::Crash, Word::LongCrash];
+        (0..64).map(move |n| [words[n % 4], words[n / 4 % 4], words[n / 16]])
+    }
+
+    #[test]
+    fn no_words_of_workers_change_a_finding_unless_the_check_has_crashed() {
+        for (check, expected) in [
+            (None, Finding::Unchecked),
+            (Some(Check::Pending), Finding::Checking),
+            (Some(Check::Passed), Finding::Valid),
+            (Some(Check::Failed(String::new())), Finding::Invalid),
+        ] {
+            for words in all_words() {
+                let inquiry = inquiry(check.clone(), words, Some(WorkerId(0)));
+                assert_eq!([false, true].map(|is_built| inquiry.finding(SLICE, is_built)), [expected; 2], "{words:?}");
+            }
+        }
+    }
+
+    #[test]
+    fn a_crashed_check_needs_a_long_try_and_a_second_worker_and_no_builder() {
+        for (words, is_lone) in all_words().flat_map(|words| [(words, false), (words, true)]) {
+            let inquiry = inquiry(Some(Check::Crashed(String::new())), words, is_lone.then_some(WorkerId(0)));
+            let count = |word| words.iter().filter(|&&it| it == word).count();
+            let expected = match (count(Word::LongCrash), count(Word::Refusal)) {
+                (0, _) => Finding::OnTrial,
+                (1, 0) if !(is_lone && words[0] == Word::LongCrash) => Finding::AwaitsSecond,
+                _ => Finding::Poisoned,
+            };
+            assert_eq!(inquiry.finding(SLICE, false), expected, "{words:?}, lone: {is_lone}");
+            assert_eq!(inquiry.finding(SLICE, true), Finding::Built, "{words:?}, lone: {is_lone}");
+        }
+    }
+}

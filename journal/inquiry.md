@@ -1,0 +1,44 @@
+# One state machine says whose fault a crash is
+
+*2027-01-08.*
+
+**Each slice has one state, its `Finding`, which one function works out from the evidence. Only `Invalid` and `Poisoned` fail a batch.**
+The enum and its diagram are in `crates/scheduler/src/rounds/inquiry.rs`. The rules are still [those of the leader's check](checks.md).
+
+## The problem
+
+[Over twenty bugs](causes/whose-crash.md) came of this question, and the states had no names. Five functions each matched a crashed check
+against conditions of their own. The evidence lay in three fields of the batch, and among the timers of the long tries.
+The main loop applied three of the rules in turn, and the planner put together the list of barred workers.
+
+## The options
+
+Only the last was built.
+
+| Option | Trouble |
+|---|---|
+| Store the state, and change it at each event | Evidence comes in any order: two workers may confirm a crash before the check ends. A builder can be outvoted, and a lone worker replaced. So the evidence must be kept anyway, and a stored state could disagree with it. |
+| Move the check's two runs and its control into the scheduler too | The scheduler would have to know of executors, proven bodies and examples, and would still act on only three answers: passed, failed and crashed. |
+| Take in the crashes of an upload's split too | No worker has a part in those, and the client gets a refusal, which a retry can undo. They stay in the coordinator's `splitters.rs`. |
+| **Keep the evidence in one `Inquiry`, and work the state out** | Chosen. The change saves no lines. A unit test can now try every mix of three workers' words. |
+
+`tries.rs` keeps the timers, and the coordinator's `check.rs` runs the checks. Neither decides that a batch fails.
+
+## Two waits that must stay
+
+A failure cannot be taken back, and no fault of a machine may fail a batch. In each of these [known issues](../docs/known-issues.md),
+a poisoned batch and a valid one give the leader the same evidence. So any rule that ended the wait would fail the valid batch too.
+
+**Only one worker of several is alive.** The slice stays in `AwaitsSecond`. The expected failure,
+`a_batch_that_crashes_fails_though_only_one_worker_of_several_is_left`, shares its first 1,000 s, event for event, with
+`one_workers_crash_does_not_confirm_a_check_in_a_cluster_of_more`, in which a second worker then proves the batch.
+The first test demands a failure at that moment, and the second forbids one. No scheduler can pass both.
+A standby's check would be a third machine's word, and would end the wait in a cluster that has standbys. That is
+[not built](bugs/two-faults-failed-a-valid-batch.md#cost), and would not help a lone coordinator.
+
+**Every slice crashes, and `Circuit::example` fails.** The slice stays in `Checking`, since no control passes. An example that returns an error
+might seem to show that the machine is sound. But that error comes before any of the witness's code has run, so a release that crashes on every input
+returns the same error. More workers add nothing, since all run that release.
+`a_valid_batch_waits_while_every_node_crashes_and_no_example_can_be_made` is that case: its batch is proven once the nodes are mended.
+
+In both cases the batch is saved, and the status names the ways out.
