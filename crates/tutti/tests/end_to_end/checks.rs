@@ -112,11 +112,15 @@ async fn a_leader_that_has_proven_nothing_fails_no_batch_on_a_check_that_no_work
 
 /// Restarts a node, whose next witnesses go wrong in these ways whatever their input.
 async fn make_faulty(cluster: &mut Cluster, name: &str, faults: &[Poison]) {
+    make_faulty_with(cluster, name, faults, &[]).await;
+}
+
+async fn make_faulty_with(cluster: &mut Cluster, name: &str, faults: &[Poison], variables: &[(&str, &str)]) {
     // The node that is about to end may still write to its own file.
     let script = cluster.dir().join(format!("script-after-{}", cluster.pid(name)));
     std::fs::write(&script, Vec::from_iter(faults.iter().rev().map(|&fault| fault as u8))).unwrap();
     cluster.end(name, Signal::KILL).await;
-    cluster.restart_with_variables(name, &[], &[("POISON_SCRIPT", script.to_str().unwrap())]);
+    cluster.restart_with_variables(name, &[], &[variables, &[("POISON_SCRIPT", script.to_str().unwrap())]].concat());
     cluster.ready().await;
 }
 
@@ -153,7 +157,20 @@ async fn a_valid_batch_waits_while_every_node_crashes_on_every_input() {
     cluster.proof(id).await;
 }
 
-/// The same for a circuit whose example is dummy inputs.
+/// The leader sees just what it sees of a batch that is poisoned on every slice, so it may fail neither batch.
+#[tokio::test]
+async fn a_valid_batch_waits_while_every_node_crashes_and_no_example_can_be_made() {
+    let mut cluster = Cluster::start_poisoned(&format!("{TINY} --workers 1")).await;
+    make_faulty_with(&mut cluster, "coordinator-0", &[Poison::Abort; 100_000], &[("POISON_NO_EXAMPLE", "1")]).await;
+    make_faulty(&mut cluster, "worker-0", &[Poison::Abort; 100_000]).await;
+    let id = cluster.submit(1).await;
+    waits_with_problem(&cluster, id, "nothing has passed a check here").await;
+    make_faulty(&mut cluster, "worker-0", &[]).await;
+    make_faulty(&mut cluster, "coordinator-0", &[]).await;
+    cluster.proof(id).await;
+}
+
+/// A broken release of a circuit whose example is dummy inputs.
 #[tokio::test]
 async fn a_valid_circom_batch_waits_while_every_node_crashes_on_every_input() {
     let (mut cluster, batch) = crate::poison::start_circom().await;
