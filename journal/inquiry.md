@@ -24,6 +24,9 @@ Only the last was built.
 
 `tries.rs` keeps the timers, and the coordinator's `check.rs` runs the checks. Neither decides that a batch fails.
 
+To show that no rule changed, we ran `tutti-simulator replay SEED --mayhem --crashing-checks` for seeds 0 to 999, before and after.
+All 1,000 traces were the same, and 494 of them have a crash. Leave out a trace's first line when you compare, since it holds an address in memory.
+
 ## Two waits that must stay
 
 A failure cannot be taken back, and no fault of a machine may fail a batch. In each of these [known issues](../docs/known-issues.md),
