@@ -8,6 +8,7 @@ import threading
 from collections.abc import Iterator
 from dataclasses import dataclass
 from pathlib import Path
+from random import Random
 
 import blobs
 
@@ -43,11 +44,16 @@ class Batch:
         return [*signatures[:2], len(self.body) - END_BYTES - 64, len(self.body) - END_BYTES - 32]
 
 
-def generated(tutti, folder, keys, seed):
-    """Fresh batches for ever, each following on from the last. `folder` keeps the generator's state."""
-    out = Path(folder) / "next-batch"
+def generated(tutti, folder, keys, seed, fills=()):
+    """Fresh batches for ever, each following on from the last. `folder` keeps the generator's state.
+
+    Each batch is full, unless there are `fills` to draw its count of payments from.
+    """
+    out, random = Path(folder) / "next-batch", Random(seed)
     for n in itertools.count():
         flags = [f"--dir={folder}", f"--keys={keys}", f"--seed={seed * 1_000_000 + n}", f"--out={out}"]
+        if fills:
+            flags.append(f"--fill={random.choice(fills)}")
         made = subprocess.run([tutti, "generate", *flags], capture_output=True, text=True, start_new_session=True)
         if made.returncode:
             raise RuntimeError(f"tutti generate failed: {made.stderr}")

@@ -9,7 +9,8 @@ import sys
 from collections import Counter, defaultdict
 from concurrent.futures import ProcessPoolExecutor
 
-import operation_promises  # noqa: F401 (it adds its checks to the list)
+import fleet_promises  # noqa: F401 (it adds its checks to the list)
+import operation_promises  # noqa: F401
 import promises
 import queue_promises  # noqa: F401
 import record
@@ -85,6 +86,8 @@ def report(history):
     if events["key-switch"]:
         names = (history.key_set_of(history.outcomes[batch_id]).get("name", "unknown") for batch_id in proofs)
         print(f"Proofs by key, through {len(events['key-switch'])} switches:", tally(Counter(names)))
+    if len(history.by_digest) > len(history.key_sets):
+        print("Sizes' keys that proofs name:", len({history.outcomes[batch_id]["key"] for batch_id in proofs}))
     if history.pruned.ever():
         print(f"Pruned: {history.pruned.ever()} ids; {sum(call['status'] == 410 for call in history.http)} answers of 410")
         print(f"Each pruned outcome was read again with at least {least_age_when_last_read(history)} others after it")

@@ -27,6 +27,7 @@ class Cluster:
         self.key_sets = ["first", "second"]  # The current one comes first.
         self.tenants = {}  # The clients of each queue but the first.
         self.strangers = {}  # For each queue with blobs, the one who rebuilds its state.
+        self.guests = []  # Workers that joined for the length of one fault.
         self.up_log = folder.parent / "up.log"
         with open(self.up_log, "w") as log:
             self.up = subprocess.Popen([tutti, "up", f"--dir={folder}", "--curve=bn254", *flags], stdout=log, stderr=log)
@@ -68,7 +69,8 @@ class Cluster:
             name = f"ledger-{member}"
             argv = [word.replace("ledger-0", name).replace("--member=0", f"--member={member}") for word in model.argv]
             paths = {"data_dir": model.disk.with_name(name), "log": model.log.with_stem(name)}
-            process = {"role": "ledger", "name": name, "pid": None, "argv": argv} | paths
+            zone = self.coordinators[member % len(self.coordinators)].zone
+            process = {"role": "ledger", "name": name, "pid": None, "argv": argv, "zone": zone} | paths
             self.ledgers.append(Node(process, FIRST_GROUP + len(self.nodes) if self.isolated else None, self.record))
             self.nodes.append(self.ledgers[-1])
 
@@ -92,12 +94,12 @@ class Cluster:
         return self.credentials / f"workers/{worker}.pem"
 
     def stop(self):
-        for node in self.nodes:
+        for node in self.nodes + self.guests:
             node.asked_to_exit = True
             node.signal(signal.SIGKILL)
         self.up.terminate()
         self.up.wait()
-        for node in self.nodes:
+        for node in self.nodes + self.guests:
             panics = re.findall(r".*panicked at.*\n?.*", node.log.read_text(errors="replace"))
             if panics:
                 self.record.write("panic", node=node.name, count=len(panics), first=panics[0])
@@ -107,6 +109,7 @@ class Node:
     def __init__(self, process, group, record):
         self.role, self.name, self.pid, self.argv = (process[field] for field in ("role", "name", "pid", "argv"))
         self.disk, self.log = Path(process["data_dir"]), Path(process["log"])
+        self.zone = process.get("zone")
         self.old_disk = self.disk.with_name(self.name + ".old")
         self.disk_aside = self.disk.with_name(self.name + ".aside")
         self.group, self.record, self.child, self.asked_to_exit = group, record, None, False
@@ -123,6 +126,15 @@ class Node:
     def rename(self, name):
         self.name = name
         self.set_flag("name", name)
+
+    def sibling(self, name, zone):
+        """Another worker like this one, with a disk and a log of its own. No partition touches it."""
+        paths = {"data_dir": self.disk.with_name(name), "log": self.log.with_stem(name)}
+        process = {"role": self.role, "name": name, "pid": None, "argv": self.argv, "zone": zone} | paths
+        node = Node(process, None, self.record)
+        for flag, value in (("name", name), ("zone", zone), ("data-dir", node.disk)):
+            node.set_flag(flag, value)
+        return node
 
     def start(self, *more_flags):
         if self.running():

@@ -16,6 +16,7 @@ from functools import partial
 
 import bad_bits
 import blobs
+import fleet
 import network
 import operations
 import queues
@@ -694,6 +695,8 @@ WORKER_FAULTS = {
     **POISONS,
     "rack-kill": partial(restart, Dealer.rack, "empty"),
     "rack-pause": partial(pause, Dealer.rack),
+    **{f"spot-{how}": partial(fleet.leave, how) for how in ("notice", "killed", "vanishes")},
+    "spot-all-replaced": fleet.replace_all,
 }
 OTHER_FAULTS = {
     **{f"leader-{disk}-disk": partial(restart, Dealer.leader, disk) for disk in DISKS},
@@ -749,6 +752,9 @@ OTHER_FAULTS = {
     "revoke": operations.revoke,
     **{f"five-two-{disk}-disks": partial(lose_two_members, disk) for disk in DISKS},
     "five-outvote": outvote_three_witnesses,
+    "spot-token-withdrawn": fleet.withdraw_token,
+    **{f"zone-{how}": partial(fleet.lose_zone, how) for how in ("killed", "cut", "faded")},
+    "zone-slow": fleet.slow_zone,
 }
 TENANT_FAULTS = queues.NEIGHBOURS | queues.QUEUE_FAULTS
 # These come first, with no fault beside them, and must refuse no batch.
@@ -760,7 +766,9 @@ OPERATIONS = {
 
 
 def can_play(name, cluster):
-    if name.startswith("cut-") or name.endswith("full-disk"):
+    if name.startswith(("spot-", "zone-")) and not fleet.spot_workers(cluster):
+        return False
+    if name.startswith(("cut-", "zone-cut")) or name.endswith("full-disk"):
         return cluster.isolated
     if name.startswith(("queue-", "neighbour-")):
         return bool(cluster.tenants)

@@ -43,9 +43,12 @@ class History:
         self.statuses = self.answers("/v1/status")
         self.lists = self.answers("/v1/outcomes") + self.events["stream"]
         self.circuit = self.statuses[0]["body"]["circuit"]["params"] if self.statuses else {}
-        first = self.first_keys = {"name": queue or "first", "key": self.run["key"]} | self.circuit
-        self.key_sets = {key_set["name"]: key_set for key_set in [first, *self.events["key-set"]]}
-        self.by_digest = {digest_of(key_set["key"]): key_set for key_set in self.key_sets.values()}
+        # The record has a key for each size of a set, one to a line. The last and largest stands for the set.
+        pinned = [{"name": queue or "first", "key": self.run["key"]} | self.circuit, *self.events["key-set"]]
+        sizes = [key_set | {"key": key} for key_set in pinned for key in key_set["key"].split()]
+        self.key_sets = {size["name"]: size for size in sizes}
+        self.by_digest = {digest_of(size["key"]): size for size in sizes}
+        self.first_keys = self.key_sets[queue or "first"]
         self.versions = defaultdict(list)  # Every distinct outcome that was ever shown for an id.
         for event in self.events["outcome"]:
             self.versions[event["outcome"]["batch_id"]].append(event)
@@ -57,7 +60,7 @@ class History:
         self.pruned = HighWater((call, call["body"].get("last_pruned") or 0) for call in self.statuses)
 
     def key_set_of(self, outcome):
-        """The pinned set of keys that an outcome names, or an empty one."""
+        """The pinned set of keys that an outcome names, with the `key` of that size, or an empty one."""
         return self.by_digest.get(outcome["key"], {}) if "key" in outcome else self.first_keys
 
     def may_be_removed(self, call):

@@ -56,7 +56,8 @@ def no_batch_is_older_than_its_keys(history):
         for listed in call["body"]["sets"]:
             if history.key_set_of(listed).get("name") != listed["name"]:
                 yield "keys", call, f"the set {listed['name']} has another digest"
-            ids = (batch_id for batch_id, outcome in history.outcomes.items() if outcome.get("key") == listed["key"])
+            digests = {digest for digest, size in history.by_digest.items() if size["name"] == listed["name"]}
+            ids = (batch_id for batch_id, outcome in history.outcomes.items() if outcome.get("key") in digests)
             if (first := min(ids, default=math.inf)) < (listed.get("first_batch_id") or 0):
                 yield "keys", call, f"{listed['name']} took over at id {listed['first_batch_id']}, yet has id {first}"
 
@@ -65,8 +66,9 @@ def no_batch_is_older_than_its_keys(history):
 def a_revoked_name_stays_out(history):
     for revoked in history.events["revoked"]:
         name, is_later = revoked["node"], lambda call: call["began"] > revoked["at"]
+        shut_out = [name, *revoked.get("workers", [])]  # A join token's id stands for all who joined by it.
         for call in filter(is_later, history.answers("/v1/cluster")):
-            if any(worker["name"] == name and worker["state"] != "gone" for worker in call["body"]["workers"]):
+            if any(worker["name"] in shut_out and worker["state"] != "gone" for worker in call["body"]["workers"]):
                 yield "revocation", call, f"{name} is at work, though line {revoked['line']} revoked it"
         for call in filter(is_later, history.statuses):
             if name not in call["body"]["credentials"]["revoked"]:

@@ -26,7 +26,7 @@ def main():
     api = Api(options.url.split(","), options.token_file.read_text().strip(), record, options.ca)
     if (api.ask_any("/v1/status") or {}).get("last_accepted") != 0:
         sys.exit("the cluster must answer, and must not have taken a batch yet")
-    key = options.key.read_text().strip() if options.key else api.ask_any("/v1/key")
+    key = options.key.read_text().strip() if options.key else api.ask_any("/v1/verifying-keys")
     record.write(
         "run", seed=options.seed, urls=options.url.split(","), key=key, local=False, backlog_max=options.backlog_max
     )
@@ -59,7 +59,7 @@ def parse():
     parser.add_argument("--url", required=True, help="the coordinators' URLs, separated by commas")
     parser.add_argument("--token-file", type=Path, required=True)
     parser.add_argument("--ca", help="the authority to trust for https URLs")
-    parser.add_argument("--key", type=Path, help="verifying-key.hex [default: trust the cluster's first answer]")
+    parser.add_argument("--key", type=Path, help="verifying-keys.txt [default: trust the cluster's first answer]")
     source = parser.add_mutually_exclusive_group(required=True)
     source.add_argument("--keys", metavar="STORE", help="make batches with `tutti generate`, for this key store")
     source.add_argument("--folder", help="or send these files: batches of payments that follow on, named 1, 2, 3…")

@@ -2,6 +2,7 @@
 """Runs a local cluster through seeded faults under load, records what its clients see, and checks the record."""
 
 import argparse
+import json
 import math
 import os
 import resource
@@ -36,6 +37,7 @@ LONG = {
     "backlog_max": 8,
     "keep_outcomes": 200,
     "members": 3,
+    "spot_percent": 50,
     "trials": 5,
     "batches": [40, 110, 150],
     "faults": ["*"],
@@ -44,7 +46,7 @@ LONG = {
 }
 SHORT = {
     "slices": 2, "rows_log2": 15, "workers": 4, "backlog_max": 3, "trials": 1, "batches": [3, 0, 0],
-    "keep_outcomes": 0, "members": 3, "worker_memory": 130, "queues": False, "streams": False,
+    "keep_outcomes": 0, "members": 3, "worker_memory": 130, "queues": False, "streams": False, "spot_percent": 0,
     "faults": [
         "worker-empty-disk", "worker-flip", "workers-all-stale", "worker-damaged-keys",
         "leader-depose", "cut-leader-in", "ledger-outvote-old", "ledger-two-old-disks*",
@@ -66,7 +68,8 @@ def main():
     if not isolated:
         record.say("SKIPPING partitions and full disks: they need root, unshare, ip and nft")
     size = ("slices", "rows_log2") if options.slices else ("payments",)  # Given only payments, Tutti picks the shape.
-    flags = [f"--{name.replace('_', '-')}={getattr(options, name)}" for name in (*size, "workers", "worker_memory")]
+    passed_on = (*size, "sizes", "workers", "worker_memory", "spot_percent")
+    flags = [f"--{name.replace('_', '-')}={getattr(options, name)}" for name in passed_on]
     flags += ["--threads=1", "--coordinators=3", f"--coordinator-flag=--backlog-max={options.backlog_max}"]
     # So small a job keeps its cadence on one worker. Without a floor, only the loss of all would bring refusals.
     flags.append(f"--coordinator-flag=--workers-needed={math.ceil(options.workers * 3 / 4)}")
@@ -119,6 +122,8 @@ def parse():
         "--no-archive", dest="archive", action="store_false", help="so that no replay hides what the ledger itself loses"
     )
     parser.add_argument("--streams", action=argparse.BooleanOptionalAction, help="slow uploads too (see streams.py)")
+    parser.add_argument("--spot-percent", type=int, help="of the workers join by token, as 'spot-*' and 'zone-*' need")
+    parser.add_argument("--sizes", type=int, default=1, help="of the first keys; with several, batches differ in size")
     for name in ("payments", "slices", "rows-log2", "workers", "backlog-max", "keep-outcomes", "members", "trials"):
         parser.add_argument(f"--{name}", type=int)
     parser.set_defaults(**SHORT if "--short" in sys.argv else LONG)
@@ -132,11 +137,16 @@ def exercise(cluster, options):
     record, keys = cluster.record, cluster.folder / "keys"
     outcomes_served = 0 if options.archive else options.keep_outcomes  # 0 is all: an archive serves the pruned ones.
     record.write(
-        "run", seed=options.seed, urls=cluster.urls, key=(keys / "verifying-key.hex").read_text().strip(), local=True,
+        "run", seed=options.seed, urls=cluster.urls, key=(keys / "verifying-keys.txt").read_text().strip(), local=True,
         backlog_max=options.backlog_max, cores=len(os.sched_getaffinity(0)), argv=sys.argv[1:], short=options.short,
         worker_memory_mib=int(cluster.workers[0].flag("memory")), keep_outcomes=outcomes_served,
+        workers_needed=int(cluster.coordinators[0].flag("workers-needed")),
     )  # fmt: skip
-    supply = batches.Supply(batches.generated(cluster.tutti, cluster.folder, keys, options.seed), record)
+    capacity = json.loads((keys / "manifest.json").read_text())["params"]["capacity"]
+    fills = range(1, capacity + 1) if options.sizes > 1 else ()
+    supply = batches.Supply(batches.generated(cluster.tutti, cluster.folder, keys, options.seed, fills), record)
+    if fills:
+        supply.slices_min = 1
     clients = Clients(Api(cluster.urls, cluster.token, record), supply, record, options.seed)
     decks = ("workers", "others", "queues")
     dealers = [faults.Dealer(cluster, clients, Random(f"{options.seed}/{deck}")) for deck in decks]
@@ -145,7 +155,8 @@ def exercise(cluster, options):
         "P8", "the ledger is whole", cluster.ledger_is_whole, RECOVERY_S_MAX
     ):
         if any(name.startswith("keys-") for name in chosen(faults.OTHER_FAULTS | faults.OPERATIONS, cluster, options)):
-            supply.slices_min = operations.make_key_sets(cluster, clients.status()["circuit"]["params"])
+            slices = operations.make_key_sets(cluster, clients.status()["circuit"]["params"])
+            supply.slices_min = min(supply.slices_min, slices)
         clients.start(every_s=1)
         clients.spawn(meter.watch_usage, cluster, clients.stopped)
         if options.keep_outcomes:

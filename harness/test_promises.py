@@ -3,8 +3,10 @@
 import faulthandler
 import unittest
 
+import fleet_promises
+import operation_promises
 import promises
-from history import History
+from history import History, digest_of
 
 TIME_S_MAX = 180
 
@@ -28,6 +30,49 @@ class Fencing(unittest.TestCase):
 
     def test_the_epochs_that_a_restore_skips_are_not_walked_through(self):
         self.assertEqual(fencing_violations("b", (5, 1_799_420_919_919)), [])
+
+
+def broken(check, *events, **run) -> list[str]:
+    """The promises that a record of these events breaks. Event `n` is at `n` seconds, unless it says otherwise."""
+    record = [{"event": "run", "key": "0x00"} | run, *events]
+    history = History([{"line": n, "began": n, "at": n} | event for n, event in enumerate(record)])
+    return [promise for promise, _, _ in check(history)]
+
+
+def answer(path: str, **body) -> dict:
+    return {"event": "http", "path": path, "status": 200, "body": {"circuit": {"params": {}}} | body}
+
+
+class Fleet(unittest.TestCase):
+    def test_a_worker_exits_well_and_within_its_notice(self):
+        for took_s, code, expected in [(10.2, 0, []), (12, 0, ["leaving"]), (1, -15, ["leaving"])]:
+            notice = {"event": "notice", "node": "w", "began": 0, "at": took_s, "code": code}
+            self.assertEqual(broken(fleet_promises.a_notice_is_enough, notice), expected)
+
+    def test_only_a_later_mention_of_the_very_name_is_a_trace(self):
+        check, gone = fleet_promises.a_forgotten_worker_leaves_no_trace, {"event": "forgotten", "nodes": ["w-1"]}
+        mention = answer("/v1/status", problems=["gone: w-1, w-2"])
+        self.assertEqual(broken(check, mention, gone, answer("/v1/cluster", workers=[{"name": "w-12"}])), [])
+        self.assertEqual(broken(check, gone, mention), ["leaving"])
+
+    def test_a_withdrawn_token_shuts_out_its_workers(self):
+        revoked = {"event": "revoked", "node": "join-token-0", "workers": ["w-1"]}
+        for name, expected in [("w-2", []), ("w-1", ["revocation"])]:
+            view = answer("/v1/cluster", workers=[{"name": name, "state": "idle"}])
+            self.assertEqual(broken(operation_promises.a_revoked_name_stays_out, revoked, view), expected)
+
+    def test_the_signal_is_never_under_the_floor(self):
+        check = fleet_promises.the_signal_asks_for_enough_workers_to_admit
+        statuses = (answer("/v1/status", workers={"wanted": wanted}) for wanted in (3, 2))
+        self.assertEqual(broken(check, *statuses, workers_needed=3), ["signal"])
+
+
+class Sizes(unittest.TestCase):
+    def test_an_outcome_is_judged_by_the_key_of_its_size(self):
+        history = History([{"event": "run", "key": "0x01\n0x02"}])
+        keys = [history.key_set_of({"key": digest_of(key)}).get("key") for key in ("0x01", "0x02", "0x03")]
+        self.assertEqual(keys, ["0x01", "0x02", None])
+        self.assertEqual(history.first_keys["key"], "0x02")
 
 
 if __name__ == "__main__":
