@@ -43,7 +43,11 @@ const END_TO_END: &str = "tutti/end_to_end";
 /// In the third, no archive hides what the ledger loses. The last has each fault of all disks once, on each kind of ledger.
 const FAULT_RUNS: [(&str, &str); 4] = [
     ("faults", "run.py --short"),
-    ("misbehaviour", "run.py --short --trials 0 --faults workers-refuse-renamed rack-hang rack-nearly-there poison-*"),
+    (
+        "misbehaviour and churn",
+        "run.py --short --trials 0 --spot-percent 50 --faults \
+         workers-refuse-renamed rack-hang rack-nearly-there poison-* spot-notice spot-killed zone-faded",
+    ),
     (
         "faults with no archive",
         "run.py --short --no-archive --trials 0 --faults \
