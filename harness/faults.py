@@ -696,7 +696,6 @@ WORKER_FAULTS = {
     "rack-kill": partial(restart, Dealer.rack, "empty"),
     "rack-pause": partial(pause, Dealer.rack),
     **{f"spot-{how}": partial(fleet.leave, how) for how in ("notice", "killed", "vanishes")},
-    "spot-all-replaced": fleet.replace_all,
 }
 OTHER_FAULTS = {
     **{f"leader-{disk}-disk": partial(restart, Dealer.leader, disk) for disk in DISKS},
@@ -752,6 +751,7 @@ OTHER_FAULTS = {
     "revoke": operations.revoke,
     **{f"five-two-{disk}-disks": partial(lose_two_members, disk) for disk in DISKS},
     "five-outvote": outvote_three_witnesses,
+    "spot-all-replaced": fleet.replace_all,
     "spot-token-withdrawn": fleet.withdraw_token,
     **{f"zone-{how}": partial(fleet.lose_zone, how) for how in ("killed", "cut", "faded")},
     "zone-slow": fleet.slow_zone,

@@ -33,11 +33,10 @@ def new_name(dealer):
 
 def leave(how, dealer):
     """A spot worker goes with "notice", is "killed", or "vanishes": then its connections stay open, and say nothing."""
+    dealer.demand_ready()  # The other deck may just have started workers, which would not yet catch SIGTERM.
     [worker] = dealer.strike([busy_spot_worker(dealer)])
     if how == "notice":
-        began = dealer.record.now()
-        kill([worker], signal.SIGTERM)
-        dealer.record.write("notice", node=worker.name, began=began, code=worker.child.returncode)
+        give_notice(worker)
     elif how == "killed":
         kill([worker])
     else:
@@ -47,11 +46,13 @@ def leave(how, dealer):
 
 
 def replace_all(dealer):
-    """Every spot worker is killed, and the successors join before the leader can have forgotten anyone."""
-    workers = dealer.strike(spot_workers(dealer.cluster))
-    gone = [worker.name for worker in workers]
-    replace(dealer, workers)
-    demand_forgotten(dealer, gone)
+    """One spot worker gets notice, all the others are killed, and their successors join at once."""
+    with dealer.workers_lock:
+        workers = dealer.strike(spot_workers(dealer.cluster))
+        gone = [worker.name for worker in workers]
+        give_notice(busy_spot_worker(dealer))
+        replace(dealer, workers)
+        demand_forgotten(dealer, gone)
 
 
 def withdraw_token(dealer):
@@ -79,6 +80,12 @@ def withdraw_token(dealer):
         dealer.view()
         worker.set_flag("join-token-file", usual_file)
         replace(dealer, [worker])
+
+
+def give_notice(worker):
+    began = worker.record.now()
+    kill([worker], signal.SIGTERM)
+    worker.record.write("notice", node=worker.name, began=began, code=worker.child.returncode)
 
 
 def replace(dealer, workers):

@@ -46,7 +46,7 @@ const FAULT_RUNS: [(&str, &str); 4] = [
     (
         "misbehaviour and churn",
         "run.py --short --trials 0 --spot-percent 50 --faults \
-         workers-refuse-renamed rack-hang rack-nearly-there poison-* spot-notice spot-killed zone-faded",
+         workers-refuse-renamed rack-hang rack-nearly-there poison-* spot-all-replaced zone-faded",
     ),
     (
         "faults with no archive",
