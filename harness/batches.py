@@ -114,6 +114,7 @@ class Supply:
     def refusable(self, random):
         """A batch that must not be saved, and the length to claim for it."""
         body = self.last.body
+        count = 2**32 - (3 if body.startswith(NOTE, COUNT_AT) else 2)  # A batch with a note has 2^32 - 2 there already.
         kind, flaw, body, length = random.choice([
             ("malformed", "empty", b"", None),
             ("malformed", "noise", random.randbytes(random.randrange(1, len(body))), None),
@@ -123,7 +124,7 @@ class Supply:
             ("foreign", "another circuit", body[:8] + b"random".ljust(16, b"\0") + body[24:], None),
             ("foreign", "another chain", body[:24] + random.randbytes(8) + body[32:], None),
             ("oversized", "a terabyte", body[:4096], 1 << 40),
-            ("miscounted", "2^32 - 2 payments", body[:COUNT_AT] + b"\xff\xff\xff\xfe" + body[COUNT_AT + 4 :], None),
+            ("miscounted", f"{count} payments", body[:COUNT_AT] + count.to_bytes(4, "big") + body[COUNT_AT + 4 :], None),
         ])  # fmt: skip
         return self.describe(body, kind, flaw=flaw), length
 

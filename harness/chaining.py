@@ -73,7 +73,13 @@ def objection(history, upload, outcome, last_proof):
 
 
 def slice_of(payment, key_set):
-    """The slice that has a payment's slot. A plain slice follows each group of hash slices: see docs/payments.md."""
+    """The slice that has a payment's slot. A plain slice follows each group of hash slices: see docs/payments.md.
+
+    With a cut tree, the documents give only the slices' order, so this is a pattern for any slice but the head.
+    `promises.hash_slices_are_in_order` checks the rest.
+    """
+    if key_set.get("cut"):
+        return "[1-9][0-9]*"
     index = payment // key_set.get("per_slice", 1)
     hash_slices = key_set.get("hash_slices")
     binding = math.ceil(key_set["capacity"] * BINDING_ROWS / 2 ** key_set["rows_log2"]) if key_set.get("blobs") else 0

@@ -37,7 +37,7 @@ def make_key_sets(cluster, circuit):
         manifest = json.loads((store / "manifest.json").read_text())
         slices.append(manifest["shape"]["active"])
         arrangement = {field: manifest["params"][field] for field in ("capacity", "per_slice", "hash_slices")}
-        cluster.record.write("key-set", name=name, key=key, **arrangement)
+        cluster.record.write("key-set", name=name, key=key, cut=manifest["params"].get("cut"), **arrangement)
     return min(slices)
 
 

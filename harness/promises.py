@@ -103,6 +103,19 @@ def outcomes_belong_to_their_batches(history):
 
 
 @check
+def hash_slices_are_in_order(history):
+    """Under one set of keys, failures name one slice for each `per_slice` payments, and later slices for later ones."""
+    seen = defaultdict(set)
+    for event in history.events["outcome"]:
+        key_set, reason = history.key_set_of(event["outcome"]), event["outcome"].get("reason", "")
+        if key_set.get("cut") and (named := re.search(r"slice (\d+): payment (\d+)", reason)):
+            index, step = int(named[1]), int(named[2]) // key_set["per_slice"]
+            if any((index < i, index > i) != (step < s, step > s) for i, s in seen[key_set["name"]]):
+                yield "failures", event, f"earlier failures put this payment in another slice: {reason}"
+            seen[key_set["name"]].add((index, step))
+
+
+@check
 def every_id_has_a_sender(history):
     """An id that was never acknowledged must come from a whole upload that got no answer. So refusals saved nothing."""
     acknowledged, keys = (

@@ -74,6 +74,16 @@ class Sizes(unittest.TestCase):
         self.assertEqual(keys, ["0x01", "0x02", None])
         self.assertEqual(history.first_keys["key"], "0x02")
 
+    def test_failures_name_a_cut_trees_slices_in_order(self):
+        def judge(*places):
+            outcomes = ({"batch_id": 1, "reason": f"slice {index}: payment {slot}"} for index, slot in places)
+            status = answer("/v1/status", circuit={"params": {"cut": {"height": 21}, "per_slice": 2}})
+            events = ({"event": "outcome", "outcome": outcome} for outcome in outcomes)
+            return broken(promises.hash_slices_are_in_order, status, *events)
+
+        self.assertEqual(judge((3, 0), (6, 4), (3, 1)), [])
+        self.assertEqual(judge((3, 0), (4, 1)) + judge((3, 0), (3, 2)), ["failures"] * 2)
+
 
 if __name__ == "__main__":
     faulthandler.dump_traceback_later(TIME_S_MAX, exit=True)
