@@ -1,6 +1,7 @@
 //! Fleets that are uneven, that shrink and grow, or that are partly broken.
 
 mod common;
+mod zones;
 
 use std::time::Duration;
 
@@ -151,6 +152,7 @@ fn half_a_cluster_admits_if_it_keeps_the_cadence() {
 fn half_a_cluster_refuses_at_once_if_it_cannot_and_is_tried_again_within_a_cadence() {
     let mut scenario = halved(15.0);
     scenario.batches[1].delay = seconds(7.0);
+    scenario.config.tuning.growth_time = Duration::ZERO;
     let refused_for: Duration = run(&scenario).unwrap().batches[1].hints.iter().sum();
     assert!(refused_for > seconds(3.0) && refused_for < seconds(15.0 - 7.0), "{refused_for:?}");
 }
@@ -181,7 +183,7 @@ fn keys_that_cannot_be_fetched_by_some_workers_are_asked_of_others() {
     let full = (0..10).map(|worker| Fault::FillDisk { target: Target::Worker(worker), length: seconds(2000.0) });
     let broken = full.chain((10..15).map(|worker| kill(worker, 2000.0)));
     let mut scenario = with(Scenario::calm(0, 64, 16, Machines::SMALL, 3), 1, 0.01, broken);
-    scenario.config.tuning.key_copies = 2;
+    scenario.config.tuning.key_copies = Some(2);
     let waits = waits(&run(&scenario).unwrap());
     assert!(waits[1] < 2.0 * scenario.config.tuning.absence_max.as_secs_f64(), "{waits:?}");
 }

@@ -56,6 +56,13 @@ fn a_queue_has_a_due_batch_again_in_the_next_cadence() {
 }
 
 #[test]
+fn one_late_batch_does_not_put_off_the_due_time_of_the_next() {
+    let often = QueueSettings { cadence_s: Some(20), ..URGENT };
+    let waits = waits(&queues(&[(often, &[6.0, 20.0]), (USUAL, &[19.0])]));
+    assert!(waits[1] < 1.1, "{waits:?}");
+}
+
+#[test]
 fn an_upload_that_is_not_saved_does_not_use_up_the_reservation() {
     let scenario = queues(&[(USUAL, &[0.0]), (URGENT, &[2.0])]);
     let waits = waits(&with(scenario, 0, 1.9, [Fault::FillStore { length: seconds(0.2) }]));
@@ -101,7 +108,7 @@ fn backlogs_take_turns() {
 #[test]
 fn a_batch_that_cannot_end_yet_lets_others_pass() {
     let mut scenario = queues(&[(USUAL, &[0.0]), (USUAL, &[0.2])]);
-    scenario.config.tuning.key_copies = 1;
+    scenario.config.tuning.key_copies = Some(1);
     scenario.keys[0].srs = 1;
     let unable = Fault::Unable { target: Target::Worker(0), keys: 0, length: seconds(30.0), is_quiet: false };
     let hidden = Fault::HideKeys { keys: 0, length: seconds(30.0) };
@@ -113,7 +120,7 @@ fn a_batch_that_cannot_end_yet_lets_others_pass() {
 #[test]
 fn workers_that_wait_for_a_slow_one_go_on_with_another_queue() {
     let mut scenario = queues(&[(USUAL, &[0.0]), (USUAL, &[0.1])]);
-    scenario.config.tuning.key_copies = 1;
+    scenario.config.tuning.key_copies = Some(1);
     scenario.keys[1] = Keys { srs: 1, ..Keys::even(SLICES / 2) };
     let unable = Fault::Unable { target: Target::Worker(0), keys: 1, length: seconds(60.0), is_quiet: false };
     let waits = waits(&with(scenario, 0, 0.0, [unable, slow(0, 5.0, 60.0)]));
