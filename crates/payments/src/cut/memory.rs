@@ -3,8 +3,11 @@
 //! The `k`th payment of a batch, from 0, debits at time `2k + 1` and credits at time `2k + 2`. Each of those is an
 //! *access*: it reads an entry as it was last written, and writes it again. The batch's start writes at time 0.
 
+use rustc_hash::FxHashMap;
+use tutti_kernels::{Formula, running_product};
+
 use super::Cut;
-use crate::field::hash;
+use crate::field::{hash, over_radix, radix};
 use crate::payment::shifted;
 use crate::tree::Place;
 use crate::{DEPTH, Payment, PaymentField};
@@ -18,6 +21,7 @@ pub(crate) const GAPS_SHIFT: u32 = 160;
 pub(crate) const REAL_SHIFT: u32 = GAPS_SHIFT + 2 * TIME_BITS_MAX;
 /// How many words each hash of [`absorb`] takes, beside the hash before it.
 pub(crate) const WORDS_PER_HASH: usize = 4;
+const TUPLES_PER_ROW: usize = 8;
 
 /// How many times make a word. The word is below the field's order, so it has one reading.
 pub(crate) fn times_per_word<F: PaymentField>(time_bits: u32) -> usize {
@@ -97,23 +101,23 @@ pub(crate) struct Change<F> {
     pub new: F,
 }
 
-impl<F: PaymentField> Change<F> {
-    /// The batch's end reads the last value, and its start wrote the first.
-    pub fn tuples(self, entry: u32) -> [[F; 2]; 2] {
-        [[tag(entry, self.time.into()), self.new], [tag(entry, 0), self.old]]
-    }
-}
-
 /// The entries, as far as a batch has come.
 pub(crate) struct Memory<F> {
     pub cut: Cut,
     pub entries: Vec<Change<F>>,
     pub clock: Clock<F>,
+    /// Whether each branch has an entry that is touched.
+    touched: Vec<bool>,
 }
 
 impl<F: PaymentField> Memory<F> {
     pub fn new(cut: Cut) -> Self {
-        Memory { cut, entries: vec![Change::default(); cut.entries()], clock: Clock::default() }
+        Memory {
+            cut,
+            entries: vec![Change::default(); cut.entries()],
+            clock: Clock::default(),
+            touched: vec![false; cut.branches()],
+        }
     }
 
     /// Makes the accesses of some payments, which have these [`values`], and gives the clock after each too.
@@ -136,6 +140,7 @@ impl<F: PaymentField> Memory<F> {
         let change = &mut self.entries[entry];
         if change.time == 0 {
             (change.old, change.new) = (old, old);
+            self.touched[entry >> self.cut.branch_log2] = true;
         }
         let access = Access { entry: entry as u32, gap: self.clock.time - change.time, old: change.new, new };
         self.clock.time += 1;
@@ -149,8 +154,7 @@ impl<F: PaymentField> Memory<F> {
 
     /// The branches that have an entry which is touched.
     pub fn touched_branches(&self) -> impl Iterator<Item = usize> {
-        let branches = self.entries.chunks(self.cut.entries_per_branch()).enumerate();
-        branches.filter(|(_, entries)| entries.iter().any(|entry| entry.time > 0)).map(|(branch, _)| branch)
+        (0..self.touched.len()).filter(|&branch| self.touched[branch])
     }
 
     /// For each branch, the hash of its entries' last times.
@@ -159,8 +163,17 @@ impl<F: PaymentField> Memory<F> {
             let append = |word, entry: &Change<F>| word << time_bits | F::BigInt::from(entry.time);
             F::from_bigint(entries.iter().fold(F::BigInt::default(), append)).expect("a word is below the order")
         };
-        let words = |branch: &[Change<F>]| branch.chunks(times_per_word::<F>(time_bits)).map(word).collect();
-        absorb(&Vec::from_iter(self.entries.chunks(self.cut.entries_per_branch()).map(words)))
+        // Branches that are untouched have one hash, and in a tree with few accounts they are most.
+        let (mut lists, mut places) = (Vec::new(), FxHashMap::default());
+        let place = |(number, branch): (usize, &[Change<F>])| {
+            *places.entry(self.touched[number].then_some(number)).or_insert_with(|| {
+                lists.push(branch.chunks(times_per_word::<F>(time_bits)).map(word).collect());
+                lists.len() - 1
+            })
+        };
+        let places = Vec::from_iter(self.entries.chunks(self.cut.entries_per_branch()).enumerate().map(place));
+        let hashes = absorb(&lists);
+        places.into_iter().map(|place| hashes[place]).collect()
     }
 
     /// An account beyond the entries wraps round. Its payment is invalid, and it is for a worker to say so.
@@ -192,12 +205,51 @@ impl<F: PaymentField> Products<F> {
         Products { r, s: hash(r, r), reads: F::ONE, writes: F::ONE }
     }
 
-    /// Takes in reads and writes, in turns.
-    pub fn multiply(&mut self, tuples: &[[F; 2]]) {
-        for &[read, write] in tuples.as_chunks().0 {
-            let [read, write] = [read, write].map(|[tag, value]| self.r + tag + self.s * value);
-            self.reads *= read;
-            self.writes *= write;
+    /// Takes in some reads and writes.
+    pub fn multiply(&mut self, Tuples { reads, writes }: &Tuples<F>) {
+        self.reads *= self.product(&reads.0, &reads.1);
+        self.writes *= self.product(&writes.0, &writes.1);
+    }
+
+    /// That of some tuples' fingerprints. Each row of a formula takes several, so that little is left to multiply after it.
+    fn product(&self, tags: &[F], values: &[F]) -> F {
+        let (rows, radix) = (tags.len() / TUPLES_PER_ROW, radix::<F>());
+        let rest = (rows * TUPLES_PER_ROW..tags.len()).map(|k| tags[k] * radix + values[k] * self.s + self.r).product();
+        if rows == 0 {
+            return rest;
+        }
+        let (formula, mut products) = (Formula::new(rows), vec![F::ZERO; rows]);
+        let fingerprints = (0..TUPLES_PER_ROW).map(|k| {
+            let [tag, value] = [tags, values].map(|all| formula.column(&all[k * rows..][..rows]));
+            tag * radix + value * self.s + self.r
+        });
+        fingerprints.fold(formula.constant(F::ONE), |product, fingerprint| product * fingerprint).store(&mut products);
+        running_product(&mut products) * rest
+    }
+}
+
+/// Reads and writes that wait for the challenge, as columns for vector lanes: the tags [`over_radix`], and the values.
+#[derive(Default)]
+pub(crate) struct Tuples<F> {
+    reads: (Vec<F>, Vec<F>),
+    writes: (Vec<F>, Vec<F>),
+}
+
+impl<F: PaymentField> Tuples<F> {
+    /// The access must be one that a [`Memory`] made at the time `now`.
+    pub fn push_access(&mut self, Access { entry, gap, old, new }: Access<F>, now: u32) {
+        self.push(entry, [(now - gap - 1, old), (now, new)]);
+    }
+
+    /// The batch's end reads the last value, and its start wrote the first.
+    pub fn push_change(&mut self, entry: u32, Change { time, old, new }: Change<F>) {
+        self.push(entry, [(time, new), (0, old)]);
+    }
+
+    fn push(&mut self, entry: u32, read_and_write: [(u32, F); 2]) {
+        for ((tags, values), (time, value)) in [&mut self.reads, &mut self.writes].into_iter().zip(read_and_write) {
+            tags.push(over_radix(u64::from(entry) + (u64::from(time) << TIME_SHIFT)));
+            values.push(value);
         }
     }
 }
