@@ -8,6 +8,7 @@ import threading
 from collections.abc import Iterator
 from dataclasses import dataclass
 from pathlib import Path
+from random import Random
 
 import blobs
 
@@ -43,11 +44,16 @@ class Batch:
         return [*signatures[:2], len(self.body) - END_BYTES - 64, len(self.body) - END_BYTES - 32]
 
 
-def generated(tutti, folder, keys, seed):
-    """Fresh batches for ever, each following on from the last. `folder` keeps the generator's state."""
-    out = Path(folder) / "next-batch"
+def generated(tutti, folder, keys, seed, fills=()):
+    """Fresh batches for ever, each following on from the last. `folder` keeps the generator's state.
+
+    Each batch is full, unless there are `fills` to draw its count of payments from.
+    """
+    out, random = Path(folder) / "next-batch", Random(seed)
     for n in itertools.count():
         flags = [f"--dir={folder}", f"--keys={keys}", f"--seed={seed * 1_000_000 + n}", f"--out={out}"]
+        if fills:
+            flags.append(f"--fill={random.choice(fills)}")
         made = subprocess.run([tutti, "generate", *flags], capture_output=True, text=True, start_new_session=True)
         if made.returncode:
             raise RuntimeError(f"tutti generate failed: {made.stderr}")
@@ -108,6 +114,7 @@ class Supply:
     def refusable(self, random):
         """A batch that must not be saved, and the length to claim for it."""
         body = self.last.body
+        count = 2**32 - (3 if body.startswith(NOTE, COUNT_AT) else 2)  # A batch with a note has 2^32 - 2 there already.
         kind, flaw, body, length = random.choice([
             ("malformed", "empty", b"", None),
             ("malformed", "noise", random.randbytes(random.randrange(1, len(body))), None),
@@ -117,7 +124,7 @@ class Supply:
             ("foreign", "another circuit", body[:8] + b"random".ljust(16, b"\0") + body[24:], None),
             ("foreign", "another chain", body[:24] + random.randbytes(8) + body[32:], None),
             ("oversized", "a terabyte", body[:4096], 1 << 40),
-            ("miscounted", "2^32 - 2 payments", body[:COUNT_AT] + b"\xff\xff\xff\xfe" + body[COUNT_AT + 4 :], None),
+            ("miscounted", f"{count} payments", body[:COUNT_AT] + count.to_bytes(4, "big") + body[COUNT_AT + 4 :], None),
         ])  # fmt: skip
         return self.describe(body, kind, flaw=flaw), length
 
