@@ -80,6 +80,7 @@ Tutti cuts one Plonk circuit into *slices*, which *workers* prove and a *leader*
 | [A worker with many slices sends sums, and keeps the parts](grouped-replies.md) | a machine's bytes grew with its cores | a lost worker's unsent sums are computed again |
 | [Setup picks the size of a slice](shape.md) | the keys fix it for good, and nobody could guess it | a model to fit again when the prover changes |
 | [The verified proof decides who was wrong](wrong-replies.md) | of two workers that disagree, either may be | a batch with a wrong commitment takes twice as long |
+| [One state machine says whose fault a crash is](inquiry.md) | over twenty bugs came of that question, and its states had no names | it saves no lines, and two waits must stay |
 | [Keys change without a restart](changing-keys.md) | restarts made a proof of 0.4 s wait 12 s | workers keep several sets of keys open |
 | [A tick waits until the links have been read, and is followed by a rest](slow-ticks.md) | slow ticks crowded out reports, so sound workers looked dead | a busy leader finds a stopped worker later |
 | [One pure scheduler has its own thread, with the links and the combiner on others](leader-scale.md) | one thread did TLS, decoding and scheduling for every report | the leader's work is spread, and is no less |
