@@ -46,7 +46,7 @@ pub(crate) fn check_entries(entries: &BTreeMap<Key, Bytes>) -> Result<(), Error>
     if entries.contains_key(OLD_PROGRESS) {
         return Err(Error::OlderFormat);
     }
-    entries.get(FORMAT).map_or(Ok(()), |sealed| check(decode(FORMAT, sealed)?))
+    entries.get(FORMAT).map_or(Ok(()), |checksummed| check(decode(FORMAT, checksummed)?))
 }
 
 impl Ledger {

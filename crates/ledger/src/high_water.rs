@@ -13,9 +13,9 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 use tokio::time::{Instant, timeout_at};
 
+use crate::checksummed::Checksummed;
 use crate::revision::Revision;
 use crate::schema::{LastRestore, decode, encode};
-use crate::sealed::Sealed;
 use crate::{Digest, LastIds};
 
 /// How long an answer waits for the mark to reach the disk. A slower write goes on behind it.
@@ -40,7 +40,7 @@ pub struct HighWater {
 
 #[derive(Default)]
 struct State {
-    mark: Sealed<Mark>,
+    mark: Checksummed<Mark>,
     /// How often the mark has moved.
     moves: u64,
     /// How many of those moves are in the file. While that is fewer, one thread is writing it.
@@ -63,7 +63,7 @@ impl HighWater {
     /// The mark that `path` holds for this verifying key, or else a blank one.
     pub fn open(path: &Path, key: Digest) -> Self {
         let file = MarkFile { path: path.into(), key };
-        let mark = Sealed::new(&file.load_or_blank());
+        let mark = Checksummed::new(&file.load_or_blank());
         Self { state: watch::Sender::new(State { mark, ..State::default() }), file: Some(Arc::new(file)) }
     }
 
@@ -88,7 +88,7 @@ impl HighWater {
             let mut mark = state.mark(self.file.as_deref());
             let has_moved = mark.merge(seen) || state.mark.get().is_none();
             if has_moved {
-                state.mark = Sealed::new(&mark);
+                state.mark = Checksummed::new(&mark);
                 needs_writer = state.moves_saved == state.moves;
                 state.moves += 1;
                 state.writing_since.get_or_insert_with(Instant::now);

@@ -151,7 +151,7 @@ impl Ledger {
                 entries.extend(self.read_again(&key).await?.map(|value| (key.clone(), value)));
             }
             let missing = || Error::Damaged(format!("an outcome of `{queue}` between {id} and {last} is missing"));
-            outcomes.push((next, schema::unseal(&key, &entries.remove(&key).ok_or_else(missing)?)?));
+            outcomes.push((next, schema::verify_checksum(&key, &entries.remove(&key).ok_or_else(missing)?)?));
         }
         Ok(outcomes)
     }

@@ -73,7 +73,7 @@ impl Ledger {
     async fn scrub_replica(&self, replica: usize) -> Result<Vec<Item>, Error> {
         let (mut damaged, mut census) = (Vec::new(), Census::default());
         let expected = self.expected_progress().await?;
-        for keys in schema::sealed() {
+        for keys in schema::checksummed_keys() {
             let note = |page: Entries| {
                 damaged.extend(unsound(&page).cloned().map(Item::Value));
                 page.iter().for_each(|(key, _)| census.note(key));
@@ -156,7 +156,10 @@ impl Ledger {
         for (key, value) in entries {
             // Transactions check keys such as `seat`, so a replica with a bad copy of one has begun to
             // diverge from the others. That must stay an error until the member is restarted.
-            if self.store.replicas() > 1 && schema::is_never_checked(key) && schema::unseal(key, value).is_err() {
+            if self.store.replicas() > 1
+                && schema::is_never_checked(key)
+                && schema::verify_checksum(key, value).is_err()
+            {
                 *value = self.value_from_replicas(key).await?.unwrap_or_default();
             }
         }
@@ -167,7 +170,9 @@ impl Ledger {
         let fence = self.present_fence().await?;
         let reads = (0..self.store.replicas()).map(|replica| self.store.read_replica(replica, only(key), 1));
         let mut copies = join_all(reads).await.into_iter().flatten().flatten();
-        let Some((_, good)) = copies.find(|(key, value)| schema::unseal(key, value).is_ok()) else { return Ok(None) };
+        let Some((_, good)) = copies.find(|(key, value)| schema::verify_checksum(key, value).is_ok()) else {
+            return Ok(None);
+        };
         if schema::is_written_once(key) {
             self.rewrite(&fence, key, &good).await;
         }
@@ -243,7 +248,7 @@ impl Ledger {
 
 /// The keys whose values fail their checksums.
 fn unsound(entries: &Entries) -> impl Iterator<Item = &Key> {
-    entries.iter().filter(|(key, value)| schema::unseal(key, value).is_err()).map(|(key, _)| key)
+    entries.iter().filter(|(key, value)| schema::verify_checksum(key, value).is_err()).map(|(key, _)| key)
 }
 
 fn is_body(chunks: &Entries, record: Record) -> bool {

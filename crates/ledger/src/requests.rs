@@ -98,8 +98,8 @@ impl Ledger {
         }
         let page = std::mem::take(&mut loose.page);
         let Some((first, _)) = page.first() else { return Ok(None) };
-        let (pack, sealed) = self.sealed_pack_for(queue, hash_in(first)?).await?;
-        let mut packing = Packing { queue: queue.into(), pack: sealed, loose: Vec::new() };
+        let (pack, checksummed) = self.checksummed_pack_for(queue, hash_in(first)?).await?;
+        let mut packing = Packing { queue: queue.into(), pack: checksummed, loose: Vec::new() };
         for (key, value) in page {
             if pack.covers(hash_in(&key)?) {
                 decode::<Request>(&key, &value)?;
@@ -113,11 +113,11 @@ impl Ledger {
 
     /// The pack whose range has this hash. It is an error if that one is missing and another is not.
     pub(crate) async fn pack_for(&self, queue: &str, hash: Digest) -> Result<Pack, Error> {
-        Ok(self.sealed_pack_for(queue, hash).await?.0)
+        Ok(self.checksummed_pack_for(queue, hash).await?.0)
     }
 
     /// As [`Ledger::pack_for`], with the bytes that it was decoded from.
-    async fn sealed_pack_for(&self, queue: &str, hash: Digest) -> Result<(Pack, Bytes), Error> {
+    async fn checksummed_pack_for(&self, queue: &str, hash: Digest) -> Result<(Pack, Bytes), Error> {
         let all = schema::packs(queue);
         if self.read_first(all.clone(), 1).await?.is_empty() {
             return Ok((Pack::empty(), encode(&Pack::empty())));

@@ -5,7 +5,7 @@
 
 use std::collections::BTreeSet;
 
-use crate::schema::{self, seal, unseal};
+use crate::schema::{self, append_checksum, verify_checksum};
 use crate::store::Transaction;
 use crate::{Error, Ledger};
 
@@ -20,13 +20,13 @@ impl Ledger {
             let advice = "to shut out more, rotate the authorities";
             return Err(Error::Refused(format!("{REVOKED_MAX} workers are revoked already; {advice}")));
         }
-        Ok(Transaction::default().put(schema::revocation(worker), seal(&[])))
+        Ok(Transaction::default().put(schema::revocation(worker), append_checksum(&[])))
     }
 
     /// Every name that has been revoked.
     pub async fn revoked(&self) -> Result<BTreeSet<String>, Error> {
         let entries = self.read_all(schema::revocations()).await?;
         let name_in = |key: &str| key.split_once('/').map_or(key, |(_, name)| name).to_owned();
-        entries.iter().map(|(key, value)| unseal(key, value).map(|_| name_in(key))).collect()
+        entries.iter().map(|(key, value)| verify_checksum(key, value).map(|_| name_in(key))).collect()
     }
 }

@@ -14,6 +14,7 @@ use bytes::Bytes;
 use serde::de::DeserializeOwned;
 
 use crate::archive::Freshness;
+use crate::checksummed::Checksummed;
 use crate::high_water::Mark;
 use crate::reads::{ByQueue, by_queue};
 use crate::revision::Revision;
@@ -21,7 +22,6 @@ use crate::schema::{
     self, BINDING, Binding, FORMAT, HALT, IMPORTING, OLD_PROGRESS, RESTORE, REVISION, SEAT, Seat, Standing, decode,
     encode,
 };
-use crate::sealed::Sealed;
 use crate::store::{Key, Transaction, only};
 use crate::{Error, Halt, LastIds, Ledger, format};
 
@@ -49,7 +49,7 @@ impl Ledger {
 
     /// Halts the ledger if it is behind `mark`. Otherwise returns its standings, and the mark that it has reached.
     async fn check_against(&self, mark: &Mark) -> Result<(ByQueue<Standing>, Mark), Error> {
-        let before = Sealed::new(mark);
+        let before = Checksummed::new(mark);
         self.check_keys_against(&self.progress_keys().await?, mark, &before).await
     }
 
@@ -58,10 +58,10 @@ impl Ledger {
         &self,
         progress_keys: &ProgressKeys,
         mark: &Mark,
-        before: &Sealed<Mark>,
+        before: &Checksummed<Mark>,
     ) -> Result<(ByQueue<Standing>, Mark), Error> {
         // A read may take seconds, and a halt is for good. So the mark must be the same after each as it was before.
-        let check_mark = || match Sealed::new(mark) == *before {
+        let check_mark = || match Checksummed::new(mark) == *before {
             true => Ok(()),
             false => Err(Error::Unavailable("a bit has flipped in this coordinator's memory".into())),
         };
@@ -160,7 +160,7 @@ impl ProgressKeys {
     pub fn check_readable(&self) -> Result<(), Error> {
         format::check_entries(&self.0)?;
         let mut shared = self.0.iter().filter(|&(key, _)| !schema::standings().contains(key));
-        shared.try_for_each(|(key, value)| schema::unseal(key, value).map(drop))
+        shared.try_for_each(|(key, value)| schema::verify_checksum(key, value).map(drop))
     }
 
     /// How far the ledger has got.

@@ -5,19 +5,22 @@
 
 use bytes::Bytes;
 
-use crate::schema::{self, unseal};
+use crate::schema::{self, verify_checksum};
 use crate::{Error, Ledger};
 
 impl Ledger {
     /// The key that [`crate::Term::keep_verifying_key`] was given with this digest.
     pub async fn verifying_key(&self, digest: &str) -> Result<Option<Bytes>, Error> {
         let key = schema::verifying_key(digest);
-        self.get(&key).await?.map(|sealed| unseal(&key, &sealed)).transpose()
+        self.get(&key).await?.map(|checksummed| verify_checksum(&key, &checksummed)).transpose()
     }
 
     /// Every such key, after its digest, in the order of the digests.
     pub(crate) async fn verifying_keys(&self) -> Result<Vec<(String, Bytes)>, Error> {
         let entries = self.read_all(schema::verifying_keys()).await?;
-        entries.iter().map(|(key, sealed)| Ok((schema::last_part(key).into(), unseal(key, sealed)?))).collect()
+        entries
+            .iter()
+            .map(|(key, checksummed)| Ok((schema::last_part(key).into(), verify_checksum(key, checksummed)?)))
+            .collect()
     }
 }

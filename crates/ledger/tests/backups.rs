@@ -107,10 +107,10 @@ impl Rig {
 
     /// Loses one more change, and has a coordinator notice.
     async fn halt(&self) {
-        let (before, witness) = (self.entries(), self.ledger());
-        witness.campaign("a", "").await.revoke("lost").await.unwrap();
+        let (before, observer) = (self.entries(), self.ledger());
+        observer.campaign("a", "").await.revoke("lost").await.unwrap();
         self.go_back_to(before);
-        assert!(matches!(witness.all_progress().await, Err(Error::WentBack(_))));
+        assert!(matches!(observer.all_progress().await, Err(Error::WentBack(_))));
     }
 
     /// Starts a backup, and holds it up before it reads this key. It goes on when the sender is dropped.

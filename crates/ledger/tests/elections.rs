@@ -96,14 +96,14 @@ async fn no_epoch_is_used_twice_whichever_of_its_two_copies_is_lost() {
 #[tokio::test(start_paused = true)]
 async fn a_seat_that_was_written_with_no_bid_keeps_its_epoch() {
     // As an earlier release leaves the ledger.
-    let resigned = Transaction::default().put("seat", sealed(&[0, 7]));
+    let resigned = Transaction::default().put("seat", checksummed(&[0, 7]));
     assert_eq!(epoch_after(resigned.clone()).await, Some(8));
     assert_eq!(epoch_after(resigned.delete(only("seat/epoch"))).await, Some(8));
     // A restore at epoch 9 has skipped no ids, and its seat is damaged.
-    let restored = Transaction::default().put("progress/restore", sealed(&[9, 0])).put("seat", Bytes::new());
+    let restored = Transaction::default().put("progress/restore", checksummed(&[9, 0])).put("seat", Bytes::new());
     assert_eq!(epoch_after(restored).await, Some(10));
 }
 
-fn sealed(record: &[u8]) -> Bytes {
+fn checksummed(record: &[u8]) -> Bytes {
     [record, &digest(record)[..8]].concat().into()
 }

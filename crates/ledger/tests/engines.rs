@@ -105,8 +105,8 @@ async fn a_transaction_is_all_or_nothing(store: Arc<dyn Store>) {
 }
 
 async fn a_transaction_whose_keys_have_changed_is_refused(store: Arc<dyn Store>) {
-    let sealed = Transaction::default().delete(only("b")).put("c", "x".into()).sealed();
-    let [mut moved, mut grown] = [sealed.clone(), sealed];
+    let checksummed = Transaction::default().delete(only("b")).put("c", "x".into()).checksummed();
+    let [mut moved, mut grown] = [checksummed.clone(), checksummed];
     (moved.puts[0].0, grown.deletes[0].end) = ("a".into(), "c\0".into());
     for damaged in [moved, grown] {
         assert!(store.commit(damaged).await.is_err_and(|error| error.to_string().contains("was damaged")));

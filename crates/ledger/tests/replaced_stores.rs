@@ -232,8 +232,8 @@ async fn a_restore_after_one_with_a_fast_clock_is_not_halted_and_reuses_no_id() 
     for last in [2, 3] {
         for rig in Rig::both().await {
             // A restore's epoch is its clock, unless it finds a higher one. This is a vacant seat with a very high one.
-            let seal = |bytes: Vec<u8>| Bytes::from([&bytes, &tutti_ledger::digest(&bytes)[..8]].concat());
-            let [seat, restoring] = [postcard::to_stdvec(&(0u8, 1u64 << 50)).unwrap(), vec![0]].map(seal);
+            let append_checksum = |bytes: Vec<u8>| Bytes::from([&bytes, &tutti_ledger::digest(&bytes)[..8]].concat());
+            let [seat, restoring] = [postcard::to_stdvec(&(0u8, 1u64 << 50)).unwrap(), vec![0]].map(append_checksum);
             rig.replace(vec![("seat".into(), seat), ("binding".into(), restoring)]);
             rig.restore_in_place(true, 2).await;
             rig.assert_next_id(3).await;

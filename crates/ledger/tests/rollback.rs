@@ -242,8 +242,8 @@ async fn a_mark_that_has_waited_for_a_slow_disk_is_still_saved() {
 async fn a_lost_cancel_is_noticed_however_far_the_ledger_has_grown_since() {
     for is_lost in [false, true] {
         let rig = Rig::new().await;
-        let witness = rig.forgetful();
-        witness.campaign("a", "").await.cancel(QUEUE, 1).await.unwrap();
+        let observer = rig.forgetful();
+        observer.campaign("a", "").await.cancel(QUEUE, 1).await.unwrap();
         if is_lost {
             rig.go_back();
         }
@@ -251,7 +251,7 @@ async fn a_lost_cancel_is_noticed_however_far_the_ledger_has_grown_since() {
         for _ in 0..30_010 {
             term.revoke("worker").await.unwrap();
         }
-        assert_eq!(matches!(witness.progress(QUEUE).await, Err(Error::WentBack(_))), is_lost);
+        assert_eq!(matches!(observer.progress(QUEUE).await, Err(Error::WentBack(_))), is_lost);
     }
 }
 
@@ -374,18 +374,18 @@ async fn a_rival_that_waited_in_a_backup_is_in_doubt_and_so_are_those_behind_it(
 #[tokio::test]
 async fn the_batches_behind_one_whose_body_a_restore_lacks_are_in_doubt() {
     let rig = Rig::new().await;
-    let witness = rig.forgetful();
+    let observer = rig.forgetful();
     for job in 2..=3 {
-        accept(&witness, job).await;
+        accept(&observer, job).await;
     }
     let bodies = || rig.store.scan("body/".into().."body0".into(), usize::MAX);
     let (mut old, second_body) = (rig.store.scan("a".into().."z".into(), usize::MAX), bodies().remove(1));
     old.retain(|entry| *entry != second_body);
-    lead(&witness, "a", "").await.revoke("worker").await.unwrap();
+    lead(&observer, "a", "").await.revoke("worker").await.unwrap();
     rig.replace(old);
-    restore_as_advised(&rig, witness.bind(KEY).await).await;
+    restore_as_advised(&rig, observer.bind(KEY).await).await;
     for (id, is_in_doubt) in [(1, Some(false)), (2, None), (3, Some(true))] {
-        assert_eq!(witness.batch(QUEUE, id).await.unwrap().map(|batch| batch.is_in_doubt()), is_in_doubt);
+        assert_eq!(observer.batch(QUEUE, id).await.unwrap().map(|batch| batch.is_in_doubt()), is_in_doubt);
     }
 }
 

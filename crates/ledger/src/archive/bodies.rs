@@ -11,7 +11,7 @@ use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
 use tokio::sync::RwLock;
 
-use super::{CALLS_IN_FLIGHT, Fault, Shelf, hex, missing, seal};
+use super::{CALLS_IN_FLIGHT, Fault, Shelf, append_checksum, hex, missing};
 use crate::{Batch, Digest, QueueName, Seed};
 
 const FOLDER: &str = "bodies";
@@ -88,7 +88,7 @@ impl Parts {
         let path = self.name.list_path(batch.digest);
         let write_list = async {
             let _writing = self.deleting.read().await;
-            self.archive.put(&path, seal(&path, &list)).await
+            self.archive.put(&path, append_checksum(&path, &list)).await
         };
         let write_all = |parts: Vec<(Digest, Bytes)>| {
             let writes = stream::iter(parts).map(|(digest, part)| self.write(digest, part));

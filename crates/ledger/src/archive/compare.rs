@@ -17,13 +17,13 @@ use std::time::Duration;
 use tokio::time::{Instant, sleep};
 
 use super::{Archive, Entry, Fault, Tail};
+use crate::checksummed::Checksummed;
 use crate::high_water::Mark;
 use crate::reads::ByQueue;
 use crate::rollback::ProgressKeys;
 use crate::schema::{
     self, ARCHIVE_BEHIND, ARCHIVE_SLOT, BINDING, Binding, IMPORTING, RESTORED_FROM, REVISION, Standing,
 };
-use crate::sealed::Sealed;
 use crate::store::{Transaction, only};
 use crate::{Error, Ledger};
 
@@ -126,7 +126,7 @@ impl Ledger {
         let mut unarchived: Option<(ByQueue<Standing>, Mark)> = None;
         loop {
             let mark = self.high_water.mark();
-            let before = Sealed::new(&mark);
+            let before = Checksummed::new(&mark);
             let (mut verdict, mut keys) = self.compare(archive, freshness).await?;
             // An old probe may not show what the store lacks, and the mark would then halt a ledger that can be mended.
             if keys.mark()?.revision.number < mark.revision.number {

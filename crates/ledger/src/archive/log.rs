@@ -7,7 +7,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tutti_protocol::LedgerId;
 
-use super::{Fault, Shelf, hex, missing, number_in, seal, unseal};
+use super::{Fault, Shelf, append_checksum, hex, missing, number_in, verify_checksum};
 use crate::Digest;
 use crate::high_water::Mark;
 use crate::revision::Revision;
@@ -48,8 +48,8 @@ pub struct Tail {
 
 impl Entry {
     /// The object for `slot`.
-    pub fn sealed(&self, slot: u64) -> Bytes {
-        seal(&path(slot), &(FORMAT, self))
+    pub fn checksummed(&self, slot: u64) -> Bytes {
+        append_checksum(&path(slot), &(FORMAT, self))
     }
 }
 
@@ -70,7 +70,7 @@ impl Shelf {
         open(slot, &self.get_bytes(&path(slot)).await?.ok_or_else(|| missing(&path(slot)))?)
     }
 
-    /// Writes a [sealed](Entry::sealed) entry. If that succeeds, no other entry has had this slot or a later one.
+    /// Writes a [checksummed](Entry::checksummed) entry. If that succeeds, no other entry has had this slot or a later one.
     pub(crate) async fn append(&self, slot: u64, entry: Bytes) -> Result<(), Fault> {
         if !self.create(&path(slot), entry).await? {
             return Err(Fault::Overtaken);
@@ -107,8 +107,8 @@ impl Shelf {
 }
 
 fn open(slot: u64, object: &Bytes) -> Result<Entry, Fault> {
-    match unseal::<u32>(&path(slot), object)? {
-        FORMAT => Ok(unseal::<(u32, Entry)>(&path(slot), object)?.1),
+    match verify_checksum::<u32>(&path(slot), object)? {
+        FORMAT => Ok(verify_checksum::<(u32, Entry)>(&path(slot), object)?.1),
         _ => Err(Fault::NewerFormat),
     }
 }

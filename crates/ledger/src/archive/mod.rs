@@ -137,11 +137,11 @@ pub(crate) async fn within<T>(time_max: Duration, call: impl Future<Output = Res
 }
 
 /// The object to store under `path`.
-fn seal(path: &str, value: &impl Serialize) -> Bytes {
+fn append_checksum(path: &str, value: &impl Serialize) -> Bytes {
     encode(&(path, value))
 }
 
-fn unseal<T: DeserializeOwned>(path: &str, object: &Bytes) -> Result<T, Fault> {
+fn verify_checksum<T: DeserializeOwned>(path: &str, object: &Bytes) -> Result<T, Fault> {
     let value = decode::<(String, T)>(path, object).ok().filter(|(written_as, _)| written_as == path);
     value.map(|(_, value)| value).ok_or_else(|| Fault::Damaged(format!("{path} does not match its checksum")))
 }

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 
 use super::state::without_seeds;
-use super::{Archive, Fault, hex, missing, seal, within};
+use super::{Archive, Fault, append_checksum, hex, missing, within};
 use crate::schema;
 use crate::store::{Key, only};
 use crate::{BatchId, Error, Ledger};
@@ -49,7 +49,7 @@ impl Ledger {
                 return Ok(());
             }
             segment.extend(entries);
-            let object = seal(&path, &segment);
+            let object = append_checksum(&path, &segment);
             archive.put(&path, object.clone()).await?;
             let is_whole = archive.get_bytes(&path).await? == Some(object);
             is_whole.then_some(()).ok_or_else(|| Fault::Damaged(format!("{path} does not read back")))

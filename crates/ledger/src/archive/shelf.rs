@@ -16,7 +16,7 @@ use serde::de::DeserializeOwned;
 use tokio::time::Instant;
 use tutti_protocol::LedgerId;
 
-use super::{Archive, Fault, unseal, within};
+use super::{Archive, Fault, verify_checksum, within};
 
 const TOP_PREFIX: &str = "ledger-";
 /// A large write gets more time, at this rate.
@@ -102,9 +102,9 @@ impl Shelf {
         self.timed(0, || self.objects.tidy(&self.top)).await
     }
 
-    /// An object that [`super::seal`] has made, if there is one.
+    /// An object that [`super::append_checksum`] has made, if there is one.
     pub(super) async fn get<T: DeserializeOwned>(&self, path: &str) -> Result<Option<T>, Fault> {
-        self.get_bytes(path).await?.map(|object| unseal(path, &object)).transpose()
+        self.get_bytes(path).await?.map(|object| verify_checksum(path, &object)).transpose()
     }
 
     pub(super) async fn get_bytes(&self, path: &str) -> Result<Option<Bytes>, Fault> {

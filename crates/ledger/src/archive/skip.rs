@@ -82,7 +82,10 @@ impl Ledger {
         for (queue, &last_id) in &restore.last_ids.0 {
             let mut standing: Standing = reader.record(&schema::standing(queue)).await?.unwrap_or_default();
             let lost = standing.progress.last_accepted + 1..=last_id;
-            puts.extend(lost.clone().map(|id| (schema::outcome(queue, id), schema::seal(&(archive.lost_outcome)(id)))));
+            puts.extend(
+                lost.clone()
+                    .map(|id| (schema::outcome(queue, id), schema::append_checksum(&(archive.lost_outcome)(id)))),
+            );
             let skipped: Skipped = reader.record(&schema::skipped(queue)).await?.unwrap_or_default();
             puts.extend(skipped.and(lost).map(|skipped| (schema::skipped(queue), encode(&skipped))));
             if standing.progress.last_published == standing.progress.last_accepted {
@@ -98,7 +101,7 @@ impl Ledger {
         let append = async {
             let content = archive.put_state(slot + 1, &state).await?;
             let entry = Entry { ledger: entry.ledger, epoch: mark.restore.epoch.max(entry.epoch), mark, content };
-            archive.append(slot + 1, entry.sealed(slot + 1)).await
+            archive.append(slot + 1, entry.checksummed(slot + 1)).await
         };
         match append.await {
             Ok(()) | Err(Fault::Overtaken) => Ok(()),

@@ -10,7 +10,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use futures::{StreamExt, stream};
 
-use super::{CALLS_IN_FLIGHT, Content, Entry, Fault, Shelf, hex, missing, number_in, seal};
+use super::{CALLS_IN_FLIGHT, Content, Entry, Fault, Shelf, append_checksum, hex, missing, number_in};
 use crate::schema::{self, BINDING, FORMAT, RESTORE, RESTORED_FROM, REVISION, Record, decode, encode};
 use crate::store::{Key, MemoryStore, Transaction, only};
 use crate::{BatchId, Digest, Error, Ledger, Options, QueueName, Seed};
@@ -94,7 +94,7 @@ impl Shelf {
         let entries = state.entries();
         let digest = crate::checksum(&entries);
         let path = state_path(slot, digest);
-        self.put(&path, seal(&path, &entries)).await?;
+        self.put(&path, append_checksum(&path, &entries)).await?;
         Ok(Content::State(digest))
     }
 
@@ -143,7 +143,7 @@ impl Shelf {
     /// Saves the state at `slot`, and deletes what only the checkpoints before the last one need.
     pub(crate) async fn put_checkpoint(&self, slot: u64, state: &State) -> Result<(), Fault> {
         let path = checkpoint_path(slot);
-        self.put(&path, seal(&path, &state.entries())).await?;
+        self.put(&path, append_checksum(&path, &state.entries())).await?;
         let Some(kept) = self.checkpoints().await?.into_iter().rfind(|&earlier| earlier < slot) else { return Ok(()) };
         self.trim_log(kept).await?;
         for folder in [CHECKPOINTS, STATES] {
@@ -165,7 +165,7 @@ impl Shelf {
 /// The same entries with no seed. It is an error if one is damaged, which must not spread to the archive.
 pub fn without_seeds(mut entries: Entries) -> Result<Entries, Error> {
     for (key, value) in &mut entries {
-        schema::unseal(key, value)?;
+        schema::verify_checksum(key, value)?;
         if schema::batches().contains(key) {
             let mut record: Record = decode(key, value)?;
             record.batch.seed = NO_SEED;

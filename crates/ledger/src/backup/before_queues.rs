@@ -87,9 +87,9 @@ pub fn convert(mut file: Reader, lost_outcome: impl Fn(BatchId) -> Bytes) -> Res
 
 impl OldLedger {
     /// `None` if the entry cannot be read.
-    fn add(&mut self, key: &str, sealed: &Bytes) -> Option<()> {
-        let value = sealed.slice(..sealed.len().checked_sub(CHECKSUM_BYTES)?);
-        if !crate::digest(&value).starts_with(&sealed[value.len()..]) {
+    fn add(&mut self, key: &str, checksummed: &Bytes) -> Option<()> {
+        let value = checksummed.slice(..checksummed.len().checked_sub(CHECKSUM_BYTES)?);
+        if !crate::digest(&value).starts_with(&checksummed[value.len()..]) {
             return None;
         }
         let rest = &mut &value[..];

@@ -29,8 +29,8 @@ impl<'a> BulkWrites<'a> {
         Self { ledger, fenced, puts: Vec::new(), steps: 0 }
     }
 
-    pub async fn put(&mut self, key: Key, sealed: Bytes) -> Result<(), Error> {
-        self.puts.push((key, sealed));
+    pub async fn put(&mut self, key: Key, checksummed: Bytes) -> Result<(), Error> {
+        self.puts.push((key, checksummed));
         let bytes: usize = self.puts.iter().map(|(_, value)| value.len()).sum();
         if self.puts.len() >= PUTS_MAX || bytes >= PUTS_BYTES_MAX {
             self.flush().await?;

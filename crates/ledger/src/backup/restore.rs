@@ -286,7 +286,7 @@ impl<'a> Restore<'a> {
     }
 
     async fn put(&mut self, key: Key, value: &[u8]) -> Result<(), BackupError> {
-        self.writes.put(key, schema::seal(value)).await.map_err(displaced)
+        self.writes.put(key, schema::append_checksum(value)).await.map_err(displaced)
     }
 }
 

@@ -215,7 +215,7 @@ impl Ledger {
             page.records.insert(schema::id_in(&key)?, decode(&key, &value)?);
         }
         for (key, value) in self.read_all(keys(schema::outcome)).await? {
-            page.outcomes.insert(schema::id_in(&key)?, schema::unseal(&key, &value)?);
+            page.outcomes.insert(schema::id_in(&key)?, schema::verify_checksum(&key, &value)?);
         }
         Ok(page)
     }

@@ -6,7 +6,7 @@
 use bytes::Bytes;
 
 use super::messages::KeyValue;
-use crate::schema::{OLD_PROGRESS, unseal};
+use crate::schema::{OLD_PROGRESS, verify_checksum};
 
 const CHECKSUM_BYTES: usize = 4;
 
@@ -25,7 +25,7 @@ impl KeyValue {
     /// Whether the entry shows that its ledger is from before there were queues. The entries of such a ledger lack this
     /// checksum, but one of them has a key that no later ledger has, and the ledger's own checksum. Damage cannot fake that.
     pub fn is_of_older_ledger(&self) -> bool {
-        self.key == OLD_PROGRESS && unseal(OLD_PROGRESS, &self.value).is_ok()
+        self.key == OLD_PROGRESS && verify_checksum(OLD_PROGRESS, &self.value).is_ok()
     }
 
     /// The value that was given to [`with_checksum`], unless the entry is damaged.

@@ -114,7 +114,7 @@ impl Lane {
 #[derive(Clone, Copy, Default)]
 struct Election {
     raft_term: u64,
-    witness: usize,
+    informant: usize,
 }
 
 impl EtcdStore {
@@ -208,7 +208,7 @@ impl EtcdStore {
                 biased;
                 Some(ended) = attempts.next() => ended,
                 Ok(()) = elections.changed() => {
-                    next = Some(elections.borrow_and_update().witness);
+                    next = Some(elections.borrow_and_update().informant);
                     refusing.clear();
                     continue;
                 }
@@ -302,11 +302,11 @@ impl EtcdStore {
         if !has_elapsed(&self.looked_at, LOOK_GAP_MIN) {
             return;
         }
-        for (witness, client) in self.members.clients().into_iter().enumerate() {
+        for (informant, client) in self.members.clients().into_iter().enumerate() {
             let election = self.election.clone();
             tokio::spawn(async move {
                 let Ok(status) = client.call(Status {}, STATUS_TIME_MAX).await else { return };
-                let found = Election { raft_term: status.header.raft_term, witness };
+                let found = Election { raft_term: status.header.raft_term, informant };
                 // A lower term counts too, since a restore to new members begins again at 1.
                 if status.leader != 0 {
                     election.send_if_modified(|known| std::mem::replace(known, found).raft_term != found.raft_term);

@@ -87,7 +87,7 @@ pub trait Store: Send + Sync + 'static {
     /// An engine may send a transaction along several paths, and each copy may arrive at any later time. So a
     /// transaction must be harmless when repeated, and `false` may mean that another copy came first.
     ///
-    /// A copy of a [sealed](Transaction::sealed) transaction in which a key has changed is not applied.
+    /// A copy of a [checksummed](Transaction::checksummed) transaction in which a key has changed is not applied.
     async fn commit(&self, transaction: Transaction) -> Result<bool, StoreError>;
 }
 
@@ -100,7 +100,7 @@ pub struct Transaction {
     pub deletes: Vec<Range<Key>>,
     /// Values to write, each under a different key.
     pub puts: Vec<(Key, Bytes)>,
-    /// Covers the checks, the ranges, the keys to write and any new seat, once the transaction is [sealed](Transaction::sealed).
+    /// Covers the checks, the ranges, the keys to write and any new seat, once the transaction is [checksummed](Transaction::checksummed).
     pub checksum: Option<Digest>,
 }
 
@@ -125,7 +125,7 @@ impl Transaction {
 
     /// Gives a complete transaction its checksum, unless it has one. It may then wait for the store for seconds, and a bit
     /// that flips in a key meanwhile spoils no other entry.
-    pub fn sealed(self) -> Self {
+    pub fn checksummed(self) -> Self {
         Self { checksum: self.checksum.or_else(|| Some(self.checksum_now())), ..self }
     }
 

@@ -59,7 +59,7 @@ impl Writer {
         let mark = Mark { last_ids: before.mark.last_ids.clone().raised_to(&mark.last_ids), ..mark.clone() };
         let (slot, entry) = (before.slot + 1, Entry { ledger: before.ledger, epoch: self.epoch, mark, content });
         change.puts.push((ARCHIVE_SLOT.into(), encode(&slot)));
-        Ok(Some(NextEntry { before, after: Level::at(slot, &entry), object: entry.sealed(slot) }))
+        Ok(Some(NextEntry { before, after: Level::at(slot, &entry), object: entry.checksummed(slot) }))
     }
 
     /// Whether the log still ends where `next` follows on. It is [`Fault::Overtaken`] if the log has gone on. Ask while the change is being committed.
@@ -161,7 +161,7 @@ impl Writer {
         let append = async {
             let content = archive.put_state(slot, &state).await?;
             let entry = Entry { ledger, epoch: self.epoch, mark, content };
-            archive.append(slot, entry.sealed(slot)).await?;
+            archive.append(slot, entry.checksummed(slot)).await?;
             archive.watch.known().is_broken = false;
             Ok(Level::at(slot, &entry))
         };

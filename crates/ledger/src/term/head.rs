@@ -22,7 +22,7 @@ pub struct Head {
     pub revision: Option<Revision>,
     /// `None` if there is no archive, or it is behind.
     pub archived: Option<Level>,
-    queues: BTreeMap<QueueName, SealedQueue>,
+    queues: BTreeMap<QueueName, ChecksummedQueue>,
 }
 
 /// All that a term knows of one queue.
@@ -35,7 +35,7 @@ pub struct Queue {
 }
 
 /// A [`Queue`] with its checksum.
-pub struct SealedQueue {
+pub struct ChecksummedQueue {
     name: QueueName,
     rank: u64,
     bytes: Bytes,
@@ -49,12 +49,14 @@ impl Head {
     /// The name that a queue is listed under has no checksum. So the answer is `None` only if every name is right.
     pub fn get(&self, name: &str) -> Result<Option<Queue>, Error> {
         match self.queues.get(name) {
-            Some(sealed) => sealed.open(name).map(Some),
-            None => self.queues.iter().try_for_each(|(name, sealed)| sealed.open(name).map(drop)).map(|()| None),
+            Some(checksummed) => checksummed.open(name).map(Some),
+            None => {
+                self.queues.iter().try_for_each(|(name, checksummed)| checksummed.open(name).map(drop)).map(|()| None)
+            }
         }
     }
 
-    pub fn put(&mut self, queue: SealedQueue) {
+    pub fn put(&mut self, queue: ChecksummedQueue) {
         self.queues.insert(queue.name.clone(), queue);
     }
 
@@ -64,7 +66,7 @@ impl Head {
     }
 }
 
-impl SealedQueue {
+impl ChecksummedQueue {
     fn open(&self, name: &str) -> Result<Queue, Error> {
         let queue = Some(decode::<Queue>(name, &self.bytes)?).filter(|queue| *queue.record.name == *name);
         queue.ok_or_else(|| Error::Damaged(format!("another queue is listed as `{name}`")))
@@ -128,8 +130,8 @@ impl Queue {
         self.record.settings.keep_outcomes.or(ledger.keep_outcomes.get().flatten())
     }
 
-    pub fn seal(&self) -> SealedQueue {
-        SealedQueue { name: self.record.name.clone(), rank: self.record.rank, bytes: encode(self) }
+    pub fn checksummed(&self) -> ChecksummedQueue {
+        ChecksummedQueue { name: self.record.name.clone(), rank: self.record.rank, bytes: encode(self) }
     }
 
     pub fn to_change(&self) -> Change {

@@ -198,8 +198,8 @@ impl Term {
 
     /// Durably keeps a key for [`Ledger::verifying_key`], unless the ledger has that key already.
     pub async fn keep_verifying_key(&self, digest: &str, key: &[u8]) -> Result<(), Error> {
-        let (name, sealed) = (crate::schema::verifying_key(digest), crate::schema::seal(key));
-        self.run(|writer| async move { writer.put_unless_there(name, sealed).await }).await
+        let (name, checksummed) = (crate::schema::verifying_key(digest), crate::schema::append_checksum(key));
+        self.run(|writer| async move { writer.put_unless_there(name, checksummed).await }).await
     }
 
     /// Durably adds a worker's name to the revoked ones. Repeating it is harmless.

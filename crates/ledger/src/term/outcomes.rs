@@ -65,7 +65,7 @@ impl Writer {
         *tip = tip.after(id, batch.link, is_proof);
 
         let mut writes = Transaction::default()
-            .put(schema::outcome(&name, id), schema::seal(&outcome))
+            .put(schema::outcome(&name, id), schema::append_checksum(&outcome))
             .delete(upload.until(&name, upload.next()));
         // A ledger that was lost may have cancelled this batch, and proven a rival. From a batch in doubt on, the chain may
         // not be that ledger's, so each passes its doubt to the next.

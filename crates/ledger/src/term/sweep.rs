@@ -33,7 +33,7 @@ impl Writer {
     /// Deletes one queue's chunks that belong to no batch. If that fails, a later sweep does it.
     pub(super) async fn sweep(&self, queue: &str) {
         let Ok(garbage) = self.garbage(queue).await else { return };
-        let step = |deletes: &[_]| Transaction { deletes: deletes.to_vec(), ..self.fenced() }.sealed();
+        let step = |deletes: &[_]| Transaction { deletes: deletes.to_vec(), ..self.fenced() }.checksummed();
         for step in Vec::from_iter(garbage.chunks(DELETES_MAX).map(step)) {
             if self.ledger.commit(&step).await != Ok(true) {
                 return;

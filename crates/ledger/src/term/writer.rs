@@ -14,10 +14,10 @@ use super::arriving::Arrivals;
 use super::head::{Head, Queue};
 use super::uploads::Uploads;
 use crate::archive::{BodyName, Shelf};
+use crate::checksummed::Checksummed;
 use crate::high_water::Mark;
 use crate::revision::Revision;
 use crate::schema::{self, LastRestore, REVISION, SEAT, decode, encode};
-use crate::sealed::Sealed;
 use crate::store::{Key, StoreError, Transaction};
 use crate::{BatchId, Change, Error, LastIds, Ledger, QueueName};
 
@@ -84,7 +84,7 @@ impl Writer {
         let mut uploads = Uploads::new(epoch, ledger.clone());
         for queue in queues {
             let name = &queue.record.name;
-            head.put(queue.seal());
+            head.put(queue.checksummed());
             uploads.set_in_service(name, !queue.record.is_removed);
             uploads.set_passing_a_restore(name, queue.is_passing(&restore, &ledger));
             if !queue.record.is_removed {
@@ -149,10 +149,10 @@ impl Writer {
     /// Saves the standing of `queue` together with `writes`, which must hold whatever else has changed in it.
     pub async fn advance_queue(&self, head: &mut Head, queue: &Queue, writes: Transaction) -> Result<(), Error> {
         let name = &queue.record.name;
-        let sealed = queue.seal();
+        let checksummed = queue.checksummed();
         let last_ids = LastIds::from([(name.clone(), queue.standing.progress.last_accepted)]);
         self.advance(head, writes.put(schema::standing(name), encode(&queue.standing)), last_ids).await?;
-        head.put(sealed);
+        head.put(checksummed);
         let mut uploads = self.uploads();
         uploads.set_in_service(name, !queue.record.is_removed);
         uploads.set_passing_a_restore(name, queue.is_passing(&self.restore, &self.ledger));
@@ -170,7 +170,7 @@ impl Writer {
         let mut change = revision.record_in(change);
         let mark = Mark { restore: self.restore.clone(), revision, last_ids };
         let entry = self.next_entry(head, &mut change, &mark)?;
-        let meant = Sealed::new(&change.puts);
+        let meant = Checksummed::new(&change.puts);
         let (answer, is_next) = tokio::join!(biased; self.ledger.commit(&change), self.is_next(entry.as_ref()));
         let answer = match answer {
             Err(StoreError::Unavailable(why)) => return Err(self.end(Error::Unavailable(why))),
@@ -203,7 +203,7 @@ impl Writer {
     async fn mend(
         &self,
         (before, revision): (Option<Revision>, Revision),
-        meant: &Sealed<Vec<(Key, Bytes)>>,
+        meant: &Checksummed<Vec<(Key, Bytes)>>,
     ) -> Result<bool, Error> {
         let mut rewrites = 0;
         loop {

@@ -10,12 +10,12 @@ use crate::schema::{decode, encode};
 
 /// A value with its checksum, like one in the store.
 #[derive(Clone, PartialEq, Eq)]
-pub struct Sealed<T> {
+pub struct Checksummed<T> {
     bytes: Bytes,
     value: PhantomData<T>,
 }
 
-impl<T: Serialize + DeserializeOwned> Sealed<T> {
+impl<T: Serialize + DeserializeOwned> Checksummed<T> {
     pub fn new(value: &T) -> Self {
         Self { bytes: encode(value), value: PhantomData }
     }
@@ -33,7 +33,7 @@ impl<T: Serialize + DeserializeOwned> Sealed<T> {
     }
 }
 
-impl<T: Serialize + DeserializeOwned + Default> Default for Sealed<T> {
+impl<T: Serialize + DeserializeOwned + Default> Default for Checksummed<T> {
     fn default() -> Self {
         Self::new(&T::default())
     }
