@@ -66,7 +66,7 @@ fn assert_halted<T: std::fmt::Debug>(answer: Result<T, Error>, why: &str, id: u6
 }
 
 #[tokio::test]
-async fn a_witness_deposes_a_forgetful_leader_and_the_best_witness_names_the_id() {
+async fn an_observer_deposes_a_forgetful_leader_and_the_best_observer_names_the_id() {
     let rig = Rig::new().await;
     let standby = rig.forgetful();
     accept(&rig.restarted(), 2).await;
