@@ -4,6 +4,7 @@
 
 **Cause.** A read asked one member. The reader noticed a skip only by etcd's count of writes, which other writes soon raised again.
 
-**Fix.** A read asks two members at once, and takes the answer with the latest entry (`later_writes_do_not_hide_that_a_member_has_skipped_one`). The price is a second entry in etcd's log for each read.
+**Fix.** The other members list the same keys with their versions. If the first listing is later than the answer, or none comes, all the members are asked through the log, and the later of two answers counts (`later_writes_do_not_hide_that_a_member_has_skipped_one`).
 
-**Rejected.** Adding the checked entries to every read costs less, but misses a member whose entry has become whole again. Repeating a read until two members agree could starve beside the heartbeat.
+**Rejected.** Sending every read through the log of two chosen members. On a busy host a read took 40 ms in place of 21, and with 5% of the packets to the leader's zone lost, 130 ms in place of 48.
+Adding the checked entries to every read costs less, but misses a member whose entry has become whole again. Repeating a read until two members agree could starve beside the heartbeat.

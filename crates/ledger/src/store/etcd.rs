@@ -1,6 +1,6 @@
 //! The replicated engine: three or five etcd members.
 
-use std::cmp::Reverse;
+use std::cmp::Ordering;
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::atomic::Ordering::Relaxed;
@@ -38,8 +38,8 @@ const SMALL_BYTES_MAX: usize = 32 << 10;
 const COPIES_MAX: usize = 20;
 /// However many calls are late, the members are asked about elections no more often than this.
 const LOOK_GAP_MIN: Duration = Duration::from_millis(50);
-/// This often, a read goes to every member, to find the quickest two, and etcd is asked where its members are.
-const SURVEY_PERIOD: Duration = Duration::from_secs(1);
+/// This often, etcd is asked where its members are.
+const MOVES_PERIOD: Duration = Duration::from_secs(1);
 
 /// A store in an etcd cluster.
 ///
@@ -51,8 +51,8 @@ const SURVEY_PERIOD: Duration = Duration::from_secs(1);
 /// it fails its checksum, or if the member has applied fewer writes than an earlier answer showed. The call then goes
 /// to the next member. If most members give suspect answers, the ledger itself is damaged or has gone back, and the
 /// last such answer is passed on for it to judge. Later writes hide that a member has skipped one, so a member that was
-/// seen to do so stays suspect until it has joined again. Only the writer sees that, so a read asks two members, and
-/// takes the [later answer](lateness).
+/// seen to do so stays suspect until it has joined again. Only the writer sees that, so a second member checks
+/// each read, and the [later answer](by_lateness) counts.
 ///
 /// An entry that is missing fails no checksum. A running etcd ends when it misses one, but one that has restarted knows
 /// no better. So after each of etcd's elections, a member's reads count only once a second member has as many entries.
@@ -62,9 +62,6 @@ pub struct EtcdStore {
     members: Arc<Members>,
     /// The member to ask first: etcd's leader as far as we know, which saves one trip over the network.
     favourite: Arc<AtomicUsize>,
-    /// The other member that a read asks: the last that was quick to answer one.
-    second: AtomicUsize,
-    surveyed_at: Mutex<Option<Instant>>,
     moves_followed_at: Mutex<Option<Instant>>,
     delay: OnceLock<watch::Receiver<Option<Duration>>>,
     /// The last term of etcd's in which we looked for its leader.
@@ -129,8 +126,6 @@ impl EtcdStore {
             members: Arc::new(Members::new(members, identity)?),
             small: lane(Traffic::Small, 100),
             bulk: lane(Traffic::Bulk, 1000),
-            second: AtomicUsize::default(),
-            surveyed_at: Mutex::default(),
             moves_followed_at: Mutex::default(),
             delay: OnceLock::new(),
             favourite: Arc::default(),
@@ -164,18 +159,8 @@ impl EtcdStore {
         Ok(answers)
     }
 
-    /// The members that a call goes to at once, besides `first`, if `wanted` of them must answer.
-    fn companions(&self, first: usize, wanted: usize) -> BTreeSet<usize> {
-        let (members, second) = (self.replicas(), self.second.load(Relaxed));
-        let count = if wanted > 1 && has_elapsed(&self.surveyed_at, SURVEY_PERIOD) { members } else { wanted - 1 };
-        (second..second + members)
-            .map(|member| member % members)
-            .filter(|&member| member != first)
-            .take(count)
-            .collect()
-    }
-
-    /// Returns once `wanted` members have answered, one of them soundly. Suspect answers are then left out.
+    /// Returns once `wanted` members have answered, one of them soundly. Suspect answers are then left out. If more than
+    /// one is wanted, every member is asked at once.
     async fn send(
         &self,
         lane: &Lane,
@@ -188,7 +173,7 @@ impl EtcdStore {
         let attempt = |member: usize| async move {
             (member, lane.call(self.members.client(member, lane.traffic), forms, wanted > 1).await)
         };
-        let mut asked = self.companions(first, wanted);
+        let mut asked = BTreeSet::from_iter((0..members).filter(|&member| wanted > 1 && member != first));
         let mut attempts = FuturesUnordered::from_iter(asked.iter().copied().map(attempt));
         let mut elections = self.election.subscribe();
         let mut why = String::from("too few members answer");
@@ -279,7 +264,7 @@ impl EtcdStore {
     }
 
     fn follow_moves(&self, working: usize) {
-        if has_elapsed(&self.moves_followed_at, SURVEY_PERIOD) {
+        if has_elapsed(&self.moves_followed_at, MOVES_PERIOD) {
             let members = self.members.clone();
             tokio::spawn(async move { members.follow_moves(working).await });
         }
@@ -323,6 +308,32 @@ impl EtcdStore {
         Ok(member.call(range(&keys, limit, true), CALL_TIME_MAX).await.map_err(unavailable)?.into())
     }
 
+    /// One member's answer through the log, if another member soon shows that the answer lacks no write. The others are
+    /// sent `listing`, an ordinary read of the keys alone, which costs no disk a write. That read can be stale in some
+    /// releases of etcd, so it is never the answer.
+    async fn read_if_confirmed(&self, txn: Txn, listing: messages::Range) -> Result<Option<TxnAnswer>, StoreError> {
+        let (favourite, listing) = (self.favourite.load(Relaxed), messages::Range { keys_only: true, ..listing });
+        let ask = |member| {
+            let (client, listing) = (self.members.client(member, Traffic::Small), listing.clone());
+            tokio::spawn(async move { client.call(listing, CALL_TIME_MAX).await.map(TxnAnswer::from) })
+        };
+        let mut listings = FuturesUnordered::from_iter((0..self.replicas()).filter(|&it| it != favourite).map(ask));
+        let answer = self.send_through_log(&self.small, txn, 1).await?.swap_remove(0);
+        let is_confirmed = async {
+            while let Some(listing) = listings.next().await {
+                if let Ok(Ok(listing)) = listing
+                    && listing.header.member_id != answer.header.member_id
+                {
+                    return versions(&answer).eq(versions(&listing)) || by_lateness(&answer, &listing).is_gt();
+                }
+            }
+            self.replicas() == 1
+        };
+        let is_confirmed =
+            self.is_vouched_for(&answer.header) && timeout(self.small.pacing.gap(1), is_confirmed).await == Ok(true);
+        Ok(is_confirmed.then_some(answer))
+    }
+
     fn is_vouched_for(&self, header: &Header) -> bool {
         let terms = self.vouched_for.lock().expect("no holder of the lock panics");
         self.replicas() == 1 || terms.get(&header.member_id) == Some(&header.raft_term)
@@ -349,9 +360,7 @@ impl EtcdStore {
                 return;
             }
         }
-        for member in [&*self.favourite, &self.second] {
-            member.store((member.load(Relaxed) + 1) % self.replicas(), Relaxed);
-        }
+        self.favourite.store((self.favourite.load(Relaxed) + 1) % self.replicas(), Relaxed);
     }
 
     /// Favours the member that has just answered, and after any change asks all the members which one leads.
@@ -380,6 +389,9 @@ impl EtcdStore {
 impl Store for EtcdStore {
     async fn read(&self, keys: Range<Key>, limit: usize) -> Result<Vec<(Key, Bytes)>, StoreError> {
         let txn = to_read(&keys, limit);
+        if let Some(answer) = self.read_if_confirmed(txn.clone(), range(&keys, limit, false)).await? {
+            return check_keys(&answer, &keys, limit).map(|()| entries(&answer));
+        }
         let mut examined = BTreeSet::new();
         for _ in 0..=self.replicas() {
             let answers = self.send_through_log(&self.small, txn.clone(), self.replicas().min(2)).await?;
@@ -387,7 +399,7 @@ impl Store for EtcdStore {
             // A member that could not be vouched for is passed over, as one with a suspect answer is.
             let id = |answer: &TxnAnswer| (answer.header.member_id, answer.header.raft_term);
             if others.iter().all(|other| examined.contains(&id(other)))
-                && let Some(answer) = vouched.into_iter().max_by_key(|answer| lateness(answer))
+                && let Some(answer) = vouched.into_iter().max_by(|one, other| by_lateness(one, other))
             {
                 return check_keys(answer, &keys, limit).map(|()| entries(answer));
             }
@@ -459,12 +471,19 @@ fn has_elapsed(last: &Mutex<Option<Instant>>, period: Duration) -> bool {
     has_elapsed
 }
 
-/// Orders two members' answers to one read. Either answer will do if both members are sound. A member that has skipped a
-/// write skips the later changes too, since each checks the one before. So that member lacks the latest entry. At worst, its
-/// answer is taken while it still has an entry that a change with no put in this range has deleted.
-fn lateness(answer: &TxnAnswer) -> (Option<i64>, Reverse<usize>) {
-    let count = stored(answer).count();
-    (stored(answer).map(|entry| entry.mod_revision).max(), Reverse(count))
+/// Orders two members' answers to one read. If both members are sound, the later answer is the one with more writes. A
+/// member that has skipped a write counts fewer writes, and has an older version of an entry that the write changed.
+fn by_lateness(one: &TxnAnswer, other: &TxnAnswer) -> Ordering {
+    let lateness = |own: &TxnAnswer, other: &TxnAnswer| {
+        let keys = BTreeSet::from_iter(stored(other).map(|entry| entry.key.clone()));
+        let shared = stored(own).filter(|entry| keys.contains(&entry.key));
+        (shared.map(|entry| entry.mod_revision).max(), own.header.revision)
+    };
+    lateness(one, other).cmp(&lateness(other, one))
+}
+
+fn versions(answer: &TxnAnswer) -> impl Iterator<Item = (&Bytes, i64)> {
+    stored(answer).map(|entry| (&entry.key, entry.mod_revision))
 }
 
 fn stored(answer: &TxnAnswer) -> impl Iterator<Item = &KeyValue> {
