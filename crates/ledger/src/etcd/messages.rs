@@ -141,6 +141,8 @@ pub struct Range {
     pub revision: i64,
     #[prost(bool, tag = 7)]
     pub serializable: bool,
+    #[prost(bool, tag = 8)]
+    pub keys_only: bool,
     #[prost(bool, tag = 9)]
     pub count_only: bool,
 }
@@ -152,7 +154,7 @@ impl Range {
     /// How many entries a member's own copy had at `revision`. It is an error if that has been compacted away.
     pub fn count_all(revision: i64) -> Self {
         let (key, range_end) = (Self::NO_BOUND, Self::NO_BOUND);
-        Self { key, range_end, limit: 0, revision, serializable: true, count_only: true }
+        Self { key, range_end, limit: 0, revision, serializable: true, keys_only: false, count_only: true }
     }
 }
 

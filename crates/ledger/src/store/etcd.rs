@@ -210,10 +210,13 @@ impl EtcdStore {
                     if !answer.succeeded && !stored(&answer).all(KeyValue::is_intact) {
                         skipping.push(answer.header.member_id);
                     }
-                    if asked.len() == members && suspects.len() > members / 2 && sound.is_empty() {
+                    let have_all_had_time =
+                        asked.len() == members && (wanted == 1 || attempts.is_empty() || sent > members);
+                    if have_all_had_time && suspects.len() > members / 2 && sound.is_empty() {
                         return Ok(vec![answer]);
                     }
                     why = format!("member {member} has a damaged copy, and no other answers");
+                    next = next.filter(|_| wanted == 1 || attempts.is_empty());
                 }
                 Ok(answer) => {
                     self.follow_moves(member);
