@@ -261,9 +261,6 @@ impl EtcdStore {
         let (&member, answer) =
             answers.get_key_value(&first).or(answers.first_key_value()).expect("there is an answer");
         self.follow_leader(member != first, member, answer.header.raft_term);
-        if let Some(&second) = answers.keys().find(|&&other| other != member) {
-            self.second.store(second, Relaxed);
-        }
     }
 
     fn follow_moves(&self, working: usize) {
