@@ -1,0 +1,41 @@
+# A slow leader gives way
+
+*2027-01-08.*
+
+**Each coordinator and each guard times how long most of the ledger's members take to answer. A leader whose time is far longer than another's is replaced by that other.**
+
+## The problem
+
+A zone that is slow keeps its heartbeats going, so neither etcd nor a standby replaced its leaders. Every save and every round then crossed the slow path several times.
+With 200 ms for a round trip, a batch that takes 0.3 s took 8 to 14 s.
+
+## What is measured
+
+| Signal | |
+|---|---|
+| The time of the leader's own writes | Rejected. With etcd's leader in the slow zone, every coordinator's writes are slow, and the one beside that member looks the quickest. |
+| Round trips to the workers | Rejected. Standbys would need traffic at a fixed rate, which the byte budget forbids. |
+| **The time until most members have answered from memory** | Chosen. Only a node in the slow zone must cross the slow path to hear from most. |
+
+Only the last was built. The probe has a thread and connections of its own, so a leader that is merely busy does not seem slow. A sample counts from when it was due, so a paused process does seem slow.
+A guard also times its own etcd, and a sync of its disk. A slow disk has not been tried.
+
+## Results
+
+Three network namespaces on one host each had a coordinator, a member and a worker. The bad zone had both leaders, and was bad for 25 s. A batch of 16 KB came each second, through a sound zone.
+`ea3bf4f1` and the new code ran side by side three times, at a load of 130 to 255 on 32 cores. Waits are the range of the runs' medians in seconds, with the worst wait in brackets.
+
+| The path to the zone | | First 10 s | Next 15 s | etcd's leader changed after | The coordinator after |
+|---|---|---|---|---|---|
+| 200 ms a round trip | before | 13.9 to 14.4 (18.0) | 8.3 to 8.4 (15.1) | never | never |
+| | now | 1.2 to 2.8 (7.2) | 0.28 to 0.34 (0.5) | 4.5 to 4.7 s | 4.9 to 6.2 s |
+| 1 Mbit/s | before | 15.9 to 17.0 (20.0) | 9.0 to 9.2 (15.2) | never | never |
+| | now | 0.7 to 2.1 (6.6) | 0.33 to 0.38 (0.7) | 4.0 to 5.0 s | 4.7 to 5.5 s |
+
+The two handovers were not timed apart. We had expected 2 s to give way. Noticing takes 3 s, since each sample takes longer on a slow path. The bid must then pass through etcd's slow leader.
+
+## What does not make a leader give way
+
+- **5% of packets lost.** The probe takes whichever members answer first, so it seldom waits for a lost packet.
+- **A processor that runs a fifth of the time, in slices of 4 ms.** That adds less than the least gain of 40 ms, though it took a save from 0.17 to 0.59 s on a busy host.
+  A probe that computes would see that, but would also take a busy leader for a slow one.
