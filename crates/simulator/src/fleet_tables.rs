@@ -1,12 +1,14 @@
 //! The tables of the command `fleet`.
 
+use std::cmp::Reverse;
 use std::time::Duration;
 
 use clap::ValueEnum;
 use rayon::prelude::*;
+use tutti_simulator::slots::{self, Slots};
 use tutti_simulator::studies::quantile;
 use tutti_simulator::target::{Fleet, GIGABIT};
-use tutti_simulator::{Downloads, Fault, SlowPath, Violation, run};
+use tutti_simulator::{Downloads, SlowPath, Violation, run};
 
 const SLOT: Duration = Duration::from_secs(12);
 
@@ -21,8 +23,6 @@ pub enum Table {
     Slow,
     /// A new machine, and a whole new fleet.
     Join,
-    /// Sixteen rollups, with a zone that is lost or slow for a minute.
-    Rollups,
 }
 
 pub fn print(table: Table, fleet: Fleet, seeds: u64) -> Result<(), Violation> {
@@ -32,7 +32,6 @@ pub fn print(table: Table, fleet: Fleet, seeds: u64) -> Result<(), Violation> {
         Table::Loss => uploads.into_iter().try_for_each(|fleet| loss(fleet, seeds)),
         Table::Slow => uploads.into_iter().try_for_each(|fleet| slow(fleet, seeds)),
         Table::Join => join(fleet, seeds),
-        Table::Rollups => rollups(fleet, seeds),
     }
 }
 
@@ -94,19 +93,55 @@ fn join(fleet: Fleet, seeds: u64) -> Result<(), Violation> {
     Ok(())
 }
 
-fn rollups(fleet: Fleet, seeds: u64) -> Result<(), Violation> {
-    println!("The zone | median wait from the seal | worst wait | refusals | keys fetched");
-    let (zone, length) = ("a", SLOT * 5);
-    let lost = |has_leader| Some(Fault::LoseZone { zone, length, is_cut: true, has_leader });
-    let slow = Some(Fault::SlowZone { zone, length, path: path(100, 5.0, 20.0) });
-    for (name, fault) in [("sound", None), ("slow", slow), ("lost", lost(false)), ("lost with the leader", lost(true))]
-    {
-        let records = each(seeds, |seed, _| run(&fleet.sixteen_rollups(seed, fault.as_slice())))?;
-        let row = figures(&records, |record| {
-            let wait = |share| quantile(record.batches.iter().map(|batch| (batch.wait - SLOT).as_secs_f64()), share);
-            [wait(0.5), wait(1.0), record.refusals.into(), (record.keys_fetched - record.keys_fetched_at_start).into()]
+/// What goes wrong while sixteen rollups are served.
+#[derive(Clone, Copy, ValueEnum)]
+pub enum Faults {
+    None,
+    /// Churn, stragglers and the leader's death.
+    Small,
+    /// Those, and the leader's zone is slow and then lost, at the peak.
+    Every,
+}
+
+pub fn slots(load: Slots, faults: Faults, seeds: u64, slowest: usize, is_traced: bool) -> Result<(), Violation> {
+    let runs = each(seeds, |seed, _| {
+        let mut scenario = match faults {
+            Faults::None => load.calm(seed),
+            Faults::Small => load.with_small_faults(seed),
+            Faults::Every => load.with_every_fault(seed),
+        };
+        scenario.is_traced = is_traced;
+        Ok((run(&scenario)?, scenario))
+    })?;
+    println!("Queue | batches | p50 from the seal | p99 | worst | refusals");
+    for queue in 0..runs[0].1.queues.len() {
+        let row = figures(&runs, |(record, scenario)| {
+            let wait = |share| quantile(slots::waits(scenario, record, queue), share);
+            let batches = scenario.batches.iter().zip(&record.batches).filter(|(batch, _)| batch.queue == queue);
+            [wait(0.5), wait(0.99), wait(1.0), batches.map(|(_, it)| it.hints.len() as f64).sum()]
         });
-        println!("{name} | {row}");
+        println!("{queue} | {} | {row}", slots::waits(&runs[0].1, &runs[0].0, queue).len());
+    }
+    println!(
+        "The slowest: seed | batch | queue | slices | sealed at | wait | core-seconds | work over the least | refusals"
+    );
+    for (record, scenario) in &runs {
+        let fill_time = |index: usize| scenario.batches[index].filling.unwrap_or_default().time;
+        let mut indices = Vec::from_iter(0..record.batches.len());
+        indices.sort_by_key(|&index| Reverse(record.batches[index].wait - fill_time(index)));
+        indices.truncate(slowest);
+        indices.sort_unstable();
+        for index in indices {
+            let (batch, it) = (&scenario.batches[index], &record.batches[index]);
+            let keys = &scenario.keys[it.keys];
+            let (seed, queue, slices) = (scenario.seed, batch.queue, batch.size.unwrap_or(keys.workload.slices()));
+            let (sealed_at, wait) = (it.submitted_at + fill_time(index), it.wait - fill_time(index));
+            let work = it.work / keys.batch_msms() * f64::from(keys.workload.slices()) / f64::from(slices);
+            let (busy, refusals) = (it.busy.as_secs(), it.hints.len());
+            println!(
+                "{seed} | {index} | {queue} | {slices} | {sealed_at:.1?} | {wait:.1?} | {busy} | {work:.2} | {refusals}"
+            );
+        }
     }
     Ok(())
 }

@@ -34,6 +34,7 @@ mod model;
 mod referee;
 mod rollups;
 mod scenario;
+pub mod slots;
 mod store;
 mod streams;
 pub mod studies;

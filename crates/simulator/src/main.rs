@@ -10,6 +10,7 @@ use rayon::prelude::*;
 use tutti_scheduler::Tuning;
 use tutti_simulator::churn::{Cost, Fleet, NOTICE};
 use tutti_simulator::loads::{Figures, Load};
+use tutti_simulator::slots::Slots;
 use tutti_simulator::studies::{Setup, Trial, Trouble, quantile};
 use tutti_simulator::{Departure, Keys, Kind, Machines, Scenario, Violation, run, target};
 
@@ -73,6 +74,28 @@ enum Command {
         size: Option<Size>,
         #[arg(long, default_value_t = 16)]
         seeds: u64,
+    },
+    /// Measures each queue's wait from the seal, when that fleet serves sixteen rollups.
+    Slots {
+        #[arg(long, value_enum, default_value = "every")]
+        faults: fleet_tables::Faults,
+        /// The load is scaled to fit.
+        #[arg(long, default_value_t = 128, value_parser = clap::value_parser!(u32).range(24..))]
+        workers: u32,
+        /// What one core would take for a batch of 49,152 payments.
+        #[arg(long, default_value_t = 6900, value_parser = clap::value_parser!(u32).range(1..))]
+        core_seconds: u32,
+        /// The slots before all batches are full.
+        #[arg(long, default_value_t = 142)]
+        before_peak: u32,
+        #[arg(long, default_value_t = 1, value_parser = clap::value_parser!(u64).range(1..))]
+        seeds: u64,
+        /// How many of each seed's slowest batches to list.
+        #[arg(long, default_value_t = 10)]
+        slowest: usize,
+        /// Prints each step.
+        #[arg(long, conflicts_with = "seeds")]
+        trace: bool,
     },
     /// Compares replies for each slice with replies for groups, on machines of eight cores.
     Groups {
@@ -186,6 +209,10 @@ fn main() -> ExitCode {
                 target::Fleet { slices: slices.unwrap_or(fleet.slices), machines, ..fleet },
                 seeds,
             )
+        }
+        Command::Slots { faults, workers, core_seconds, before_peak, seeds, slowest, trace } => {
+            let fleet = target::Fleet::of(workers).with_batch_cost(core_seconds.into());
+            fleet_tables::slots(Slots { fleet, before_peak }, faults, seeds, slowest, trace)
         }
         Command::Groups { workers, slices_each, seeds, uneven } => groups(workers, slices_each, seeds, uneven),
         Command::Leaving { workers, slices, seeds } => leaving(workers, slices, seeds),

@@ -3,6 +3,7 @@
 //! A reply is a hash of all that the real one depends on. The combiner notices a wrong reply no sooner than the real
 //! one can: a wrong commitment goes into the challenges, and shows only when the proof is verified.
 
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -188,7 +189,7 @@ impl Statement {
         let (batch, set) = (&scenario.batches[index], &scenario.keys[keys]);
         let interruption = batch.filling.and_then(|filling| filling.interruption);
         let coming_change = interruption.filter(|it| age < it.after && it.changed_from.is_some());
-        let slices = set.workload.slices();
+        let slices = batch.size.unwrap_or(set.workload.slices());
         // The batch may have been written with other keys in mind, which have more slices.
         let flaw = coming_change.map_or(batch.flaw, |change| change.first_flaw).map(|flaw| match flaw {
             Flaw::Payment(slice) => Flaw::Payment(slice % slices),
@@ -214,13 +215,17 @@ impl Statement {
         padded(self.index as u64, 300).into()
     }
 
+    pub fn inputs(&self) -> Vec<(SliceId, Bytes)> {
+        self.inputs_of(0..self.slices)
+    }
+
     /// Only an input's first few bytes matter, so all of them are windows on one buffer. The last slice comes first in
     /// it, so that no input depends on a later slice.
-    pub fn inputs(&self) -> Vec<(SliceId, Bytes)> {
+    pub fn inputs_of(&self, slices: Range<SliceId>) -> Vec<(SliceId, Bytes)> {
         let heads =
             (0..self.slices).rev().flat_map(|it| self.seed(it).to_le_bytes().into_iter().chain([self.input(it) as u8]));
         let buffer: Bytes = heads.chain(std::iter::repeat_n(0, self.input_bytes)).collect();
-        (0..self.slices)
+        slices
             .map(|slice| {
                 (slice, buffer.slice(INPUT_HEAD_BYTES * (self.slices - 1 - slice) as usize..).slice(..self.input_bytes))
             })

@@ -82,6 +82,7 @@ fn batch(rng: &mut ChaCha8Rng, queue: usize, slices: u32, proof: Duration) -> Ba
         waits_for_last: rng.random_bool(0.4),
         delay: pick(rng, &[Duration::ZERO, proof / 3, proof, Duration::from_secs(4)]),
         filling: None,
+        size: None,
     }
 }
 

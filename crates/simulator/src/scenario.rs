@@ -340,6 +340,8 @@ pub struct Batch {
     pub delay: Duration,
     /// How it is sent while it fills. With `None` it is sent whole.
     pub filling: Option<Filling>,
+    /// Its slices, if it has one of its keys' smaller sizes.
+    pub size: Option<u32>,
 }
 
 /// How a batch fills. Its slices' inputs come in order, except that the first slice's needs the whole batch.

@@ -15,9 +15,9 @@ use crate::{
 pub const GIGABIT: f64 = 125e6;
 /// The batches that come first, so that the leader knows its workers.
 const WARM_UPS: usize = 2;
-const SLOT: Duration = Duration::from_secs(12);
+pub(crate) const SLOT: Duration = Duration::from_secs(12);
 /// The zone that faults strike.
-const ZONE: &str = "a";
+pub(crate) const ZONE: &str = "a";
 /// A fault outlasts the batches that are measured, and a worker is expected back for longer.
 const FAULT_LENGTH: Duration = Duration::from_secs(110);
 
@@ -167,26 +167,24 @@ impl Fleet {
         Ok((times[fetched as usize - 1].as_secs_f64(), f64::from(fetched) / f64::from(self.slices)))
     }
 
-    /// Sixteen rollups fill their batches for fifteen slots: the largest and three small ones in each slot, and twelve
-    /// smaller ones in every fifth. The faults strike a second after the largest rollup's fourth seal. The cores are half
-    /// as fast again as the fleet's, on which these batches would leave no time to spare.
-    pub fn sixteen_rollups(&self, seed: u64, faults: &[Fault]) -> Scenario {
+    /// Sixteen queues, with no batch yet: the largest rollup and three small ones for each slot, and twelve smaller ones
+    /// for every fifth.
+    pub(crate) fn sixteen_rollups(&self, seed: u64) -> Scenario {
         let mut scenario = self.scenario(seed, 0);
-        scenario.machines.msm = self.machines.msm * 2 / 3;
         scenario.keys.extend([keys(self.slices / 12, 1), keys(self.slices / 24, 2)]);
         (scenario.queues, scenario.batches) = (Vec::new(), Vec::new());
         for queue in 0..16 {
             let (keys, slots) = [(0, 1), (1, 1), (1, 1), (1, 1)].get(queue).copied().unwrap_or((2, 5));
             let settings = QueueSettings { cadence_s: Some(12 * slots), deadline_s: Some(10), ..Default::default() };
             scenario.queues.push(Queue { keys, settings, added_after: None });
-            let filling = Some(Filling { time: SLOT, ..Filling::default() });
-            let first = Duration::from_secs(5) * queue.saturating_sub(3) as u32;
-            let delays = (0..15 / slots).map(|batch| if batch == 0 { first } else { SLOT * slots });
-            scenario.batches.extend(delays.map(|delay| Batch { queue, delay, filling, ..Batch::default() }));
         }
-        let when = When { batch: 3, after: SLOT + Duration::from_secs(1) };
-        scenario.faults.extend(faults.iter().map(|&fault| (when, fault)));
         scenario
+    }
+
+    /// The same fleet, with cores of which one would take so many seconds for the largest rollup's full batch.
+    pub fn with_batch_cost(&self, core_seconds: f64) -> Fleet {
+        let msm = Duration::from_secs_f64(core_seconds / keys(1364, 0).batch_msms());
+        Fleet { machines: Machines { msm, ..self.machines }, ..*self }
     }
 
     fn calm_wait(&self, seed: u64) -> Result<f64, Violation> {

@@ -62,7 +62,7 @@ impl World<'_> {
         let next_slice = unsent.find(|&slice| self.ready_after(&statement, slice) > age).unwrap_or(statement.slices);
         if next_slice > upload.next_slice {
             self.uploads.insert(batch, Upload { next_slice, ..upload });
-            let inputs = statement.inputs()[upload.next_slice as usize..next_slice as usize].to_vec();
+            let inputs = statement.inputs_of(upload.next_slice..next_slice);
             self.begin_counting_bytes(index, job);
             self.handle(index, Event::Inputs { job, inputs });
         }
