@@ -105,6 +105,9 @@ pub enum Order {
     Restart,
     /// An operator wants the worker to stop. It answers with [`Report::Draining`], and tells each later leader.
     Drain,
+    /// Whether several batches press for the fleet. A free core then starts a task of its own in place of helping a more
+    /// urgent one, which gets more done in all. A new connection begins with `false`.
+    Crowded(bool),
 }
 
 /// The tasks of one run that a worker is to deliver.

@@ -82,6 +82,21 @@ fn free_cores_help_an_urgent_task_and_start_no_later_batch() {
 }
 
 #[test]
+fn in_a_crowded_fleet_an_urgent_task_keeps_only_two_cores_until_the_next_connection() {
+    let mut agenda = common::agenda_with_cores(8, 0, 0..8);
+    obey(&mut agenda, [Order::Batches(vec![JobId(1), JobId(2)]), assign(1, 0)]);
+    let witness = agenda.next_work().unwrap();
+    finish(&mut agenda, witness);
+    let _urgent = agenda.next_work().unwrap();
+    obey(&mut agenda, [Order::Crowded(true)]);
+    agenda.send_inventory(&mut Vec::new());
+    obey(&mut agenda, (0..8).map(|slice| assign(2, slice)));
+    assert!(!agenda.has_work());
+    obey(&mut agenda, [Order::Crowded(true)]);
+    assert_eq!(std::iter::from_fn(|| agenda.next_work()).count(), 6);
+}
+
+#[test]
 fn an_order_that_counts_on_keys_from_before_they_left_the_service_is_answered() {
     let mut agenda = common::agenda(0, [0]);
     let sets = agenda.key_sets().unwrap().to_vec();

@@ -6,6 +6,7 @@ use std::time::Duration;
 use tutti_ledger::QueueSettings;
 use tutti_scheduler::Tuning;
 
+use crate::world::NOISY_FACTOR;
 use crate::{
     Batch, Downloads, Fault, Filling, Keys, Kind, Machines, Queue, Record, Scenario, SlowPath, Target, Violation, When,
     run,
@@ -181,10 +182,12 @@ impl Fleet {
         scenario
     }
 
-    /// The same fleet, with cores of which one would take so many seconds for the largest rollup's full batch.
+    /// The same fleet, with cores of which one would take so many seconds for a full batch of 49,152 payments. Like a
+    /// measurement, that includes what busy neighbours cost.
     pub fn with_batch_cost(&self, core_seconds: f64) -> Fleet {
-        let msm = Duration::from_secs_f64(core_seconds / keys(1364, 0).batch_msms());
-        Fleet { machines: Machines { msm, ..self.machines }, ..*self }
+        let mean_speed = 1.0 - self.machines.noisy_share * (1.0 - 1.0 / NOISY_FACTOR);
+        let msm = Duration::from_secs_f64(core_seconds * mean_speed / keys(1364, 0).batch_msms());
+        Fleet { machines: Machines { msm, cost_error: 1.0, ..self.machines }, ..*self }
     }
 
     fn calm_wait(&self, seed: u64) -> Result<f64, Violation> {

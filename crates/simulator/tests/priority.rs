@@ -43,6 +43,19 @@ fn the_earliest_deadline_goes_first() {
 }
 
 #[test]
+fn a_small_batch_passes_a_large_one_unless_its_deadline_is_longer_or_the_large_one_is_long_overdue() {
+    let has_passed = |large, small, after| {
+        let mut scenario = queues(&[(large, &[0.0]), (small, &[after])]);
+        scenario.keys[1] = Keys { srs: 1, ..Keys::even(SLICES / 7) };
+        let record = run(&scenario).unwrap();
+        after + wait(&record, 1) < wait(&record, 0) - 2.0
+    };
+    let hasty = QueueSettings { deadline_s: Some(1), ..USUAL };
+    assert!(has_passed(USUAL, USUAL, 1.0) && has_passed(hasty, hasty, 2.5));
+    assert!(!has_passed(URGENT, USUAL, 1.0) && !has_passed(hasty, hasty, 3.5));
+}
+
+#[test]
 fn a_queue_has_one_due_batch_in_a_cadence_however_short_its_deadline() {
     let waits = waits(&queues(&[(URGENT, &[0.0; 6]), (USUAL, &[12.0])]));
     assert!(waits[6] < 1.1, "{waits:?}");

@@ -120,6 +120,8 @@ pub struct Agenda<S> {
     batches: Vec<JobId>,
     /// See [`Order::Expect`].
     expected: Option<JobId>,
+    /// See [`Order::Crowded`].
+    is_crowded: bool,
     /// In the order in which they were first assigned, which is the order in which those of one batch are served.
     runs: Vec<Run<S>>,
     keys: BTreeMap<SrsId, Keys>,
@@ -151,6 +153,7 @@ impl<S> Agenda<S> {
             troubled_sets: BTreeMap::new(),
             batches: Vec::new(),
             expected: None,
+            is_crowded: false,
             runs: Vec::new(),
             keys,
             to_delete: BTreeSet::new(),
@@ -171,6 +174,7 @@ impl<S> Agenda<S> {
     pub fn send_inventory(&mut self, reports: &mut Vec<Report>) {
         self.runs.iter_mut().for_each(|run| run.leader = None);
         self.expected = None;
+        self.is_crowded = false;
         let held_keys = |(&srs, keys): (&SrsId, &Keys)| HeldKeys {
             srs,
             slices: self.held_slices(srs),
@@ -230,6 +234,7 @@ impl<S> Agenda<S> {
             Order::Drain => self.drain(reports),
             Order::Dismiss => self.is_dismissed = true,
             Order::Expect(job) => self.expected = job,
+            Order::Crowded(is_crowded) => self.is_crowded = is_crowded,
         }
         self.send_sums(reports);
     }

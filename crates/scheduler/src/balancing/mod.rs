@@ -31,6 +31,9 @@ const UNBUILT_COPIES_MAX: usize = 3;
 /// typical worker, and its tasks move at the lower price even once the budget for that is spent.
 const STRAGGLER_SLOWNESS: f32 = 2.0;
 
+/// In a crowded fleet no core is idle, so a move must gain this many seconds for each second of work that it repeats.
+const CROWDED_WORK_PRICE: f32 = 3.0;
+
 /// The most moves of choice in one plan, the latest workers' first. Each costs the leader time, in which more workers
 /// come to look late. The bound also keeps rounding from passing a task to and fro for ever.
 const MOVES_MAX: usize = 128;
@@ -63,6 +66,8 @@ pub(crate) struct View<'a> {
     pub has_witness: Vec<bool>,
     /// Whether the batch waits for more than its workers, as for its seal, and nobody can say for how long.
     pub is_held_up: bool,
+    /// Whether other batches press for the cores that repeated work would take.
+    pub is_crowded: bool,
     /// How much more work may be repeated at the lower price, as a cost.
     pub hedge_budget: f32,
     /// By worker.
@@ -212,6 +217,7 @@ impl Planner<'_> {
             return None;
         }
         let is_straggler = giver.seconds_per_cost > typical_pace * STRAGGLER_SLOWNESS;
+        let is_repeating_dear = view.is_crowded && !is_straggler && giver.availability == Availability::Available;
         let doubts_max = if view.authors.is_some() && !is_straggler { 0 } else { giver.doubts.max(self.usual_doubts) };
         let is_fit = |taker: &Forecast| {
             taker.availability == Availability::Available
@@ -235,7 +241,13 @@ impl Planner<'_> {
                 // Workers on one host may share its cores. Once the budget is spent, a move between two of them must
                 // save as much time as it wastes.
                 let is_over_budget = view.hedge_budget <= 0.0 && taker.host == giver.host && !is_straggler;
-                let price = if is_over_budget { 1.0 } else { view.tuning.repeated_work_price };
+                let price = if is_repeating_dear {
+                    CROWDED_WORK_PRICE
+                } else if is_over_budget {
+                    1.0
+                } else {
+                    view.tuning.repeated_work_price
+                };
                 for tasks in self.offers(giver, run, taker) {
                     let added_cost = taker.cost_of_taking(slice, tasks, view);
                     let repeated_cost = (added_cost - giver.saving_of_giving(run, tasks, view)).max(0.0);

@@ -70,6 +70,7 @@ fn plan_with(mut forecasts: Vec<Forecast>, change: impl FnOnce(&mut View)) -> Ve
         withheld: BTreeSet::new(),
         has_witness: vec![true; SLICES],
         is_held_up: false,
+        is_crowded: false,
         hedge_budget: 1.0,
         forecasts,
     };

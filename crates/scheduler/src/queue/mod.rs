@@ -18,6 +18,7 @@ use tutti_protocol::{JobId, KeySetId, SliceId};
 
 use self::batch::{Batch, Saved, Stage};
 pub use self::chain::why_chain_is_broken;
+pub(crate) use self::priority::LARGE_TIMES_MIN;
 use self::priority::Reservation;
 pub(crate) use self::queues::Queues;
 use crate::event::Outbox;

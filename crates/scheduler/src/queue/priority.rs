@@ -19,6 +19,10 @@ const OVERRUN_CORE_TIME_MIN: Duration = Duration::from_secs(5);
 /// Once workers have begun on more batches than this that came to no proof, a queue's open batches go last until it has
 /// one. A save would show nothing: a batch that is cancelled, or breaks the chain, costs its client no turn.
 const BATCHES_WASTED_MAX: usize = 2;
+/// A batch is *large* beside another, and that one *small*, if it has this many times the work.
+pub(crate) const LARGE_TIMES_MIN: f32 = 4.0;
+/// A batch is passed only by those that are due within this many of its deadlines after it. So none is held for ever.
+const PASSED_FOR_DEADLINES: u32 = 3;
 
 /// A batch's place among those of all queues. The least goes first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -80,7 +84,36 @@ struct Holder {
     work_before: f32,
 }
 
+/// What a batch with a due time asks of the fleet.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Claim {
+    pub job: JobId,
+    due_at: Duration,
+    deadline: Duration,
+    /// All its work, in the points of an MSM.
+    size: f32,
+}
+
+impl Claim {
+    /// Whether it goes before a batch that is due sooner. By due times alone, one large batch that is late makes every
+    /// queue late, though the small ones would hardly delay it.
+    pub fn passes(self, ahead: Claim) -> bool {
+        self.size * LARGE_TIMES_MIN <= ahead.size
+            && self.deadline <= ahead.deadline
+            && self.due_at < ahead.due_at + ahead.deadline * PASSED_FOR_DEADLINES
+    }
+}
+
 impl Queue {
+    /// The claim of the batch that holds the reservation, once that is being proven.
+    pub(super) fn claim(&self, sets: &KeySets) -> Option<Claim> {
+        let Holder { job, due_at, .. } = self.reservation.holder?;
+        let batch = self.proving().find(|batch| batch.job == job)?;
+        let costs = sets.costs(batch.set)?;
+        let size = costs.batch(batch.slices.len()) * costs.workload.msm_points;
+        Some(Claim { job, due_at, deadline: self.settings.deadline?, size })
+    }
+
     /// Takes the due time from a batch that has ended or has overrun, and gives one to the oldest if a cadence has passed.
     pub(super) fn renew_reservation(&mut self, sets: &KeySets, now: Duration) {
         let Reservation { renews_at, holder, .. } = &mut self.reservation;

@@ -7,6 +7,7 @@ use tutti_protocol::{JobId, KeySetId};
 
 use super::Queue;
 use super::batch::Batch;
+use super::priority::Urgency;
 use crate::Config;
 use crate::event::Outbox;
 use crate::key_sets::KeySets;
@@ -126,6 +127,15 @@ impl Queues {
             ranked.extend(queue.urgencies(may_start, now).map(|(urgency, job)| (urgency, index, job)));
         }
         ranked.sort_by_key(|&(urgency, ..)| urgency);
+        let due = ranked.partition_point(|(urgency, ..)| matches!(urgency, Urgency::Due(_)));
+        let claims = Vec::from_iter(self.list.iter().map(|queue| queue.claim(sets)));
+        let claim = |&(_, index, job): &(Urgency, usize, JobId)| claims[index].filter(|claim| claim.job == job);
+        for place in 1..due {
+            let Some(own) = claim(&ranked[place]) else { continue };
+            let is_passed = |ahead: &&_| claim(ahead).is_some_and(|ahead| own.passes(ahead));
+            let passed = ranked[..place].iter().rev().take_while(is_passed).count();
+            ranked[place - passed..=place].rotate_right(1);
+        }
         self.order = ranked.into_iter().map(|(_, index, job)| (index, job)).collect();
     }
 

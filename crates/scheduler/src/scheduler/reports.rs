@@ -118,6 +118,9 @@ impl Scheduler {
         }
         self.send_batches();
         self.out.send(&self.workers[id], Order::Batches(self.batches_sent.clone()));
+        if self.is_crowded {
+            self.out.send(&self.workers[id], Order::Crowded(true));
+        }
         if self.expected_sent.is_some() {
             self.out.send(&self.workers[id], Order::Expect(self.expected_sent));
         }

@@ -36,18 +36,22 @@ impl Workers {
     /// `None`, no round waits, and the last figure stands, so that open batches start where they will be ended.
     pub fn find_slow_zones(&mut self, round_work: Option<Duration>) {
         self.round_work = round_work.unwrap_or(self.round_work);
-        self.slow_zones.clear();
+        self.slow_zones = self.zones_too_slow_for(self.round_work);
+    }
+
+    /// The zones whose round trips cost more than their cores save, in a round that takes `round_work` of one core.
+    pub fn zones_too_slow_for(&self, round_work: Duration) -> Vec<Arc<str>> {
         if self.iter().all(|worker| worker.answer_times.round_trip() < ROUND_TRIP_MIN) {
-            return;
+            return Vec::new();
         }
         let zones = self.zones_by_round_trip();
         let waits = zones.iter().scan(0, |cores, &(round_trip, more_cores, _)| {
             *cores += more_cores;
-            Some(self.round_work / *cores + if round_trip < ROUND_TRIP_MIN { Duration::ZERO } else { round_trip })
+            Some(round_work / *cores + if round_trip < ROUND_TRIP_MIN { Duration::ZERO } else { round_trip })
         });
         let best = (1..).zip(waits).reduce(|best, next| if next.1 <= best.1 { next } else { best });
         let used = best.map_or(0, |(zones, _)| zones);
-        self.slow_zones.extend(zones.into_iter().skip(used).map(|(.., name)| name));
+        zones.into_iter().skip(used).map(|(.., name)| name).collect()
     }
 
     /// Each zone's median round trip, its live cores and its name, the nearest zone first.

@@ -33,6 +33,7 @@ use tutti_protocol::{JobId, SliceId, Task};
 
 use self::coordinator::{Coordinator, News};
 use self::links::Link;
+pub(crate) use self::worker::NOISY_FACTOR;
 use self::worker::{Worker, WorkerStep};
 use crate::history::History;
 use crate::model::{self, mix};

@@ -14,7 +14,7 @@ use super::compute::Computing;
 use super::{Step, World};
 use crate::{Lie, Machines, model};
 
-const NOISY_FACTOR: f64 = 1.7;
+pub(crate) const NOISY_FACTOR: f64 = 1.7;
 /// The room for keys on a worker's disk.
 const DISK_BYTES: u64 = 28 << 30;
 /// The points of the MSM whose time [`Machines::msm`] states, as the scheduler is told.
