@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use rayon::prelude::*;
+use tutti_simulator::slots::{self, Slots};
 use tutti_simulator::target::{Fleet, GIGABIT};
 use tutti_simulator::{Downloads, Fault, SlowPath, Target, run};
 
@@ -85,4 +86,23 @@ fn a_new_machine_with_a_full_disk_delays_no_batch() {
     let record = run(&with(fleet.scenario(0, 2), 1, 1.0, faults)).unwrap();
     let waits = crate::waits(&record);
     assert!(waits.iter().all(|&wait| wait < 1.05 * waits[0]), "{waits:?}");
+}
+
+/// Two zones can keep up with the peak on the quicker cores, and not on the slower ones. Either way, nothing is refused.
+#[test]
+fn sixteen_rollups_lose_the_leaders_zone_at_their_peak_and_only_the_largest_falls_behind() {
+    [(4600.0, 22.0, 10.0), (6900.0, 45.0, 15.0)].into_par_iter().for_each(|(core_seconds, largest_max, others_max)| {
+        let load = Slots { fleet: Fleet::of(24).steady().with_batch_cost(core_seconds), before_peak: 2 };
+        let scenario = load.with_every_fault(0);
+        let record = run(&scenario).unwrap();
+        assert_eq!((record.refusals, record.terms), (0, 3), "with {core_seconds} core-seconds");
+        for queue in 0..16 {
+            let waits = slots::waits(&scenario, &record, queue);
+            let wait_max = if queue == 0 { largest_max } else { others_max };
+            assert!(
+                waits.iter().all(|&wait| wait <= wait_max),
+                "queue {queue}, {core_seconds} core-seconds: {waits:?}"
+            );
+        }
+    });
 }
