@@ -65,17 +65,7 @@ The 24 keys only even out the disks of zones of 43 and 42.
 
 ### Sixteen rollups
 
-Every batch is full, and the zone is cut off or slow for 60 s. On the cores above, that load alone is more than the fleet can do: the median wait was 12.9 s with no fault. So here they are half as fast again,
-and two zones can only just keep the cadence. These are 2 seeds, and a wait includes the time for which the batch was refused.
-
-| The zone | Median wait from the seal, s | Worst wait | Refusals |
-|---|---|---|---|
-| sound | 1.7 / 1.9 | 6.2 / 6.6 | 0 |
-| 100 ms each way, 5% lost, 20 Mbit/s | 4.2 / 5.1 | 14.0 / 16.1 | 0 |
-| cut off | 3.0 / 3.7 | 11.1 / 13.3 | 2 / 4 |
-| cut off with the leader | 5.3 / 5.7 | 27.7 / 34.5 | 35 / 47 |
-
-**The last two rows miss the aim of no refusal, and the last that of no wait over 22 s.** The cause was not traced. Our guess is admission, which judges the fleet by proofs that the fault has slowed.
+[The slowest batches of sixteen rollups](slowest-batches.md) has their waits when the leader's zone slows down and is lost.
 
 ### A new leader and an absent zone
 
@@ -102,6 +92,8 @@ Filled batches on 24 workers, as means of the second to fourth batch after the f
 
 We expected far worse before the change. But a very slow zone already times out, and counts as dead. The harm came from a zone that answers just within the probes' timeout, which grows to fit that zone.
 Giving such a zone fewer slices would not help, since each of the five rounds still waits for a round trip. So the zone is used in full or not at all. The first batch still took 8.8 s.
+
+That rule never saw a zone whose workers were always busy, since nothing probed them. [Samples](slowest-batches.md) now do.
 
 Eight answers were meant to catch loss and narrow paths too. They gained nothing, and would keep a zone out for longer after it recovers: [the patch](attempts/eight-answers.patch).
 So those two paths can still cost more than a dead zone: 8.5 and 8.7 s against 7.0 in the test's run.
