@@ -26,7 +26,7 @@ const MINUTE: Duration = Duration::from_secs(60);
 pub struct Slots {
     /// The machines, and the largest rollup.
     pub fleet: Fleet,
-    /// How many slots come before the peak. 142 give 1,000 batches.
+    /// How many slots come before the peak. 142 give about 1,000 batches.
     pub before_peak: u32,
 }
 
