@@ -70,6 +70,7 @@ Tutti cuts one Plonk circuit into *slices*, which *workers* prove and a *leader*
 | Scheduling | Because | The price |
 |---|---|---|
 | [Rollups share a fleet, earliest deadline first](queues.md) | one rollup leaves a large fleet idle most of the time | about 1,500 lines, and only one queue's caches are warm |
+| [A crowded fleet works for throughput, and small batches pass a large one](slowest-batches.md) | in the simulator, 15 of 16 queues then keep 10 s through the loss of a zone | the largest rollup waits up to 39 s |
 | [A batch is proven while it fills](streaming.md) | two fifths of the work needs no challenge | a broken upload is sent again whole |
 | [Admission goes by measured speed](admission.md) | a saved batch must be proven, and a count of workers does not say whether it will be in time | only a proof measures that speed |
 | [Workers say which keys they hold, and the leader only adds to that](placement.md) | a saved placement is wrong whenever a disk is lost | a new leader first waits to hear from them |
@@ -91,6 +92,7 @@ Tutti cuts one Plonk circuit into *slices*, which *workers* prove and a *leader*
 |---|---|---|
 | [Bodies are checked files on the members, and not values in etcd](bodies.md) | large bodies shared etcd's log and quota with small, urgent writes | the guards must copy, check and delete bodies themselves |
 | [A standby takes over after 1.2 s without a heartbeat, or sooner if the leader is plainly dead](failover.md) | a wrong takeover costs only time, but a crowded host must not cause them | a paused leader costs the full 1.2 s |
+| [A slow leader gives way to a far quicker one](slow-leader.md) | a slow zone kept its heartbeats going, and every save and round crossed its path | constant probes, and a zone that only loses packets goes unnoticed |
 | [A ledger that goes back further than its archive can mend is halted](rollback.md) | an id must never be given out twice | a sync for each change, and a restore by hand |
 | [Each member checks its own copy](damaged-copies.md) | one flipped bit could spread to every disk | slower restarts |
 | [A learner is stopped while it is promoted](promotion.md) | it then confirms no write before it can lead, and serves at once | one more start of etcd in each rejoin |

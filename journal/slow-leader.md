@@ -32,7 +32,7 @@ Three network namespaces on one host each had a coordinator, a member and a work
 | 1 Mbit/s | before | 15.9 to 17.0 (20.0) | 9.0 to 9.2 (15.2) | never | never |
 | | now | 0.7 to 2.1 (6.6) | 0.33 to 0.38 (0.7) | 4.0 to 5.0 s | 4.7 to 5.5 s |
 
-The two handovers were not timed apart. We had expected 2 s to give way. Noticing takes 3 s, since each sample takes longer on a slow path. The bid must then pass through etcd's slow leader.
+What each handover gains by itself was not measured. We had expected 2 s to give way. Noticing takes 3 s, since each sample takes longer on a slow path. The bid must then pass through etcd's slow leader.
 
 ## What does not make a leader give way
 

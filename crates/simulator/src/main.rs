@@ -94,6 +94,8 @@ enum Command {
         #[arg(long, default_value_t = 10)]
         slowest: usize,
         /// Prints each step.
+        // Shows where a wait went. Off, since the output is long. Turn it on to explain a slow batch:
+        // journal/slowest-batches.md.
         #[arg(long, conflicts_with = "seeds")]
         trace: bool,
     },
