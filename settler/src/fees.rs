@@ -47,6 +47,14 @@ impl Caps {
         self.can_double(last).then(|| self.limit(raised))
     }
 
+    /// Names a cap that is below its base fee. No block takes a transaction then, and a node may refuse it.
+    pub fn shortfall(self, prices: Prices) -> Option<String> {
+        let fees = [("--fee-max", self.gas, prices.base), ("--blob-fee-max", self.blob, prices.blob.unwrap_or(0))];
+        let (flag, cap, base) = fees.into_iter().find(|(_, cap, base)| cap < base)?;
+        let [cap, base] = [cap, base].map(|wei| wei as f64 / 1e9);
+        Some(format!("{flag} is {cap} gwei, below the base fee of {base}; raise it, or wait for that fee to fall"))
+    }
+
     fn can_double(self, bid: Bid) -> bool {
         double(bid.gas) <= self.gas && double(bid.blob) <= self.blob
     }
@@ -84,6 +92,14 @@ mod tests {
                 assert_eq!(bids.last().map(|bid| (bid.gas, bid.blob)), Some((CAPS.gas, CAPS.blob)));
             }
         }
+    }
+
+    #[test]
+    fn only_a_cap_below_its_base_fee_is_named() {
+        let shortfall = |base, blob| CAPS.shortfall(Prices { tip: 1, base, blob });
+        assert_eq!([shortfall(1000, None), shortfall(1000, Some(300))], [None, None]);
+        assert!(shortfall(1001, None).unwrap().starts_with("--fee-max is 0.000001 gwei"));
+        assert!(shortfall(1000, Some(301)).unwrap().starts_with("--blob-fee-max is 0.0000003 gwei"));
     }
 
     #[test]

@@ -126,7 +126,12 @@ impl Sender {
                 info!(nonce, "another transaction has the nonce to {step}: {:#}", node_error(error));
                 Pooled::Another
             }
-            Err(error) => return Err(node_error(error)),
+            Err(error) => {
+                return Err(match self.caps.shortfall(self.prices(step, at).await?) {
+                    Some(shortfall) => node_error(error).context(shortfall),
+                    None => node_error(error),
+                });
+            }
         };
         let same_bid = self.offers.get(&nonce).filter(|last| last.bid == bid);
         if same_bid.is_none() && bid.gas == self.caps.gas {

@@ -194,6 +194,10 @@ pub async fn wrong_settings(rollup: &Rollup) {
     assert_eq!(chain.pending().await, 0);
     drop(starved);
 
+    let stingy = settler(&rollup.cluster, &chain, &chain.url, &format!("{WITH_KEY} --fee-max 0.001"));
+    stingy.says("--fee-max is 0.001 gwei, below the base fee").await;
+    drop(stingy);
+
     let settler = settler(&rollup.cluster, &chain, &chain.url, WITH_KEY);
     eventually("two batches wait for one block", async || chain.pending().await == 2).await;
     chain.mine_until(6).await;
