@@ -205,9 +205,10 @@ impl Scheduler {
     }
 
     /// A leader knows no names from before its term, so it can only count the workers that were gone by then. A fleet with
-    /// transient workers has no fixed size to count against.
+    /// transient workers has no fixed size to count against, and nor has one that has gone to zero as it was asked to.
     fn workers_unseen(&self) -> u32 {
-        let is_fixed = self.workers.iter().all(|worker| !worker.is_transient);
+        let has_scaled_to_zero = self.workers.alive() == 0 && self.workers_wanted() == 0;
+        let is_fixed = !has_scaled_to_zero && self.workers.iter().all(|worker| !worker.is_transient);
         if is_fixed { self.config.workers_expected.saturating_sub(self.workers.len() as u32) } else { 0 }
     }
 

@@ -158,6 +158,21 @@ fn a_fleet_with_no_floor_goes_to_zero_and_a_batch_calls_it_back() {
 }
 
 #[test]
+fn a_new_leader_misses_no_worker_of_a_fleet_at_zero_until_a_batch_calls_it_back() {
+    let mut rollup = Rollup::new(0);
+    rollup.wait(20);
+    rollup.replace_leader(0);
+    for cadences in [0, 20] {
+        rollup.wait(cadences);
+        let snapshot = rollup.fleet.scheduler.snapshot(rollup.fleet.now, None);
+        assert_eq!((snapshot.workers_unseen, snapshot.summary.problems), (0, vec![]));
+    }
+    rollup.send(1, FULL);
+    let problems = rollup.fleet.summary().problems.concat();
+    assert!(problems.contains("9 of the 9 expected workers have not connected"), "{problems}");
+}
+
+#[test]
 fn two_thirds_of_the_fleet_admit_what_they_can_prove_in_time_but_not_for_ever() {
     let mut rollup = Rollup::new(1);
     rollup.shrink_to(6);
