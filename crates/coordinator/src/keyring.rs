@@ -23,6 +23,8 @@ use crate::splitters::Splitters;
 
 /// How long a request waits for keys to be opened. They take a second or so at full size.
 const REQUEST_WAIT_MAX: Duration = Duration::from_secs(20);
+/// How long a refusal waits for the key store, which can only improve that refusal's words.
+const DIAGNOSIS_WAIT_MAX: Duration = Duration::from_secs(1);
 
 pub(crate) struct Keyring {
     /// The keys at the top of the store, which the queue `default` starts with. The ledger is tied to them for ever.
@@ -275,5 +277,11 @@ fn sets_in_service(queues: &[QueueRecord]) -> impl Iterator<Item = &KeySetRecord
 impl OpenKeys {
     pub fn id(&self) -> KeySetId {
         KeySetId::of(&self.record.manifest)
+    }
+
+    /// Whether the key store shows another manifest in these keys' folder, which is the one that a client packs for.
+    pub async fn are_replaced_in_store(&self) -> bool {
+        let found = tokio::time::timeout(DIAGNOSIS_WAIT_MAX, self.store.manifest_in_mirrors()).await;
+        matches!(found, Ok(Ok(manifest)) if manifest != self.manifest)
     }
 }

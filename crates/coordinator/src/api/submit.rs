@@ -20,6 +20,7 @@ use tokio::sync::watch;
 use tokio::time::sleep;
 use tokio_util::sync::CancellationToken;
 use tutti_api::Rewind;
+use tutti_circuit::BatchError;
 use tutti_ledger::{Accepted, BatchId, LeaderRecord, Unmet};
 
 use super::call::{Answer, Call};
@@ -244,6 +245,9 @@ async fn save(node: &Node, leader: &Arc<Leader>, upload: &Upload) -> Result<Resp
         Err(NotSaved::Unsealed(problem)) => return Ok(problem.into_response()),
         Err(NotSaved::Ledger(tutti_ledger::Error::Deposed)) => return Err(Unanswered::InDoubt),
         Err(NotSaved::Refused(problem)) => problem,
+        Err(NotSaved::Invalid(error @ BatchError::OtherCircuit(_))) => {
+            blame_replaced_keys(node, upload).await.unwrap_or(error.into())
+        }
         Err(NotSaved::Invalid(error)) => error.into(),
         Err(NotSaved::Trouble) => Problem::unavailable(
             "batch not saved: the leader could not split it, which may be no fault of the batch; send it again",
@@ -253,6 +257,20 @@ async fn save(node: &Node, leader: &Arc<Leader>, upload: &Upload) -> Result<Resp
     };
     // Another copy of the upload may have been saved while this one was open, and may even be what fills the backlog.
     Ok(answer_if_saved(node, upload).await.and_then(|saved| saved.ok_or(refusal)).into_response())
+}
+
+/// The refusal of a batch for another circuit, if its queue's keys were replaced in the key store. Packing the batch
+/// again is no cure then. The queue keeps to the keys that the ledger names, since its saved batches fit only those.
+async fn blame_replaced_keys(node: &Node, upload: &Upload) -> Option<Problem> {
+    let sets = node.ledger.queue(&upload.queue).await.ok()?.sets;
+    let keys = node.keyring.get(&sets[sets.current])?.ok()?;
+    let detail = format!(
+        "the batch is for another circuit: the keys `{}` were replaced in the key store, but this queue still has the \
+         earlier ones; put those back, or copy the new keys to a folder NAME in the key store, and run \
+         `tutti keys add NAME` and `tutti keys switch NAME`",
+        keys.record.name
+    );
+    keys.are_replaced_in_store().await.then(|| Problem::new(StatusCode::UNPROCESSABLE_ENTITY, detail))
 }
 
 /// The answer to an upload whose id or idempotency key has been used.

@@ -384,6 +384,43 @@ async fn workers_run_steps_that_give_their_states_and_a_bad_one_is_named() {
     assert_eq!(json!(receipt(&cluster, 4).public_inputs), claimed);
 }
 
+#[tokio::test]
+async fn a_batch_for_keys_that_were_made_again_in_place_is_told_the_cause_and_the_cure() {
+    let (dir, circuit) = (Folder::new(), "--circuit ratio.r1cs --steps 4 --rows-log2 4");
+    compiler::compile("ratio", "bn128", "--O1", dir.path());
+    succeeds(&mut tutti(dir.path(), &format!("setup --dir . {circuit} --insecure-test-keys")));
+    // An earlier release's keys have the same verifying key, but do not let the cluster run the steps.
+    let path = dir.path().join("keys/manifest.json");
+    let mut manifest: Value = serde_json::from_slice(&std::fs::read(&path).unwrap()).unwrap();
+    manifest["params"].as_object_mut().unwrap().remove("in_cluster").unwrap();
+    manifest["digest"] = json!(serde_json::from_value::<tutti_keys::Manifest>(manifest.clone()).unwrap().digest());
+    std::fs::write(path, manifest.to_string()).unwrap();
+    let inputs = json!({"step_in": [0], "steps": [{"a": 6, "b": 2, "step_out": [3]}]});
+    let cluster = Cluster::start_in(dir, "--workers 1").await;
+    pack(&cluster, &inputs);
+    succeeds(&mut cluster.tutti("submit batch"));
+    cluster.proof(1).await;
+    let dir = cluster.stop(Signal::TERM).await;
+
+    std::fs::remove_dir_all(dir.path().join("keys")).unwrap();
+    let cluster = Cluster::start_in(dir, circuit).await;
+    pack(&cluster, &inputs);
+    // A key store that is slow to answer leaves the refusal its usual words.
+    eventually("the refusal names the cause and the cure", async || {
+        let batch = std::fs::read(cluster.dir().join("batch")).unwrap();
+        let said = cluster.client.submit(batch.into(), "refused").await.unwrap_err().to_string();
+        said.contains("were replaced in the key store") && said.contains("`tutti keys add NAME`")
+    })
+    .await;
+
+    succeeds(&mut program("cp", cluster.dir(), "-r keys new"));
+    std::fs::rename(cluster.dir().join("new"), cluster.dir().join("keys/new")).unwrap();
+    for command in ["keys add new", "keys switch new", "submit batch --rewind"] {
+        succeeds(&mut cluster.tutti(command));
+    }
+    cluster.proof(2).await;
+}
+
 #[test]
 fn a_plain_circuits_input_needs_no_snarkjs() {
     let dir = Folder::new();
