@@ -181,6 +181,21 @@ fn an_input_that_the_compiler_has_dropped_is_still_checked() {
 }
 
 #[test]
+#[should_panic(expected = "known issue: the solver skips an assert")]
+fn a_step_that_breaks_only_an_assert_is_refused_by_the_cluster_too() {
+    let dir = TempDir::new().unwrap();
+    let changes = [("signal input a, b;", "signal input a, b; assert(a != 8);")];
+    let circuit = setup::<Fr>(&compiler::compile_changed("ratio", &changes, dir.path()), Some(2), 5).unwrap();
+    let halving = |a: u32| json!({"step_in": [1], "steps": [{"a": a, "b": 2, "step_out": [1 + a / 2]}]});
+    assert_same_witness(&circuit, &halving(6));
+    assert_says(
+        circuit.pack_steps(halving(8).to_string().as_bytes(), Limits::default()),
+        "step 0: an assertion failed",
+    );
+    assert!(verdict(&circuit, &halving(8)).is_err(), "known issue: the solver skips an assert");
+}
+
+#[test]
 fn pack_runs_steps_that_give_no_state_and_steps_that_span_many_slices() {
     let without =
         |step: usize| changed(inputs(100, 5), |v| drop(v["steps"][step].as_object_mut().unwrap().remove("step_out")));

@@ -154,6 +154,20 @@ async fn a_token_takes_no_name_that_is_in_use_revoked_or_malformed() {
 }
 
 #[tokio::test]
+#[should_panic(expected = "known issue: another machine took the name")]
+async fn a_joined_worker_keeps_its_name_at_a_coordinator_that_restarts() {
+    let (mut rig, _) = Rig::new();
+    let (owner, other) = (rig.joiner(), rig.joiner());
+    drop(rig.join(&owner, "spot").await.unwrap());
+    rig.restart();
+    let _earlier = rig.join(&other, "spot").await;
+    if let Err(error) = rig.join(&owner, "spot").await {
+        assert!(error.to_string().contains("in use"), "{error}");
+        panic!("known issue: another machine took the name");
+    }
+}
+
+#[tokio::test]
 async fn an_ordinary_certificate_gets_its_name_back() {
     let (rig, _) = Rig::new();
     let joiner = rig.joiner();

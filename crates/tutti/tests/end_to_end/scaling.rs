@@ -44,6 +44,20 @@ async fn a_scenario_sets_up_the_queues_of_a_running_cluster_and_leaves_its_fault
     assert!(cluster.dir().join("out/faults.json").exists());
 }
 
+#[tokio::test]
+#[should_panic(expected = "known issue: `up` forgot the zones or the spot workers")]
+async fn a_cluster_resumes_with_its_zones_and_spot_workers() {
+    let kind_of_worker = async |cluster: &Cluster| {
+        let worker = cluster.client.snapshot().await.unwrap().workers.remove(0);
+        serde_json::to_string(&(worker.zone, worker.transient)).unwrap()
+    };
+    let cluster = Cluster::start(&format!("{TINY} --workers 1 --zones 2 --spot-percent 100")).await;
+    let before = kind_of_worker(&cluster).await;
+    assert_eq!(before, r#"["zone-0",true]"#);
+    let cluster = Cluster::start_in(cluster.stop(Signal::TERM).await, "").await;
+    assert_eq!(kind_of_worker(&cluster).await, before, "known issue: `up` forgot the zones or the spot workers");
+}
+
 /// Each fault falls while its batch fills, or in its proof.
 #[test]
 fn the_benchmark_takes_spot_workers_and_zones_away() {
