@@ -281,7 +281,6 @@ impl OpenKeys {
 
     /// Whether the key store shows another manifest in these keys' folder, which is the one that a client packs for.
     pub async fn are_replaced_in_store(&self) -> bool {
-        let found = tokio::time::timeout(DIAGNOSIS_WAIT_MAX, self.store.manifest_in_mirrors()).await;
-        matches!(found, Ok(Ok(manifest)) if manifest != self.manifest)
+        tokio::time::timeout(DIAGNOSIS_WAIT_MAX, self.store.has_replaced(&self.manifest)).await.unwrap_or(false)
     }
 }

@@ -149,6 +149,11 @@ impl KeyStore {
         read_manifest(&self.mirrors, manifest::FILE, |_| true).await
     }
 
+    /// Whether the mirrors have another manifest in place of this one.
+    pub async fn has_replaced(&self, manifest: &Manifest) -> bool {
+        matches!(read_manifest(&self.mirrors, manifest::FILE, |found| found == manifest).await, Err(Error::Replaced(_)))
+    }
+
     /// Looks in all the mirrors for such a manifest, and says whether [`KeyStore::manifest`] gives it from now on.
     pub async fn prefer_manifest(&self, is_wanted: impl Fn(&Manifest) -> bool) -> bool {
         let Ok(found) = read_manifest(&self.mirrors, manifest::FILE, &is_wanted).await else { return false };
