@@ -1,5 +1,6 @@
 //! The narrow interface under the ledger: ordered keys, reads that are never stale, and compare-and-set.
 
+mod answers;
 mod chunk_files;
 mod embedded;
 mod etcd;
