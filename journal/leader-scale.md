@@ -92,7 +92,7 @@ So the fleet idles through each round's tail, its combining and its orders.
 
 Three more turns ran beside a build, short of cores. The three rows took 16.5 to 17.8, 14.8 to 19.5, and 13.8 to 18.7 s.
 
-The last row is not shipped. Its hollow workers took `Order::Expect(None)` before each choice of a task. That costs the most urgent batch up to a task at each challenge,
+The last row was a trial, which led to [the crowded fleet](#with-a-crowded-fleet). Its hollow workers took `Order::Expect(None)` before each choice of a task. That costs the most urgent batch up to a task at each challenge,
 which was a quarter of its wait with large slices, and it doubles or triples the moves.
 
 **The single heap stays.** With a heap for each thread, a flood of idle connections took a coordinator to 748 MiB ([the fault harness](fault-harness.md)). Three runs each, in turns, at a load of 100 to 120:
@@ -126,6 +126,20 @@ Ten sets of 20 seeds gave 1.21 to 1.42 before this page's changes, and 1.23 to 1
 No run had a false alarm. The leader waits less, but takes more CPU on more threads. On an idle Xeon, the new program alone took 1.2 s of the leader's CPU
 with eight real workers, against a target of 1. There the leader's death added nothing with 248 MB, in one run. From the last byte of a slow upload of 30 MB to its id took 20 to 33 ms, over HTTP, on a lone coordinator with an archive.
 
+## With a crowded fleet
+
+[A crowded fleet](slowest-batches.md) fills every gap, and **ten queues now meet their target of 1.15.** One build ran with the rule off and on, in turns, at a load of 60 to 120.
+
+| Ten queues | Times the arithmetic | Leader's CPU, s | Moves | Kilobytes from a machine |
+|---|---|---|---|---|
+| off | 1.26, 1.18, 1.24 | 11.1, 10.9, 11.4 | 6,369, 1,687, 2,761 | 72, 70, 72 |
+| on | **1.07, 1.07, 1.07** | 12.9, 12.8, 14.2 | 2,053, 2,164, 2,407 | 102, 99, 99 |
+
+Why a machine sends two fifths more was not traced. Our guess is that fewer reports share a packet.
+
+**The other rows still miss.** Eight real workers cost the leader 1.2 s, in about equal parts for the scheduler, the links and the rest.
+That profile is flat: none of the scheduler's or the links' functions has over 4%.
+
 ## Choices
 
 - **The lock stays.** Reports and ticks are nearly all events, and one thread gives them. An actor for the rare events too would make each of them asynchronous, and spare that thread nothing.
@@ -144,5 +158,4 @@ with eight real workers, against a target of 1. There the leader's death added n
 ## What is left
 
 A worker that replies once for a group of slices would divide the reports and the square roots by the group's size. `Hy` and the openings would stay.
-A rule that fills every gap while a long backlog waits, and the first batch has time to spare, should meet the third row's target.
 Ten calm queues also make twice the moves that they did before idle cores helped and [returning workers took more](bugs/zone-return.md). Which change causes that is not known.
