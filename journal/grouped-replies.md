@@ -73,6 +73,9 @@ The program of `ea3bf4f1` against the new one, on a host of 32 cores with a load
 | `tutti bench --circuit random --slices 128 --rows-log2 11 --workers 4 --threads 8`, on BLS12-381, calm | 39,600–46,000 → 24,500–26,600 | |
 | the same, with `--fault kill,freeze` | 39,000–51,500 → 31,200–36,200 | Duplicate work: 2.6 → 3.1% |
 
+On a quiet EPYC with AVX2, three workers of eight threads proved 128 slices of 2^14 rows, three times in turns. The busiest worker's bytes fell from 50,200–51,000 to 29,400–30,800.
+The median waits were 5.11, 5.69 and 4.93 s before, and 5.10, 5.52 and 6.10 s after. In the last run the host withheld processor time.
+
 ## Rejected: one MSM for a group
 
 A longer MSM has wider windows, and was expected to be 1.1 to 1.3 times as fast. It is, but only against slices without their shifted copies, which gain as much.

@@ -83,3 +83,14 @@ For the leader, writing the collectors' bytes as slots come, with the fingerprin
 | JSON in and out | 0.45 | |
 
 The first three alone exceed the aim on this machine. With no notes, the leader's 3.4 s are 1.9 in lanes and 0.9 in the digest's chain. Its splitter is given one thread.
+
+## On a quiet machine
+
+`bench/packer.py FOLDER 12 TUTTI --blobs --payments-per-slice 60`, with four threads on an EPYC with only AVX2, three times in turns. That is without the cut's notes.
+
+| | CPU-seconds | The seal after the last payment, ms |
+|---|---|---|
+| `ea3bf4f1` | 18.2, 21.4, 18.5 | 112, 126, 102 |
+| Now | 15.8, 15.6, 19.5 | 49, 49, 84 |
+
+In the last run the host withheld processor time.

@@ -37,5 +37,6 @@ What each handover gains by itself was not measured. We had expected 2 s to give
 ## What does not make a leader give way
 
 - **5% of packets lost.** The probe takes whichever members answer first, so it seldom waits for a lost packet.
+  In two pairs of runs, the median wait was 0.44 to 0.87 s, and 0.34 to 0.51 s at `ea3bf4f1`. The likely cause of that rise is that [a second member checks each read](bugs/a-member-that-skipped-a-write-was-believed.md).
 - **A processor that runs a fifth of the time, in slices of 4 ms.** That adds less than the least gain of 40 ms, though it took a save from 0.17 to 0.59 s on a busy host.
   A probe that computes would see that, but would also take a busy leader for a slow one.

@@ -8,3 +8,5 @@
 
 **Rejected.** Sending every read through the log of two chosen members. On a busy host a read took 40 ms in place of 21, and with 5% of the packets to the leader's zone lost, 130 ms in place of 48.
 Adding the checked entries to every read costs less, but misses a member whose entry has become whole again. Repeating a read until two members agree could starve beside the heartbeat.
+
+**The price.** A calm, tiny batch waits 0.23 to 0.26 s, against 0.19 to 0.23 s at `ea3bf4f1`. A save beside 24 busy cores took 76 to 111 ms, against 62 to 95. Both figures include the day's other changes.
