@@ -135,6 +135,8 @@ with eight real workers, against a target of 1. There the leader's death added n
 | off | 1.26, 1.18, 1.24 | 11.1, 10.9, 11.4 | 6,369, 1,687, 2,761 | 72, 70, 72 |
 | on | **1.07, 1.07, 1.07** | 12.9, 12.8, 14.2 | 2,053, 2,164, 2,407 | 102, 99, 99 |
 
+On a quiet EPYC, in turns with `ea3bf4f1`, the ratio fell from 1.25, 1.23 and 1.25 to 1.08, 1.07 and 1.07. One batch on 512 machines of 64 cores stayed at 0.42 to 0.47 s.
+
 Why a machine sends two fifths more was not traced. Our guess is that fewer reports share a packet.
 
 **The other rows still miss.** Eight real workers cost the leader 1.2 s, in about equal parts for the scheduler, the links and the rest.

@@ -63,6 +63,15 @@ If the leader goes too, so do the replies that the zone had sent. The need then 
 If the lost replies are not counted as needed, the excess with the leader was 3.4 / 5.5 s for filled batches, with eight copies. Sending each reply on to a standby would save most of that. It was not built.
 The 24 keys only even out the disks of zones of 43 and 42.
 
+### On real processes
+
+`tutti bench --circuit random --slices 128 --rows-log2 13 --workers 24 --threads 1 --coordinators 3 --fault …`, on a quiet EPYC of 32 hardware threads. Each figure is a run's median wait in seconds, of about two batches.
+Workers that share a host speed up when others stop, so this understates what lost workers cost.
+
+| Calm | One leaves | One vanishes | Another zone is lost | The leader's is slow | The leader's is lost |
+|---|---|---|---|---|---|
+| 3.0, 2.6, 3.2 | 3.0, 3.0, 3.2 | 2.6, 2.6, 2.8 | 2.8, 3.0, 3.2 | 3.3, 3.4, 3.8 | 5.2, 4.7, 4.5 |
+
 ### Sixteen rollups
 
 [The slowest batches of sixteen rollups](slowest-batches.md) has their waits when the leader's zone slows down and is lost.
