@@ -156,15 +156,20 @@ impl<'a> World<'a> {
         let bound = world.disk.lock().memory.entries();
         world.disk.lock().memory.replace(bound); // Its history begins here.
         world.start();
+        // Reading tokio's clock takes a lock, so it is read only when a step is due after the last reading.
+        let mut clock = Duration::ZERO;
         while !world.client.is_finished && world.referee.violation.is_none() {
             let due = world.calendar.next_at();
             // Tokio's clock moves in whole milliseconds.
             let whole = Duration::from_millis(due.as_millis() as u64);
-            if whole > world.began.elapsed() {
+            if whole > clock {
+                clock = world.began.elapsed();
+            }
+            if whole > clock {
                 tokio::select! {
                     biased;
                     Some(step) = posted.recv() => world.calendar.push(world.now.max(world.began.elapsed()), step),
-                    () = sleep_until(world.began + whole) => {}
+                    () = sleep_until(world.began + whole) => clock = whole,
                 }
                 continue;
             }
