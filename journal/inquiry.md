@@ -3,7 +3,7 @@
 *2027-01-08.*
 
 **Each slice has one state, its `Finding`, which one function works out from the evidence. Only `Invalid` and `Poisoned` fail a batch.**
-The enum and its diagram are in `crates/scheduler/src/rounds/inquiry.rs`. The rules are still [those of the leader's check](checks.md).
+The enum and its diagram are in `crates/scheduler/src/rounds/findings.rs`, and `inquiry.rs` acts on them. The rules are still [those of the leader's check](checks.md).
 
 ## The problem
 

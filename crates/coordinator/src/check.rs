@@ -3,7 +3,7 @@
 //!
 //! A check builds witnesses, so it runs a circuit's code on a client's input. That code may crash, loop or eat memory,
 //! so each run of it has an executor of its own. This file turns runs into one piece of evidence. What that means
-//! for the batch is decided by the state machine in the scheduler's `rounds/inquiry.rs`.
+//! for the batch is decided by the state machine in the scheduler's `rounds/findings.rs`.
 //!
 //! | A run ends with | Then |
 //! |---|---|

@@ -15,6 +15,7 @@
 //! This module does not choose which worker runs a task: `balancing` does.
 
 mod disputes;
+mod findings;
 mod inquiry;
 mod slice;
 mod sums;
@@ -33,7 +34,7 @@ use tutti_protocol::{
 };
 
 use self::disputes::{FailedTry, UnusedReply};
-use self::inquiry::Inquiry;
+use self::findings::Inquiry;
 pub(crate) use self::slice::SliceState;
 use self::tries::Tries;
 use crate::workers::{Author, WorkerId};
