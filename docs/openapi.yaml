@@ -1304,7 +1304,7 @@ components:
         - what
         - worker
         type: object
-      - description: A worker was proven wrong or is flapping, and gets no work for a while.
+      - description: A worker was proven wrong, and gets no work for a while.
         properties:
           reason:
             type: string
@@ -1955,7 +1955,7 @@ components:
           description: With fewer alive, new batches are refused.
           type: integer
         quarantined:
-          description: How many are in quarantine, for a wrong reply or for flapping.
+          description: How many are in quarantine for a wrong reply.
           type: integer
         wanted:
           description: How many the fleet should have, for all its queues. An autoscaler follows this.

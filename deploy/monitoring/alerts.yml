@@ -110,7 +110,7 @@ groups:
         expr: max by (job) (tutti_workers{state="quarantined"}) > 0
         labels: { severity: ticket }
         annotations:
-          summary: A worker gave a wrong reply, or keeps abandoning its tasks. The status says which. Check the machine, or replace it.
+          summary: A worker gave a wrong reply. The status names the worker. Check the machine, or replace it.
           runbook_url: docs/runbook.md#tuttiworkerquarantined
 
       - alert: TuttiSlicesWithoutStandIn

@@ -101,6 +101,6 @@ pub struct Workers {
     pub for_cadence: Option<u32>,
     /// How many there are when all is well.
     pub expected: u32,
-    /// How many are in quarantine, for a wrong reply or for flapping.
+    /// How many are in quarantine for a wrong reply.
     pub quarantined: u32,
 }

@@ -78,7 +78,7 @@ pub enum Note {
     Hung { worker: Arc<str> },
     /// A silent or hung worker is at work again.
     Woke { worker: Arc<str> },
-    /// A worker was proven wrong or is flapping, and gets no work for a while.
+    /// A worker was proven wrong, and gets no work for a while.
     Quarantined { worker: Arc<str>, reason: String, seconds: u64 },
     /// A worker's connection has ended.
     Gone { worker: Arc<str> },

@@ -73,7 +73,7 @@ impl Metrics {
             rounds: add(r, "round_seconds", "The time in each round", seconds()),
             cpu: plain(r, "worker_cpu_seconds", "The workers' processor time for ended batches"),
             stand_ins: plain(r, "stand_ins", "Further workers brought to a slice"),
-            quarantines: plain(r, "quarantines", "Times that a worker was proven wrong, or flapped"),
+            quarantines: plain(r, "quarantines", "Times that a worker was proven wrong"),
             msms: plain(r, "msms", "MSMs that workers reported"),
             msms_duplicate: plain(r, "msms_duplicate", "Of those, the ones that were not needed"),
             slice_sent_bytes: plain(r, "slice_sent_bytes", "The most that a worker sent for a slice of the last proof"),

@@ -244,7 +244,7 @@ impl Scheduler {
                     "in quarantine for a wrong reply; check the machine's memory and restart the worker"
                 }
                 Offence::Flapping => {
-                    "in quarantine for abandoning its tasks again and again; check its log and its network"
+                    "suspended for abandoning its tasks again and again; check its log and its network"
                 }
                 Offence::Suspect => {
                     "suspended, since its slices of a valid batch fail again and again; check the machine and its release"

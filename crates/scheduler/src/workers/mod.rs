@@ -201,7 +201,10 @@ impl Workers {
                 length = SUSPENSION_MIN * (1 << worker.suspensions.min(SUSPENSION_DOUBLINGS_MAX));
                 worker.suspensions += 1;
             }
-            Offence::Flapping => {}
+            Offence::Flapping => {
+                length = length.min(SUSPENSION_MIN * (1 << worker.flappings.min(SUSPENSION_DOUBLINGS_MAX)));
+                worker.flappings += 1;
+            }
         }
         worker.incarnation += 1;
         worker.quarantine = Some(Quarantine { offence, until: now + length });
@@ -217,6 +220,9 @@ impl Workers {
     pub fn on_batch_ended(&mut self) {
         for worker in &mut self.list {
             worker.contact.probes = 0;
+            if worker.abandoned.is_empty() && worker.is_alive() {
+                worker.flappings = 0;
+            }
             worker.abandoned.clear();
         }
     }

@@ -44,7 +44,8 @@ pub(crate) enum Health {
 pub(crate) enum Offence {
     /// It was proven wrong. A restart ends this quarantine, since that is how an operator would mend the worker.
     WrongReply,
-    /// It abandoned a run again and again. A restart is one way to do that, and so does not end this quarantine.
+    /// It abandoned a run again and again. The fault may be its network's, so this is shown as a suspension. A restart
+    /// is one way to abandon a run, and so does not end it.
     Flapping,
     /// It had a part in a slice of a valid batch that failed again and again. The fault may be another author's, or the
     /// leader's, so this is shown as a *suspension*, and not as a quarantine. A restart ends it.
@@ -103,6 +104,8 @@ pub(crate) struct Worker {
     pub convictions: u32,
     /// How many suspensions it has had since an operator restarted it, or a proof last verified.
     pub suspensions: u32,
+    /// How many suspensions it has had for flapping, since it last got through a batch without abandoning a run.
+    pub flappings: u32,
     /// How often it has abandoned each run since a batch last ended. New links and restarts do not clear this.
     pub abandoned: BTreeMap<RunId, u32>,
 
@@ -209,7 +212,7 @@ impl Worker {
 
     /// Whether it is in quarantine for a fault that is known to be its own.
     pub fn is_blamed(&self) -> bool {
-        self.quarantine.is_some_and(|quarantine| quarantine.offence != Offence::Suspect)
+        self.quarantine.is_some_and(|quarantine| quarantine.offence == Offence::WrongReply)
     }
 
     /// Whether it can be counted on for work.
