@@ -33,6 +33,6 @@ pub enum Verdict {
     Suspect(Vec<SliceId>),
     /// Every slice is right on its own, but the batch breaks a copy constraint between two of them.
     Inconsistent,
-    /// The proof fails, and only each slice's own replies can show why. Some have come as sums.
+    /// A reply is wrong, and only each slice's own replies can show which. Some have come as sums.
     Untraced,
 }

@@ -269,7 +269,7 @@ impl Statement {
         let is_inconsistent = verifies && self.flaw == Some(Flaw::Copy);
         let last = Bytes::from(padded(challenges[round], 32));
         match is_last {
-            true if has_sums && (is_inconsistent || !suspects.is_empty()) => Verdict::Untraced,
+            true if has_sums && !suspects.is_empty() => Verdict::Untraced,
             _ if !suspects.is_empty() => Verdict::Suspect(suspects),
             true if is_inconsistent => Verdict::Inconsistent,
             true => Verdict::Proven(last),

@@ -13,10 +13,14 @@ use crate::pieces::{PARTS, weights_in_sum};
 use crate::{Curve, Task};
 
 /// The slices that fail (9), the opening check for one slice, found by bisection. Slices whose errors cancel may be
-/// missed, but then they do the proof no harm.
-pub(super) fn culprits<C: Curve>(draft: &Draft<C>) -> Vec<SliceId> {
+/// missed, but then they do the proof no harm. With sums, only all the slices together can be checked, so a fault
+/// gives `None`.
+pub(super) fn culprits<C: Curve>(draft: &Draft<C>) -> Option<Vec<SliceId>> {
     let all = 0..draft.replies.len();
-    if holds(draft, all.clone()) { Vec::new() } else { bisect(draft, all) }
+    if holds(draft, all.clone()) {
+        return Some(Vec::new());
+    }
+    (!draft.replies.has_sums()).then(|| bisect(draft, all))
 }
 
 /// The culprits among `slices`, which are known to fail together.

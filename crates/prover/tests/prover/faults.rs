@@ -114,7 +114,9 @@ fn a_broken_copy_is_nobodys_fault_but_the_batchs() {
     let mut cluster = Cluster::<Bn254>::random(3, 4, false);
     let circuit = Random::<ark_bn254::Fr>::new(Params { rows_log2: 3, slices: 4, plain: false }).unwrap();
     cluster.split = cluster.circuit.split(&circuit.generate_with_broken_copy(1, 2)).unwrap();
-    assert_eq!(cluster.prove().verdict, Verdict::Inconsistent);
+    let broken = cluster.prove();
+    assert_eq!(broken.verdict, Verdict::Inconsistent);
+    assert_eq!(cluster.combiner().combine(Round::Opening, &in_groups::<Bn254>(&broken.replies)), Verdict::Inconsistent);
 }
 
 #[test]
