@@ -54,6 +54,8 @@ pub(crate) struct View<'a> {
     pub homes: &'a [Option<WorkerId>],
     /// Workers that must not be given a certain slice.
     pub barred: Vec<(SliceId, WorkerId)>,
+    /// The missing replies that each worker has sent already, and that another worker must confirm.
+    pub unconfirmed: BTreeMap<(SliceId, WorkerId), TaskSet>,
     /// How often each worker's part in a slice has been in doubt.
     pub slice_doubts: &'a BTreeMap<(SliceId, WorkerId), u32>,
     /// Once a reply has been wrong: who wrote the replies that each slice has. A wrong worker that shares its slices with
@@ -160,6 +162,16 @@ impl Planner<'_> {
         if candidates.is_empty() && from.is_none() {
             candidates.extend(self.holders(slice).filter(|&it| self.forecast(it).availability == Availability::Hung));
         }
+        // A reply that awaits confirmation has fewer candidates, so it is given out by itself.
+        let sent = tasks & TaskSet::from_iter(candidates.iter().map(|&it| self.sent_by(slice, it)));
+        for task in sent.iter() {
+            let others =
+                Vec::from_iter(candidates.iter().copied().filter(|&it| !self.sent_by(slice, it).contains(task)));
+            if !others.is_empty() {
+                self.assign(slice, task.into(), from, others);
+            }
+        }
+        tasks -= sent;
         for &to in &candidates {
             let kept = tasks & self.forecast(to).done(slice);
             if !kept.is_empty() {
@@ -248,7 +260,8 @@ impl Planner<'_> {
                 } else {
                     view.tuning.repeated_work_price
                 };
-                for tasks in self.offers(giver, run, taker) {
+                let sent = self.sent_by(slice, to);
+                for tasks in self.offers(giver, run, taker).into_iter().filter(|&tasks| (tasks & sent).is_empty()) {
                     let added_cost = taker.cost_of_taking(slice, tasks, view);
                     let repeated_cost = (added_cost - giver.saving_of_giving(run, tasks, view)).max(0.0);
                     let charge = price * repeated_cost * taker.seconds_per_cost;
@@ -303,6 +316,10 @@ impl Planner<'_> {
     fn holders(&self, slice: SliceId) -> impl Iterator<Item = WorkerId> {
         let holders = if self.view.withheld.contains(&slice) { &[][..] } else { &self.view.holders[slice as usize] };
         holders.iter().copied().filter(move |&worker| !self.view.barred.contains(&(slice, worker)))
+    }
+
+    fn sent_by(&self, slice: SliceId, worker: WorkerId) -> TaskSet {
+        self.view.unconfirmed.get(&(slice, worker)).copied().unwrap_or_default()
     }
 
     fn doubts_about(&self, slice: SliceId, worker: WorkerId) -> u32 {

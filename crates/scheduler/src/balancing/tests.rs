@@ -64,6 +64,7 @@ fn plan_with(mut forecasts: Vec<Forecast>, change: impl FnOnce(&mut View)) -> Ve
         missing,
         holders: &holders,
         homes: &[Some(WorkerId(1)); SLICES],
+        unconfirmed: BTreeMap::new(),
         barred: Vec::new(),
         slice_doubts: &BTreeMap::new(),
         authors: None,
