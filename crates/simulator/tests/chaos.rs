@@ -155,8 +155,8 @@ fn late_replies_count_against_their_own_batch() {
 }
 
 /// Runs one scenario with each seed for its timing, since a change of the scheduler moves a rare bug to other seeds.
-fn first_violation(scenario: Scenario, mut seeds: Range<u64>) -> Option<Violation> {
-    seeds.find_map(|seed| run(&Scenario { seed, ..scenario.clone() }).err())
+fn first_violation(scenario: Scenario, seeds: Range<u64>) -> Option<Violation> {
+    seeds.into_par_iter().find_map_first(|seed| run(&Scenario { seed, ..scenario.clone() }).err())
 }
 
 /// One worker of three is always wrong, and had a part of its slices done by the others, who were then doubted as much.
@@ -169,21 +169,27 @@ fn a_wrong_worker_cannot_hide_by_sharing_slices_with_sound_ones() {
 
 /// The only worker never lies, but its link breaks nine times in one batch, so the leader takes it to flap.
 #[test]
-#[should_panic(expected = "known issue: a bad link is taken for a bad worker")]
 fn an_honest_worker_whose_link_keeps_breaking_is_not_quarantined() {
-    if let Err(violation) = run(&Scenario::streams(7_517_641)) {
-        assert!(violation.what.contains("in quarantine but never lied"), "{violation}");
-        panic!("known issue: a bad link is taken for a bad worker");
-    }
+    assert_eq!(run(&Scenario::streams(7_517_641)).err(), None);
 }
 
 /// One worker of three is always wrong, and has a part in four tries of one batch.
 #[test]
-#[should_panic(expected = "known issue: one wrong worker causes a ninth replay")]
 fn one_wrong_worker_causes_at_most_eight_replays() {
-    if let Some(violation) = first_violation(Scenario::rollups(8_310_461), 0..200) {
-        assert!(violation.what.contains("replayed 9 times for 1 liars"), "{violation}");
-        panic!("known issue: one wrong worker causes a ninth replay");
+    assert_eq!(first_violation(Scenario::rollups(8_310_461), 0..200), None);
+}
+
+/// Other batches convict the wrong worker twice, and it comes back each time, before this batch's own proof fails.
+#[test]
+fn a_batch_that_outlasts_several_quarantines_has_at_most_eight_replays() {
+    assert_eq!(first_violation(Scenario::rollups(80_029_480), 80_029_480..80_029_484), None);
+}
+
+/// A slice fails whose commitments came in a wrong worker's sums, and whose other replies all came from a sound one.
+#[test]
+fn a_sound_worker_is_not_blamed_for_a_slice_that_it_shared_with_a_wrong_sum() {
+    for scenario in [Scenario::mayhem(80_018_085), Scenario { do_checks_crash: true, ..Scenario::zones(80_027_154) }] {
+        assert_eq!(run(&scenario.in_groups()).err(), None);
     }
 }
 

@@ -171,7 +171,6 @@ fn one_wrong_worker_takes_no_other_past_its_byte_budget() {
 
 /// One worker after another goes wrong on the first slice, while the others keep their one slice each.
 #[test]
-#[should_panic(expected = "known issue: a replay passes the byte budget")]
 fn wrong_replies_take_no_worker_past_its_byte_budget() {
     let lie = Fault::Lie { target: Target::Serving(0), lie: Lie::Commitments, times: u32::MAX };
     let mut scenario = Scenario::calm(1, 32, 32, Machines::SMALL, 1);
@@ -179,7 +178,7 @@ fn wrong_replies_take_no_worker_past_its_byte_budget() {
     let batch = run(&scenario).unwrap().batches.remove(0);
     assert!(batch.replays > 0);
     let bytes = batch.bytes_per_slice_max;
-    assert!(bytes <= 4096, "known issue: a replay passes the byte budget, with {bytes} bytes");
+    assert!(bytes <= 4096, "{bytes} bytes");
 }
 
 /// No proof can come for a minute, until the workers are restarted. The run itself bounds the replays and their bytes.

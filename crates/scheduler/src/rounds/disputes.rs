@@ -45,16 +45,20 @@ pub(super) struct UnusedReply {
 
 impl ProvingBatch {
     /// Drops every reply from a worker that has been proven wrong, so that they are redone now, and not only after this
-    /// proof has failed to verify.
+    /// proof has failed to verify. A reply that a second worker has confirmed stays.
     pub fn drop_replies_from(&mut self, author: Author, now: Duration) {
         let replies = self.table.replies();
         let mut dropped = TaskSet::NONE;
         for slice in &mut self.slices {
-            let given = (replies - slice.missing).iter().filter(|task| slice.authors[task.index()] == author).collect();
+            let unchecked = replies - slice.missing - slice.confirmed;
+            let given = unchecked.iter().filter(|task| slice.authors[task.index()] == author).collect();
             slice.drop_replies(given);
+            slice.unconfirmed.retain(|it| it.sender.author != author);
             dropped |= given;
         }
         let Some(round) = dropped.iter().map(|task| self.table[task].round).min() else { return };
+        self.is_cross_checked |= self.was_purged;
+        self.was_purged = true;
         self.generation += 1;
         if round <= self.round {
             self.open_round(round, now);
@@ -79,14 +83,17 @@ impl ProvingBatch {
     /// Has these slices redone, by workers that are less in doubt than their authors if there are any. If the fault
     /// `is_traced`, each of them is known to have a wrong reply or input.
     pub(super) fn dispute(&mut self, slices: &[SliceId], is_traced: bool, now: Duration) {
-        self.itemise();
+        self.is_cross_checked |= self.was_rewound || !self.disputed.is_empty();
+        self.awaits_confirmers_until = None;
         for &slice in slices {
             let given = self.table.replies() - self.slices[slice as usize].missing;
             let mut authors = BTreeSet::new();
             for task in given.iter() {
                 let state = &self.slices[slice as usize];
                 let author = state.authors[task.index()];
-                self.keep_unused_reply(author, slice, task, state.replies[task.index()].clone());
+                if !state.summed.contains(task) {
+                    self.keep_unused_reply(author, slice, task, state.replies[task.index()].clone());
+                }
                 authors.insert(author);
             }
             for worker in BTreeSet::from_iter(authors.iter().map(|author| author.worker)) {
@@ -103,6 +110,8 @@ impl ProvingBatch {
                 self.request_check(None);
             }
         }
+        // The sums go only now, since their senders are among a slice's authors.
+        self.itemise();
         if !is_traced {
             self.narrow_down_misfit();
         }

@@ -14,6 +14,7 @@
 //!
 //! This module does not choose which worker runs a task: `balancing` does.
 
+mod cross_check;
 mod disputes;
 mod findings;
 mod inquiry;
@@ -35,7 +36,7 @@ use tutti_protocol::{
 
 use self::disputes::{FailedTry, UnusedReply};
 use self::findings::Inquiry;
-pub(crate) use self::slice::SliceState;
+pub(crate) use self::slice::{Sender, SliceState};
 use self::tries::Tries;
 use crate::workers::{Author, WorkerId};
 use crate::{Action, Note, Outcome, Stats, Workload};
@@ -64,7 +65,7 @@ pub(crate) struct ProvingBatch {
     /// The slices that have failed their equation.
     pub disputed: BTreeSet<SliceId>,
     /// Whether it takes no more sums, since a fault must be traced to its slice.
-    pub is_itemised: bool,
+    is_itemised: bool,
     pub tries: Tries,
     pub started_at: Duration,
     /// Whether its tasks have been planned at all.
@@ -102,6 +103,14 @@ pub(crate) struct ProvingBatch {
     unused_replies: Vec<UnusedReply>,
     /// The sums that it has taken, kept to show who sent a wrong one.
     sums: Vec<(Author, Sum)>,
+    /// Whether a replay has drawn different challenges.
+    was_rewound: bool,
+    /// Whether it has dropped the replies of a convicted worker.
+    was_purged: bool,
+    /// Whether a reply counts only when two workers have sent it.
+    is_cross_checked: bool,
+    /// When the present try stops waiting for workers that could confirm its replies.
+    awaits_confirmers_until: Option<Duration>,
     /// The failed tries whose authors have not been dealt with.
     failed_tries: Vec<FailedTry>,
     /// The slices that have failed their equation more than once.
@@ -129,12 +138,6 @@ enum Phase {
     Checking,
 }
 
-/// The worker that a reply has come from.
-pub(crate) struct Sender {
-    pub author: Author,
-    pub name: Arc<str>,
-}
-
 /// A change to one batch that the rest of the scheduler must act on.
 #[derive(Debug)]
 pub(crate) enum Effect {
@@ -151,6 +154,8 @@ pub(crate) enum Effect {
     Shrunk {
         slices: u32,
     },
+    /// This reply is no longer wanted of any worker, though the worker that was asked has not sent it.
+    Release(SliceId, TaskId),
     /// The worker must drop its run of this slice.
     Discard(WorkerId, SliceId),
     /// The worker has been proven wrong, for this reason.
@@ -263,16 +268,24 @@ impl ProvingBatch {
 
     /// Takes a reply whose tag and size have been checked.
     pub fn on_reply(&mut self, slice: SliceId, task: TaskId, reply: Bytes, sender: &Sender, now: Duration) {
-        let Sender { author, ref name } = *sender;
-        let due = self.due();
-        let state = &mut self.slices[slice as usize];
+        let state = &self.slices[slice as usize];
         if !state.missing.contains(task) {
             // If a second copy differs, the proof will show which of the two was wrong.
             if state.replies[task.index()] != reply {
-                self.keep_unused_reply(author, slice, task, reply);
+                self.keep_unused_reply(sender.author, slice, task, reply);
             }
-            return;
+        } else if self.is_cross_checked {
+            self.cross_check(slice, task, reply, sender, now);
+        } else {
+            self.use_reply(slice, task, reply, sender, now);
         }
+    }
+
+    /// Puts a missing reply into the proof.
+    fn use_reply(&mut self, slice: SliceId, task: TaskId, reply: Bytes, sender: &Sender, now: Duration) {
+        let Sender { author, ref name } = *sender;
+        let due = self.due();
+        let state = &mut self.slices[slice as usize];
         self.early_replies.push(EarlyReply { slice, task, bytes: reply.clone() });
         Arc::make_mut(&mut state.replies)[task.index()] = reply;
         state.authors[task.index()] = author;
@@ -395,6 +408,8 @@ impl ProvingBatch {
                 let void = self.table.replies() - kept;
                 self.slices.iter_mut().for_each(|slice| slice.drop_replies(void));
                 self.generation += 1;
+                self.is_cross_checked |= self.was_rewound;
+                self.was_rewound = true;
                 self.effects.push(Effect::Rewound { kept });
             }
             None => {}

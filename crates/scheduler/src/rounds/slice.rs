@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use tutti_protocol::{RunId, SliceReplies, Tag, Task, TaskSet, TaskTable};
+use tutti_protocol::{RunId, SliceReplies, Tag, Task, TaskId, TaskSet, TaskTable};
 
 use crate::Cause;
 use crate::workers::{Author, WorkerId};
@@ -29,8 +29,32 @@ pub(crate) struct SliceState {
     pub(super) replies: Arc<SliceReplies>,
     /// By task: who sent the reply in `replies`.
     pub(super) authors: Vec<Author>,
+    /// The replies that two workers have sent alike, in a batch that is cross-checked.
+    pub(super) confirmed: TaskSet,
+    /// What single workers have sent for its missing replies, in such a batch.
+    pub(super) unconfirmed: Vec<UnconfirmedReply>,
     /// `tags[n]` is the tag of a task that depends on the first `n` challenges.
     tags: Vec<Tag>,
+}
+
+/// The worker that a reply has come from.
+#[derive(Clone, Debug)]
+pub(crate) struct Sender {
+    pub author: Author,
+    pub name: Arc<str>,
+}
+
+#[derive(Clone, Debug)]
+pub(super) struct UnconfirmedReply {
+    pub task: TaskId,
+    pub reply: Bytes,
+    pub sender: Sender,
+}
+
+impl UnconfirmedReply {
+    pub fn worker(&self) -> WorkerId {
+        self.sender.author.worker
+    }
 }
 
 impl SliceState {
@@ -60,6 +84,8 @@ impl SliceState {
         tasks.iter().for_each(|task| Arc::make_mut(&mut self.replies)[task.index()] = Bytes::new());
         self.missing |= tasks;
         self.summed -= tasks;
+        self.confirmed -= tasks;
+        self.unconfirmed.retain(|it| !tasks.contains(it.task));
     }
 
     pub fn has_witness(&self) -> bool {

@@ -11,11 +11,16 @@ use tutti_protocol::{IN_SUM, SliceId, Sum, Tag};
 use super::{Effect, ProvingBatch, Sender};
 
 impl ProvingBatch {
+    /// Two workers' sums cover different slices, so they cannot be cross-checked.
+    pub fn takes_sums(&self) -> bool {
+        !self.is_itemised && !self.is_cross_checked
+    }
+
     /// Whether a sum is for the present challenges, and covers only replies that are missing, each once.
     pub fn can_use(&self, sum: &Sum) -> bool {
         let is_missing = |&slice: &SliceId| self.slices[slice as usize].missing.contains(sum.task);
         let is_group = !sum.slices.is_empty() && sum.slices.is_sorted_by(|a, b| a < b);
-        !self.is_itemised && is_group && self.is_current(sum) && sum.slices.iter().all(is_missing)
+        self.takes_sums() && is_group && self.is_current(sum) && sum.slices.iter().all(is_missing)
     }
 
     /// Takes a sum that the batch [can use](Self::can_use).
@@ -91,6 +96,14 @@ mod tests {
         for slices in [&[][..], &[0, 0], &[1, 0], &[1, 2], &[0, 3]] {
             assert!(!batch.can_use(&sum(slices)), "{slices:?}");
         }
+    }
+
+    #[test]
+    fn the_sender_of_a_sum_is_among_the_authors_of_a_disputed_slice() {
+        let mut batch = batch();
+        batch.on_sum(sum(&[0, 1, 2]), &sender(), Duration::ZERO);
+        batch.on_verdict(1, Verdict::Suspect(vec![1]), Duration::ZERO);
+        assert_eq!(batch.doubts_of(sender().author.worker), 1);
     }
 
     #[test]

@@ -1,8 +1,11 @@
 //! What the leader does with each kind of report. A worker may be faulty, so no field of a report is trusted to be in
 //! range, and reports may come in any order.
 
+use std::collections::BTreeMap;
+
 use tutti_protocol::{
-    Ability, Done, HeldKeys, Inventory, JobId, KeyId, KeySetId, Order, Report, RunId, SrsId, Sum, Tag, TaskId, TaskSet,
+    Ability, Done, HeldKeys, Inventory, JobId, KeyId, KeySetId, Order, Report, RunId, SliceId, SrsId, Sum, Tag, TaskId,
+    TaskSet,
 };
 
 use super::{Scheduler, Startup};
@@ -187,10 +190,34 @@ impl Scheduler {
             self.out.push(Action::Moved { job: run.id.job });
         }
         if !done.reply.is_empty() {
-            self.take_from_others(srs, run, done.task);
             let (sender, now) = (self.sender(id), self.now);
             self.with_batch(run.id.job, |batch| batch.on_reply(run.id.slice, done.task, done.reply, &sender, now));
+            let is_in = |batch: &ProvingBatch| !batch.slices[run.id.slice as usize].missing.contains(done.task);
+            if self.queues.batch(run.id.job).is_some_and(is_in) {
+                self.take_from_others(srs, run, done.task);
+            }
         }
+    }
+
+    /// Deals with the replies that wait for a second worker's word, if no holder of their key can give it.
+    pub(super) fn review_unconfirmed_replies(&mut self) {
+        let lacking = self.queues.proving().map(|batch| (batch.job, self.unconfirmable_replies(batch)));
+        for (job, replies) in Vec::from_iter(lacking.filter(|(_, replies)| !replies.is_empty())) {
+            // The placement must look again, and have those keys copied.
+            self.workers.has_changed = true;
+            let now = self.now;
+            for ((slice, task), unfit) in replies {
+                let mut others = self.workers.ids().filter(|id| !unfit.contains(id)).map(|id| &self.workers[id]);
+                let may_help =
+                    others.any(|it| !it.is_blamed() && (it.is_alive() || it.may_return(now, &self.config.tuning)));
+                self.with_batch(job, |batch| batch.on_unconfirmable(slice, task, may_help, now));
+            }
+        }
+    }
+
+    pub(super) fn unconfirmable_replies(&self, batch: &ProvingBatch) -> BTreeMap<(SliceId, TaskId), Vec<WorkerId>> {
+        let can_work = |id| self.workers[id].is_alive() && self.workers[id].is_able(batch.set);
+        batch.unconfirmable_replies(&self.key_sets.placements[&batch.srs].holders, can_work)
     }
 
     fn on_sum(&mut self, id: WorkerId, sum: Sum) {

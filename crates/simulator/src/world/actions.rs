@@ -56,10 +56,7 @@ impl World<'_> {
                 let statement = self.loaded(index, job);
                 let verifies = self.scenario.defect != Some(Defect::NoVerification);
                 let verdict = statement.combine(model::with_seed(id, job), round, &replies, verifies);
-                let is_untraced = verdict == Verdict::Untraced;
-                self.job(index, job).was_untraced |= is_untraced;
-                let has_wrong_reply =
-                    matches!(verdict, Verdict::Suspect(_)) || (is_untraced && statement.flaw.is_none());
+                let has_wrong_reply = matches!(verdict, Verdict::Suspect(_) | Verdict::Untraced);
                 let is_right = !has_wrong_reply || !self.referee.liars.is_empty();
                 self.referee.require(is_right, "stale work", || format!("nobody lied, and {job:?} is {verdict:?}"));
                 let time = COMBINING_PER_SLICE * statement.slices / statement.table.rounds().len() as u32;
@@ -223,8 +220,8 @@ impl World<'_> {
         let job = self.job(index, run.job);
         if assignment.generation > job.generation {
             (job.generation, job.replays) = (assignment.generation, job.replays + 1);
-            // Asking for the replies that were in sums repeats no task.
-            let replays = job.replays - usize::from(job.was_untraced);
+            let replays = job.replays;
+            self.trace(|| format!("coordinator {index}: replay {replays} of {:?}", run.job));
             self.referee.replayed(run.job, replays);
             self.leading(index).complete.retain(|(other, _)| other.job != run.job);
         }
