@@ -1,10 +1,10 @@
-# Workers compute the witness of circom's steps, from the R1CS if they can
+# Workers compute the witness of circom's steps, and may solve it from the R1CS
 
 *2027-01-08.*
 
-**If every step gives its state, a batch holds the steps' inputs, and each worker solves its own steps from the constraints. The wasm is the fallback, and the only
-judge of a bad step.** The client's CPU falls about a thousand times, and a worker's rises by 4%. The price is that a bad step is found only after its batch is
-saved, that nodes run a user's wasm, and that a solved step skips any `assert` which is no constraint.
+**If every step gives its state, a batch holds the steps' inputs, and each worker runs its own steps' wasm. With `--skip-asserts` a worker solves them from the constraints,
+and the wasm is only the fallback and the judge of a bad step.** The client's CPU falls about a thousand times. A worker's rises by 60%, or by 4% with that flag. The price is that a bad step
+is found only after its batch is saved, and that nodes run a user's wasm.
 
 ## The problem
 
@@ -20,8 +20,8 @@ For all it would take two hours of CPU, and a temporary file of 71 GB, before a 
 | workers start from the inputs alone | in a prototype, the worst of 32 slices needed 14.7 times its share | the outputs depend on 44% of all the work |
 | circom's C++ calculator on workers | 3.3 s, in a prototype | native code, with no sandbox |
 | circom-witnesscalc's graph | 1.3 s, in a prototype | it needs circom's source, and fails on big-integer functions |
-| given states; workers run the wasm | 11 s more than from hints | kept as the fallback |
-| **given states; workers solve the R1CS** | **0.8 s more** | chosen. It cannot be the only way: one square root or long division needs the wasm |
+| **given states; workers run the wasm** | **11 s more than from hints** | the default, since it [keeps every `assert`](#asserts) |
+| **given states; workers solve the R1CS** | **0.8 s more** | chosen for `--skip-asserts`. It cannot be the only way: one square root or long division needs the wasm |
 
 The floor for a worker is the solving of its rows, which takes about 0.7 s either way. Proving takes 16 to 20 s, so a perfect solver would gain about 6% more.
 In the profile, multiplications and squarings are a third of the executor's time, the sums around them most of the rest, and inversions 5%. We stopped there.
@@ -46,8 +46,22 @@ fuel are in the keys. A batch has one form throughout, since the solver and the 
 A bad signature among 63 steps failed its batch in 10 s. Most of that is the leader compiling the wasm, once for each of its two checks.
 
 **An input that the compiler removed turns the solver off.** With `copy === step_in[0]`, circom drops the wire of `copy`, and only the wasm sees a wrong value. The files do not tell such
-an input from an unused one. They do not tell an `assert` on a signal from the check of a `===` either, and nearly every circuit has the latter. So the solver skips such an `assert`,
-as any dishonest prover could.
+an input from an unused one.
+
+## Asserts
+
+The solver was the default at first. We reasoned that an `assert` on a signal binds no dishonest prover, so that skipping one loses nothing. But an honest operator may count on it to stop a bad batch,
+and a batch that `pack` used to refuse was now proven. A proof cannot be taken back.
+
+| Option | Outcome |
+|---|---|
+| Setup looks for an `assert` in the wasm, and allows the solver if there is none | circom 2.2.3 compiles `assert(a == 8)` to the same instructions as the check of a `===`, and nearly every circuit has the latter |
+| The same, for a wasm compiled with `--sanity_check 0` | We had expected that to drop the checks of `===`. The wasm was the same, byte for byte |
+| Setup reads the source, at the line that each check names | The wasm names no file, and setup has neither the sources nor their include paths. Not built |
+| Setup tries random inputs | An `assert` may fail for one value only. Not built |
+| **The wasm by default, and the solver if the batch asks** | Chosen. By the figures below, the default takes 31 s where the solver takes 19 s |
+
+The choice is in the batch, and not in the keys, so that changing it needs no new setup. Forecasts and time limits assume the wasm.
 
 ## Figures
 

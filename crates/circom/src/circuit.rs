@@ -15,7 +15,7 @@ use tutti_circuit::{
 
 use crate::encoding::load;
 use crate::slice::{Slice, StoredLayout, links_by_size};
-use crate::steps::cluster::{HINTS_FOLLOW, Runner, STEPS_FOLLOW};
+use crate::steps::cluster::{HINTS_FOLLOW, Runner, STEPS_FOLLOW, STEPS_TO_SOLVE_FOLLOW};
 use crate::{HintCounts, InCluster, SetupError, Steps};
 
 /// The [`Recipe::kind`] of circom circuits.
@@ -189,7 +189,9 @@ impl<F: PrimeField> Circuit<F> for Circom<F> {
         let (public_inputs, input) = open_input(self.shape(), slice, input)?;
         let hints = match (self.params.in_cluster, input.rest()) {
             (None, hints) | (Some(_), [HINTS_FOLLOW, hints @ ..]) => hints,
-            (Some(_), [STEPS_FOLLOW, steps @ ..]) => return self.witness_from_steps(slice, &public_inputs, steps),
+            (Some(_), [form @ (STEPS_FOLLOW | STEPS_TO_SOLVE_FOLLOW), steps @ ..]) => {
+                return self.witness_from_steps(slice, &public_inputs, steps, *form == STEPS_TO_SOLVE_FOLLOW);
+            }
             _ => return Err(Refusal("its input is neither hints nor steps; pack the batch again".into()).into()),
         };
         Ok(load::<Slice<F>>(&self.assets, &slice_asset(slice))?.solve(&public_inputs, hints)?)

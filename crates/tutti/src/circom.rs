@@ -130,7 +130,10 @@ pub fn advice(recipe: &Recipe) -> Option<String> {
 /// A sentence on where the witness of a circuit of steps is computed.
 pub fn who_runs_steps(in_cluster: Option<InCluster>) -> &'static str {
     match in_cluster.map(|in_cluster| in_cluster.is_solvable) {
-        Some(true) => "If each step gives its step_out, the workers compute the witness, from the constraints alone.",
+        Some(true) => {
+            "If each step gives its step_out, the workers compute the witness, by the step's wasm. With `tutti circom \
+             pack --skip-asserts` they solve it from the constraints, in about a tenth of that time."
+        }
         Some(false) => "If each step gives its step_out, the workers compute the witness, by the step's wasm.",
         None => {
             "`tutti circom pack` computes the witness, since a step is too large for these slices or its .sym file \

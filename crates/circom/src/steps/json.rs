@@ -58,7 +58,9 @@ impl<F: PrimeField> Circom<F> {
             steps.push(step?.0);
         }
         let run_by = match run_by.into() {
-            RunBy::Cluster if !steps.iter().all(gives_state) => RunBy::Packer(Limits::default()),
+            RunBy::Cluster | RunBy::ClusterSkippingAsserts if !steps.iter().all(gives_state) => {
+                RunBy::Packer(Limits::default())
+            }
             run_by => run_by,
         };
         let mut packer = self.step_packer(&start, run_by)?;

@@ -3,10 +3,10 @@
 use ark_ff::PrimeField;
 use serde::Deserialize;
 use serde_json::Value;
-use tutti_circom::{Circom, Files, Limits, Lowered};
+use tutti_circom::{Circom, Files, Limits, Lowered, RunBy};
 use tutti_circuit::{Circuit, Example, check, dry_run};
 
-use crate::{assert_same_witness, assert_says, compiler, number, setup};
+use crate::{assert_same_witness_by, assert_says, compiler, number, setup};
 
 type Bn254 = ark_bn254::Fr;
 type Bls12_381 = ark_bls12_381::Fr;
@@ -96,7 +96,7 @@ fn run<F: PrimeField>(name: &str, prime: &str, optimisation: &str, rows_log2: u3
         for (step, wires) in witnesses.iter().enumerate() {
             inputs["steps"][step]["step_out"] = wires[1..=n].iter().map(F::to_string).collect();
         }
-        assert_same_witness(&steps, &inputs);
+        assert_same_witness_by(RunBy::ClusterSkippingAsserts, &steps, &inputs);
     }
 
     let ordinary = setup::<F>(&r1cs, None, rows_log2.min(rows.ilog2() - 2)).unwrap();

@@ -45,9 +45,16 @@ fn pack_as_hints(circuit: &Circom<Fr>, inputs: &Value) -> Bytes {
     circuit.pack_steps(inputs.to_string().as_bytes(), Limits::default()).unwrap()
 }
 
-/// What the cluster would say of steps that `pack` has taken.
+/// What the cluster would say of steps that `pack` has taken. The solver must not change that.
 fn verdict(circuit: &Circom<Fr>, inputs: &Value) -> Result<(), tutti_circuit::Broken> {
-    check(circuit, &circuit.split(&pack(circuit, inputs).unwrap()).unwrap())
+    let [by_wasm, by_solver] =
+        [RunBy::Cluster, RunBy::ClusterSkippingAsserts].map(|it| verdict_by(it, circuit, inputs));
+    assert_eq!(format!("{by_wasm:?}"), format!("{by_solver:?}"));
+    by_wasm
+}
+
+fn verdict_by(run_by: RunBy, circuit: &Circom<Fr>, inputs: &Value) -> Result<(), tutti_circuit::Broken> {
+    check(circuit, &circuit.split(&circuit.pack_steps(inputs.to_string().as_bytes(), run_by).unwrap()).unwrap())
 }
 
 #[test]
@@ -181,7 +188,6 @@ fn an_input_that_the_compiler_has_dropped_is_still_checked() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: the solver skips an assert")]
 fn a_step_that_breaks_only_an_assert_is_refused_by_the_cluster_too() {
     let dir = TempDir::new().unwrap();
     let changes = [("signal input a, b;", "signal input a, b; assert(a != 8);")];
@@ -192,7 +198,8 @@ fn a_step_that_breaks_only_an_assert_is_refused_by_the_cluster_too() {
         circuit.pack_steps(halving(8).to_string().as_bytes(), Limits::default()),
         "step 0: an assertion failed",
     );
-    assert!(verdict(&circuit, &halving(8)).is_err(), "known issue: the solver skips an assert");
+    assert_says(verdict_by(RunBy::Cluster, &circuit, &halving(8)), "step 0: an assertion failed");
+    verdict_by(RunBy::ClusterSkippingAsserts, &circuit, &halving(8)).unwrap();
 }
 
 #[test]

@@ -31,11 +31,22 @@ fn assert_slices_cannot_be_swapped<F: PrimeField>(circuit: &Circom<F>, batch: &S
     }
 }
 
-/// Packs steps that give their states, for the cluster to run and as hints. Returns the first of the two batches.
+/// [`assert_same_witness_by`] the solver and by the wasm. Returns the batch for the wasm.
 #[track_caller]
 fn assert_same_witness<F: PrimeField>(circuit: &Circom<F>, inputs: &serde_json::Value) -> bytes::Bytes {
+    assert_same_witness_by(RunBy::ClusterSkippingAsserts, circuit, inputs);
+    assert_same_witness_by(RunBy::Cluster, circuit, inputs)
+}
+
+/// Packs steps that give their states, for the cluster to run and as hints. Returns the first of the two batches.
+#[track_caller]
+fn assert_same_witness_by<F: PrimeField>(
+    run_by: RunBy,
+    circuit: &Circom<F>,
+    inputs: &serde_json::Value,
+) -> bytes::Bytes {
     let pack = |run_by: RunBy| circuit.pack_steps(inputs.to_string().as_bytes(), run_by).unwrap();
-    let batches = [RunBy::Cluster, RunBy::Packer(Limits::default())].map(pack);
+    let batches = [run_by, RunBy::Packer(Limits::default())].map(pack);
     assert_ne!(batches[0], batches[1], "`pack` has run the steps");
     let [steps, hints] = batches.each_ref().map(|batch| circuit.split(batch).unwrap());
     assert_eq!((&steps.public_inputs, steps.inputs.len()), (&hints.public_inputs, hints.inputs.len()));

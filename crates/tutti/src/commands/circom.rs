@@ -53,6 +53,13 @@ pub struct Calculating {
     // journal/circom-in-the-cluster.md.
     #[arg(long)]
     pub run_steps: bool,
+    /// Let the workers solve the steps from their constraints, which is faster than the wasm, but skips any `assert` on
+    /// a signal
+    // Takes a worker's witness from 12 s to 2 s for 2^21 rows, and the whole proof from 31 s to 19 s. Off, since a step
+    // that breaks only an `assert` is then proven. Turn it on if the circuit checks its signals only by constraints, as
+    // circomlib does: journal/circom-in-the-cluster.md.
+    #[arg(long, conflicts_with_all = ["run_steps", "step_fuel", "step_memory"])]
+    pub skip_asserts: bool,
     /// The most wasm instructions that one step, or a plain circuit, may run. Implies --run-steps [default: 10^11, and
     /// for a plain circuit two million more for each row]
     #[arg(long, value_name = "COUNT")]
@@ -68,7 +75,13 @@ pub struct Calculating {
 impl Calculating {
     fn run_by(&self) -> RunBy {
         let is_here = self.run_steps || self.step_fuel.is_some() || self.step_memory.is_some();
-        if is_here { RunBy::Packer(self.limits(Limits::default().fuel_max)) } else { RunBy::Cluster }
+        if is_here {
+            RunBy::Packer(self.limits(Limits::default().fuel_max))
+        } else if self.skip_asserts {
+            RunBy::ClusterSkippingAsserts
+        } else {
+            RunBy::Cluster
+        }
     }
 
     fn limits(&self, fuel_default: u64) -> Limits {

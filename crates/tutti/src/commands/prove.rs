@@ -66,6 +66,7 @@ impl Options {
         );
         let calculating = Calculating {
             run_steps: true,
+            skip_asserts: false,
             step_fuel: self.step_fuel,
             step_memory: None,
             wasm: needs_wasm.then_some(wasm),

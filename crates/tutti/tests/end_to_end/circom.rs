@@ -385,6 +385,21 @@ async fn workers_run_steps_that_give_their_states_and_a_bad_one_is_named() {
 }
 
 #[tokio::test]
+async fn a_step_that_breaks_only_an_assert_fails_unless_its_batch_skips_those() {
+    let dir = Folder::new();
+    compiler::compile_changed("ratio", &[("signal input a, b;", "signal input a, b; assert(a != 8);")], dir.path());
+    let cluster = Cluster::start_in(dir, "--circuit ratio.r1cs --steps 2 --rows-log2 5 --workers 1").await;
+    pack(&cluster, &json!({"step_in": [0], "steps": [{"a": 8, "b": 2, "step_out": [4]}]}));
+    succeeds(&mut cluster.tutti("submit batch"));
+    let reason = cluster.failure(1).await;
+    assert!(reason.contains("step 0: an assertion failed"), "{reason}");
+
+    succeeds(&mut cluster.tutti("circom pack inputs.json --skip-asserts --out solved"));
+    succeeds(&mut cluster.tutti("submit solved"));
+    cluster.proof(2).await;
+}
+
+#[tokio::test]
 async fn a_batch_for_keys_that_were_made_again_in_place_is_told_the_cause_and_the_cure() {
     let (dir, circuit) = (Folder::new(), "--circuit ratio.r1cs --steps 4 --rows-log2 4");
     compiler::compile("ratio", "bn128", "--O1", dir.path());

@@ -14,7 +14,6 @@ use std::ops::Range;
 
 use ark_ff::{BigInteger, PrimeField};
 
-use super::STEPS_FOLLOW;
 use super::runner::GivenStep;
 use crate::Steps;
 use crate::slice::bits::{BitReader, BitWriter};
@@ -42,12 +41,13 @@ pub(super) struct SliceSteps<F> {
 
 /// `batch` starts at slot 0, and `private` has the private inputs of each of its steps.
 pub(in crate::steps) fn write_input<F: PrimeField>(
+    form: u8,
     placement: &Placement,
     batch: &Chain<F>,
     private: &[Vec<F>],
 ) -> Vec<u8> {
     let (filled, is_padded) = placement.filled(batch.count);
-    let mut bits = BitWriter::after(vec![STEPS_FOLLOW]);
+    let mut bits = BitWriter::after(vec![form]);
     let mut write = |values: &[F]| values.iter().for_each(|&value| bits.value(value));
     write(&[if placement.has_head { batch.count } else { batch.count.min(placement.slots.end) }.into()]);
     write(&batch.constants);
@@ -62,7 +62,7 @@ pub(in crate::steps) fn write_input<F: PrimeField>(
     bits.bytes
 }
 
-/// Reads what follows [`STEPS_FOLLOW`], which came from outside.
+/// Reads what follows the byte that names the form, which came from outside.
 pub(super) fn read_input<F: PrimeField>(
     input: &[u8],
     placement: &Placement,

@@ -2,7 +2,7 @@
 //!
 //! ```text
 //! pack     inputs and states ─▶ for each slice, those of the steps that have a row in it      SliceSteps
-//! worker   ─solve each step, or run its wasm─▶ wires ─▶ hints ─solve the rows─▶ witness       Runner
+//! worker   ─run each wasm, or solve its step─▶ wires ─▶ hints ─solve the rows─▶ witness       Runner
 //! ```
 //!
 //! A step that a cut runs through is run for both slices. Its wires depend only on the keys and on that step's inputs and
@@ -37,6 +37,8 @@ use crate::{Circom, Limits, StepError};
 /// With keys whose steps the cluster can run, the byte after any public inputs says what the rest of an input is.
 pub(crate) const HINTS_FOLLOW: u8 = 0;
 pub(crate) const STEPS_FOLLOW: u8 = 1;
+/// Steps that may be solved from the constraints, which skips their `assert`s.
+pub(crate) const STEPS_TO_SOLVE_FOLLOW: u8 = 2;
 
 /// The asset with the step's [`SignalTable`](super::names::SignalTable).
 pub(crate) const SIGNALS_ASSET: &str = "signals";
@@ -59,7 +61,6 @@ const LANES_MAX: usize = 64;
 const LANES_BYTES_MAX: usize = 24 << 20;
 
 /// What a wire takes on a core, and an instance of the wasm to start: journal/circom-in-the-cluster.md.
-const SOLVED_WIRE_SECONDS: f64 = 0.2e-6;
 const WASM_WIRE_SECONDS: f64 = 2.2e-6;
 const WASM_START_SECONDS: f64 = 25e-6;
 
@@ -68,7 +69,7 @@ const WASM_START_SECONDS: f64 = 25e-6;
 pub struct InCluster {
     /// What a step's wasm may use.
     pub limits: Limits,
-    /// Whether the constraints give a step's wires, so that the wasm is seldom needed.
+    /// Whether the constraints give a step's wires, so that a batch which skips its `assert`s seldom needs the wasm.
     pub is_solvable: bool,
     /// The rows of a slot.
     step_rows: u64,
@@ -92,11 +93,9 @@ impl InCluster {
         })
     }
 
-    /// About how long one core takes to run the steps of a full batch.
+    /// About how long one core takes to run the steps of a full batch, by the wasm.
     pub(crate) fn time(&self, steps: &Steps, shape: Shape) -> Duration {
-        let wires = f64::from(steps.step_wires);
-        let step_seconds =
-            if self.is_solvable { wires * SOLVED_WIRE_SECONDS } else { WASM_START_SECONDS + wires * WASM_WIRE_SECONDS };
+        let step_seconds = WASM_START_SECONDS + f64::from(steps.step_wires) * WASM_WIRE_SECONDS;
         Duration::from_secs_f64(runs_max(steps, shape) as f64 * step_seconds)
     }
 
@@ -118,12 +117,13 @@ fn lanes<F>(steps: &Steps) -> usize {
 }
 
 impl<F: PrimeField> Circom<F> {
-    /// A slice's witness, from what follows [`STEPS_FOLLOW`] in its input.
+    /// A slice's witness, from the steps in its input.
     pub(crate) fn witness_from_steps(
         &self,
         slice: SliceId,
         public_inputs: &[F],
         input: &[u8],
+        may_solve: bool,
     ) -> Result<Witness<F>, NoWitness> {
         let (steps, in_cluster) = self.in_cluster();
         let SliceSteps { chain, given } = read_input(input, &self.placement(slice), &steps, in_cluster.private_inputs)
@@ -135,7 +135,7 @@ impl<F: PrimeField> Circom<F> {
         let (mut wires, wanted) = chain.gather(&steps, hints.wires());
 
         let run = |(given, wanted): &(&[GivenStep<F>], &[Vec<Wanted>])| {
-            let ran = runner.run(given).map_err(|(step, error)| match error {
+            let ran = runner.run(given, may_solve).map_err(|(step, error)| match error {
                 StepError::Machine(_) => NoWitness::from(Unavailable(error.to_string())),
                 _ => Refusal(format!("step {step}: {error}")).into(),
             })?;

@@ -1,6 +1,7 @@
-//! From a step's inputs to its wires: by the solver if that reaches the given state, and otherwise by the wasm.
+//! From a step's inputs to its wires, by the wasm. If the batch allows it, the solver tries first.
 //!
-//! Only the wasm refuses a step, so the solver changes no reason, and fails nothing.
+//! Only the wasm refuses a step, so the solver changes no reason, and fails nothing. But the solver passes a step that
+//! breaks only an `assert`, and circom's files do not show whether a circuit has one.
 
 use ark_ff::PrimeField;
 use bytes::Bytes;
@@ -71,8 +72,12 @@ impl<F: PrimeField> Runner<F> {
     }
 
     /// Each step's wires. The error is that of the first bad step, after its index.
-    pub(in crate::steps) fn run(&self, steps: &[GivenStep<F>]) -> Result<Vec<Vec<F>>, (usize, StepError)> {
-        let solved = match &self.kit.solver {
+    pub(in crate::steps) fn run(
+        &self,
+        steps: &[GivenStep<F>],
+        may_solve: bool,
+    ) -> Result<Vec<Vec<F>>, (usize, StepError)> {
+        let solved = match self.kit.solver.as_ref().filter(|_| may_solve) {
             Some(solver) => solver.solve(&self.kit.constraints, &Vec::from_iter(steps.iter().map(|it| &it.inputs[..]))),
             None => vec![None; steps.len()],
         };

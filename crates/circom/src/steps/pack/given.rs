@@ -7,11 +7,11 @@ use rayon::prelude::*;
 use serde_json::{Map, Value};
 use tutti_circuit::SliceId;
 
-use super::{BatchStart, Form};
+use super::{BatchStart, Form, RunBy};
 use crate::encoding::load;
 use crate::signals::shown;
 use crate::steps::chain::Chain;
-use crate::steps::cluster::{GivenStep, SIGNALS_ASSET, write_input};
+use crate::steps::cluster::{GivenStep, SIGNALS_ASSET, STEPS_FOLLOW, STEPS_TO_SOLVE_FOLLOW, write_input};
 use crate::steps::inputs::{self, Inputs, at};
 use crate::steps::names::{Names, SignalTable, Signals};
 use crate::{Circom, PackError, StepError, Steps};
@@ -19,6 +19,8 @@ use crate::{Circom, PackError, StepError, Steps};
 pub(super) struct GivenSteps<'a, F> {
     circuit: &'a Circom<F>,
     steps: Steps,
+    /// The byte that names the form of each input.
+    form: u8,
     table: SignalTable,
     /// Those that the first step named.
     signals: Option<Signals>,
@@ -28,11 +30,12 @@ pub(super) struct GivenSteps<'a, F> {
 }
 
 impl<'a, F: PrimeField> GivenSteps<'a, F> {
-    pub fn new(circuit: &'a Circom<F>, steps: Steps, start: &BatchStart) -> Result<Self, PackError> {
+    pub fn new(circuit: &'a Circom<F>, steps: Steps, start: &BatchStart, run_by: RunBy) -> Result<Self, PackError> {
         let table: SignalTable = load(&circuit.assets, SIGNALS_ASSET)?;
         let [first, constants] = start.values(&table)?;
         let chain = Chain { first_slot: 0, count: 0, constants, states: vec![first] };
-        Ok(GivenSteps { circuit, steps, table, signals: None, chain, private: Vec::new() })
+        let form = if run_by == RunBy::ClusterSkippingAsserts { STEPS_TO_SOLVE_FOLLOW } else { STEPS_FOLLOW };
+        Ok(GivenSteps { circuit, steps, form, table, signals: None, chain, private: Vec::new() })
     }
 
     fn push(&mut self, private: Vec<F>, state: Option<Vec<F>>) -> Result<(), PackError> {
@@ -53,7 +56,12 @@ impl<'a, F: PrimeField> GivenSteps<'a, F> {
         // Nothing has checked the earlier steps, and one of those may have given a wrong state.
         let earlier = (0..next).into_par_iter().find_map_first(|index| {
             let inputs = [&states[index][..], constants, &self.private[index]].concat();
-            runner.run(&[GivenStep { index, inputs, outputs: states[index + 1].clone() }]).err()
+            runner
+                .run(
+                    &[GivenStep { index, inputs, outputs: states[index + 1].clone() }],
+                    self.form == STEPS_TO_SOLVE_FOLLOW,
+                )
+                .err()
         });
         let (step, error) = earlier.unwrap_or((next, error));
         Err(PackError::Step { step, error })
@@ -105,7 +113,7 @@ impl<F: PrimeField> Form<F> for GivenSteps<'_, F> {
     }
 
     fn inputs(&self, slices: Range<SliceId>) -> Result<Vec<Vec<u8>>, PackError> {
-        let input = |slice| write_input(&self.circuit.placement(slice), &self.chain, &self.private);
+        let input = |slice| write_input(self.form, &self.circuit.placement(slice), &self.chain, &self.private);
         Ok(slices.into_par_iter().map(input).collect())
     }
 }

@@ -46,6 +46,10 @@ pub enum RunBy {
     /// The workers, if the keys allow that and the steps give their states. A bad step then fails the batch in the
     /// cluster. Otherwise this is [`RunBy::Packer`], with the default limits.
     Cluster,
+    /// The same, but the workers solve a step from its constraints if they can, and so skip its `assert`s on signals.
+    // The default is `Cluster`, for the reasons beside `--skip-asserts` in crates/tutti/src/commands/circom.rs, which
+    // says what this gains and when to use it: journal/circom-in-the-cluster.md.
+    ClusterSkippingAsserts,
     /// This process, which refuses a bad step.
     Packer(Limits),
 }
@@ -76,9 +80,9 @@ impl<F: PrimeField> Circom<F> {
     pub fn step_packer(&self, start: &BatchStart, run_by: impl Into<RunBy>) -> Result<StepPacker<'_, F>, PackError> {
         let steps = self.params.steps.ok_or(PackError::NotSteps)?;
         let (form, start): (Box<dyn Form<F>>, _) = match (run_by.into(), self.params.in_cluster) {
-            (RunBy::Cluster, Some(_)) => (Box::new(GivenSteps::new(self, steps, start)?), Some(start.clone())),
-            (RunBy::Cluster, None) => (Box::new(RunSteps::new(self, steps, start, Limits::default())?), None),
             (RunBy::Packer(limits), _) => (Box::new(RunSteps::new(self, steps, start, limits)?), None),
+            (run_by, Some(_)) => (Box::new(GivenSteps::new(self, steps, start, run_by)?), Some(start.clone())),
+            (_, None) => (Box::new(RunSteps::new(self, steps, start, Limits::default())?), None),
         };
         let unsent = self.header.to_vec();
         Ok(StepPacker { circuit: self, steps, form, start, count: 0, unsent, next_slice: 1, next_slice_needs: None })
