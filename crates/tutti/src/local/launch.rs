@@ -24,6 +24,8 @@ pub struct Launch {
     #[serde(skip)]
     has_circuit_flags: bool,
     pub workers: Option<u32>,
+    pub zones: Option<u32>,
+    pub spot_percent: Option<u32>,
     /// Whether the ledger was made. It is made just once: empty disks may be a loss, and ids must not start again.
     pub ledger_made: bool,
     /// One set for each coordinator.
@@ -39,6 +41,8 @@ impl Launch {
                 circuit: Request::default(),
                 has_circuit_flags: false,
                 workers: None,
+                zones: None,
+                spot_percent: None,
                 ledger_made: false,
                 ports: vec![[0; PORTS_PER_COORDINATOR]; options.coordinators.unwrap_or(1)],
             },
@@ -70,6 +74,8 @@ impl Launch {
             circuit: Request { fleet, ..options.circuit.clone() }.or(earlier.circuit),
             has_circuit_flags: options.circuit != Request::default(),
             workers,
+            zones: options.zones.or(earlier.zones),
+            spot_percent: options.spot_percent.or(earlier.spot_percent),
             ledger_made: earlier.ledger_made,
             ports: held.chunks(PORTS_PER_COORDINATOR).map(|set| std::array::from_fn(|k| set[k].number)).collect(),
         };

@@ -73,7 +73,7 @@ impl Cluster {
         let keys = launch.keys(&dir.join(KEYS), circuits).await?;
         let credentials = dir.join(CREDENTIALS);
         credentials::ensure(&credentials)?;
-        if options.spot_percent > Some(0) {
+        if launch.spot_percent > Some(0) {
             credentials::ensure_join_token(&credentials)?;
         }
         launch.save(&dir)?;

@@ -103,7 +103,7 @@ impl<'a> Plan<'a> {
             format!("--memory={memory_mib}"),
         ];
         flags.extend(self.zone(k).map(|zone| format!("--zone={zone}")));
-        if k * 100 < (self.fleet.workers * self.options.spot_percent.unwrap_or(0)) as usize {
+        if k * 100 < (self.fleet.workers * self.launch.spot_percent.unwrap_or(0)) as usize {
             flags.push(format!("{JOIN_FLAG}{}", self.dir.join(CREDENTIALS).join(JOIN_TOKEN).display()));
         }
         let crowded = [format!("--shared-dir={}", self.dir.join("shared").display()), "--nice=19".into()];
@@ -137,7 +137,7 @@ impl<'a> Plan<'a> {
 
     /// The zone of the `k`th node of any role.
     fn zone(&self, k: usize) -> Option<String> {
-        let zones = self.options.zones.map_or(self.launch.ports.len(), |zones| zones as usize);
+        let zones = self.launch.zones.map_or(self.launch.ports.len(), |zones| zones as usize);
         (zones > 1).then(|| format!("zone-{}", k % zones))
     }
 

@@ -45,7 +45,6 @@ async fn a_scenario_sets_up_the_queues_of_a_running_cluster_and_leaves_its_fault
 }
 
 #[tokio::test]
-#[should_panic(expected = "known issue: `up` forgot the zones or the spot workers")]
 async fn a_cluster_resumes_with_its_zones_and_spot_workers() {
     let kind_of_worker = async |cluster: &Cluster| {
         let worker = cluster.client.snapshot().await.unwrap().workers.remove(0);
@@ -55,7 +54,7 @@ async fn a_cluster_resumes_with_its_zones_and_spot_workers() {
     let before = kind_of_worker(&cluster).await;
     assert_eq!(before, r#"["zone-0",true]"#);
     let cluster = Cluster::start_in(cluster.stop(Signal::TERM).await, "").await;
-    assert_eq!(kind_of_worker(&cluster).await, before, "known issue: `up` forgot the zones or the spot workers");
+    assert_eq!(kind_of_worker(&cluster).await, before);
 }
 
 /// Each fault falls while its batch fills, or in its proof.
