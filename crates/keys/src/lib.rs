@@ -67,6 +67,7 @@ mod setup;
 mod single_party;
 mod slice_files;
 mod store;
+mod upload;
 
 pub use assets::AssetCache;
 pub use cache::Cache;

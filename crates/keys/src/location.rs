@@ -13,6 +13,7 @@ use object_store::http::HttpBuilder;
 use object_store::local::LocalFileSystem;
 use object_store::path::Path;
 use object_store::{ClientOptions, ObjectStore};
+use reqwest::header::{CONTENT_LENGTH, ETAG};
 use reqwest::{Method, StatusCode};
 use url::Url;
 
@@ -37,11 +38,20 @@ const CREDENTIAL_OPTIONS: [&str; 5] = [
 
 /// The store behind a folder or a URL, and the path that the location names in it.
 pub fn open_object_store(location: &str) -> Result<(Arc<dyn ObjectStore>, Path), Error> {
+    open_location(location, true)
+}
+
+/// The same, for a reader that never looks at a file's size. The server then need not send `Content-Length`.
+pub(crate) fn open_without_lengths(location: &str) -> Result<(Arc<dyn ObjectStore>, Path), Error> {
+    open_location(location, false)
+}
+
+fn open_location(location: &str, needs_lengths: bool) -> Result<(Arc<dyn ObjectStore>, Path), Error> {
     refuse_user_info(location)?;
     let opened = match location.contains("://").then(|| Url::parse(location)) {
         None => open_folder(location.as_ref()),
         Some(Ok(url)) if url.query().is_some() => return Err(Error::SecretInUrl),
-        Some(Ok(url)) => open_url(&url, aws_options(), Connector { read_silence_max: READ_SILENCE_MAX }),
+        Some(Ok(url)) => open_url(&url, aws_options(), Connector { read_silence_max: READ_SILENCE_MAX, needs_lengths }),
         // A password with a slash in it makes a URL malformed, and the usual error would show it.
         Some(Err(_)) if location.contains('@') => return Err(Error::SecretInUrl),
         Some(Err(malformed)) => Err(malformed.into()),
@@ -134,6 +144,8 @@ fn configured<Builder, Key: FromStr>(
 #[derive(Debug)]
 struct Connector {
     read_silence_max: Duration,
+    /// If not, a file may come with no `Content-Length`, as through a proxy. Its size then reads as 0.
+    needs_lengths: bool,
 }
 
 #[derive(Debug)]
@@ -143,12 +155,18 @@ struct Client {
     /// read, and making a client loads the system's certificates, so it is made for the first write.
     writes: tokio::sync::OnceCell<HttpClient>,
     options: ClientOptions,
+    needs_lengths: bool,
 }
 
 impl HttpConnector for Connector {
     fn connect(&self, options: &ClientOptions) -> object_store::Result<HttpClient> {
         let reads = ReqwestConnector::default().connect(&options.clone().with_read_timeout(self.read_silence_max))?;
-        Ok(HttpClient::new(Client { reads, writes: Default::default(), options: options.clone() }))
+        Ok(HttpClient::new(Client {
+            reads,
+            writes: Default::default(),
+            options: options.clone(),
+            needs_lengths: self.needs_lengths,
+        }))
     }
 }
 
@@ -162,7 +180,14 @@ impl HttpService for Client {
             let writes = self.writes.get_or_try_init(async || ReqwestConnector::default().connect(&self.options));
             writes.await.map_err(|error| HttpError::new(HttpErrorKind::Unknown, error))?
         };
-        let response = client.execute(request).await?;
+        let may_lack_length = !self.needs_lengths && request.method() == Method::GET;
+        let mut response = client.execute(request).await?;
+        if may_lack_length && !response.headers().contains_key(CONTENT_LENGTH) {
+            // `object_store` insists on a length, though it reads to the body's end. It uses the length only to resume
+            // a broken read, which it does not try without an ETag.
+            response.headers_mut().insert(CONTENT_LENGTH, 0.into());
+            response.headers_mut().remove(ETAG);
+        }
         if response.status().is_success() {
             return Ok(response);
         }
@@ -179,7 +204,7 @@ impl HttpService for Client {
 }
 
 #[cfg(test)]
-mod tests {
+pub(crate) mod tests {
     use std::io::{BufRead, BufReader, Write};
     use std::net::TcpListener;
 
@@ -188,9 +213,9 @@ mod tests {
     use super::*;
 
     /// Opening a store sends nothing.
-    fn open(url: &str, aws: &[(&str, &str)]) -> anyhow::Result<(Arc<dyn ObjectStore>, Path)> {
+    pub fn open(url: &str, aws: &[(&str, &str)]) -> anyhow::Result<(Arc<dyn ObjectStore>, Path)> {
         let aws = aws.iter().map(|&(name, value)| (name.into(), value.into())).collect();
-        open_url(&url.parse()?, aws, Connector { read_silence_max: Duration::from_millis(500) })
+        open_url(&url.parse()?, aws, Connector { read_silence_max: Duration::from_millis(500), needs_lengths: true })
     }
 
     #[test]
@@ -223,6 +248,27 @@ mod tests {
         ];
         assert!(open("s3://bucket/keys", &options[..2]).unwrap_err().to_string().contains("AWS_PROFILE"));
         open("s3://bucket/keys", &options).unwrap();
+    }
+
+    #[tokio::test]
+    async fn a_file_with_no_length_is_read_whole_or_not_at_all() {
+        for (rest, expected) in [
+            ("\r\nbytes", Some("bytes")),
+            ("Transfer-Encoding: chunked\r\n\r\n2\r\nby\r\n3\r\ntes\r\n0\r\n\r\n", Some("bytes")),
+            ("Transfer-Encoding: chunked\r\n\r\n2\r\nby\r\n", None),
+        ] {
+            let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+            let (objects, _) = open_without_lengths(&format!("http://{}", listener.local_addr().unwrap())).unwrap();
+            std::thread::spawn(move || {
+                for mut stream in listener.incoming().flatten() {
+                    BufReader::new(&stream).lines().map_while(Result::ok).find(String::is_empty);
+                    let _ = write!(stream, "HTTP/1.1 200 OK\r\nETag: \"1\"\r\nConnection: close\r\n{rest}");
+                }
+            });
+            let read = async { objects.get(&"file".into()).await?.bytes().await };
+            let read = tokio::time::timeout(Duration::from_secs(240), read).await.expect("the read hangs");
+            assert_eq!(read.ok(), expected.map(bytes::Bytes::from), "{rest:?}");
+        }
     }
 
     #[tokio::test]

@@ -21,8 +21,9 @@ use object_store::{ObjectStore, ObjectStoreExt};
 use tokio::time::{Instant, MissedTickBehavior, interval_at, timeout};
 use tracing::warn;
 
+use crate::Error;
 use crate::folder::Readers;
-use crate::{Error, open_object_store};
+use crate::location::open_without_lengths;
 
 /// How often the downloads of a file are judged.
 const TICK: Duration = Duration::from_secs(2);
@@ -81,7 +82,7 @@ impl Mirror {
     /// This touches neither a file system nor a network, since either may hang.
     pub fn open(location: &str) -> Result<Self, Error> {
         let source = if location.contains("://") {
-            open_object_store(location).map(|(objects, root)| Source::Url(objects, root))?
+            open_without_lengths(location).map(|(objects, root)| Source::Url(objects, root))?
         } else if location.is_empty() {
             return Err(Error::Location { location: "\"\"".into(), reason: "it is empty".into() });
         } else {
@@ -115,7 +116,7 @@ impl Mirror {
     /// The store through which a file is written, and the file's path in it.
     pub fn for_writing(&self, name: &str) -> Result<(Arc<dyn ObjectStore>, Path), Error> {
         let (objects, root) = match &self.source {
-            Source::Folder(_) => open_object_store(&self.describe(""))?,
+            Source::Folder(_) => open_without_lengths(&self.describe(""))?,
             Source::Url(objects, root) => (objects.clone(), root.clone()),
         };
         Ok((objects, path_in(&root, name)))

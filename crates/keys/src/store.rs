@@ -9,7 +9,7 @@ use tracing::warn;
 
 use crate::location::refuse_user_info;
 use crate::mirrors::{self, Download, Mirror};
-use crate::{Error, Hash, Manifest, folder, manifest};
+use crate::{Error, Hash, Manifest, folder, manifest, upload};
 
 /// Anything larger is a slice's key, and is streamed.
 const FILE_BYTES_MAX: usize = 2 << 30;
@@ -271,8 +271,8 @@ impl KeyStore {
     /// Says whether it has written the file.
     async fn put(&self, name: &str, bytes: Bytes, mode: PutMode) -> Result<bool, Error> {
         let (objects, path) = self.only_mirror()?.for_writing(name)?;
-        match objects.put_opts(&path, bytes.into(), mode.into()).await {
-            Ok(_) => Ok(true),
+        match upload::put(&*objects, &path, bytes, mode, upload::REQUEST_BYTES_MAX).await {
+            Ok(()) => Ok(true),
             Err(object_store::Error::AlreadyExists { .. }) => Ok(false),
             Err(error) => Err(Error::Unreachable { place: self.describe(name), reason: error.to_string() }),
         }
