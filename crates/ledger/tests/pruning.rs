@@ -332,6 +332,17 @@ async fn a_pack_that_is_damaged_or_missing_is_not_written_over_and_stops_no_prun
     }
 }
 
+/// The leader prunes in the background, so a removal can come first.
+#[tokio::test]
+async fn a_removed_queue_is_pruned_no_further() {
+    let (_, ledger, term) = new_ledger().await;
+    publish(&term, 1..=5).await;
+    term.prune(QUEUE, 1).await.unwrap();
+    term.change_queue(QUEUE, QueueChange::Remove).await.unwrap();
+    term.prune(QUEUE, 3).await.unwrap();
+    assert_eq!(ledger.last_pruned(QUEUE).await, Ok(1));
+}
+
 /// A store that takes no write while it is over its quota.
 #[derive(Default)]
 struct WithQuota {

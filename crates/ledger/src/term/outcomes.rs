@@ -161,6 +161,9 @@ impl Writer {
                 prepared = self.ledger.prepare_pruning(name, last).await?;
                 head = self.head.lock().await;
             }
+            if self.queue(&head, name)?.record.is_removed {
+                return Ok(());
+            }
             // Packing needs room, and must not keep pruning from making some.
             let may_pack = last > 0 && !self.ledger.is_full();
             let packing = if may_pack { self.next_packing(name, &mut loose).await? } else { None };
