@@ -213,13 +213,11 @@
   hosts: coordinators[0]
   become: true
   gather_facts: false
-  vars:
-    may_have_no_queue: true
   tasks:
     - ansible.builtin.import_tasks: tasks/wait-for-ledger.yml
     - ansible.builtin.import_tasks: tasks/wait-for-workers.yml
     - ansible.builtin.import_tasks: tasks/add-queues.yml
 
-    - name: Wait for the workers now, if there was no queue to ask about before
+    - name: Wait for the workers' keys, if there was no queue before
       when: listed.stdout | from_json | length == 0
       ansible.builtin.import_tasks: tasks/wait-for-workers.yml

@@ -17,6 +17,12 @@
     - ansible.builtin.import_tasks: tasks/wait-for-ledger.yml
     - ansible.builtin.import_tasks: tasks/wait-for-workers.yml
 
+    - name: Check that there is a queue
+      ansible.builtin.assert:
+        that: (status.stdout | from_json).queues != []
+        fail_msg: Only a queue's status names the releases that run. Add a queue, or run site.yml and restart.yml, which check none.
+        quiet: true
+
     - name: Check the releases that run
       vars:
         running: "{{ (status.stdout | from_json).releases | list }}"

@@ -4,9 +4,10 @@
 
 **Cause.** It waits for the workers before it adds queues. That wait reads `tutti status`, and with no queue there is no status.
 
-**Fix.** If the cluster answers that it has no queue, `site.yml` adds the queues first, and waits afterwards. `restart.yml` and `upgrade.yml`
-still need a queue, since they stop nothing unless they can see that the cluster is whole.
+**Fix.** With no queue, `tutti status --json` still names the live workers. The playbooks wait for each name in the inventory, so `restart.yml` works
+then too. They used to count workers, and one that had left the inventory could make up for a dead one.
 
 **Test.** `adds_a_queue_where_there_is_none`, in `tests/deploy/playbook.py`. It needs root, and runs with `cargo xtask deploy-test playbook`.
+The last two checks of `tests/deploy/templates.py` run the wait alone.
 
-**Cost.** With no queue in the cluster or in the inventory, `site.yml` succeeds without having seen the workers connect.
+**Cost.** A worker that is down for good must leave the inventory before a playbook goes on. `upgrade.yml` still needs a queue, to learn the releases.

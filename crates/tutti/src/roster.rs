@@ -28,6 +28,11 @@ impl Roster {
         self.workers.iter().map(|worker| worker.cores).sum()
     }
 
+    /// The names of the workers that can be given work.
+    pub fn alive(&self) -> Vec<&str> {
+        self.workers.iter().filter(|worker| worker.state.is_alive()).map(|worker| &*worker.name).collect()
+    }
+
     /// Each worker's release and name.
     pub fn releases(&self) -> impl Iterator<Item = (&str, &str)> {
         self.workers.iter().map(|worker| (&*worker.release, &*worker.name))

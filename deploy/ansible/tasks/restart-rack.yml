@@ -16,6 +16,7 @@
   delay: 2
 
 - name: Check that every queue still admits batches without rack {{ rack }}
+  when: queue_statuses.results | length > 0
   run_once: true
   vars:
     workers: "{{ queue_statuses.results | map(attribute='stdout') | map('from_json') | map(attribute='workers') | max(attribute='needed') }}"

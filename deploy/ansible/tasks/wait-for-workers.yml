@@ -1,5 +1,6 @@
 # Until the coordinators are restarted, they still expect a worker that has left the inventory, and never call the cluster
-# ready. So the inventory's number of workers will do too.
+# ready. So the inventory's number of workers will do too. Such a worker may also still run, and make up the number for a
+# dead one. So each of the inventory's workers must be alive under its own name.
 #
 # The exit code of `tutti status` is no guide: it also fails while a whole cluster refuses batches, as with a full ledger,
 # and the cure for that may be the very setting that waits to be applied. The condition belongs in `failed_when`: if that
@@ -11,9 +12,17 @@
     has_all_listed: >-
       {{ seen.workers.expected > workers_listed | int and seen.workers.alive >= workers_listed | int and seen.keys_missing == 0
          and seen.problems | select('search', 'in a long try|still connecting|being fetched') | list | length == 0 }}
-    is_whole: "{{ seen['keys'] is not none and (seen.ready or has_all_listed | bool) }}"
-    # With no queue there is no status, and the workers have no keys to hold.
-    is_excused: "{{ may_have_no_queue | default(false) and 'has no queue' in answer.stderr }}"
+    missing: >-
+      {% set alive = seen.alive_workers %}
+      {% for host in groups.workers
+         if hostvars[host].tutti_worker_settings.name | default(hostvars[host].tutti_worker_name) | default(host) | string
+            not in alive %}
+      {{ host }}
+      {% endfor %}
+    # With no queue, the status has only the workers' names, and they have no keys to hold.
+    is_whole: >-
+      {{ missing | trim == ''
+         and (seen.queues == [] or seen['keys'] is not none and (seen.ready or has_all_listed | bool)) }}
     # With no retries, Ansible ignores `until`.
     retries_max: "{{ [(tutti_wait_seconds | default(600) | int) // 2, 1] | max }}"
   run_once: true
@@ -25,7 +34,7 @@
       ansible.builtin.command: tutti status --json --config /etc/tutti/tutti.toml
       changed_when: false
       register: status
-      failed_when: not is_excused | bool and (answer.stdout == '' or not is_whole | bool)
+      failed_when: answer.stdout == '' or not is_whole | bool
       until: answer is succeeded
       retries: "{{ retries_max }}"
       delay: 2
@@ -34,7 +43,7 @@
       vars:
         answer: "{{ queue_statuses }}"
       ansible.builtin.command: tutti status --json --queue {{ item }} --config /etc/tutti/tutti.toml
-      loop: "{{ (status.stdout | default('{}', true) | from_json).queues | default([]) | map(attribute='name') | list }}"
+      loop: "{{ (status.stdout | from_json).queues | map(attribute='name') | list }}"
       changed_when: false
       register: queue_statuses
       failed_when: answer.stdout == '' or not is_whole | bool

@@ -61,6 +61,7 @@ impl Options {
         let releases = by_release(&status, roster.as_ref());
         if self.json {
             let mut json = serde_json::to_value(&status)?;
+            json["alive_workers"] = roster.as_ref().map(Roster::alive).unwrap_or_default().into();
             json["zones"] = serde_json::to_value(&zones)?;
             json["kernels"] = serde_json::to_value(&kernels)?;
             json["releases"] = serde_json::to_value(&releases)?;
@@ -77,6 +78,13 @@ impl Options {
             return client.status().await.context(UNREACHABLE);
         }
         let status = client.status_of_any_queue().await.context(UNREACHABLE)?;
+        // A script can still learn whether the workers are there.
+        if status.is_none()
+            && self.json
+            && let Ok(roster) = Roster::of(client).await
+        {
+            println!("{:#}", serde_json::json!({ "queues": [], "alive_workers": roster.alive() }));
+        }
         status.context("the cluster answers, but has no queue for this token; `tutti queue add` adds one")
     }
 }

@@ -46,6 +46,26 @@ async fn a_cluster_with_no_queue_resumes_without_its_revoked_worker() {
     assert_eq!(cluster.names("worker"), ["worker-1"], "the revoked worker is started again");
 }
 
+/// The playbooks go by these names.
+#[tokio::test]
+async fn the_status_names_the_live_workers_with_a_queue_or_without() {
+    let mut cluster = Cluster::start(&format!("{TINY} --workers 2")).await;
+    let are_alive = async |cluster: &Cluster, names: &[&str], queues: usize| {
+        eventually("the status names just the live workers", async || {
+            let printed = cluster.tutti("status --json").output().unwrap().stdout;
+            let status: Value = serde_json::from_slice(&printed).unwrap_or_default();
+            status["alive_workers"] == Value::from(names) && status["queues"].as_array().map(Vec::len) == Some(queues)
+        })
+        .await
+    };
+    are_alive(&cluster, &["worker-0", "worker-1"], 1).await;
+    succeeds(&mut cluster.tutti("queue remove default"));
+    cluster.end("worker-0", Signal::KILL).await;
+    are_alive(&cluster, &["worker-1"], 0).await;
+    cluster.restart("worker-0", &[]);
+    are_alive(&cluster, &["worker-0", "worker-1"], 0).await;
+}
+
 #[tokio::test]
 async fn a_drained_worker_gives_up_its_slices() {
     let cluster = Cluster::start(&format!("{TINY} --workers 5")).await;
