@@ -1,6 +1,7 @@
 """What a new release of the chart is, and what it refuses."""
 
 import collections
+import functools
 import http.client
 import json
 import socket
@@ -18,6 +19,7 @@ def install(world):
     closed = "networkPolicy.apiFrom[0].podSelector.matchLabels.role=client"
     release.install("coordinators.priorityClassName=tutti,ledger.priorityClassName=tutti")
     release.settle(workers=6)
+    run(*release.in_coordinator("tutti", "status", "--wait-ready"), input="")
     release.rollup.prove([release.api])
     say("a batch is proven through the API's service")
 
@@ -28,7 +30,9 @@ def install(world):
     check_monitoring(release)
     add_queue(release)
 
-    release.upgrade(f"{closed},workers.autoscaling.enabled=true,workers.replicas=1,workers.shrinkEvery=1")
+    release.upgrade(closed)
+    eventually("the API is closed", lambda: not can_connect(release, world.cluster, "worker", "coordinator", 7700))
+    release.upgrade("workers.autoscaling.enabled=true,workers.replicas=1,workers.shrinkEvery=1")
     eventually("the scaler has heard the leader through a closed API", lambda: release.replicas() != 6)
 
 
@@ -45,13 +49,17 @@ def check_zones(release, cluster):
     say("five members and the workers are spread over the zones, and each worker knows its own")
 
 
-def check_policies(release, cluster):
-    def reaches(source, target, port):
-        source, target = release.pods(source)[0], release.pods(target)[0]
-        connect = f"import socket; socket.create_connection(('{target['status']['podIP']}', {port}), 2)"
-        return works(*cluster.nodes[source["spec"]["nodeName"]].in_pod_network(source, "python3", "-c", connect))
+def can_connect(release, cluster, source, target, port):
+    source, target = release.pods(source)[0], release.pods(target)[0]
+    connect = f"import socket; socket.create_connection(('{target['status']['podIP']}', {port}), 2)"
+    return works(*cluster.nodes[source["spec"]["nodeName"]].in_pod_network(source, "python3", "-c", connect))
 
+
+def check_policies(release, cluster):
+    reaches = functools.partial(can_connect, release, cluster)
     assert reaches("worker", "coordinator", 7701)
+    assert reaches("coordinator", "ledger", 7702)
+    assert reaches("worker", "coordinator", 7700), "the API is closed by default"
     assert not reaches("worker", "ledger", 7702)
     assert not reaches("ledger", "coordinator", 7701)
     assert not reaches("scaler", "coordinator", 7701)
@@ -80,6 +88,9 @@ def check_monitoring(release):
     assert release.get("prometheusrule/proofs-monitoring")["spec"]["groups"]
     monitor = release.get("podmonitor/proofs-monitoring")["spec"]
     (endpoint,) = monitor["podMetricsEndpoints"]
+    assert endpoint["tlsConfig"]["ca"] == {"secret": {"name": "tutti-api", "key": "api-ca.pem"}}, endpoint
+    ports = release.pods("coordinator")[0]["spec"]["containers"][0]["ports"]
+    assert [port["containerPort"] for port in ports if port["name"] == endpoint["port"]] == [7700], ports
     selector = ",".join(f"{key}={value}" for key, value in monitor["selector"]["matchLabels"].items())
     addresses = [pod["status"]["podIP"] for pod in release.get("pods", f"--selector={selector}")["items"]]
     pages = [fetch(release, address, endpoint["tlsConfig"]["serverName"], endpoint["path"]) for address in addresses]

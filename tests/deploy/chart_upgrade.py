@@ -63,6 +63,7 @@ def install_earlier(release, chart):
 def roll_back_too_far(release):
     """No chart can refuse a rollback. One to the earlier chart stops the proving, and must lose nothing."""
     revision = release.revision()
+    # An expected failure: these three lines fail once Helm refuses this rollback, or once proving survives it.
     release.helm("rollback", "proofs", "1")
     release.kubectl("rollout", "status", "statefulset/proofs-worker")
     eventually("the leader has none of the earlier workers", lambda: release.status()["workers"]["alive"] == 0)

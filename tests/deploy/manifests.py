@@ -85,7 +85,9 @@ def no_manifest_makes_a_ledger():
     for settings in VARIANTS:
         for resource in render(settings):
             spec = resource.get("spec", {}).get("template", {}).get("spec", {})
-            for command in (it["args"] for it in spec.get("initContainers", []) + spec.get("containers", [])):
+            for each in spec.get("initContainers", []) + spec.get("containers", []):
+                assert "command" not in each, f"a shell could run anything: {each}"
+                command = each["args"]
                 assert command[0] != "ledger" or all(word.startswith("--") for word in command[1:]), command
 
 
@@ -151,7 +153,7 @@ def an_archive_is_declined_only_by_name():
         "archive.url=s3://a",
         "archive.claim=,archive.url=/a",
     ]:
-        done = subprocess.run(template(settings), check=False, capture_output=True, text=True)
+        done = subprocess.run(template(settings), check=False, capture_output=True, text=True, timeout=WAIT_MAX_S)
         assert done.returncode != 0 and "archive.claim" in done.stderr, (settings, done.stderr)
     assert "--no-archive" not in container("coordinator", "")["args"]
     assert "--no-archive" in container("coordinator", "archive.claim=,archive.none=true")["args"]

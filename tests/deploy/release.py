@@ -67,6 +67,10 @@ class Release:
             return sum(status["started"] for status in statuses) == count
 
         eventually("the pods run", lambda: have_started("ledger") and have_started("coordinator"))
+        # A pod that has just started is not ready anyway, so each member must also say that it has found no ledger.
+        for member in [pod["metadata"]["name"] for pod in self.pods("ledger")]:
+            eventually(f"{member} waits for a ledger", lambda it=member: "ledger init" in self.kubectl("logs", it))
+        assert self.working_members("proofs-ledger-0") == 0, "a ledger has made itself"
         assert not any(map(kubernetes.is_ready, self.pods("ledger") + self.pods("coordinator"))), "ready with no ledger"
         if backup:
             with backup.open("rb") as file:
