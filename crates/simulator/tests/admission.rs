@@ -1,6 +1,7 @@
 //! Refusals that rest on measured speed.
 
 mod common;
+mod growing;
 
 use std::ops::Range;
 
