@@ -128,4 +128,16 @@ mod tests {
         assert_eq!(poll_in(1, "max", 4050, 0), Ok(()));
         assert_eq!(poll_in(0, limit, 4050, 0), Ok(()), "the kernel would kill only the executor");
     }
+
+    /// Nothing but the next poll stops an executor, and by then eight of them can have filled 800 MiB.
+    #[test]
+    #[should_panic(expected = "known issue: the executors can fill the container between two polls")]
+    fn eight_fast_witnesses_cannot_get_their_container_killed() {
+        const LIMIT_MIB: u64 = 4096;
+        let mut used_mib = 2700;
+        while poll_in(1, &(LIMIT_MIB << 20).to_string(), used_mib, 0).is_ok() {
+            used_mib += 8 * 100;
+            assert!(used_mib <= LIMIT_MIB, "known issue: the executors can fill the container between two polls");
+        }
+    }
 }

@@ -92,3 +92,19 @@ fn a_machine_that_leaves_costs_little_more_than_its_cores_and_needs_half_its_not
         assert!(added <= added_max, "{departure:?} adds {added}");
     }
 }
+
+#[test]
+#[should_panic(expected = "known issue: a departure adds more than was promised")]
+fn a_machine_that_leaves_a_small_fleet_adds_no_more_than_was_promised() {
+    let fleet = Fleet { workers: 8, slices: 83, is_streamed: true };
+    for (departure, added_max) in [(Departure::Notice(NOTICE), 0.03), (Departure::Silent, 0.15)] {
+        for seed in 0..6 {
+            let [calm, wait] = [None, Some(departure)].map(|it| fleet.measure(seed, it).unwrap().waits[0]);
+            let added = wait / calm - 1.0;
+            assert!(
+                added <= added_max,
+                "known issue: a departure adds more than was promised: {departure:?} adds {added}"
+            );
+        }
+    }
+}

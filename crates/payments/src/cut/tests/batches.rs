@@ -94,6 +94,22 @@ fn notes_change_no_input() {
     }
 }
 
+/// The head's input has no account's key. So a key changes that input only if the leader hashes the account's path.
+#[test]
+#[should_panic(expected = "known issue: the leader hashes the paths")]
+fn a_batch_that_was_packed_without_the_keys_has_the_leader_hash_no_path() {
+    let circuit = circuit();
+    let key = tutti_circuit::batch::to_word(genesis().accounts()[0].key.x);
+    let hashes_a_path = |cut| {
+        let batch = genesis().pack(&payments(&[(0, 9)]), Packing { cut, ..packing(&circuit) }).unwrap();
+        let mut changed = batch.to_vec();
+        changed[batch.windows(key.len()).position(|word| word == key).unwrap() + key.len() - 1] ^= 1;
+        circuit.split(&batch).unwrap().inputs[0] != circuit.split(&changed.into()).unwrap().inputs[0]
+    };
+    assert!(!hashes_a_path(Some(CUT)));
+    assert!(!hashes_a_path(None), "known issue: the leader hashes the paths");
+}
+
 /// The leader hashes together the sections with no notes that arrive together, and skips the paths that it knows.
 #[test]
 fn any_notes_may_be_missing_however_the_sections_arrive() {
