@@ -37,6 +37,8 @@ struct Options {
     #[arg(long, value_name = "MB", default_value_t = 0, hide_default_value = true)]
     body_mb: usize,
     /// Start real workers, a process each, on slices of 16 random rows
+    // Has the leader combine real replies. Off, since 4,096 slices then cost about 40 core-seconds, and tasks take no
+    // realistic time. Turn it on to check a result that hollow workers gave: journal/hollow-workers.md.
     #[arg(long, conflicts_with_all = ["msm_ms", "body_mb", "threads"])]
     real_workers: bool,
     /// How many queues send a batch at once
@@ -46,6 +48,8 @@ struct Options {
     #[arg(long, value_name = "N", default_value_t = 3, value_parser = clap::value_parser!(u32).range(1..))]
     trials: u32,
     /// Run three coordinators on a replicated ledger, and kill the leader in one more trial. It needs etcd on the PATH
+    // Measures what a takeover adds to a wait. Off, since it needs etcd, and more processes share the cores. Turn it on
+    // after changing the takeover: journal/seal.md.
     #[arg(long)]
     kill_leader: bool,
     /// The threads that all the hollow workers share

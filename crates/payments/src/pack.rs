@@ -27,6 +27,8 @@ const ROWS_LOG2_DEFAULT: u32 = 18;
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Packing {
     /// Packs invalid payments as they are, and leaves the state alone: a way to test what a cluster does with them.
+    // Off, since one bad payment then fails the whole batch in the cluster. Turn it on only in tests and measurements,
+    // where it also saves checking the signatures: journal/packer.md.
     pub unchecked: bool,
     /// How many payments the cluster puts in a slice. It is only a hint: the batch suits any cluster that has room for
     /// it, but one that it matches gets smaller inputs. By default it is guessed from the size of the batch.
@@ -39,6 +41,8 @@ pub struct Packing {
     pub blobs: bool,
     /// The key's [cut](crate::Params::cut). With it, the batch gets notes that spare the cluster's leader some hashing,
     /// and the packer refuses a payment whose account the key has no room for. The batch still suits any other key.
+    // Takes the leader's CPU for a full batch from seconds to under a quarter of one. Off, since only the keys know
+    // their cut. Set it whenever they have one: journal/cut-tree.md.
     pub cut: Option<Cut>,
 }
 

@@ -49,6 +49,8 @@ struct Case {
     #[arg(long, default_value_t = 3194)]
     memory: usize,
     /// Leave the warming to the first batch.
+    // This and the next gain nothing: they show what warm caches are worth. Off, since a real worker warms. Turn them
+    // on to time a stand-in, or a worker that never rests: journal/slice-memory.md.
     #[arg(long)]
     cold: bool,
     /// Leave out the work that a worker does only while it is idle.

@@ -114,6 +114,8 @@ pub struct Request {
     pub payments_per_slice: Option<u32>,
     /// Payments can name only the first N accounts, rounded up to a power of two. Fewer make a large batch cheaper to
     /// prove [default: 2^24]
+    // With 2^20, a full batch takes the workers a fifth less CPU. Off, since more accounts than that need new keys. Set
+    // it if the rollup has a known bound: journal/cut-tree.md.
     #[arg(long, value_name = "N", value_parser = accounts, help_heading = PAYMENTS)]
     pub accounts_max: Option<u32>,
     /// The chain that payments' signatures must name. Real keys need one [default: for test keys, 7]

@@ -16,6 +16,8 @@ pub struct Options {
     #[arg(long)]
     pub host: Option<String>,
     /// The zone or data centre that this worker is in. Each key has a copy in every zone
+    // With zones, the loss of one leaves no key to fetch. Off, since a worker cannot find its zone by itself. Set it on
+    // every worker of a fleet that spans zones: journal/zones.md.
     #[arg(long, value_name = "NAME")]
     pub zone: Option<String>,
     /// Every coordinator's --listen address
@@ -30,6 +32,9 @@ pub struct Options {
     pub credentials: PathBuf,
     /// Join with the token in this file, from `tutti credentials add-join-token`. Then --credentials needs only
     /// worker/ca.pem, and the worker is not expected back once it has gone
+    // Lets a machine with a new name start with no operator. Off, since whoever has the token can add workers, and the
+    // status does not name a joined worker that has died. Turn it on for spot machines and autoscaling:
+    // journal/joining.md.
     #[arg(long, value_name = "FILE")]
     pub join_token_file: Option<PathBuf>,
     /// Where to cache keys. It is safe to lose

@@ -17,7 +17,7 @@ archive:
   # Or the name of a ReadWriteMany PersistentVolumeClaim. Make it yourself, so that it outlasts the release.
   claim: ""
   # Or go without. That saves a bucket and a write for each change, but a ledger that loses most of its disks then loses
-  # batches. Turn it on only for a trial. See docs/ledger.md.
+  # batches. So it is off. Turn it on only for a trial: journal/archive.md.
   none: false
   # A Secret whose entries become environment variables of the coordinators alone. They override those of keysSecret,
   # so they must give access to the key store too.

@@ -68,6 +68,8 @@ enum Command {
         #[arg(long, value_name = "COUNT")]
         payments_per_slice: Option<u32>,
         /// The key's cut, as JSON from the circuit's parameters in /v1/status. It spares the cluster's leader some hashing
+        // Takes the leader's CPU for a full batch from seconds to under a quarter of one. Off, since only the keys know
+        // their cut. Set it whenever they have one: journal/cut-tree.md.
         #[arg(long, value_name = "JSON", value_parser = |text: &str| serde_json::from_str::<Cut>(text))]
         cut: Option<Cut>,
         /// The most payments that the key has room for

@@ -31,6 +31,9 @@ enum Command {
     Init {
         /// The ledger's archive is lost for good, with the outcomes that were pruned into it. Begin a new one in the
         /// empty --archive. If the ledger has gone back too, its last ids are given out again
+        // Lets a ledger go on without its archive's past. Off, since an archive that was merely not mounted would be
+        // given up in silence, and ids reused. Turn it on once, when the archive cannot be got back:
+        // journal/archive.md.
         #[arg(long)]
         new_archive: bool,
         #[command(flatten)]
