@@ -99,7 +99,7 @@ fn notes_change_no_input() {
 #[should_panic(expected = "known issue: the leader hashes the paths")]
 fn a_batch_that_was_packed_without_the_keys_has_the_leader_hash_no_path() {
     let circuit = circuit();
-    let key = tutti_circuit::batch::to_word(genesis().accounts()[0].key.x);
+    let key = tutti_circuit::batch::to_word(genesis().accounts()[0].key[0]);
     let hashes_a_path = |cut| {
         let batch = genesis().pack(&payments(&[(0, 9)]), Packing { cut, ..packing(&circuit) }).unwrap();
         let mut changed = batch.to_vec();
