@@ -54,7 +54,7 @@ Tutti cuts one Plonk circuit into *slices*, which *workers* prove and a *leader*
 | [A batch is bound to its blobs in a few slices of their own](blobs.md) | the point is known only at the seal, and all other slices must start before it | BLS12-381 only, and a third template |
 | [circom's constraints are lowered by linear algebra](circom.md#circoms-constraints-are-lowered-by-linear-algebra) | Poseidon takes 164 rows, not 601, with no pattern to trust | soundness depends on a compiler |
 | [Any circom circuit is cut into slices as it is](circom.md) | nobody will rewrite a circuit for us | its witness is computed outside the cluster, unless it is made of steps |
-| [Workers compute the witness of circom's steps](circom-in-the-cluster.md) | the client's CPU falls about a thousand times, and a worker's rises by 4% | a bad step is found after the save, and nodes run a user's wasm |
+| [Workers compute the witness of circom's steps](circom-in-the-cluster.md) | the client's CPU falls about a thousand times, and a worker's rises by 60%, or by 4% if it may skip asserts | a bad step is found after the save, and nodes run a user's wasm |
 
 | The prover | Because | The price |
 |---|---|---|
