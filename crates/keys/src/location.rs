@@ -41,7 +41,7 @@ pub fn open_object_store(location: &str) -> Result<(Arc<dyn ObjectStore>, Path),
     open_location(location, true)
 }
 
-/// The same, for a reader that never looks at a file's size. The server then need not send `Content-Length`.
+/// The same, for a reader that streams each file, whatever its size. The server then need not send `Content-Length`.
 pub(crate) fn open_without_lengths(location: &str) -> Result<(Arc<dyn ObjectStore>, Path), Error> {
     open_location(location, false)
 }
@@ -183,8 +183,8 @@ impl HttpService for Client {
         let may_lack_length = !self.needs_lengths && request.method() == Method::GET;
         let mut response = client.execute(request).await?;
         if may_lack_length && !response.headers().contains_key(CONTENT_LENGTH) {
-            // `object_store` insists on a length, though it reads to the body's end. It uses the length only to resume
-            // a broken read, which it does not try without an ETag.
+            // `object_store` insists on a length, though it streams to the body's end. A stream uses the length only to
+            // resume a broken read, which it does not try without an ETag.
             response.headers_mut().insert(CONTENT_LENGTH, 0.into());
             response.headers_mut().remove(ETAG);
         }
@@ -248,27 +248,6 @@ pub(crate) mod tests {
         ];
         assert!(open("s3://bucket/keys", &options[..2]).unwrap_err().to_string().contains("AWS_PROFILE"));
         open("s3://bucket/keys", &options).unwrap();
-    }
-
-    #[tokio::test]
-    async fn a_file_with_no_length_is_read_whole_or_not_at_all() {
-        for (rest, expected) in [
-            ("\r\nbytes", Some("bytes")),
-            ("Transfer-Encoding: chunked\r\n\r\n2\r\nby\r\n3\r\ntes\r\n0\r\n\r\n", Some("bytes")),
-            ("Transfer-Encoding: chunked\r\n\r\n2\r\nby\r\n", None),
-        ] {
-            let listener = TcpListener::bind("127.0.0.1:0").unwrap();
-            let (objects, _) = open_without_lengths(&format!("http://{}", listener.local_addr().unwrap())).unwrap();
-            std::thread::spawn(move || {
-                for mut stream in listener.incoming().flatten() {
-                    BufReader::new(&stream).lines().map_while(Result::ok).find(String::is_empty);
-                    let _ = write!(stream, "HTTP/1.1 200 OK\r\nETag: \"1\"\r\nConnection: close\r\n{rest}");
-                }
-            });
-            let read = async { objects.get(&"file".into()).await?.bytes().await };
-            let read = tokio::time::timeout(Duration::from_secs(240), read).await.expect("the read hangs");
-            assert_eq!(read.ok(), expected.map(bytes::Bytes::from), "{rest:?}");
-        }
     }
 
     #[tokio::test]

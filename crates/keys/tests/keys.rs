@@ -478,6 +478,28 @@ async fn a_refused_read_names_the_permission_that_may_be_missing() {
     assert!(refused.contains("s3:ListBucket"), "{refused}");
 }
 
+#[tokio::test]
+async fn a_file_with_no_length_is_read_whole_or_not_at_all() {
+    for (rest, expected) in [
+        ("\r\nbytes", Some("bytes")),
+        ("Transfer-Encoding: chunked\r\n\r\n2\r\nby\r\n3\r\ntes\r\n0\r\n\r\n", Some("bytes")),
+        ("Transfer-Encoding: chunked\r\n\r\n2\r\nby\r\n", None),
+    ] {
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        let store = KeyStore::open(&format!("http://{}", listener.local_addr().unwrap())).unwrap();
+        std::thread::spawn(move || {
+            for mut stream in listener.incoming().flatten() {
+                BufReader::new(&stream).lines().map_while(Result::ok).find(String::is_empty);
+                let _ = write!(stream, "HTTP/1.1 200 OK\r\nETag: \"1\"\r\nConnection: close\r\n{rest}");
+            }
+        });
+        let read = store.object(tutti_keys::Hash::of(b"bytes"));
+        let read = tokio::time::timeout(std::time::Duration::from_secs(240), read).await.expect("the read hangs");
+        assert!(matches!(read, Ok(_) | Err(Error::Unreachable { .. })), "a broken read is not damage: {read:?}");
+        assert_eq!(read.ok(), expected.map(bytes::Bytes::from), "{rest:?}");
+    }
+}
+
 /// The URL of a server that gives every request this status.
 fn serve_only(status: &'static str) -> String {
     let listener = TcpListener::bind("127.0.0.1:0").unwrap();
