@@ -240,7 +240,8 @@ def restores_from_the_archive(ansible, machines, rollup):
     eventually("the new machines are up", lambda: all(machine.is_up() for machine in lost))
     ansible.succeeds("site.yml", "-e", "tutti_restore=true")
     rollup.prove(URLS)
-    say("with every coordinator's disk lost, the ids go on from the archive")
+    rollup.check_outcomes(URLS)
+    say("with every coordinator's disk lost, the ids and the proofs come back from the archive")
 
 
 def removes_the_package(worker):
@@ -291,9 +292,14 @@ def adds_a_queue_where_there_is_none(ansible, machines):
 
     for queue in ["inkwell", "default"]:
         tutti(f"queue remove {queue}")
+    some = {host: machines[host] for host in ["coordinator-1", "worker-a1"]}
+    before = outages(some)
+    assert "Add a queue" in ansible.run("upgrade.yml").stdout and outages(some) == before
+    ansible.succeeds("restart.yml", f"--limit={','.join(some)}")
+    assert all(times != before[service] for service, times in outages(some).items()), "a service was not restarted"
     ansible.succeeds("site.yml", "--limit=coordinator-0")
     assert [queue["name"] for queue in json.loads(tutti("queue list --json"))] == ["inkwell"]
-    say("a queue is added to a cluster that has none")
+    say("a cluster with no queue is restarted, and gets one")
 
 
 def outages(machines):

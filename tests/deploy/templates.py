@@ -63,7 +63,12 @@ def an_archive_is_declined_only_by_name():
 
     check = ["ansible-playbook", INVENTORY, "site.yml", "--check", "--connection=local", "--limit=coordinator-1"]
     done = subprocess.run(
-        [*check, "--extra-vars=tutti_archive="], check=False, capture_output=True, text=True, timeout=WAIT_MAX_S, **OPTIONS
+        [*check, "--extra-vars=tutti_archive="],
+        check=False,
+        capture_output=True,
+        text=True,
+        timeout=WAIT_MAX_S,
+        **OPTIONS,
     )
     assert done.returncode != 0 and "Set `tutti_archive`" in done.stdout, done.stdout
 
