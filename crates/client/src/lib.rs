@@ -25,12 +25,14 @@
 //! # }
 //! ```
 
+mod exchange;
 mod follow;
 mod hedge;
 mod named;
 mod open;
 mod progress;
 mod queues;
+mod request;
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
@@ -39,10 +41,10 @@ use std::time::Duration;
 use bytes::Bytes;
 pub use follow::Follower;
 use futures::{StreamExt, stream::FuturesUnordered};
-use hedge::{Body, Request};
 pub use open::BatchWriter;
 use percent_encoding::{NON_ALPHANUMERIC, utf8_percent_encode};
 pub use queues::QueueSettings;
+use request::{Body, Request};
 use reqwest::Method;
 pub use reqwest::Url;
 use serde::de::{self, DeserializeOwned};
@@ -426,7 +428,7 @@ impl Client {
                 }
             }
         };
-        let _ = tokio::time::timeout(hedge::HEDGE_DELAY, search).await;
+        let _ = tokio::time::timeout(request::HEDGE_DELAY, search).await;
     }
 }
 

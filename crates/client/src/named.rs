@@ -7,7 +7,7 @@ use bytes::Bytes;
 use reqwest::Method;
 use tokio::sync::watch;
 
-use crate::hedge::{Body, Request};
+use crate::request::{Body, Request};
 use crate::{BatchWriter, Client, Error, Rewind, Submitted};
 
 /// The queue and the id of each batch that a client or its clones are sending.

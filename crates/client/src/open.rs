@@ -12,7 +12,8 @@ use reqwest::Method;
 use tokio::sync::watch;
 use tokio::time::sleep;
 
-use crate::hedge::{AttemptError, Body, Request};
+use crate::exchange::AttemptError;
+use crate::request::{Body, Request};
 use crate::{Client, Error, Submitted};
 
 /// The pause between two questions to the coordinator that has an open batch, to see that it is still there.

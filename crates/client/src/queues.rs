@@ -4,7 +4,7 @@ use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, utf8_percent_encode};
 use reqwest::Method;
 use tutti_api::{Fit, Queue, Status};
 
-use crate::hedge::Request;
+use crate::request::Request;
 use crate::{Client, Error};
 
 /// What is escaped in a name. The hyphen is not, since a queue's name is matched as it stands in the path.

@@ -1,0 +1,234 @@
+//! One exchange with one coordinator: sending a request, and telling what its answer or its failure means.
+//!
+//! A copy that was given up may still arrive, at any time. So a change that a later one could reverse carries a *ticket*,
+//! which that later one puts out of date.
+
+use std::error::Error as _;
+use std::time::{Duration, SystemTime};
+
+use bytes::Bytes;
+use reqwest::{Method, RequestBuilder, Response, StatusCode, header};
+use rustls::CertificateError;
+use tokio::time::{Instant, sleep, sleep_until};
+use tutti_api::{Problem, TICKET_HEADER, UPLOAD_BROKE_OFF};
+
+use crate::progress::{CHUNK_BYTES, Progress};
+use crate::request::{Body, Request};
+use crate::{Client, Error};
+
+/// An attempt times out after this many hedge delays, on top of its long poll's time. One that goes on sending holds
+/// the others back for no longer than that, or than half the client's patience, since its coordinator may be what is slow.
+pub(crate) const ATTEMPT_HEDGE_DELAYS_MAX: u32 = 40;
+/// The pause before a coordinator that gave no hint is asked again.
+pub(crate) const RETRY_PAUSE: Duration = Duration::from_millis(250);
+const RETRY_AFTER_MAX: Duration = Duration::from_secs(24 * 3600);
+/// One attempt asks again with a newer ticket this often. Each means that another change has come first.
+const TICKETS_MAX: u32 = 8;
+const ANSWER_BYTES_MAX: usize = 64 << 20;
+
+/// How one attempt ended without an answer.
+pub(crate) enum AttemptError {
+    /// The request itself is wrong, so asking again is of no use.
+    Rejected {
+        status: u16,
+        detail: String,
+    },
+    /// No coordinator would do better: the request cannot be sent, or does not fit the queue's ids or its chain.
+    Final(Error),
+    /// The coordinator does not accept the token for this request. Another may, since each has its own copy of the list
+    /// of tokens, and so may this one once its copy is up to date.
+    Denied {
+        status: u16,
+        detail: String,
+    },
+    /// The coordinator said to try later. A 429 holds `everywhere` in the cluster, while a 503 may be one coordinator's
+    /// trouble.
+    Refused {
+        everywhere: bool,
+        retry_after: Duration,
+        detail: String,
+    },
+    /// The coordinator's certificate is not one that this client can trust, and asking again will not change that.
+    Untrusted(String),
+    /// No connection was made, so nothing was sent.
+    Unreachable(String),
+    Failed(String),
+}
+
+impl Client {
+    /// Sends a request and reads its answer, within a time that counts from when its body is complete, and from when a
+    /// part of either last moved.
+    pub(crate) async fn exchange(&self, coordinator: usize, request: &Request) -> Result<Bytes, AttemptError> {
+        self.exchange_with(coordinator, request, Progress::default()).await
+    }
+
+    pub(crate) async fn exchange_with(
+        &self,
+        coordinator: usize,
+        request: &Request,
+        progress: Progress,
+    ) -> Result<Bytes, AttemptError> {
+        let mut url = format!("{}/{}", self.urls[coordinator].as_str().trim_end_matches('/'), request.path);
+        if self.at_least > 0 && request.method == Method::GET && self.is_in_queue(&request.path) {
+            url += &format!("{}at-least={}", if request.path.contains('?') { '&' } else { '?' }, self.at_least);
+        }
+        let mut http = self.http.request(request.method.clone(), url).bearer_auth(&self.token);
+        if let Some(key) = &request.idempotency_key {
+            http = http.header("idempotency-key", key);
+        }
+        if request.is_batch {
+            http = http.header(header::CONTENT_TYPE, "application/octet-stream");
+        }
+        let (http, _sending) = match &request.body {
+            Body::Whole(_) if request.method != Method::POST && !request.is_batch => (http, None),
+            Body::Whole(body) if body.len() <= CHUNK_BYTES => (http.body(body.clone()), None),
+            Body::Whole(body) => {
+                let parts = futures::stream::iter([Ok(body.clone())]);
+                (http.header(header::CONTENT_LENGTH, body.len()).body(progress.track(parts)), None)
+            }
+            Body::Open(body) => {
+                let (parts, sending) = body.replay();
+                (http.body(progress.track(parts)), Some(sending))
+            }
+        };
+        let too_late = async {
+            request.sealed().await.map_err(AttemptError::Final)?;
+            let time_max = request.long_poll_time + request.hedge_delay() * ATTEMPT_HEDGE_DELAYS_MAX;
+            sleep(time_max).await;
+            while let Some(until) =
+                progress.last_moved_at().map(|at| at + time_max).filter(|&until| until > Instant::now())
+            {
+                sleep_until(until).await;
+            }
+            Err(AttemptError::Failed(format!("{} gave no answer in {} s", self.urls[coordinator], time_max.as_secs())))
+        };
+        tokio::select! {
+            biased;
+            result = async { read(request, self.at_least, send(request, http).await?, &progress).await } => result,
+            result = too_late => result,
+        }
+    }
+}
+
+/// Sends a request. A change goes first with a ticket that is never right, so as to be told the one that is.
+async fn send(request: &Request, http: RequestBuilder) -> Result<Response, AttemptError> {
+    let mut ticket = header::HeaderValue::from_static("none");
+    for _ in 0..TICKETS_MAX {
+        let Some(copy) = request.has_ticket.then(|| http.try_clone()).flatten() else { return Ok(http.send().await?) };
+        let response = copy.header(TICKET_HEADER, ticket).send().await?;
+        match response.headers().get(TICKET_HEADER) {
+            Some(due) if response.status() == StatusCode::PRECONDITION_FAILED => ticket = due.clone(),
+            _ => return Ok(response),
+        }
+    }
+    Err(AttemptError::Failed("other changes keep coming first".into()))
+}
+
+async fn read(
+    request: &Request,
+    at_least: u64,
+    mut response: Response,
+    progress: &Progress,
+) -> Result<Bytes, AttemptError> {
+    let mut body = Vec::new();
+    while let Some(chunk) = response.chunk().await? {
+        if body.len() + chunk.len() > ANSWER_BYTES_MAX {
+            return Err(AttemptError::Failed(format!("an answer of more than {ANSWER_BYTES_MAX} bytes")));
+        }
+        body.extend_from_slice(&chunk);
+        progress.note_received();
+    }
+    if let Some(error) = misfit(request, at_least, response.status(), &body) {
+        return Err(AttemptError::Final(error));
+    }
+    match response.status() {
+        status if status.is_success() && request.has_empty_answer == (status == StatusCode::NO_CONTENT) => {
+            Ok(body.into())
+        }
+        status if status.is_success() || status.is_redirection() => Err(AttemptError::Rejected {
+            status: status.as_u16(),
+            detail: "that is not a Tutti coordinator's answer; check the URL, and any gateway in front of it".into(),
+        }),
+        status @ (StatusCode::TOO_MANY_REQUESTS | StatusCode::SERVICE_UNAVAILABLE) => Err(AttemptError::Refused {
+            everywhere: status == StatusCode::TOO_MANY_REQUESTS,
+            retry_after: retry_after(&response).unwrap_or_default().clamp(RETRY_PAUSE, RETRY_AFTER_MAX),
+            detail: detail(&body),
+        }),
+        status @ (StatusCode::UNAUTHORIZED | StatusCode::FORBIDDEN) => {
+            Err(AttemptError::Denied { status: status.as_u16(), detail: detail(&body) })
+        }
+        status if status.is_server_error() || status == StatusCode::REQUEST_TIMEOUT => {
+            Err(AttemptError::Failed(format!("{status}: {}", detail(&body))))
+        }
+        StatusCode::BAD_REQUEST if detail(&body) == UPLOAD_BROKE_OFF => Err(AttemptError::Failed(detail(&body))),
+        status => Err(AttemptError::Rejected { status: status.as_u16(), detail: detail(&body) }),
+    }
+}
+
+/// The error, if the answer is that the queue's ids or its chain are not as the request has them.
+fn misfit(request: &Request, at_least: u64, status: StatusCode, body: &[u8]) -> Option<Error> {
+    if status.is_success() {
+        return None;
+    }
+    let Problem { last_accepted, last_proof, .. } = serde_json::from_slice(body).ok()?;
+    match (status, request.batch_id, last_accepted) {
+        (StatusCode::CONFLICT, Some(batch_id), Some(last_accepted)) if batch_id <= last_accepted => {
+            Some(Error::IdIsTaken { batch_id, last_accepted })
+        }
+        (StatusCode::CONFLICT, Some(batch_id), Some(last_accepted)) => {
+            Some(Error::IdIsAhead { batch_id, last_accepted })
+        }
+        (StatusCode::CONFLICT, ..) => last_proof.map(|last_proof| Error::ChainEndsElsewhere { last_proof }),
+        (StatusCode::SERVICE_UNAVAILABLE, _, Some(last)) if last < at_least => {
+            Some(Error::WentBack { batch_id: at_least })
+        }
+        _ => None,
+    }
+}
+
+/// The header is a number of seconds or a date (RFC 9110, section 10.2.3).
+fn retry_after(response: &Response) -> Option<Duration> {
+    let value = response.headers().get(header::RETRY_AFTER)?.to_str().ok()?;
+    let until_date = || httpdate::parse_http_date(value).ok()?.duration_since(SystemTime::now()).ok();
+    value.parse().ok().map(Duration::from_secs).or_else(until_date)
+}
+
+/// The explanation in a problem document (RFC 9457), or the start of whatever came instead.
+fn detail(body: &[u8]) -> String {
+    match serde_json::from_slice::<Problem>(body) {
+        Ok(problem) => problem.detail,
+        Err(_) => String::from_utf8_lossy(body).chars().take(200).collect(),
+    }
+}
+
+impl From<reqwest::Error> for AttemptError {
+    fn from(error: reqwest::Error) -> Self {
+        let cause = std::iter::successors(error.source(), |&cause| cause.source()).last();
+        let text = cause.map_or_else(|| error.to_string(), |cause| format!("{error}: {cause}"));
+        match certificate_error(&error) {
+            Some(CertificateError::NotValidForName | CertificateError::NotValidForNameContext { .. }) => {
+                AttemptError::Untrusted(format!(
+                    "{text}; use a name that it has, or add this one with the coordinator's --api-name"
+                ))
+            }
+            Some(_) => AttemptError::Untrusted(format!(
+                "{text}; trust this cluster's api-ca.pem with --ca, and check the clock"
+            )),
+            None if error.is_builder() => AttemptError::Final(Error::Settings(text)),
+            None if error.is_connect() => AttemptError::Unreachable(text),
+            None => AttemptError::Failed(text),
+        }
+    }
+}
+
+/// What was wrong with the peer's certificate, if that is the cause of `error`.
+fn certificate_error<'a>(error: &'a (dyn std::error::Error + 'static)) -> Option<&'a CertificateError> {
+    if let Some(rustls::Error::InvalidCertificate(why)) = error.downcast_ref() {
+        return Some(why);
+    }
+    // An I/O error's `source` skips the error that it wraps.
+    match error.downcast_ref::<std::io::Error>() {
+        Some(wrapper) => certificate_error(wrapper.get_ref()?),
+        None => certificate_error(error.source()?),
+    }
+}

@@ -1,0 +1,121 @@
+//! What the client asks, apart from whom it asks and how often.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use percent_encoding::percent_decode_str;
+use reqwest::Method;
+
+use crate::Error;
+use crate::open::OpenBody;
+
+/// How long a coordinator gets to answer before the next one is asked too.
+pub(crate) const HEDGE_DELAY: Duration = Duration::from_millis(750);
+/// A request's body adds its upload time at this rate to the delay, so that two copies of it do not compete for a
+/// healthy link.
+const UPLOAD_BYTES_PER_S: f64 = 10e6;
+
+pub(crate) struct Request {
+    pub method: Method,
+    pub path: String,
+    pub body: Body,
+    pub is_batch: bool,
+    /// The id that a batch names.
+    pub batch_id: Option<u64>,
+    pub idempotency_key: Option<String>,
+    /// How long the coordinator may hold the request open before it answers. Zero unless it is a long poll.
+    pub long_poll_time: Duration,
+    /// Whether a coordinator's yes is a 204. Any other request's answer is known by its body.
+    pub has_empty_answer: bool,
+    pub has_ticket: bool,
+}
+
+pub(crate) enum Body {
+    Whole(Bytes),
+    Open(OpenBody),
+}
+
+impl Request {
+    pub fn get(path: &str) -> Self {
+        Request::long_poll(path, Duration::ZERO)
+    }
+
+    /// A request that the coordinator holds open. It is sent to every coordinator at once, since a long wait does not
+    /// show that one has failed.
+    pub fn long_poll(path: &str, long_poll_time: Duration) -> Self {
+        let body = Body::Whole(Bytes::new());
+        Request {
+            method: Method::GET,
+            path: path.into(),
+            body,
+            is_batch: false,
+            batch_id: None,
+            idempotency_key: None,
+            long_poll_time,
+            has_empty_answer: false,
+            has_ticket: false,
+        }
+    }
+
+    pub fn batch(method: Method, path: &str, body: Body) -> Self {
+        Request { method, body, is_batch: true, ..Request::get(path) }
+    }
+
+    pub fn post(path: &str, body: Bytes) -> Self {
+        Request { method: Method::POST, body: Body::Whole(body), ..Request::get(path) }
+    }
+
+    /// A request with no body that changes something, and is safe to repeat until the next change.
+    pub fn change(method: Method, path: &str) -> Self {
+        Request { method, has_ticket: true, ..Request::get(path) }
+    }
+
+    pub fn with_id(self, batch_id: u64) -> Self {
+        Request { batch_id: Some(batch_id), ..self }
+    }
+
+    pub fn with_key(self, idempotency_key: &str) -> Self {
+        Request { idempotency_key: Some(idempotency_key.into()), ..self }
+    }
+
+    pub fn with_empty_answer(self) -> Self {
+        Request { has_empty_answer: true, ..self }
+    }
+
+    /// A URL resolves `.` and `..` even if they are escaped, and a gateway may drop an empty segment. A request with such
+    /// a name would reach another route, such as that of the queue `default`.
+    pub fn check_path(&self) -> Result<(), Error> {
+        let path = self.path.split_once('?').map_or(&*self.path, |(path, _)| path);
+        let mut names = path.split('/').map(|segment| percent_decode_str(segment).decode_utf8_lossy());
+        match names.find(|name| matches!(&**name, "" | "." | "..")) {
+            Some(name) => Err(Error::Settings(format!("{name:?} cannot be a name in a URL, so nothing was sent"))),
+            None => Ok(()),
+        }
+    }
+
+    pub fn hedge_delay(&self) -> Duration {
+        HEDGE_DELAY + Duration::from_secs_f64(self.bytes() as f64 / UPLOAD_BYTES_PER_S)
+    }
+
+    pub fn bytes(&self) -> usize {
+        match &self.body {
+            Body::Whole(body) => body.len(),
+            Body::Open(body) => body.bytes(),
+        }
+    }
+
+    pub fn is_sealed(&self) -> bool {
+        match &self.body {
+            Body::Whole(_) => true,
+            Body::Open(body) => body.is_sealed(),
+        }
+    }
+
+    /// Waits until all of the body has been written.
+    pub async fn sealed(&self) -> Result<(), Error> {
+        match &self.body {
+            Body::Whole(_) => Ok(()),
+            Body::Open(body) => body.sealed().await,
+        }
+    }
+}
