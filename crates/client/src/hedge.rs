@@ -3,7 +3,8 @@
 //! Each coordinator has at most one attempt in flight, and a time when its next is due. A paused coordinator accepts
 //! connections and never answers, so the client does not wait for a timeout: it asks the next coordinator too, after a
 //! short delay. While a coordinator goes on taking a body, that delay and its timeout both start again, so a slow link is
-//! not taken for a fault. Nor is an answer broken off while it keeps coming.
+//! not taken for a fault. Nor is an answer broken off while it keeps coming. But a coordinator that [lags](crate::lag) behind
+//! another is not waited for.
 //!
 //! An open batch is with one coordinator at a time, and moves on when that one fails or falls silent. From its seal on,
 //! it is a request like any other.
@@ -20,7 +21,8 @@ use reqwest::Method;
 use tokio::time::{Instant, sleep, sleep_until, timeout_at};
 
 use crate::exchange::{ATTEMPT_HEDGE_DELAYS_MAX, AttemptError, RETRY_PAUSE};
-use crate::progress::Progress;
+use crate::lag::{Lag, PROBE_PERIOD};
+use crate::progress::{CHUNK_BYTES, Progress};
 use crate::request::{Body, Request};
 use crate::{Client, Error};
 
@@ -156,8 +158,18 @@ impl Client {
                     next_warning = Instant::now() + WARNING_PERIOD;
                 }
                 () = async {
-                    sleep_until(due.map_or(start, |(at, _)| at.max(not_before))).await;
-                    self.wait_for_uploads(request, sealed_at.unwrap_or(start), &progress).await;
+                    let (due_at, sealed_at) = (due.map_or(start, |(at, _)| at), sealed_at.unwrap_or(start));
+                    let after_hedge_delay = async {
+                        sleep_until(due_at.max(not_before)).await;
+                        self.wait_for_uploads(request, sealed_at, &progress).await;
+                    };
+                    tokio::select! {
+                        biased;
+                        () = after_hedge_delay => {}
+                        () = self.until_all_lag(sealed_at, &progress), if request.bytes() > CHUNK_BYTES => {
+                            sleep_until(if due == turn { quiet_until } else { quiet_until.max(due_at) }).await;
+                        }
+                    }
                 }, if due.is_some() => {
                     let (_, coordinator) = due.expect("the branch is enabled");
                     untried.next_if_eq(&coordinator);
@@ -192,11 +204,31 @@ impl Client {
                     self.until_another_is_ready(coordinator).await;
                 };
                 tokio::select! {
-                    _ = self.until_silent(coordinator) => {}
+                    _ = self.until_lagging(coordinator) => {}
                     () = too_long => {}
                 }
             }
             if !has_moved() {
+                return;
+            }
+        }
+    }
+
+    /// Waits until each upload in flight is held up by its own coordinator, and not by the client's link. A large body's
+    /// hedge delay is seconds long, and an upload into a slow zone may go on moving for minutes.
+    async fn until_all_lag(&self, sealed_at: Instant, uploads: &BTreeMap<usize, Progress>) {
+        join_all(uploads.iter().map(|(&to, progress)| self.until_held_up(to, sealed_at, progress))).await;
+    }
+
+    /// A full link may lose the questions to a sound coordinator. So silence counts only while the upload stands still.
+    async fn until_held_up(&self, coordinator: usize, sealed_at: Instant, progress: &Progress) {
+        sleep(PROBE_PERIOD).await; // Most uploads are answered sooner.
+        loop {
+            let bytes_sent = progress.bytes_sent();
+            let lag = self.until_lagging(coordinator).await;
+            let pause = progress.last_sent_at().unwrap_or(sealed_at).elapsed();
+            let stands_still = progress.bytes_sent() == bytes_sent && pause >= progress.time_sending_since(sealed_at);
+            if lag == Lag::Slow || stands_still {
                 return;
             }
         }
@@ -222,18 +254,18 @@ impl Client {
         request: &Request,
         progress: Progress,
     ) -> (usize, Result<Bytes, AttemptError>) {
-        // An upload that fills a slow link can make its own coordinator seem silent. After the seal, the hedge delay will do.
-        let silent_while_open = async {
+        // An upload that fills a slow link can make its own coordinator seem silent. So a sealed upload is never broken off for that.
+        let lag_while_open = async {
             tokio::select! {
                 biased;
                 _ = request.sealed() => None,
-                error = self.until_silent(coordinator) => Some(error),
+                lag = self.until_lagging(coordinator) => Some(lag),
             }
         };
         let result = tokio::select! {
             biased;
             result = self.exchange_with(coordinator, request, progress) => result,
-            Some(error) = silent_while_open => Err(error),
+            Some(lag) = lag_while_open => Err(AttemptError::Failed(format!("{} {lag}", self.urls[coordinator]))),
         };
         (coordinator, result)
     }

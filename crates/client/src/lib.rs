@@ -28,6 +28,7 @@
 mod exchange;
 mod follow;
 mod hedge;
+mod lag;
 mod named;
 mod open;
 mod progress;

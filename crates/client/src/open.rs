@@ -3,26 +3,14 @@
 //! An open batch is one slow upload, and the end of its body is the *seal*. The cluster saves nothing before that. So
 //! the client keeps all that was written, and each attempt sends it from the start and then follows the writer.
 
-use std::time::Duration;
-
 use bytes::Bytes;
 use futures::channel::oneshot;
-use futures::stream::{self, FuturesUnordered, Stream, StreamExt};
+use futures::stream::{self, Stream};
 use reqwest::Method;
 use tokio::sync::watch;
-use tokio::time::sleep;
 
-use crate::exchange::AttemptError;
 use crate::request::{Body, Request};
 use crate::{Client, Error, Submitted};
-
-/// The pause between two questions to the coordinator that has an open batch, to see that it is still there.
-const PROBE_PERIOD: Duration = Duration::from_millis(250);
-/// How long it gets to answer before the others are asked. That is about as long as a change of leader takes.
-const SILENCE_MAX: Duration = Duration::from_secs(1);
-/// A coordinator is slow if another answers first, though asked this much later, so many times in a row.
-const HEAD_START: Duration = Duration::from_millis(100);
-const SLOW_ANSWERS_MAX: u32 = 6;
 
 /// The writing end of an open batch. Dropping it without [`BatchWriter::seal`] abandons the batch: nothing is saved.
 pub struct BatchWriter(watch::Sender<Written>);
@@ -85,48 +73,6 @@ impl Client {
         let request = Request::batch(Method::POST, &path, Body::Open(body)).with_key(idempotency_key);
         let client = self.clone();
         (writer, async move { client.send_batch(&request).await })
-    }
-
-    /// Returns once a coordinator has stopped answering, or has become slow, and another has not.
-    ///
-    /// A coordinator owes an open batch no answer, so the upload itself cannot show that it is paused or cut off. It
-    /// counts as silent only if another answers a question that was asked later. So a slow link, or the loss of all
-    /// coordinators, does not make the client start again.
-    pub(crate) async fn until_silent(&self, coordinator: usize) -> AttemptError {
-        let mut slow_answers = 0;
-        while slow_answers < SLOW_ANSWERS_MAX {
-            let mut was_overtaken = false;
-            let another_is_ready = async {
-                let silence = sleep(SILENCE_MAX);
-                sleep(HEAD_START).await;
-                self.until_another_is_ready(coordinator).await?;
-                was_overtaken = true;
-                silence.await;
-                self.until_another_is_ready(coordinator).await
-            };
-            tokio::select! {
-                biased;
-                () = self.until_ready(coordinator) => sleep(PROBE_PERIOD).await,
-                Some(()) = another_is_ready => {
-                    return AttemptError::Failed(format!("{} has stopped answering", self.urls[coordinator]));
-                }
-            }
-            slow_answers = if was_overtaken { slow_answers + 1 } else { 0 };
-        }
-        AttemptError::Failed(format!("{} answers slowly", self.urls[coordinator]))
-    }
-
-    /// `None` if there is no other.
-    pub(crate) async fn until_another_is_ready(&self, coordinator: usize) -> Option<()> {
-        let others = (0..self.urls.len()).filter(|&other| other != coordinator);
-        others.map(|other| self.until_ready(other)).collect::<FuturesUnordered<_>>().next().await
-    }
-
-    async fn until_ready(&self, coordinator: usize) {
-        let request = Request::get("readyz");
-        while self.exchange(coordinator, &request).await.is_err() {
-            sleep(PROBE_PERIOD).await;
-        }
     }
 }
 

@@ -187,3 +187,28 @@ async fn an_open_batch_leaves_a_coordinator_that_stays_slow() {
     upload.expect_seal_and_save().await;
     assert_eq!(submitted.await.unwrap().unwrap().batch_id, 7);
 }
+
+/// Its hedge delay is over ten minutes. Its parts share their memory.
+async fn a_huge_sealed_batch_gets_a_rival_beside(mut first: Coordinator) {
+    let mut second = Coordinator::start().await;
+    let client = client(&[&first, &second]).with_patience(Duration::from_secs(3600));
+    let (mut writer, upload) = client.open_batch("key", false);
+    let part = bytes::Bytes::from(vec![0; 1 << 20]);
+    (0..6000).for_each(|_| writer.write(part.clone()));
+    writer.seal();
+    tokio::spawn(upload);
+    let both = async { (first.uploads.recv().await, second.uploads.recv().await) };
+    assert!(tokio::time::timeout(Duration::from_secs(120), both).await.is_ok(), "the batch waits for its hedge delay");
+}
+
+#[tokio::test]
+async fn a_sealed_batch_does_not_wait_for_a_coordinator_that_stays_slow() {
+    a_huge_sealed_batch_gets_a_rival_beside(Coordinator::answering_after(Duration::from_millis(400)).await).await;
+}
+
+#[tokio::test]
+async fn a_sealed_batch_does_not_wait_for_a_coordinator_that_is_cut_off() {
+    let silent = Coordinator::start().await;
+    silent.is_paused.store(true, Ordering::Relaxed);
+    a_huge_sealed_batch_gets_a_rival_beside(silent).await;
+}
