@@ -1,17 +1,40 @@
 //! When a leader that must refuse a queue's batches, because it cannot open their keys, gives its seat to a standby.
 //!
-//! It cannot tell whether the standby has those keys, and a change of leader costs every queue. So it gives way ever
-//! more rarely.
+//! A change of leader costs every queue, so the leader gives way only if a standby has those keys open. That standby may
+//! lack another queue's keys, so a coordinator gives way ever more rarely.
 
+use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
+
+use parking_lot::Mutex;
+use tokio::sync::Notify;
+use tutti_protocol::KeySetId;
 
 /// How long a coordinator that has given way waits before it stands again.
 pub(crate) const STAND_BY_TIME: Duration = Duration::from_secs(5);
 /// The time between two of one coordinator's handovers doubles from the first of these to the second.
 const GAP_MIN: Duration = Duration::from_secs(15);
 const GAP_MAX: Duration = Duration::from_secs(3600);
-/// How long a leader refuses a queue whose folder is missing or damaged, before it interrupts other queues' work.
-const BUSY_WAIT: Duration = Duration::from_secs(60);
+
+/// The sets of keys for lack of which a leader has just refused uploads.
+#[derive(Default)]
+pub(crate) struct LackingKeys {
+    sets: Mutex<BTreeSet<KeySetId>>,
+    noted: Notify,
+}
+
+impl LackingKeys {
+    pub fn note(&self, set: KeySetId) {
+        self.sets.lock().insert(set);
+        self.noted.notify_one();
+    }
+
+    /// Waits for a refusal, and returns the sets that were noted since the last call.
+    pub async fn take(&self) -> BTreeSet<KeySetId> {
+        self.noted.notified().await;
+        std::mem::take(&mut self.sets.lock())
+    }
+}
 
 #[derive(Default)]
 pub(crate) struct Handovers {
@@ -30,12 +53,6 @@ impl Handovers {
         self.last = Some((now, gap));
         true
     }
-
-    /// As [`Self::try_now`], though other queues are busy. A key store that is not mounted looks like a missing folder, so
-    /// the standbys are tried in the end.
-    pub fn try_though_busy(&mut self, first_refusal: Instant, now: Instant) -> bool {
-        now >= first_refusal + BUSY_WAIT && self.try_now(now)
-    }
 }
 
 #[cfg(test)]
@@ -43,24 +60,9 @@ mod tests {
     use super::*;
 
     #[test]
-    fn keys_that_no_coordinator_can_open_cost_ever_fewer_changes_of_leader() {
+    fn coordinators_that_each_lack_some_keys_cost_ever_fewer_changes_of_leader() {
         let (mut handovers, start) = (Handovers::default(), Instant::now());
         let seconds = (0..12_000).filter(|&second| handovers.try_now(start + Duration::from_secs(second)));
         assert_eq!(Vec::from_iter(seconds), [0, 15, 45, 105, 225, 465, 945, 1905, 3825, 7425, 11_025]);
-    }
-
-    #[test]
-    fn busy_queues_are_interrupted_a_minute_into_each_term_and_then_ever_more_rarely() {
-        let (mut handovers, start) = (Handovers::default(), Instant::now());
-        let mut first_refusal = start;
-        let seconds = (0..2500).filter(|&second| {
-            let now = start + Duration::from_secs(second);
-            let gives_way = handovers.try_though_busy(first_refusal, now);
-            if gives_way {
-                first_refusal = now;
-            }
-            gives_way
-        });
-        assert_eq!(Vec::from_iter(seconds), [60, 120, 180, 240, 360, 600, 1080, 2040]);
     }
 }

@@ -203,6 +203,11 @@ impl Keyring {
         opening.peek().cloned().or_else(|| last_failure.clone().map(Err))
     }
 
+    pub fn open_sets(&self) -> Vec<KeySetId> {
+        let sets = self.sets.lock();
+        sets.values().filter_map(|attempts| attempts.opening.peek()).flatten().map(|keys| keys.id()).collect()
+    }
+
     /// Starts to open every set that these queues have in service. One set's key store cannot hold up the others.
     pub fn start_opening_all(self: &Arc<Self>, queues: &[QueueRecord]) {
         for set in sets_in_service(queues) {

@@ -11,7 +11,7 @@ use tutti_guard::MemberStatus;
 use tutti_ledger::{Beat, CoordinatorRecord, LeaderRecord, Ledger, QueueRecord, Term};
 use tutti_net::Connector;
 use tutti_net::credentials::Tokens;
-use tutti_protocol::LedgerIdentity;
+use tutti_protocol::{KeySetId, LedgerIdentity};
 
 use crate::credentials::Credentials;
 use crate::handover::{Handovers, STAND_BY_TIME};
@@ -190,20 +190,14 @@ impl Node {
         Leader::begin(self.context.clone(), term.clone()).await
     }
 
-    /// Resolves once the leader has refused a batch that a standby might take.
+    /// Resolves once the leader has refused a batch for lack of keys that a standby has open.
     async fn wait_for_handover(&self, leader: &Leader, handovers: &mut Handovers) {
-        let has_standby = || self.other_coordinators.lock().iter().any(|other| other.was_seen_alive && other.is_up());
-        let mut first_refusal = None;
+        let is_open_on_standby = |set: &KeySetId| {
+            let others = self.other_coordinators.lock();
+            others.iter().any(|other| other.was_seen_alive && other.is_up() && other.record.open_keys.contains(set))
+        };
         loop {
-            let is_due = tokio::select! {
-                () = leader.refused_for_lack_of_keys.notified() => has_standby() && handovers.try_now(Instant::now()),
-                () = leader.refused_beside_busy_queues.notified() => {
-                    let now = Instant::now();
-                    let first_refusal = *first_refusal.get_or_insert(now);
-                    has_standby() && handovers.try_though_busy(first_refusal, now)
-                }
-            };
-            if is_due {
+            if leader.lacking_keys.take().await.iter().any(is_open_on_standby) && handovers.try_now(Instant::now()) {
                 return;
             }
         }
@@ -243,6 +237,7 @@ impl Node {
             workers_linked: self.workers.count.load(std::sync::atomic::Ordering::Relaxed),
             why_mark_is_unsaved: self.ledger.why_mark_is_unsaved(),
             at_ms: SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64,
+            open_keys: self.keyring.open_sets(),
         }
     }
 

@@ -1,10 +1,11 @@
-//! Which coordinators there are, and when each was last up. The status shows this, and nothing is decided by it. So a
+//! Which coordinators there are, and when each was last up. The status shows this, and no promise rests on it. So a
 //! coordinator writes its own record without leading, the write does not raise the ledger's revision, and backups leave
 //! the records out.
 
 use std::cmp::Reverse;
 
 use serde::{Deserialize, Serialize};
+use tutti_protocol::KeySetId;
 
 use crate::schema::{self, decode, encode};
 use crate::store::{Transaction, only};
@@ -30,6 +31,8 @@ pub struct CoordinatorRecord {
     pub why_mark_is_unsaved: Option<String>,
     /// When that was, in milliseconds since 1970 by its own clock.
     pub at_ms: u64,
+    /// The sets of keys that it had open.
+    pub open_keys: Vec<KeySetId>,
 }
 
 impl Ledger {

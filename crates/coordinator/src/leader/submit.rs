@@ -10,7 +10,7 @@ use tutti_api::Intake;
 use tutti_circuit::BatchError;
 use tutti_executor::SplitBatch;
 use tutti_ledger::{Accepted, ArrivingBody, Error, KeySetIndex, KeySets, NewBatch, Seed};
-use tutti_protocol::JobId;
+use tutti_protocol::{JobId, KeySetId};
 use tutti_scheduler::{Event, Refusal};
 
 use super::Leader;
@@ -156,20 +156,12 @@ impl Attempt<'_> {
         Ok(accepted)
     }
 
-    /// Suggests another leader, now that this one cannot open the upload's keys. If the key store has answered, the fault is
-    /// probably in one queue's folder, and should not interrupt the work of the others.
+    /// Suggests another leader, if the upload is refused only because this one cannot open its keys.
     fn suggest_handover(&self) {
         let Attempt { leader, upload, sets, key_set, .. } = *self;
-        let is_bad_folder = matches!(leader.context.keyring.get(&sets[key_set]), Some(Err(why)) if !why.may_pass);
         let queues = leader.view(|scheduler, _| scheduler.queues());
-        let are_others_idle = queues.iter().all(|it| *it.name == *upload.queue || (it.open == 0 && it.backlog == 0));
-        if !queues.iter().any(|it| *it.name == *upload.queue && it.admitting) {
-            return;
-        }
-        if is_bad_folder && !are_others_idle {
-            leader.refused_beside_busy_queues.notify_one();
-        } else {
-            leader.refused_for_lack_of_keys.notify_one();
+        if queues.iter().any(|it| *it.name == *upload.queue && it.admitting) {
+            leader.lacking_keys.note(KeySetId::of(&sets[key_set].manifest));
         }
     }
 

@@ -277,20 +277,20 @@ async fn one_queues_missing_folder_does_not_change_the_leader_of_a_busy_one() {
     }
 }
 
-/// The leader cannot tell this from a key store that is not mounted, whose keys the standby may have.
 #[tokio::test]
 async fn a_leader_whose_folder_stays_missing_gives_way_though_another_queue_is_busy() {
-    let (cluster, batch) = busy_cluster_without_keys(|_| ()).await;
+    let (mut cluster, batch) = busy_cluster_without_keys(|_| ()).await;
+    cluster.restart("coordinator-1", &[]); // It has its own copy of the keys.
     eventually("a leader gives way", async || has_given_way_after_an_upload(&cluster, &batch).await).await;
 }
 
 #[tokio::test]
-#[should_panic(expected = "known issue: the seat goes to a standby that lacks the keys too")]
 async fn one_queues_unreadable_folder_does_not_change_the_leader_of_a_busy_one() {
     let (cluster, batch) =
         busy_cluster_without_keys(|folder| std::os::unix::fs::symlink(folder, folder).unwrap()).await;
-    eventually("a leader gives way", async || has_given_way_after_an_upload(&cluster, &batch).await).await;
-    panic!("known issue: the seat goes to a standby that lacks the keys too");
+    for _ in 0..5 {
+        assert!(!has_given_way_after_an_upload(&cluster, &batch).await);
+    }
 }
 
 /// Restarts the only worker with no memory, to learn the least `--memory` that holds either of these sets of keys.
