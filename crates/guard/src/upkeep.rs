@@ -106,34 +106,43 @@ async fn tidy(etcd: &Client, quota_bytes: u64) -> Result<(), CallError> {
 
 /// If the member at `me` leads, has another voter lead, so that stopping it costs no election.
 pub async fn hand_over(peers: &Peers, me: usize) -> Result<(), CallError> {
-    hand_over_to(peers, me, |_| true, Duration::from_secs(1)).await
+    let deadline = Duration::from_secs(1);
+    match find_heir(peers, me, |_| true, deadline).await? {
+        Some(heir) => peers.etcd[me].call(MoveLeader { target_id: heir.id }, deadline).await,
+        None => Ok(()),
+    }
 }
 
-/// As [`hand_over`], to a member whose place `may_lead`. Each step has until `deadline`.
-pub async fn hand_over_to(
+/// A voter that can take etcd's lead over.
+#[derive(Clone, Copy)]
+pub struct Heir {
+    pub id: u64,
+    pub delay: Option<Duration>,
+}
+
+/// If the member at `me` leads, the first heir to answer that `may_lead`. Each step has until `deadline`.
+pub async fn find_heir(
     peers: &Peers,
     me: usize,
-    may_lead: impl Fn(usize) -> bool,
+    may_lead: impl Fn(&Heir) -> bool,
     deadline: Duration,
-) -> Result<(), CallError> {
+) -> Result<Option<Heir>, CallError> {
     let etcd = &peers.etcd[me];
     let status = etcd.call(Status {}, deadline).await?;
-    if status.is_leader() {
-        let members = etcd.call(MemberList {}, deadline).await?.members;
-        // etcd takes no write while it tries to hand over, so the heir must be one that can take over.
-        let voters = members.iter().filter(|member| !member.is_learner && member.id != status.leader);
-        let voters = voters.filter(|member| peers.place_of(member).is_some_and(&may_lead));
-        let heirs: FuturesUnordered<_> =
-            voters.map(async |member| is_fit(peers, member).await.then_some(member)).collect();
-        if let Ok(Some(heir)) = timeout(deadline, heirs.filter_map(std::future::ready).next()).await {
-            etcd.call(MoveLeader { target_id: heir.id }, deadline).await?;
-        }
+    if !status.is_leader() {
+        return Ok(None);
     }
-    Ok(())
+    let members = etcd.call(MemberList {}, deadline).await?.members;
+    // etcd takes no write while it tries to hand over, so the heir must be one that can take over.
+    let voters = members.iter().filter(|member| !member.is_learner && member.id != status.leader);
+    let heirs = FuturesUnordered::from_iter(voters.map(|member| as_heir(peers, member)));
+    let mut heirs = heirs.filter_map(|heir| std::future::ready(heir.filter(&may_lead)));
+    Ok(timeout(deadline, heirs.next()).await.ok().flatten())
 }
 
-/// Whether `member` works, and has no flaw that its guard knows of.
-async fn is_fit(peers: &Peers, member: &Member) -> bool {
-    let Some(place) = peers.place_of(member) else { return false };
-    peers.report_of(place).await.is_ok_and(|report| report.flaw.is_none()) && peers.works(place).await
+/// `member`, if it works and has no flaw that its guard knows of.
+async fn as_heir(peers: &Peers, member: &Member) -> Option<Heir> {
+    let place = peers.place_of(member)?;
+    let report = peers.report_of(place).await.ok().filter(|report| report.flaw.is_none())?;
+    peers.works(place).await.then_some(Heir { id: member.id, delay: report.delay })
 }

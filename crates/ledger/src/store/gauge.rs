@@ -14,6 +14,9 @@ use crate::delay::DelaySamples;
 use crate::etcd::Client;
 use crate::etcd::messages::Status;
 
+/// Three probes this long make a leader slow, so waiting for longer would only put that off.
+const PROBE_TIME_MAX: Duration = Duration::from_millis(500);
+
 /// Measures until `members` is dropped. If no thread can be made, the delay stays unknown.
 pub fn start(members: &Arc<Members>) -> watch::Receiver<Option<Duration>> {
     let ((delay, receiver), members) = (watch::channel(None), Arc::downgrade(members));
@@ -44,5 +47,5 @@ async fn hear_from(clients: &[Client], wanted: usize) -> bool {
         clients.iter().map(|client| client.call_to_its_end(Status {}, 2 * STATUS_TIME_MAX)),
     );
     let count = answers.filter(|answer| std::future::ready(answer.is_ok())).take(wanted).count();
-    timeout(STATUS_TIME_MAX, count).await.unwrap_or(wanted) == wanted
+    timeout(PROBE_TIME_MAX, count).await.unwrap_or(wanted) == wanted
 }
