@@ -72,4 +72,20 @@ mod tests {
         assert!(!gives_way(&[300; 10], &[100; 10]).await, "all are slow");
         assert!(!gives_way(&[300; 10], &[0, 1]).await, "the other has just failed");
     }
+
+    /// With 5% of the packets lost each way, a round trip in ten waits 200 ms for TCP to send one again.
+    #[tokio::test(start_paused = true)]
+    #[should_panic(expected = "known issue: lost packets count as outliers")]
+    async fn a_leader_that_loses_a_few_packets_gives_way() {
+        let lossy = delay(&[1, 1, 1, 1, 1, 1, 1, 1, 1, 201].repeat(30)).await;
+        assert!(is_far_slower(lossy, delay(&[]).await), "known issue: lost packets count as outliers");
+    }
+
+    /// A process that runs for 4 ms in each 20 waits up to 16 ms for the processor.
+    #[tokio::test(start_paused = true)]
+    #[should_panic(expected = "known issue: the wait is less than the least gain")]
+    async fn a_leader_with_a_fifth_of_a_processor_gives_way() {
+        let shared = delay(&[17; 300]).await;
+        assert!(is_far_slower(shared, delay(&[]).await), "known issue: the wait is less than the least gain");
+    }
 }
