@@ -158,6 +158,45 @@ async fn later_writes_do_not_hide_that_a_member_has_skipped_one() {
     }
 }
 
+/// A write between a sound member's listing and the other's answer makes that answer the later one.
+#[tokio::test(flavor = "multi_thread")]
+async fn writes_during_a_read_do_not_hide_that_a_member_lacks_an_entry() {
+    let rig = with_entry().await;
+    let [reader, other] = [store(&rig), store(&rig)];
+    let read = async || answer(async || Ok(reader.read(only("TEST/1"), 1).await?)).await.unwrap();
+    make_leader(&rig, 0).await;
+    for _ in 0..10 {
+        read().await; // The reader comes to trust the member.
+    }
+    signal("STOP", rig.guard_pid(0));
+    overwrite(&rig, 0, VALUE, FLIPPED).await;
+    write_fenced(&other, "TEST/1").await;
+    let keep_writing = async |_| loop {
+        commit(&other, Transaction::default().put("TEST/2", "other".into())).await;
+    };
+    let keep_reading = async {
+        for _ in 0..100 {
+            assert_eq!(read().await.len(), 1, "a member that has skipped a write is believed");
+        }
+    };
+    tokio::select! {
+        _ = futures::future::join_all((0..8).map(keep_writing)) => {}
+        () = keep_reading => {}
+    }
+}
+
+#[tokio::test]
+async fn a_change_is_seen_in_one_call_only_if_all_of_it_is_as_meant() {
+    let rig = with_entry().await;
+    let store = store(&rig);
+    let is_seen = async |key: &str, value: &'static [u8]| {
+        let entries = [("TEST/ballast".into(), vec![0; 8192].into()), (key.into(), value.into())];
+        answer(async || Ok(store.is_seen_to_hold(&entries).await?)).await.unwrap()
+    };
+    assert!(is_seen(KEY, VALUE).await);
+    assert!(!is_seen(KEY, FLIPPED).await && !is_seen("TEST/absent", b"").await);
+}
+
 #[tokio::test]
 async fn a_member_whose_writes_differ_is_mended_though_its_checksums_hold() {
     let rig = with_entry().await;

@@ -1,7 +1,6 @@
 //! The store's reads and writes, as requests to etcd.
 
 use std::ops::Range;
-use std::slice;
 
 use bytes::Bytes;
 
@@ -10,10 +9,10 @@ use super::messages::{self, Compare, KeyValue, Operation, Txn};
 use super::{barrier, with_checksum};
 use crate::store::{Key, Transaction, only};
 
-/// The request that reads a range through etcd's log.
-pub fn to_read(keys: &Range<Key>, limit: usize) -> Txn {
-    let bounds = bounds(slice::from_ref(keys), &[], &[]);
-    let success = [bounds, Operation::range(range(keys, limit, false))].into_iter().chain(barrier().success);
+/// The request that reads the first `limit` entries of each range through etcd's log.
+pub fn to_read(ranges: &[Range<Key>], limit: usize) -> Txn {
+    let reads = ranges.iter().map(|keys| Operation::range(range(keys, limit, false)));
+    let success = [bounds(ranges, &[], &[])].into_iter().chain(reads).chain(barrier().success);
     Txn { success: success.collect(), ..Txn::default() }
 }
 

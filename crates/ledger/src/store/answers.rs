@@ -1,7 +1,5 @@
 //! Reading, checking and comparing the answers of etcd's members.
 
-use std::cmp::Ordering;
-use std::collections::BTreeSet;
 use std::ops::Range;
 
 use bytes::Bytes;
@@ -9,19 +7,9 @@ use bytes::Bytes;
 use super::{Key, StoreError};
 use crate::etcd::messages::{KeyValue, TxnAnswer};
 
-/// Orders two members' answers to one read. If both members are sound, the later answer is the one with more writes. A
-/// member that has skipped a write counts fewer writes, and has an older version of an entry that the write changed.
-pub fn by_lateness(one: &TxnAnswer, other: &TxnAnswer) -> Ordering {
-    let lateness = |own: &TxnAnswer, other: &TxnAnswer| {
-        let keys = BTreeSet::from_iter(stored(other).map(|entry| entry.key.clone()));
-        let shared = stored(own).filter(|entry| keys.contains(&entry.key));
-        (shared.map(|entry| entry.mod_revision).max(), own.header.revision)
-    };
-    lateness(one, other).cmp(&lateness(other, one))
-}
-
-pub fn versions(answer: &TxnAnswer) -> impl Iterator<Item = (&Bytes, i64)> {
-    stored(answer).map(|entry| (&entry.key, entry.mod_revision))
+pub fn have_same_versions(one: &TxnAnswer, other: &TxnAnswer) -> bool {
+    let versions = |answer| stored(answer).map(|entry| (&entry.key, entry.mod_revision));
+    versions(one).eq(versions(other))
 }
 
 pub fn stored(answer: &TxnAnswer) -> impl Iterator<Item = &KeyValue> {

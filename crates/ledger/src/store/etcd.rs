@@ -1,5 +1,7 @@
 //! The replicated engine: three or five etcd members.
 
+mod checked_read;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::atomic::Ordering::Relaxed;
@@ -10,20 +12,20 @@ use std::time::Duration;
 use async_trait::async_trait;
 use bytes::Bytes;
 use futures::StreamExt;
-use futures::future::{join_all, try_join_all};
+use futures::future::try_join_all;
 use futures::stream::FuturesUnordered;
 use prost::Message;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout};
 
-use super::answers::{by_lateness, check_keys, entries, stored, versions};
+use super::answers::{check_keys, entries, stored};
 use super::gauge;
 use super::members::{Members, STATUS_TIME_MAX, Traffic};
 use super::pacing::Pacing;
 use super::{Key, Store, StoreError, Transaction, only};
 use crate::bodies::Holder;
 use crate::credentials::{self, Identity};
-use crate::etcd::messages::{self, Call, Header, KeyValue, Status, Txn, TxnAnswer};
+use crate::etcd::messages::{Call, Header, KeyValue, Status, Txn, TxnAnswer};
 use crate::etcd::requests::{range, to_commit, to_empty, to_read, without_bounds};
 use crate::etcd::{Address, CallError, Client, barrier};
 
@@ -51,11 +53,8 @@ const MOVES_PERIOD: Duration = Duration::from_secs(1);
 /// it fails its checksum, or if the member has applied fewer writes than an earlier answer showed. The call then goes
 /// to the next member. If most members give suspect answers, the ledger itself is damaged or has gone back, and the
 /// last such answer is passed on for it to judge. Later writes hide that a member has skipped one, so a member that was
-/// seen to do so stays suspect until it has joined again. Only the writer sees that, so a second member checks
-/// each read, and the [later answer](by_lateness) counts.
-///
-/// An entry that is missing fails no checksum. A running etcd ends when it misses one, but one that has restarted knows
-/// no better. So after each of etcd's elections, a member's reads count only once a second member has as many entries.
+/// seen to do so stays suspect until it has joined again. Only the writer sees that, so a second member
+/// [checks each read](checked_read).
 pub struct EtcdStore {
     small: Lane,
     bulk: Lane,
@@ -308,61 +307,6 @@ impl EtcdStore {
         Ok(member.call(range(&keys, limit, true), CALL_TIME_MAX).await.map_err(unavailable)?.into())
     }
 
-    /// One member's answer through the log, if another member soon shows that the answer lacks no write. The others are
-    /// sent `listing`, an ordinary read of the keys alone, which costs no disk a write. That read can be stale in some
-    /// releases of etcd, so it is never the answer.
-    async fn read_if_confirmed(&self, txn: Txn, listing: messages::Range) -> Result<Option<TxnAnswer>, StoreError> {
-        let (favourite, listing) = (self.favourite.load(Relaxed), messages::Range { keys_only: true, ..listing });
-        let ask = |member| {
-            let (client, listing) = (self.members.client(member, Traffic::Small), listing.clone());
-            tokio::spawn(async move { client.call(listing, CALL_TIME_MAX).await.map(TxnAnswer::from) })
-        };
-        let mut listings = FuturesUnordered::from_iter((0..self.replicas()).filter(|&it| it != favourite).map(ask));
-        let answer = self.send_through_log(&self.small, txn, 1).await?.swap_remove(0);
-        let is_confirmed = async {
-            while let Some(listing) = listings.next().await {
-                if let Ok(Ok(listing)) = listing
-                    && listing.header.member_id != answer.header.member_id
-                {
-                    return versions(&answer).eq(versions(&listing)) || by_lateness(&answer, &listing).is_gt();
-                }
-            }
-            self.replicas() == 1
-        };
-        let is_confirmed =
-            self.is_vouched_for(&answer.header) && timeout(self.small.pacing.gap(1), is_confirmed).await == Ok(true);
-        Ok(is_confirmed.then_some(answer))
-    }
-
-    fn is_vouched_for(&self, header: &Header) -> bool {
-        let terms = self.vouched_for.lock().expect("no holder of the lock panics");
-        self.replicas() == 1 || terms.get(&header.member_id) == Some(&header.raft_term)
-    }
-
-    /// Checks that the member that sent `header` had all its entries then. This learns the others' revisions too, so
-    /// if it has skipped writes, its next answer is suspect. If the check fails, the next call goes to another member.
-    async fn vouch_for(&self, header: &Header) {
-        let count = async |member: &Client| {
-            let now = member.call(barrier(), BARRIER_TIME_MAX).await?.header;
-            self.revision.fetch_max(now.revision, Relaxed);
-            let answer = member.call(messages::Range::count_all(header.revision), BARRIER_TIME_MAX).await?;
-            Ok::<_, CallError>((now.member_id, answer.count))
-        };
-        let clients = self.members.clients();
-        let mut answers: FuturesUnordered<_> = clients.iter().map(count).collect();
-        let mut counts = BTreeMap::new();
-        while let Some(answer) = answers.next().await {
-            counts.extend(answer.ok());
-            let own = counts.get(&header.member_id);
-            if counts.values().filter(|&count| Some(count) == own).count() > 1 {
-                let mut terms = self.vouched_for.lock().expect("no holder of the lock panics");
-                terms.insert(header.member_id, header.raft_term);
-                return;
-            }
-        }
-        self.favourite.store((self.favourite.load(Relaxed) + 1) % self.replicas(), Relaxed);
-    }
-
     /// Favours the member that has just answered, and after any change asks all the members which one leads.
     fn follow_leader(&self, has_moved: bool, answered: usize, raft_term: u64) {
         if has_moved {
@@ -388,25 +332,14 @@ impl EtcdStore {
 #[async_trait]
 impl Store for EtcdStore {
     async fn read(&self, keys: Range<Key>, limit: usize) -> Result<Vec<(Key, Bytes)>, StoreError> {
-        let txn = to_read(&keys, limit);
-        if let Some(answer) = self.read_if_confirmed(txn.clone(), range(&keys, limit, false)).await? {
-            return check_keys(&answer, &keys, limit).map(|()| entries(&answer));
-        }
-        let mut examined = BTreeSet::new();
-        for _ in 0..=self.replicas() {
-            let answers = self.send_through_log(&self.small, txn.clone(), self.replicas().min(2)).await?;
-            let (vouched, others): (Vec<_>, Vec<_>) = answers.iter().partition(|it| self.is_vouched_for(&it.header));
-            // A member that could not be vouched for is passed over, as one with a suspect answer is.
-            let id = |answer: &TxnAnswer| (answer.header.member_id, answer.header.raft_term);
-            if others.iter().all(|other| examined.contains(&id(other)))
-                && let Some(answer) = vouched.into_iter().max_by(|one, other| by_lateness(one, other))
-            {
-                return check_keys(answer, &keys, limit).map(|()| entries(answer));
-            }
-            examined.extend(others.iter().map(|other| id(other)));
-            join_all(others.iter().map(|other| self.vouch_for(&other.header))).await;
-        }
-        Err(StoreError::Unavailable("no second member confirms the copy of the one that answers".into()))
+        let answer = self.checked_read(&keys, limit).await?;
+        check_keys(&answer, &keys, limit).map(|()| entries(&answer))
+    }
+
+    async fn is_seen_to_hold(&self, meant: &[(Key, Bytes)]) -> Result<bool, StoreError> {
+        let txn = to_read(&Vec::from_iter(meant.iter().map(|(key, _)| only(key))), 1);
+        let answers = self.send_through_log(&self.small, txn, self.replicas().min(2)).await?;
+        Ok(answers.iter().all(|answer| stored(answer).all(KeyValue::is_intact) && entries(answer) == meant))
     }
 
     async fn peek(&self, key: &str) -> Result<Option<Bytes>, StoreError> {

@@ -37,6 +37,12 @@ pub trait Store: Send + Sync + 'static {
     /// The first `limit` entries in `keys`, in order, as of some moment during the call.
     async fn read(&self, keys: Range<Key>, limit: usize) -> Result<Vec<(Key, Bytes)>, StoreError>;
 
+    /// Whether one call shows all these entries, as surely as a read of each would. `false` says nothing, and is the answer
+    /// of an engine whose reads are cheap.
+    async fn is_seen_to_hold(&self, _entries: &[(Key, Bytes)]) -> Result<bool, StoreError> {
+        Ok(false)
+    }
+
     /// The value of a key that is written once and never changed. It may be cheaper than [`Store::read`], at a price:
     /// it may miss a recent write, or return what has since been deleted.
     async fn peek(&self, key: &str) -> Result<Option<Bytes>, StoreError> {

@@ -123,7 +123,7 @@ async fn no_bad_bit_has_a_read_or_a_late_write_change_anything() {
     let etcd = Etcd::start().await;
     let late = change("older");
     let repeated = Transaction::default().check("a/3", None).put("a/3", "late".into());
-    for request in [to_read(&("a/".into().."a0".into()), 9), to_commit(&late), to_commit(&repeated)] {
+    for request in [to_read(&["a/".into().."a0".into(), only("b/1")], 9), to_commit(&late), to_commit(&repeated)] {
         assert_eq!(etcd.changed_by_bad_bits_in(request).await, [""; 0]);
     }
 }
@@ -141,7 +141,7 @@ async fn a_read_or_a_deletion_can_be_sent_with_no_put_at_all() {
     let etcd = Etcd::start().await;
     let sweep = Transaction::default().check("seat", Some("old".into())).delete("a/0".into().."a/7".into());
     let mut found = Vec::new();
-    for txn in [to_commit(&sweep), to_read(&("a/".into().."a0".into()), 9)] {
+    for txn in [to_commit(&sweep), to_read(&["a/".into().."a0".into()], 9)] {
         let bare = without_bounds(&txn).unwrap();
         assert!(bare.success.iter().chain(&bare.failure).all(|it| it.put.is_none() && it.txn.is_none()));
         found.extend(etcd.insist(bare).await.responses.into_iter().filter_map(|it| it.range).flat_map(|it| it.kvs));
