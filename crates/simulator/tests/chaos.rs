@@ -155,8 +155,8 @@ fn late_replies_count_against_their_own_batch() {
 }
 
 /// Runs one scenario with each seed for its timing, since a change of the scheduler moves a rare bug to other seeds.
-fn first_violation(scenario: Scenario, mut seeds: Range<u64>) -> Option<Violation> {
-    seeds.find_map(|seed| run(&Scenario { seed, ..scenario.clone() }).err())
+fn first_violation(scenario: Scenario, seeds: Range<u64>) -> Option<Violation> {
+    seeds.into_par_iter().find_map_first(|seed| run(&Scenario { seed, ..scenario.clone() }).err())
 }
 
 /// One worker of three is always wrong, and had a part of its slices done by the others, who were then doubted as much.
