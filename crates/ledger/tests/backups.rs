@@ -1,6 +1,6 @@
 //! Neither a backup nor a restore destroys the only copy of anything, and both cope with a ledger of any age.
 
-mod common;
+use crate::common;
 
 use std::fs;
 use std::ops::Range;

@@ -1,6 +1,6 @@
 //! A batch that names its id, or the end of its chain.
 
-mod common;
+use crate::common;
 
 use std::sync::Arc;
 

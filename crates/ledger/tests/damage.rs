@@ -1,6 +1,6 @@
 //! Damaged bytes give an error or the right answer: never a panic, and never a wrong answer.
 
-mod common;
+use crate::common;
 
 use std::fs;
 use std::sync::Arc;

@@ -1,6 +1,6 @@
 //! An election ends, however long its winner takes to read what it inherits, and even if the seat is damaged.
 
-mod common;
+use crate::common;
 
 use std::ops::Range;
 use std::sync::Arc;

@@ -4,7 +4,7 @@
 //! Once a release has written a format, its file never changes. Those below `FORMAT_READ_MIN` are there to be refused.
 //! See "Changing a format" in CONTRIBUTING.md.
 
-mod common;
+use crate::common;
 
 use std::collections::BTreeMap;
 use std::fs;

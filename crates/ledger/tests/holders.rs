@@ -1,6 +1,6 @@
 //! Bodies as files on three members, each of which can be cut off, emptied or damaged.
 
-mod common;
+use crate::common;
 
 use std::fs;
 use std::ops::Range;

@@ -1,6 +1,6 @@
 //! A bad bit in a record's name takes the record from its place, and may put it in another's. Neither may pass unnoticed.
 
-mod common;
+use crate::common;
 
 use std::fmt::Debug;
 use std::fs::{self, File};

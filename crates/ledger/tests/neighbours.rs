@@ -1,6 +1,6 @@
 //! What goes on at the same time in one slow store, on a simulated clock: a flood in another queue, or a backup.
 
-mod common;
+use crate::common;
 
 use std::ops::Range;
 use std::sync::Arc;

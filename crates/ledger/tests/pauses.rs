@@ -1,6 +1,6 @@
 //! A coordinator that is paused in the middle of a call, while the ledger is restored or pruned.
 
-mod common;
+use crate::common;
 
 use std::ops::Range;
 use std::sync::{Arc, Mutex};

@@ -1,6 +1,6 @@
 //! Old outcomes go, and all that rests on them stays true.
 
-mod common;
+use crate::common;
 
 use std::ops::{Range, RangeInclusive};
 use std::sync::Arc;

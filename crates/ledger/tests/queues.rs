@@ -1,6 +1,6 @@
 //! Queues are added, changed and removed, and each has its own ids, idempotency keys and chains.
 
-mod common;
+use crate::common;
 
 use std::sync::Arc;
 

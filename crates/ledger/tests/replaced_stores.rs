@@ -1,6 +1,6 @@
 //! A store that goes back, is made anew or is restored, beside a sound archive. No coordinator remembers anything.
 
-mod common;
+use crate::common;
 
 use std::path::PathBuf;
 use std::sync::Arc;

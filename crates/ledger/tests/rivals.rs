@@ -1,6 +1,6 @@
 //! Rival leaders over a store that does all that the `Store` trait allows, on a simulated clock.
 
-mod common;
+use crate::common;
 
 use std::collections::BTreeMap;
 use std::ops::Range;

@@ -1,9 +1,8 @@
 //! A store that goes back, under coordinators that remember more or less of it.
 
-mod common;
+use crate::common;
 
 use std::path::Path;
-use std::process::Command;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -228,7 +227,7 @@ async fn a_mark_that_has_waited_for_a_slow_disk_is_still_saved() {
 
     // Opening a pipe blocks, as a slow disk does, until its other end is open.
     let [pipe, moved] = ["mark.partial", "pipe"].map(|name| rig.dir.path().join(name));
-    assert!(Command::new("mkfifo").arg(&pipe).status().unwrap().success());
+    rustix::fs::mkfifoat(rustix::fs::CWD, &pipe, 0o600.into()).unwrap();
     for job in 2..=3 {
         term.accept(batch(job, 10, None)).await.unwrap();
     }

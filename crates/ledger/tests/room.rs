@@ -1,6 +1,6 @@
 //! A store that fills up keeps room for the outcomes of the batches that it has taken.
 
-mod common;
+use crate::common;
 
 use std::ops::Range;
 use std::sync::Arc;

@@ -1,6 +1,6 @@
 //! One bit flips in a write on its way to the store, and so in every copy.
 
-mod common;
+use crate::common;
 
 use std::ops::Range;
 use std::sync::{Arc, Mutex};

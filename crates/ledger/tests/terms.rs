@@ -1,6 +1,6 @@
 //! What a term does for a leader that finds fault with itself.
 
-mod common;
+use crate::common;
 
 use std::ops::Range;
 use std::sync::Arc;

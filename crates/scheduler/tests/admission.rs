@@ -1,6 +1,6 @@
 //! What a leader says to a sealed batch, what counts towards a full backlog, and what may happen before a batch is saved.
 
-mod common;
+use crate::common;
 #[path = "admission/scaling.rs"]
 mod scaling;
 

@@ -1,6 +1,6 @@
 //! When a worker fills a gap, and what it tells a leader that goes by old news.
 
-mod common;
+use crate::common;
 
 use std::time::Duration;
 

@@ -1,6 +1,6 @@
 //! A queue judges each batch by where the earlier outcomes have left the chain, however its news is timed.
 
-mod common;
+use crate::common;
 
 use std::collections::VecDeque;
 use std::time::Duration;

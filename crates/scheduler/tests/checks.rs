@@ -1,6 +1,6 @@
 //! Which checks the leader asks for, and what it takes for one to fail a batch.
 
-mod common;
+use crate::common;
 
 use std::cell::Cell;
 use std::collections::BTreeSet;

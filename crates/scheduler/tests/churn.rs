@@ -1,7 +1,5 @@
 //! Workers that come and go, or share a name, keep no other from its keys or its work.
 
-mod common;
-
 use std::time::Duration;
 
 use crate::common::churn::Churn;

@@ -1,7 +1,5 @@
 //! Every holder of a slice is wrong, so no proof comes to show who was.
 
-mod common;
-
 use std::time::Duration;
 
 use tutti_protocol::{JobId, Order};

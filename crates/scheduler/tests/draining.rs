@@ -1,6 +1,6 @@
 //! Workers that are taken out, and workers that go for good.
 
-mod common;
+use crate::common;
 
 use std::time::Duration;
 

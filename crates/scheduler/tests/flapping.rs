@@ -1,6 +1,6 @@
 //! A worker that computes nothing, and starts afresh so often that no task of its own is ever late.
 
-mod common;
+use crate::common;
 
 use std::collections::VecDeque;
 use std::time::Duration;

@@ -1,6 +1,6 @@
 //! Neither core panics or stops on a damaged message. How they behave on sound ones is tested in the simulator.
 
-mod common;
+use crate::common;
 
 use std::collections::VecDeque;
 use std::time::Duration;

@@ -1,6 +1,6 @@
 //! No worker keeps far more than its share of the keys.
 
-mod common;
+use crate::common;
 
 use std::time::Duration;
 

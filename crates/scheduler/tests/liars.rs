@@ -1,6 +1,6 @@
 //! Workers that say anything at all, with the right tags, while the combiner finds every kind of fault.
 
-mod common;
+use crate::common;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;

@@ -1,6 +1,6 @@
 //! Probes count against the byte budget, unless the fleet is idle.
 
-mod common;
+use crate::common;
 
 use std::time::Duration;
 

@@ -1,6 +1,6 @@
 //! A leader that lacks some of its workers says so, even if it never knew them.
 
-mod common;
+use crate::common;
 
 use std::time::Duration;
 

@@ -1,7 +1,5 @@
 //! A report is never taken for that of another slice.
 
-mod common;
-
 use std::time::Duration;
 
 use tutti_protocol::JobId;

@@ -1,6 +1,6 @@
 //! Slow ticks leave the leader time to read reports, and are held against no worker.
 
-mod common;
+use crate::common;
 
 use std::time::Duration;
 

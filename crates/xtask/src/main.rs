@@ -15,6 +15,7 @@ mod python;
 mod settler;
 mod steps;
 mod suite;
+mod test_lists;
 mod tidy;
 mod tools;
 mod watchdog;
@@ -40,7 +41,7 @@ usage: cargo xtask test [ARGS]   install what the tests need, then run them all;
        cargo xtask tools         only install what the tests need
        cargo xtask lint          `tidy`, rustfmt, clippy with and without the optional features, ruff and mypy
        cargo xtask tidy          check that modules do not import each other in a circle, that pages' commands are in sh blocks,
-                                 and that the known issues name each expected failure
+                                 that every file of tests runs, and that the known issues name each expected failure
        cargo xtask deny [CHECKS] cargo-deny's checks: advisories, bans, licenses and sources [default: all]
        cargo xtask dist          build the release archive and the Debian package, in target/dist
        cargo xtask image         build the container image, in target/dist
@@ -144,6 +145,7 @@ fn faults(sh: &Shell, args: &[String]) -> Result<()> {
 fn tidy(sh: &Shell) -> Result<()> {
     tidy::check(&sh.current_dir().join("crates"))?;
     known_issues::check(sh)?;
+    test_lists::check(sh)?;
     pages::check(sh)
 }
 

@@ -74,9 +74,9 @@ impl Steps {
     }
 }
 
-/// Does the jobs in order, up to `lanes` at once.
-pub fn side_by_side<'a>(sh: &Shell, lanes: usize, jobs: impl IntoIterator<Item = Job<'a>>) {
-    let waiting = Mutex::new(Vec::from_iter(jobs).into_iter());
+/// Does the jobs in order, up to `lanes` at once. `jobs` may block until its next job is ready.
+pub fn side_by_side<'a>(sh: &Shell, lanes: usize, jobs: impl IntoIterator<Item = Job<'a>, IntoIter: Send>) {
+    let waiting = Mutex::new(jobs.into_iter().fuse());
     let take_next = || waiting.lock().expect("taking a job cannot panic").next();
     thread::scope(|scope| {
         for _ in 0..lanes {
@@ -120,7 +120,7 @@ fn last_words(output: &str) -> Vec<String> {
 
 #[cfg(test)]
 mod tests {
-    use std::sync::Barrier;
+    use std::sync::{Barrier, mpsc};
 
     use xshell::cmd;
 
@@ -150,6 +150,19 @@ mod tests {
                       echo test ab - should panic ... ok; kill -KILL $$";
         let error = run_quietly(&sh, cmd!(sh, "sh -c {script}")).unwrap_err().to_string();
         assert!(error.ends_with("... ok\n  | still running: a"), "{error}");
+    }
+
+    #[test]
+    fn a_job_runs_before_the_next_is_ready() {
+        let (done, results) = mpsc::channel();
+        let jobs = (0..3).map(move |number| -> Job {
+            if number > 0 {
+                assert_eq!(results.recv_timeout(Duration::from_secs(240)), Ok(number - 1));
+            }
+            let done = done.clone();
+            Box::new(move |_| _ = done.send(number))
+        });
+        side_by_side(&Shell::new().unwrap(), 2, jobs);
     }
 
     #[test]

@@ -3,12 +3,14 @@
 //! Daemons have real timeouts, and workers prove at the lowest priority, so a busy neighbour is a fault that a test did
 //! not ask for. Hence three stages (journal/build-time.md):
 //!
-//! 1. All that only computes, side by side: the builds, and the tests of the crates in [`ONLY_COMPUTE`].
+//! 1. All that only computes, side by side: the builds, and the tests of the crates in [`ONLY_COMPUTE`]. Each such
+//!    test starts as soon as it is built, on the cores that the builds leave idle.
 //! 2. The end-to-end tests, alone. They run a cluster for each core.
 //! 3. The other tests that start daemons, a few programs at a time. They mostly wait.
 
 use std::path::{Path, PathBuf};
 use std::sync::OnceLock;
+use std::sync::mpsc::{self, Receiver, Sender};
 use std::thread;
 
 use anyhow::{Context, Result};
@@ -18,26 +20,35 @@ use crate::programs::{self, Program};
 use crate::steps::{Job, Steps, run_quietly, side_by_side};
 use crate::{dist, needs, next_release, settler, tools};
 
-/// The folders of the crates whose tests only compute, the slowest first.
+/// The folders of the crates whose tests only compute, and start no other program of the workspace.
 const ONLY_COMPUTE: [&str; 11] = [
-    "simulator",
-    "kernels",
-    "prover",
-    "solidity",
-    "payments",
     "ceremony",
     "circom",
-    "scheduler",
     "circuit",
-    "verifier",
     "files",
+    "kernels",
+    "payments",
+    "prover",
+    "scheduler",
+    "simulator",
+    "solidity",
+    "verifier",
 ];
 /// One more build, or program that only computes, runs beside the others for each this many cores.
 const CORES_PER_COMPUTATION: usize = 4;
 /// One more program that starts daemons runs beside the others for each this many cores.
-const CORES_PER_DAEMON_TEST: usize = 8;
+const CORES_PER_DAEMON_TEST: usize = 5;
 
 const END_TO_END: &str = "tutti/end_to_end";
+/// These mostly wait, for over a minute. Tests start in the order of their names, so in their turn these would end long
+/// after the others. They start at once, in a process of their own.
+const SLOW_END_TO_END: [&str; 3] = [
+    "pages::every_block_works_when_it_is_pasted",
+    "queues::a_leader_whose_folder_stays_missing_gives_way",
+    "splitting::a_standby_waits_for_the_answer_to_an_upload_that_hangs",
+];
+/// These start before the other crates' programs.
+const SLOW_WITH_DAEMONS: [&str; 4] = ["guard/faults", "guard/tutti_guard", "ledger/ledger", "sequencer/cluster"];
 
 /// The fault harness's runs. The second needs nodes that misbehave, and the first runs on the very program that users get.
 /// In the third, no archive hides what the ledger loses. The last has each fault of all disks once, on each kind of ledger.
@@ -73,15 +84,18 @@ struct Releases {
 pub fn run(sh: &Shell) -> Result<()> {
     tools::put_on_path(sh)?;
     let suite = Suite { steps: Steps::begin(), cores: thread::available_parallelism()?.get() };
-    let (with_daemons, releases) = (OnceLock::new(), OnceLock::new());
-    let first_stage: [Job; 4] = [
-        Box::new(|sh| _ = with_daemons.set(suite.build_and_compute(sh))),
+    let (with_daemons, installed, releases) = (OnceLock::new(), OnceLock::new(), OnceLock::new());
+    let (built, to_compute) = mpsc::channel();
+    let first_stage: [Job; 5] = [
+        // The second job waits for the first, so with one lane they must come in this order.
+        Box::new(|sh| _ = with_daemons.set(suite.build_tests(sh, built))),
+        Box::new(|sh| _ = installed.set(suite.compute(sh, to_compute))),
         Box::new(|sh| _ = releases.set(suite.build_releases(sh))),
         Box::new(|sh| suite.check_kernels(sh)),
         suite.job("build the settler", settler::build_tests),
     ];
     side_by_side(sh, suite.lanes(CORES_PER_COMPUTATION), first_stage);
-    if let Some(Some(programs)) = with_daemons.get() {
+    if let (Some(Some(programs)), Some(Some(()))) = (with_daemons.get(), installed.get()) {
         suite.test_daemons(sh, programs, releases.get().and_then(Option::as_ref))?;
     }
     suite.steps.finish()
@@ -92,28 +106,26 @@ impl Suite {
         (self.cores / cores_per_lane).max(1)
     }
 
-    /// Builds the tests, and runs those that only compute. Returns the others.
-    fn build_and_compute(&self, sh: &Shell) -> Option<Vec<Program>> {
-        let (installed, built) = (OnceLock::new(), OnceLock::new());
-        let preparations: [Job; 2] = [
-            Box::new(|sh| _ = installed.set(self.steps.run("tools", || tools::install(sh, &needs::EVERYTHING)))),
-            Box::new(|sh| _ = built.set(self.steps.run("build the tests", || programs::build(sh, &[])))),
-        ];
-        side_by_side(sh, self.lanes(CORES_PER_COMPUTATION), preparations);
-        installed.into_inner()??;
+    /// Builds the tests, and sends each that only computes to `computing`. Returns the others.
+    fn build_tests(&self, sh: &Shell, computing: Sender<Program>) -> Option<Vec<Program>> {
+        let mut with_daemons = Vec::new();
+        let sort = |program: Program| match only_computes(&program.name) {
+            true => _ = computing.send(program), // Nobody listens if the step `tools` has failed.
+            false => with_daemons.push(program),
+        };
+        self.steps.run("build the tests", || programs::build(sh, &[], sort))?;
+        with_daemons.sort_by_key(|it| (!SLOW_WITH_DAEMONS.contains(&it.name.as_str()), it.name.clone()));
+        Some(with_daemons)
+    }
 
-        let place = |it: &Program| ONLY_COMPUTE.iter().position(|folder| it.name.starts_with(&format!("{folder}/")));
-        let (mut computing, with_daemons): (Vec<_>, Vec<_>) =
-            built.into_inner()??.into_iter().partition(|it| place(it).is_some());
-        computing.sort_by_key(place);
-        let examples = self.job("examples in documentation", |sh| {
-            run_quietly(sh, cmd!(sh, "cargo test --release --locked --no-fail-fast --doc"))
-        });
+    /// Installs the tools, and then runs the programs as they come.
+    fn compute(&self, sh: &Shell, programs: Receiver<Program>) -> Option<()> {
+        self.steps.run("tools", || tools::install(sh, &needs::EVERYTHING))?;
         let checks = self
             .job("the harness's checks", |sh| run_quietly(sh, cmd!(sh, ".venv/bin/python3 harness/test_promises.py")));
-        let jobs = [examples, checks].into_iter().chain(computing.iter().map(|program| self.test(program)));
-        side_by_side(sh, self.lanes(CORES_PER_COMPUTATION), jobs);
-        Some(with_daemons)
+        let tests = programs.into_iter().map(|program| self.background_test(program));
+        side_by_side(sh, self.lanes(CORES_PER_COMPUTATION), [checks].into_iter().chain(tests));
+        Some(())
     }
 
     /// The tests turn on features that must never ship, such as proofs without masks, and their dependencies turn on
@@ -133,19 +145,32 @@ impl Suite {
     fn check_kernels(&self, sh: &Shell) {
         let target = format!("--target-dir={}", dist::target_dir(sh).join("checked-kernels").display());
         let args = ["--quiet", "--package=tutti-kernels", "--config", KERNEL_ASSERTIONS, &target];
-        let mut programs =
-            self.steps.run("build the checked kernels", || programs::build(sh, &args)).unwrap_or_default();
-        programs.iter_mut().for_each(|program| program.name.insert_str(0, "checked "));
-        side_by_side(sh, self.lanes(CORES_PER_DAEMON_TEST), programs.iter().map(|program| self.test(program)));
+        let mut tests = Vec::new();
+        let keep = |mut program: Program| {
+            program.name.insert_str(0, "checked ");
+            tests.push(self.background_test(program));
+        };
+        self.steps.run("build the checked kernels", || programs::build(sh, &args, keep));
+        side_by_side(sh, self.lanes(CORES_PER_COMPUTATION), tests);
     }
 
     fn test_daemons(&self, sh: &Shell, programs: &[Program], releases: Option<&Releases>) -> Result<()> {
+        let lanes = self.lanes(CORES_PER_DAEMON_TEST);
         let end_to_end = programs.iter().find(|it| it.name == END_TO_END).context("there are no end-to-end tests")?;
-        self.test(end_to_end)(sh);
+        let but_the_slow = SLOW_END_TO_END.map(|name| format!("--skip={name}"));
+        let second_stage = [
+            self.job("the slow end-to-end tests", |sh| run_quietly(sh, end_to_end.command(sh).args(SLOW_END_TO_END))),
+            self.job(END_TO_END, |sh| run_quietly(sh, end_to_end.command(sh).args(but_the_slow))),
+        ];
+        side_by_side(sh, lanes, second_stage);
 
         let of_releases = releases.into_iter().flat_map(|releases| self.tests_of_releases(end_to_end, releases));
+        // These only compute. But they need the whole build and keep one core busy, so the first stage would wait for them.
+        let examples = self.job("examples in documentation", |sh| {
+            run_quietly(sh, cmd!(sh, "cargo test --release --locked --no-fail-fast --doc"))
+        });
         let others = programs.iter().filter(|it| it.name != END_TO_END).map(|program| self.test(program));
-        side_by_side(sh, self.lanes(CORES_PER_DAEMON_TEST), of_releases.chain(others));
+        side_by_side(sh, lanes, of_releases.chain([examples]).chain(others));
         Ok(())
     }
 
@@ -168,10 +193,18 @@ impl Suite {
         self.job(&program.name, |sh| run_quietly(sh, program.command(sh)))
     }
 
+    fn background_test(&self, program: Program) -> Job<'_> {
+        Box::new(move |sh| self.job(&program.name, |sh| run_quietly(sh, program.background_command(sh)))(sh))
+    }
+
     /// A step with a shell of its own, which it may move.
     fn job<'a>(&'a self, name: &'a str, work: impl FnOnce(&Shell) -> Result<()> + Send + 'a) -> Job<'a> {
         Box::new(move |sh| _ = self.steps.run(name, || work(&sh.clone())))
     }
+}
+
+fn only_computes(program: &str) -> bool {
+    program.split_once('/').is_some_and(|(folder, _)| ONLY_COMPUTE.contains(&folder))
 }
 
 /// What selects the upgrade's test among the end-to-end tests.
