@@ -185,6 +185,25 @@ fn a_batch_that_outlasts_several_quarantines_has_at_most_eight_replays() {
     assert_eq!(first_violation(Scenario::rollups(80_029_480), 80_029_480..80_029_484), None);
 }
 
+/// In the first, a sound and a wrong worker disagree, and no third is there. In the second, a worker that is asked to
+/// confirm a reply loses that key.
+#[test]
+fn cross_checking_survives_a_tie_and_a_lost_key() {
+    assert_eq!(run(&Scenario::streams(82_065_958).in_groups()).err(), None);
+    assert_eq!(run(&Scenario { do_checks_crash: true, ..Scenario::rollups(82_147_621) }).err(), None);
+}
+
+/// While no batch ends for two minutes, a worker with no slice answers probes, and reports 60 keys that it has dropped.
+#[test]
+#[should_panic(expected = "known issue: an idle worker passes the byte budget")]
+fn a_long_wait_in_which_keys_move_takes_no_worker_past_its_byte_budget() {
+    let scenario = Scenario { do_checks_crash: true, ..Scenario::rollups(82_226_337) };
+    if let Some(violation) = first_violation(scenario, 82_226_337..82_226_537) {
+        assert!(violation.what.contains("bytes for"), "{violation}");
+        panic!("known issue: an idle worker passes the byte budget");
+    }
+}
+
 /// A slice fails whose commitments came in a wrong worker's sums, and whose other replies all came from a sound one.
 #[test]
 fn a_sound_worker_is_not_blamed_for_a_slice_that_it_shared_with_a_wrong_sum() {

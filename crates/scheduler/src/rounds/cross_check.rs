@@ -6,7 +6,7 @@
 //!
 //! An unconfirmed reply stays missing, so `balancing` asks for it again, of a worker that has not sent it.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -27,13 +27,13 @@ impl ProvingBatch {
         if earlier().any(|it| it.worker() == sender.author.worker) {
             return;
         }
-        if earlier().all(|it| it.reply != reply) {
+        let Some(co_author) = earlier().find(|it| it.reply == reply).map(|it| it.sender.author) else {
             return unconfirmed.push(UnconfirmedReply { task, reply, sender: sender.clone() });
-        }
+        };
         for outvoted in Vec::from_iter(earlier().filter(|it| it.reply != reply).map(UnconfirmedReply::worker)) {
             self.doubt(slice, outvoted);
         }
-        self.slices[slice as usize].confirmed |= task;
+        self.slices[slice as usize].co_authors.insert(task, co_author);
         self.settle(slice, UnconfirmedReply { task, reply, sender: sender.clone() }, now);
     }
 
@@ -69,10 +69,22 @@ impl ProvingBatch {
             return;
         }
         let sent = self.slices[slice as usize].unconfirmed.iter().filter(|it| it.task == task);
-        let doubts = |worker| (self.doubts_of(worker), self.slice_doubts.get(&(slice, worker)));
+        // A tie always goes to the same worker, so that a failed proof speaks against that worker alone.
+        let doubts = |worker| (self.doubts_of(worker), self.slice_doubts.get(&(slice, worker)), worker);
         if let Some(chosen) = sent.min_by_key(|it| doubts(it.worker())).cloned() {
-            self.effects.push(Effect::Release(slice, task));
             self.settle(slice, chosen, now);
+        }
+    }
+
+    /// A slice has failed. If some of its replies were confirmed, the authors of the others are the likelier culprits.
+    pub(super) fn doubt_unconfirmed_authors(&mut self, slice: SliceId) {
+        let state = &self.slices[slice as usize];
+        if state.co_authors.is_empty() {
+            return;
+        }
+        let unchecked = self.table.replies() - state.missing - state.confirmed();
+        for worker in BTreeSet::from_iter(unchecked.iter().map(|task| state.authors[task.index()].worker)) {
+            self.doubt(slice, worker);
         }
     }
 
@@ -87,6 +99,7 @@ impl ProvingBatch {
         for rival in Vec::from_iter(rivals.filter(|it| it.reply != chosen.reply)) {
             self.keep_unused_reply(rival.sender.author, slice, rival.task, rival.reply);
         }
+        self.effects.push(Effect::Release(slice, chosen.task));
         self.use_reply(slice, chosen.task, chosen.reply, &chosen.sender, now);
     }
 }

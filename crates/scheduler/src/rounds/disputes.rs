@@ -50,7 +50,7 @@ impl ProvingBatch {
         let replies = self.table.replies();
         let mut dropped = TaskSet::NONE;
         for slice in &mut self.slices {
-            let unchecked = replies - slice.missing - slice.confirmed;
+            let unchecked = replies - slice.missing - slice.confirmed();
             let given = unchecked.iter().filter(|task| slice.authors[task.index()] == author).collect();
             slice.drop_replies(given);
             slice.unconfirmed.retain(|it| it.sender.author != author);
@@ -87,7 +87,8 @@ impl ProvingBatch {
         self.awaits_confirmers_until = None;
         for &slice in slices {
             let given = self.table.replies() - self.slices[slice as usize].missing;
-            let mut authors = BTreeSet::new();
+            let mut authors = BTreeSet::from_iter(self.slices[slice as usize].co_authors.values().copied());
+            self.doubt_unconfirmed_authors(slice);
             for task in given.iter() {
                 let state = &self.slices[slice as usize];
                 let author = state.authors[task.index()];

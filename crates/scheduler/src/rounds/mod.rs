@@ -154,7 +154,7 @@ pub(crate) enum Effect {
     Shrunk {
         slices: u32,
     },
-    /// This reply is no longer wanted of any worker, though the worker that was asked has not sent it.
+    /// This reply is no longer wanted of any worker.
     Release(SliceId, TaskId),
     /// The worker must drop its run of this slice.
     Discard(WorkerId, SliceId),

@@ -1,6 +1,6 @@
 //! One slice of a batch that is being proven: the replies that are in, and who gave them.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -29,8 +29,8 @@ pub(crate) struct SliceState {
     pub(super) replies: Arc<SliceReplies>,
     /// By task: who sent the reply in `replies`.
     pub(super) authors: Vec<Author>,
-    /// The replies that two workers have sent alike, in a batch that is cross-checked.
-    pub(super) confirmed: TaskSet,
+    /// In a batch that is cross-checked: for each reply that two workers have sent alike, the one that is not in `authors`.
+    pub(super) co_authors: BTreeMap<TaskId, Author>,
     /// What single workers have sent for its missing replies, in such a batch.
     pub(super) unconfirmed: Vec<UnconfirmedReply>,
     /// `tags[n]` is the tag of a task that depends on the first `n` challenges.
@@ -84,8 +84,13 @@ impl SliceState {
         tasks.iter().for_each(|task| Arc::make_mut(&mut self.replies)[task.index()] = Bytes::new());
         self.missing |= tasks;
         self.summed -= tasks;
-        self.confirmed -= tasks;
+        self.co_authors.retain(|&task, _| !tasks.contains(task));
         self.unconfirmed.retain(|it| !tasks.contains(it.task));
+    }
+
+    /// The replies that two workers have sent alike.
+    pub(super) fn confirmed(&self) -> TaskSet {
+        self.co_authors.keys().copied().collect()
     }
 
     pub fn has_witness(&self) -> bool {
