@@ -158,7 +158,8 @@ impl Budget {
         state.provers[&prover.id].bytes_of_others(state.provers.values(), self.threads)
     }
 
-    pub(crate) fn bytes(&self) -> usize {
+    /// The whole budget.
+    pub fn bytes(&self) -> usize {
         self.bytes
     }
 
@@ -211,8 +212,18 @@ impl Budget {
 
     /// The room that even the largest expected batch leaves alone.
     pub(crate) fn bytes_to_spare(&self) -> usize {
-        let largest = self.state().forecasts.values().copied().max().unwrap_or(0);
+        let largest = self.state().largest_forecast();
         self.bytes_for_batch().saturating_sub(largest)
+    }
+
+    /// Evicts precomputed points that are worth less than `worth`, if there are then so many bytes [to
+    /// spare](Budget::bytes_to_spare). Those are the caches that outlast a batch and are not columns.
+    pub(crate) fn make_spare(&self, bytes: usize, worth: f32) {
+        let room = self.bytes_for_batch();
+        let mut state = self.state();
+        let missing = (bytes + state.largest_forecast()).saturating_sub(room);
+        let victims = state.victims_among(|size| size.is_lasting && !size.is_pooled, missing, worth);
+        victims.into_iter().flatten().for_each(|victim| state.remove(victim));
     }
 
     /// The columns that outlast a batch.
@@ -312,6 +323,10 @@ impl State {
         self.provers.remove(&id);
     }
 
+    fn largest_forecast(&self) -> usize {
+        self.forecasts.values().copied().max().unwrap_or(0)
+    }
+
     /// What the largest tasks that can run at once work in.
     fn tasks_bytes(&self, threads: usize) -> usize {
         let largest_first = self.runs_by_task_bytes.iter().rev();
@@ -328,6 +343,10 @@ impl State {
     /// The caches to evict so as to free `bytes`, of those that are worth less than `worth`. If they are too few, the
     /// error lists them all.
     fn victims(&self, bytes: usize, worth: f32) -> Result<Vec<u64>, Vec<u64>> {
+        self.victims_among(|_| true, bytes, worth)
+    }
+
+    fn victims_among(&self, may_go: fn(Size) -> bool, bytes: usize, worth: f32) -> Result<Vec<u64>, Vec<u64>> {
         if bytes == 0 {
             return Ok(Vec::new());
         }
@@ -336,7 +355,7 @@ impl State {
             let Some((its_worth, value)) = &item.cache else { continue };
             // Evicting a value that a task is reading frees nothing until that task ends.
             let its_worth = if Arc::strong_count(value) > 1 { f32::MAX } else { its_worth.now() };
-            if its_worth < worth {
+            if its_worth < worth && may_go(item.size) {
                 candidates.push((its_worth, id, item.size.bytes));
             }
         }

@@ -219,6 +219,27 @@ fn circuits_with_one_key_share_its_copies() {
     }
 }
 
+#[test]
+fn a_key_that_comes_late_gets_copies_in_place_of_the_sums_of_another() {
+    const PARTS_OF_COPIES: usize = 16;
+    const BUDGET_KEYS: usize = 1 << 13;
+    let cluster = &KNOWN[0].cluster;
+    let key_bytes = SliceKey::<Bn254>::bytes(&cluster.circuit.shape());
+    let late_gets_copies = |parts_max: usize, other_keys: usize| {
+        let budget = Budget::new(BUDGET_KEYS * key_bytes, 1);
+        let prover = Prover::new(cluster.circuit.clone(), &budget);
+        let [early, late] = &[1, 2].map(|slice| copy_of(&cluster.slice_keys[slice]));
+        prover.set_expected_slices(&[1, 2]);
+        let parts = (0..parts_max).take_while(|_| prover.precompute(1, early)).count();
+        assert!(parts >= parts_max.min(PARTS_OF_COPIES + 1), "some wire has sums");
+        let _room = budget.reserve(other_keys * key_bytes);
+        prover.precompute(2, late)
+    };
+    let too_many = Vec::from_iter(0..BUDGET_KEYS).partition_point(|&keys| late_gets_copies(PARTS_OF_COPIES, keys));
+    // That leaves room for two copies beside no sums, so three keys fewer leave room for five.
+    assert!(late_gets_copies(100, too_many - 3));
+}
+
 /// A key without the shifted copies that other tests may have left in it.
 fn copy_of(key: &SliceKey<Bn254>) -> SliceKey<Bn254> {
     let mut bytes = Vec::new();

@@ -122,9 +122,13 @@ impl<G: Group> ShiftedKey<G> {
         if let Some(copies) = place.as_ref().and_then(Cached::get) {
             return Some(copies);
         }
+        // A key that has come late finds the room taken, and its first copies save more than the other keys' sums.
+        let rows = slice.sizes().rows;
+        slice
+            .budget()
+            .make_spare((1 + others) * COPIES_BEFORE_SUMS * rows * Bases::<G>::POINT_BYTES, worth::SHIFTED_KEY);
         // A key's copies seldom fill their share of the room, and what they leave goes to the keys that come after it.
         let points_max = slice.budget().bytes_to_spare() / (1 + others) / Bases::<G>::POINT_BYTES;
-        let rows = slice.sizes().rows;
         let sums: usize = slice.fixed.prepared.sets.iter().flatten().map(RowSets::count).sum();
         let count_with_sums = points_max / (rows + sums);
         let count_max = count_with_sums.max(COPIES_BEFORE_SUMS.min(points_max / rows));
