@@ -160,8 +160,8 @@ fn during_a_batch_a_thousand_keys_take_few_reports_and_otherwise_each_is_reporte
 fn precomputing_comes_last_and_only_while_idle() {
     let (mut agenda, set, srs) = (common::agenda(0, [1]), common::set(), common::SRS);
     obey(&mut agenda, [Order::Keys { srs, fetch: vec![2], urgent: 0, home_slices: vec![1] }]);
-    assert_eq!(agenda.next_key_action(), Some(KeyAction::Prepare(set, vec![1])));
-    agenda.on_prepared(vec![1]);
+    assert_eq!(agenda.next_key_action(), Some(KeyAction::Prepare(vec![(set, vec![1])])));
+    agenda.on_prepared(vec![(set, 1)]);
     assert_eq!(agenda.next_key_action(), None);
     agenda.on_key_fetched(KeyId { srs, slice: 2 }, &mut Vec::new());
     for job in 0..2 {
@@ -172,6 +172,20 @@ fn precomputing_comes_last_and_only_while_idle() {
         agenda.on_precomputed();
         assert_eq!(agenda.next_key_action(), None);
     }
+}
+
+#[test]
+fn the_first_set_of_each_srs_is_prepared_for() {
+    let (mut agenda, other_srs) = (common::agenda(0, [1]), SrsId(77));
+    let mut sets = vec![agenda.key_sets().unwrap()[0].clone(); 3];
+    (sets[1].manifest, sets[2].manifest, sets[2].srs) = ([76; 32], [77; 32], other_srs);
+    let ids = [sets[0].id(), sets[2].id()];
+    let homes = |srs, slice| Order::Keys { srs, fetch: vec![slice], urgent: 0, home_slices: vec![slice] };
+    obey(&mut agenda, [Order::KeySets(sets), homes(common::SRS, 1), homes(other_srs, 2)]);
+    common::tend_keys(&mut agenda, 4, &mut Vec::new());
+    assert_eq!(agenda.next_key_action(), Some(KeyAction::Prepare(vec![(ids[0], vec![1]), (ids[1], vec![2])])));
+    agenda.on_prepared(vec![(ids[1], 2), (ids[0], 1)]);
+    assert_eq!(agenda.next_key_action(), Some(KeyAction::Precompute(ids[1], 2)));
 }
 
 #[test]

@@ -16,9 +16,9 @@ const FETCHES_MAX: usize = 4;
 pub enum KeyAction {
     /// Delete this key from disk.
     Delete(KeyId),
-    /// Get ready for a batch of this set that brings these slices: load their keys, and warm the prover. This replaces
-    /// what was prepared before, for any set.
-    Prepare(KeySetId, Vec<SliceId>),
+    /// Get ready for batches of these sets that bring these slices: load their keys, and warm the provers. The first set
+    /// matters most. This replaces all that was prepared before.
+    Prepare(Vec<(KeySetId, Vec<SliceId>)>),
     /// Do a short part of the optional work that makes this slice's tasks faster. Once there is none left, call
     /// [`on_precomputed`](super::Agenda::on_precomputed).
     Precompute(KeySetId, SliceId),
@@ -60,43 +60,58 @@ impl Keys {
     }
 }
 
-/// The set and the home slices that were last prepared for.
+/// The sets and their home slices that were last prepared for.
 #[derive(Debug)]
 pub(super) struct Prepared {
-    pub set: KeySetId,
-    home_slices: Vec<SliceId>,
+    homes: Vec<(KeySetId, Vec<SliceId>)>,
     /// The slices whose keys the worker has loaded and keeps in memory.
-    loaded: Vec<SliceId>,
+    loaded: Vec<(KeySetId, SliceId)>,
     /// How many of the `loaded` slices have finished precomputing. A batch may push the results out of memory, so the
     /// count starts again after each batch.
     precomputed: usize,
 }
 
+impl Prepared {
+    pub fn has(&self, set: KeySetId) -> bool {
+        self.homes.iter().any(|(prepared, _)| *prepared == set)
+    }
+}
+
 impl<S> Agenda<S> {
-    /// What the key thread should do now, if anything. It keeps warm the first set that the worker can prove with.
+    /// What the key thread should do now, if anything.
     pub fn next_key_action(&mut self) -> Option<KeyAction> {
         if let Some(key) = self.to_delete.pop_first() {
             return Some(KeyAction::Delete(key));
         }
-        let warm = self.key_sets.iter().flatten().find(|keys| self.is_open(keys.id()))?;
         if !self.has_spare_time() {
             self.prepared.as_mut()?.precomputed = 0;
             return None;
         }
-        let (set, keys) = (warm.id(), self.keys.entry(warm.srs).or_default());
-        let Some(prepared) = self.prepared.as_ref().filter(|it| it.set == set && it.home_slices == keys.home_slices)
-        else {
-            let held = keys.home_slices.iter().copied().filter(|slice| keys.on_disk.contains(slice)).collect();
-            let home_slices = keys.home_slices.clone();
-            self.prepared = Some(Prepared { set, home_slices, loaded: Vec::new(), precomputed: 0 });
-            return Some(KeyAction::Prepare(set, held));
+        let sets = self.sets_to_warm();
+        let &(_, first_srs) = sets.first()?;
+        let homes_of = |srs| self.keys.get(&srs).into_iter().flat_map(|keys| keys.home_slices.iter().copied());
+        let homes = Vec::from_iter(sets.iter().map(|&(set, srs)| (set, Vec::from_iter(homes_of(srs)))));
+        let Some(prepared) = self.prepared.as_ref().filter(|prepared| prepared.homes == homes) else {
+            let held_of = |srs| homes_of(srs).filter(|&slice| self.is_on_disk(KeyId { srs, slice })).collect();
+            let held = sets.iter().map(|&(set, srs)| (set, held_of(srs))).collect();
+            self.prepared = Some(Prepared { homes, loaded: Vec::new(), precomputed: 0 });
+            return Some(KeyAction::Prepare(held));
         };
-        let &slice = prepared.loaded.get(prepared.precomputed)?;
-        keys.to_fetch.is_empty().then_some(KeyAction::Precompute(set, slice))
+        let &(set, slice) = prepared.loaded.get(prepared.precomputed)?;
+        let has_all_keys = self.keys.get(&first_srs).is_none_or(|keys| keys.to_fetch.is_empty());
+        has_all_keys.then_some(KeyAction::Precompute(set, slice))
     }
 
-    /// The keys of these slices are loaded, and stay so until the next [`KeyAction::Prepare`].
-    pub fn on_prepared(&mut self, loaded: Vec<SliceId>) {
+    /// The first open set of each SRS. The others share its keys.
+    fn sets_to_warm(&self) -> Vec<(KeySetId, SrsId)> {
+        let mut seen = BTreeSet::new();
+        let open = self.key_sets.iter().flatten().filter(|keys| self.is_open(keys.id()));
+        open.filter(|keys| seen.insert(keys.srs)).map(|keys| (keys.id(), keys.srs)).collect()
+    }
+
+    /// The keys of these slices are loaded, and stay so until the next [`KeyAction::Prepare`]. They are precomputed in
+    /// this order.
+    pub fn on_prepared(&mut self, loaded: Vec<(KeySetId, SliceId)>) {
         if let Some(prepared) = &mut self.prepared {
             prepared.loaded = loaded;
         }

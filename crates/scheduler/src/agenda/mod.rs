@@ -316,7 +316,7 @@ impl<S> Agenda<S> {
         self.troubled_sets.remove(&set);
         self.open_sets.insert(set, OpenSet { srs, tasks, runs_max });
         // A set that is opened again has a new prover, which is not warm.
-        self.prepared.take_if(|prepared| prepared.set == set);
+        self.prepared.take_if(|prepared| prepared.has(set));
         reports.push(Report::Ability(set, able(runs_max)));
     }
 
@@ -324,7 +324,7 @@ impl<S> Agenda<S> {
     pub fn set_runs_max(&mut self, set: KeySetId, runs_max: usize, reports: &mut Vec<Report>) {
         if let Some(open) = self.open_sets.get_mut(&set).filter(|open| open.runs_max != runs_max) {
             open.runs_max = runs_max;
-            self.prepared.take_if(|prepared| prepared.set == set);
+            self.prepared.take_if(|prepared| prepared.has(set));
             reports.push(Report::Ability(set, able(runs_max)));
         }
     }

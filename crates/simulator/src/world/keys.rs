@@ -66,12 +66,14 @@ impl World<'_> {
             match chore {
                 KeyAction::Delete(key) => _ = self.workers[index as usize].disk.remove(&key),
                 KeyAction::Precompute(..) => unreachable!("a simulated worker offers no keys to precompute"),
-                KeyAction::Prepare(set, slices) => {
-                    let keys = (0..self.scenario.keys.len()).find(|&keys| model::set_id(keys) == set);
-                    let srs = model::srs_id(&self.scenario.keys[keys.expect("only a named set is prepared for")]);
-                    for key in slices.into_iter().map(|slice| KeyId { srs, slice }) {
-                        if self.load_key(index, key).is_none() {
-                            self.with_agenda(index, |agenda, reports| agenda.on_key_lost(key, reports));
+                KeyAction::Prepare(sets) => {
+                    for (set, slices) in sets {
+                        let keys = (0..self.scenario.keys.len()).find(|&keys| model::set_id(keys) == set);
+                        let srs = model::srs_id(&self.scenario.keys[keys.expect("only a named set is prepared for")]);
+                        for key in slices.into_iter().map(|slice| KeyId { srs, slice }) {
+                            if self.load_key(index, key).is_none() {
+                                self.with_agenda(index, |agenda, reports| agenda.on_key_lost(key, reports));
+                            }
                         }
                     }
                 }
