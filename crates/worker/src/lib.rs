@@ -2,7 +2,7 @@
 //!
 //! All its threads share one agenda (`shared`). The network's thread keeps a link to every coordinator, and takes orders
 //! from the leader (`uplink`). The compute threads run tasks (`compute`). Others open the sets of keys that the leader
-//! names (`sets`), fetch the slices' keys (`fetcher`), and keep one set warm (`key_thread`). None of them waits for
+//! names (`sets`), fetch the slices' keys (`fetcher`), and keep sets warm (`key_thread`). None of them waits for
 //! another's work, so a busy worker still answers probes, and work goes on while the leader changes. A circuit's own
 //! code, which may crash or hang on an input, runs in child processes ([`tutti_executor`]).
 //!

@@ -1,13 +1,13 @@
-//! The keys in memory, on any curve. A key stays for as long as a run uses it, or its slice is a home slice of the set
+//! The keys in memory, on any curve. A key stays for as long as a run uses it, or its slice is a home slice of a set
 //! that is kept warm. Sets with one SRS share their keys.
 
 use std::any::Any;
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::sync::{Arc, Weak};
 
 use parking_lot::Mutex;
 use tracing::warn;
-use tutti_protocol::{KeyId, SliceId, SrsId};
+use tutti_protocol::{KeyId, SrsId};
 
 /// A slice's key. Its type depends on the curve, which its SRS fixes.
 type Key = dyn Any + Send + Sync;
@@ -44,12 +44,12 @@ impl LoadedKeys {
         key.downcast().ok()
     }
 
-    /// From now on keeps just these slices' keys between batches.
-    pub fn pin(&self, srs: SrsId, slices: &[SliceId]) {
+    /// From now on keeps just these keys between batches.
+    pub fn pin(&self, keys: &HashSet<KeyId>) {
         let mut state = self.0.lock();
-        state.pinned.retain(|key, _| key.srs == srs && slices.contains(&key.slice));
-        for &slice in slices {
-            state.pinned.entry(KeyId { srs, slice }).or_default();
+        state.pinned.retain(|key, _| keys.contains(key));
+        for &key in keys {
+            state.pinned.entry(key).or_default();
         }
     }
 

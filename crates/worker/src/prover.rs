@@ -1,5 +1,6 @@
 //! One set's prover, behind a trait that hides its curve. No other part of the worker names a set's curve.
 
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -19,6 +20,7 @@ pub(crate) trait SetProver: Send + Sync {
     /// The full table. If the circuit has no fifth powers, the leader never asks for `h3` and `h4`.
     fn tasks(&self) -> Arc<TaskTable>;
     fn runs_max(&self, worker: &Worker) -> usize;
+    fn memory_bytes_to_precompute(&self, worker: &Worker, slices: usize) -> RangeInclusive<usize>;
     fn unload_waiting(&self);
     fn set_expected_slices(&self, slices: &[SliceId]);
     fn precompute(&self, worker: &Worker, slice: SliceId) -> bool;
@@ -116,6 +118,10 @@ impl<C: NamedCurve> SetProver for ProverOn<C> {
         let left_mib = worker.memory_mib.saturating_sub(self.prover.bytes_of_others().div_ceil(1 << 20));
         let runs = memory::runs_before_slack::<C>(&self.manifest.shape, self.footprint, worker.threads, left_mib);
         self.prover.runs_max().max(runs.unwrap_or(1))
+    }
+
+    fn memory_bytes_to_precompute(&self, worker: &Worker, slices: usize) -> RangeInclusive<usize> {
+        Prover::<C>::memory_bytes_to_precompute(&self.manifest.shape, self.footprint, slices, worker.threads)
     }
 
     fn unload_waiting(&self) {

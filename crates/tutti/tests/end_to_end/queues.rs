@@ -109,6 +109,16 @@ async fn one_fleet_proves_on_two_curves_and_for_a_circom_circuit_and_no_node_res
 }
 
 #[tokio::test]
+async fn a_worker_with_room_makes_shifted_copies_of_a_second_queues_keys() {
+    let cluster = Cluster::start(&format!("{TINY} --workers 1 --worker-memory 1000 --log-level debug")).await;
+    let second = Queue::add(&cluster, "second", "--circuit random --slices 16 --rows-log2 6", "--background");
+    let has_copies = async || cluster.log("worker-0").contains("making shifted copies of a key slice=15 ");
+    eventually("a key that only the second queue has gets its copies", has_copies).await;
+    second.prove(1).await;
+    cluster.prove(1).await;
+}
+
+#[tokio::test]
 async fn rollups_of_one_shape_share_their_keys_and_nothing_else() {
     let cluster = Cluster::start(&format!("{PAYMENTS} --workers 2")).await;
     let before = key_folders(&cluster, "worker-0");
