@@ -1,12 +1,13 @@
 //! Long vectors of scalars, and the pool that their memory comes from.
 //!
 //! In a virtual machine the first touch of a page can cost more than a whole transform of what it holds. So a freed
-//! column's memory is kept for the next of its length. The pool grows only when it has no spare memory of any length, so
-//! the process holds no more than it ever needed at once.
+//! column's memory is kept for the next of its length. Beyond the bound of [`trim_columns`], the pool grows only when it
+//! has no spare memory of any length.
 
 use std::collections::BTreeMap;
 use std::marker::PhantomData;
 use std::ops::{Deref, DerefMut};
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::sync::{Mutex, MutexGuard, PoisonError};
 use std::{fmt, mem, slice};
 
@@ -24,6 +25,9 @@ const SCALAR_BYTES: usize = size_of::<Line>() / 2;
 
 /// By the columns' length.
 static POOLS: Mutex<BTreeMap<usize, Pool>> = Mutex::new(BTreeMap::new());
+
+/// What the pool was last trimmed to.
+static BYTES_MAX: AtomicUsize = AtomicUsize::new(0);
 
 /// The memory of the columns of one length.
 #[derive(Default)]
@@ -73,7 +77,7 @@ impl<F: Scalar> Column<F> {
             |(&its_len, pool): (&usize, &Pool)| its_len * if its_len == len { pool.columns() } else { pool.in_use };
         let is_short = || pools().iter().map(rows_of).sum::<usize>() + len <= count * len;
         while is_pooled(len) && is_short() {
-            release_other_lengths(&mut pools(), len);
+            release_other_lengths(&mut pools(), len, BYTES_MAX.load(Ordering::Relaxed));
             let mut lines = Buffer::zeroed(len / 2);
             lines.par_chunks_mut(ROWS_PER_TASK).for_each(bytemuck::fill_zeroes);
             pools().entry(len).or_default().spares.push(lines);
@@ -86,12 +90,11 @@ impl<F: Scalar> Column<F> {
         let mut spare = None;
         if is_pooled(len) {
             let mut pools = pools();
-            let pool = pools.entry(len).or_default();
-            pool.in_use += 1;
-            spare = pool.spares.pop();
+            spare = pools.entry(len).or_default().spares.pop();
             if spare.is_none() {
-                release_other_lengths(&mut pools, len);
+                release_other_lengths(&mut pools, len, BYTES_MAX.load(Ordering::Relaxed));
             }
+            pools.entry(len).or_default().in_use += 1;
         }
         Self { lines: spare.unwrap_or_else(|| Buffer::zeroed(len.div_ceil(2))), len, field: PhantomData }
     }
@@ -112,15 +115,23 @@ pub fn release_spare_columns() {
 }
 
 /// Gives the memory of freed columns back to the system, until the pool holds at most `bytes_max` or has none to spare.
+/// Within that bound it then keeps columns of every length, so that circuits which take turns touch no new pages.
 pub fn trim_columns(bytes_max: usize) {
     let mut pools = pools();
-    let bytes: usize = pools.iter().map(|(len, pool)| len * SCALAR_BYTES * pool.columns()).sum();
-    release(pools.iter_mut(), bytes.saturating_sub(bytes_max));
+    BYTES_MAX.store(bytes_max, Ordering::Relaxed);
+    let excess = bytes_of(&pools).saturating_sub(bytes_max);
+    release(pools.iter_mut(), excess);
 }
 
-/// Makes up for a new column of `len` rows, as far as there are spare ones of other lengths.
-fn release_other_lengths(pools: &mut BTreeMap<usize, Pool>, len: usize) {
-    release(pools.iter_mut().filter(|(other, _)| **other != len), len * SCALAR_BYTES);
+/// Makes up for the part of a new column of `len` rows that is beyond `bytes_max`, as far as there are spare ones of
+/// other lengths.
+fn release_other_lengths(pools: &mut BTreeMap<usize, Pool>, len: usize, bytes_max: usize) {
+    let excess = (len * SCALAR_BYTES).saturating_sub(bytes_max.saturating_sub(bytes_of(pools)));
+    release(pools.iter_mut().filter(|(other, _)| **other != len), excess);
+}
+
+fn bytes_of(pools: &BTreeMap<usize, Pool>) -> usize {
+    pools.iter().map(|(len, pool)| len * SCALAR_BYTES * pool.columns()).sum()
 }
 
 /// Frees at least `bytes` of spare columns, or all of them.
@@ -185,5 +196,29 @@ impl<F: Scalar> PartialEq for Column<F> {
 impl<F: Scalar> fmt::Debug for Column<F> {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         (**self).fmt(f)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const SHORT: usize = POOLED_ROWS_MIN;
+    const LONG: usize = 4 * SHORT;
+
+    /// How many of eight spare long columns are left once eight short ones are in use.
+    fn long_spares_left(long_columns_max: usize) -> usize {
+        let spares = Vec::from_iter((0..8).map(|_| Buffer::zeroed(LONG / 2)));
+        let mut pools = BTreeMap::from([(LONG, Pool { spares, in_use: 0 })]);
+        for _ in 0..8 {
+            release_other_lengths(&mut pools, SHORT, long_columns_max * LONG * SCALAR_BYTES);
+            pools.entry(SHORT).or_default().in_use += 1;
+        }
+        pools[&LONG].spares.len()
+    }
+
+    #[test]
+    fn short_columns_free_only_the_long_ones_that_are_beyond_the_bound() {
+        assert_eq!([10, 9, 8].map(long_spares_left), [8, 7, 6]);
     }
 }

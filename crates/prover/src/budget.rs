@@ -210,10 +210,10 @@ impl Budget {
         self.bytes.saturating_sub(state.lasting_bytes + state.threads_bytes + OVERHEAD_BYTES + SLACK_BYTES)
     }
 
-    /// The room that even the largest expected batch leaves alone.
+    /// The room that the expected batches leave alone, even if they all come at once.
     pub(crate) fn bytes_to_spare(&self) -> usize {
-        let largest = self.state().largest_forecast();
-        self.bytes_for_batch().saturating_sub(largest)
+        let batches = self.state().forecast_bytes();
+        self.bytes_for_batch().saturating_sub(batches)
     }
 
     /// Evicts precomputed points that are worth less than `worth`, if there are then so many bytes [to
@@ -221,7 +221,7 @@ impl Budget {
     pub(crate) fn make_spare(&self, bytes: usize, worth: f32) {
         let room = self.bytes_for_batch();
         let mut state = self.state();
-        let missing = (bytes + state.largest_forecast()).saturating_sub(room);
+        let missing = (bytes + state.forecast_bytes()).saturating_sub(room);
         let victims = state.victims_among(|size| size.is_lasting && !size.is_pooled, missing, worth);
         victims.into_iter().flatten().for_each(|victim| state.remove(victim));
     }
@@ -323,8 +323,8 @@ impl State {
         self.provers.remove(&id);
     }
 
-    fn largest_forecast(&self) -> usize {
-        self.forecasts.values().copied().max().unwrap_or(0)
+    fn forecast_bytes(&self) -> usize {
+        self.forecasts.values().sum()
     }
 
     /// What the largest tasks that can run at once work in.
