@@ -88,7 +88,7 @@ impl<C: NamedCurve> ProverOn<C> {
         let build = || {
             let (witness, cpu_time) = self.witnesses.build(slice, work.input.clone(), limits)?;
             self.prover.note_kept_bytes(self.witnesses.idle_bytes());
-            worker.shared.add_executor_time(cpu_time);
+            worker.shared.add_executor_time(job, cpu_time);
             Ok(witness)
         };
         self.prover.start_with(slice, build).map_err(|error| match error {

@@ -7,12 +7,12 @@ use std::time::Duration;
 
 use tokio::sync::{Notify, mpsc};
 use tracing::{info, warn};
-use tutti_protocol::{LedgerIdentity, Order, Report, Up};
+use tutti_protocol::{JobId, LedgerIdentity, Order, Report, Up};
 use tutti_scheduler::TaskResult;
 
 use crate::ledgers::Ledgers;
 use crate::loaded::LoadedKeys;
-use crate::usage::UsageMeter;
+use crate::usage::{UsageMeter, process_time};
 
 /// The prover's state for one run. Its type depends on the curve.
 pub type RunState = Box<dyn Any + Send + Sync>;
@@ -73,14 +73,19 @@ impl SharedAgenda {
     }
 
     pub(crate) fn next_work(&self) -> Option<Work> {
-        self.lock().agenda.next_work()
+        let mut state = self.lock();
+        let work = state.agenda.next_work()?;
+        state.meter.begin_task(work.run.job, process_time());
+        Some(work)
     }
 
     /// Gives a task back to the agenda.
     pub fn finish(&self, work: Work, result: TaskResult) {
         let mut state = self.lock();
         let mut meter = std::mem::take(&mut state.meter);
-        state.update(|agenda, reports| agenda.finish(work, result, || meter.read(), reports));
+        let job = work.run.job;
+        meter.end_task(job, process_time());
+        state.update(|agenda, reports| agenda.finish(work, result, || meter.read(job), reports));
         state.meter = meter;
         self.wake_all();
     }
@@ -89,8 +94,8 @@ impl SharedAgenda {
         self.lock().agenda.is_wanted(work)
     }
 
-    pub(crate) fn add_executor_time(&self, time: Duration) {
-        self.lock().meter.add_executor_time(time);
+    pub(crate) fn add_executor_time(&self, job: JobId, time: Duration) {
+        self.lock().meter.add_executor_time(job, time);
     }
 
     /// Returns once one task has run for `seconds_max`: a thread cannot be stopped from outside, so the process must
@@ -177,7 +182,10 @@ impl SharedAgenda {
         if state.leader.as_ref().is_some_and(|leader| leader.outbox.same_channel(from)) {
             for order in orders {
                 match order {
-                    Order::Batches(_) if state.agenda.is_idle() => state.meter.restart(),
+                    Order::Batches(ref jobs) => {
+                        let was_idle = state.agenda.is_idle();
+                        state.meter.set_batches(jobs, was_idle);
+                    }
                     Order::Reset | Order::Restart => self.keys.unload_all(),
                     _ => {}
                 }
