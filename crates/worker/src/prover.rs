@@ -1,5 +1,6 @@
 //! One set's prover, behind a trait that hides its curve. No other part of the worker names a set's curve.
 
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -19,6 +20,7 @@ pub(crate) trait SetProver: Send + Sync {
     /// The full table. If the circuit has no fifth powers, the leader never asks for `h3` and `h4`.
     fn tasks(&self) -> Arc<TaskTable>;
     fn runs_max(&self, worker: &Worker) -> usize;
+    fn memory_bytes_to_precompute(&self, worker: &Worker, slices: usize) -> RangeInclusive<usize>;
     fn unload_waiting(&self);
     fn set_expected_slices(&self, slices: &[SliceId]);
     fn precompute(&self, worker: &Worker, slice: SliceId) -> bool;
@@ -86,7 +88,7 @@ impl<C: NamedCurve> ProverOn<C> {
         let build = || {
             let (witness, cpu_time) = self.witnesses.build(slice, work.input.clone(), limits)?;
             self.prover.note_kept_bytes(self.witnesses.idle_bytes());
-            worker.shared.add_executor_time(cpu_time);
+            worker.shared.add_executor_time(job, cpu_time);
             Ok(witness)
         };
         self.prover.start_with(slice, build).map_err(|error| match error {
@@ -116,6 +118,10 @@ impl<C: NamedCurve> SetProver for ProverOn<C> {
         let left_mib = worker.memory_mib.saturating_sub(self.prover.bytes_of_others().div_ceil(1 << 20));
         let runs = memory::runs_before_slack::<C>(&self.manifest.shape, self.footprint, worker.threads, left_mib);
         self.prover.runs_max().max(runs.unwrap_or(1))
+    }
+
+    fn memory_bytes_to_precompute(&self, worker: &Worker, slices: usize) -> RangeInclusive<usize> {
+        Prover::<C>::memory_bytes_to_precompute(&self.manifest.shape, self.footprint, slices, worker.threads)
     }
 
     fn unload_waiting(&self) {
