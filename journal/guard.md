@@ -39,7 +39,7 @@ round, named by the three guards' random session numbers, and starts only on see
 only by stopping etcd. No clock is involved.
 
 The two best logs are not always a quorum: one may be a learner's, or a removed member's. So the guard also reads the
-membership from the log, both as far as it is committed and to its end. `plan.rs` has the cases.
+membership from the log, both as far as it is committed and to its end. `plan/tests.rs` has the cases.
 
 ## What failed
 

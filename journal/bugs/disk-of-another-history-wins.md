@@ -6,7 +6,7 @@ member. The guards took its log for the best. The ledger went back or stayed dow
 **Cause.** The plan compared only the term and index at the end of each log. Those mean nothing across histories.
 
 **Fix.** A disk now names its ledger (etcd's cluster id), its member, and the *recovery* that it follows: a number that only `recover` raises, with a random tag, in
-`etcd/recovery`. Each member saves that before its etcd starts. The plan first settles the history (`History` in `plan.rs`), and counts every other disk as a bad one.
+`etcd/recovery`. Each member saves that before its etcd starts. The plan first settles the history (`History` in `plan/history.rs`), and counts every other disk as a bad one.
 
 The highest recovery wins, and not the commonest: after a recovery two members store a write while the third still has its earlier disk, and if one of the two
 comes back old, the good disk is the odd one. But the guards wait if most disks are from before it, since an operator may have put them back to undo it.

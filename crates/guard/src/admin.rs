@@ -15,8 +15,9 @@ use tutti_ledger::etcd::messages::Status;
 
 use crate::disk::Disk;
 use crate::peers::Peers;
-use crate::plan::{History, Order, Report, Round, State};
+use crate::plan::History;
 use crate::recovery::Recovery;
+use crate::report::{Order, Report, Round, State};
 use crate::{Cluster, Error, quorum};
 
 const POLL_PERIOD: Duration = Duration::from_millis(100);

@@ -23,7 +23,7 @@ use tutti_ledger::bodies::{BodyFiles, Chunk, Findings, Holder, Keeper};
 use tutti_ledger::store::{Key, StoreError};
 
 use crate::copies::Copies;
-use crate::plan::Report;
+use crate::report::Report;
 use crate::{Error, Options};
 
 /// How long a body that was saved without this member may be without its copy here.

@@ -20,7 +20,7 @@ use tutti_ledger::etcd::messages::{MemberList, MemberUpdate};
 use tutti_net::Lobby;
 
 use crate::peers::Peers;
-use crate::plan::{Move, Round, Start};
+use crate::report::{Move, Round, Start};
 use crate::{Error, rejoin};
 
 const CALL_TIME_MAX: Duration = Duration::from_secs(3);

@@ -12,7 +12,7 @@ use tutti_ledger::delay::{DelaySamples, is_far_slower};
 use tutti_ledger::etcd::messages::Status;
 
 use crate::peers::Peers;
-use crate::plan::Report;
+use crate::report::Report;
 use crate::upkeep;
 
 const STATUS_TIME_MAX: Duration = Duration::from_secs(1);

@@ -19,10 +19,10 @@ use crate::detour::{self, Detour};
 use crate::disk::{self, Disk};
 use crate::inspection::Inspection;
 use crate::peers::{self, Peers};
-use crate::plan::{Order, Report, Request, Round, Scrubs, Start, State};
 use crate::process::{self, Birth, Etcd};
 use crate::recovery::Recovery;
 use crate::rejoin::Clearance;
+use crate::report::{Order, Report, Request, Round, Scrubs, Start, State};
 use crate::{Error, Options, admin, giving_way, promotion, quorum, rejoin, reread, upkeep};
 
 const POLL_PERIOD: Duration = Duration::from_millis(100);

@@ -22,7 +22,7 @@ use tutti_ledger::Ledger;
 use crate::compare::{Depth, compare, is_outvoted};
 use crate::copies::{Copies, OTHER_WRITES};
 use crate::peers::Peers;
-use crate::plan::Report;
+use crate::report::Report;
 use crate::scrub::scrub;
 use crate::{disk, rejoin, upkeep};
 

@@ -66,6 +66,7 @@ mod process;
 mod promotion;
 mod recovery;
 mod rejoin;
+mod report;
 mod reread;
 mod scrub;
 mod turn;

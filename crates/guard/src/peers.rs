@@ -23,7 +23,7 @@ use tutti_net::Lobby;
 use tutti_protocol::{PROTOCOL_VERSION, PROTOCOL_VERSION_MIN};
 
 use crate::Error;
-use crate::plan::{Order, Report, Request, State};
+use crate::report::{Order, Report, Request, State};
 
 const MESSAGE_BYTES_MAX: u64 = 16 << 10;
 /// The time for one exchange with a guard, or one probe of etcd.

@@ -17,8 +17,8 @@ use tutti_ledger::etcd::messages::{Member, MemberAdd, MemberList, MemberRemove, 
 
 use crate::compare::{Depth, compare};
 use crate::peers::Peers;
-use crate::plan::State;
 use crate::recovery::Recovery;
+use crate::report::State;
 use crate::turn::Turn;
 use crate::{Error, quorum};
 
