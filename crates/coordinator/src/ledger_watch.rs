@@ -36,7 +36,8 @@ pub(crate) async fn start(node: &Arc<Node>) -> anyhow::Result<()> {
             Err(Error::WentBack(_)) if is_replicated => break,
             Err(error @ (Error::Undeclared | Error::Restoring)) if is_replicated => warn!("{error}"),
             Err(error @ (Error::Unavailable(_) | Error::Archive(_) | Error::Full)) => {
-                warn!("{}", explain(node, &error))
+                warn!("{}", explain(node, &error));
+                let _ = check_in(node).await;
             }
             Err(Error::OtherKey(digest)) if node.keyring.find_first(&digest).await => {
                 warn!("restarting with the ledger's keys, since the first mirror that answered has others");
@@ -144,10 +145,10 @@ async fn read_queues(node: &Node) -> Result<(), Error> {
     Ok(())
 }
 
-/// Tells the other coordinators that this one is up, and learns of them.
+/// Tells the other coordinators that this one is up, or that its archive keeps it from serving, and learns of them.
 async fn check_in(node: &Node) -> Result<(), Error> {
-    if !node.options.ledger.is_empty() && node.has_started() && node.contact.is_working() {
-        let own = node.own_record();
+    let (own, is_up) = (node.own_record(), node.has_started() && node.contact.is_working());
+    if !node.options.ledger.is_empty() && (is_up || own.why_out_of_service.is_some()) {
         let others = node.ledger.check_in(own.clone()).await?;
         let mut known = node.other_coordinators.lock();
         *known = others.into_iter().map(|other| hear_of(other, &known, own.at_ms)).collect();

@@ -72,6 +72,10 @@ pub(crate) struct OtherCoordinator {
 
 impl OtherCoordinator {
     pub fn is_up(&self) -> bool {
+        self.is_running() && self.record.why_out_of_service.is_none()
+    }
+
+    pub fn is_running(&self) -> bool {
         self.heard_at.elapsed() < SILENCE_MAX
     }
 }
@@ -243,6 +247,7 @@ impl Node {
             workers_linked: self.workers.count.load(std::sync::atomic::Ordering::Relaxed),
             why_mark_is_unsaved: self.ledger.why_mark_is_unsaved(),
             at_ms: SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64,
+            why_out_of_service: self.ledger.archive_problem().filter(|_| !self.contact.is_working()),
         }
     }
 

@@ -30,6 +30,8 @@ pub struct CoordinatorRecord {
     pub why_mark_is_unsaved: Option<String>,
     /// When that was, in milliseconds since 1970 by its own clock.
     pub at_ms: u64,
+    /// Its [`Ledger::archive_problem`], if that keeps it from serving.
+    pub why_out_of_service: Option<String>,
 }
 
 impl Ledger {
