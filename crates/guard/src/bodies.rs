@@ -131,7 +131,7 @@ impl Holder for Bodies {
         self.files.put(chunk).await
     }
 
-    async fn holds(&self, chunks: Vec<(Key, u32)>) -> Result<Vec<bool>, StoreError> {
+    async fn holds(&self, chunks: Vec<(Key, Option<u32>)>) -> Result<Vec<bool>, StoreError> {
         self.files.holds(chunks).await
     }
 

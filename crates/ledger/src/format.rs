@@ -18,13 +18,13 @@ pub const FORMAT_READ_MIN: u32 = 3;
 pub const FORMAT_WRITTEN: u32 = 3;
 /// The newest format that this release reads.
 pub const FORMAT_READ_MAX: u32 = 4;
-/// Format 3, but with bodies as files on the members. It shuts out releases that would take those bodies for lost. Only a
-/// replicated ledger has it: a backup holds its bodies, and so is the way back to such a release.
-const FORMAT_WITH_HOLDERS: u32 = 4;
+/// Format 3, but with bodies as files on the members, or with an archive. It shuts out releases that would take those bodies
+/// for lost, or bypass that archive. No backup has it: a backup holds its bodies, and so is the way back to such a release.
+const FORMAT_WITH_OUTSIDE_FILES: u32 = 4;
 
 /// The format of a backup of a ledger that has this one.
 pub(crate) fn of_backup(format: u32) -> u32 {
-    if format == FORMAT_WITH_HOLDERS { 3 } else { format }
+    if format == FORMAT_WITH_OUTSIDE_FILES { 3 } else { format }
 }
 
 pub(crate) fn check(found: u32) -> Result<(), Error> {
@@ -57,7 +57,8 @@ impl Ledger {
 
     /// Records that the ledger may from now on hold this release's format, which shuts out releases that cannot read it.
     pub(crate) async fn raise_format(&self, binding: Binding) -> Result<(), Error> {
-        let written = FORMAT_WRITTEN.max(if self.has_holders() { FORMAT_WITH_HOLDERS } else { 0 });
+        let has_outside_files = self.has_holders() || self.archive.is_some();
+        let written = FORMAT_WRITTEN.max(if has_outside_files { FORMAT_WITH_OUTSIDE_FILES } else { 0 });
         let stored = self.get(FORMAT).await?;
         let format = stored.as_ref().map(|bytes| decode::<u32>(FORMAT, bytes)).transpose()?;
         if format >= Some(written) {

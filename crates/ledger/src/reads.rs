@@ -87,6 +87,24 @@ impl Ledger {
     /// The body, checked against its digest; `None` if there is no such batch, or its outcome is published. If the
     /// store gives no sound copy, the archive's serves.
     pub async fn body(&self, queue: &str, id: BatchId) -> Result<Option<Bytes>, Error> {
+        let found = self.body_from_anywhere(queue, id).await;
+        let mut lost = self.lost_bodies.lock().expect("no holder of the lock panics");
+        match &found {
+            Ok(_) => _ = lost.remove(&(queue.into(), id)),
+            Err(Error::BodyLost(..)) => _ = lost.insert((queue.into(), id)),
+            Err(_) => {}
+        }
+        found
+    }
+
+    /// The queue's batches after `last_published` of which this process, when it last looked, found no sound body.
+    pub fn lost_bodies(&self, queue: &str, last_published: BatchId) -> Vec<BatchId> {
+        let mut lost = self.lost_bodies.lock().expect("no holder of the lock panics");
+        lost.retain(|(of, id)| **of != *queue || *id > last_published);
+        lost.iter().filter(|(of, _)| **of == *queue).map(|&(_, id)| id).collect()
+    }
+
+    async fn body_from_anywhere(&self, queue: &str, id: BatchId) -> Result<Option<Bytes>, Error> {
         let Some(record) = self.queue_entry::<Record>(queue, &schema::batch(queue, id)).await? else { return Ok(None) };
         let found = self.stored_body(queue, id, record).await;
         let (Err(Error::BodyLost(..) | Error::Unavailable(_)), Some(archive)) = (&found, &self.archive) else {

@@ -82,7 +82,7 @@ impl Holder for Member {
         self.files.put(chunk).await.inspect(|()| _ = self.puts.fetch_add(1, SeqCst))
     }
 
-    async fn holds(&self, chunks: Vec<(Key, u32)>) -> Result<Vec<bool>, StoreError> {
+    async fn holds(&self, chunks: Vec<(Key, Option<u32>)>) -> Result<Vec<bool>, StoreError> {
         self.answers().await?;
         self.files.holds(chunks).await
     }
@@ -392,4 +392,43 @@ async fn a_ledger_with_bodies_among_its_records_opens_and_its_backups_keep_their
     }
     assert_eq!(store.records.scan("body/".into().."body0".into(), 1), []);
     store.is_swept_to(2, 0).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_save_that_overlaps_a_replacement_waits_for_its_second_copy() {
+    let (store, _, term) = leading().await;
+    let ledger = Ledger::new(store.clone(), Options { deadline: Duration::from_secs(1), ..options() });
+    let new = batch(1, 250, None);
+    store.members[1..].iter().for_each(|member| member.is(Health::Down));
+    let replace = async {
+        until(async || store.members[0].puts.load(SeqCst) == 3).await;
+        store.members[0].wipe();
+        assert_eq!(store.catch_up(0).await, Ok(vec![]));
+        store.members[1].is(Health::Well);
+    };
+    assert_eq!(tokio::join!(term.accept(new.clone()), replace).0, Ok(Accepted::New(1)));
+    assert!(matches!(ledger.wait_for_copies(QUEUE, 1).await, Err(Error::Unavailable(_))));
+    assert_eq!(tokio::join!(ledger.wait_for_copies(QUEUE, 1), store.catch_up(0)).0, Ok(()));
+    store.members[1].wipe();
+    assert_eq!(ledger.body(QUEUE, 1).await, Ok(Some(new.body)));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_batch_that_is_published_or_has_no_copy_left_is_still_acknowledged() {
+    let (store, _, term) = leading().await;
+    let ledger = Ledger::new(store.clone(), Options { deadline: Duration::from_secs(1), ..options() });
+    store.save_on_two(&term, 1).await;
+    store.members.iter().for_each(|member| member.wipe());
+    assert_eq!(ledger.wait_for_copies(QUEUE, 1).await, Ok(()));
+    prove(&term, 1, "proof".into()).await.unwrap();
+    store.members.iter().for_each(|member| member.is(Health::Paused));
+    assert_eq!(timeout(PATIENCE, ledger.wait_for_copies(QUEUE, 1)).await, Ok(Ok(())));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_member_that_is_down_is_unreachable_and_a_slow_one_is_not() {
+    let store = Replicated::new();
+    store.members[0].is(Health::Paused);
+    store.members[1].is(Health::Down);
+    assert_eq!(store.ledger().unreachable_members(&[0, 1, 2], PATIENCE).await, [(1, "down".into())]);
 }

@@ -174,3 +174,19 @@ async fn repeated_requests_do_not_pile_up_behind_a_store_that_is_silent() {
     drop(stall);
     assert_eq!(term.accept(batch(1, 100, Some("k"))).await, Ok(Accepted::New(1)));
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_pruning_stops_when_its_queue_is_removed() {
+    let ledger = open(Arc::default());
+    let term = lead(&ledger, "a", "").await;
+    for id in 1..=1100 {
+        term.accept(batch(id, 0, None)).await.unwrap();
+        prove(&term, id, "proof".into()).await.unwrap();
+    }
+    let remove = async {
+        sleep(CALL_TIME * 3).await; // The first step has begun.
+        term.change_queue(QUEUE, QueueChange::Remove).await
+    };
+    tokio::try_join!(term.prune(QUEUE, u64::MAX), remove).unwrap();
+    assert_eq!(ledger.last_pruned(QUEUE).await, Ok(1000));
+}

@@ -32,6 +32,10 @@ const PAUSE_MIN: Duration = Duration::from_millis(1);
 const PAUSE_MAX: Duration = Duration::from_millis(100);
 /// How often the store is brought forward for one read. It takes more than once only if the archive moves meanwhile.
 const IMPORTS_MAX: u32 = 4;
+/// What the store has for its slot while its archive may or may not have got a first entry.
+pub const FIRST_SLOT_PENDING: u64 = 0;
+/// How long [`Ledger::archive_rival`] tells of a rival.
+const RIVAL_NEWS_TIME: Duration = Duration::from_secs(600);
 
 /// How sure a reader must be of the archive.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -71,7 +75,7 @@ impl Ledger {
 
     /// Whether this ledger has been archived, so that going on with no archive should be a choice.
     pub async fn has_had_archive(&self) -> Result<bool, Error> {
-        Ok(self.get(ARCHIVE_SLOT).await?.is_some())
+        Ok(self.get(ARCHIVE_SLOT).await?.is_some_and(|slot| slot != schema::encode(&FIRST_SLOT_PENDING)))
     }
 
     /// Whether the archive holds a ledger. It is an error if that cannot be replayed. Nothing is written.
@@ -109,6 +113,15 @@ impl Ledger {
         let known = archive.watch.known();
         let lost_segment = known.lost_segment.as_ref().map(|(_, fault)| fault);
         Some(archive.describe(known.write_fault.as_ref().or(known.compare_fault.as_ref()).or(lost_segment)?))
+    }
+
+    /// A warning, if this lone coordinator has lately had to replay changes that another process made while it ran.
+    pub fn archive_rival(&self) -> Option<String> {
+        let archive = self.archive.as_ref()?;
+        let advice =
+            "If two lone coordinators have this --archive, they keep taking the ledger from each other; stop one";
+        let is_news = archive.watch.known().rival_seen_at?.elapsed() < RIVAL_NEWS_TIME;
+        is_news.then(|| format!("{}. {advice}", archive.describe(&Fault::Overtaken)))
     }
 
     pub(super) fn archive(&self) -> Result<&Arc<Archive>, Error> {
@@ -251,11 +264,13 @@ impl Ledger {
         let archive_behind = |tail| Ok(Finding::Verdict(Verdict::ArchiveBehind { tail }));
         let (store, store_slot) = (keys.mark()?, keys.record::<u64>(ARCHIVE_SLOT)?);
         let (slot, entry) = match &tail {
-            None if store_slot.is_some() || keys.has(IMPORTING) => return unusable(Fault::Empty),
+            None if store_slot > Some(FIRST_SLOT_PENDING) || keys.has(IMPORTING) => return unusable(Fault::Empty),
             None => return archive_behind(None),
             Some(Tail { slot, entry: Ok(entry), .. }) => (*slot, entry.clone()),
-            // Each change notes its slot in the store, so the store can tell that it has the one that is damaged.
-            Some(Tail { top, slot, entry: Err(Fault::Damaged(_)) }) if store_slot >= Some(*slot) => {
+            // Each entry's slot is noted in the store first, so the store can tell that it has the one that is damaged.
+            Some(Tail { top, slot, entry: Err(Fault::Damaged(_)) })
+                if store_slot.is_some_and(|own| own.max(1) >= *slot) =>
+            {
                 let is_own = archive.shelf(self.id_and_restore().await?.0).top == *top;
                 return if is_own { archive_behind(tail) } else { unusable(Fault::OtherLedger) };
             }

@@ -5,9 +5,11 @@
 //! join it, and make the same writes under the same fence. So they do not depose each other, and a crash stops nothing.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 
 use futures::FutureExt;
 use futures::future::BoxFuture;
+use tokio::time::Instant;
 
 use super::state::{SINGLE_KEYS, State};
 use super::{Archive, BodyName, Entry, Fault, Parts, Shelf};
@@ -68,6 +70,9 @@ impl Ledger {
                 _ => self.halt(keys, &entry.mark, "it has other changes than its archive".into(), last_ids).await,
             });
         }
+        if self.is_of_a_rival(&entry.mark) {
+            archive.watch.known().rival_seen_at = Some(Instant::now());
+        }
         self.rescue_bodies(archive, &state).await?;
         let Some(fenced) = self.claim_for_import(keys, slot, entry).await? else { return Ok(()) };
         let (held, archived) = (store.revision.number, entry.mark.revision.number);
@@ -76,6 +81,13 @@ impl Ledger {
             Err(Error::Deposed) => Ok(()), // Another coordinator has ended the import, or has begun a later one.
             written => written,
         }
+    }
+
+    /// Once a lone coordinator has led, it makes every change itself. So its high-water mark has them all, even if its disk has gone back.
+    fn is_of_a_rival(&self, archived: &Mark) -> bool {
+        let own = self.high_water.mark();
+        let has_led_alone = self.is_embedded && self.last_bid.load(Relaxed) > 0;
+        has_led_alone && archived.restore == own.restore && archived.revision.number > own.revision.number
     }
 
     /// Whether erasing the store would take back something that a client may have been told.

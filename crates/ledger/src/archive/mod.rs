@@ -33,7 +33,7 @@ use std::time::Duration;
 
 pub(crate) use bodies::{BodyName, Offered, Parts};
 use bytes::Bytes;
-pub(crate) use compare::{Freshness, Verdict};
+pub(crate) use compare::{FIRST_SLOT_PENDING, Freshness, Verdict};
 pub(crate) use log::{Content, Entry, Tail};
 pub(crate) use outcomes::SEGMENT_IDS;
 use serde::Serialize;

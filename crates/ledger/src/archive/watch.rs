@@ -41,6 +41,8 @@ pub struct Known {
     pub lost_segment: Option<(String, Fault)>,
     /// Until when the archive is refused for having failed the test of its conditional writes.
     pub refused_until: Option<Instant>,
+    /// When a lone coordinator last found changes in the archive that another had made since it began to lead.
+    pub rival_seen_at: Option<Instant>,
     /// Whether the log cannot be replayed, though its end is sound. A new state mends that.
     pub is_broken: bool,
 }

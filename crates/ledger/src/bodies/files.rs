@@ -180,9 +180,12 @@ impl Holder for BodyFiles {
         self.on_disk(move |files| files.write(&chunk)).await.map_err(|error| self.explain(error))
     }
 
-    async fn holds(&self, chunks: Vec<(Key, u32)>) -> Result<Vec<bool>, StoreError> {
+    async fn holds(&self, chunks: Vec<(Key, Option<u32>)>) -> Result<Vec<bool>, StoreError> {
         let look = move |files: &Self| {
-            Ok(chunks.iter().map(|(key, checksum)| files.checksum_of(key).ok() == Some(*checksum)).collect())
+            let has = |(key, wanted): (Key, Option<u32>)| {
+                files.checksum_of(&key).is_ok_and(|found| wanted.is_none_or(|wanted| wanted == found))
+            };
+            Ok(chunks.into_iter().map(has).collect())
         };
         self.on_disk(look).await.map_err(|error| self.explain(error))
     }

@@ -6,13 +6,14 @@
 //!
 //! | Side | |
 //! |---|---|
-//! | whoever saves or reads a body | `send`, `fetch`, and `remote`, which carries their calls to a member |
+//! | whoever saves or reads a body | `send`, `fetch`, `presence`, and `remote`, which carries their calls to a member |
 //! | a member | [`BodyFiles`], and its [`Keeper`], which copies, checks and deletes them as the ledger's records say |
 
 mod fetch;
 mod files;
 mod in_store;
 mod keeper;
+mod presence;
 mod remote;
 mod send;
 
@@ -34,8 +35,8 @@ pub trait Holder: Send + Sync + 'static {
     /// Returns once the chunk is synced. A chunk that fails its checksum is refused.
     async fn put(&self, chunk: Chunk) -> Result<(), StoreError>;
 
-    /// For each key and checksum, whether that chunk is on the disk now.
-    async fn holds(&self, chunks: Vec<(Key, u32)>) -> Result<Vec<bool>, StoreError>;
+    /// For each key and checksum, whether that chunk is on the disk now. With no checksum, any chunk of that key counts.
+    async fn holds(&self, chunks: Vec<(Key, Option<u32>)>) -> Result<Vec<bool>, StoreError>;
 
     /// The chunk as it is on the disk. The caller checks it.
     async fn get(&self, key: Key) -> Result<Option<Chunk>, StoreError>;

@@ -47,7 +47,7 @@ pub struct Place {
 enum Request {
     /// The caller counts a majority by its own list of the members, so the member checks its place in that list.
     Put(Place, Key, u32),
-    Holds(Vec<(Key, u32)>),
+    Holds(Vec<(Key, Option<u32>)>),
     Get(Key),
     Release(Vec<Range<Key>>),
 }
@@ -179,7 +179,7 @@ impl Holder for Remote {
         }
     }
 
-    async fn holds(&self, chunks: Vec<(Key, u32)>) -> Result<Vec<bool>, StoreError> {
+    async fn holds(&self, chunks: Vec<(Key, Option<u32>)>) -> Result<Vec<bool>, StoreError> {
         match self.call(Request::Holds(chunks), Bytes::new()).await? {
             (Answer::Holds(answers), _) => Ok(answers),
             _ => self.misunderstanding(),

@@ -209,7 +209,7 @@ impl Route {
     async fn holds(&self, lane: usize, chunks: &[Chunk]) -> Result<Vec<bool>, Error> {
         let Self { ledger, .. } = self;
         if let Some(holder) = ledger.lanes[lane].holder.as_ref().filter(|_| !chunks.is_empty()) {
-            let asked = Vec::from_iter(chunks.iter().map(|chunk| (chunk.key.clone(), chunk.checksum)));
+            let asked = Vec::from_iter(chunks.iter().map(|chunk| (chunk.key.clone(), Some(chunk.checksum))));
             return Ok(ledger.retry(|| holder.holds(asked.clone())).await?);
         }
         let mut answers = Vec::new();

@@ -18,7 +18,7 @@ mod uploads;
 mod writer;
 
 use std::collections::BTreeMap;
-use std::sync::atomic::AtomicU32;
+use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 use std::sync::{Arc, Mutex};
 
 pub use accept::{Accepted, NewBatch};
@@ -107,6 +107,11 @@ impl Term {
         uploads.has_room(queue) && spare_bytes >= Some(needed_bytes)
     }
 
+    /// Whether the archive has every change that this term has returned from.
+    pub fn is_archiving(&self) -> bool {
+        self.writer.is_archiving.load(Relaxed)
+    }
+
     /// Resolves once the term is known to be over.
     pub async fn lost(&self) {
         self.writer.over.cancelled().await;
@@ -144,7 +149,8 @@ impl Term {
         self.run(leave).await
     }
 
-    /// Saves a batch durably and gives it its queue's next id, if its [`Conditions`] hold.
+    /// Saves a batch durably and gives it its queue's next id, if its [`Conditions`] hold. Unless the term
+    /// [is archiving](Term::is_archiving) afterwards, call [`Ledger::wait_for_copies`] before a client is told.
     pub async fn accept(&self, batch: NewBatch) -> Result<Accepted, Error> {
         self.run(|writer| async move { writer.accept(batch).await }).await
     }
@@ -184,6 +190,7 @@ impl Term {
 
     /// Deletes the queue's outcomes up to `last`, but never those that its settings keep, nor its latest, nor the last
     /// proof of a chain that may go on. After an error, some may have gone, and the term tries again by itself.
+    /// It stops if the queue is removed.
     pub async fn prune(&self, queue: &str, last: BatchId) -> Result<(), Error> {
         let queue = QueueName::from(queue);
         self.run(|writer| async move { writer.prune(queue, last).await }).await

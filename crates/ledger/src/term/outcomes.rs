@@ -4,6 +4,7 @@ use bytes::Bytes;
 
 use super::head::{Head, Queue};
 use super::writer::Writer;
+use crate::archive::SEGMENT_IDS;
 use crate::pruning::Skipped;
 use crate::requests::{LooseKeys, Packing};
 use crate::schema::{self, Record, Standing, encode};
@@ -12,6 +13,8 @@ use crate::{Batch, BatchId, Cancel, Change, Error, LastIds, Progress, QueueName,
 
 /// The largest outcome. Each is stored as one value, and a whole page of them must fit in one answer from the store.
 pub(super) const OUTCOME_BYTES_MAX: usize = 256 << 10;
+/// With an archive, the store holds at most about this many of a queue's outcomes beyond those that the queue keeps.
+const SURPLUS_IDS_MAX: u64 = 4096;
 
 /// What became of a request to cancel a batch.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -145,6 +148,16 @@ impl Writer {
         }
     }
 
+    /// A run of failures, or of ids that a restore skipped, holds up the prunings that the leader asks for, and would fill
+    /// the store for every queue. An archive serves what is pruned, so with one such a run is cut short.
+    pub(super) async fn prune_surplus(&self, name: &str) -> Result<(), Error> {
+        let last = self.last_surplus(&self.queue(&*self.head.lock().await, name)?)?;
+        if last > 0 && last >= self.ledger.last_pruned(name).await? + SEGMENT_IDS {
+            self.prune_in_steps(name, last).await?;
+        }
+        Ok(())
+    }
+
     async fn prune_in_steps(&self, name: &str, last: BatchId) -> Result<(), Error> {
         let mut loose = LooseKeys::of(name);
         let skipped: Skipped = self.ledger.record(&schema::skipped(name)).await?.unwrap_or_default();
@@ -160,6 +173,9 @@ impl Writer {
                 self.copy_outcomes_early(name, published).await?;
                 prepared = self.ledger.prepare_pruning(name, last).await?;
                 head = self.head.lock().await;
+            }
+            if self.queue(&head, name)?.record.is_removed {
+                return Ok(());
             }
             // Packing needs room, and must not keep pruning from making some.
             let may_pack = last > 0 && !self.ledger.is_full();
@@ -194,16 +210,31 @@ impl Writer {
     }
 
     /// The last id whose outcome the queue need not keep. Unlike the leader's figure, it rests only on checksummed values.
-    fn last_prunable(&self, Queue { record, standing, .. }: &Queue, skipped: &Skipped) -> Result<BatchId, Error> {
-        let default = self.ledger.keep_outcomes.get();
-        let default = default.ok_or_else(|| self.distrust_memory("its --keep-outcomes does not match its checksum"))?;
-        let Some(keep) = record.settings.keep_outcomes.or(default) else { return Ok(0) };
+    fn last_prunable(
+        &self,
+        queue @ Queue { record, standing, .. }: &Queue,
+        skipped: &Skipped,
+    ) -> Result<BatchId, Error> {
+        let Some(keep) = self.outcomes_to_keep(queue)? else { return Ok(0) };
         let mut last = skipped.count_back(standing.progress.last_published, keep.max(1));
         for set in record.sets.in_service() {
             if let Some(Tip::Proof { id, .. }) = standing.tips.get(&record.sets[set].chain) {
                 last = last.min(id - 1);
             }
         }
-        Ok(last)
+        Ok(last.max(self.last_surplus(queue)?))
+    }
+
+    /// The last id that is to leave for the archive, whatever else holds pruning up; 0 if there is none.
+    fn last_surplus(&self, queue: &Queue) -> Result<BatchId, Error> {
+        let keep = self.outcomes_to_keep(queue)?.filter(|_| self.shelf.is_some() && !queue.record.is_removed);
+        let published = queue.standing.progress.last_published;
+        Ok(keep.map_or(0, |keep| published.saturating_sub(keep).saturating_sub(SURPLUS_IDS_MAX)))
+    }
+
+    fn outcomes_to_keep(&self, queue: &Queue) -> Result<Option<u64>, Error> {
+        let default = self.ledger.keep_outcomes.get();
+        let default = default.ok_or_else(|| self.distrust_memory("its --keep-outcomes does not match its checksum"))?;
+        Ok(queue.record.settings.keep_outcomes.or(default))
     }
 }

@@ -23,6 +23,9 @@ impl Writer {
             let queues = self.uploads().queues();
             for queue in queues {
                 self.sweep(&queue).await;
+                if let Err(error) = self.prune_surplus(&queue).await {
+                    tracing::warn!(%queue, %error, "cannot prune old outcomes yet");
+                }
             }
             self.retry_failed_prunings().await;
             sleep(SWEEP_REST_MIN).await;

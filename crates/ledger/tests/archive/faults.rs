@@ -1,5 +1,7 @@
 //! The archive fails, and the store is sound.
 
+use std::sync::atomic::Ordering::SeqCst;
+
 use tokio::time::timeout;
 use tutti_ledger::*;
 
@@ -304,7 +306,9 @@ async fn a_body_that_both_the_store_and_the_archive_have_lost_stops_only_its_own
     site.put_disks_back(site.disks().into_iter().filter(|(key, _)| !key.starts_with("body/")).collect());
     let (ledger, term) = site.start().await;
     assert_eq!(ledger.body(QUEUE, 1).await, Err(Error::BodyLost(QUEUE.into(), 1)));
+    assert_eq!((ledger.lost_bodies(QUEUE, 0), ledger.lost_bodies("other", 0)), (vec![1], vec![]));
     assert_eq!(term.cancel(QUEUE, 1).await, Ok(Cancellation::Recorded));
+    assert!(ledger.lost_bodies(QUEUE, 1).is_empty());
 }
 
 #[tokio::test(start_paused = true)]
@@ -318,4 +322,79 @@ async fn a_sound_store_goes_on_past_a_last_entry_that_it_cannot_vouch_for() {
     assert_eq!(ledger.replay_archive_and_skip(&last_id(1)).await, Ok([].into()));
     save(&begin(&ledger).await, 2).await;
     assert_eq!(site.restored().await, view(&ledger).await);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_state_that_is_damaged_just_after_it_is_written_needs_no_operator() {
+    for (kind, is_first) in KINDS.into_iter().flat_map(|kind| [(kind, true), (kind, false)]) {
+        for writes in 0.. {
+            assert!(writes < 100, "no state is written");
+            let site = Site::new(kind);
+            if !is_first {
+                drop(site.start().await);
+            }
+            save(&begin(&site.without_archive()).await, 1).await;
+            let (log, (ledger, process)) = (site.paths_in("log/"), site.process());
+            ledger.bind(KEY).await.unwrap();
+            process.writes_left.store(writes, SeqCst);
+            drop(timeout(LONG / 30, ledger.campaign("a", "")).await);
+            let Some(entry) = site.paths_in("log/").into_iter().nth(log.len()) else { continue };
+            site.objects.all().insert(entry, "damaged".into());
+            let (ledger, term) = site.start().await;
+            save(&term, 2).await;
+            assert_eq!(site.restored().await, view(&ledger).await);
+            break;
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_archive_that_goes_back_while_a_write_is_on_its_way_needs_no_operator() {
+    for (kind, writes) in KINDS.into_iter().flat_map(|kind| (2..10).map(move |writes| (kind, writes))) {
+        let site = Site::new(kind);
+        let (ledger, process) = site.process();
+        let term = begin(&ledger).await;
+        let old = site.archived();
+        save_and_prove(&term, [1]).await;
+        *process.swap_at_create.lock().unwrap() = Some(old);
+        process.writes_left.store(writes, SeqCst);
+        let _ = term.revoke("thief").await;
+        drop(term);
+        let (ledger, term) = site.start().await;
+        save(&term, 2).await;
+        until("the archive can be replayed", async || ledger.check_archive().await == Ok(true)).await;
+        assert_eq!(site.restored().await, view(&ledger).await);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_ledger_with_an_archive_shuts_out_builds_that_know_none_and_its_backup_does_not() {
+    let format = |site: &Site| site.store.scan(store::only("progress/format"), 1)[0].1[0];
+    let (site, backup) = (Site::new(Kind::Lone), tempfile::NamedTempFile::new().unwrap());
+    drop(begin(&site.without_archive()).await);
+    assert_eq!(format(&site), 3);
+    let last_ids = site.start().await.0.backup(backup.path()).await.unwrap();
+    assert_eq!(format(&site), 4);
+    site.put_disks_back(Vec::new());
+    site.without_archive().restore(Some(backup.path()), &last_ids, lost).await.unwrap();
+    assert_eq!(format(&site), 3);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_lone_coordinator_names_a_rival_in_its_archive_and_takes_no_old_disk_for_one() {
+    let site = Site::new(Kind::Lone);
+    let (ledger, term) = site.start().await;
+    let old = site.disks();
+    save(&term, 1).await;
+    site.put_disks_back(old);
+    save(&begin(&ledger).await, 2).await;
+    assert_eq!(ledger.archive_rival(), None);
+
+    let (rival, rivals_term) = Site { store: Default::default(), ..site.clone() }.start().await;
+    save(&rivals_term, 3).await;
+    assert_eq!(rival.archive_rival(), None, "a first replay shows no rival");
+    drop(rivals_term);
+    save(&begin(&ledger).await, 4).await;
+    assert!(ledger.archive_rival().unwrap().contains("two lone coordinators"));
+    until("the warning has lapsed", async || ledger.archive_rival().is_none()).await;
 }

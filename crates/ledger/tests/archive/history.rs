@@ -125,3 +125,49 @@ async fn the_loss_of_the_latest_pruned_outcomes_is_noticed_with_no_reader() {
     site.objects.all().retain(|path, _| !path.contains("/outcomes/"));
     until("it is noticed", async || ledger.archive_problem().is_some_and(|it| it.contains("outcomes/"))).await;
 }
+
+#[tokio::test(start_paused = true)]
+async fn after_a_restore_from_a_backup_only_the_outcomes_that_the_archive_lacks_are_gone() {
+    // Each case prunes some ids with no archive: none, the first ones, or the last ones.
+    for (before, after, gone) in [(0, 0, 0), (11, 0, 10), (0, 5, 74)] {
+        let (site, backup) = (Site::new(Kind::Lone), tempfile::NamedTempFile::new().unwrap());
+        run(&begin(&site.without_archive()).await, 1..=before).await;
+        run(&site.start().await.1, before + 1..=70).await;
+        run(&begin(&site.without_archive()).await, 71..=70 + after).await;
+        let last_ids = site.without_archive().backup(backup.path()).await.unwrap();
+        site.put_disks_back(Vec::new());
+        site.without_archive().restore(Some(backup.path()), &last_ids, lost).await.unwrap();
+        assert_eq!(site.start().await.0.last_gone(QUEUE).await, Ok(gone));
+        site.put_disks_back(Vec::new());
+        assert_eq!(site.start().await.0.last_gone(QUEUE).await, Ok(gone));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_long_run_of_failures_leaves_for_the_archive_with_the_proof_before_it() {
+    let site = Site::new(Kind::Lone);
+    let (ledger, term) = site.start().await;
+    let link = Some(StateTransition { start: [0; 32], end: [1; 32], rewinds: false });
+    for id in 1..=4200 {
+        term.accept(NewBatch { link, ..batch(id, 0, None) }).await.unwrap();
+        term.publish(QUEUE, id, proof(id), id == 1, false).await.unwrap();
+    }
+    until("it is pruned", async || ledger.last_pruned(QUEUE).await == Ok(64)).await;
+    assert_eq!(ledger.outcome(QUEUE, 1).await, Ok(Some(proof(1))));
+    assert_eq!(ledger.tips(QUEUE).await, Ok([(keys("").chain, Tip::Proof { id: 1, end: [1; 32] })].into()));
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_ids_that_a_restore_skipped_in_an_idle_queue_leave_for_the_archive_unless_all_are_kept() {
+    for (keep, last_pruned) in [(Some(10), 1856), (None, 0)] {
+        let site = Site::new(Kind::Lone);
+        save_and_prove(&site.start().await.1, [1]).await;
+        site.put_disks_back(Vec::new());
+        let ledger = site.process().0.keeping_outcomes(keep);
+        ledger.replay_archive_and_skip(&last_id(6000)).await.unwrap();
+        let _term = begin(&ledger).await;
+        sleep(LONG).await;
+        assert_eq!((ledger.last_pruned(QUEUE).await, ledger.last_gone(QUEUE).await), (Ok(last_pruned), Ok(0)));
+        assert_eq!(ledger.outcomes_after(QUEUE, 0, 2).await, Ok(vec![(1, proof(1)), (2, lost(2))]));
+    }
+}

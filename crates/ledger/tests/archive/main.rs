@@ -4,6 +4,7 @@
 mod common;
 mod faults;
 mod history;
+mod limits;
 mod losses;
 mod objects;
 mod rig;
