@@ -7,6 +7,7 @@ use tutti_api::Acknowledgement;
 use tutti_ledger::{Accepted, BatchId, DEFAULT_QUEUE, Digest, Error, GivenId, Ledger, Unmet, request_digest};
 
 use super::call::Answer;
+use super::connection::HangUp;
 use crate::problem::Problem;
 use crate::upload::Terms;
 
@@ -32,15 +33,27 @@ impl Earlier {
     }
 
     /// The answer to an upload whose body has this digest.
-    pub fn answer(self, queue: &str, terms: &Terms, digest: Digest) -> Answer<Response> {
+    pub async fn answer(self, ledger: &Ledger, queue: &str, terms: &Terms, digest: Digest) -> Answer<Response> {
         let accepted = match self {
             Earlier::WithId(given) => given.answer(digest, terms.rewinds()),
             Earlier::WithKey { id, request_digest: saved } => {
                 terms.conditions().answer_to_key((id, saved), request_digest(digest, terms.rewinds()))
             }
         };
-        answer(queue, accepted)
+        answer_once_copied(ledger, queue, accepted).await
     }
+}
+
+/// As [`answer`], for a batch that the archive may lack. While too few disks have the body, neither an id nor a refusal
+/// would be true, so the client gets no answer.
+pub(super) async fn answer_once_copied(ledger: &Ledger, queue: &str, accepted: Accepted) -> Answer<Response> {
+    if let Accepted::New(id) | Accepted::Repeat(id) = accepted
+        && let Err(error) = ledger.wait_for_copies(queue, id).await
+    {
+        tracing::warn!(queue, batch = id, %error, "cannot acknowledge a saved batch yet");
+        return Ok(HangUp.into_response());
+    }
+    answer(queue, accepted)
 }
 
 pub(super) fn answer(queue: &str, accepted: Accepted) -> Answer<Response> {

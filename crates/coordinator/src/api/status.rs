@@ -1,12 +1,12 @@
 //! How the cluster is doing.
 
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use axum::Json;
 use tutti_api::{Circuit, Coordinator, LedgerMember, Shape, Snapshot, Status, Timeline, Workers};
 use tutti_guard::MemberStatus;
 use tutti_keys::Manifest;
-use tutti_ledger::{CoordinatorRecord, Error, QueueRecord};
+use tutti_ledger::{BatchId, CoordinatorRecord, Error, QueueRecord};
 
 use super::call::{Answer, Call, Leading};
 use super::queues::{complete, was_restored};
@@ -16,22 +16,24 @@ use crate::problem::Problem;
 
 /// From this share of its room on, the status names the ledger as a problem.
 const FILL_RATIO_TO_NAME: f64 = 0.7;
+/// How long a status waits to learn whether a ledger member still runs.
+const MEMBER_WAIT_MAX: Duration = Duration::from_millis(250);
 
 /// One queue, and the fleet as it affects that queue. Only a token for the whole fleet is told of any other problems.
 pub(super) async fn status(Call { node, caller, queue: name, .. }: Call, leader: Leading) -> Answer<Json<Status>> {
     let in_ledger = async { Ok::<_, Error>((node.ledger.last_gone(&name).await?, node.ledger.progress(&name).await?)) };
-    let in_ledger = in_ledger.await;
+    let (in_ledger, mut members) = tokio::join!(in_ledger, members_now(&node));
     let overview = leader.overview().await;
     let QueueOverview { record, queue, summary, .. } = leader.queue_in(&overview, &name)?;
     let (last_pruned, progress) = in_ledger?;
     let (mut summary, mut own, mut queues) = (summary.clone(), queue.clone(), overview.queues());
     queues.retain(|queue| caller.sees(&queue.name));
 
-    summary.problems.extend(daemon_problems(&node, &leader, record));
-    let mut members = node.ledger_members.lock().clone();
+    summary.problems.extend(daemon_problems(&node, &leader, record, progress.last_published));
     if caller.scope.is_none() {
         summary.problems.splice(..0, node.workers.ledger_conflicts());
         summary.problems.extend(problems_for_operators(&node, &leader, &name, &overview));
+        summary.problems.extend(member_problems(&members));
     } else {
         // A member's own words can name any queue's records.
         for member in &mut members {
@@ -77,11 +79,11 @@ pub(super) async fn status(Call { node, caller, queue: name, .. }: Call, leader:
     }))
 }
 
-/// What is wrong with the queues other than `shown`, with the credentials, the marks, the archive, and the ledger's members.
+/// What is wrong with the queues other than `shown`, with the credentials, the marks, the archive, and the ledger's room.
 fn problems_for_operators(node: &Node, leader: &Leader, shown: &str, overview: &Overview) -> Vec<String> {
     let mut problems = Vec::new();
     for QueueOverview { queue: other, record, .. } in overview.0.iter().filter(|it| it.queue.name != shown) {
-        let its_own = [other.problems.clone(), daemon_problems(node, leader, record)].concat();
+        let its_own = [other.problems.clone(), daemon_problems(node, leader, record, other.last_published)].concat();
         problems.extend(its_own.iter().map(|problem| format!("queue `{}`: {problem}", other.name)));
     }
     for (damaged, error) in leader.term.damaged_queues() {
@@ -89,13 +91,16 @@ fn problems_for_operators(node: &Node, leader: &Leader, shown: &str, overview: &
     }
     problems.extend(node.credentials.problem());
     let others = node.other_coordinators.lock().clone();
+    for OtherCoordinator { record, .. } in others.iter().filter(|other| other.is_running()) {
+        problems.extend(record.why_out_of_service.iter().map(|why| format!("{} cannot serve: {why}", record.name)));
+    }
     let up = others.into_iter().filter(OtherCoordinator::is_up).map(|other| other.record);
     for CoordinatorRecord { name, why_mark_is_unsaved, .. } in up.chain([node.own_record()]) {
         if let Some(why) = why_mark_is_unsaved {
             problems.push(format!("{name} could not save its latest high-water mark in {why}; check that disk"));
         }
     }
-    if let Some(problem) = node.ledger.archive_problem() {
+    for problem in node.ledger.archive_problem().into_iter().chain(node.ledger.archive_rival()) {
         problems.push(format!("{problem} (see docs/archive.md)"));
     }
     if let Some(ratio) = node.ledger_fill_ratio().filter(|&ratio| ratio >= FILL_RATIO_TO_NAME) {
@@ -103,8 +108,24 @@ fn problems_for_operators(node: &Node, leader: &Leader, shown: &str, overview: &
             "prune it into an --archive, lower --keep-outcomes, or raise its members' --memory-mib or --quota-mib";
         problems.push(format!("the ledger is {:.0}% full, and refuses batches at 100%; {advice}", ratio * 100.0));
     }
-    let members = node.ledger_members.lock();
-    let has_slack = tutti_guard::spare_members(&members) > 0;
+    problems
+}
+
+/// The last survey of the ledger's members, corrected for those that have stopped since. An operator who has just
+/// stopped one must not be told that another can be spared.
+async fn members_now(node: &Node) -> Vec<MemberStatus> {
+    let mut members = node.ledger_members.lock().clone();
+    let working = Vec::from_iter((0..members.len()).filter(|&place| members[place].works));
+    for (place, why) in node.ledger.unreachable_members(&working, MEMBER_WAIT_MAX).await {
+        members[place].works = false;
+        members[place].detail = format!("has just stopped answering ({why})");
+    }
+    members
+}
+
+fn member_problems(members: &[MemberStatus]) -> Vec<String> {
+    let mut problems = Vec::new();
+    let has_slack = tutti_guard::spare_members(members) > 0;
     let advice = if has_slack { "the ledger can spare only one more member" } else { "stop no other ledger member" };
     for member in members.iter().filter(|member| !member.works) {
         problems.push(format!("{advice}: {member}"));
@@ -115,9 +136,10 @@ fn problems_for_operators(node: &Node, leader: &Leader, shown: &str, overview: &
     problems
 }
 
-/// What is wrong with a queue that the scheduler cannot see: with its room in the ledger, its keys, or its checks.
-fn daemon_problems(node: &Node, leader: &Leader, record: &QueueRecord) -> Vec<String> {
-    let mut problems = Vec::new();
+/// What is wrong with a queue that the scheduler cannot see: with its bodies, its room in the ledger, its keys, or its checks.
+fn daemon_problems(node: &Node, leader: &Leader, record: &QueueRecord, last_published: BatchId) -> Vec<String> {
+    let lost = node.ledger.lost_bodies(&record.name, last_published).into_iter();
+    let mut problems = Vec::from_iter(lost.map(|id| Error::BodyLost(record.name.clone(), id).to_string()));
     if !leader.term.has_room(&record.name) {
         problems.push(Error::Full.to_string());
     }

@@ -89,7 +89,7 @@ async fn receive(call @ Call { node, .. }: &Call, body: Body) -> Answer<Response
         let cut_short = || Problem::unavailable("the batch did not reach the leader whole; send it again").public();
         let sent =
             uploads.digest(body).await.map_err(|why| if call.caller.via.is_some() { cut_short() } else { why })?;
-        return earlier.answer(&queue, &terms, sent);
+        return earlier.answer(&node.ledger, &queue, &terms, sent).await;
     }
     let room = Arc::new(match (spare_room, terms.id) {
         (Some(room), _) => room,
@@ -118,7 +118,7 @@ async fn receive(call @ Call { node, .. }: &Call, body: Body) -> Answer<Response
             && is_read_at_once
             && let Some(earlier) = call.read(Earlier::find(&node.ledger, &upload.queue, &upload.terms)).await?
         {
-            return earlier.answer(&upload.queue, &upload.terms, upload.sealed().await?.digest);
+            return earlier.answer(&node.ledger, &upload.queue, &upload.terms, upload.sealed().await?.digest).await;
         }
         send_to_leader(call, &upload).await
     };
@@ -240,7 +240,12 @@ async fn save(node: &Node, leader: &Arc<Leader>, upload: &Upload) -> Result<Resp
         return Ok(answer.into_response());
     }
     let refusal: Problem = match leader.submit(upload.clone()).await {
-        Ok(accepted) => return Ok(repeat::answer(&upload.queue, accepted).into_response()),
+        Ok(accepted) if leader.term.is_archiving() => {
+            return Ok(repeat::answer(&upload.queue, accepted).into_response());
+        }
+        Ok(accepted) => {
+            return Ok(repeat::answer_once_copied(&node.ledger, &upload.queue, accepted).await.into_response());
+        }
         Err(NotSaved::OutOfTurn) => return Ok(answer_out_of_turn(node, upload).await.into_response()),
         Err(NotSaved::Unsealed(problem)) => return Ok(problem.into_response()),
         Err(NotSaved::Ledger(tutti_ledger::Error::Deposed)) => return Err(Unanswered::InDoubt),
@@ -276,7 +281,7 @@ async fn blame_replaced_keys(node: &Node, upload: &Upload) -> Option<Problem> {
 /// The answer to an upload whose id or idempotency key has been used.
 async fn answer_if_saved(node: &Node, upload @ Upload { queue, terms, .. }: &Upload) -> Answer<Option<Response>> {
     let Some(earlier) = Earlier::find(&node.ledger, queue, terms).await? else { return Ok(None) };
-    earlier.answer(queue, terms, upload.sealed().await?.digest).map(Some)
+    earlier.answer(&node.ledger, queue, terms, upload.sealed().await?.digest).await.map(Some)
 }
 
 /// A client may take a gap for a ledger that has gone back. So only the ledger says that there is one, and not a leader,

@@ -217,3 +217,14 @@ async fn a_cluster_that_has_neither_an_archive_nor_declined_one_takes_no_real_ke
         fails_once_answered(&mut cluster.tutti(&format!("{command} --dir .")), "give every coordinator --archive");
     }
 }
+
+#[tokio::test]
+async fn the_status_names_a_standby_that_has_another_archive() {
+    let mut cluster = Cluster::start(&format!("{TINY} --workers 1 --coordinators 3")).await;
+    eventually("the archive has every change", async || !cluster.has_problem("the archive").await).await;
+    let leader = cluster.client.status().await.unwrap().leader;
+    let standby = cluster.names("coordinator").into_iter().rfind(|name| *name != leader).unwrap();
+    cluster.end(&standby, Signal::TERM).await;
+    cluster.restart(&standby, &[format!("--archive={}", cluster.dir().join("elsewhere").display())]);
+    eventually("the status says so", async || cluster.has_problem("elsewhere is empty or missing").await).await;
+}

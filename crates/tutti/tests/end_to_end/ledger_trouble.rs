@@ -227,3 +227,32 @@ async fn a_coordinator_that_starts_without_its_ledger_says_why() {
     cluster.answers(LATE);
     cluster.prove(1).await;
 }
+
+#[tokio::test]
+async fn no_id_is_told_while_one_member_has_the_body_and_a_stopped_member_shows_at_once() {
+    /// After this long, a status stops waiting for a member.
+    const MEMBER_WAIT_MAX: Duration = Duration::from_millis(250);
+    let cluster = Cluster::start(&format!("{TINY} --workers 1 --coordinators 3 {ALWAYS_ADMIT} {NO_ARCHIVE}")).await;
+    let batch = cluster.generate(1);
+    cluster.pause_workers();
+    let is_acknowledged = async || {
+        let upload = cluster.request("coordinator-0", "PUT", "/v1/batches/1").timeout(PATIENCE).body(batch.clone());
+        upload.send().await.is_ok_and(|answer| answer.status() == 202)
+    };
+    eventually("the batch is saved", &is_acknowledged).await;
+    // A guard that is paused shows no body, and its etcd runs on.
+    let signal_guards = |how| ["ledger-1", "ledger-2"].map(|name| signal(cluster.pid(name), how));
+    signal_guards(Signal::STOP);
+    eventually("a repeat gets no id", async || !is_acknowledged().await).await;
+    signal_guards(Signal::CONT);
+    eventually("a repeat gets the id again", &is_acknowledged).await;
+
+    let working = async || Some(cluster.client.status().await.ok()?.ledger.iter().filter(|it| it.works).count());
+    eventually("all the members work", async || working().await == Some(3)).await;
+    cluster.end("ledger-2", Signal::KILL).await;
+    let guard: Address = cluster.flag("ledger-2", "--members").split(',').nth(2).unwrap().parse().unwrap();
+    let is_closed = async || TcpStream::connect((guard.host.as_str(), guard.guard_port)).await.is_err();
+    eventually("its port is closed", is_closed).await;
+    let asked = std::time::Instant::now();
+    assert!(working().await != Some(3) || asked.elapsed() >= MEMBER_WAIT_MAX, "a stopped member shows as working");
+}
