@@ -1,6 +1,7 @@
 # After a restore, the ids that an idle queue skipped keep the ledger full for the others
 
-**This is still open.**
+**This is still open for a ledger with no archive.** With one, [the rule for a long run of failures](failures-filled-the-ledger.md) moves all but 4,096 skipped ids there:
+`the_ids_that_a_restore_skipped_in_an_idle_queue_leave_for_the_archive_unless_all_are_kept`.
 
 **How it showed.** Two queues with `--keep-outcomes 10` were restored, to members with `--memory-mib 258`. One was given a `--last-id` that was 3,000 too high, and sent
 nothing. The other got 503, "the ledger is full", until the first had taken ten batches.

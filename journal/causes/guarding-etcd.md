@@ -51,3 +51,4 @@ Crashes and hangs:
 Other broken promises:
 
 - [A ledger member that restarts needs disk for two copies](../bugs/restart-needs-disk-for-two-copies.md)
+- [A member that was replaced during a save still counted as a copy of the body](../bugs/replaced-member-counted-for-a-body.md)
