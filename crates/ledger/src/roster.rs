@@ -1,10 +1,11 @@
-//! Which coordinators there are, and when each was last up. The status shows this, and nothing is decided by it. So a
+//! Which coordinators there are, and when each was last up. The status shows this, and no promise rests on it. So a
 //! coordinator writes its own record without leading, the write does not raise the ledger's revision, and backups leave
 //! the records out.
 
 use std::cmp::Reverse;
 
 use serde::{Deserialize, Serialize};
+use tutti_protocol::KeySetId;
 
 use crate::schema::{self, decode, encode};
 use crate::store::{Transaction, only};
@@ -32,6 +33,8 @@ pub struct CoordinatorRecord {
     pub at_ms: u64,
     /// Its [`Ledger::archive_problem`], if that keeps it from serving.
     pub why_out_of_service: Option<String>,
+    /// The sets of keys that it had open.
+    pub open_keys: Vec<KeySetId>,
 }
 
 impl Ledger {
