@@ -8,14 +8,14 @@ use std::path::Path;
 
 use futures::future::join;
 use tokio::sync::watch;
-use tokio::time::{Duration, Instant, sleep, timeout};
+use tokio::time::{Duration, Instant, sleep};
 use tutti_ledger::Ledger;
 use tutti_ledger::delay::{DelaySamples, is_far_slower};
-use tutti_ledger::etcd::Client;
 use tutti_ledger::etcd::messages::{MoveLeader, Status};
 
 use crate::peers::Peers;
 use crate::plan::Report;
+use crate::process::Pausable;
 use crate::upkeep::{Heir, find_heir};
 
 const STATUS_TIME_MAX: Duration = Duration::from_secs(1);
@@ -24,75 +24,90 @@ const STEP_TIME_MAX: Duration = Duration::from_secs(3);
 const SEARCH_PERIOD: Duration = Duration::from_secs(1);
 /// An heir is remembered for a period, and for as long again as it can take to notice a slow network.
 const HEIR_AGE_MAX: Duration = Duration::from_secs(5);
-/// etcd gives a handover up after its election timeout, 500 ms, and does not tell the caller. A lost packet can cause that.
-const TRY_TIME: Duration = Duration::from_millis(600);
-const TRIES_MAX: u32 = 4;
+/// etcd gives a handover up after its election timeout, 500 ms, and does not tell the caller.
+const HANDOVER_TIME_MAX: Duration = Duration::from_millis(600);
+/// The others elect a leader within a second of the last heartbeat, which may itself be a second on its way.
+const PAUSE: Duration = Duration::from_secs(2);
 /// etcd takes no write while it hands over, so a member begins no more often than this.
 const HANDOVER_GAP_MIN: Duration = Duration::from_secs(5);
+
+pub struct GivingWay<'a> {
+    pub peers: &'a Peers,
+    pub me: usize,
+    pub ledger: &'a Ledger,
+    pub dir: &'a Path,
+    pub report: &'a watch::Sender<Report>,
+    pub etcd: Pausable,
+}
 
 /// The last heir that was found, and when.
 type LastHeir = watch::Sender<Option<(Heir, Instant)>>;
 
-/// Keeps the report's delay up to date, and hands etcd's lead to a member that is far quicker.
-pub async fn keep(peers: &Peers, me: usize, ledger: &Ledger, dir: &Path, report: &watch::Sender<Report>) -> Infallible {
-    let last_heir = LastHeir::default();
-    join(keep_measuring(peers, me, ledger, dir, report, &last_heir), keep_finding_heirs(peers, me, &last_heir)).await.0
-}
-
-async fn keep_finding_heirs(peers: &Peers, me: usize, last_heir: &LastHeir) -> Infallible {
-    loop {
-        sleep(SEARCH_PERIOD).await;
-        if let Ok(Some(heir)) = find_heir(peers, me, |heir| heir.delay.is_some(), STEP_TIME_MAX).await {
-            last_heir.send_replace(Some((heir, Instant::now())));
-        }
+impl GivingWay<'_> {
+    /// Keeps the report's delay up to date, and hands etcd's lead to a member that is far quicker.
+    pub async fn run(&self) -> Infallible {
+        let last_heir = LastHeir::default();
+        join(self.keep_measuring(&last_heir), self.keep_finding_heirs(&last_heir)).await.0
     }
-}
 
-async fn keep_measuring(
-    peers: &Peers,
-    me: usize,
-    ledger: &Ledger,
-    dir: &Path,
-    report: &watch::Sender<Report>,
-    last_heir: &LastHeir,
-) -> Infallible {
-    let (mut samples, mut next_handover) = (DelaySamples::default(), Instant::now());
-    loop {
-        let mut leads = false;
-        let probe = async {
-            let Ok(status) = peers.etcd[me].call(Status {}, STATUS_TIME_MAX).await else { return false };
-            leads = status.is_leader();
-            sync_a_byte(dir).await
-        };
-        let own = samples.take(probe).await;
-        let delay = own.zip(ledger.delay()).map(|(own, to_others)| own.max(to_others));
-        report.send_modify(|report| report.delay = delay);
-        if !leads || Instant::now() < next_handover || !is_far_slower(delay, Some(Duration::ZERO)) {
-            continue;
-        }
-        let is_far_quicker = |heir: &Heir| is_far_slower(delay, heir.delay);
-        // If this machine is what is slow, the others may have become as busy, and can be asked soon enough.
-        let remembered = last_heir.borrow().filter(|(_, at)| at.elapsed() < HEIR_AGE_MAX && is_far_slower(delay, own));
-        let heir = match remembered {
-            Some((heir, _)) => Some(heir).filter(is_far_quicker),
-            None if is_far_slower(own, Some(Duration::ZERO)) || is_far_slower(delay, own) => {
-                find_heir(peers, me, is_far_quicker, STEP_TIME_MAX).await.ok().flatten()
+    async fn keep_finding_heirs(&self, last_heir: &LastHeir) -> Infallible {
+        loop {
+            sleep(SEARCH_PERIOD).await;
+            if let Ok(Some(heir)) = find_heir(self.peers, self.me, |heir| heir.delay.is_some(), STEP_TIME_MAX).await {
+                last_heir.send_replace(Some((heir, Instant::now())));
             }
-            None => None, // The network is becoming slow, and a search would hold up the next samples.
-        };
-        if let Some(heir) = heir {
-            tracing::warn!(?delay, "this member's network, disk or processor is slow, so another is asked to lead");
-            hand_over_to(heir, &peers.etcd[me]).await;
-            next_handover = Instant::now() + HANDOVER_GAP_MIN;
         }
     }
-}
 
-async fn hand_over_to(heir: Heir, own: &Client) {
-    for _ in 0..TRIES_MAX {
-        if timeout(TRY_TIME, own.call_to_its_end(MoveLeader { target_id: heir.id }, STEP_TIME_MAX)).await.is_ok() {
-            return;
+    async fn keep_measuring(&self, last_heir: &LastHeir) -> Infallible {
+        let (mut samples, mut next_handover) = (DelaySamples::default(), Instant::now());
+        loop {
+            let mut leads = None;
+            let probe = async {
+                leads = self.leads().await;
+                leads.is_some() && sync_a_byte(self.dir).await
+            };
+            let own = samples.take(probe).await;
+            let delay = own.zip(self.ledger.delay()).map(|(own, to_others)| own.max(to_others));
+            self.report.send_modify(|report| report.delay = delay);
+            if leads != Some(true) || Instant::now() < next_handover {
+                continue;
+            }
+            let is_far_quicker = |heir: &Heir| is_far_slower(delay, heir.delay);
+            let (is_network_slow, is_machine_slow) =
+                (is_far_slower(delay, own), is_far_slower(own, Some(Duration::ZERO)));
+            let remembered = last_heir.borrow().filter(|(_, at)| at.elapsed() < HEIR_AGE_MAX);
+            let heir = match remembered {
+                Some((heir, _)) if is_network_slow => Some(heir).filter(is_far_quicker),
+                // The other machines may have become as busy as this one, so they are asked afresh.
+                _ if is_network_slow || is_machine_slow => {
+                    find_heir(self.peers, self.me, is_far_quicker, STEP_TIME_MAX).await.ok().flatten()
+                }
+                _ => None,
+            };
+            if let Some(heir) = heir {
+                tracing::warn!(?delay, "this member's network, disk or processor is slow, so another is asked to lead");
+                self.hand_over(heir, is_network_slow).await;
+                next_handover = Instant::now() + HANDOVER_GAP_MIN;
+            }
         }
+    }
+
+    /// etcd hands over only to a member that catches up within 500 ms, which none may do over a congested path. etcd has
+    /// no other call that makes a leader step down.
+    async fn hand_over(&self, heir: Heir, is_network_slow: bool) {
+        self.peers.etcd[self.me].call(MoveLeader { target_id: heir.id }, HANDOVER_TIME_MAX).await.ok();
+        if is_network_slow && self.leads().await == Some(true) {
+            tracing::warn!(
+                "the network is too slow for a handover, so this member pauses while the others elect a leader"
+            );
+            self.etcd.pause(PAUSE).await;
+        }
+    }
+
+    /// `None` if this member's etcd does not answer.
+    async fn leads(&self) -> Option<bool> {
+        self.peers.etcd[self.me].call(Status {}, STATUS_TIME_MAX).await.ok().map(|status| status.is_leader())
     }
 }
 

@@ -428,6 +428,14 @@ impl Guard {
     async fn tend(&self, etcd: &mut Etcd) -> Result<Infallible, Error> {
         let Self { peers, me, copies, ledger, report, scrub_wanted, .. } = self;
         let inspection = Inspection { peers, me: *me, copies, ledger, report, scrub_wanted };
+        let giving_way = giving_way::GivingWay {
+            peers,
+            me: *me,
+            ledger,
+            dir: &self.options.data_dir,
+            report,
+            etcd: etcd.pausable(),
+        };
         tokio::select! {
             why = etcd.ended() => Err(why),
             flaw = inspection.run() => {
@@ -436,7 +444,7 @@ impl Guard {
                 Err(Error::Flaw(flaw))
             }
             never = self.bodies.keep_copying() => match never {},
-            never = giving_way::keep(peers, *me, ledger, &self.options.data_dir, report) => match never {},
+            never = giving_way.run() => match never {},
             never = upkeep::keep(peers, *me, self.options.quota_mib << 20) => match never {},
         }
     }

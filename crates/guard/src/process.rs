@@ -11,6 +11,7 @@ use std::path::{Path, PathBuf, absolute};
 use std::process::{Output, Stdio};
 use std::time::Duration;
 
+use rustix::process::{Pid, Signal, kill_process};
 use tokio::net::UnixStream;
 use tokio::process::{Child, Command};
 use tokio::time::timeout;
@@ -115,7 +116,32 @@ impl Birth {
 /// them ends.
 pub struct Etcd(Child);
 
+/// Pauses an [`Etcd`] while that is being waited for.
+#[derive(Clone, Copy)]
+pub struct Pausable(Option<Pid>);
+
+/// Lets a process go on when this is dropped.
+struct Paused(Pid);
+
+impl Pausable {
+    /// Safe to cancel.
+    pub async fn pause(self, time: Duration) {
+        let _paused = self.0.filter(|&pid| kill_process(pid, Signal::STOP).is_ok()).map(Paused);
+        tokio::time::sleep(time).await;
+    }
+}
+
+impl Drop for Paused {
+    fn drop(&mut self) {
+        kill_process(self.0, Signal::CONT).ok();
+    }
+}
+
 impl Etcd {
+    pub fn pausable(&self) -> Pausable {
+        Pausable(self.0.id().and_then(|id| Pid::from_raw(id.try_into().ok()?)))
+    }
+
     /// Waits until etcd or its lobby has ended.
     pub async fn ended(&mut self) -> Error {
         // Only the lobby holds the other end of this pipe.
@@ -229,6 +255,23 @@ pub async fn check_stopped(options: &Options) -> Result<(), Error> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[tokio::test]
+    async fn a_process_goes_on_though_its_pause_is_cancelled() {
+        let process = Etcd(Command::new("sleep").arg("600").kill_on_drop(true).spawn().unwrap());
+        let status = format!("/proc/{}/status", process.0.id().unwrap());
+        let until_stopped_is = async |wanted: bool| {
+            while fs::read_to_string(&status).unwrap().contains("(stopped)") != wanted {
+                tokio::time::sleep(Duration::from_millis(10)).await;
+            }
+        };
+        let patience = Duration::from_secs(120);
+        tokio::select! {
+            () = process.pausable().pause(patience) => panic!("the process is not paused"),
+            () = until_stopped_is(true) => {}
+        }
+        timeout(patience, until_stopped_is(false)).await.expect("the process goes on");
+    }
 
     #[test]
     fn only_known_releases_that_keep_their_data_and_can_be_emptied_are_run() {
