@@ -61,6 +61,7 @@ pub struct EtcdStore {
     members: Arc<Members>,
     /// The member to ask first: etcd's leader as far as we know, which saves one trip over the network.
     favourite: Arc<AtomicUsize>,
+    favourite_doubted_at: Mutex<Option<Instant>>,
     moves_followed_at: Mutex<Option<Instant>>,
     delay: OnceLock<watch::Receiver<Option<Duration>>>,
     /// The last term of etcd's in which we looked for its leader.
@@ -125,6 +126,7 @@ impl EtcdStore {
             members: Arc::new(Members::new(members, identity)?),
             small: lane(Traffic::Small, 100),
             bulk: lane(Traffic::Bulk, 1000),
+            favourite_doubted_at: Mutex::default(),
             moves_followed_at: Mutex::default(),
             delay: OnceLock::new(),
             favourite: Arc::default(),
@@ -312,7 +314,10 @@ impl EtcdStore {
         if has_moved {
             self.favourite.store(answered, Relaxed);
         }
-        if self.raft_term.fetch_max(raft_term, Relaxed) >= raft_term && !has_moved {
+        // Slow answers widen the gap before a second member is asked, so no other might ever overtake a slow favourite.
+        let pacing = &self.small.pacing;
+        let may_be_wrong = pacing.gap(1) > pacing.gap_min && has_elapsed(&self.favourite_doubted_at, pacing.gap(1));
+        if self.raft_term.fetch_max(raft_term, Relaxed) >= raft_term && !has_moved && !may_be_wrong {
             return;
         }
         for (member, client) in self.members.clients().into_iter().enumerate() {

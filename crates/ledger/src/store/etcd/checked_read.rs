@@ -10,11 +10,12 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::future::ready;
 use std::ops::Range;
+use std::pin::pin;
 use std::sync::atomic::Ordering::Relaxed;
 
-use futures::StreamExt;
 use futures::future::join_all;
 use futures::stream::FuturesUnordered;
+use futures::{FutureExt, Stream, StreamExt};
 use tokio::task::JoinHandle;
 use tokio::time::timeout;
 
@@ -27,41 +28,45 @@ use crate::store::members::Traffic;
 use crate::store::{Key, StoreError};
 
 impl EtcdStore {
+    /// One member's answer through the log, if another member confirms it. The others are sent a *listing*, an ordinary read
+    /// of the keys alone, which costs no disk a write. That read can be stale in some releases of etcd, so it is never the
+    /// answer.
     pub(super) async fn checked_read(&self, keys: &Range<Key>, limit: usize) -> Result<TxnAnswer, StoreError> {
         let txn = to_read(std::slice::from_ref(keys), limit);
         let listing = messages::Range { keys_only: true, ..range(keys, limit, false) };
-        match self.read_if_confirmed(&txn, &listing).await? {
-            Some(answer) => Ok(answer),
-            None => self.read_from_two(&txn, &listing).await,
+        let (favourite, known) = (self.favourite.load(Relaxed), self.revision.load(Relaxed));
+        let others = (0..self.members.count()).filter(|&member| member != favourite);
+        let listings = FuturesUnordered::from_iter(others.map(|member| self.list(member, listing.clone())));
+        let listings =
+            listings.filter_map(|it| ready(it.ok().and_then(Result::ok).filter(|it| it.header.revision >= known)));
+        let answer = self.send_through_log(&self.small, txn.clone(), 1).await?.swap_remove(0);
+        let mut is_confirmed = pin!(self.is_confirmed(&answer, &listing, listings).fuse());
+        if timeout(self.small.pacing.gap(1), &mut is_confirmed).await == Ok(true) {
+            return Ok(answer.clone());
+        }
+        // A listing that waits for a lost packet may still come sooner than two more answers.
+        tokio::select! {
+            biased;
+            true = is_confirmed => Ok(answer.clone()),
+            answer = self.read_from_two(&txn, &listing) => answer,
         }
     }
 
-    /// One member's answer through the log, if another member soon confirms it. The others are sent `listing`, an ordinary
-    /// read of the keys alone, which costs no disk a write. That read can be stale in some releases of etcd, so it is never
-    /// the answer.
-    async fn read_if_confirmed(&self, txn: &Txn, listing: &messages::Range) -> Result<Option<TxnAnswer>, StoreError> {
-        let (favourite, known) = (self.favourite.load(Relaxed), self.revision.load(Relaxed));
-        let others = (0..self.members.count()).filter(|&member| member != favourite);
-        let mut listings = FuturesUnordered::from_iter(others.map(|member| self.list(member, listing.clone())));
-        let answer = self.send_through_log(&self.small, txn.clone(), 1).await?.swap_remove(0);
+    /// Whether the first of the `listings` that is from another member confirms `answer`.
+    async fn is_confirmed(
+        &self,
+        answer: &TxnAnswer,
+        listing: &messages::Range,
+        listings: impl Stream<Item = TxnAnswer> + Unpin,
+    ) -> bool {
         if !self.is_vouched_for(&answer.header) {
-            return Ok(None);
+            return false;
         }
-        let is_confirmed = async {
-            while let Some(other) = listings.next().await {
-                if let Ok(Ok(other)) = other
-                    && other.header.member_id != answer.header.member_id
-                    && other.header.revision >= known
-                {
-                    let is_later = answer.header.revision > other.header.revision;
-                    return have_same_versions(&answer, &other)
-                        || (is_later && self.is_borne_out(&answer, listing).await);
-                }
-            }
-            self.members.count() == 1
-        };
-        let is_confirmed = timeout(self.small.pacing.gap(1), is_confirmed).await == Ok(true);
-        Ok(is_confirmed.then_some(answer))
+        match listings.filter(|other| ready(other.header.member_id != answer.header.member_id)).next().await {
+            Some(other) if have_same_versions(answer, &other) => true,
+            Some(other) => answer.header.revision > other.header.revision && self.is_borne_out(answer, listing).await,
+            None => self.members.count() == 1,
+        }
     }
 
     /// The later of two members' answers through the log.
