@@ -50,6 +50,8 @@ pub(crate) struct Node {
     pub started: watch::Sender<bool>,
     /// This coordinator's own term, while it has one.
     pub leadership: watch::Sender<Option<Arc<Leader>>>,
+    /// The epoch of the leader that this coordinator has just seen in the seat, or has become.
+    pub epoch_seen: watch::Sender<u64>,
 
     // The rest is what `ledger_watch` last saw.
     pub contact: LedgerContact,
@@ -112,6 +114,7 @@ impl Node {
             public_scrapes: Scrapes::default(),
             started: watch::Sender::default(),
             leadership: watch::Sender::default(),
+            epoch_seen: watch::Sender::default(),
             contact: LedgerContact::new(!options.ledger.is_empty()),
             ledger_identity: watch::Sender::default(),
             ledger_members: Mutex::default(),
@@ -140,6 +143,8 @@ impl Node {
         loop {
             let mut takeover = Takeover::new(self.config.workers_min, self.config.workers_expected);
             let is_due = |leader: &LeaderRecord, beat: Beat| {
+                self.contact.note_poll();
+                self.epoch_seen.send_replace(leader.epoch);
                 let here = self.workers.counts(leader.epoch);
                 takeover.is_due(leader, beat.workers, here)
                     || slow_leaders.is_due(leader, beat, self.ledger.delay(), here.linked)
@@ -158,6 +163,7 @@ impl Node {
             info!(epoch = leader.term.epoch(), "leading");
             self.metrics.terms.inc();
             self.leadership.send_replace(Some(leader.clone()));
+            self.epoch_seen.send_replace(leader.term.epoch());
             let mut run = std::pin::pin!(leader.run());
             let gives_way = tokio::select! {
                 biased;

@@ -53,6 +53,14 @@ impl Call {
         answer
     }
 
+    /// As [`Call::read`], for an upload that has its room. Such uploads are few, and a slow ledger must not get one refused.
+    pub async fn read_patiently<T>(&self, read: impl Future<Output = Result<T, tutti_ledger::Error>>) -> Answer<T> {
+        let _turns = (self.caller.share.reads.wait().await, self.node.reads.wait().await);
+        let answer = read.await;
+        self.check_intact()?;
+        Ok(answer?)
+    }
+
     /// Checks that what has been read under the queue's name was read under the right one.
     pub fn check_intact(&self) -> Answer<()> {
         let damaged = || Problem::unavailable("the request was damaged in a coordinator's memory; ask again").public();

@@ -21,6 +21,8 @@ use crate::problem::Problem;
 /// How long a request waits for there to be a leader. A change of leader takes less, so clients do not notice one.
 pub(super) const LEADER_WAIT_MAX: Duration = Duration::from_secs(4);
 pub(super) const POLL_PERIOD: Duration = Duration::from_millis(100);
+/// If the campaign has seen no leader for this long, it may have stopped polling, as it does after giving way.
+const NEWS_GAP_MAX: Duration = Duration::from_secs(1);
 const ANSWER_BYTES_MAX: usize = 64 << 20;
 
 /// Who leads, as the ledger has just said.
@@ -114,20 +116,28 @@ pub(super) async fn ask(
         let (head, body) = sender.send_request(request).await?.into_parts();
         anyhow::Ok(Response::from_parts(head, axum::body::to_bytes(Body::new(body), ANSWER_BYTES_MAX).await?.into()))
     };
-    let replaced = async {
-        loop {
-            sleep(POLL_PERIOD).await;
-            if node.ledger.leader().await.is_ok_and(|now| now.is_some_and(|now| now.epoch != leader.epoch)) {
-                return;
-            }
-        }
-    };
     let answer = tokio::select! {
         answer = exchange => answer.ok(),
-        () = replaced => None,
+        () = until_replaced(node, leader.epoch) => None,
     };
     match answer {
         Some(answer) if answer.status() == StatusCode::MISDIRECTED_REQUEST => Err(Unanswered::Undelivered),
         answer => answer.ok_or(failure),
+    }
+}
+
+/// Goes by the campaign's polls. Each read is an entry in etcd's log, so a poll for each open upload would crowd that log.
+async fn until_replaced(node: &Node, epoch: u64) {
+    let mut seen = node.epoch_seen.subscribe();
+    loop {
+        let news = timeout(NEWS_GAP_MAX, seen.changed()).await.map(|_| *seen.borrow());
+        let is_replaced = match news {
+            Ok(now) if now >= epoch => now > epoch,
+            // A lower epoch is from a poll that was slow, or from a ledger that has gone back.
+            _ => node.ledger.leader().await.is_ok_and(|now| now.is_some_and(|now| now.epoch != epoch)),
+        };
+        if is_replaced {
+            return;
+        }
     }
 }

@@ -111,12 +111,13 @@ async fn receive(call @ Call { node, .. }: &Call, body: Body) -> Answer<Response
     };
     let find_or_send = async {
         if let Some(updated) = &bound_updated {
-            update_bound(call).await?;
+            node.uploads.allow_for(&call.read_patiently(node.ledger.queue(&upload.queue)).await?);
             updated.cancel();
         }
         if may_be_repeat
             && is_read_at_once
-            && let Some(earlier) = call.read(Earlier::find(&node.ledger, &upload.queue, &upload.terms)).await?
+            && let Some(earlier) =
+                call.read_patiently(Earlier::find(&node.ledger, &upload.queue, &upload.terms)).await?
         {
             return earlier.answer(&upload.queue, &upload.terms, upload.sealed().await?.digest);
         }
