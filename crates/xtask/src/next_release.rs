@@ -13,6 +13,7 @@ use xshell::{Shell, cmd};
 use crate::dist;
 
 const COPIED: [&str; 4] = ["Cargo.toml", "Cargo.lock", "crates", "examples"];
+const KERNELS: &str = "crates/kernels";
 
 /// Each file's bytes, by its path from the root.
 struct Source(BTreeMap<PathBuf, Vec<u8>>);
@@ -26,6 +27,11 @@ pub fn build(sh: &Shell, target: &Path) -> Result<PathBuf> {
     let source = changed_source(&sh.current_dir())?;
     let copy = target.join("next-release");
     source.write(&copy)?;
+    // With the same version, profile and dates, cargo takes the kernels from this release's build.
+    for path in source.0.keys().filter(|path| path.starts_with(KERNELS)) {
+        let date = fs::metadata(sh.current_dir().join(path))?.modified()?;
+        fs::File::open(copy.join(path))?.set_modified(date)?;
+    }
 
     let _inside = sh.push_dir(copy);
     // Our own crates are optimised less, for a shorter build. The others are not built again, since they keep their
@@ -33,7 +39,7 @@ pub fn build(sh: &Shell, target: &Path) -> Result<PathBuf> {
     let quick = source.packages()?.into_iter().map(|name| {
         let level = match name.as_str() {
             "tutti" => 0,         // The command line is the largest, and proves nothing in the test.
-            "tutti-kernels" => 3, // Their inlined code compiles several times as slowly at level 1.
+            "tutti-kernels" => 3, // As in this release.
             _ => 1,
         };
         format!("--config=profile.release.package.{name}.opt-level={level}")
@@ -49,6 +55,7 @@ fn changed_source(root: &Path) -> Result<Source> {
 
     let quoted = |version: &str| format!("\nversion = \"{version}\"");
     source.replace("Cargo.toml", &quoted(dist::VERSION), &quoted(&version()))?;
+    source.replace(&format!("{KERNELS}/Cargo.toml"), "\nversion.workspace = true", &quoted(dist::VERSION))?;
     let main = source.text("crates/tutti/src/main.rs")?;
     source.0.insert("crates/tutti/src/bin/tutti-next.rs".into(), main.into());
 
