@@ -52,11 +52,49 @@ One test of the prover's memory ran its 13 processes in turn, and held the first
 With the kernels' changes and all else since `0ae5b47`, `cargo build --release` took 144 s in place of 212 s on a quiet EPYC with AVX2, once each. On that machine 20 proofs of 2^20 rows, on both curves, took 1,130 to 1,263 s of CPU against
 1,178 to 1,227 s, in three turns each. That shows no slowing, but cannot resolve 1%.
 
-Three ideas were judged by reading, and not run:
+Two ideas were judged by reading, and not run:
 
 - **The shipped features as the tested ones.** The tests turn on `insecure-unmasked` in the prover, which must never ship.
   Their dependencies also change the features of `syn` and arkworks, so nearly every large crate is built again anyway.
 - **cargo-nextest.** With a process for each test, circom's tests would compile one fixture into one folder at once, and the
   ceremony's would each run the Python model. A new machine would also have to build nextest.
-- **One test program for each crate.** Without moving the files, that needs a list of them, and a new file that is missing
-  from the list would silently never run. The ledger's 17 programs have the most to gain.
+
+## Fewer programs, fewer units and shorter tails
+
+With more code and tests, `.ci/run` grew to 1,116 s: builds 464, the tests that only compute 219, the end-to-end tests 186, and the other
+daemons' tests 235. The builds are limited by CPU. Each later stage ended with a few tests on an otherwise idle machine.
+
+The symbols showed where the CPU goes. **The body of an async function is compiled in every crate that awaits the function, and in each of
+that crate's units that does.** So every test program of the ledger compiled most of the ledger again, several times.
+
+These are rustc's CPU seconds, once each, on a host with a load of 60 to 110. A star marks an incremental build, which has more units.
+
+| Change | Before | After |
+|---|---|---|
+| 18 of the ledger's test programs become one, in one unit | 1,095* | 69 |
+| the payments' 6 become one | 407* | 117 |
+| the scheduler's 15 become one, in one unit | 199* | 33 |
+| the benchmarks in the crates' `examples/`, which no test runs, are left to clippy | 484* | 0 |
+| the made-up next release takes this release's kernels | 196 | 0 |
+| one unit in place of 16: the simulator | 119 | 61 |
+| the same: the ledger | 84 | 61 |
+| the same: one test program of the ledger | 71 | 36 |
+| the same: the guard | 53 | 33 |
+| the same: the scheduler | 40 | 37 |
+
+All the tests now build in 4,909 s, against over 7,700*. The programs list the same 1,811 tests as before. No file moved: `tests/main.rs`
+names the files, and `cargo xtask tidy` fails if one is missing.
+
+The crates that hold or instantiate the prover's loops keep 16 units, since that host cannot resolve 1%. With one unit, 60 seeds of the
+simulator took 1.24 to 1.60 s of CPU, against 1.28 to 1.58 s, in seven turns. Both medians were 1.42 s. No other crate's speed was compared.
+
+The suite's order changed too. What each of these gains was not measured by itself:
+
+- A test that only computes starts as soon as its program is linked, at a low priority.
+- One test of the simulator tried 400 seeds in turn, and the first stage waited over 100 s for that test's program alone. The seeds now run side by side.
+- Three end-to-end tests that take over a minute, and whose names sort late, now start first.
+- Six programs with daemons run at once on 32 cores, in place of four.
+
+**The first build still misses its aim, at about 40 minutes of CPU on that host.** `tutti` takes 527 s, Cranelift 202, the kernels 196 and the
+coordinator 192. A lower level of optimisation for `tutti` would slow the payments' witnesses, the setup and the ceremony, which are
+instantiated there. Those would first have to move to crates of their own.
