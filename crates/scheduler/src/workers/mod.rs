@@ -18,6 +18,7 @@ use tutti_protocol::{Hello, Inventory, KeySetId, NamedKeys, Order, SrsId};
 use self::departures::Offenders;
 pub(crate) use self::detector::{Activity, TimeScale};
 use self::detector::{Contact, RoundTrips};
+use self::slow_zones::Zone;
 use self::speed::PACE_RANGE;
 pub(crate) use self::speed::Pace;
 use self::worker::Quarantine;
@@ -58,6 +59,8 @@ pub(crate) struct Workers {
     by_link: FxHashMap<LinkId, WorkerId>,
     offenders: Offenders,
     round_trips: RoundTrips,
+    /// As of the last plan, the nearest first. Empty while no worker is slow to answer.
+    zones: Vec<Zone>,
     /// The zones that are given no new work.
     slow_zones: Vec<Arc<str>>,
     /// See [`Workers::find_slow_zones`].

@@ -11,20 +11,38 @@ use super::{WorkerId, Workers};
 
 /// A shorter round trip may only be a busy machine's, and never makes a zone slow.
 const ROUND_TRIP_MIN: Duration = Duration::from_millis(100);
+/// An answer that takes longer was held up by a partition or a pause, and says nothing of the path that it came by.
+const ANSWER_TIME_MAX: Duration = Duration::from_secs(10);
 
-/// How long a worker took to answer its last two probes.
+/// How long a worker took to answer its last few probes.
 #[derive(Clone, Copy, Debug, Default)]
-pub(crate) struct AnswerTimes([Duration; 2]);
+pub(crate) struct AnswerTimes([Duration; 8]);
 
 impl AnswerTimes {
     pub fn push(&mut self, time: Duration) {
-        self.0 = [self.0[1], time];
+        if time > ANSWER_TIME_MAX {
+            *self = AnswerTimes::default();
+        } else {
+            self.0.rotate_right(1);
+            self.0[0] = time;
+        }
     }
 
-    /// One late answer may be from a pause, so this is the shorter.
-    fn round_trip(self) -> Duration {
-        self.0[0].min(self.0[1])
+    /// The longest, or zero if fewer than two were slow: one late answer may be from a pause. A lossy or narrow path
+    /// answers most probes at once, but a round has many messages and waits for the slowest.
+    fn round_trip(&self) -> Duration {
+        let slow = self.0.iter().copied().filter(|&time| time >= ROUND_TRIP_MIN);
+        slow.clone().max().filter(|_| slow.count() > 1).unwrap_or_default()
     }
+}
+
+/// The live workers of one zone. The nearest zone sorts first.
+#[derive(Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) struct Zone {
+    /// A third of the workers have a round trip at least this long.
+    round_trip: Duration,
+    cores: u32,
+    name: Arc<str>,
 }
 
 impl Workers {
@@ -36,26 +54,26 @@ impl Workers {
     /// `None`, no round waits, and the last figure stands, so that open batches start where they will be ended.
     pub fn find_slow_zones(&mut self, round_work: Option<Duration>) {
         self.round_work = round_work.unwrap_or(self.round_work);
+        self.zones = self.zones_by_round_trip();
         self.slow_zones = self.zones_too_slow_for(self.round_work);
     }
 
     /// The zones whose round trips cost more than their cores save, in a round that takes `round_work` of one core.
     pub fn zones_too_slow_for(&self, round_work: Duration) -> Vec<Arc<str>> {
-        if self.iter().all(|worker| worker.answer_times.round_trip() < ROUND_TRIP_MIN) {
-            return Vec::new();
-        }
-        let zones = self.zones_by_round_trip();
-        let waits = zones.iter().scan(0, |cores, &(round_trip, more_cores, _)| {
-            *cores += more_cores;
-            Some(round_work / *cores + if round_trip < ROUND_TRIP_MIN { Duration::ZERO } else { round_trip })
+        let waits = self.zones.iter().scan(0, |cores, zone| {
+            *cores += zone.cores;
+            Some(round_work / *cores + zone.round_trip)
         });
         let best = (1..).zip(waits).reduce(|best, next| if next.1 <= best.1 { next } else { best });
         let used = best.map_or(0, |(zones, _)| zones);
-        zones.into_iter().skip(used).map(|(.., name)| name).collect()
+        self.zones[used..].iter().map(|zone| zone.name.clone()).collect()
     }
 
-    /// Each zone's median round trip, its live cores and its name, the nearest zone first.
-    fn zones_by_round_trip(&self) -> Vec<(Duration, u32, Arc<str>)> {
+    /// The zones, the nearest first, or none if no worker is slow to answer.
+    fn zones_by_round_trip(&self) -> Vec<Zone> {
+        if self.iter().all(|worker| worker.answer_times.round_trip().is_zero()) {
+            return Vec::new();
+        }
         let mut by_name = BTreeMap::<_, (Vec<Duration>, u32)>::new();
         for worker in self.live() {
             let (round_trips, cores) = by_name.entry(&worker.zone).or_default();
@@ -65,7 +83,7 @@ impl Workers {
         let mut zones = Vec::new();
         for (name, (mut round_trips, cores)) in by_name {
             round_trips.sort_unstable();
-            zones.push((round_trips[round_trips.len() / 2], cores, name.clone()));
+            zones.push(Zone { round_trip: round_trips[round_trips.len() * 2 / 3], cores, name: name.clone() });
         }
         zones.sort_unstable();
         zones

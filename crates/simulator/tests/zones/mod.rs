@@ -34,20 +34,20 @@ fn dead_and_slow<const N: usize>(fleet: Fleet, paths: [SlowPath; N]) -> (f64, [f
 }
 
 #[test]
-fn a_slow_zone_costs_at_most_two_seconds_more_than_a_dead_one_and_a_far_one_a_tenth() {
+fn a_far_zone_does_hardly_more_harm_than_a_dead_one() {
     let far = SlowPath { delay: seconds(0.6), ..SlowPath::SOUND };
     fleets().into_par_iter().for_each(|fleet| {
-        let (dead, slow) = dead_and_slow(fleet, [far, LOSSY, NARROW]);
-        let is_bounded = slow[0] < 1.1 * dead && slow.iter().all(|&slow| slow < dead + 2.0);
-        assert!(is_bounded, "{slow:?} s, and {dead} s with a dead zone");
+        let (dead, [slow]) = dead_and_slow(fleet, [far]);
+        assert!(slow < 1.1 * dead, "{slow} s, and {dead} s with a dead zone");
     });
 }
 
 #[test]
-#[should_panic(expected = "known issue: a bad path is not left out")]
 fn a_lossy_or_narrow_zone_does_hardly_more_harm_than_a_dead_one() {
-    let (dead, slow) = dead_and_slow(fleets()[1], [LOSSY, NARROW]);
-    assert!(slow.iter().all(|&slow| slow < 1.1 * dead), "known issue: a bad path is not left out");
+    fleets().into_par_iter().for_each(|fleet| {
+        let (dead, slow) = dead_and_slow(fleet, [LOSSY, NARROW]);
+        assert!(slow.iter().all(|&slow| slow < 1.1 * dead), "{slow:?} s, and {dead} s with a dead zone");
+    });
 }
 
 #[test]
