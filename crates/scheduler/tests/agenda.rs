@@ -82,7 +82,7 @@ fn free_cores_help_an_urgent_task_and_start_no_later_batch() {
 }
 
 #[test]
-fn in_a_crowded_fleet_an_urgent_task_keeps_only_two_cores_until_the_next_connection() {
+fn in_a_crowded_fleet_an_urgent_task_keeps_only_one_core_until_the_next_connection() {
     let mut agenda = common::agenda_with_cores(8, 0, 0..8);
     agenda.set_runs_max(common::set(), 16, &mut Vec::new());
     obey(&mut agenda, [Order::Batches(vec![JobId(1), JobId(2)]), assign(1, 0)]);
@@ -94,7 +94,7 @@ fn in_a_crowded_fleet_an_urgent_task_keeps_only_two_cores_until_the_next_connect
     obey(&mut agenda, (0..8).map(|slice| assign(2, slice)));
     assert!(!agenda.has_work());
     obey(&mut agenda, [Order::Crowded(true)]);
-    assert_eq!(std::iter::from_fn(|| agenda.next_work()).count(), 6);
+    assert_eq!(std::iter::from_fn(|| agenda.next_work()).count(), 7);
 }
 
 #[test]

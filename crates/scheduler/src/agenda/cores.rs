@@ -8,23 +8,17 @@ use super::Agenda;
 /// The place of a task's batch in the order, and whether no round is waiting for the task. Less is more urgent.
 pub(super) type Urgency = (usize, bool);
 
-/// In a crowded fleet, an urgent task keeps only this many cores from others. A task on eight wastes a third of them.
-const CROWDED_CORES_MAX: u32 = 2;
-
 impl<S> Agenda<S> {
     pub(super) fn has_free_core(&self) -> bool {
         self.running.len() < self.machine.cores as usize
     }
 
-    /// The cores that are left for new tasks of this urgency.
+    /// The cores that are left for new tasks of this urgency. In a crowded fleet no task keeps more than its own,
+    /// since help is wasteful: a task on eight cores loses a third of them.
     pub(super) fn cores_left_for(&self, urgency: Urgency) -> u32 {
         let taken = self.running.iter().map(|running| {
-            let place = self.place_of(running.job);
-            match self.is_crowded {
-                false if (place, !running.is_due) < urgency => running.cores_max,
-                true if place < urgency.0 && running.is_due => running.cores_max.min(CROWDED_CORES_MAX),
-                _ => 1,
-            }
+            let is_more_urgent = (self.place_of(running.job), !running.is_due) < urgency;
+            if is_more_urgent && !self.is_crowded { running.cores_max } else { 1 }
         });
         self.machine.cores.saturating_sub(taken.sum())
     }

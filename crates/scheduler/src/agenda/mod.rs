@@ -241,7 +241,7 @@ impl<S> Agenda<S> {
 
     /// The task that a compute thread should run now, if any. It must be given back to [`Agenda::finish`].
     pub fn next_work(&mut self) -> Option<Work<S>> {
-        let (index, NextTask { task, is_due }, cores) = self.next_start()?;
+        let (index, NextTask { task, is_due, .. }, cores) = self.next_start()?;
         let size = self.size_of(&self.runs[index]);
         if !self.runs[index].is_in_memory() {
             self.make_room(size);
@@ -475,7 +475,9 @@ impl<S> Agenda<S> {
                 }
             }
             if !runnable.is_empty() || self.expected == Some(job) {
-                runnable.sort_unstable_by_key(|&(room, index, next)| (!next.is_due, room, index));
+                runnable.sort_unstable_by_key(|&(room, index, next)| {
+                    (!next.is_due, room, next.rank(self.is_crowded), index)
+                });
                 return runnable.into_iter().map(|(_, index, next)| (index, next)).collect();
             }
             is_most_urgent = false;

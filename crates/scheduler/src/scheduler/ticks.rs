@@ -131,7 +131,8 @@ impl Scheduler {
     }
 
     pub(super) fn activity(&self) -> Activity {
-        let of_batches = self.queues.proving().map(|it| if it.is_open { Activity::Filling } else { Activity::Proving });
+        let of_sealed = if self.is_crowded { Activity::Crowded } else { Activity::Proving };
+        let of_batches = self.queues.proving().map(|it| if it.is_open { Activity::Filling } else { of_sealed });
         // An upload's byte budget counts from its start, even if no input is whole for a long time.
         of_batches
             .max()
