@@ -15,7 +15,7 @@ use tutti_ledger::etcd::Client;
 use tutti_ledger::etcd::messages::{MoveLeader, Status};
 
 use crate::peers::Peers;
-use crate::plan::Report;
+use crate::report::Report;
 use crate::upkeep::{Heir, find_heir};
 
 const STATUS_TIME_MAX: Duration = Duration::from_secs(1);
