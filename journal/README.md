@@ -70,11 +70,11 @@ Tutti cuts one Plonk circuit into *slices*, which *workers* prove and a *leader*
 | Scheduling | Because | The price |
 |---|---|---|
 | [Rollups share a fleet, earliest deadline first](queues.md) | one rollup leaves a large fleet idle most of the time | about 1,500 lines, and only one queue's caches are warm |
-| [A crowded fleet works for throughput, and small batches pass a large one](slowest-batches.md) | in the simulator, 15 of 16 queues then keep 10 s through the loss of a zone | the largest rollup waits up to 39 s |
+| [A crowded fleet works for throughput, and small batches pass a large one](slowest-batches.md) | in the simulator, 15 of 16 queues then keep 12 s through the loss of a zone | the largest rollup waits up to 38 s |
 | [A batch is proven while it fills](streaming.md) | two fifths of the work needs no challenge | a broken upload is sent again whole |
 | [Admission goes by measured speed](admission.md) | a saved batch must be proven, and a count of workers does not say whether it will be in time | only a proof measures that speed |
 | [Workers say which keys they hold, and the leader only adds to that](placement.md) | a saved placement is wrong whenever a disk is lost | a new leader first waits to hear from them |
-| [Every zone holds every key, six copies are enough, and a far zone is left out](zones.md) | it was luck whether a key survived a zone in enough places | a lossy zone can still cost more than a dead one |
+| [Every zone holds every key, six copies are enough, and a far, lossy or narrow zone is left out](zones.md) | it was luck whether a key survived a zone in enough places | a zone that has recovered stays out for up to seven probes |
 | [A new machine is promised its home slices, and fetches their keys first](new-machines.md) | a newcomer lacked its share of the work nine batches later | its first task ends a second later |
 | [A joined worker is forgotten once it has gone](leaving.md) | spot machines never return, and the dead counted as holders of keys | a notice just before a seal costs as much as a kill |
 | [One damped number, from whole proofs' core-seconds, tells an autoscaler the fleet's size](scaling-signal.md) | the earlier gauge was 0 with no workers, and under each new leader | a fleet that nobody grows has a longer backlog for five minutes |

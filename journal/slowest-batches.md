@@ -2,8 +2,8 @@
 
 *2027-01-08.*
 
-**A crowded fleet works for throughput, and small batches pass a large one. In the simulator, fifteen of sixteen queues then keep 10 s through the loss of the leader's zone, and nothing is refused.
-The largest rollup misses both aims, a p99 of 10 s and no wait over 22 s: it waits up to 39 s.** No real fleet has run this.
+**A crowded fleet works for throughput, and small batches pass a large one. In the simulator, fifteen of sixteen queues then keep 10 to 12 s through the loss of the leader's zone, and nothing is refused.
+The largest rollup misses both aims, a p99 of 10 s and no wait over 22 s: it waits up to 38 s.** The tables before [the last section](#where-the-core-seconds-go) are from before that section's changes.
 
 ## The run
 
@@ -48,7 +48,7 @@ Three fifths of a batch's work need its seal, which is 7.5 s for the four batche
 The zone's replies are lost with the leader, which adds up to 4 s for each slot that is in hand.
 
 **So these cores rule out 10 s for all queues. They do not rule out 22 s,** but that leaves under a tenth of them to waste. Once the zone is lost, about 97% of the cores are busy.
-The rest of the gap has three causes, none of them fixed:
+The rest of the gap has three causes:
 - The slow zone stretches the large batch's rounds, so two are in hand when the zone is lost. A quarter of each is done again.
 - A large batch takes 3 to 7% more core time than the least, and a small one up to a fifth more.
 - The small batches that pass cost the largest rollup 9 s.
@@ -83,3 +83,45 @@ In a fleet with several zones, each worker now gets up to three probes a proof t
 - **That admission caused the long waits.** An earlier run had 35 to 47 refusals. With [today's admission](scaling-signal.md) they were nearly gone, and the waits were as long.
 - **That open batches should count as a crowd too.** It gained nothing above the noise.
 - **That the slow zone should be left out for every batch.** Weighing its cores at a fifth changed nothing above the noise.
+
+## Where the core-seconds go
+
+Each step of each task was counted as useful, repeated, or lost to cores that help a task. One seed, on 33 machines, of which two zones have 176 cores:
+
+| Loss | Core-seconds | Seconds of two zones |
+|---|---|---|
+| The slow zone does useful work on about 30 of its 88 cores, for 24 s | 1,400 | 8 |
+| The lost zone's work is done again, since its replies went with the leader | 900 | 5 |
+| Cores help, or are idle, in the minute without the zone | 550 | 3 |
+
+So the first two causes are the largest, and both remain. Sending each reply on to a standby would save most of the second, and was not built.
+
+The worst wait on 33 machines, with two slots before the peak, as a mean of 8 seeds. Seeds differ by up to 14 s, so differences under 2 s are noise.
+
+| Turned on | The largest | The three | The twelve |
+|---|---|---|---|
+| nothing | 39.2 | 9.5 | 8.8 |
+| only one core for an urgent task, in place of two | 36.7 | 9.9 | 9.4 |
+| only no suspicion while the fleet is crowded | 37.3 | 9.2 | 8.4 |
+| only [the new rule for a slow zone](zones.md#a-lossy-or-narrow-path) | 38.6 | 9.4 | 8.7 |
+| those three | 37.5 | 10.7 | 10.1 |
+| **those three, and slices go through a round task by task** | **33.1** | 10.7 | 9.6 |
+| On 128 machines, 4 seeds: nothing | 40.5 | 11.1 | 10.4 |
+| On 128 machines, 4 seeds: **all four** | **36.3** | 11.5 | 10.5 |
+
+Task by task gained nothing alone (37.8 against 37.5, of 4 seeds). It is a trade, too: the small queues wait up to a second longer on average.
+With three slots before the peak, the one seed that was run on 128 machines gained nothing: 36.8 s against 36.1, and the others 11.5 s against 9.7.
+
+Setup picks smaller slices than this run has: 2,722 of 2^18 rows, and 804 and 304 of 2^16. With those shapes on 33 machines, the small queues waited at most 8.1 s in each of three variants, and the largest 30 to 41 s.
+
+| What failed | Result |
+|---|---|
+| Task by task in a calm fleet too | A lone full batch waits 5.06 s from its seal against 5.01, and with slices half as large 4.81 against 4.52. |
+| [Giving a slice to the holder with the least backlog](attempts/least-backlog.patch) | 2 s worse. |
+| [A small open batch passes a late large one](attempts/open-batches-pass.patch) | The largest waits 3 s longer, and the others no less. |
+| Early work on a third batch of the queue | No gain. |
+| Round trips in the forecasts | 39.7 s against 39.2. |
+| A crowded worker steals up to four slices at once | 2.6 s worse. |
+| Never leaving a zone out of a crowded fleet | No gain. |
+
+**Bytes.** We suspected that crowding makes workers send more. In this run, with a sound zone, they send 9.0 MB in all with crowding, and 9.1 MB without. The simulator leaves out short holds, which real workers have.

@@ -90,7 +90,7 @@ The presumed copies are fixed when the leader first hands out keys, and then onl
 
 Filled batches on 24 workers, as means of the second to fourth batch after the fault, of 4 seeds. A calm wait is 5.2 s, and with the zone dead 7.1 to 7.2.
 
-| The path to the zone | Before, s | **Left out by the shorter of the last two answers** | By the second longest of eight |
+| The path to the zone | Before, s | Left out by the shorter of the last two answers | By the second longest of eight |
 |---|---|---|---|
 | 50 ms each way | 5.4 | 5.5 | 5.5 |
 | 250 ms | 7.0 | 7.0 | 7.0 |
@@ -104,8 +104,20 @@ Giving such a zone fewer slices would not help, since each of the five rounds st
 
 That rule never saw a zone whose workers were always busy, since nothing probed them. [Samples](slowest-batches.md) now do.
 
-Eight answers were meant to catch loss and narrow paths too. They gained nothing, and would keep a zone out for longer after it recovers: [the patch](attempts/eight-answers.patch).
-So those two paths can still cost more than a dead zone: 8.5 and 8.7 s against 7.0 in the test's run.
+### A lossy or narrow path
+
+Such a path answers most probes at once, but a round has many messages and waits for the slowest. Neither rule above saw that: [the second one](attempts/eight-answers.patch) still asked for the median worker.
+Now a worker counts with the longest of eight answers, if two were slow, and a zone with the worst third of its workers. Means of 4 seeds before, and of 8 now:
+
+| Rule | Dead | 20% lost | 0.8 Mbit/s | 600 ms each way |
+|---|---|---|---|---|
+| The shorter of two, of the median worker | 6.55 | 7.57 | 8.11 | 6.72 |
+| The longest of eight, of the median worker (4 seeds) | 6.55 | 7.17 | 7.00 | 6.72 |
+| **The longest of eight, of the worst third** | 6.53 | **6.71** | **6.73** | 6.68 |
+| The same, with one slow answer enough | 6.53 | 6.68 | 6.75 | 6.68 |
+| The same as chosen, with round trips in the forecasts | 6.53 | 7.09 | 6.78 | 6.70 |
+
+The price is that a zone which has recovered stays out for up to seven more probes. An answer that took over 10 s clears the worker's record, so a healed partition does not pay that price.
 
 ## What the random draw found
 
