@@ -117,6 +117,7 @@ Tutti cuts one Plonk circuit into *slices*, which *workers* prove and a *leader*
 | [Real clusters are judged from outside](fault-harness.md) | the simulator has no sockets or disks, and shares its authors' blind spots | few faults, which cannot be replayed |
 | [Every disk is lost at once, on many small clusters](disk-trials.md) | the archive must give back all that clients were told, on real processes | disks in memory, and no S3, slow archive or power loss |
 | [The leader is measured against workers that sleep, and whose proofs still verify](hollow-workers.md) | no one host can be a fleet of thousands | those workers share the leader's host |
+| [The coordinators' idle load is left as it is](idle-load.md) | it hardly grows with queues or slices, and each poll bounds how late a fault is noticed | 88 transactions a second, and a tenth to a third of a core for each etcd member |
 | [The code is read as an attacker and a newcomer would read it](reviews.md) | tests refuse only the cheats that we thought of | it is still not an audit |
 | [A gain is timed against an old commit, in turns](baseline.md) | shared hosts vary by nearly two times | old programs must be run again |
 | [The kernels are compiled as smaller functions, and CI's steps overlap](build-time.md) | a first build took about 50 minutes of CPU | it still takes 39, against an aim of 25 |
