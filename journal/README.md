@@ -65,11 +65,12 @@ Tutti cuts one Plonk circuit into *slices*, which *workers* prove and a *leader*
 | [A slice keeps four columns, and all else is a cache](slice-memory.md) | one prover must fit any budget, and several circuits | recomputing when memory is short |
 | [A slice does less work, but shares no MSM with another](slice-speed.md) | a slice must be moved or blamed alone | a speed-up of 1.1 to 1.2 forgone |
 | [A worker's idle threads help its running tasks](many-cores.md) | cores stood idle at the end of each round | an MSM that eight threads share takes 4 to 10% more CPU |
+| [Small sets of keys stay warm beside the first](warm-sets.md) | their batches took a fifth more CPU | the first set has up to a third less room for shifted copies |
 | [With AVX2, shifted copies on BLS12-381 hold each coordinate as a pair](pairs.md) | a product of pairs takes fewer products of limbs | a second form of the field, with its own bounds |
 
 | Scheduling | Because | The price |
 |---|---|---|
-| [Rollups share a fleet, earliest deadline first](queues.md) | one rollup leaves a large fleet idle most of the time | about 1,500 lines, and only one queue's caches are warm |
+| [Rollups share a fleet, earliest deadline first](queues.md) | one rollup leaves a large fleet idle most of the time | about 1,500 lines, and only one large set of keys is warm |
 | [A crowded fleet works for throughput, and small batches pass a large one](slowest-batches.md) | in the simulator, 15 of 16 queues then keep 10 s through the loss of a zone | the largest rollup waits up to 39 s |
 | [A batch is proven while it fills](streaming.md) | two fifths of the work needs no challenge | a broken upload is sent again whole |
 | [Admission goes by measured speed](admission.md) | a saved batch must be proven, and a count of workers does not say whether it will be in time | only a proof measures that speed |

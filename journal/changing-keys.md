@@ -3,7 +3,7 @@
 *Begun on 2027-01-04, and last changed on 2027-01-05.*
 
 **The leader names the sets of keys in service, each batch names its set, and a worker keeps them all open.** So a new circuit, capacity or
-curve is only a queue whose next batch names another set. The price is that only one set is kept warm in a worker's memory, and a batch
+curve is only a queue whose next batch names another set. The price is that only one large set is kept warm in a worker's memory, and a batch
 of any other takes at least 3% longer.
 
 Below, *the real batch* is 40,000 payments in 2^30 rows, and a *term* is one coordinator's time as leader.
@@ -24,7 +24,7 @@ circuit: two chain ids and the random circuit gave identical keys from one cerem
 the curve, the rows, the count of slices and slice 0's key. Slice 0 stands for the setup since every set has it, however few
 slices are active. A worker can then list its keys before it has read any manifest, and its first inventory is complete.
 
-**Only one set is kept warm.** These are medians for one machine's share of the real batch, on one core with IFMA.
+**Only one set was kept warm,** until [small sets joined it](warm-sets.md). These are medians for one machine's share of the real batch, on one core with IFMA.
 
 | | 512 machines, BN254 | 512, BLS12-381 | 128, BN254 |
 |---|---|---|---|
