@@ -65,22 +65,24 @@ Tutti cuts one Plonk circuit into *slices*, which *workers* prove and a *leader*
 | [A slice keeps four columns, and all else is a cache](slice-memory.md) | one prover must fit any budget, and several circuits | recomputing when memory is short |
 | [A slice does less work, but shares no MSM with another](slice-speed.md) | a slice must be moved or blamed alone | a speed-up of 1.1 to 1.2 forgone |
 | [A worker's idle threads help its running tasks](many-cores.md) | cores stood idle at the end of each round | an MSM that eight threads share takes 4 to 10% more CPU |
+| [Small sets of keys stay warm beside the first](warm-sets.md) | their batches took a fifth more CPU | the first set has up to a third less room for shifted copies |
 | [With AVX2, shifted copies on BLS12-381 hold each coordinate as a pair](pairs.md) | a product of pairs takes fewer products of limbs | a second form of the field, with its own bounds |
 
 | Scheduling | Because | The price |
 |---|---|---|
-| [Rollups share a fleet, earliest deadline first](queues.md) | one rollup leaves a large fleet idle most of the time | about 1,500 lines, and only one queue's caches are warm |
-| [A crowded fleet works for throughput, and small batches pass a large one](slowest-batches.md) | in the simulator, 15 of 16 queues then keep 10 s through the loss of a zone | the largest rollup waits up to 39 s |
+| [A crowded fleet works for throughput, and small batches pass a large one](slowest-batches.md) | in the simulator, 15 of 16 queues then keep 12 s through the loss of a zone | the largest rollup waits up to 38 s |
+| [Rollups share a fleet, earliest deadline first](queues.md) | one rollup leaves a large fleet idle most of the time | about 1,500 lines, and only one large set of keys is warm |
 | [A batch is proven while it fills](streaming.md) | two fifths of the work needs no challenge | a broken upload is sent again whole |
 | [Admission goes by measured speed](admission.md) | a saved batch must be proven, and a count of workers does not say whether it will be in time | only a proof measures that speed |
 | [Workers say which keys they hold, and the leader only adds to that](placement.md) | a saved placement is wrong whenever a disk is lost | a new leader first waits to hear from them |
-| [Every zone holds every key, six copies are enough, and a far zone is left out](zones.md) | it was luck whether a key survived a zone in enough places | a lossy zone can still cost more than a dead one |
+| [Every zone holds every key, six copies are enough, and a far, lossy or narrow zone is left out](zones.md) | it was luck whether a key survived a zone in enough places | a zone that has recovered stays out for up to seven probes |
 | [A new machine is promised its home slices, and fetches their keys first](new-machines.md) | a newcomer lacked its share of the work nine batches later | its first task ends a second later |
 | [A joined worker is forgotten once it has gone](leaving.md) | spot machines never return, and the dead counted as holders of keys | a notice just before a seal costs as much as a kill |
 | [One damped number, from whole proofs' core-seconds, tells an autoscaler the fleet's size](scaling-signal.md) | the earlier gauge was 0 with no workers, and under each new leader | a fleet that nobody grows has a longer backlog for five minutes |
 | [A worker with many slices sends sums, and keeps the parts](grouped-replies.md) | a machine's bytes grew with its cores | a lost worker's unsent sums are computed again |
 | [Setup picks the size of a slice](shape.md) | the keys fix it for good, and nobody could guess it | a model to fit again when the prover changes |
 | [The verified proof decides who was wrong](wrong-replies.md) | of two workers that disagree, either may be | a batch with a wrong commitment takes twice as long |
+| [A batch that is set back twice has each reply confirmed](cross-checking.md) | a third replay passes the byte budget | twice the work for the rest of that batch |
 | [One state machine says whose fault a crash is](inquiry.md) | over twenty bugs came of that question, and its states had no names | it saves no lines, and two waits must stay |
 | [Keys change without a restart](changing-keys.md) | restarts made a proof of 0.4 s wait 12 s | workers keep several sets of keys open |
 | [A tick waits until the links have been read, and is followed by a rest](slow-ticks.md) | slow ticks crowded out reports, so sound workers looked dead | a busy leader finds a stopped worker later |
@@ -117,9 +119,10 @@ Tutti cuts one Plonk circuit into *slices*, which *workers* prove and a *leader*
 | [Real clusters are judged from outside](fault-harness.md) | the simulator has no sockets or disks, and shares its authors' blind spots | few faults, which cannot be replayed |
 | [Every disk is lost at once, on many small clusters](disk-trials.md) | the archive must give back all that clients were told, on real processes | disks in memory, and no S3, slow archive or power loss |
 | [The leader is measured against workers that sleep, and whose proofs still verify](hollow-workers.md) | no one host can be a fleet of thousands | those workers share the leader's host |
+| [The coordinators' idle load is left as it is](idle-load.md) | it hardly grows with queues or slices, and each poll bounds how late a fault is noticed | 88 transactions a second, and a tenth to a third of a core for each etcd member |
 | [The code is read as an attacker and a newcomer would read it](reviews.md) | tests refuse only the cheats that we thought of | it is still not an audit |
 | [A gain is timed against an old commit, in turns](baseline.md) | shared hosts vary by nearly two times | old programs must be run again |
-| [The kernels are compiled as smaller functions, and CI's steps overlap](build-time.md) | a first build took about 50 minutes of CPU | it still takes 39, against an aim of 25 |
+| [The kernels are compiled as smaller functions, and CI's steps overlap](build-time.md) | a first build took about 50 minutes of CPU | it still takes about 40, against an aim of 25 |
 
 ## Past runs
 

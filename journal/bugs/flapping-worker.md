@@ -22,8 +22,8 @@ The leader counts how often a worker abandons each run, and quarantines and name
 
 One that flaps can do so nine times again after each quarantine, and under each new leader.
 
-## What is left
+## A bad link is not the worker's fault
 
-An honest worker whose link breaks nine times in one batch is quarantined too, for 30 s. That keeps promise 101, and breaks the last words of promise 37.
-Both cannot be kept: a leader sees the very same events when a network ends a link as when a worker does. [The simulator](../simulator.md#110000-more-seeds) found it, and
-`an_honest_worker_whose_link_keeps_breaking_is_not_quarantined` is expected to fail.
+An honest worker whose link broke nine times in one batch was quarantined too, for 30 s, as [the simulator](../simulator.md#110000-more-seeds) found. A leader sees the very same events
+when a network ends a link as when a worker does. So it now blames nobody: the worker is suspended for 2 s, which doubles up to 30. The status names the worker, but the alert on quarantines
+no longer fires. The test is `an_honest_worker_whose_link_keeps_breaking_is_not_quarantined`.

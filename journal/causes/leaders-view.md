@@ -22,6 +22,7 @@ Wrong answers:
 Who gets in, and what they can do:
 
 - [A worker that kept sending inventories stopped the queue, and was not named](../bugs/flapping-worker.md)
+- [A sound worker was quarantined for a slice that it shared with a wrong sum](../bugs/sum-hid-an-author.md)
 
 Crashes and hangs:
 

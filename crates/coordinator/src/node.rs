@@ -50,6 +50,8 @@ pub(crate) struct Node {
     pub started: watch::Sender<bool>,
     /// This coordinator's own term, while it has one.
     pub leadership: watch::Sender<Option<Arc<Leader>>>,
+    /// The epoch of the leader that this coordinator has just seen in the seat, or has become.
+    pub epoch_seen: watch::Sender<u64>,
 
     // The rest is what `ledger_watch` last saw.
     pub contact: LedgerContact,
@@ -72,6 +74,10 @@ pub(crate) struct OtherCoordinator {
 
 impl OtherCoordinator {
     pub fn is_up(&self) -> bool {
+        self.is_running() && self.record.why_out_of_service.is_none()
+    }
+
+    pub fn is_running(&self) -> bool {
         self.heard_at.elapsed() < SILENCE_MAX
     }
 }
@@ -112,6 +118,7 @@ impl Node {
             public_scrapes: Scrapes::default(),
             started: watch::Sender::default(),
             leadership: watch::Sender::default(),
+            epoch_seen: watch::Sender::default(),
             contact: LedgerContact::new(!options.ledger.is_empty()),
             ledger_identity: watch::Sender::default(),
             ledger_members: Mutex::default(),
@@ -140,6 +147,8 @@ impl Node {
         loop {
             let mut takeover = Takeover::new(self.config.workers_min, self.config.workers_expected);
             let is_due = |leader: &LeaderRecord, beat: Beat| {
+                self.contact.note_poll();
+                self.epoch_seen.send_replace(leader.epoch);
                 let here = self.workers.counts(leader.epoch);
                 takeover.is_due(leader, beat.workers, here)
                     || slow_leaders.is_due(leader, beat, self.ledger.delay(), here.linked)
@@ -158,6 +167,7 @@ impl Node {
             info!(epoch = leader.term.epoch(), "leading");
             self.metrics.terms.inc();
             self.leadership.send_replace(Some(leader.clone()));
+            self.epoch_seen.send_replace(leader.term.epoch());
             let mut run = std::pin::pin!(leader.run());
             let gives_way = tokio::select! {
                 biased;
@@ -237,6 +247,7 @@ impl Node {
             workers_linked: self.workers.count.load(std::sync::atomic::Ordering::Relaxed),
             why_mark_is_unsaved: self.ledger.why_mark_is_unsaved(),
             at_ms: SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64,
+            why_out_of_service: self.ledger.archive_problem().filter(|_| !self.contact.is_working()),
             open_keys: self.keyring.open_sets(),
         }
     }

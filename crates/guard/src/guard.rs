@@ -19,10 +19,10 @@ use crate::detour::{self, Detour};
 use crate::disk::{self, Disk};
 use crate::inspection::Inspection;
 use crate::peers::{self, Peers};
-use crate::plan::{Order, Report, Request, Round, Scrubs, Start, State};
 use crate::process::{self, Birth, Etcd};
 use crate::recovery::Recovery;
 use crate::rejoin::Clearance;
+use crate::report::{Order, Report, Request, Round, Scrubs, Start, State};
 use crate::{Error, Options, admin, giving_way, promotion, quorum, rejoin, reread, upkeep};
 
 const POLL_PERIOD: Duration = Duration::from_millis(100);
@@ -428,6 +428,14 @@ impl Guard {
     async fn tend(&self, etcd: &mut Etcd) -> Result<Infallible, Error> {
         let Self { peers, me, copies, ledger, report, scrub_wanted, .. } = self;
         let inspection = Inspection { peers, me: *me, copies, ledger, report, scrub_wanted };
+        let giving_way = giving_way::GivingWay {
+            peers,
+            me: *me,
+            ledger,
+            dir: &self.options.data_dir,
+            report,
+            etcd: etcd.pausable(),
+        };
         tokio::select! {
             why = etcd.ended() => Err(why),
             flaw = inspection.run() => {
@@ -436,7 +444,7 @@ impl Guard {
                 Err(Error::Flaw(flaw))
             }
             never = self.bodies.keep_copying() => match never {},
-            never = giving_way::keep(peers, *me, ledger, &self.options.data_dir, report) => match never {},
+            never = giving_way.run() => match never {},
             never = upkeep::keep(peers, *me, self.options.quota_mib << 20) => match never {},
         }
     }

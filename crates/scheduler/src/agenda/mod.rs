@@ -241,7 +241,7 @@ impl<S> Agenda<S> {
 
     /// The task that a compute thread should run now, if any. It must be given back to [`Agenda::finish`].
     pub fn next_work(&mut self) -> Option<Work<S>> {
-        let (index, NextTask { task, is_due }, cores) = self.next_start()?;
+        let (index, NextTask { task, is_due, .. }, cores) = self.next_start()?;
         let size = self.size_of(&self.runs[index]);
         if !self.runs[index].is_in_memory() {
             self.make_room(size);
@@ -316,7 +316,7 @@ impl<S> Agenda<S> {
         self.troubled_sets.remove(&set);
         self.open_sets.insert(set, OpenSet { srs, tasks, runs_max });
         // A set that is opened again has a new prover, which is not warm.
-        self.prepared.take_if(|prepared| prepared.set == set);
+        self.prepared.take_if(|prepared| prepared.has(set));
         reports.push(Report::Ability(set, able(runs_max)));
     }
 
@@ -324,7 +324,7 @@ impl<S> Agenda<S> {
     pub fn set_runs_max(&mut self, set: KeySetId, runs_max: usize, reports: &mut Vec<Report>) {
         if let Some(open) = self.open_sets.get_mut(&set).filter(|open| open.runs_max != runs_max) {
             open.runs_max = runs_max;
-            self.prepared.take_if(|prepared| prepared.set == set);
+            self.prepared.take_if(|prepared| prepared.has(set));
             reports.push(Report::Ability(set, able(runs_max)));
         }
     }
@@ -475,7 +475,9 @@ impl<S> Agenda<S> {
                 }
             }
             if !runnable.is_empty() || self.expected == Some(job) {
-                runnable.sort_unstable_by_key(|&(room, index, next)| (!next.is_due, room, index));
+                runnable.sort_unstable_by_key(|&(room, index, next)| {
+                    (!next.is_due, room, next.rank(self.is_crowded), index)
+                });
                 return runnable.into_iter().map(|(_, index, next)| (index, next)).collect();
             }
             is_most_urgent = false;
