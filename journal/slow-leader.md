@@ -34,6 +34,31 @@ Three network namespaces on one host each had a coordinator, a member and a work
 
 What each handover gains by itself was not measured. We had expected 2 s to give way. Noticing takes 3 s, since each sample takes longer on a slow path. The bid must then pass through etcd's slow leader.
 
+## A path that is slow, lossy and narrow at once
+
+On 32 separate machines, the leaders' zone got 200 ms a round trip, 5% loss and 20 Mbit/s. A new leader took 20 s. The first handover of etcd's lead failed, and the next came 11 s later.
+
+| Cause | Change |
+|---|---|
+| The guard asked for an heir across the slow path, which took up to 6 s | The guard finds an heir every second, beforehand |
+| etcd hands over only to a member that catches up within 500 ms | After a failed handover the guard pauses its etcd for 2 s, so the others elect a leader. A restart would make the member copy the ledger again. |
+| Slow reads looked like an outage, after which a new leader waits 2 s for rollback checks | A standby's polls of the seat count as answers too |
+| Each forwarded upload read the seat ten times a second, through etcd's log | Those uploads share the standby's poll |
+| Uploads got 503 after waiting 3 s for a turn to read the ledger | An upload that has its room waits for its turn |
+| A sealed upload got no second copy while it moved, however slowly | The client sends one when its coordinator lags behind another |
+
+In a second run on separate machines, a new leader came after 3.6 s, and nothing was refused.
+
+On one host, the same fault was scaled down: three open uploads of 260 KB, and 2 Mbit/s for large packets. Each figure is one run's time to a new leader, in seconds.
+
+| | At a load of 86 to 124 | At a load of 430 to 465 |
+|---|---|---|
+| Before (`3f56a6ba`) | 5.4, 5.5, 10.0 | 9.5 |
+| With the heir found beforehand, probes cut off at 500 ms, and the client's change | 2.3, 5.3 | |
+| With all the changes | | 4.6, 9.1, 14.7 |
+
+The 5.3 s appear to include the wait for rollback checks. The run of 9.1 s had stalled before its fault began. In the run of 14.7 s the slow member still led after its first pause, and the second pause came 10 s later.
+Perhaps heartbeats that were queued on the path covered the first pause. What each change gains by itself was not measured.
 ## What does not make a leader give way
 
 - **5% of packets lost.** The probe takes whichever members answer first, so it seldom waits for a lost packet.
