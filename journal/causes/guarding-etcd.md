@@ -52,3 +52,4 @@ Other broken promises:
 
 - [A ledger member that restarts needs disk for two copies](../bugs/restart-needs-disk-for-two-copies.md)
 - [A member that was replaced during a save still counted as a copy of the body](../bugs/replaced-member-counted-for-a-body.md)
+- [A member that the majority needed paused itself](../bugs/a-needed-member-paused-itself.md)

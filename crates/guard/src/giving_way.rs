@@ -3,10 +3,13 @@
 //! Behind a slow network, asking the others who can take over takes seconds. So the leader's guard always has an heir in mind.
 
 use std::convert::Infallible;
+use std::future::ready;
 use std::io::Write;
 use std::path::Path;
 
-use futures::future::join;
+use futures::StreamExt;
+use futures::future::join3;
+use futures::stream::FuturesUnordered;
 use tokio::sync::watch;
 use tokio::time::{Duration, Instant, sleep};
 use tutti_ledger::Ledger;
@@ -42,12 +45,29 @@ pub struct GivingWay<'a> {
 
 /// The last heir that was found, and when.
 type LastHeir = watch::Sender<Option<(Heir, Instant)>>;
+/// When enough of the other members last answered to elect a leader without this one.
+type LastMajority = watch::Sender<Option<Instant>>;
 
 impl GivingWay<'_> {
     /// Keeps the report's delay up to date, and hands etcd's lead to a member that is far quicker.
     pub async fn run(&self) -> Infallible {
-        let last_heir = LastHeir::default();
-        join(self.keep_measuring(&last_heir), self.keep_finding_heirs(&last_heir)).await.0
+        let (heir, majority) = (LastHeir::default(), LastMajority::default());
+        join3(self.keep_measuring(&heir, &majority), self.keep_finding_heirs(&heir), self.keep_counting(&majority))
+            .await
+            .0
+    }
+
+    async fn keep_counting(&self, last_majority: &LastMajority) -> Infallible {
+        let votes = async |place: usize| {
+            let status = self.peers.etcd[place].call_to_its_end(Status {}, STEP_TIME_MAX).await;
+            status.is_ok_and(|status| !status.is_learner)
+        };
+        loop {
+            sleep(SEARCH_PERIOD).await;
+            if can_elect(self.peers.others(self.me).map(votes).collect()).await {
+                last_majority.send_replace(Some(Instant::now()));
+            }
+        }
     }
 
     async fn keep_finding_heirs(&self, last_heir: &LastHeir) -> Infallible {
@@ -59,7 +79,7 @@ impl GivingWay<'_> {
         }
     }
 
-    async fn keep_measuring(&self, last_heir: &LastHeir) -> Infallible {
+    async fn keep_measuring(&self, last_heir: &LastHeir, last_majority: &LastMajority) -> Infallible {
         let (mut samples, mut next_handover) = (DelaySamples::default(), Instant::now());
         loop {
             let mut leads = None;
@@ -87,7 +107,8 @@ impl GivingWay<'_> {
             };
             if let Some(heir) = heir {
                 tracing::warn!(?delay, "this member's network, disk or processor is slow, so another is asked to lead");
-                self.hand_over(heir, is_network_slow).await;
+                let others_can_elect = last_majority.borrow().is_some_and(|at| at.elapsed() < HEIR_AGE_MAX);
+                self.hand_over(heir, is_network_slow && others_can_elect).await;
                 next_handover = Instant::now() + HANDOVER_GAP_MIN;
             }
         }
@@ -95,9 +116,9 @@ impl GivingWay<'_> {
 
     /// etcd hands over only to a member that catches up within 500 ms, which none may do over a congested path. etcd has
     /// no other call that makes a leader step down.
-    async fn hand_over(&self, heir: Heir, is_network_slow: bool) {
+    async fn hand_over(&self, heir: Heir, may_pause: bool) {
         self.peers.etcd[self.me].call(MoveLeader { target_id: heir.id }, HANDOVER_TIME_MAX).await.ok();
-        if is_network_slow && self.leads().await == Some(true) {
+        if may_pause && self.leads().await == Some(true) {
             tracing::warn!(
                 "the network is too slow for a handover, so this member pauses while the others elect a leader"
             );
@@ -111,9 +132,30 @@ impl GivingWay<'_> {
     }
 }
 
+/// Whether the other members, each of which says if it votes, are a majority without this one. A pause would otherwise
+/// stop the ledger: journal/bugs/a-needed-member-paused-itself.md.
+async fn can_elect(others: FuturesUnordered<impl Future<Output = bool>>) -> bool {
+    let members = others.len() + 1;
+    let most = members / 2 + 1;
+    others.filter(|&votes| ready(votes)).take(most).count().await == most
+}
+
 /// The file has no name, so the folder does not change.
 async fn sync_a_byte(dir: &Path) -> bool {
     let dir = dir.to_owned();
     let sync = move || tempfile::tempfile_in(dir).and_then(|mut file| file.write_all(&[0]).and(file.sync_data()));
     matches!(tokio::task::spawn_blocking(sync).await, Ok(Ok(())))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn a_member_that_the_majority_needs_may_not_pause() {
+        for (others, voters, may_pause) in [(2, 2, true), (2, 1, false), (4, 3, true), (4, 2, false)] {
+            let answers = (0..others).map(|other| ready(other < voters)).collect();
+            assert_eq!(can_elect(answers).await, may_pause, "{voters} of {others} others vote");
+        }
+    }
 }
