@@ -1,7 +1,7 @@
 # Earlier checks of the promises
 
-**Cases that were aimed at one weakness found more bugs than runs with random faults did.** These are six checks of [the promises](../docs/promises.md),
-oldest first. [The latest](../harness/records/promises.md) has a page of its own. All were internal to the project, and none is an audit.
+**Cases that were aimed at one weakness found more bugs than runs with random faults did.** These are seven checks of [the promises](../docs/promises.md),
+oldest first. [Two more](../harness/records/promises.md), from just before the last, have a page of their own. All were internal to the project, and none is an audit.
 *Held* means that nothing broke the promise in the cases named, and not that nothing can.
 
 Every node was a process of its own, on one host of 32 cores that was crowded: its load was between 40 and 350 for the first commit, and
@@ -366,3 +366,35 @@ the connections that are still open. Four more cases showed known issues again.
 | not checked on this commit | 47, 50 | They need a fleet, and a second release |
 | | 74 | The two slow batches came at a cadence of 90 s, so no refusal was timed. An earlier check found that it held |
 | | 56, 63, 80, 98, 99, 101, 103 | No run, case or experiment was aimed at them. An earlier check found that they held, 98 and 99 in part |
+
+## On 200c47dc
+
+**Nothing was lost, and no answer about a batch was wrong. The alarm for a failed archive outlasted the fault.** The recorder, queues and faults are those of
+[a fleet that changes](../harness/records/promises.md#a-fleet-that-changes). This program had no cross-checking of replies yet. The host's load was about 20 for 9701, and up to 410 for 9703.
+
+| Seed | Seconds of faults | Coordinators | Requests | Batches | Proofs | Violations |
+|---|---|---|---|---|---|---|
+| 9701 | 130 | 1 | 4,287 | 273 | 206 | none |
+| | | 3 | 3,131 | 310 | 241 | none |
+| | | 5 | 3,181 | 319 | 256 | none |
+| 9703 | 130, then trials | 1 | 4,125 | 235 | 176 | **107** |
+| | | 3 | 3,072 | 268 | 224 | **107** |
+| | | 5 | 2,614 | 256 | 204 | **107** |
+| 9704 | 10, then trials | 1 | 408 | 47 | 40 | **107** |
+| | | 3 | 432 | 50 | 43 | none |
+| | | 5 | 376 | 49 | 44 | none |
+
+`tutti verify` took all 1,434 proofs, and the frozen verifier one for each key in each run. Seed 9702 ended at a mistake in the recorder.
+A *trial* has one fault, on a cluster that is otherwise calm.
+
+| Result | Promises | |
+|---|---|---|
+| **broken** | 22, 107 | The archive's folder was moved away and put back. `tutti_archive_behind` then stayed 1 for 120 s, with no batches. A lone coordinator kept the fault, in its status too, until the next batch. A replicated ledger caught up, but a read of a pruned outcome had called the archive damaged, which is the likely cause. In 9704 no such read failed, and its gauges fell within 1.2 s |
+| undecided | 41, under random faults | The outcomes' `bytes_per_slice_max` reached 8,957. That count may include other queues' replies and new connections. `bytes_per_worker_max` reached 63,781 |
+| held | 1–8, 10–19, 21, 23–25, 33, 34, 37, 43, 66, 113–115, 119, 134 | The runs. An id that was ahead got 409 after 5.0 s |
+| | 104–106, 108, 112 | In 9704 every node was killed just after a 202. Members got old disks, and all others empty ones. Everything was back within 5 s, and the archive kept no body. With no archive, a pruned outcome got 503 |
+| | 41, in trials | By the kernel's count in 9703, the busiest worker sent 20 to 26 KB for 36 to 45 slices, and at most 28.4 KB beside a straggler |
+| held on a small scale | 35, 151, 152 | In 9703, calm waits were 0.2 to 0.6 s. They stayed under 0.6 s with a frozen or crawling worker, and over four slots in which two workers left. Nothing was refused |
+| | 26, 139 | With the leader's zone dead, the batch in hand took at most 2.0 s, with no refusal |
+| | 157, 161 | The first status showed a dead member. Six batches that overlapped were charged 89 to 97% of the workers' CPU time |
+| not checked | 144, 150, 153–156, 158–160, and the rest | Only tests cover the new ones |
