@@ -126,6 +126,7 @@ Tutti cuts one Plonk circuit into *slices*, which *workers* prove and a *leader*
 ## Past runs
 
 - [Runs on whole fleets](fleet-runs.md), from version 0.1 on, with the targets that each missed. The hosts mattered as much as the code.
+- [Sixteen rollups on separate machines](slot-run.md), with a proof due in every slot.
 - [Earlier checks of the promises](promise-checks.md). Cases that were aimed at one weakness found more bugs than runs with random faults did.
 
 ## Bugs, by their cause
@@ -160,7 +161,7 @@ figures are compared with. A few more words recur here.
 
 - An *aim* or *target* is a figure that we set ourselves before the work. Each page says whether it was met.
 - A *guest* is a virtual machine, and a host's *load* is its load average. A *crawling* worker has been slowed on purpose.
-- In a table of options, the one in bold was chosen. A section headed *Rejected* describes a design that lost, or that has been replaced.
+- In a table of options, the one in bold was chosen. A section headed *Rejected* describes a design that lost, or that has been replaced. [attempts/](attempts) has the code of some, as patches.
 
 ## Adding to it
 

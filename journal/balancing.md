@@ -202,7 +202,7 @@ Ten of these were also tried at the load of 64, where the best gained 2% from th
 that what is left is the price of a move, since a speed that changes every few seconds cannot be forecast. Spare witnesses, built while a batch fills, would get some of it,
 but each copy costs 5% more CPU.
 
-The study did find one error, which cost no time that we could measure. The forecast charged a stand-in two MSMs for lacking the fifth powers' part of a slice that has none.
+These runs did find one error, which cost no time that we could measure. The forecast charged a stand-in two MSMs for lacking the fifth powers' part of a slice that has none.
 
 ## One large slice to a machine
 

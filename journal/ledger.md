@@ -18,7 +18,7 @@ outcomes must come in one order, however many coordinators think that they lead.
 
 ## The choice of engine
 
-From a study made before the code. Only etcd was run; the rest was read.
+We compared these before writing any code. Only etcd was run; the rest was read.
 
 | Option | Why not |
 |---|---|

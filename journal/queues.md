@@ -4,7 +4,7 @@
 
 **Each rollup has a queue with its own keys, ids and deadline. Every proof uses the whole fleet, the earliest deadline goes first,
 and each queue has a reservation of one urgent batch in each cadence.** So a small rollup gets a large fleet's wait, and a flood
-delays only its own queue. The price is about 1,500 lines, and about 6% more CPU for a queue whose circuit is not the warm one.
+delays only its own queue. The price is about 1,500 lines, and more CPU for a queue whose keys are too large to [stay warm](warm-sets.md) beside the first queue's.
 
 Below, a *term* is one coordinator's time as leader; the *combiner* is the leader's part of the prover, which adds up the replies;
 the *referee* is the simulator's checker; and the *cadence* is how often a batch is expected.
