@@ -5,16 +5,12 @@ queue's client went on sending. The leader changed nine times in 51 s, and uploa
 
 **Cause.** A leader that cannot open a queue's keys [gives way](leader-without-keys-kept-its-seat.md), without knowing whether a standby has them.
 
-**Fix.** If the key store has answered, the fault is that one queue's. The leader then gives way only while no other queue has an open upload or a saved batch,
-or [after a minute](unmounted-store-stopped-a-queue.md). If the store does not answer, it gives way at once, as before.
+**Fix.** Each coordinator's record lists the sets of keys that it has open, and the leader gives way only if a standby has the missing set.
 
-**Test.** `one_queues_missing_folder_does_not_change_the_leader_of_a_busy_one`, end to end.
+**Test.** `one_queues_missing_folder_does_not_change_the_leader_of_a_busy_one` and `one_queues_unreadable_folder_does_not_change_the_leader_of_a_busy_one`, end to end.
 
-**Cost.** While others are busy, a queue whose folder is missing is refused for that minute, even if a standby has a copy. An upload that begins just as an idle leader gives way
-can still be delayed.
-
-**Still open.** A folder that gives a read error looks like a store that is down, so the seat still goes round if no running coordinator has a copy
-(`one_queues_unreadable_folder_does_not_change_the_leader_of_a_busy_one`, which is expected to fail). The cure is for each coordinator's record to list its open keys,
-which changes a stored format. Never to give way would be worse: an outage of the store would then stop a queue whose keys the standbys have.
+**Rejected.** The first fix guessed from the kind of error. If the key store had answered, the leader gave way only while the other queues were idle, or
+[after a minute](unmounted-store-stopped-a-queue.md). So the queue was refused for that minute even if a standby had a copy. And a folder that gave a read error looked like a store that was down,
+so the seat still went round. Never to give way would be worse: an outage of the store would then stop a queue whose keys the standbys have.
 
 **Found by** testing the fix for a leader that lacked one queue's keys.
