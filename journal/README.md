@@ -93,7 +93,7 @@ Tutti cuts one Plonk circuit into *slices*, which *workers* prove and a *leader*
 |---|---|---|
 | [Bodies are checked files on the members, and not values in etcd](bodies.md) | large bodies shared etcd's log and quota with small, urgent writes | the guards must copy, check and delete bodies themselves |
 | [A standby takes over after 1.2 s without a heartbeat, or sooner if the leader is plainly dead](failover.md) | a wrong takeover costs only time, but a crowded host must not cause them | a paused leader costs the full 1.2 s |
-| [A slow leader gives way to a far quicker one](slow-leader.md) | a slow zone kept its heartbeats going, and every save and round crossed its path | constant probes, and a zone that only loses packets goes unnoticed |
+| [A slow leader gives way to a far quicker one](slow-leader.md) | a slow zone kept its heartbeats going, and every save and round crossed its path | constant probes, and a leader whose zone only loses packets stays |
 | [A ledger that goes back further than its archive can mend is halted](rollback.md) | an id must never be given out twice | a sync for each change, and a restore by hand |
 | [Each member checks its own copy](damaged-copies.md) | one flipped bit could spread to every disk | slower restarts |
 | [A learner is stopped while it is promoted](promotion.md) | it then confirms no write before it can lead, and serves at once | one more start of etcd in each rejoin |

@@ -34,6 +34,20 @@ Three network namespaces on one host each had a coordinator, a member and a work
 
 What each handover gains by itself was not measured. We had expected 2 s to give way. Noticing takes 3 s, since each sample takes longer on a slow path. The bid must then pass through etcd's slow leader.
 
+## On separate machines
+
+On [a quarter of the fleet](slot-run.md), the leader's zone was given a round trip of 200 ms, 5% loss each way, and 20 Mbit/s for each node. The next leader came only after 20 s, and 31 uploads were refused in that run.
+etcd gives a handover up unless the heir catches up within 500 ms. The first handover failed, and the next came 11 s later. Four things changed:
+
+- **The guard of etcd's leader always has an heir in mind.** Asking the other members took up to 6 s over that path.
+- **If a handover fails on a slow network, the guard pauses its etcd for 2 s,** and the others elect a leader. etcd has no other call that makes a leader step down.
+- **A new leader waits 2 s for the other coordinators' high-water marks only after a silent ledger,** and no longer after a slow one.
+- **An upload that has its room waits for its turn to read the ledger,** where it used to be refused.
+
+In a second run, the next leader came 3.6 s after the slowdown, and nothing was refused. Each figure is of one run, and what each change gains by itself was not measured.
+
+The client also sends a sealed batch to another coordinator as soon as its own lags. Before, a body of 36 MB waited 4.4 s for a coordinator that was cut off, and for as long as it kept moving into a slow zone.
+
 ## What does not make a leader give way
 
 - **5% of packets lost.** The probe takes whichever members answer first, so it seldom waits for a lost packet.

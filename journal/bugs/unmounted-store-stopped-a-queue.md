@@ -11,4 +11,6 @@ At first it did so only once an hour. A test then got the seat back to that coor
 
 **Tests.** `a_leader_whose_folder_stays_missing_gives_way_though_another_queue_is_busy`, end to end, and `busy_queues_are_interrupted_a_minute_into_each_term_and_then_ever_more_rarely`.
 
-**Cost.** If no coordinator has the keys, the leader changes once a minute at first, and in the end once an hour for each coordinator, for as long as that queue's client keeps sending. That is in the README's known issues.
+**Cost.** If no coordinator has the keys, the leader changes once a minute at first, and in the end once an hour for each coordinator, for as long as that queue's client keeps sending.
+
+**Since then,** the leader [gives way only if a standby has the keys open](missing-folder-sent-the-seat-round.md), which needs no minute's wait and has no such cost.
