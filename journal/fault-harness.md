@@ -3,7 +3,7 @@
 *Begun on 2027-01-04, and last changed on 2027-01-05.*
 
 **A harness breaks real processes, disks and networks under load, records all that clients send and get back, and then checks the
-record against each promise. Its author had not read the code.** That covers what [the simulator](simulator.md) cannot. The price
+record against each promise. The harness was written without reading the code.** That covers what [the simulator](simulator.md) cannot. The price
 is few faults an hour, none of which can be replayed exactly, and a harness that has itself been wrong five times.
 
 Below, the *combiner* is the leader's part of the prover, which adds up the replies, and P1 to P8 are [the

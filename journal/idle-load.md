@@ -44,7 +44,7 @@ The floor's callers are reckoned from their periods in the code, and add up to t
 Three things come on top of the floor:
 
 - **An open upload that a standby forwards read the seat ten times a second.** As many open uploads as one queue admits added 37 transactions a second
-  through a standby, and 2 at the leader. One for each of sixteen queues would double etcd's load. This is the one poll worth removing, since the standby reads the seat anyway.
+  through a standby, and 2 at the leader. One for each of sixteen queues would double etcd's load. That poll is now gone: such uploads share the standby's own poll of the seat. The count was not repeated afterwards.
 - A standby at which any client waits reads the progress 20 times a second in place of 4. One read serves all queues.
 - A scrub reads all history, about 0.6 MB/s from each member after five minutes. Its rests hold it to a twentieth of the time.
 

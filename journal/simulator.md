@@ -103,7 +103,7 @@ each is now a test. None lost a batch or gave a wrong proof. All 200,000 pass at
 | `40006466`, `41012383 --mayhem` | the cluster never became whole again | A client whose acknowledgement was lost sent its batch again, after the last outcome. That earned a liar a quarantine of 960 s, which the referee's deadline did not allow for. | The referee was wrong. It now counts from that quarantine's start. |
 | `51003348 --mayhem` | a worker wrote 4,648 bytes for no slice | Cut off for 93 s, it then answered the orders of a batch that had ended meanwhile. The referee charged those bytes to the next batch. | The referee was wrong. Late bytes now count against their own batch. |
 
-Someone else checked both changes to the referee, found each a little too loose, and tightened it (d02613a). They then planted
+A second reading found both changes to the referee a little too loose, and we tightened each (d02613a). We then planted
 bugs, and ran each on 3,000 seeds. Three in quarantine were caught on exactly the same seeds as before. Six that send too much
 were caught at least as often: a late report of 5 KB on 671 seeds, against 221.
 
