@@ -143,4 +143,4 @@ process, and a key that is lost and found. With each, no batch of three was prov
 The count is for each run, since a sound worker whose disk is damaged loses many keys, once each. It is cleared when a batch ends,
 so that workers which are killed by one bad batch after another are not held out. The quarantine does not double: a restart
 cannot end it, so a worker that has been mended would wait for all of it. The price is that a flapping worker can cost nine
-flaps again every 30 s, and at each change of leader.
+flaps again every 30 s, and at each change of leader. That quarantine has since become [a suspension](bugs/flapping-worker.md).

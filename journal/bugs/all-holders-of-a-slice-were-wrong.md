@@ -36,4 +36,4 @@ The protocol has a new order, `Restart`. A quarantined worker makes new connecti
 its key restarts some sound workers, and with few workers takes some seconds longer to step aside.
 
 **One part stays open.** A replay with new challenges needs the later rounds' replies again, from sound workers too, which [takes
-them past P4's budget](replays-pass-the-byte-budget.md). `wrong_replies_take_no_worker_past_its_byte_budget`, in the simulator, is expected to fail.
+them past P4's budget](replays-pass-the-byte-budget.md). [Cross-checking](../cross-checking.md) now prevents most of that.

@@ -1,6 +1,6 @@
 # Wrong replies take sound workers past their byte budget
 
-**This is not fixed, and cannot be in general.**
+**[Cross-checking](../cross-checking.md) fixes this wherever a second sound worker can be had.** No fix holds in general.
 
 ## How it showed
 
@@ -37,11 +37,11 @@ replaying would keep P4 and break P1, which matters more.
 
 What is bounded is [the replays for each wrong worker](all-holders-of-a-slice-were-wrong.md), and the bytes for each replay.
 The simulator allows eight for each. In `replay 8310461 --rollups` one wrong worker of three caused nine, over four failed tries, in a run with several
-queues and other faults. We did not trace why it got a fourth try, and tried no fix: `one_wrong_worker_causes_at_most_eight_replays` is expected to fail.
+queues and other faults. With one copy of each key, the wrong worker was given its slices again.
 
 ## Test
 
-In `simulator/tests/recovery.rs`, `wrong_replies_take_no_worker_past_its_byte_budget` is expected to fail.
+In `simulator/tests/recovery.rs`, `wrong_replies_take_no_worker_past_its_byte_budget` passes, as does `one_wrong_worker_causes_at_most_eight_replays` in `chaos.rs`.
 `one_wrong_worker_takes_no_other_past_its_byte_budget` and `a_proof_that_stalls_for_a_quarter_of_an_hour_keeps_to_the_byte_budget` pass.
 
 **Found by** the simulator, once a check that had been waived was put back.

@@ -82,6 +82,7 @@ impl Scheduler {
         self.make_way_for_twins();
         self.forget_departed();
         self.weigh_crashes();
+        self.review_unconfirmed_replies();
         self.end_long_tries();
 
         let has_startup_advanced = self.advance_startup();
