@@ -108,4 +108,4 @@ It would also leave no reply for a single slice: a refused sum, a new leader's d
 
 A wrong commitment changes every later challenge. So each replay makes every slice send `[z_i]`, `p_i` and its values again, whatever the grouping. With one slice that is
 at least 704 bytes on BN254, so five workers that go wrong in turn take a sound one past 4 KiB. Only catching them before a challenge is drawn would bound that, as by having two workers compute
-every reply of a batch that has failed twice. That is not built, and [the known issue](../docs/known-issues.md) stays open.
+every reply of a batch that has failed twice. [Cross-checking](cross-checking.md) has since done that.

@@ -142,7 +142,7 @@ None lost a batch or gave a wrong proof.
 
 | `tutti-simulator replay …` | What it said | The cause | What changed |
 |---|---|---|---|
-| `7002146 --mayhem --crashing-checks`, `7517641 --streams` | a worker is in quarantine but never lied | The only worker's link broke nine times in one batch, so the leader took it to flap. | Now [a suspension](bugs/flapping-worker.md#what-is-left). We tried a referee that allows it, but that was less strict, so these seeds still fail. |
+| `7002146 --mayhem --crashing-checks`, `7517641 --streams` | a worker is in quarantine but never lied | The only worker's link broke nine times in one batch, so the leader took it to flap. | Now [a suspension](bugs/flapping-worker.md#a-bad-link-is-not-the-workers-fault). We tried a referee that allows it, but that was less strict, so these seeds still fail. |
 | `7207880 --rollups` | a batch is stuck | A late report hid a run that a crash had dropped. | [The inputs are sent again.](bugs/late-report-hid-a-dropped-run.md) |
 | `7518290 --streams` | a leader holds too many batches | A queue was removed and added again during a save. | [That save keeps its place.](bugs/returning-queue-passed-its-backlog.md) |
 

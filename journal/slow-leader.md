@@ -34,20 +34,31 @@ Three network namespaces on one host each had a coordinator, a member and a work
 
 What each handover gains by itself was not measured. We had expected 2 s to give way. Noticing takes 3 s, since each sample takes longer on a slow path. The bid must then pass through etcd's slow leader.
 
-## On separate machines
+## A path that is slow, lossy and narrow at once
 
-On [a quarter of the fleet](slot-run.md), the leader's zone was given a round trip of 200 ms, 5% loss each way, and 20 Mbit/s for each node. The next leader came only after 20 s, and 31 uploads were refused in that run.
-etcd gives a handover up unless the heir catches up within 500 ms. The first handover failed, and the next came 11 s later. Four things changed:
+On 32 separate machines, the leaders' zone got 200 ms a round trip, 5% loss and 20 Mbit/s. A new leader took 20 s. The first handover of etcd's lead failed, and the next came 11 s later.
 
-- **The guard of etcd's leader always has an heir in mind.** Asking the other members took up to 6 s over that path.
-- **If a handover fails on a slow network, the guard pauses its etcd for 2 s,** and the others elect a leader. etcd has no other call that makes a leader step down.
-- **A new leader waits 2 s for the other coordinators' high-water marks only after a silent ledger,** and no longer after a slow one.
-- **An upload that has its room waits for its turn to read the ledger,** where it used to be refused.
+| Cause | Change |
+|---|---|
+| The guard asked for an heir across the slow path, which took up to 6 s | The guard finds an heir every second, beforehand |
+| etcd hands over only to a member that catches up within 500 ms | After a failed handover the guard pauses its etcd for 2 s, so the others elect a leader. A restart would make the member copy the ledger again. |
+| Slow reads looked like an outage, after which a new leader waits 2 s for rollback checks | A standby's polls of the seat count as answers too |
+| Each forwarded upload read the seat ten times a second, through etcd's log | Those uploads share the standby's poll |
+| Uploads got 503 after waiting 3 s for a turn to read the ledger | An upload that has its room waits for its turn |
+| A sealed upload got no second copy while it moved, however slowly | The client sends one when its coordinator lags behind another |
 
-In a second run, the next leader came 3.6 s after the slowdown, and nothing was refused. Each figure is of one run, and what each change gains by itself was not measured.
+In a second run on separate machines, a new leader came after 3.6 s, and nothing was refused.
 
-The client also sends a sealed batch to another coordinator as soon as its own lags. Before, a body of 36 MB waited 4.4 s for a coordinator that was cut off, and for as long as it kept moving into a slow zone.
+On one host, the same fault was scaled down: three open uploads of 260 KB, and 2 Mbit/s for large packets. Each figure is one run's time to a new leader, in seconds.
 
+| | At a load of 86 to 124 | At a load of 430 to 465 |
+|---|---|---|
+| Before (`3f56a6ba`) | 5.4, 5.5, 10.0 | 9.5 |
+| With the heir found beforehand, probes cut off at 500 ms, and the client's change | 2.3, 5.3 | |
+| With all the changes | | 4.6, 9.1, 14.7 |
+
+The 5.3 s appear to include the wait for rollback checks. The run of 9.1 s had stalled before its fault began. In the run of 14.7 s the slow member still led after its first pause, and the second pause came 10 s later.
+Perhaps heartbeats that were queued on the path covered the first pause. What each change gains by itself was not measured.
 ## What does not make a leader give way
 
 - **5% of packets lost.** The probe takes whichever members answer first, so it seldom waits for a lost packet.
