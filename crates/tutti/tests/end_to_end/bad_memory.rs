@@ -304,10 +304,26 @@ async fn a_bad_bit_in_the_leaders_key_is_not_published_with_a_failure() {
 
 #[tokio::test]
 async fn a_coordinator_with_a_bad_bit_in_its_limits_for_uploads_restarts() {
-    let seconds = 0x7654_3217_u64;
-    let cluster = Cluster::start(&format!("{TINY} --workers 1 --coordinator-flag=--upload-time-max={seconds}")).await;
-    let leader = flip_in_leader(&cluster, &seconds.to_ne_bytes()).await;
+    let mib = 0x7654_3217_u64;
+    let cluster = Cluster::start(&format!("{TINY} --workers 1 --coordinator-flag=--batch-max={mib}")).await;
+    let leader = flip_in_leader(&cluster, &(mib << 20).to_ne_bytes()).await;
     eventually("it restarts", async || cluster.log(&leader).contains("its limits for uploads")).await;
+    cluster.prove(1).await;
+}
+
+/// A leader's scheduler holds this limit too, and its own check may restart the leader first. A standby has no scheduler.
+#[tokio::test]
+async fn a_standby_with_a_bad_bit_in_its_time_limit_for_uploads_restarts() {
+    let seconds = 0x7654_3217_u64;
+    let limit = format!("--coordinator-flag=--upload-time-max={seconds}");
+    let cluster = Cluster::start(&format!("{TINY} --workers 1 --coordinators 3 {limit}")).await;
+    let coordinators = cluster.names("coordinator");
+    eventually("all have started", async || coordinators.iter().all(|name| cluster.log(name).contains("serving")))
+        .await;
+    // Two of these are standbys, whichever leads.
+    coordinators.iter().for_each(|name| flip_in(&cluster, name, &seconds.to_ne_bytes()));
+    let has_noticed = |name: &String| cluster.log(name).contains("its limits for uploads");
+    eventually("a standby restarts", async || coordinators.iter().any(has_noticed)).await;
     cluster.prove(1).await;
 }
 
