@@ -204,6 +204,22 @@ fn a_long_wait_in_which_keys_move_takes_no_worker_past_its_byte_budget() {
     }
 }
 
+/// A worker connects just before a batch ends, and reports over 130 keys, one at a time.
+#[test]
+#[should_panic(expected = "bytes for 0 slices")]
+fn a_worker_that_joins_and_fetches_many_keys_stays_in_its_byte_budget() {
+    assert_eq!(run(&Scenario::churn(90_101_778)).err(), None);
+}
+
+/// A slice's reply is in, and the leader still moves that task from a slow worker to another.
+#[test]
+#[should_panic(expected = "is asked for again")]
+fn no_stand_in_is_asked_for_a_reply_that_the_leader_has() {
+    for scenario in [Scenario::zones(90_003_316), Scenario::streams(90_300_128).in_groups()] {
+        assert_eq!(run(&scenario).err(), None);
+    }
+}
+
 /// A slice fails whose commitments came in a wrong worker's sums, and whose other replies all came from a sound one.
 #[test]
 fn a_sound_worker_is_not_blamed_for_a_slice_that_it_shared_with_a_wrong_sum() {
