@@ -70,6 +70,20 @@ async fn the_log_is_trimmed_and_a_restore_reads_no_old_outcome() {
 }
 
 #[tokio::test(start_paused = true)]
+#[should_panic(expected = "known issue: a mended fault is still named")]
+async fn outcomes_that_are_put_back_are_no_longer_called_missing() {
+    let site = Site::new(Kind::Replicated);
+    let (ledger, term) = site.start().await;
+    run(&term, 1..=200).await;
+    let path = site.paths_in("outcomes/").remove(0);
+    let segment = site.objects.all().remove(&path).unwrap();
+    assert!(ledger.outcome(QUEUE, 1).await.is_err() && ledger.archive_problem().is_some());
+    site.objects.all().insert(path, segment);
+    sleep(LONG).await;
+    assert!(ledger.archive_problem().is_none(), "known issue: a mended fault is still named");
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_body_and_its_seed_leave_the_archive_with_the_outcome() {
     let site = Site::new(Kind::Lone);
     let (_, term) = site.start().await;
