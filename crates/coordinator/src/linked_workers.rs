@@ -37,6 +37,8 @@ pub(crate) struct Link {
     replaced: CancellationToken,
     /// The epoch of the leader that the worker says it follows.
     pub led_in: Option<u64>,
+    /// Whether the worker has ever named a leader on this link. A worker tells of any conflict before it does so.
+    pub has_named_leader: bool,
     pub conflict: Option<LedgerConflict>,
 }
 
@@ -60,7 +62,13 @@ impl LinkedWorkers {
     pub fn add<'a>(&'a self, worker: &'a str, certificate_expires: OffsetDateTime) -> Entry<'a> {
         let number = self.links_made.fetch_add(1, Relaxed);
         let replaced = CancellationToken::new();
-        let link = Link { certificate_expires, replaced: replaced.clone(), led_in: None, conflict: None };
+        let link = Link {
+            certificate_expires,
+            replaced: replaced.clone(),
+            led_in: None,
+            has_named_leader: false,
+            conflict: None,
+        };
         let mut by_name = self.by_name.lock();
         let links = by_name.entry(worker.to_owned()).or_default();
         links.insert(number, link);
@@ -102,9 +110,12 @@ impl LinkedWorkers {
     }
 
     /// Why no worker serves this coordinator's ledger, if some are linked and none does. One that does is enough, so
-    /// that no worker's word can silence a coordinator that others serve.
+    /// that no worker's word can silence a coordinator that others serve. A link that has yet to speak counts for neither.
     pub fn why_unserved(&self) -> Option<String> {
-        let serves = |link: &Link| matches!(link.conflict, None | Some(LedgerConflict::Ignores(_)));
+        let serves = |link: &Link| match &link.conflict {
+            None => link.has_named_leader,
+            Some(conflict) => matches!(conflict, LedgerConflict::Ignores(_)),
+        };
         let is_served = self.by_name.lock().values().flat_map(BTreeMap::values).any(serves);
         if is_served { None } else { self.ledger_conflicts().into_iter().next() }
     }
@@ -179,6 +190,8 @@ mod tests {
         assert_eq!(table.why_unserved(), None);
         let [objector, server] = ["a", "b"].map(|name| table.add(name, OffsetDateTime::UNIX_EPOCH));
         objector.update(|link| link.conflict = Some(LedgerConflict::Serves("\x1bthere".into())));
+        assert!(table.why_unserved().is_some(), "a worker that has only just linked may object too");
+        server.update(|link| link.has_named_leader = true);
         assert_eq!((table.why_unserved(), table.ledger_conflicts().len()), (None, 1));
         drop(server);
         assert!(table.why_unserved().unwrap().contains("the ledger at there"));

@@ -141,7 +141,7 @@ async fn serve_worker(node: &Node, hello: &Hello, link: Link, admission: &Admiss
                         Some(report) => reports.push(report),
                         None => return Err(Error::Refused("a report names a tag that was never sent".into())),
                     },
-                    Up::LedIn(epoch) => entry.update(|link| link.led_in = epoch),
+                    Up::LedIn(epoch) => entry.update(|link| (link.led_in, link.has_named_leader) = (epoch, true)),
                     Up::LedgerConflict(conflict) => entry.update(|link| link.conflict = conflict),
                     Up::Follows(epoch) => {
                         drop(following.take());
