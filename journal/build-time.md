@@ -1,8 +1,8 @@
 # The time to build and to test
 
 *2027-01-08.* A first build took about 50 minutes of CPU, and the kernels alone took 194 of its 244 s. `.ci/run` took 1,330 s on
-32 cores. The aims were 25 minutes of CPU, and 12 minutes. **The first aim is missed, at 39 on a busy host.** **So is the second, at 914 s** from a fresh clone, with one other process running.
-The builds take the first 448 s of that, the tests that only compute 108 s, the end-to-end tests 157 s, and the other daemons' tests 186 s. The suite has not been run on two cores since these changes.
+32 cores. The aims were 25 minutes of CPU, and 12 minutes. **The first aim is missed, at about 40 on a busy host.** **So is the second, at 814 s** from a fresh clone, on a host that was mostly quiet.
+The builds and the tests that only compute take the first 415 s of that, the end-to-end tests 126 s, and the other daemons' tests most of the rest. The suite has not been run on two cores since these changes.
 `cargo xtask test` and `cargo xtask lint` now end with a table of their steps' times.
 
 ## The kernels

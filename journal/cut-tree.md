@@ -45,7 +45,7 @@ Each cell has three runs' processor time, at a load of about 140.
 
 The cut adds no hashing to the packer's seal: the last note only looks up at most 512 branches' roots. But the packer still hashes each section up to the root, which only keys with no cut need.
 That is the price of a batch that suits any key. A circuit also has five templates and not three, so a worker that holds every kind of slice has more to cache.
-The wait from the seal has not been measured on a fleet.
+[A later run](slot-run.md) has the wait from the seal on a fleet.
 
 ## The options
 ### Which entries a batch carries

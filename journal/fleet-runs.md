@@ -10,12 +10,13 @@ of their own. [bench/results](../bench/results/README.md) lists the raw results,
 - The *balanced time* is a batch's work divided by the fleet's cores: the wait if no core were ever idle.
 - **Compare figures only within a section.** The machines were virtual, and the same batch cost up to twice as much CPU on crowded
   hosts as on quiet ones.
-- **Every run here on separate machines is older than the code.** None has [the fixes](README.md#bugs-by-their-cause) that followed `2e39fbd`.
+- **Every run here on separate machines is older than the code.** Only the first has [the fixes](README.md#bugs-by-their-cause) that followed `2e39fbd`.
 - A figure *at the load of* a fleet is scaled: fewer machines ran, each with the share that it would have there.
 - The commits between `12fda12` and `2e39fbd` were not kept. `458704e`, `d855619`, `c080a9f` and `6af424d` were among them.
 
 | Section | The code had | Machines |
 |---|---|---|
+| [On 64 machines of eight cores](#on-64-machines-of-eight-cores) | no cut, no sizes, and bodies in etcd | 64 |
 | [What the fixes cost](#what-the-fixes-cost) | the fixes for lost data and wrong answers | 1 |
 | [With blobs and a faster prover](#with-blobs-and-a-faster-prover) | a faster MSM and witness, smaller reports, and a milder rule for refusals | 32 |
 | [With queues and open batches](#with-queues-and-open-batches) | several rollups, proving while a batch fills, and a leaner prover | 32 |
@@ -23,6 +24,45 @@ of their own. [bench/results](../bench/results/README.md) lists the raw results,
 | [On quiet hosts](#on-quiet-hosts) | eight copies of each key, and a faster MSM | 64 to 128 |
 | [With work stealing](#with-work-stealing) | several small slices on each machine | 64 to 512 |
 | [The first real batch](#the-first-real-batch), and [version 0.1 on one host](#version-01-on-one-host) | one large slice on each machine | 1 to 512 |
+
+## On 64 machines of eight cores
+
+| | |
+|---|---|
+| Commit | `0ae5b47` |
+| Workers | 64 virtual machines, each with 8 AMD EPYC cores (AVX-512 IFMA) and 32 GiB, in three zones 2 ms apart |
+| Coordinators | one in each zone, with 4 cores and a ledger member, and with `--cadence 12 --deadline 12` |
+| Batches | 40,000 fresh payments, or 30 MB, on BN254, under test keys. The benchmark verified all 50 proofs |
+| Shape | 3,556 slices of 2^18 rows, except in the first row below. A worker took 25 GiB of memory |
+| Each batch | [64-hosts/0ae5b47.txt](../bench/results/64-hosts/0ae5b47.txt) |
+
+The run's exact command lines were not kept. To repeat the run, start a fleet as in [bench/hosts](../bench/hosts/README.md), with keys from
+`--curve bn254 --payments 40000 --rows-log2 18`. Then run `tutti bench --url A,B,C --token-file FILE --keys STORE` with the flags of a row.
+Today's program gives those keys a cut, and 2,193 slices.
+
+| Batches | Flags | Result | Most bytes from a worker, for a proof |
+|---|---|---|---|
+| Calm, in the shape that `setup` picks for this fleet: 890 slices of 2^20 rows | `--batches 4 --warmups 0` | waits of 11.4 to 12.3 s | 21,705 |
+| Calm | `--batches 4 --warmups 0` | waits of **10.7 to 11.9 s** | 79,886 |
+| Calm, and filled over 12 s | `--batches 3 --fill-time 12 --fill 100` | **7.8 to 7.9 s** from the seal | 98,899 |
+| Seven sent at once | `--batches 7 --every 0` | a proof every 10.0 s | 112,122 |
+| One every 12 s, with the faults below | `--batches 32 --every 12` | median wait 11.2 s, worst **29.7 s**; none refused | 192,966 |
+
+| The fault | The worst wait that followed |
+|---|---|
+| A worker loses power | 10.7 s |
+| A worker is paused for 10 s | 10.8 s |
+| The leader loses power | 12.8 s |
+| Six workers are cut off for 36 s | 11.6 s |
+| The leader's zone, with 21 workers, is cut off for 60 s | 29.7 s |
+
+- **Two zones could not keep a cadence of 12 s.** Their proofs came 14.0 to 14.7 s apart, so a backlog grew. The worst wait came just after the third zone returned.
+- A calm batch took 4,750 to 4,920 s of CPU. Its wait was 1.15 to 1.23 times the *balanced time*, which is the wait if no core were ever idle.
+- A queue's batches are saved one after another, and the seven took about 1.9 s each.
+- The cluster was ready 103 s after its start.
+- The status asked for 124 such workers to keep the cadence, which these 64 kept.
+
+The same batch has cost nearly twice as much CPU on crowded hosts as on quiet ones. So [time your own machines](../docs/benchmark.md#sizing-a-fleet).
 
 ## What the fixes cost
 

@@ -398,3 +398,8 @@ A *trial* has one fault, on a cluster that is otherwise calm.
 | | 26, 139 | With the leader's zone dead, the batch in hand took at most 2.0 s, with no refusal |
 | | 157, 161 | The first status showed a dead member. Six batches that overlapped were charged 89 to 97% of the workers' CPU time |
 | not checked | 144, 150, 153–156, 158–160, and the rest | Only tests cover the new ones |
+
+Seed 9711 repeated the whole check on `64489687`, with 1, 3 and 5 coordinators: 741 batches and 600 proofs. Only 107 was broken, in the same way, and that is now [a known issue](../docs/known-issues.md).
+
+The suite then met an older race. A coordinator that no worker serves must give no id, but counted a worker that had linked and not yet spoken as serving. For those milliseconds the coordinator accepted a batch.
+A link now counts as serving only once its worker has named a leader, which a worker does after telling of any conflict.

@@ -329,3 +329,19 @@ may claim, or on how long something may last. Each says which. Two that were not
 
 **Planning had no bound.** With the numbers switched off one by one, a run on a crowded host never ended. A plan now
   makes at most as many moves as there are missing replies.
+
+## 200,000 new seeds with zones, churn and an archive
+
+*At `9479e111`.* Four failed, and are known issues. None of those four is a lost batch, a wrong proof or a stall, though a run ends at its first violation.
+
+| Draw | First seed | Seeds | Failures |
+|---|---|---|---|
+| `--zones` | 90000000 | 25,000 | `90003316`: a reply that the leader has is asked for again |
+| `--churn` | 90100000 | 25,000 | `90101778`: a new worker's reports of keys pass the byte budget |
+| `--churn --groups` | 90200000 | 15,000 | none |
+| `--streams --groups` | 90300000 | 15,000 | `90300128`: as the first |
+| `--rollups` | 90400000 | 15,000 | none |
+| `--disasters` | 90500000 | 35,000 | none |
+| `--mayhem --groups` | 90600000 | 15,000 | none |
+| `--mayhem --crashing-checks` | 90700000 | 15,000 | `90705276`: as the first, whose cause we have not found |
+| plain | 90800000 | 40,000 | none |
