@@ -18,6 +18,7 @@
 
 mod bodies;
 mod compare;
+mod found;
 mod import;
 mod log;
 pub mod objects;
@@ -25,6 +26,8 @@ mod outcomes;
 mod shelf;
 mod skip;
 mod state;
+mod upkeep;
+mod verdict;
 mod watch;
 
 use std::io;
@@ -33,13 +36,16 @@ use std::time::Duration;
 
 pub(crate) use bodies::{BodyName, Offered, Parts};
 use bytes::Bytes;
-pub(crate) use compare::{FIRST_SLOT_PENDING, Freshness, Verdict};
+pub(crate) use compare::{FIRST_SLOT_PENDING, Freshness};
+pub(crate) use found::Found;
 pub(crate) use log::{Content, Entry, Tail};
 pub(crate) use outcomes::SEGMENT_IDS;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 pub(crate) use shelf::Shelf;
 use tokio::time::timeout;
+pub(crate) use upkeep::Chore;
+pub(crate) use verdict::Verdict;
 
 use self::objects::Objects;
 use crate::schema::{decode, encode};

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 
 use super::state::without_seeds;
-use super::{Archive, Fault, append_checksum, hex, missing, within};
+use super::{Archive, Chore, Fault, append_checksum, hex, missing, within};
 use crate::schema;
 use crate::store::{Key, only};
 use crate::{BatchId, Error, Ledger};
@@ -75,10 +75,9 @@ impl Ledger {
             Err(fault) => Err(fault),
         };
         // No audit reads all the old outcomes, so the status has only a reader's word.
-        let mut known = archive.watch.known();
         match &found {
-            Ok(_) => _ = known.lost_segment.take_if(|(lost, _)| *lost == path),
-            Err(fault @ Fault::Damaged(_)) => known.lost_segment = Some((path, fault.clone())),
+            Ok(_) => archive.note(Chore::Segment(path), None),
+            Err(fault @ Fault::Damaged(_)) => archive.note(Chore::Segment(path), Some(fault.clone())),
             Err(_) => {}
         }
         found.map_err(|fault| archive.error(fault))

@@ -16,7 +16,7 @@ use serde::de::DeserializeOwned;
 use tokio::time::Instant;
 use tutti_protocol::LedgerId;
 
-use super::{Archive, Fault, verify_checksum, within};
+use super::{Archive, Fault, Found, within};
 
 const TOP_PREFIX: &str = "ledger-";
 /// A large write gets more time, at this rate.
@@ -104,7 +104,12 @@ impl Shelf {
 
     /// An object that [`super::append_checksum`] has made, if there is one.
     pub(super) async fn get<T: DeserializeOwned>(&self, path: &str) -> Result<Option<T>, Fault> {
-        self.get_bytes(path).await?.map(|object| verify_checksum(path, &object)).transpose()
+        self.find(path).await?.unless_damaged()
+    }
+
+    /// The same, for a caller that must tell damage from a read that failed.
+    pub(crate) async fn find<T: DeserializeOwned>(&self, path: &str) -> Result<Found<T>, Fault> {
+        Ok(Found::open(path, self.get_bytes(path).await?))
     }
 
     pub(super) async fn get_bytes(&self, path: &str) -> Result<Option<Bytes>, Fault> {

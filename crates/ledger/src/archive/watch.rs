@@ -37,8 +37,8 @@ pub struct Known {
     pub write_fault: Option<Fault>,
     /// What the last comparison found wrong with the archive.
     pub compare_fault: Option<Fault>,
-    /// The last file of old outcomes that a reader found damaged or missing, until it is read whole.
-    pub lost_segment: Option<(String, Fault)>,
+    /// What this process's work in the background has found wrong.
+    pub upkeep: super::upkeep::Faults,
     /// Until when the archive is refused for having failed the test of its conditional writes.
     pub refused_until: Option<Instant>,
     /// When a lone coordinator last found changes in the archive that another had made since it began to lead.

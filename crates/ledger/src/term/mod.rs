@@ -2,14 +2,16 @@
 //!
 //! [`Term`] is the handle. `writer` makes one durable change at a time, from the copy in `head`, and `accept`, `outcomes` and `queues` each make
 //! one kind of change with it. `arriving` sends bodies ahead, `uploads` keeps count of them, and `sweep` deletes those that belong to no batch.
-//! `archiving`, `archived_bodies` and `archive_upkeep` keep the archive.
+//! `archiving`, `export`, `archived_bodies`, `archive_upkeep` and `audit` keep the archive.
 
 mod accept;
 mod archive_upkeep;
 mod archived_bodies;
 mod archiving;
 mod arriving;
+mod audit;
 mod conditions;
+mod export;
 mod head;
 mod outcomes;
 mod queues;
