@@ -90,7 +90,7 @@ async fn check_history(ledger: &Ledger) {
     let [(_, id, waiting)] = *saved(&term) else { panic!("one batch waits") };
     assert_eq!(ledger.body(QUEUE, id).await, Ok(Some(batch(id, 150, None).body)));
     assert_eq!((id, waiting.link, waiting.cancel), (3, Some(LINK), Cancel::Confirmed));
-    assert_eq!(waiting.seed, batch(3, 150, None).seed);
+    assert_eq!(waiting.seed, Some(batch(3, 150, None).seed));
     assert_eq!(ledger.outcome(QUEUE, 1).await, Err(Error::Pruned(1)));
     assert_eq!(ledger.outcome(QUEUE, 2).await, Ok(Some("two".into())));
     assert_eq!(ledger.revoked().await, Ok(["w".into()].into()));

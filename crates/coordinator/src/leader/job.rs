@@ -109,11 +109,12 @@ impl Loaded {
         ledger: &Ledger,
         keys: Arc<OpenKeys>,
         (queue, id, record): (&str, BatchId, &Batch),
+        seed: Seed,
         afresh: bool,
     ) -> anyhow::Result<Arc<Self>> {
         let body = ledger.body(queue, id).await?.context("another leader has published it")?;
         let batch = keys.splitters.split_saved(body.clone(), afresh).await?;
-        let loaded = Loaded::new(keys, batch, body, record.digest, record.seed);
+        let loaded = Loaded::new(keys, batch, body, record.digest, seed);
         loaded.start_second_split();
         Ok(loaded)
     }

@@ -51,7 +51,7 @@ impl TermContext {
         };
         let sets = self.ledger.queue(&queue).await.ok()?.sets;
         let keys = self.keyring.open_soon(&sets[record.key_set]).await.ok()?;
-        let loaded = Loaded::read(&self.ledger, keys, (&queue, id, &record), false).await.ok()?;
+        let loaded = Loaded::read(&self.ledger, keys, (&queue, id, &record), record.seed?, false).await.ok()?;
         info!(%queue, batch = id, "read ahead");
         Some(Read { record, loaded, _room: room })
     }

@@ -11,7 +11,7 @@ use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
 use tokio::sync::RwLock;
 
-use super::{CALLS_IN_FLIGHT, Fault, Shelf, append_checksum, hex, missing};
+use super::{CALLS_IN_FLIGHT, Fault, Found, Shelf, append_checksum, hex, missing};
 use crate::{Batch, Digest, QueueName, Seed};
 
 const FOLDER: &str = "bodies";
@@ -25,7 +25,8 @@ pub struct BodyName {
 
 #[derive(Serialize, Deserialize)]
 struct List {
-    seed: Seed,
+    #[serde(with = "crate::schema::zeros_for_none")]
+    seed: Option<Seed>,
     parts: Vec<Digest>,
 }
 
@@ -84,7 +85,14 @@ impl Parts {
             hashed.push((crate::digest(&part), part));
             tokio::task::yield_now().await; // The store's copy is being written by the same task.
         }
-        let list = List { seed: batch.seed, parts: hashed.iter().map(|&(digest, _)| digest).collect() };
+        let seed = match batch.seed {
+            None => match self.archive.seed(&self.name.queue, batch).await? {
+                Found::Sound(only_copy) => Some(only_copy),
+                Found::Absent | Found::Damaged(_) => None,
+            },
+            seed => seed,
+        };
+        let list = List { seed, parts: hashed.iter().map(|&(digest, _)| digest).collect() };
         let path = self.name.list_path(batch.digest);
         let write_list = async {
             let _writing = self.deleting.read().await;
@@ -155,7 +163,7 @@ impl BodyName {
 
 impl Shelf {
     /// A waiting batch's seed, and its body, checked against its digest.
-    pub(crate) async fn body(&self, queue: &str, batch: &Batch) -> Result<(Seed, Bytes), Fault> {
+    pub(crate) async fn body(&self, queue: &str, batch: &Batch) -> Result<(Option<Seed>, Bytes), Fault> {
         let name = BodyName::of(queue, batch);
         let path = name.list_path(batch.digest);
         let List { seed, parts } = self.get(&path).await?.ok_or_else(|| missing(&path))?;
@@ -167,6 +175,15 @@ impl Shelf {
         let body = parts.concat();
         let damaged = || Fault::Damaged(format!("a part of {path} does not match its digest"));
         (crate::digest(&body) == batch.digest).then(|| (seed, body.into())).ok_or_else(damaged)
+    }
+
+    /// A waiting batch's seed alone.
+    pub(crate) async fn seed(&self, queue: &str, batch: &Batch) -> Result<Found<Seed>, Fault> {
+        Ok(match self.find::<List>(&BodyName::of(queue, batch).list_path(batch.digest)).await? {
+            Found::Sound(list) => list.seed.map_or(Found::Absent, Found::Sound),
+            Found::Absent => Found::Absent,
+            Found::Damaged(what) => Found::Damaged(what),
+        })
     }
 
     /// Every name that has an object.

@@ -222,7 +222,7 @@ impl Ledger {
             // The batch keeps its id, and has no body: it can get no proof, and waits for a cancel.
             Err(fault @ Fault::Damaged(_)) if is_still_last().await => {
                 tracing::error!("{}", archive.describe(&fault));
-                record.chunks = 0; // Its seed is lost, so a copy of the body that turns up must not be proven.
+                record.chunks = 0;
             }
             Err(fault) => return Err(archive.error(fault)),
         }

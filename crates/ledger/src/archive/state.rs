@@ -13,14 +13,12 @@ use futures::{StreamExt, stream};
 use super::{CALLS_IN_FLIGHT, Content, Entry, Fault, Shelf, append_checksum, hex, missing, number_in};
 use crate::schema::{self, BINDING, FORMAT, RESTORE, RESTORED_FROM, REVISION, Record, decode, encode};
 use crate::store::{Key, MemoryStore, Transaction, only};
-use crate::{BatchId, Digest, Error, Ledger, Options, QueueName, Seed};
+use crate::{BatchId, Digest, Error, Ledger, Options, QueueName};
 
 const STATES: &str = "states";
 const CHECKPOINTS: &str = "checkpoints";
 /// The single keys of a state. An import writes them last.
 pub const SINGLE_KEYS: [&str; 5] = [BINDING, FORMAT, RESTORE, RESTORED_FROM, REVISION];
-/// What a batch's record has in the archive. The real seed lies with the body, and is deleted with it.
-const NO_SEED: Seed = Seed::insecure([0; 32]);
 
 type Entries = Vec<(Key, Bytes)>;
 
@@ -168,7 +166,7 @@ pub fn without_seeds(mut entries: Entries) -> Result<Entries, Error> {
         schema::verify_checksum(key, value)?;
         if schema::batches().contains(key) {
             let mut record: Record = decode(key, value)?;
-            record.batch.seed = NO_SEED;
+            record.batch.seed = None; // The seed lies with the body, and is deleted with it.
             *value = encode(&record);
         }
     }

@@ -84,7 +84,7 @@ impl NewBatch {
             link: self.link,
             cancel: crate::Cancel::None,
             key_set: self.key_set,
-            seed: self.seed,
+            seed: Some(self.seed),
         }
     }
 }

@@ -15,6 +15,7 @@ mod export;
 mod head;
 mod outcomes;
 mod queues;
+mod seeds;
 mod sweep;
 mod uploads;
 mod writer;
@@ -35,7 +36,9 @@ use writer::Writer;
 
 use crate::campaign::BEAT_PERIOD;
 use crate::schema::{LOAD, SEAT, Seat, encode};
-use crate::{BatchId, Change, Error, Ledger, LoadRecord, QueueChange, QueueName, QueueRecord, StateTransition};
+use crate::{
+    Batch, BatchId, Change, Error, Ledger, LoadRecord, QueueChange, QueueName, QueueRecord, Seed, StateTransition,
+};
 
 /// The right to write, until it is [lost](Term::lost). Dropping the last clone ends it, as a crash would.
 ///
@@ -188,6 +191,16 @@ impl Term {
     pub async fn correct_link(&self, queue: &str, id: BatchId, link: StateTransition) -> Result<bool, Error> {
         let queue = QueueName::from(queue);
         self.run(|writer| async move { writer.correct_link(&queue, id, link).await }).await
+    }
+
+    /// The seed to prove a waiting batch with. If its record has none, the record gets the one that lies with the archive's
+    /// copy of the body. If no copy of the seed is left, it gets a new one.
+    pub async fn seed_of(&self, queue: &str, id: BatchId, record: &Batch) -> Result<Seed, Error> {
+        if let Some(seed) = record.seed {
+            return Ok(seed);
+        }
+        let queue = QueueName::from(queue);
+        self.run(|writer| async move { writer.restore_seed(&queue, id).await }).await
     }
 
     /// Deletes the queue's outcomes up to `last`, but never those that its settings keep, nor its latest, nor the last

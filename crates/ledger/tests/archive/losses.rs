@@ -113,7 +113,9 @@ async fn a_crash_between_any_two_writes_loses_nothing_that_anyone_was_told() {
                 "after {writes} writes"
             );
             let sent = numbered(1);
-            assert!(now.waiting.iter().all(|(it, body)| it.seed == sent.seed && *body == Some(sent.body.clone())));
+            assert!(
+                now.waiting.iter().all(|(it, body)| it.seed == Some(sent.seed) && *body == Some(sent.body.clone()))
+            );
             assert!(matches!(term.accept(sent).await, Ok(Accepted::New(1) | Accepted::Repeat(1))));
             prove(&term, 1, proof(1)).await.unwrap();
             assert_eq!(site.restored().await, view(&ledger).await);

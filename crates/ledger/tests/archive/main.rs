@@ -8,3 +8,4 @@ mod limits;
 mod losses;
 mod objects;
 mod rig;
+mod seeds;

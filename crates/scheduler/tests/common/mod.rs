@@ -95,7 +95,7 @@ pub fn all_inputs(job: JobId, inputs: Vec<Bytes>) -> Event {
 
 /// The ledger's record of a batch.
 pub fn record(job: JobId) -> Batch {
-    let (digest, seed) = ([0; 32], Seed::insecure([0; 32]));
+    let (digest, seed) = ([0; 32], Some(Seed::insecure([1; 32])));
     Batch {
         job: job.0,
         digest,

@@ -174,7 +174,7 @@ impl World<'_> {
             sealed_at_ms: self.now.as_millis() as u64,
             link: statement.link.map(|(_, link)| link),
             key_set,
-            seed: Seed::insecure([0; 32]),
+            seed: Seed::insecure([1; 32]),
         };
         let term = self.leading(index).term.clone();
         let last_known = self.referee.known(statement.queue).last_accepted;

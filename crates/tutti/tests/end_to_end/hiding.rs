@@ -66,7 +66,10 @@ async fn rounds_that_run_ahead_of_a_save_give_only_the_proof_of_the_saved_seed()
                 record.is_some()
             })
             .await;
-            assert_eq!(proof, prove_alone(&cluster, id, &body, record.unwrap().seed, &mut Secrets::default()).await.1);
+            assert_eq!(
+                proof,
+                prove_alone(&cluster, id, &body, record.unwrap().seed.unwrap(), &mut Secrets::default()).await.1
+            );
             has_run_ahead
         })
         .await;
@@ -105,7 +108,7 @@ async fn proofs_depend_on_their_seeds_alone_and_no_secret_gets_out() {
 
     let mut seeds = Vec::new();
     for id in 1..=last_id {
-        let seed = ledger.batch("default", id).await.unwrap().unwrap().seed;
+        let seed = ledger.batch("default", id).await.unwrap().unwrap().seed.unwrap();
         assert!(!seeds.contains(&seed), "each batch has a seed of its own");
         seeds.push(seed);
         let (public_inputs, proof) = prove_alone(&cluster, id, &cluster.generate(id), seed, &mut secrets).await;
