@@ -83,7 +83,8 @@ use std::time::Duration;
 use anyhow::Context;
 use tracing::{error, info};
 use tutti_keys::{Catalog, KeySet, KeyStore};
-use tutti_ledger::Ledger;
+use tutti_ledger::objects::Folder;
+use tutti_ledger::{Archive, Ledger};
 use tutti_net::{Acceptor, Connector};
 
 pub use crate::archive::{check_archive_apart, open_archive};
@@ -129,6 +130,8 @@ pub async fn run(options: Options, catalog: Arc<dyn Catalog>) -> anyhow::Result<
     start_watchdog(node.clone())?;
     let mut campaign = tokio::spawn(node.clone().campaign());
     tokio::spawn(finish_starting(node.clone()));
+    let ledger = node.ledger.clone();
+    tokio::spawn(tutti_net::keep_running("keeps the pruned outcomes", move || ledger.clone().keep_pruned_outcomes()));
     tokio::select! {
         Err(error) = serve_clients => return Err(error),
         ended = &mut campaign => {
@@ -206,13 +209,20 @@ fn check_mark_file(path: &Path) -> anyhow::Result<()> {
     }
 }
 
+fn with_second_copies(archive: Archive, options: &Options) -> Archive {
+    let folder = options.data_dir.join("pruned-outcomes");
+    archive.with_second_copies(Arc::new(Folder::new(folder.clone())), &folder.display().to_string())
+}
+
 fn open_ledger(options: &Options) -> anyhow::Result<Ledger> {
     let ledger = match options.ledger.is_empty() {
         true => Ledger::embedded(&options.data_dir)?,
         false => Ledger::etcd(&options.ledger, &options.credentials)?,
     };
     Ok(match &options.archive {
-        Some(location) => ledger.awaiting_declaration().with_archive(open_archive(location)?),
+        Some(location) => {
+            ledger.awaiting_declaration().with_archive(with_second_copies(open_archive(location)?, options))
+        }
         None => ledger.awaiting_declaration(),
     })
 }

@@ -4,11 +4,12 @@
 //! reader can tell an outcome that was pruned from one that is lost. Idempotency keys stay: a repeated request must
 //! never get a second id, however late it comes. They are only [packed](crate::requests).
 
+use std::collections::BTreeSet;
 use std::ops::RangeInclusive;
 
 use serde::{Deserialize, Serialize};
 
-use crate::archive::SEGMENT_IDS;
+use crate::archive::{SEGMENT_IDS, SegmentName};
 use crate::schema::{self, encode};
 use crate::store::{Transaction, only};
 use crate::{BatchId, Error, Ledger};
@@ -72,11 +73,20 @@ impl Ledger {
         loop {
             let end = (copied / SEGMENT_IDS + 1) * SEGMENT_IDS;
             if end > last || end > pruned + STEP_IDS_MAX {
-                return Ok(copied);
+                break;
             }
-            self.archive_outcomes(archive, queue, (copied + 1, end)).await?;
+            self.archive_outcomes(archive, queue, copied + 1..=end).await?;
             copied = end;
         }
+        if copied > pruned {
+            // A pruning deletes from id 0, and a recovery may have left outcomes there that their segments lack.
+            let left = self.read_all(schema::outcome(queue, 1)..schema::outcome(queue, pruned + 1)).await?;
+            let segments = left.iter().map(|(key, _)| Ok(SegmentName::of(queue, schema::id_in(key)?)));
+            for segment in segments.collect::<Result<BTreeSet<_>, Error>>()? {
+                self.archive_outcomes(archive, queue, segment.ids()).await?;
+            }
+        }
+        Ok(copied)
     }
 
     /// The next step in pruning the ids up to `last`, which must have their outcomes and be

@@ -84,7 +84,8 @@ coordinators:
   serviceAnnotations: {}
   resources:
     requests: { cpu: 4, memory: 8Gi }
-  # For the high-water mark, by which a ledger that has gone back is noticed.
+  # For the high-water mark, by which a ledger that has gone back is noticed, and the second copies of old outcomes.
+  # Those take 4 kB for each batch, and up to half of the disk: 1Gi holds about 130,000 (docs/archive.md).
   disk: { size: 1Gi, storageClass: "" }
   # As for the workers. Here web identity takes the place of archive.secret too.
   serviceAccountName: ""

@@ -10,7 +10,8 @@
 //! states/SLOT.DIGEST         a whole state, when the log has missed some  `state`
 //! checkpoints/SLOT           the state at that slot, so that the log before it can go
 //! bodies/QUEUE.JOB.DIGEST    a waiting batch's parts, and its seed        `bodies`
-//! outcomes/QUEUE.SEGMENT     outcomes that are pruned from the store      `outcomes`
+//! outcomes/QUEUE.SEGMENT     outcomes that are pruned from the store      `segment`, `outcomes`
+//! set-aside/NAME             a file of outcomes that was replaced by one that may lack some
 //! ```
 //!
 //! `compare` decides which of the store and the archive is behind, at every read. `import` brings the store forward, and
@@ -18,11 +19,15 @@
 
 mod bodies;
 mod compare;
+mod differences;
 mod found;
 mod import;
 mod log;
 pub mod objects;
 mod outcomes;
+mod scrub;
+mod second_copies;
+mod segment;
 mod shelf;
 mod skip;
 mod state;
@@ -37,9 +42,10 @@ use std::time::Duration;
 pub(crate) use bodies::{BodyName, Offered, Parts};
 use bytes::Bytes;
 pub(crate) use compare::{FIRST_SLOT_PENDING, Freshness};
+pub(crate) use differences::Differences;
 pub(crate) use found::Found;
 pub(crate) use log::{Content, Entry, Tail};
-pub(crate) use outcomes::SEGMENT_IDS;
+pub(crate) use segment::{SEGMENT_IDS, SegmentName};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 pub(crate) use shelf::Shelf;
@@ -64,6 +70,8 @@ pub struct Archive {
     /// As the operator named it.
     location: String,
     lost_outcome: fn(BatchId) -> Bytes,
+    /// See [`Archive::with_second_copies`].
+    second_copies: Option<Arc<Archive>>,
     /// Whether the ledger has a majority of its own, and so serves on while the archive fails.
     pub(crate) is_dispensable: bool,
     pub(crate) watch: watch::Watch,
@@ -98,12 +106,21 @@ pub(crate) enum Fault {
     NoConditionalWrites,
     #[error("has been written by another coordinator meanwhile")]
     Overtaken,
+    #[error("may have the only copy of {which}, since {why}")]
+    OnlyCopy { which: String, why: String },
 }
 
 impl Archive {
     /// An archive in `objects`, which messages call `location`. `lost_outcome` is as in [`crate::Ledger::restore`].
     pub fn new(objects: Arc<dyn Objects>, location: &str, lost_outcome: fn(BatchId) -> Bytes) -> Self {
-        Self { objects, location: location.into(), lost_outcome, is_dispensable: false, watch: watch::Watch::default() }
+        Self {
+            objects,
+            location: location.into(),
+            lost_outcome,
+            second_copies: None,
+            is_dispensable: false,
+            watch: watch::Watch::default(),
+        }
     }
 
     pub(crate) fn describe(&self, fault: &Fault) -> String {

@@ -1,89 +1,184 @@
-//! Outcomes that are pruned from the store, in *segments*. An id says which segment has it, so nothing is ever listed,
-//! and no start or restore reads them.
+//! Outcomes that are pruned from the store. Each [segment](super::segment) of them is in the archive, and has a *second
+//! copy* on every coordinator's own disk.
+//!
+//! Pruning, a read that fails and the [scrub](super::scrub) all take the same step, [`Shelf::reconcile`]: read both
+//! copies, merge them, and write the result wherever it is not yet.
 
-use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use bytes::Bytes;
 
+use super::segment::{Merger, Segment, SegmentName, Worth};
 use super::state::without_seeds;
-use super::{Archive, Chore, Fault, append_checksum, hex, missing, within};
+use super::{Archive, Chore, Fault, Found, Shelf, append_checksum, missing, within};
 use crate::schema;
 use crate::store::{Key, only};
 use crate::{BatchId, Error, Ledger};
 
-/// Segment k has the ids from k times this, plus 1. A usual one has 230 kB, and a read of one old outcome fetches it all.
-pub const SEGMENT_IDS: u64 = 64;
+/// The folder for a copy that had something which its replacement lacks. Nothing there is ever read or deleted.
+const SET_ASIDE: &str = "set-aside";
 
-/// The outcomes and the batches' records, as the store had them, but with no seeds.
-type Segment = BTreeMap<Key, Bytes>;
+/// What [`Shelf::reconcile`] has brought about.
+pub(super) struct Reconciled {
+    /// The best of all the copies that could be read.
+    pub merged: Segment,
+    /// Why the archive's copy is unknown, if it is.
+    unread: Option<Fault>,
+    /// Whether the archive now has `merged`.
+    pub archived: Result<(), Fault>,
+    /// Whether the second copy is `merged` now, unless none is kept or there is no room for it.
+    pub copied: Result<(), Fault>,
+}
 
 impl Ledger {
-    /// Copies the segment that has the ids from `first` to `last`, unless the archive has it, and reads it back. After that the store may lose them.
+    /// Gives both copies of a segment the outcomes with these `ids`, and reads them back. After that the store may lose them.
     pub(crate) async fn archive_outcomes(
         &self,
         archive: &Arc<Archive>,
         queue: &str,
-        (first, last): (BatchId, BatchId),
+        ids: RangeInclusive<BatchId>,
     ) -> Result<(), Error> {
+        let (first, last) = (*ids.start(), *ids.end());
         let keys = |key: fn(&str, BatchId) -> Key| key(queue, first)..only(&key(queue, last)).end;
         let seat = self.get(schema::SEAT).await?;
-        let outcomes = self.read_all(keys(schema::outcome)).await?;
-        if outcomes.len() as u64 != last + 1 - first {
+        let entries = [self.read_all(keys(schema::outcome)).await?, self.read_all(keys(schema::batch)).await?].concat();
+        let stored = Segment::from_iter(without_seeds(entries)?);
+        let pruned = self.last_pruned(queue).await?;
+        if ids.into_iter().any(|id| id > pruned && !stored.contains_key(&schema::outcome(queue, id))) {
             return Err(Error::Damaged(format!("an outcome of `{queue}` between {first} and {last} is missing")));
         }
-        let entries = without_seeds([outcomes, self.read_all(keys(schema::batch)).await?].concat())?;
-        let (archive, path) = (archive.shelf(self.id_and_restore().await?.0), path(queue, first));
+        let archive = archive.shelf(self.id_and_restore().await?.0);
         // An import takes the seat, and may have erased the records between the two reads.
         if self.get(schema::SEAT).await? != seat {
             return Err(Error::Deposed);
         }
-        let copy = async {
-            // A ledger that was pruned with no archive may lack the first ids of a segment that the archive has whole.
-            let mut segment = match archive.get::<Segment>(&path).await {
-                Ok(Some(segment)) => segment,
-                Ok(None) | Err(Fault::Damaged(_)) => Segment::new(),
-                Err(fault) => return Err(fault),
-            };
-            if entries.iter().all(|(key, value)| segment.get(key) == Some(value)) {
-                return Ok(());
-            }
-            segment.extend(entries);
-            let object = append_checksum(&path, &segment);
-            archive.put(&path, object.clone()).await?;
-            let is_whole = archive.get_bytes(&path).await? == Some(object);
-            is_whole.then_some(()).ok_or_else(|| Fault::Damaged(format!("{path} does not read back")))
-        };
-        copy.await.map_err(|fault| archive.error(fault))
+        let Reconciled { archived, copied, .. } = archive.reconcile(&SegmentName::of(queue, first), &stored).await;
+        let filed = archived.and(copied);
+        archive.note(Chore::Pruning(queue.into()), filed.clone().err());
+        filed.map_err(|fault| archive.error(fault))
     }
 
     /// The entries of the segment that has the pruned id `id`, with that id's outcome among them. It is
     /// [`Error::Pruned`] if that was deleted for good.
-    pub(crate) async fn pruned_entries(&self, queue: &str, id: BatchId) -> Result<BTreeMap<Key, Bytes>, Error> {
+    pub(crate) async fn pruned_entries(&self, queue: &str, id: BatchId) -> Result<Segment, Error> {
         let gone = self.last_gone(queue).await?;
         let Some(archive) = &self.archive else {
             let in_archive =
                 || Error::Archive(format!("batch {id} is in the archive, and this coordinator was given none"));
             return Err(if id <= gone { Error::Pruned(gone) } else { in_archive() });
         };
-        let (archive, path) = (archive.shelf(self.id_and_restore().await?.0), path(queue, id));
-        let segment = within(archive.patience(), archive.get::<Segment>(&path)).await;
-        let found = match segment {
-            Ok(Some(segment)) if segment.contains_key(&schema::outcome(queue, id)) => Ok(segment),
-            Ok(_) if id <= gone => return Err(Error::Pruned(gone)),
-            Ok(_) => Err(missing(&path)),
-            Err(fault) => Err(fault),
-        };
-        // No audit reads all the old outcomes, so the status has only a reader's word.
-        match &found {
-            Ok(_) => archive.note(Chore::Segment(path), None),
-            Err(fault @ Fault::Damaged(_)) => archive.note(Chore::Segment(path), Some(fault.clone())),
-            Err(_) => {}
+        let (archive, name) = (archive.shelf(self.id_and_restore().await?.0), SegmentName::of(queue, id));
+        let rules = archive.merger(&name);
+        if archive.check_not_down().is_ok()
+            && let Ok(Found::Sound(segment)) = within(archive.patience(), archive.segment(queue, id)).await
+            && rules.is_complete(&segment)
+        {
+            return Ok(segment);
         }
-        found.map_err(|fault| archive.error(fault))
+        let reconciled = archive.reconcile(&name, &Segment::new()).await;
+        archive.note(Chore::Segment(name.clone()), reconciled.fault(&name, gone));
+        let Reconciled { mut merged, unread, .. } = reconciled;
+        if unread.is_some() {
+            // The copy that is unknown may have a better outcome than these.
+            for id in Vec::from_iter(name.ids().filter(|&id| rules.worth(&merged, id) < Some(Worth::Certain))) {
+                merged.remove(&schema::outcome(queue, id));
+            }
+        }
+        match unread {
+            _ if rules.outcome(&merged, id).is_some() => Ok(merged),
+            None if id <= gone => Err(Error::Pruned(gone)),
+            unread => Err(archive.error(unread.unwrap_or_else(|| lost(&name)))),
+        }
     }
 }
 
-fn path(queue: &str, id: BatchId) -> String {
-    format!("outcomes/{queue}.{}", hex((id - 1) / SEGMENT_IDS))
+impl Reconciled {
+    /// What is still wrong with a pruned segment, given that the ids up to `gone` were deleted on purpose.
+    pub fn fault(&self, name: &SegmentName, gone: BatchId) -> Option<Fault> {
+        let lacks = |id| id > gone && !self.merged.contains_key(&schema::outcome(&name.queue, id));
+        let fault = self.archived.clone().and(self.copied.clone()).err();
+        fault.or_else(|| name.ids().any(lacks).then(|| lost(name)))
+    }
+}
+
+impl Shelf {
+    /// Gives both copies of a segment the best of what they have, and of what the store has, which is `stored`.
+    pub(super) async fn reconcile(&self, name: &SegmentName, stored: &Segment) -> Reconciled {
+        let (path, second) = (name.path(), self.second_copies());
+        let read_second = async { if let Some(second) = &second { second.get_small(&path).await } else { Ok(None) } };
+        let is_usable = self.check_is_own().await;
+        let read_archive = async {
+            is_usable.clone()?;
+            self.get_small(&path).await
+        };
+        let (in_archive, in_second) = tokio::join!(biased; read_archive, read_second);
+        let sound = |read: &Result<Option<Bytes>, Fault>| match read.clone().map(|object| Found::open(&path, object)) {
+            Ok(Found::Sound(segment)) => segment,
+            _ => Segment::new(),
+        };
+        let merged = self.merger(name).merge(&[stored, &sound(&in_archive), &sound(&in_second)]);
+        let is_due = |read| sound(read) != merged;
+
+        let unread = in_archive.clone().err();
+        let archived = match is_usable.is_ok() && is_due(&in_archive) {
+            true => self.replace(name, in_archive.clone(), &merged).await,
+            false => in_archive.clone().map(drop),
+        };
+        let copy = async {
+            match &second {
+                Some(second) if is_due(&in_second) && second.make_room(self).await? => {
+                    second.make().await?;
+                    second.replace(name, in_second.clone(), &merged).await?;
+                    second.make_room(self).await.map(drop)
+                }
+                _ => in_second.clone().map(drop),
+            }
+        };
+        let copied = copy.await.map_err(|fault| self.of_second_copies(fault));
+        Reconciled { merged, unread, archived, copied }
+    }
+
+    /// Writes `new` in place of the copy that was read as `old`, and reads it back.
+    async fn replace(&self, name: &SegmentName, old: Result<Option<Bytes>, Fault>, new: &Segment) -> Result<(), Fault> {
+        let (path, rules) = (name.path(), self.merger(name));
+        // A store that checks what it reads gives an error for a damaged object, for good. A complete segment has all
+        // that any copy can have, so replacing that object takes no knowledge of it.
+        let old = if rules.is_complete(new) { old.unwrap_or_default() } else { old? };
+        let is_covered = match Found::open(&path, old.clone()) {
+            Found::Sound(old) => rules.covers(new, &old),
+            Found::Absent | Found::Damaged(_) => rules.is_complete(new),
+        };
+        if let Some(old) = old.filter(|_| !is_covered) {
+            let aside = format!("{SET_ASIDE}/{}.{}", name.file(), hex::encode(&crate::digest(&old)[..8]));
+            tracing::warn!(
+                "{path} in {} may have outcomes that its replacement lacks, and is kept as {aside}",
+                self.location
+            );
+            self.put(&aside, old).await?;
+        }
+        let object = append_checksum(&path, new);
+        self.put(&path, object.clone()).await?;
+        let is_whole = self.get_small(&path).await? == Some(object);
+        is_whole.then_some(()).ok_or_else(|| Fault::Damaged(format!("{path} does not read back")))
+    }
+
+    /// Fails unless this ledger's log is here. A disk that is not mounted has every file absent, and a bucket takes a
+    /// write to any path.
+    pub(super) async fn check_is_own(&self) -> Result<(), Fault> {
+        self.check_not_down()?;
+        match self.archive.probe().await? {
+            Some(tail) if tail.top == self.top => Ok(()),
+            Some(_) => Err(Fault::OtherLedger),
+            None => Err(Fault::Empty),
+        }
+    }
+
+    fn merger<'a>(&self, name: &'a SegmentName) -> Merger<'a> {
+        Merger { name, lost_outcome: self.lost_outcome }
+    }
+}
+
+fn lost(name: &SegmentName) -> Fault {
+    missing(&format!("a sound copy of {}", name.path()))
 }

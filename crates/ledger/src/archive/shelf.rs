@@ -16,6 +16,7 @@ use serde::de::DeserializeOwned;
 use tokio::time::Instant;
 use tutti_protocol::LedgerId;
 
+use super::objects::Space;
 use super::{Archive, Fault, Found, within};
 
 const TOP_PREFIX: &str = "ledger-";
@@ -23,6 +24,8 @@ const TOP_PREFIX: &str = "ledger-";
 const BYTES_PER_S_MIN: f64 = 1e6;
 /// How long the read of an object of unknown size may take.
 const LARGE_READ_TIME_MAX: Duration = Duration::from_secs(900);
+/// A usual segment of outcomes has a twentieth of this.
+const SMALL_BYTES: usize = 4 << 20;
 /// How many writers race for one name, when the store is tested.
 const RACERS: u8 = 8;
 const RACES_AFTER_A_FAILURE: u32 = 8;
@@ -113,7 +116,19 @@ impl Shelf {
     }
 
     pub(super) async fn get_bytes(&self, path: &str) -> Result<Option<Bytes>, Fault> {
-        within(LARGE_READ_TIME_MAX, async { Ok(self.objects.get(&self.path(path)).await?) }).await
+        within(LARGE_READ_TIME_MAX, async { Ok(self.read(path).await?) }).await
+    }
+
+    /// An object that seldom has more than [`SMALL_BYTES`].
+    pub(super) async fn get_small(&self, path: &str) -> Result<Option<Bytes>, Fault> {
+        self.timed(SMALL_BYTES, || self.read(path)).await
+    }
+
+    /// A store's error seldom names the object. A body's name stays out, since it has the batch's digest.
+    async fn read(&self, path: &str) -> io::Result<Option<Bytes>> {
+        let name = if path.starts_with("bodies/") { "a body" } else { path };
+        let explain = |error: io::Error| io::Error::new(error.kind(), format!("cannot read {name}: {error}"));
+        self.objects.get(&self.path(path)).await.map_err(explain)
     }
 
     pub(super) async fn put(&self, path: &str, object: Bytes) -> Result<(), Fault> {
@@ -137,6 +152,15 @@ impl Shelf {
     pub(super) async fn list(&self, folder: &str, after: &str) -> Result<Vec<String>, Fault> {
         let folder = self.path(folder);
         self.timed(0, || self.objects.list(&folder, after)).await
+    }
+
+    /// All of a folder that grows without bound.
+    pub(super) async fn list_all(&self, folder: &str) -> Result<Vec<String>, Fault> {
+        within(LARGE_READ_TIME_MAX, async { Ok(self.objects.list(&self.path(folder), "").await?) }).await
+    }
+
+    pub(super) async fn space(&self) -> Result<Space, Fault> {
+        self.timed(0, || self.objects.space()).await
     }
 
     fn path(&self, path: &str) -> String {

@@ -7,6 +7,7 @@
 mod accept;
 mod archive_upkeep;
 mod archived_bodies;
+mod archived_outcomes;
 mod archiving;
 mod arriving;
 mod audit;

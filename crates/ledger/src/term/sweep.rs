@@ -26,6 +26,9 @@ impl Writer {
                 if let Err(error) = self.prune_surplus(&queue).await {
                     tracing::warn!(%queue, %error, "cannot prune old outcomes yet");
                 }
+                if let Err(error) = self.take_back_what_is_not_gone(&queue).await {
+                    tracing::warn!(%queue, %error, "cannot record which old outcomes the archive has yet");
+                }
             }
             self.retry_failed_prunings().await;
             sleep(SWEEP_REST_MIN).await;

@@ -70,17 +70,17 @@ async fn the_log_is_trimmed_and_a_restore_reads_no_old_outcome() {
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "known issue: a mended fault is still named")]
 async fn outcomes_that_are_put_back_are_no_longer_called_missing() {
     let site = Site::new(Kind::Replicated);
     let (ledger, term) = site.start().await;
     run(&term, 1..=200).await;
+    tokio::spawn(ledger.clone().keep_pruned_outcomes());
     let path = site.paths_in("outcomes/").remove(0);
     let segment = site.objects.all().remove(&path).unwrap();
     assert!(ledger.outcome(QUEUE, 1).await.is_err() && ledger.archive_problem().is_some());
     site.objects.all().insert(path, segment);
     sleep(LONG).await;
-    assert!(ledger.archive_problem().is_none(), "known issue: a mended fault is still named");
+    assert!(ledger.archive_problem().is_none(), "a mended fault is still named");
 }
 
 #[tokio::test(start_paused = true)]
@@ -135,6 +135,7 @@ async fn an_archive_that_goes_back_past_a_pruning_loses_no_outcome() {
 async fn the_loss_of_the_latest_pruned_outcomes_is_noticed_with_no_reader() {
     let site = Site::new(Kind::Lone);
     let (ledger, term) = site.start().await;
+    tokio::spawn(ledger.clone().keep_pruned_outcomes());
     run(&term, 1..=70).await;
     site.objects.all().retain(|path, _| !path.contains("/outcomes/"));
     until("it is noticed", async || ledger.archive_problem().is_some_and(|it| it.contains("outcomes/"))).await;

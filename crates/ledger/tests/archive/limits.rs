@@ -50,7 +50,6 @@ async fn a_lost_batch_that_is_sent_again_gets_a_second_id_only_if_it_names_none(
 
 /// A bit that flips in a range, after etcd has checked it, has every member delete the same wrong entries.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "known issue: the archive's copy is not used")]
 async fn an_outcome_that_every_member_has_wrongly_deleted_needs_no_operator() {
     let site = Site::new(Kind::Replicated);
     let (ledger, term) = site.start().await;
@@ -60,7 +59,7 @@ async fn an_outcome_that_every_member_has_wrongly_deleted_needs_no_operator() {
     let found = ledger.outcome(QUEUE, 1).await;
     assert!(matches!(found, Ok(Some(_)) | Err(Error::Damaged(_))), "the loss is silent");
     assert_eq!(site.restored().await.outcomes, [(1, proof(1))]);
-    assert_eq!(found, Ok(Some(proof(1))), "known issue: the archive's copy is not used");
+    assert_eq!(found, Ok(Some(proof(1))), "the archive's copy is not used");
 }
 
 fn named(id: BatchId) -> NewBatch {

@@ -8,4 +8,5 @@ mod limits;
 mod losses;
 mod objects;
 mod rig;
+mod rot;
 mod seeds;

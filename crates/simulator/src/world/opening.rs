@@ -40,7 +40,7 @@ impl World<'_> {
         if self.scenario.archive.is_none() || self.scenario.defect == Some(Defect::NoArchive) {
             return ledger;
         }
-        let archive = Archive::new(objects, "of the simulator", |_| unreachable!("no restore skips ids"));
+        let archive = Archive::new(objects, "of the simulator", |_| "lost, which the referee refuses".into());
         if is_lone { ledger.alone() } else { ledger }.awaiting_declaration().with_archive(archive)
     }
 

@@ -12,7 +12,7 @@ use bytes::Bytes;
 use tempfile::NamedTempFile;
 use tokio::sync::Semaphore;
 
-use super::Objects;
+use super::{Objects, Space};
 
 /// The folder, in each top folder, where a file is written before it gets its name.
 const PARTIAL: &str = "partial";
@@ -79,7 +79,17 @@ impl Objects for Folder {
     }
 
     async fn tops(&self) -> io::Result<Vec<String>> {
-        self.run("", names_in).await
+        self.run("", |root| Ok(names_in(root)?.into_iter().filter(|name| !root.join(name).is_file()).collect())).await
+    }
+
+    async fn space(&self) -> io::Result<Space> {
+        let measure = |root: &Path| {
+            let root = std::path::absolute(root)?;
+            let disk = rustix::fs::statvfs(root.ancestors().find(|folder| folder.exists()).unwrap_or(&root))?;
+            let [free_bytes, total_bytes] = [disk.f_bavail, disk.f_blocks].map(|it| it.saturating_mul(disk.f_frsize));
+            Ok(Space { free_bytes, total_bytes })
+        };
+        self.run("", measure).await
     }
 
     async fn make(&self, top: &str) -> io::Result<()> {

@@ -12,6 +12,15 @@ use bytes::Bytes;
 pub use folder::Folder;
 pub use memory::MemoryObjects;
 
+/// The size of a store's disk.
+#[derive(Clone, Copy, Debug)]
+pub struct Space {
+    /// How much more can be written.
+    pub free_bytes: u64,
+    /// How much the disk holds when it is full.
+    pub total_bytes: u64,
+}
+
 /// A durable store of objects, each named `TOP/FOLDER/NAME`. An object appears whole or not at all. After an error, a write
 /// may have been applied, or may be yet.
 #[async_trait]
@@ -38,6 +47,11 @@ pub trait Objects: Send + Sync + 'static {
     /// may be another's, or a disk that is not mounted.
     async fn make(&self, _top: &str) -> io::Result<()> {
         Ok(())
+    }
+
+    /// The size of the disk, if the store has a limit.
+    async fn space(&self) -> io::Result<Space> {
+        Ok(Space { free_bytes: u64::MAX, total_bytes: u64::MAX })
     }
 
     /// Deletes what writes under `top` that were cut short have left behind.
