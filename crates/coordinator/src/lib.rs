@@ -217,7 +217,7 @@ fn with_second_copies(archive: Archive, options: &Options) -> Archive {
 fn open_ledger(options: &Options) -> anyhow::Result<Ledger> {
     let ledger = match options.ledger.is_empty() {
         true => Ledger::embedded(&options.data_dir)?,
-        false => Ledger::etcd(&options.ledger, &options.credentials)?,
+        false => Ledger::etcd(&options.ledger, &options.credentials)?.awaiting_restore(),
     };
     Ok(match &options.archive {
         Some(location) => {

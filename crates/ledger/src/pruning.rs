@@ -31,6 +31,14 @@ impl Skipped {
         }
     }
 
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    pub fn contains(&self, id: BatchId) -> bool {
+        self.0.iter().any(|run| run.contains(&id))
+    }
+
     /// These, and `later` above them. `None` if there are none at all.
     pub fn and(mut self, later: RangeInclusive<BatchId>) -> Option<Self> {
         if !later.is_empty() {

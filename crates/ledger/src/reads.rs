@@ -163,7 +163,8 @@ impl Ledger {
         for next in id + 1..=last {
             let key = schema::outcome(queue, next);
             if !entries.contains_key(&key) && next <= self.last_pruned(queue).await? {
-                entries.extend(self.pruned_entries(queue, next).await?);
+                // A recovery may have left an outcome in the store for which the archive has only a placeholder.
+                entries = self.pruned_entries(queue, next).await?.into_iter().chain(entries).collect();
             }
             if !entries.contains_key(&key) {
                 entries.extend(self.read_again(&key).await?.map(|value| (key.clone(), value)));

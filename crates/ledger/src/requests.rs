@@ -29,7 +29,7 @@ pub(crate) type Request = (BatchId, Digest);
 /// The packed keys whose hashes are above `after`, and up to `last`.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Pack {
-    after: Option<Digest>,
+    pub after: Option<Digest>,
     pub last: Digest,
     pub requests: BTreeMap<Digest, Request>,
 }

@@ -8,10 +8,13 @@
 //! change that led to it, and the ledger keeps its latest revisions for comparison. For an older one it keeps the last
 //! count of every term.
 
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::schema::{self, REVISION, SEAT, encode};
-use crate::store::Transaction;
+use crate::schema::{self, REVISION, SEAT, decode, encode};
+use crate::store::{Key, Transaction, only};
 use crate::{Digest, Error, Ledger};
 
 /// How many revisions are kept. A batch makes two or three, so at one batch every 90 s they span ten days or more.
@@ -41,6 +44,22 @@ impl Revision {
         Revision { number: self.number + 1, digest, seat, term }
     }
 
+    /// Whether a ledger that has these `entries` has got to `latest` without passing through this revision.
+    pub fn is_bypassed_by(self, latest: Revision, entries: &BTreeMap<Key, Bytes>) -> Result<bool, Error> {
+        if self.number == latest.number {
+            return Ok(self != latest);
+        }
+        if self == Revision::default() {
+            return Ok(false);
+        }
+        let (own, term) = (schema::revision(self.number), schema::term(self.term));
+        Ok(match (entries.get(&own), entries.get(&term)) {
+            (Some(kept), _) => decode::<Revision>(&own, kept)? != self,
+            (None, Some(last)) => decode::<u64>(&term, last)? < self.number,
+            (None, None) => true,
+        })
+    }
+
     /// Adds to `change` the writes that make this the ledger's revision.
     pub fn record_in(self, change: Transaction) -> Transaction {
         let change = change.put(REVISION, encode(&self)).put(schema::revision(self.number), encode(&self));
@@ -61,16 +80,15 @@ pub fn is_revision(key: &[u8]) -> bool {
 impl Ledger {
     /// Whether the ledger, which is at `latest`, has got there without passing through `earlier`.
     pub(crate) async fn has_forked_from(&self, earlier: Revision, latest: Revision) -> Result<bool, Error> {
-        if earlier.number == latest.number {
-            return Ok(earlier != latest);
+        let mut kept = BTreeMap::new();
+        if earlier.number != latest.number && earlier != Revision::default() {
+            for key in [schema::revision(earlier.number), schema::term(earlier.term)] {
+                if kept.is_empty() {
+                    kept.extend(self.read_all(only(&key)).await?);
+                }
+            }
         }
-        if earlier == Revision::default() {
-            return Ok(false);
-        }
-        match self.record::<Revision>(&schema::revision(earlier.number)).await? {
-            Some(kept) => Ok(kept != earlier),
-            None => Ok(self.record(&schema::term(earlier.term)).await? < Some(earlier.number)),
-        }
+        earlier.is_bypassed_by(latest, &kept)
     }
 }
 

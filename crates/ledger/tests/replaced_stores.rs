@@ -191,6 +191,11 @@ async fn a_ledger_that_went_back_and_grew_again_without_its_archive_is_halted() 
                 assert_eq!(term.accept(batch(10 + id, 10, None)).await, Ok(Accepted::New(id)));
             }
             rig.restore_as_advised(rig.coordinator().bind(KEY).await, last).await;
+            // Each has the only copy of a batch 2, so neither may replace the other.
+            let refusal = rig.coordinator().bind(KEY).await.unwrap_err().to_string();
+            assert!(refusal.contains("on batch 2 of `default`") && refusal.contains("--new-archive"), "{refusal}");
+            let rig = Rig { objects: Arc::default(), ..rig };
+            rig.coordinator().forget_archive().await.unwrap();
             rig.assert_next_id(last + 1).await;
         }
     }
@@ -267,13 +272,15 @@ async fn no_series_of_restores_halts_a_sound_ledger() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_ledger_in_use_skips_the_ids_of_a_restore_that_has_not_yet_given_out_any() {
+async fn a_ledger_in_use_skips_the_ids_of_a_restored_one_only_once_that_has_had_a_leader() {
     for (has_backup, skipped) in [(true, 2), (false, 2), (true, 3), (false, 3)] {
         for rig in Rig::both().await {
             rig.assert_next_id(2).await;
             let restored = rig.elsewhere();
             restored.restore(has_backup, skipped).await;
             restored.coordinator().bind(KEY).await.unwrap();
+            assert_eq!(rig.coordinator().progress(QUEUE).await.unwrap().last_accepted, 2);
+            drop(restored.coordinator().campaign("b", "").await);
             rig.assert_next_id(skipped + 1).await;
         }
     }

@@ -51,6 +51,12 @@ impl Ledger {
         Ok(self.get(ARCHIVE_SLOT).await?.is_some_and(|slot| slot != schema::encode(&FIRST_SLOT_PENDING)))
     }
 
+    /// Whether the archive holds no ledger, not even a damaged one.
+    pub async fn is_archive_empty(&self) -> Result<bool, Error> {
+        let archive = self.archive()?;
+        Ok(archive.probe().await.map_err(|fault| archive.error(fault))?.is_none())
+    }
+
     /// Whether the archive holds a ledger. It is an error if that cannot be replayed. Nothing is written.
     pub async fn check_archive(&self) -> Result<bool, Error> {
         let archive = self.archive()?;
@@ -73,9 +79,7 @@ impl Ledger {
         let archive = self.archive()?;
         match self.compare(archive, Freshness::Now).await?.0 {
             Verdict::Unusable(fault) => Err(archive.error(fault)),
-            Verdict::ArchiveBehind { tail: None } => {
-                Err(Error::Unchanged(format!("the archive {} holds no ledger", archive.location)))
-            }
+            Verdict::ArchiveBehind { tail: None } => Err(archive.holds_no_ledger()),
             _ => Ok(()),
         }
     }
@@ -96,7 +100,7 @@ impl Ledger {
         is_news.then(|| format!("{}. {advice}", archive.describe(&Fault::Overtaken)))
     }
 
-    pub(super) fn archive(&self) -> Result<&Arc<Archive>, Error> {
+    pub(crate) fn archive(&self) -> Result<&Arc<Archive>, Error> {
         self.archive.as_ref().ok_or_else(|| Error::Refused("it was given no archive".into()))
     }
 
@@ -217,7 +221,7 @@ impl Ledger {
                     known.has_compared |= !matches!(verdict, Verdict::ArchiveBehind { tail: None });
                     return Ok((verdict, keys));
                 }
-                Finding::StoreBehind { slot, entry } if is_fresh => self.import(archive, &keys, slot, &entry).await?,
+                Finding::StoreBehind { tail } if is_fresh => self.import(archive, &keys, tail).await?,
                 Finding::StoreBehind { .. } => {}
             }
             freshness = Freshness::Now;

@@ -14,14 +14,14 @@
 //! set-aside/NAME             a file of outcomes that was replaced by one that may lack some
 //! ```
 //!
-//! `compare` decides which of the store and the archive is behind, at every read. `import` brings the store forward, and
+//! `compare` decides which of the store and the archive is behind, at every read. [`crate::recovery`] brings the store forward, and
 //! the term's `archiving` brings the archive forward. Every object but a body's part has a checksum that covers its name.
 
 mod bodies;
 mod compare;
 mod differences;
 mod found;
-mod import;
+mod history;
 mod log;
 pub mod objects;
 mod outcomes;
@@ -29,7 +29,6 @@ mod scrub;
 mod second_copies;
 mod segment;
 mod shelf;
-mod skip;
 mod state;
 mod upkeep;
 mod verdict;
@@ -44,14 +43,16 @@ use bytes::Bytes;
 pub(crate) use compare::{FIRST_SLOT_PENDING, Freshness};
 pub(crate) use differences::Differences;
 pub(crate) use found::Found;
+pub(crate) use history::{History, Unreadable};
 pub(crate) use log::{Content, Entry, Tail};
 pub(crate) use segment::{SEGMENT_IDS, SegmentName};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 pub(crate) use shelf::Shelf;
+pub(crate) use state::{SINGLE_KEYS, State, without_seeds};
 use tokio::time::timeout;
 pub(crate) use upkeep::Chore;
-pub(crate) use verdict::Verdict;
+pub(crate) use verdict::{SLOT_UNKNOWN, Verdict};
 
 use self::objects::Objects;
 use crate::schema::{decode, encode};
@@ -62,14 +63,14 @@ const PATIENCE_ALONE: Duration = Duration::from_secs(20);
 /// How long a replicated ledger waits for each of two tries, before it goes on without the archive.
 const PATIENCE_REPLICATED: Duration = Duration::from_secs(2);
 /// How many calls a bulk read or write has under way.
-const CALLS_IN_FLIGHT: usize = 16;
+pub(crate) const CALLS_IN_FLIGHT: usize = 16;
 
 /// Where a ledger is archived. Give it to [`crate::Ledger::with_archive`].
 pub struct Archive {
     objects: Arc<dyn Objects>,
     /// As the operator named it.
     location: String,
-    lost_outcome: fn(BatchId) -> Bytes,
+    pub(crate) lost_outcome: fn(BatchId) -> Bytes,
     /// See [`Archive::with_second_copies`].
     second_copies: Option<Arc<Archive>>,
     /// Whether the ledger has a majority of its own, and so serves on while the archive fails.
@@ -92,10 +93,16 @@ pub(crate) enum Fault {
     #[error("holds another ledger; give this ledger's own --archive, or an empty one")]
     OtherLedger,
     #[error(
-        "holds changes that this ledger lost in a restore, and the ledger has changed since without the archive. Give an \
-         empty --archive, and keep this one for what it holds"
+        "holds changes that this ledger lost in a restore, and the ledger has changed since without the archive. To join the \
+         two, stop the coordinators, and run `tutti ledger restore` with this --archive and each queue's --last-id"
     )]
     Abandoned,
+    #[error(
+        "disagrees with the ledger or the backup on {0}, so both are left as they are. To go on from the archive, move the \
+         ledger's folders aside, and restore with --archive and --last-id alone. To go on from the other, keep this archive \
+         for what it holds, and restore a backup with an empty --archive and --new-archive"
+    )]
+    Disagrees(String),
     #[error("holds several ledgers; move every `ledger-` folder but this ledger's out of it")]
     SeveralLedgers,
     #[error("was written by a later release of tutti; install that release")]
@@ -125,6 +132,10 @@ impl Archive {
 
     pub(crate) fn describe(&self, fault: &Fault) -> String {
         format!("the archive {} {fault}", self.location)
+    }
+
+    pub(crate) fn holds_no_ledger(&self) -> Error {
+        Error::Unchanged(format!("the archive {} holds no ledger", self.location))
     }
 
     pub(crate) fn error(&self, fault: Fault) -> Error {

@@ -52,7 +52,7 @@ impl Archive {
         self.shelf_in(format!("{TOP_PREFIX}{made_ms:x}-{random:x}").into())
     }
 
-    pub(super) fn shelf_in(self: &Arc<Self>, top: Arc<str>) -> Shelf {
+    pub(crate) fn shelf_in(self: &Arc<Self>, top: Arc<str>) -> Shelf {
         Shelf { archive: self.clone(), top }
     }
 
@@ -63,6 +63,10 @@ impl Archive {
 }
 
 impl Shelf {
+    pub(crate) fn is_of(&self, ledger: LedgerId) -> bool {
+        self.archive.shelf(ledger).top == self.top
+    }
+
     /// Checks that of several writers to one name exactly one wins. Some servers that speak S3 let more, and every probe
     /// of such an archive fails for [`REFUSAL_TIME`]. Once the archive has passed, this process tests it no more.
     pub(crate) async fn test_conditional_writes(&self) -> Result<(), Fault> {

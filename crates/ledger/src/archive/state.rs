@@ -3,16 +3,14 @@
 //! The state at any slot follows from the last whole state before it, and the changes since. A checkpoint saves that
 //! work. The two latest are kept, with the log from the older one on, so one damaged checkpoint loses nothing.
 
-use std::collections::BTreeMap;
-use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use futures::{StreamExt, stream};
 
-use super::{CALLS_IN_FLIGHT, Content, Entry, Fault, Shelf, append_checksum, hex, missing, number_in};
+use super::{Content, Fault, Shelf, Unreadable, append_checksum, hex, number_in};
+use crate::recovery::Records;
 use crate::schema::{self, BINDING, FORMAT, RESTORE, RESTORED_FROM, REVISION, Record, decode, encode};
-use crate::store::{Key, MemoryStore, Transaction, only};
+use crate::store::{Key, MemoryStore, Transaction};
 use crate::{BatchId, Digest, Error, Ledger, Options, QueueName};
 
 const STATES: &str = "states";
@@ -25,7 +23,7 @@ type Entries = Vec<(Key, Bytes)>;
 pub struct State(Arc<MemoryStore>);
 
 impl State {
-    fn new(puts: Entries) -> Self {
+    pub fn new(puts: Entries) -> Self {
         let state = Self(Arc::default());
         state.apply(Transaction { puts, ..Transaction::default() });
         state
@@ -37,11 +35,6 @@ impl State {
 
     pub fn entries(&self) -> Entries {
         self.0.scan(String::new()..char::MAX.to_string(), usize::MAX)
-    }
-
-    /// The batches that wait for an outcome.
-    pub async fn waiting(&self) -> Result<Vec<(QueueName, BatchId, Record)>, Error> {
-        self.as_ledger().waiting(|_| true).await
     }
 
     /// A ledger that reads this state.
@@ -72,18 +65,6 @@ impl Ledger {
         }
         Ok(waiting)
     }
-
-    /// The store's state. No change may be made meanwhile.
-    pub(crate) async fn read_state(&self) -> Result<State, Error> {
-        let folders = schema::contents().into_iter().filter(|keys| *keys != schema::chunks());
-        let ranges: Vec<Range<Key>> =
-            folders.chain([schema::revocations(), schema::verifying_keys()]).chain(SINGLE_KEYS.map(only)).collect();
-        let mut entries = BTreeMap::new();
-        for keys in ranges {
-            entries.extend(without_seeds(self.read_all(keys).await?)?);
-        }
-        Ok(State::new(entries.into_iter().collect()))
-    }
 }
 
 impl Shelf {
@@ -96,46 +77,13 @@ impl Shelf {
         Ok(Content::State(digest))
     }
 
-    /// The state at `slot`.
+    /// The state at `slot`. It is an error if any entry or state that leads there is damaged.
     pub(crate) async fn state_at(&self, slot: u64) -> Result<State, Fault> {
-        let mut changes = Vec::new();
-        let state = self.read_back_from(slot, &mut changes).await?;
-        for (slot, entry) in changes.into_iter().rev() {
-            let Content::Change { after, deletes, puts } = entry.content else { unreachable!("a state ends the list") };
-            if state.as_ledger().record(REVISION).await.map(Option::unwrap_or_default) != Ok(after) {
-                return Err(Fault::Damaged(format!("the entry in slot {slot} does not follow the one before it")));
-            }
-            state.apply(Transaction { deletes, puts, ..Transaction::default() });
+        let history = self.history(slot, Unreadable::Fail).await?;
+        match Records::of_history(&history) {
+            Ok((records, true)) if history.damage.is_none() => Ok(State::new(records.0.into_iter().collect())),
+            _ => Err(history.why_not_whole()),
         }
-        Ok(state)
-    }
-
-    /// The last whole state up to `last` that can be read. The changes since go to `changes`, the newest first.
-    async fn read_back_from(&self, last: u64, changes: &mut Vec<(u64, Entry)>) -> Result<State, Fault> {
-        let checkpoints = self.checkpoints().await?;
-        let read = async |slot| (slot, self.entry(slot).await);
-        let mut entries = stream::iter((1..=last).rev()).map(read).buffered(CALLS_IN_FLIGHT);
-        while let Some((slot, entry)) = entries.next().await {
-            if checkpoints.contains(&slot) {
-                match self.get(&checkpoint_path(slot)).await {
-                    Ok(Some(entries)) => return Ok(State::new(entries)),
-                    Ok(None) => {}
-                    Err(fault @ Fault::Damaged(_)) => {
-                        tracing::warn!("{}", self.describe(&fault));
-                        self.watch.known().is_broken = true;
-                    }
-                    Err(fault) => return Err(fault),
-                }
-            }
-            match entry? {
-                Entry { content: Content::State(digest), .. } => {
-                    let path = state_path(slot, digest);
-                    return self.get(&path).await?.map(State::new).ok_or_else(|| missing(&path));
-                }
-                change => changes.push((slot, change)),
-            }
-        }
-        Err(Fault::Damaged("its log does not begin with a state".into()))
     }
 
     /// Saves the state at `slot`, and deletes what only the checkpoints before the last one need.
@@ -173,10 +121,10 @@ pub fn without_seeds(mut entries: Entries) -> Result<Entries, Error> {
     Ok(entries)
 }
 
-fn state_path(slot: u64, digest: Digest) -> String {
+pub(super) fn state_path(slot: u64, digest: Digest) -> String {
     format!("{STATES}/{}.{}", hex(slot), ::hex::encode(digest))
 }
 
-fn checkpoint_path(slot: u64) -> String {
+pub(super) fn checkpoint_path(slot: u64) -> String {
     format!("{CHECKPOINTS}/{}", hex(slot))
 }

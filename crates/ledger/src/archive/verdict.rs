@@ -4,16 +4,20 @@
 //! |---|---|---|
 //! | at the same revision | `Level` | |
 //! | has passed that revision | `ArchiveBehind` | the leader writes a state |
-//! | has not reached it, is empty, or is from an older backup | `StoreBehind` | any coordinator imports |
+//! | has not reached it, is empty, or was restored without it | `StoreBehind` | any coordinator imports |
 //! | has one other change, of which nobody was told | `StoreBehind` | the same |
 //! | has other changes, which it acknowledged without the archive | | it is halted |
 
 use std::sync::Arc;
 
 use super::{Archive, Entry, FIRST_SLOT_PENDING, Fault, Tail};
+use crate::high_water::Mark;
 use crate::rollback::ProgressKeys;
 use crate::schema::{ARCHIVE_SLOT, BINDING, Binding, IMPORTING, RESTORED_FROM};
 use crate::{Error, Ledger};
+
+/// What the store has for its slot if it is from a backup of a ledger that had an archive.
+pub const SLOT_UNKNOWN: u64 = 1;
 
 pub enum Verdict {
     Level {
@@ -27,10 +31,18 @@ pub enum Verdict {
     Unusable(Fault),
 }
 
-/// A verdict, or that there is none until the store has imported the state at this entry.
+/// A verdict, or that there is none until the store has been brought forward to this end of the log.
 pub(super) enum Finding {
     Verdict(Verdict),
-    StoreBehind { slot: u64, entry: Entry },
+    StoreBehind { tail: Tail },
+}
+
+impl ProgressKeys {
+    /// Whether the store's last restore went on from a ledger that was as old as `archived`, and after all its ids.
+    pub fn was_restored_past(&self, archived: &Mark) -> Result<bool, Error> {
+        Ok(self.record(RESTORED_FROM)? >= Some((archived.restore.epoch, archived.revision.number))
+            && archived.last_ids.first_beyond(&self.mark()?.restore.last_ids).is_none())
+    }
 }
 
 impl Ledger {
@@ -41,21 +53,30 @@ impl Ledger {
         tail: Option<Tail>,
     ) -> Result<Finding, Error> {
         keys.check_readable()?;
+        if keys.is_being_restored() {
+            return Err(Error::Restoring);
+        }
         let unusable = |fault| Ok(Finding::Verdict(Verdict::Unusable(fault)));
         let archive_behind = |tail| Ok(Finding::Verdict(Verdict::ArchiveBehind { tail }));
         let (store, store_slot) = (keys.mark()?, keys.record::<u64>(ARCHIVE_SLOT)?);
-        let (slot, entry) = match &tail {
+        let tail = match tail {
             None if store_slot > Some(FIRST_SLOT_PENDING) || keys.has(IMPORTING) => return unusable(Fault::Empty),
             None => return archive_behind(None),
-            Some(Tail { slot, entry: Ok(entry), .. }) => (*slot, entry.clone()),
-            // Each entry's slot is noted in the store first, so the store can tell that it has the one that is damaged.
-            Some(Tail { top, slot, entry: Err(Fault::Damaged(_)) })
-                if store_slot.is_some_and(|own| own.max(1) >= *slot) =>
-            {
-                let is_own = archive.shelf(self.id_and_restore().await?.0).top == *top;
-                return if is_own { archive_behind(tail) } else { unusable(Fault::OtherLedger) };
+            Some(tail) => tail,
+        };
+        let (slot, entry) = match &tail.entry {
+            Ok(_) if keys.has(IMPORTING) => return Ok(Finding::StoreBehind { tail }),
+            Ok(entry) => (tail.slot, entry.clone()),
+            // Whoever restored the store has named the last ids, so those of the damaged entry are among them.
+            Err(Fault::Damaged(_)) if tail.slot > SLOT_UNKNOWN && keys.is_only_restored()? => {
+                return Ok(Finding::StoreBehind { tail });
             }
-            Some(Tail { entry: Err(fault), .. }) => return unusable(fault.clone()),
+            // Each entry's slot is noted in the store first, so the store can tell that it has the one that is damaged.
+            Err(Fault::Damaged(_)) if store_slot.is_some_and(|own| own.max(1) >= tail.slot) => {
+                let is_own = archive.shelf_in(tail.top.clone()).is_of(self.id_and_restore().await?.0);
+                return if is_own { archive_behind(Some(tail)) } else { unusable(Fault::OtherLedger) };
+            }
+            Err(fault) => return unusable(fault.clone()),
         };
         let archived = &entry.mark;
         let is_level = (&store.restore, store.revision) == (&archived.restore, archived.revision);
@@ -67,29 +88,27 @@ impl Ledger {
             Some(Binding::Bound { id, .. }) if id != entry.ledger => return unusable(Fault::OtherLedger),
             Some(Binding::Bound { .. }) => {}
             // Another coordinator may have begun an import since the keys were read.
-            Some(Binding::Restoring) if !keys.has(IMPORTING) && self.progress_keys().await? == *keys => {
+            Some(Binding::Restoring) if self.progress_keys().await? == *keys => {
                 return Err(Error::Restoring);
             }
-            Some(Binding::Restoring) | None => return Ok(Finding::StoreBehind { slot, entry }),
+            Some(Binding::Restoring) | None => return Ok(Finding::StoreBehind { tail }),
         }
         if is_level {
             return Ok(Finding::Verdict(Verdict::Level { slot, entry }));
         }
         if store.restore.epoch > archived.restore.epoch {
-            let backup_age = keys.record::<(u64, u64)>(RESTORED_FROM)?;
-            let has_all = backup_age >= Some((archived.restore.epoch, archived.revision.number))
-                && archived.last_ids.first_beyond(&store.restore.last_ids).is_none();
-            if has_all {
-                return archive_behind(tail);
-            } else if store.revision.number > 0 {
-                return unusable(Fault::Abandoned);
+            // A backup's age does not show what it holds. So a store that has not changed is joined with the archive first.
+            match (keys.was_restored_past(archived)?, store.revision.number > 0) {
+                (true, has_changed) if has_changed || store_slot >= Some(slot) => return archive_behind(Some(tail)),
+                (false, true) => return unusable(Fault::Abandoned),
+                _ => {}
             }
         } else if store.restore == archived.restore
             && store.revision.number > archived.revision.number
             && !self.has_forked_from(archived.revision, store.revision).await?
         {
-            return archive_behind(tail);
+            return archive_behind(Some(tail));
         }
-        Ok(Finding::StoreBehind { slot, entry })
+        Ok(Finding::StoreBehind { tail })
     }
 }

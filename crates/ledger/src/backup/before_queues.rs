@@ -54,9 +54,11 @@ struct OldLedger {
 
 /// The same backup, as this release would have written it.
 pub fn convert(mut file: Reader, lost_outcome: impl Fn(BatchId) -> Bytes) -> Result<Vec<Item>, BackupError> {
-    let Some(OldItem::Head { epoch, last_accepted, .. }) = file.item()? else { return Err(BackupError::NotABackup) };
+    let Some((OldItem::Head { epoch, last_accepted, .. }, _)) = file.item_of_any_format()? else {
+        return Err(BackupError::NotABackup);
+    };
     let mut old = OldLedger::default();
-    while let Some(item) = file.item()? {
+    while let Some((item, _)) = file.item_of_any_format()? {
         if let OldItem::Entry { key, value } = item {
             old.add(&key, &value).ok_or(BackupError::NotABackup)?;
         }

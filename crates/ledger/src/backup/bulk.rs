@@ -1,5 +1,7 @@
 //! Filling a store that no coordinator may use meanwhile, from a backup or from the archive.
 
+use std::ops::Range;
+
 use bytes::Bytes;
 
 use crate::schema::{self, BINDING, Binding, RESTORING, SEAT, encode};
@@ -8,6 +10,7 @@ use crate::{Error, Ledger};
 
 /// etcd takes 128 operations and 1.5 MiB in a transaction.
 const PUTS_MAX: usize = 64;
+const DELETES_MAX: usize = 32;
 const PUTS_BYTES_MAX: usize = 512 << 10;
 
 /// A transaction that is applied only while the restore that took this seat is under way.
@@ -33,7 +36,15 @@ impl<'a> BulkWrites<'a> {
         self.puts.push((key, checksummed));
         let bytes: usize = self.puts.iter().map(|(_, value)| value.len()).sum();
         if self.puts.len() >= PUTS_MAX || bytes >= PUTS_BYTES_MAX {
-            self.flush().await?;
+            self.flush(Vec::new()).await?;
+        }
+        Ok(())
+    }
+
+    /// Deletes these ranges, after every put so far.
+    pub async fn delete(&mut self, ranges: Vec<Range<Key>>) -> Result<(), Error> {
+        for deletes in ranges.chunks(DELETES_MAX) {
+            self.flush(deletes.into()).await?;
         }
         Ok(())
     }
@@ -41,12 +52,12 @@ impl<'a> BulkWrites<'a> {
     /// Writes what is left. It returns the start of the transaction that opens the ledger, which holds only if the store
     /// has every write.
     pub async fn finish(mut self) -> Result<Transaction, Error> {
-        self.flush().await?;
+        self.flush(Vec::new()).await?;
         Ok(self.after_last_step().delete(schema::restore_steps()).delete(only(RESTORING)))
     }
 
-    async fn flush(&mut self) -> Result<(), Error> {
-        let writes = Transaction { puts: std::mem::take(&mut self.puts), ..self.after_last_step() };
+    async fn flush(&mut self, deletes: Vec<Range<Key>>) -> Result<(), Error> {
+        let writes = Transaction { deletes, puts: std::mem::take(&mut self.puts), ..self.after_last_step() };
         self.steps += 1;
         let writes = writes.put(schema::restore_step(self.steps), encode(&()));
         self.ledger.commit(&writes).await?.then_some(()).ok_or(Error::Deposed)

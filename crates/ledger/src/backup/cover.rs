@@ -1,13 +1,24 @@
 //! Checking that a backup *covers* what is about to be destroyed: an earlier file, or a halted ledger.
 //!
 //! It must hold every batch, outcome, cancel, idempotency key and revocation of the other, unless its own ledger has
-//! pruned them. The two are compared item by item, since counts say nothing once a ledger has gone back or been restored.
+//! had them and pruned them. The two are compared item by item, since counts say nothing once a ledger has gone back or been restored.
+
+use std::collections::BTreeMap;
 
 use super::BackupError;
 use super::checked::Backup;
 use super::file::{Head, Item, Place, SavedQueue};
-use crate::schema::{Binding, Record};
+use crate::pruning::Skipped;
+use crate::schema::Binding;
 use crate::{BatchId, QueueName};
+
+/// What a backup's ledger knows of its restores. The file does not hold that.
+#[derive(Default)]
+pub struct Origin {
+    /// The age of what the last restore went on from.
+    pub restored_from: Option<(u64, u64)>,
+    pub skipped: BTreeMap<QueueName, Skipped>,
+}
 
 /// Looks up the other's items in a backup. They must come in the order of a file.
 pub struct Cover<'a> {
@@ -17,12 +28,22 @@ pub struct Cover<'a> {
     is_same_ledger: bool,
     /// Whether the backup is from before the other.
     is_earlier: bool,
+    /// Whether no restore lies between the two but one that went on from the other, or from later.
+    is_continuous: bool,
+    origin: Origin,
 }
 
 impl<'a> Cover<'a> {
-    pub fn new(backup: &'a mut Backup) -> Result<Self, BackupError> {
+    pub fn new(backup: &'a mut Backup, origin: Origin) -> Result<Self, BackupError> {
         backup.rewind()?;
-        Ok(Self { next: backup.item()?, backup, is_same_ledger: false, is_earlier: false })
+        Ok(Self {
+            next: backup.item()?,
+            backup,
+            is_same_ledger: false,
+            is_earlier: false,
+            is_continuous: false,
+            origin,
+        })
     }
 
     /// What the backup lacks of this item, in words.
@@ -33,7 +54,11 @@ impl<'a> Cover<'a> {
                 Some(format!("the body of batch {id} of `{queue}`"))
             }
             Item::Body { .. } | Item::LostBody { .. } => None, // It goes with its batch.
-            Item::Batch { queue, id, .. } if self.has_pruned(queue, *id) => None,
+            Item::Batch { queue, id, record, .. }
+                if self.has_pruned(queue, *id) && (record.is_none() || !self.may_have_lost(queue, *id)) =>
+            {
+                None
+            }
             // The batch itself is better than the outcome that a restore gave to its id.
             Item::Batch { queue, id, record: None, outcome } => match self.find(item.place())? {
                 Some(Item::Batch { record, outcome: own, .. }) if record.is_some() || own == outcome => None,
@@ -41,7 +66,7 @@ impl<'a> Cover<'a> {
             },
             Item::Batch { queue, id, record: Some(record), outcome } => {
                 let part = match self.find(item.place())? {
-                    Some(Item::Batch { record: Some(own), outcome: own_outcome, .. }) if is_same_batch(own, record) => {
+                    Some(Item::Batch { record: Some(own), outcome: own_outcome, .. }) if own.is_same_batch(record) => {
                         if outcome.is_some() && outcome != own_outcome {
                             Some("the outcome of ")
                         } else {
@@ -70,6 +95,8 @@ impl<'a> Cover<'a> {
         let own = self.backup.head;
         self.is_same_ledger = own.binding == other.binding;
         self.is_earlier = self.is_same_ledger && own.age < other.age;
+        self.is_continuous = own.age.0 == other.age.0
+            || self.origin.restored_from.is_some_and(|from| from.0 == other.age.0 && from >= other.age);
         match (own.binding, other.binding) {
             (Some(Binding::Bound { key: own, .. }), Some(Binding::Bound { key, .. })) if own != key => {
                 Some(format!("the records of a cluster with other keys, of digest {}", hex::encode(key)))
@@ -98,14 +125,15 @@ impl<'a> Cover<'a> {
         self.is_same_ledger && self.backup.queues.get(queue).is_some_and(|queue| id <= queue.last_pruned)
     }
 
+    /// Whether a restore may have lost this id, so that what was pruned was only a placeholder.
+    fn may_have_lost(&self, queue: &str, id: BatchId) -> bool {
+        !self.is_continuous || self.origin.skipped.get(queue).is_some_and(|skipped| skipped.contains(id))
+    }
+
     fn find(&mut self, place: Place) -> Result<Option<&Item>, BackupError> {
         while self.next.as_ref().is_some_and(|next| next.place() < place) {
             self.next = self.backup.item()?;
         }
         Ok(self.next.as_ref().filter(|next| next.place() == place))
     }
-}
-
-fn is_same_batch(one: &Record, other: &Record) -> bool {
-    (one.batch.job, one.batch.digest) == (other.batch.job, other.batch.digest)
 }

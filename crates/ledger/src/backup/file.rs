@@ -5,6 +5,8 @@
 //! items: Head; for each queue, every Body or LostBody, every Batch from the newest, Queue, and every Request; every Revocation;
 //!        every VerifyingKey
 //! ```
+//!
+//! If the ledger has had an archive, the head has one more byte. Releases that do not know that byte pass over it.
 
 use std::cmp::Reverse;
 use std::fs::{self, File, TryLockError};
@@ -23,6 +25,7 @@ use crate::{BatchId, Digest, QueueName, QueueRecord};
 /// The title is this, the format in decimal and a newline, padded with zero bytes.
 const TITLE_START: &str = "tutti ledger ";
 const TITLE_BYTES: usize = 16;
+const HAS_HAD_ARCHIVE: u8 = 1;
 
 #[derive(Clone, Serialize, Deserialize)]
 pub enum Item {
@@ -72,8 +75,12 @@ pub struct Head {
     pub binding: Option<Binding>,
     /// That of the latest term.
     pub epoch: u64,
-    /// The epoch of the ledger's last restore, and then its revision when the backup began. It rises with each change.
+    /// The epoch of the ledger's last restore, and then its revision when the backup began. It rises with each change. Until
+    /// its first change, a restored ledger has the age of what it was restored from.
     pub age: (u64, u64),
+    /// `false` says nothing, since earlier releases did not write this.
+    #[serde(skip)]
+    pub has_had_archive: bool,
 }
 
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -150,7 +157,10 @@ impl Draft {
     }
 
     pub fn item(&mut self, item: &Item) -> io::Result<()> {
-        let bytes = postcard::to_stdvec(item).map_err(io::Error::other)?;
+        let mut bytes = postcard::to_stdvec(item).map_err(io::Error::other)?;
+        if let Item::Head(Head { has_had_archive: true, .. }) = item {
+            bytes.push(HAS_HAD_ARCHIVE);
+        }
         self.write(&u32::try_from(bytes.len()).map_err(io::Error::other)?.to_le_bytes())?;
         self.write(&bytes)
     }
@@ -212,14 +222,23 @@ impl Reader {
         Ok(())
     }
 
-    pub fn item<T: DeserializeOwned>(&mut self) -> Result<Option<T>, BackupError> {
+    pub fn item(&mut self) -> Result<Option<Item>, BackupError> {
+        Ok(self.item_of_any_format()?.map(|(item, rest)| match item {
+            Item::Head(head) => Item::Head(Head { has_had_archive: rest.first() == Some(&HAS_HAD_ARCHIVE), ..head }),
+            item => item,
+        }))
+    }
+
+    /// The next item, with any bytes that follow its last field.
+    pub fn item_of_any_format<T: DeserializeOwned>(&mut self) -> Result<Option<(T, Vec<u8>)>, BackupError> {
         if self.items.limit() == 0 {
             return Ok(None);
         }
         let (mut length, mut bytes) = ([0; 4], Vec::new());
         self.items.read_exact(&mut length)?;
         self.items.by_ref().take(u32::from_le_bytes(length).into()).read_to_end(&mut bytes)?;
-        postcard::from_bytes(&bytes).map(Some).map_err(|_| BackupError::NotABackup)
+        let (item, rest) = postcard::take_from_bytes(&bytes).map_err(|_| BackupError::NotABackup)?;
+        Ok(Some((item, rest.into())))
     }
 }
 

@@ -48,6 +48,8 @@ pub enum BackupError {
     WaitsInOlderFormat { id: BatchId },
     #[error("this ledger is in use; restore to a new one, before any coordinator starts on it")]
     InUse,
+    #[error("this ledger was being joined with its archive, and that has not finished; restore with --archive")]
+    HalfJoined,
     #[error(
         "this ledger holds batches of `{queue}` up to {held}, which the restore would lose; back it up, and restore that file"
     )]

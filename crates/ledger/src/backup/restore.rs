@@ -9,9 +9,10 @@ use bytes::Bytes;
 use tokio::time::{Instant, sleep};
 
 use super::checked::Backup;
-use super::cover::Cover;
+use super::cover::{Cover, Origin};
 use super::file::{Head, Item, Reader, SavedQueue};
 use super::{BackupError, BulkWrites, before_queues, last_ids, restore_fence};
+use crate::archive::SLOT_UNKNOWN;
 use crate::pruning::Skipped;
 use crate::requests::{Pack, hash_in};
 use crate::schema::{
@@ -102,6 +103,10 @@ impl Ledger {
         last_ids: &LastIds,
     ) -> Result<(Option<Bytes>, Option<Bytes>), BackupError> {
         let (binding, seat) = (self.record::<Binding>(BINDING).await?, self.get(SEAT).await?);
+        // An import that has not erased the store has left records there that no other copy may have.
+        if self.get(IMPORTING).await?.is_some() && self.get(FORMAT).await?.is_some() {
+            return Err(BackupError::HalfJoined);
+        }
         let is_bound = matches!(binding, Some(Binding::Bound { .. }));
         if let Some(halt) = self.record::<Halt>(HALT).await? {
             if is_bound {
@@ -130,7 +135,7 @@ impl Ledger {
         if let Some((queue, held)) = LastIds::of_standings(&self.standings().await?).first_beyond(&backup.last_ids()) {
             return Err(BackupError::OlderBackup { queue, held });
         }
-        let mut cover = Cover::new(backup)?;
+        let mut cover = Cover::new(backup, Origin::default())?;
         let check = |item| match item {
             Item::Revocation { .. } | Item::VerifyingKey { .. } => Ok(()), // A restore keeps these.
             item => cover.lack(&item)?.map_or(Ok(()), |lack| Err(BackupError::LedgerHoldsMore(lack))),
@@ -182,7 +187,11 @@ impl<'a> Restore<'a> {
             let mine = encode(&Seat::Vacant { epoch });
             let mut claim = Transaction::default().check(BINDING, binding).check(SEAT, seat).delete(only(FORMAT));
             claim.deletes.extend(schema::contents().into_iter().chain([schema::restore_steps()]));
-            claim.deletes.extend([ARCHIVE_SLOT, ARCHIVE_BEHIND, IMPORTING].map(only));
+            claim.deletes.extend([ARCHIVE_BEHIND, IMPORTING].map(only));
+            let claim = match backup.head.has_had_archive || ledger.has_had_archive().await? {
+                true => claim.put(ARCHIVE_SLOT, encode(&SLOT_UNKNOWN)),
+                false => claim.delete(only(ARCHIVE_SLOT)),
+            };
             let claim = claim.put(BINDING, encode(&Binding::Restoring)).put(SEAT, mine.clone());
             let claim = claim.put(RESTORING, mine.clone());
             // If only the answer was lost, the next claim takes the seat from this one.

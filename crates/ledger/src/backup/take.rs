@@ -14,13 +14,15 @@ use bytes::Bytes;
 
 use super::BackupError;
 use super::checked::Backup;
-use super::cover::Cover;
+use super::cover::{Cover, Origin};
 use super::file::{Draft, Head, Item, Reader, SavedQueue};
 use crate::ledger::PAGE_ENTRIES_MAX;
 use crate::pages::Pages;
 use crate::requests::hash_in;
 use crate::revision::Revision;
-use crate::schema::{self, BINDING, Binding, FORMAT, HALT, LastRestore, RESTORE, REVISION, Record, SEAT, Seat, decode};
+use crate::schema::{
+    self, BINDING, Binding, FORMAT, HALT, LastRestore, RESTORE, RESTORED_FROM, REVISION, Record, SEAT, Seat, decode,
+};
 use crate::store::{Key, only};
 use crate::{BatchId, Digest, Error, FORMAT_WRITTEN, LastIds, Ledger, QueueName, census, format};
 
@@ -56,7 +58,7 @@ impl Ledger {
     /// It blocks its thread on the file, so it is for a command, not a daemon.
     pub async fn backup(&self, path: &Path) -> Result<LastIds, BackupError> {
         self.check_format().await?;
-        let head = self.head().await?;
+        let (restore, head) = (self.get(RESTORE).await?, self.head().await?);
         let format = self.record(FORMAT).await?.unwrap_or(FORMAT_WRITTEN);
         let path = &tutti_files::follow_links(path);
         let mut draft = Draft::create(path, format::of_backup(format))?;
@@ -65,11 +67,15 @@ impl Ledger {
             return Err(Error::Unavailable("its format was raised during the backup".into()).into());
         }
         let now = self.head().await?;
-        if now.binding != head.binding || now.age.0 != head.age.0 || now.age < head.age {
+        if now.binding != head.binding || now.age < head.age || self.get(RESTORE).await? != restore {
             return Err(Error::Unavailable("it went back, or was restored, during the backup".into()).into());
         }
         let mut backup = Backup::of_file(draft.finish()?)?;
-        check_replaceable(path, &mut backup)?;
+        let mut origin = Origin { restored_from: self.record(RESTORED_FROM).await?, ..Origin::default() };
+        for queue in backup.queues.keys() {
+            origin.skipped.insert(queue.clone(), self.record(&schema::skipped(queue)).await?.unwrap_or_default());
+        }
+        check_replaceable(path, &mut backup, origin)?;
         draft.install()?;
         Ok(backup.last_ids())
     }
@@ -80,8 +86,11 @@ impl Ledger {
         };
         let epoch = self.record::<Seat>(SEAT).await?.map_or(0, |seat| seat.epoch());
         let restore: LastRestore = self.record(RESTORE).await?.unwrap_or_default();
-        let revision: Revision = self.record(REVISION).await?.unwrap_or_default();
-        Ok(Head { binding, epoch, age: (restore.epoch, revision.number) })
+        let age = match self.record::<Revision>(REVISION).await? {
+            Some(revision) => (restore.epoch, revision.number),
+            None => self.record(RESTORED_FROM).await?.unwrap_or_default(),
+        };
+        Ok(Head { binding, epoch, age, has_had_archive: self.has_had_archive().await? })
     }
 
     /// Gives `sink` all that a backup holds. It is an error if any id is not accounted for.
@@ -234,7 +243,7 @@ fn too_busy(queue: &str) -> Error {
 }
 
 /// Checks that nothing is lost if `backup` takes the place of the file at `path`.
-fn check_replaceable(path: &Path, backup: &mut Backup) -> Result<(), BackupError> {
+fn check_replaceable(path: &Path, backup: &mut Backup, origin: Origin) -> Result<(), BackupError> {
     match path.metadata() {
         Err(error) if error.kind() == ErrorKind::NotFound => return Ok(()),
         Ok(file) if file.is_file() && file.len() == 0 => return Ok(()),
@@ -245,7 +254,7 @@ fn check_replaceable(path: &Path, backup: &mut Backup) -> Result<(), BackupError
         Err(error @ BackupError::File(_)) => return Err(error),
         _ => return Err(BackupError::FileHoldsMore("a damaged backup, one of another format, or other data".into())),
     };
-    let mut cover = Cover::new(backup)?;
+    let mut cover = Cover::new(backup, origin)?;
     while let Some(item) = earlier.item()? {
         if let Some(lack) = cover.lack(&item)? {
             return Err(BackupError::FileHoldsMore(lack));

@@ -123,6 +123,19 @@ impl Writer {
             }
         }
         drop(head);
+        if unused.is_empty() {
+            return Ok(Ok(()));
+        }
+        // This process may have been resumed from a snapshot, after one of these uploads had got its id. The log then has
+        // entries that this term has not written.
+        let tail = match archive.archive.probe().await {
+            Ok(tail) => tail,
+            Err(fault) => return Ok(Err(fault)),
+        };
+        let own_slot = self.head.lock().await.archived.as_ref().map(|level| level.slot);
+        if tail.is_none_or(|tail| Some(tail.slot) > own_slot) {
+            return Ok(Ok(()));
+        }
         for (name, parts, _deleting) in unused {
             if let Err(fault) = archive.delete_body(&name).await {
                 return Ok(Err(fault));

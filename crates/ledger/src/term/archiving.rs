@@ -128,12 +128,7 @@ impl Writer {
             Verdict::Level { slot, entry } if !is_broken => Ok(Level::at(slot, &entry)),
             Verdict::Level { slot, .. } => self.export(archive, slot, &keys).await?,
             Verdict::ArchiveBehind { tail: None } => self.export(archive, 0, &keys).await?,
-            Verdict::ArchiveBehind { tail: Some(tail) } => {
-                match self.learn_what_is_gone(archive, &tail, &keys).await? {
-                    Ok(()) => self.export(archive, tail.slot, &keys).await?,
-                    Err(fault) => Err(fault),
-                }
-            }
+            Verdict::ArchiveBehind { tail: Some(tail) } => self.export(archive, tail.slot, &keys).await?,
         };
         match &level {
             Ok(level) if keys.has(ARCHIVE_BEHIND) || keys.record(ARCHIVE_SLOT)? != Some(level.slot) => {

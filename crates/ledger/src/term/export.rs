@@ -2,42 +2,13 @@
 
 use super::archiving::Level;
 use super::writer::Writer;
-use crate::archive::{Entry, FIRST_SLOT_PENDING, Fault, Shelf, Tail};
+use crate::Error;
+use crate::archive::{Entry, FIRST_SLOT_PENDING, Fault, Shelf};
 use crate::rollback::ProgressKeys;
-use crate::schema::{self, ARCHIVE_SLOT, REVISION, encode};
+use crate::schema::{ARCHIVE_SLOT, REVISION, encode};
 use crate::store::{StoreError, Transaction};
-use crate::{BatchId, Error};
 
 impl Writer {
-    /// A backup does not say which pruned outcomes the archive has, so a restored store takes them all for gone. The
-    /// archive's last state from before the restore knows better, unless the store was pruned further without it.
-    pub(super) async fn learn_what_is_gone(
-        &self,
-        archive: &Shelf,
-        tail: &Tail,
-        keys: &ProgressKeys,
-    ) -> Result<Result<(), Fault>, Error> {
-        let restore = keys.mark()?.restore;
-        if !tail.entry.as_ref().is_ok_and(|entry| entry.mark.restore != restore) {
-            return Ok(Ok(()));
-        }
-        let archived = match archive.state_at(tail.slot).await {
-            Ok(state) => state.as_ledger(),
-            Err(Fault::Damaged(_)) => return Ok(Ok(())),
-            Err(fault) => return Ok(Err(fault)),
-        };
-        let queues = self.uploads().queues();
-        for queue in queues {
-            if self.ledger.last_pruned(&queue).await? <= archived.record(&schema::pruned(&queue)).await?.unwrap_or(0)
-                && let Some(gone) = archived.record::<BatchId>(&schema::gone(&queue)).await?
-                && gone < self.ledger.last_gone(&queue).await?
-            {
-                self.ledger.commit(&self.fenced_at(keys).put(schema::gone(&queue), encode(&gone))).await?;
-            }
-        }
-        Ok(Ok(()))
-    }
-
     /// Notes a state's slot in the store before the state takes it, as a change does. The store can then vouch for the
     /// entry, however soon that is damaged.
     async fn note_slot(&self, slot: u64, keys: &ProgressKeys) -> Result<(), Error> {
@@ -69,11 +40,14 @@ impl Writer {
         {
             return Ok(Err(fault));
         }
+        let state = match self.ledger.state_to_export(archive, keys, last).await? {
+            Ok(state) => state,
+            Err(fault) => return Ok(Err(fault)),
+        };
         if let Err(fault) = self.export_bodies(archive).await? {
             return Ok(Err(fault));
         }
         let (ledger, _) = self.ledger.id_and_restore().await?;
-        let state = self.ledger.read_state().await?;
         let (slot, mark) = (last + 1, keys.mark()?);
         self.note_slot(slot, keys).await?;
         self.confirm_seat().await?; // So no other term has written since the comparison.

@@ -204,7 +204,7 @@ async fn ids_that_were_lost_with_the_disks_while_the_archive_was_behind_are_skip
     site.put_disks_back(Vec::new());
     site.set(Health::Sound);
     until("it is halted", async || matches!(ledger.progress(QUEUE).await, Err(Error::WentBack(_)))).await;
-    site.process().0.replay_archive_and_skip(&last_id(2)).await.unwrap();
+    site.process().0.restore_with_archive(None, &last_id(2)).await.unwrap();
     save(&begin(&ledger).await, 3).await;
     assert_eq!(view(&ledger).await.outcomes, [(1, proof(1)), (2, lost(2))]);
 }
@@ -225,11 +225,11 @@ async fn an_archive_that_is_swapped_in_the_middle_of_a_write_stays_its_own_ledge
 }
 
 #[tokio::test(start_paused = true)]
-async fn an_archive_with_a_damaged_entry_gives_back_all_that_came_before_it() {
+async fn an_archive_with_a_damaged_entry_gives_back_all_that_the_others_hold() {
     let site = Site::new(Kind::Lone);
     let (_, term) = site.start().await;
     save_and_prove(&term, 1..=2).await;
-    let damaged = site.paths_in("log/").len();
+    let damaged = site.paths_in("log/").len() + 1; // The third outcome.
     save_and_prove(&term, 3..=4).await;
     drop(term);
     let damaged = site.paths_in("log/").remove(damaged);
@@ -239,9 +239,9 @@ async fn an_archive_with_a_damaged_entry_gives_back_all_that_came_before_it() {
     assert!(matches!(ledger.bind(KEY).await, Err(Error::Archive(why)) if why.contains("is damaged")));
     assert!(ledger.archive_problem().is_some());
     // The later entries still show that id 4 was given out.
-    assert_eq!(ledger.replay_archive_and_skip(&last_id(1)).await, Ok([(QUEUE.into(), 3..=4)].into()));
+    assert_eq!(ledger.restore_with_archive(None, &last_id(1)).await.unwrap(), [(QUEUE.into(), vec![3])].into());
     save(&begin(&ledger).await, 5).await;
-    assert_eq!(view(&ledger).await.outcomes, [(1, proof(1)), (2, proof(2)), (3, lost(3)), (4, lost(4))]);
+    assert_eq!(view(&ledger).await.outcomes, [(1, proof(1)), (2, proof(2)), (3, lost(3)), (4, proof(4))]);
 }
 
 #[tokio::test(start_paused = true)]
@@ -250,10 +250,13 @@ async fn no_id_is_skipped_in_a_ledger_that_is_in_use_and_not_too_many_in_any() {
     let (ledger, term) = site.start().await;
     save(&term, 1).await;
     assert!(
-        matches!(ledger.replay_archive_and_skip(&last_id(9)).await, Err(Error::Unchanged(why)) if why.contains("in use"))
+        matches!(ledger.restore_with_archive(None, &last_id(9)).await, Err(BackupError::Ledger(Error::Unchanged(why))) if why.contains("in use"))
     );
     term.resign().await;
-    assert!(matches!(ledger.replay_archive_and_skip(&last_id(u64::MAX)).await, Err(Error::Unchanged(_))));
+    assert!(matches!(
+        ledger.restore_with_archive(None, &last_id(u64::MAX)).await,
+        Err(BackupError::Ledger(Error::Unchanged(_)))
+    ));
     save(&begin(&ledger).await, 2).await;
 }
 
@@ -319,7 +322,7 @@ async fn a_sound_store_goes_on_past_a_last_entry_that_it_cannot_vouch_for() {
     site.objects.all().insert(format!("{}ff", &last[..last.len() - 2]), Default::default());
     let (ledger, _) = site.process();
     assert!(matches!(ledger.bind(KEY).await, Err(Error::Archive(_))));
-    assert_eq!(ledger.replay_archive_and_skip(&last_id(1)).await, Ok([].into()));
+    assert_eq!(ledger.restore_with_archive(None, &last_id(1)).await.unwrap(), [].into());
     save(&begin(&ledger).await, 2).await;
     assert_eq!(site.restored().await, view(&ledger).await);
 }

@@ -179,7 +179,7 @@ async fn the_ids_that_a_restore_skipped_in_an_idle_queue_leave_for_the_archive_u
         save_and_prove(&site.start().await.1, [1]).await;
         site.put_disks_back(Vec::new());
         let ledger = site.process().0.keeping_outcomes(keep);
-        ledger.replay_archive_and_skip(&last_id(6000)).await.unwrap();
+        ledger.restore_with_archive(None, &last_id(6000)).await.unwrap();
         let _term = begin(&ledger).await;
         sleep(LONG).await;
         assert_eq!((ledger.last_pruned(QUEUE).await, ledger.last_gone(QUEUE).await), (Ok(last_pruned), Ok(0)));

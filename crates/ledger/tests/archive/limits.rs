@@ -24,7 +24,7 @@ async fn disks_and_an_archive_that_go_back_together_are_halted_and_the_lost_ids_
     for kind in KINDS {
         let (site, ledger) = lose_the_second_batch(kind).await;
         assert!(matches!(ledger.progress(QUEUE).await, Err(Error::WentBack(halt)) if halt.last_ids == last_id(2)));
-        site.process().0.replay_archive_and_skip(&last_id(2)).await.unwrap();
+        site.process().0.restore_with_archive(None, &last_id(2)).await.unwrap();
         save(&begin(&ledger).await, 3).await;
         assert_eq!(view(&ledger).await.outcomes, [(1, proof(1)), (2, lost(2))]);
     }
@@ -41,7 +41,7 @@ async fn a_named_id_shows_a_loss_that_no_coordinator_remembers() {
 async fn a_lost_batch_that_is_sent_again_gets_a_second_id_only_if_it_names_none() {
     let (site, _) = lose_the_second_batch(Kind::Lone).await;
     site.put_disks_back(Vec::new());
-    site.process().0.replay_archive_and_skip(&last_id(2)).await.unwrap();
+    site.process().0.restore_with_archive(None, &last_id(2)).await.unwrap();
     let (ledger, term) = site.start().await;
     assert_eq!(term.accept(named(2)).await, Ok(Accepted::Unmet(Unmet::IdIsForgotten { last_accepted: 2 })));
     assert_eq!(term.accept(numbered(2)).await, Ok(Accepted::New(3)));

@@ -2,11 +2,13 @@
 
 #[path = "../common/mod.rs"]
 mod common;
+mod each_call;
 mod faults;
 mod history;
 mod limits;
 mod losses;
 mod objects;
+mod restores;
 mod rig;
 mod rot;
 mod seeds;

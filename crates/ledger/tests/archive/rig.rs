@@ -95,7 +95,7 @@ impl Site {
         self.without_archive_in(self.store.clone())
     }
 
-    fn without_archive_in(&self, store: Arc<dyn Store>) -> Ledger {
+    pub fn without_archive_in(&self, store: Arc<dyn Store>) -> Ledger {
         let options = Options::default();
         match self.kind {
             Kind::Lone => Ledger::new(store, Options { takeover_after: None, ..options }).alone(),

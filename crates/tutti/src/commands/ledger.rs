@@ -69,7 +69,7 @@ enum Command {
         #[command(flatten)]
         ledger: Location,
     },
-    /// Make a ledger from its archive or a backup, on empty disks, or fill one that has gone back
+    /// Make a ledger from its archive or a backup, on empty disks, or fill one that has gone back. It writes nothing to the archive
     Restore {
         /// The backup. With neither this nor an archive, only the ids carry on
         #[arg(long, value_name = "FILE", requires = "last_id")]
@@ -78,6 +78,10 @@ enum Command {
         /// again, so if in doubt, go higher. An archive needs none, unless it was behind
         #[arg(long, value_name = "[QUEUE=]ID", value_parser = parse_last_id)]
         last_id: Vec<(QueueName, BatchId)>,
+        /// The ledger has had no archive, or its archive is lost for good. Begin a new one in the empty --archive
+        // Off for the same reason as `init`'s: journal/recovery.md.
+        #[arg(long, requires = "last_id")]
+        new_archive: bool,
         #[command(flatten)]
         ledger: Location,
         #[command(flatten)]
@@ -146,7 +150,10 @@ impl Command {
                 let ledger = Ledger::etcd(&cluster.members, &cluster.credentials)?;
                 let archived = archive.open()?.map(|archive| ledger.with_archive(archive));
                 if let Some(archived) = &archived {
-                    ensure!(archived.check_archive().await?, "the --archive holds no ledger, so nothing was changed");
+                    ensure!(
+                        !archived.is_archive_empty().await?,
+                        "the --archive holds no ledger, so nothing was changed"
+                    );
                 }
                 tutti_guard::recover(&cluster).await?;
                 match archived {
@@ -172,12 +179,12 @@ impl Command {
                     }
                 }
             }
-            Command::Restore { from, last_id, ledger, archive } => {
+            Command::Restore { from, last_id, new_archive, ledger, archive } => {
                 let mut last_ids = LastIds::default();
                 for (queue, id) in last_id {
                     ensure!(last_ids.0.insert(queue.clone(), id).is_none(), "give only one --last-id for `{queue}`");
                 }
-                restore(&ledger, from.as_deref(), &last_ids, archive.open()?).await?;
+                restore(&ledger, from.as_deref(), &last_ids, archive.open()?, new_archive).await?;
             }
         }
         Ok(())
@@ -193,7 +200,7 @@ async fn init(location: &Location, archive: Option<Archive>, is_new_archive: boo
     }
     let ledger = location.open()?;
     match archive.map(|archive| ledger.clone().with_archive(archive)) {
-        Some(archived) if archived.check_archive().await? => replay(&archived).await?,
+        Some(archived) if !archived.is_archive_empty().await? => replay(&archived).await?,
         Some(_) if ledger.has_had_archive().await? => {
             ensure!(
                 is_new_archive,
@@ -211,44 +218,71 @@ async fn init(location: &Location, archive: Option<Archive>, is_new_archive: boo
     Ok(())
 }
 
-async fn restore(location: &Location, from: Option<&Path>, last_ids: &LastIds, archive: Option<Archive>) -> Result<()> {
+async fn restore(
+    location: &Location,
+    from: Option<&Path>,
+    last_ids: &LastIds,
+    archive: Option<Archive>,
+    is_new_archive: bool,
+) -> Result<()> {
+    ensure!(archive.is_some() || !is_new_archive, "--new-archive needs --archive");
     ensure!(
         archive.is_some() || !last_ids.0.is_empty(),
         "give --archive, or --last-id with the last id that any client was given"
     );
     location.start_empty_members().await?;
     let ledger = location.open()?;
-    match archive.map(|archive| ledger.clone().with_archive(archive)) {
-        Some(archived) if from.is_none() => {
-            if !last_ids.0.is_empty() {
-                for (queue, lost) in archived.replay_archive_and_skip(last_ids).await? {
-                    let (first, last) = lost.into_inner();
-                    println!(
-                        "Batches {first} to {last}{} were not in the archive, and show as lost.",
-                        of_queue(&queue)
-                    );
-                }
-            }
-            replay(&archived).await
+    if let Some(archived) = archive.map(|archive| ledger.clone().with_archive(archive)) {
+        if last_ids.0.is_empty() {
+            return replay(&archived).await;
         }
-        // What the backup lacks may be in the archive, so only the two together say which batches are lost.
-        Some(archived) if archived.check_archive().await? => {
-            restore_backup(&ledger, from, last_ids).await?;
-            replay(&archived).await
+        if !archived.is_archive_empty().await? {
+            return restore_with_archive(&archived, &ledger, from, last_ids).await;
         }
-        _ => {
-            for (queue, restored) in restore_backup(&ledger, from, last_ids).await? {
-                print_restored(&queue, restored);
-            }
-            if from.is_none() {
-                println!(
-                    "With no backup, `default` has the keys `first` again, if it was given a last id and they are still in \
-                     the store. Before clients return, repeat every revocation, and every change of a queue or its keys."
-                );
-            }
-            Ok(())
+        ensure!(
+            is_new_archive,
+            "the --archive is empty or missing, so nothing was changed. If its disk is not mounted, mount it. Only if this \
+             ledger has had no archive, or that is lost for good, add --new-archive"
+        );
+    }
+    let restored = restore_backup(&ledger, from, last_ids).await?;
+    if is_new_archive {
+        ledger.forget_archive().await?;
+    }
+    for (queue, restored) in restored {
+        let last_id = ledger.progress(&queue).await?.last_accepted; // An error if a coordinator has halted the ledger.
+        ensure!(
+            last_id >= *restored.lost.end(),
+            "`{queue}` reads back with ids only up to {last_id}; restore it again"
+        );
+        print_restored(&queue, restored);
+    }
+    if ledger.has_had_archive().await? {
+        println!("This ledger has had an archive. Its coordinators add all that the archive holds, lost batches too.");
+    } else if from.is_none() {
+        println!(
+            "With no backup, `default` has the keys `first` again, if it was given a last id and they are still in \
+             the store. Before clients return, repeat every revocation, and every change of a queue or its keys."
+        );
+    }
+    Ok(())
+}
+
+/// `archived` and `store` are one ledger, with its archive and without.
+async fn restore_with_archive(
+    archived: &Ledger,
+    store: &Ledger,
+    from: Option<&Path>,
+    last_ids: &LastIds,
+) -> Result<()> {
+    for (queue, lost) in archived.restore_with_archive(from, last_ids).await? {
+        let sources = if from.is_some() { "the archive or the backup" } else { "the archive" };
+        for run in lost.chunk_by(|id, next| id + 1 == *next) {
+            let (first, last) = (run[0], run[run.len() - 1]);
+            println!("Batches {first} to {last}{} were not in {sources}, and show as lost.", of_queue(&queue));
         }
     }
+    print_recovered(store).await
 }
 
 async fn restore_backup(
@@ -268,10 +302,17 @@ async fn restore_backup(
 
 async fn replay(ledger: &Ledger) -> Result<()> {
     ledger.replay_archive().await?;
+    print_recovered(ledger).await
+}
+
+async fn print_recovered(ledger: &Ledger) -> Result<()> {
     let queues = ledger.all_progress().await?; // An error if the ledger is still halted.
     println!("The ledger has all that its archive holds.");
     for (queue, progress) in queues {
         println!("The next id{} is {}.", of_queue(&queue), progress.last_accepted + 1);
+    }
+    for (queue, id) in ledger.batches_without_bodies().await? {
+        println!("Batch {id}{} has no outcome, and no copy of its body was found. Cancel it.", of_queue(&queue));
     }
     Ok(())
 }

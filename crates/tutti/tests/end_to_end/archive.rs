@@ -91,6 +91,14 @@ async fn a_replicated_ledger_that_has_lost_every_disk_is_restored_with_no_last_i
     }
 }
 
+#[test]
+fn a_restore_takes_an_empty_archive_for_a_new_one_only_when_told() {
+    let dir = tempfile::tempdir().unwrap();
+    let restore = "ledger restore --data-dir data --archive unmounted --last-id 7";
+    fails_saying(&mut tutti(dir.path(), restore), "add --new-archive");
+    assert!(succeeds(&mut tutti(dir.path(), &format!("{restore} --new-archive"))).contains("The next id is 8"));
+}
+
 #[tokio::test]
 async fn a_lone_coordinator_gets_its_ledger_back_from_a_real_s3_server() {
     let (s3, flags) = (Seaweed::start(), format!("{TINY} --workers 2 {ALWAYS_ADMIT} --coordinator-flag=--no-archive"));

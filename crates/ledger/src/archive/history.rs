@@ -1,0 +1,124 @@
+//! Reading all that is sound of the log, back to the last whole state, past any damage.
+
+use std::collections::BTreeSet;
+
+use bytes::Bytes;
+use futures::{StreamExt, stream};
+
+use super::state::{checkpoint_path, state_path};
+use super::{CALLS_IN_FLIGHT, Content, Entry, Fault, Shelf, missing};
+use crate::schema::{REVISION, encode};
+use crate::store::Key;
+
+/// What the log has up to some slot.
+#[derive(Default, PartialEq)]
+pub struct History {
+    /// The last whole state that is sound.
+    pub base: Option<Vec<(Key, Bytes)>>,
+    /// The sound entries after it, from the oldest.
+    pub entries: Vec<Entry>,
+    /// The last sound entry, which may be that of `base`.
+    pub last: Option<Entry>,
+    /// The newest entry or state since `base` that is damaged or missing.
+    pub damage: Option<Fault>,
+    /// The first read that failed, if such reads were [passed over](Unreadable::PassOver).
+    pub unread: Option<Fault>,
+}
+
+/// What to do about an object whose read fails.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Unreadable {
+    Fail,
+    PassOver,
+}
+
+impl Shelf {
+    /// The log up to the slot `last`. Damage counts only if two readings agree on it, since a bit can flip on its way here.
+    pub(crate) async fn history(&self, last: u64, unreadable: Unreadable) -> Result<History, Fault> {
+        let first = self.read_history(last, unreadable).await?;
+        if first.is_flawless() {
+            return Ok(first);
+        }
+        let second = self.read_history(last, unreadable).await?;
+        let is_sure = second.is_flawless() || (&first.base, &first.entries) == (&second.base, &second.entries);
+        is_sure.then_some(second).ok_or_else(|| Fault::Failing("its log changed while it was read".into()))
+    }
+
+    async fn read_history(&self, last: u64, unreadable: Unreadable) -> Result<History, Fault> {
+        let (listed, checkpoints) = tokio::try_join!(biased; self.slots_from(0), self.checkpoints())?;
+        // The slot before each that is listed is read too, so that a hole has a name.
+        let slots = listed.iter().flat_map(|&slot| [slot.saturating_sub(1), slot]).chain(checkpoints.clone());
+        let slots = BTreeSet::from_iter(slots.chain([last]).filter(|slot| (1..=last).contains(slot)));
+        let read = async |slot| (slot, self.entry(slot).await);
+        let mut entries = stream::iter(slots.into_iter().rev()).map(read).buffered(CALLS_IN_FLIGHT);
+        let mut history = History::default();
+        while history.base.is_none()
+            && let Some((slot, entry)) = entries.next().await
+        {
+            if checkpoints.contains(&slot) {
+                let checkpoint = self.checkpoint(slot, entry.as_ref().ok()).await;
+                history.base = history.note(checkpoint, unreadable)?.flatten();
+                if history.base.is_some() && slot < last {
+                    history.last = history.last.or(entry.ok()); // Nothing needs this entry.
+                    break;
+                }
+            }
+            let Some(entry) = history.note(entry, unreadable)? else { continue };
+            history.last.get_or_insert_with(|| entry.clone());
+            if let (Content::State(digest), None) = (&entry.content, &history.base) {
+                let path = state_path(slot, *digest);
+                let state = self.get(&path).await.and_then(|state| state.ok_or_else(|| missing(&path)));
+                history.base = history.note(state, unreadable)?;
+            }
+            if history.base.is_none() {
+                history.entries.push(entry);
+            }
+        }
+        if history.base.is_none() {
+            history.damage.get_or_insert(Fault::Damaged("its log does not begin with a state".into()));
+        }
+        history.entries.reverse();
+        Ok(history)
+    }
+
+    /// `None` if it is damaged, since the log before it then serves. So it is if it is not the state of its `entry`, as one
+    /// that was written just after the archive went back is not.
+    async fn checkpoint(&self, slot: u64, entry: Option<&Entry>) -> Result<Option<Vec<(Key, Bytes)>>, Fault> {
+        let path = checkpoint_path(slot);
+        let is_of_another = |state: &[(Key, Bytes)]| {
+            let revision = state.iter().find(|(key, _)| key == REVISION);
+            entry.zip(revision).is_some_and(|(entry, (_, revision))| *revision != encode(&entry.mark.revision))
+        };
+        let fault = match self.get::<Vec<_>>(&path).await {
+            Ok(Some(state)) if is_of_another(&state) => Fault::Damaged(format!("{path} is not the state of its entry")),
+            Err(fault @ Fault::Damaged(_)) => fault,
+            found => return found,
+        };
+        tracing::warn!("{}", self.describe(&fault));
+        self.watch.known().is_broken = true;
+        Ok(None)
+    }
+}
+
+impl History {
+    /// What is wrong with a history that cannot be replayed.
+    pub fn why_not_whole(&self) -> Fault {
+        let unlinked = || Fault::Damaged("an entry of its log does not follow the one before it".into());
+        self.damage.clone().unwrap_or_else(unlinked)
+    }
+
+    fn is_flawless(&self) -> bool {
+        self.damage.is_none() && self.unread.is_none()
+    }
+
+    /// What was read, or `None` once the reason has been noted.
+    fn note<T>(&mut self, read: Result<T, Fault>, unreadable: Unreadable) -> Result<Option<T>, Fault> {
+        match read {
+            Ok(value) => return Ok(Some(value)),
+            Err(fault @ Fault::Damaged(_)) => self.damage.get_or_insert(fault),
+            Err(fault @ Fault::Failing(_)) if unreadable == Unreadable::PassOver => self.unread.get_or_insert(fault),
+            Err(fault) => return Err(fault),
+        };
+        Ok(None)
+    }
+}
