@@ -137,11 +137,22 @@ impl Node {
         self.leadership.borrow().clone()
     }
 
+    /// Whether this coordinator leads, and cannot save a batch. A standby saves none itself: it passes them on.
+    pub fn leads_in_vain(&self) -> bool {
+        self.leader().is_some() && self.ledger.obstacle().is_some()
+    }
+
     /// Stands for election, leads until its term ends, and stands again.
     ///
     /// It returns only after a term in which this process found that it cannot be trusted, and must restart.
     pub async fn campaign(self: Arc<Self>) {
         let address = self.options.advertised();
+        let ledger = self.ledger.clone();
+        let probe = move || {
+            let ledger = ledger.clone();
+            async move { ledger.keep_probing().await }
+        };
+        tokio::spawn(tutti_net::keep_running("probes the ledger's members", probe));
         let mut handovers = Handovers::default();
         let mut slow_leaders = SlowLeaders::default();
         loop {

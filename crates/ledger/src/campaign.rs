@@ -4,6 +4,9 @@
 //! A standby that takes over from a live leader does no harm beyond the change of leader: each of the old leader's
 //! writes checks the seat, and now fails.
 //!
+//! A leader that has an [obstacle](crate::obstacle) appends `true` to its heartbeat, where a release that knows of no
+//! obstacles does not look.
+//!
 //! A bid writes its epoch under `seat/epoch` too. So if the seat cannot be read, the epoch is still known, and the seat
 //! counts as vacant.
 
@@ -24,6 +27,9 @@ const POLL_PERIOD: Duration = Duration::from_millis(100);
 /// A standby must have read the same heartbeat this many times before it takes over. Time alone is no evidence: while
 /// the store or this host stalls, the leader cannot write either. Each read shows that the store was working.
 const POLLS_MIN: u32 = 5;
+/// How long only the leader must have had an obstacle. A fault of the members reaches every coordinator's probes, and
+/// leaves them, at about the same time.
+const OBSTACLE_TIME_MIN: Duration = Duration::from_secs(2);
 
 /// What a standby has seen of the leader.
 struct Watch {
@@ -34,6 +40,8 @@ struct Watch {
     since: Instant,
     polled_at: Instant,
     polls: u32,
+    /// Since when the leader has had an obstacle, and this standby none.
+    abler_since: Option<Instant>,
 }
 
 impl Ledger {
@@ -55,14 +63,21 @@ impl Ledger {
         workers: Arc<AtomicU32>,
         mut should_replace: impl FnMut(&LeaderRecord, Beat) -> bool,
     ) -> Term {
-        let mut watch = Watch { seat: None, beat: None, since: Instant::now(), polled_at: Instant::now(), polls: 0 };
+        let mut watch = Watch {
+            seat: None,
+            beat: None,
+            since: Instant::now(),
+            polled_at: Instant::now(),
+            polls: 0,
+            abler_since: None,
+        };
         loop {
             match self.poll_seat(name, address, &workers, &mut watch, &mut should_replace).await {
                 Ok(Some(term)) => return term,
                 Ok(None) => {}
                 Err(error) => {
                     tracing::debug!(%error, "cannot campaign");
-                    watch.polls = 0;
+                    (watch.polls, watch.abler_since) = (0, None);
                 }
             }
             sleep(POLL_PERIOD).await;
@@ -80,6 +95,7 @@ impl Ledger {
     ) -> Result<Option<Term>, Error> {
         let mut entries: BTreeMap<_, _> = self.read_all(SEAT.into()..only(EPOCH).end).await?.into_iter().collect();
         let (seat, beat) = (entries.remove(SEAT), entries.remove(BEAT));
+        watch.abler_since.take_if(|_| seat != watch.seat);
         if (&seat, &beat) != (&watch.seat, &watch.beat) {
             *watch = Watch { seat, beat, since: watch.polled_at, polls: 0, ..*watch };
         }
@@ -97,9 +113,7 @@ impl Ledger {
                 self.vacate_damaged_seat(last_epoch.ok_or(damage)?).await?
             }
         };
-        let beat = watch.beat.as_ref().and_then(|bytes| decode::<Beat>(BEAT, bytes).ok());
-        let mut is_unfit = || matches!(&seat, Seat::Held(leader) if should_replace(leader, beat.unwrap_or_default()));
-        if !self.is_free(&seat, name, watch) && !is_unfit() {
+        if !self.is_free(&seat, name, watch) && !self.would_lead_better(&seat, watch, should_replace) {
             return Ok(None);
         }
         self.all_progress().await?; // Nobody may lead a ledger that is halted, or waits to be restored.
@@ -138,6 +152,29 @@ impl Ledger {
         is_our_earlier_term || (watch.polls >= POLLS_MIN && watch.since.elapsed() >= takeover_after)
     }
 
+    /// Whether to replace a live leader. Being able to save counts for more than any reason that `should_replace` has.
+    fn would_lead_better(
+        &self,
+        seat: &Seat,
+        watch: &mut Watch,
+        should_replace: &mut impl FnMut(&LeaderRecord, Beat) -> bool,
+    ) -> bool {
+        let Seat::Held(leader) = seat else { return false };
+        let beat = watch.beat.clone().unwrap_or_default();
+        let is_wanted = should_replace(leader, decode(BEAT, &beat).unwrap_or_default());
+        let leader_can_save = !matches!(decode::<(Beat, bool)>(BEAT, &beat), Ok((_, true)));
+        let can_save = self.obstacle().is_none();
+        if leader_can_save || !can_save {
+            watch.abler_since = None;
+            return is_wanted && can_save == leader_can_save;
+        }
+        let is_due = watch.abler_since.get_or_insert_with(Instant::now).elapsed() >= OBSTACLE_TIME_MIN;
+        if is_due {
+            tracing::warn!(leader = leader.name, "the leader cannot save batches");
+        }
+        is_due || is_wanted
+    }
+
     /// This process's [delay](crate::delay), if the ledger is replicated. It is unknown for two seconds after the first call.
     pub fn delay(&self) -> Option<Duration> {
         self.store.delay()
@@ -153,9 +190,10 @@ impl Ledger {
         loop {
             count += 1;
             let beat = Beat { count, workers: workers.load(Relaxed), delay: self.delay() };
+            let beat = if self.obstacle().is_some() { encode(&(beat, true)) } else { encode(&beat) };
             // Nobody can take the seat of a full store, so there it is enough to check it, even if a beat is in doubt.
             let write_or_check = || async {
-                match self.store.commit(fenced.clone().put(BEAT, encode(&beat))).await {
+                match self.store.commit(fenced.clone().put(BEAT, beat.clone())).await {
                     Err(error) if error == StoreError::Full || self.store.free_bytes() == 0 => {
                         self.store.commit(fenced.clone()).await
                     }

@@ -10,6 +10,7 @@ mod formats;
 mod holders;
 mod names;
 mod neighbours;
+mod obstacles;
 mod pauses;
 mod pruning;
 mod queues;

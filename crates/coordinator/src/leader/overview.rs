@@ -117,7 +117,8 @@ impl Leader {
         let full = (!self.term.has_room(&queue.name)).then(|| Error::Full.to_string());
         let sets = overview.get(&queue.name).map(|it| &it.record.sets);
         let unopened = sets.and_then(|sets| self.context.keyring.get(&sets[sets.current])?.err());
-        for why in full.into_iter().chain(unopened.map(|unopened| unopened.to_string())) {
+        let obstacle = self.context.ledger.obstacle().map(|why| format!("the leader cannot save batches, since {why}"));
+        for why in full.into_iter().chain(obstacle).chain(unopened.map(|unopened| unopened.to_string())) {
             queue.admitting = false;
             queue.problems.push(why);
         }

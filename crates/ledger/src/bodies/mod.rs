@@ -43,6 +43,11 @@ pub trait Holder: Send + Sync + 'static {
 
     /// Says that no upload in these ranges will get an id. The member deletes those that no waiting batch names.
     async fn release(&self, ranges: Vec<Range<Key>>) -> Result<(), StoreError>;
+
+    /// Checks that a chunk would reach the member now.
+    async fn probe(&self) -> Result<(), StoreError> {
+        self.holds(Vec::new()).await.map(drop)
+    }
 }
 
 /// A piece of a body.

@@ -4,6 +4,7 @@
 
 use std::io;
 use std::ops::Range;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
@@ -22,6 +23,7 @@ use tutti_net::Socket;
 use super::{Chunk, Holder};
 use crate::Address;
 use crate::credentials::MEMBER_NAME;
+use crate::schema::Upload;
 use crate::store::{Key, StoreError};
 
 const MESSAGE_BYTES_MAX: usize = 16 << 20;
@@ -101,12 +103,21 @@ pub struct Remote {
     tls: TlsConnector,
     idle: Arc<Mutex<Vec<Connection>>>,
     connections: Arc<Semaphore>,
+    /// The size of the last chunk that was sent, if the member did not take it. Otherwise 0.
+    failed_bytes: Arc<AtomicUsize>,
 }
 
 impl Remote {
     pub fn new(address: Address, place: Place, tls: TlsConnector) -> Self {
         let connections = Arc::new(Semaphore::new(CONNECTIONS_MAX));
-        Self { address: watch::Sender::new(address), place, tls, idle: Arc::default(), connections }
+        Self {
+            address: watch::Sender::new(address),
+            place,
+            tls,
+            idle: Arc::default(),
+            connections,
+            failed_bytes: Arc::default(),
+        }
     }
 
     pub fn move_to(&self, address: Address) {
@@ -120,7 +131,13 @@ impl Remote {
         let remote = self.clone();
         let call = tokio::spawn(async move {
             let _permit = permit;
-            timeout(CALL_TIME_MAX, remote.exchange(&request, bytes)).await?
+            let sent_bytes = bytes.len();
+            let answer = timeout(CALL_TIME_MAX, remote.exchange(&request, bytes)).await;
+            if matches!(request, Request::Put(..)) {
+                let has_arrived = matches!(answer, Ok(Ok((Answer::Done | Answer::Full, _))));
+                remote.failed_bytes.store(if has_arrived { 0 } else { sent_bytes }, Relaxed);
+            }
+            answer?
         });
         match call.await.unwrap_or_else(|stop| Err(stop.into())) {
             Ok((Answer::Full, _)) => Err(StoreError::Full),
@@ -195,6 +212,20 @@ impl Holder for Remote {
 
     async fn release(&self, ranges: Vec<Range<Key>>) -> Result<(), StoreError> {
         self.call(Request::Release(ranges), Bytes::new()).await.map(drop)
+    }
+
+    /// A member may answer questions and yet take no chunk: if only large packets are lost, or if it has another list of
+    /// members. So after a chunk has failed, the probe is one as large. No term has its epoch, so the member deletes it.
+    async fn probe(&self) -> Result<(), StoreError> {
+        // A member that does not answer at all explains the failure.
+        self.holds(Vec::new()).await.inspect_err(|_| self.failed_bytes.store(0, Relaxed))?;
+        match self.failed_bytes.load(Relaxed) {
+            0 => Ok(()),
+            bytes => {
+                let key = Upload { epoch: 0, sequence: 0 }.chunk("_probe", 0);
+                self.put(Chunk::new(key, vec![0; bytes].into())).await
+            }
+        }
     }
 }
 

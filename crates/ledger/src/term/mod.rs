@@ -22,6 +22,7 @@ mod uploads;
 mod writer;
 
 use std::collections::BTreeMap;
+use std::panic::AssertUnwindSafe;
 use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 use std::sync::{Arc, Mutex};
 
@@ -29,6 +30,7 @@ pub use accept::{Accepted, NewBatch};
 pub use arriving::ArrivingBody;
 use bytes::Bytes;
 pub use conditions::{Conditions, GivenId, Unmet};
+use futures::FutureExt;
 pub use outcomes::Cancellation;
 use tokio::sync::mpsc::{UnboundedReceiver, unbounded_channel};
 use tokio::task::JoinHandle;
@@ -36,6 +38,7 @@ use tokio_util::sync::DropGuard;
 use writer::Writer;
 
 use crate::campaign::BEAT_PERIOD;
+use crate::obstacle::PROBE_PERIOD;
 use crate::schema::{LOAD, SEAT, Seat, encode};
 use crate::{
     Batch, BatchId, Change, Error, Ledger, LoadRecord, QueueChange, QueueName, QueueRecord, Seed, StateTransition,
@@ -66,18 +69,24 @@ impl Term {
         };
         let writer = tokio::select! {
             biased;
-            writer = begin => Arc::new(writer?),
+            writer = ledger.noting_stalls(begin) => Arc::new(writer?),
             error = beat_meanwhile => return Err(error),
         };
         let end_on_drop = Arc::new(writer.over.clone().drop_guard());
         let term = Self { writer, changes: Arc::new(Mutex::new(Some(changes))), _end_on_drop: end_on_drop };
-        term.spawn(|writer| async move { Err::<(), _>(writer.end(writer.ledger.beat(&writer.seat, &workers).await)) });
-        term.spawn(|writer| async move { writer.keep_sweeping().await });
+        term.spawn_vital(|writer| async move { Err(writer.end(writer.ledger.beat(&writer.seat, &workers).await)) });
+        term.spawn_vital(|writer| async move {
+            loop {
+                tokio::time::sleep(PROBE_PERIOD).await;
+                drop(writer.ledger.noting_stalls(writer.head.lock()).await);
+            }
+        });
+        term.spawn_vital(|writer| async move { writer.keep_sweeping().await });
         if let Some(archive) = &term.writer.shelf {
             let [first, second, third] = [archive; 3].map(Clone::clone);
-            term.spawn(|writer| async move { writer.keep_archive_level(first).await });
-            term.spawn(|writer| async move { writer.keep_deleting_bodies(second).await });
-            term.spawn(|writer| async move { writer.keep_auditing(third).await });
+            term.spawn_vital(|writer| async move { writer.keep_archive_level(first).await });
+            term.spawn_vital(|writer| async move { writer.keep_deleting_bodies(second).await });
+            term.spawn_vital(|writer| async move { writer.keep_auditing(third).await });
         }
         Ok(term)
     }
@@ -247,6 +256,18 @@ impl Term {
             Ok(answer) => answer,
             Err(stop) => Err(self.writer.end(Error::Unavailable(stop.to_string()))),
         }
+    }
+
+    /// Starts `work` that the term cannot do without. If it fails or panics, the term ends, and the next starts it afresh.
+    fn spawn_vital<F>(&self, work: impl FnOnce(Arc<Writer>) -> F)
+    where
+        F: Future<Output = Result<(), Error>> + Send + 'static,
+    {
+        self.spawn(|writer| {
+            let work = AssertUnwindSafe(work(writer.clone())).catch_unwind();
+            let panicked = |_| Err(Error::Unavailable("one of the term's tasks has panicked".into()));
+            async move { work.await.unwrap_or_else(panicked).map_err(|why| writer.end(why)) }
+        });
     }
 
     /// Starts `work`, which runs until it or the term ends.

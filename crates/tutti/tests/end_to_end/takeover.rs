@@ -2,7 +2,7 @@
 
 use rustix::process::Signal;
 use tokio::net::TcpSocket;
-use tutti_ledger::Ledger;
+use tutti_ledger::{Address, Ledger};
 
 use crate::support::*;
 
@@ -114,4 +114,42 @@ async fn a_slow_leader_gives_way() {
     })
     .await;
     eventually("a leader has lost its seat", async || logged("no longer leading") > 0).await;
+}
+
+/// Makes a leader of a coordinator whose list of members is as `spoil` leaves it, and then starts a sound standby.
+async fn assert_gives_way(spoil: impl FnOnce(&mut [Address])) {
+    const LEADER: &str = "coordinator-0";
+    let mut cluster = Cluster::start(&format!("{TINY} --workers 1 --coordinators 3")).await;
+    let mut members = Vec::from_iter(cluster.flag("ledger-0", "--members").split(',').map(|it| it.parse().unwrap()));
+    spoil(&mut members);
+    for name in cluster.names("coordinator") {
+        cluster.end(&name, Signal::KILL).await;
+    }
+    cluster
+        .restart(LEADER, &[format!("--ledger={}", Vec::from_iter(members.iter().map(Address::to_string)).join(","))]);
+    let body = cluster.generate(1);
+    eventually("the status says that the leader cannot save", async || {
+        let answer = cluster.request(LEADER, "PUT", "/v1/batches/1").body(body.clone()).send().await;
+        assert!(!answer.is_ok_and(|answer| answer.status().is_success()));
+        cluster.has_problem("cannot send bodies to most of the members").await
+    })
+    .await;
+    assert!(!cluster.client.status().await.unwrap().admitting);
+    assert_eq!(cluster.request(LEADER, "GET", "/readyz").send().await.unwrap().status(), 503);
+    cluster.restart("coordinator-1", &[]);
+    eventually("the standby leads", async || cluster.client.status().await.is_ok_and(|it| it.leader != LEADER)).await;
+    cluster.prove(1).await;
+}
+
+#[tokio::test]
+async fn a_leader_that_the_guards_ports_refuse_says_so_and_gives_way() {
+    let closed = TcpSocket::new_v4().unwrap();
+    closed.bind("127.0.0.1:0".parse().unwrap()).unwrap();
+    let port = closed.local_addr().unwrap().port();
+    assert_gives_way(|members| members.iter_mut().for_each(|member| member.guard_port = port)).await;
+}
+
+#[tokio::test]
+async fn a_leader_that_lists_the_members_in_another_order_says_so_and_gives_way() {
+    assert_gives_way(|members| members.rotate_left(1)).await;
 }

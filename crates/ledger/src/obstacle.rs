@@ -1,0 +1,117 @@
+//! An *obstacle* is whatever keeps a coordinator from saving although its heartbeat is written
+//! (journal/leader-that-cannot-save.md).
+//!
+//! A heartbeat needs one member's etcd, and no lock. A save also needs a second member to confirm each read, most of the
+//! guards to take the body, and the term's head. A leader tells of an obstacle in its heartbeat, and a standby that has
+//! none takes over. A wrong finding costs a change of leader, and never a write.
+
+use std::convert::Infallible;
+use std::pin::pin;
+use std::sync::{Arc, Mutex, MutexGuard, Weak};
+use std::time::Duration;
+
+use futures::future::{join, join_all};
+use tokio::time::{Instant, sleep, timeout};
+
+use crate::Ledger;
+use crate::revision::Revision;
+use crate::schema::SEAT;
+use crate::store::{StoreError, only};
+
+pub(crate) const PROBE_PERIOD: Duration = Duration::from_millis(500);
+/// How long a term may wait with no change made. That doubles with each stall in a row, so that work which is slow on
+/// every coordinator does end on one.
+const STALL_TIME_MIN: Duration = Duration::from_secs(15);
+const STALL_DOUBLINGS_MAX: u32 = 6;
+
+#[derive(Clone, Default)]
+pub(crate) struct Obstacles(Arc<Mutex<Findings>>);
+
+#[derive(Default)]
+struct Findings {
+    /// Why reads fail, if they have for a whole deadline.
+    reads: Option<String>,
+    /// The same for each member's holder of bodies.
+    holders: Vec<Option<String>>,
+    /// Alive for as long as a wait that has stalled goes on.
+    stall: Weak<()>,
+    /// The revision at which the last stall came, and how many have come there.
+    stalls: (Revision, u32),
+}
+
+impl Ledger {
+    /// Why this coordinator could not save a batch now, if anything is known to keep it from that.
+    pub fn obstacle(&self) -> Option<String> {
+        let findings = self.findings();
+        let failures = Vec::from_iter(findings.holders.iter().flatten().cloned());
+        if let Some(why) = &findings.reads {
+            Some(format!("it cannot read the ledger ({why}); check its network to each member"))
+        } else if failures.len() > findings.holders.len() / 2 {
+            let why = failures.join("; ");
+            Some(format!("it cannot send bodies to most of the members ({why}); check its network to their guards"))
+        } else {
+            findings.stall.upgrade().map(|_| "one of its calls hangs; check its archive and its disk".into())
+        }
+    }
+
+    /// Tries the paths that a save takes to the members, for [`Ledger::obstacle`]. A coordinator runs this whether or not
+    /// it leads.
+    pub async fn keep_probing(&self) {
+        let count = self.holders().count();
+        if count == 0 {
+            return;
+        }
+        self.findings().holders = vec![None; count];
+        let read = || async { self.store.read(only(SEAT), 1).await.map(drop) };
+        let mut holders = Vec::new();
+        for (member, holder) in self.holders().enumerate() {
+            holders.push(self.keep_trying(move || holder.probe(), move |why| self.findings().holders[member] = why));
+        }
+        join(self.keep_trying(read, |why| self.findings().reads = why), join_all(holders)).await;
+    }
+
+    /// A path has failed if it gives no answer for as long as a save would try it. A full or damaged store has answered,
+    /// and would give any coordinator the same answer.
+    async fn keep_trying<F>(&self, probe: impl Fn() -> F, note: impl Fn(Option<String>)) -> Infallible
+    where
+        F: Future<Output = Result<(), StoreError>>,
+    {
+        let (deadline, mut answered_at) = (self.options.deadline, Instant::now());
+        loop {
+            let silence = |_| Err(StoreError::Unavailable(format!("no answer in {deadline:?}")));
+            match timeout(deadline, probe()).await.unwrap_or_else(silence) {
+                Err(StoreError::Unavailable(why)) => note((answered_at.elapsed() >= deadline).then_some(why)),
+                Ok(()) | Err(StoreError::Full | StoreError::Damaged(_)) => {
+                    answered_at = Instant::now();
+                    note(None);
+                }
+            }
+            sleep(PROBE_PERIOD).await;
+        }
+    }
+
+    /// Awaits `wait`, which every save must wait for too. It is an obstacle while it lasts long with no change made.
+    pub(crate) async fn noting_stalls<T>(&self, wait: impl Future<Output = T>) -> T {
+        let (mut revision, mut changed_at) = (self.high_water.mark().revision, Instant::now());
+        let (mut wait, mut stall) = (pin!(wait), None);
+        loop {
+            if let Ok(result) = timeout(PROBE_PERIOD, &mut wait).await {
+                return result;
+            }
+            let latest = self.high_water.mark().revision;
+            if latest != revision {
+                (revision, changed_at, stall) = (latest, Instant::now(), None);
+            }
+            let mut findings = self.findings();
+            let earlier = if findings.stalls.0 == revision { findings.stalls.1 } else { 0 };
+            if stall.is_none() && changed_at.elapsed() >= STALL_TIME_MIN * (1 << earlier.min(STALL_DOUBLINGS_MAX)) {
+                findings.stall = Arc::downgrade(stall.insert(Arc::new(())));
+                findings.stalls = (revision, earlier + 1);
+            }
+        }
+    }
+
+    fn findings(&self) -> MutexGuard<'_, Findings> {
+        self.obstacles.0.lock().expect("no holder of the lock panics")
+    }
+}
