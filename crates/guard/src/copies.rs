@@ -12,16 +12,18 @@
 //! That the other members work shows nothing: they may have old disks. So the ledger must have passed the last
 //! [`Milestone`](tutti_ledger::Milestone) in a copy's database, and the last in its log. A halted ledger vouches for nothing,
 //! so a copy may also go if an earlier one that is kept has all its changes. Otherwise each restart would leave another.
+//! And a ledger that has had every change may since have lost a record, so every id is accounted for first.
 
 use std::io;
 use std::path::{Path, PathBuf};
 
 use tokio::fs::{self, DirBuilder, File};
 use tutti_ledger::Ledger;
+use tutti_ledger::etcd::Client;
 
-use crate::Error;
 use crate::disk::{self, Disk};
 use crate::recovery::Recovery;
+use crate::{Error, keys};
 
 /// The flaw of a copy that has not applied the same writes as the others.
 pub const OTHER_WRITES: &str = "its writes differ from the other members'";
@@ -113,10 +115,10 @@ impl Copies {
         }
     }
 
-    /// Deletes the previous copies that are covered, and sets the others aside. The copy in use must have passed its checks.
-    pub async fn settle_previous(&self, ledger: &Ledger) -> Result<(), Error> {
+    /// Deletes the previous copies that are covered, and sets the others aside. The copy of `member` must have passed its checks.
+    pub async fn settle_previous(&self, ledger: &Ledger, member: &Client) -> Result<(), Error> {
         for (_, copy) in self.list(PREVIOUS).await? {
-            if is_covered(&copy, ledger, &self.list(SET_ASIDE).await?, None).await? {
+            if is_covered(&copy, ledger, member, &self.list(SET_ASIDE).await?, None).await? {
                 self.discard(&copy).await?;
                 tracing::info!("a sound copy has all that the previous one has, so that is deleted");
             } else {
@@ -132,12 +134,17 @@ impl Copies {
 
     /// Deletes the previous copies that are covered, but for the first, so that failed rejoins do not fill the disk.
     /// The other members must have passed their checks, or all have `shared_flaw`.
-    pub async fn thin_previous(&self, ledger: &Ledger, shared_flaw: Option<&str>) -> Result<(), Error> {
+    pub async fn thin_previous(
+        &self,
+        ledger: &Ledger,
+        member: &Client,
+        shared_flaw: Option<&str>,
+    ) -> Result<(), Error> {
         let mut kept = self.list(SET_ASIDE).await?;
         for (position, (number, copy)) in self.list(PREVIOUS).await?.into_iter().enumerate() {
             if position > 0
                 && !may_be_sounder(&copy, shared_flaw).await
-                && is_covered(&copy, ledger, &kept, shared_flaw).await?
+                && is_covered(&copy, ledger, member, &kept, shared_flaw).await?
             {
                 self.discard(&copy).await?;
             } else {
@@ -197,14 +204,19 @@ impl Copies {
     }
 }
 
-/// Whether `ledger`, or one of the `kept` copies, is known to have all that `copy` has.
+/// Whether `ledger` as `member` holds it, or one of the `kept` copies, is known to have all that `copy` has.
 async fn is_covered(
     copy: &Path,
     ledger: &Ledger,
+    member: &Client,
     kept: &[(u64, PathBuf)],
     shared_flaw: Option<&str>,
 ) -> Result<bool, Error> {
     let Some(milestones) = disk::milestones(copy, shared_flaw).await else { return Ok(false) };
+    let missing = keys::missing(member, ledger).await?;
+    if !missing.is_empty() && disk::may_hold_any(copy, missing).await {
+        return Ok(false);
+    }
     if ledger.has_passed(&milestones).await.map_err(Error::Ledger)? {
         return Ok(true);
     }

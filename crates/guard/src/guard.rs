@@ -275,7 +275,8 @@ impl Guard {
         let id = rejoin::enrol(&self.peers, self.me, clearance).await?;
         self.keep_as_previous().await?;
         self.note_replacement();
-        if let Err(error) = self.copies.thin_previous(&self.ledger, clearance.source.shared_flaw.as_deref()).await {
+        let (source, shared_flaw) = (&self.peers.etcd[clearance.source.place], clearance.source.shared_flaw.as_deref());
+        if let Err(error) = self.copies.thin_previous(&self.ledger, source, shared_flaw).await {
             tracing::warn!(%error, "cannot delete the copies of earlier attempts");
         }
         self.follow(clearance.source.recovery).await?;

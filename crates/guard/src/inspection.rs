@@ -6,11 +6,13 @@
 //! | has a damaged entry, but the same writes as the others | stops it once it could join them again |
 //! | has a damaged entry, and other writes | stops it at once, since its answers are wrong |
 //! | has other writes, and is outvoted | has the others scrubbed, and stops it if it is still outvoted by sound ones |
+//! | has other keys, and lacks a record that an id calls for | stops it if another member lacks none |
 //!
 //! The next session then replaces the copy. A damaged entry outweighs any vote, since etcd may have copied the damage
 //! from one member to a second.
 
 use std::cmp::Ordering;
+use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::time::Duration;
 
@@ -24,9 +26,11 @@ use crate::copies::{Copies, OTHER_WRITES};
 use crate::peers::Peers;
 use crate::report::Report;
 use crate::scrub::scrub;
-use crate::{disk, rejoin, upkeep};
+use crate::{disk, keys, rejoin, upkeep};
 
 const COMPARE_PERIOD: Duration = Duration::from_secs(1);
+/// etcd takes its keys from a file only as it starts, or is sent a database. So they are compared at once, and then seldom.
+const KEYS_PERIOD: Duration = Duration::from_secs(600);
 const RETRY_PAUSE: Duration = Duration::from_millis(250);
 const SCRUB_REST_MIN: Duration = Duration::from_secs(2);
 const SCRUB_REST_MAX: Duration = Duration::from_secs(60);
@@ -90,24 +94,43 @@ impl Inspection<'_> {
     async fn keep_comparing(&self) -> String {
         // The last scrub since which this member was seen to have as many entries as the others.
         let mut counted = 0;
+        // When this member was last seen to have the same keys as each other one.
+        let mut same_keys_at = BTreeMap::new();
         loop {
             sleep(COMPARE_PERIOD).await;
             let scrubbed = self.report.borrow().scrubs.ended;
             let depth = if scrubbed > counted { Depth::Counts } else { Depth::Revisions };
-            let comparisons = self.compare_with(self.peers.others(self.me), depth).await;
-            let differs = comparisons.iter().any(|order| order.is_ne());
+            same_keys_at.retain(|_, at: &mut Instant| at.elapsed() < KEYS_PERIOD);
+            let has_passed_scrub = scrubbed > 0 && self.report.borrow().flaw.is_none();
+            let wants_keys = |place| has_passed_scrub && !same_keys_at.contains_key(&place);
+            let depths =
+                self.peers.others(self.me).map(|place| (place, if wants_keys(place) { Depth::Keys } else { depth }));
+            let (places, comparisons): (Vec<_>, Vec<_>) = self.compare_with(depths.collect()).await.into_iter().unzip();
+            for (place, &order) in places.into_iter().zip(&comparisons) {
+                if has_passed_scrub && order == Some(Ordering::Equal) {
+                    same_keys_at.entry(place).or_insert_with(Instant::now);
+                }
+            }
+            let differs = comparisons.iter().any(|&order| order != Some(Ordering::Equal));
             let damage = self.report.borrow().flaw.clone();
             match damage {
-                Some(damage) if differs || self.can_be_replaced().await => return damage,
+                // Other keys alone show no other writes, since a damaged entry's key may be anything.
+                Some(damage)
+                    if comparisons.iter().flatten().any(|order| order.is_ne()) || self.can_be_replaced().await =>
+                {
+                    return damage;
+                }
                 Some(_) => {}
                 None if differs => {
                     self.scrub_wanted.notify_one();
-                    if is_outvoted(&comparisons) && self.is_outvoted_by_sound_members().await {
+                    if (is_outvoted(&comparisons) && self.is_outvoted_by_sound_members().await)
+                        || (comparisons.contains(&None) && self.lacks_records().await)
+                    {
                         let damage = self.report.borrow().flaw.clone();
                         return damage.unwrap_or_else(|| OTHER_WRITES.into());
                     }
                 }
-                None if depth == Depth::Counts && !comparisons.is_empty() => {
+                None if has_passed_scrub && depth == Depth::Counts && !comparisons.is_empty() => {
                     counted = scrubbed;
                     self.settle_previous_copies().await;
                 }
@@ -117,15 +140,25 @@ impl Inspection<'_> {
     }
 
     /// Leaves out those that do not answer.
-    async fn compare_with(&self, places: impl Iterator<Item = usize>, depth: Depth) -> Vec<Ordering> {
+    async fn compare_with(&self, depths: Vec<(usize, Depth)>) -> BTreeMap<usize, Option<Ordering>> {
         let etcd = &self.peers.etcd;
-        join_all(places.map(|place| compare(&etcd[self.me], &etcd[place], depth))).await.into_iter().flatten().collect()
+        let compare = async |(place, depth)| Some((place, compare(&etcd[self.me], &etcd[place], depth).await.ok()?));
+        join_all(depths.into_iter().map(compare)).await.into_iter().flatten().collect()
+    }
+
+    /// Whether this member lacks a record that an id calls for, and another member lacks none.
+    async fn lacks_records(&self) -> bool {
+        let is_whole =
+            async |place: usize| Some(keys::missing(&self.peers.etcd[place], self.ledger).await.ok()?.is_empty());
+        is_whole(self.me).await == Some(false)
+            && join_all(self.peers.others(self.me).map(is_whole)).await.contains(&Some(true))
     }
 
     async fn is_outvoted_by_sound_members(&self) -> bool {
         let is_sound = async |place| matches!(self.peers.scrub(place).await, Ok(None)).then_some(place);
         let sound = join_all(self.peers.others(self.me).map(is_sound)).await;
-        is_outvoted(&self.compare_with(sound.into_iter().flatten(), Depth::Counts).await)
+        let depths = sound.into_iter().flatten().map(|place| (place, Depth::Keys)).collect();
+        is_outvoted(&Vec::from_iter(self.compare_with(depths).await.into_values()))
     }
 
     /// Whether the others work, and have a better copy to give.
@@ -141,7 +174,7 @@ impl Inspection<'_> {
     }
 
     async fn settle_previous_copies(&self) {
-        if let Err(error) = self.copies.settle_previous(self.ledger).await {
+        if let Err(error) = self.copies.settle_previous(self.ledger, &self.peers.etcd[self.me]).await {
             tracing::warn!(%error, "cannot tell yet whether the previous copy is needed");
         }
         let earlier_copies = self.copies.count_earlier().await;

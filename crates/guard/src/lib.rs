@@ -58,6 +58,7 @@ mod error;
 mod giving_way;
 mod guard;
 mod inspection;
+mod keys;
 mod lobby;
 mod options;
 mod peers;

@@ -5,6 +5,7 @@
 //! Only one member is out at a time. So of three members two or three vote, of five members four or five, and the
 //! quorum never changes. Each step is in etcd's own log, so a guard that dies midway just begins again.
 
+use std::cmp::Ordering;
 use std::time::Duration;
 
 use futures::StreamExt;
@@ -79,8 +80,8 @@ pub async fn check_source(peers: &Peers, me: usize) -> Result<Source, Error> {
     let leader = leader(peers, working[0]).await?;
     let unfit = |why: String| Error::BadSource { place: leader, why };
     // Some damage ends the etcd that reads it. The others must meet theirs now, and not once this member has left.
-    let followers = working.iter().filter(|&&place| place != leader).map(|&place| peers.scrub(place));
-    let (flaw, _) = join(peers.scrub(leader), join_all(followers)).await;
+    let followers = Vec::from_iter(working.into_iter().filter(|&place| place != leader));
+    let (flaw, scrubs) = join(peers.scrub(leader), join_all(followers.iter().map(|&place| peers.scrub(place)))).await;
     let flaw = flaw.map_err(|error| unfit(format!("its guard cannot check it ({error})")))?;
     if let Some(flaw) = &flaw {
         let reports = join_all(peers.others(me).map(|place| peers.report_of(place))).await;
@@ -88,8 +89,10 @@ pub async fn check_source(peers: &Peers, me: usize) -> Result<Source, Error> {
             return Err(unfit(flaw.clone()));
         }
     }
-    for place in working.into_iter().filter(|&place| place != leader) {
-        if compare(&peers.etcd[leader], &peers.etcd[place], Depth::Counts).await?.is_ne() {
+    for (place, scrub) in followers.into_iter().zip(scrubs) {
+        // A damaged entry's key may be anything.
+        let depth = if matches!(scrub, Ok(Some(_))) { Depth::Counts } else { Depth::Keys };
+        if compare(&peers.etcd[leader], &peers.etcd[place], depth).await? != Some(Ordering::Equal) {
             return Err(unfit(format!("its writes differ from member {place}'s")));
         }
     }

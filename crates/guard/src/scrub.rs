@@ -59,14 +59,14 @@ fn count(entries: &[KeyValue]) -> u64 {
 /// etcd walks its index over the whole of a range, however few entries are asked for. So asking each time for all that
 /// is left would take quadratic time. A page is instead taken from the keys that begin as the last page's keys did.
 /// When those are used up, the prefix loses just one byte, even if the page was empty.
-struct Cursor {
+pub struct Cursor {
     start: Vec<u8>,
     /// How many bytes of `start` the page's keys begin with.
     prefix_bytes: usize,
 }
 
 impl Cursor {
-    fn first() -> Self {
+    pub fn first() -> Self {
         Self { start: Range::NO_BOUND.into(), prefix_bytes: 0 }
     }
 
@@ -76,21 +76,23 @@ impl Cursor {
         Some([rest, &[last.checked_add(1)?]].concat())
     }
 
-    fn range(&self) -> Range {
+    pub fn range(&self) -> Range {
         let (key, range_end) = (self.start.clone().into(), self.end().map_or(Range::NO_BOUND, Bytes::from));
         Range { key, range_end, limit: PAGE_ENTRIES_MAX, serializable: true, ..Range::default() }
     }
 
     /// The cursor that follows `page`; `None` if that was the last.
-    fn after(&self, page: &RangeAnswer) -> Option<Self> {
+    pub fn after(&self, page: &RangeAnswer) -> Option<Self> {
         if !page.more {
             return Some(Self { start: self.end()?, prefix_bytes: self.prefix_bytes - 1 });
         }
         // A damaged entry's key may be anything. If the whole page is damaged, enough has been found.
-        let keys: Vec<_> = page.kvs.iter().filter(|entry| entry.is_intact()).map(|entry| &entry.key[..]).collect();
+        let is_listing = page.kvs.iter().all(|entry| entry.value.is_empty());
+        let keys: Vec<_> =
+            page.kvs.iter().filter(|entry| is_listing || entry.is_intact()).map(|entry| &entry.key[..]).collect();
         let (first, last) = (*keys.first()?, *keys.last()?);
         let prefix_bytes = first.iter().zip(last).take_while(|(a, b)| a == b).count();
-        Some(Self { start: [last, b"\0"].concat(), prefix_bytes })
+        (*last >= *self.start).then(|| Self { start: [last, b"\0"].concat(), prefix_bytes })
     }
 }
 

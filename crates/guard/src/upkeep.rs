@@ -78,9 +78,13 @@ async fn finish_compactions(etcd: &Client) -> Result<(), CallError> {
 
 fn unless_compacted(answer: Result<(), CallError>) -> Result<(), CallError> {
     match answer {
-        Err(error) if error.message().ends_with("required revision has been compacted") => Ok(()),
+        Err(error) if is_compacted(&error) => Ok(()),
         answer => answer,
     }
+}
+
+pub fn is_compacted(error: &CallError) -> bool {
+    error.message().ends_with("required revision has been compacted")
 }
 
 async fn tidy(etcd: &Client, quota_bytes: u64) -> Result<(), CallError> {

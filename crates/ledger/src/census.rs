@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use crate::schema;
 use crate::store::Key;
-use crate::{BatchId, Error, Progress};
+use crate::{BatchId, Error, Ledger, Progress, QueueName};
 
 /// The most missing ids that are named for one queue.
 const MISSING_MAX: usize = 1000;
@@ -59,6 +59,36 @@ impl Census {
             .chain(of_ids)
             .take(MISSING_MAX)
             .collect()
+    }
+}
+
+/// A census of every queue, from a listing of one copy's keys that begins after this does.
+pub struct Count {
+    census: Census,
+    expected: BTreeMap<QueueName, Progress>,
+}
+
+impl Ledger {
+    /// Notes how far each queue has come.
+    pub async fn begin_count(&self) -> Result<Count, Error> {
+        Ok(Count { census: Census::default(), expected: self.expected_progress().await? })
+    }
+}
+
+impl Count {
+    /// Takes the listing's next key.
+    pub fn note(&mut self, key: &Key) {
+        self.census.note(key);
+    }
+
+    /// The keys that the whole listing should have had, and did not.
+    pub async fn missing(self, ledger: &Ledger) -> Result<Vec<Key>, Error> {
+        let mut missing = Vec::new();
+        for (queue, progress) in self.expected {
+            let last_pruned = ledger.record(&schema::pruned(&queue)).await?.unwrap_or(0);
+            missing.extend(self.census.missing(&queue, progress, last_pruned));
+        }
+        Ok(missing)
     }
 }
 

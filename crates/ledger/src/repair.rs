@@ -120,7 +120,7 @@ impl Ledger {
     }
 
     /// How far each queue has come, or the default if that cannot be read.
-    async fn expected_progress(&self) -> Result<BTreeMap<QueueName, Progress>, Error> {
+    pub(crate) async fn expected_progress(&self) -> Result<BTreeMap<QueueName, Progress>, Error> {
         let added = self.queue_records().await?.into_iter().filter(|(_, record)| record.is_ok());
         let mut expected = BTreeMap::from_iter(added.map(|(queue, _)| (queue, Progress::default())));
         let standings = self.standings().await?.into_iter();

@@ -13,6 +13,7 @@ use tutti_ledger::etcd::messages::KeyValue;
 use tutti_ledger::etcd::with_checksum;
 use tutti_ledger::{Milestone, is_erasure};
 
+use super::deletions::Deletions;
 use super::invalid;
 use super::tree::Trees;
 use super::writes::{Transactions, Values, fingerprint};
@@ -42,10 +43,12 @@ pub struct Expected<'a> {
     pub applied: RangeInclusive<u64>,
     /// The log's transactions, if nothing else there bears on what the database holds.
     pub transactions: Option<&'a Transactions>,
+    /// The log's requests, by index.
+    pub requests: Option<&'a BTreeMap<u64, Bytes>>,
 }
 
 impl Expected<'_> {
-    const ANYTHING: Self = Self { applied: 0..=u64::MAX, transactions: None };
+    const ANYTHING: Self = Self { applied: 0..=u64::MAX, transactions: None, requests: None };
 }
 
 /// How far a database has come.
@@ -62,6 +65,7 @@ pub struct Progress {
 struct Contents {
     progress: Progress,
     damage: Damage,
+    deletions: Deletions,
     is_damaged_after_milestone: bool,
     /// Those that were asked for.
     values: Values,
@@ -136,7 +140,7 @@ fn as_flaw(error: io::Error) -> Option<String> {
 ///
 /// `shared_flaw` hides nothing that the running members have, since they all have it too.
 pub fn progress(path: &Path, shared_flaw: Option<&str>) -> io::Result<Progress> {
-    if !path.try_exists()? || path.metadata()?.len() <= EMPTY_BYTES_MAX {
+    if is_empty(path)? {
         return Ok(Progress::default());
     }
     let contents = read(path, &Expected::ANYTHING, &[])?;
@@ -164,6 +168,15 @@ pub fn progress_past(
             || contents.values[key.as_bytes()] == fingerprint(&with_checksum(&key, &value))
     };
     Ok(milestones.iter().all(has_passed).then_some(contents.progress))
+}
+
+/// Whether the database at `path` has a sound entry under any of these keys.
+pub fn holds_any(path: &Path, keys: &[String]) -> io::Result<bool> {
+    Ok(!is_empty(path)? && read(path, &Expected::ANYTHING, keys)?.values.values().any(|value| !value.is_empty()))
+}
+
+fn is_empty(path: &Path) -> io::Result<bool> {
+    Ok(!path.try_exists()? || path.metadata()?.len() <= EMPTY_BYTES_MAX)
 }
 
 fn read(path: &Path, expected: &Expected, keys: &[String]) -> io::Result<Contents> {
@@ -233,6 +246,9 @@ fn check(
     if is_whole && transactions.is_some_and(|transactions| !transactions.can_lead_to(index, &contents.values)) {
         return Err(invalid("the entries are not what the log leads to"));
     }
+    if expected.requests.is_some_and(|requests| contents.deletions.are_contradicted_by(requests)) {
+        return Err(invalid("a deletion names the wrong entry"));
+    }
     Ok(contents)
 }
 
@@ -259,6 +275,7 @@ fn read_entries(
         };
         contents.add(&entry, is_deletion);
         let revision = revision.get_u64();
+        contents.deletions.add(revision, &entry, is_deletion);
         is_last_revision_right = if is_deletion {
             // A deletion does not repeat its revision. But each revision has a record, until it is compacted.
             previous.is_none_or(|previous| revision.saturating_sub(1) <= compacted.max(previous))
@@ -356,7 +373,7 @@ mod tests {
     fn flaw(database: &[u8]) -> Option<String> {
         let file = tempfile::NamedTempFile::new().unwrap();
         std::fs::write(&file, database).unwrap();
-        find_flaw(file.path(), &Expected { applied: 0..=0, transactions: None })
+        find_flaw(file.path(), &Expected { applied: 0..=0, ..Expected::ANYTHING })
     }
 
     /// etcd starts with any of these, and may send the database to another member before it ends or misses the entry.

@@ -4,6 +4,7 @@
 //! rest. Nothing here writes.
 
 mod database;
+mod deletions;
 mod format;
 pub mod roster;
 mod segment;
@@ -16,6 +17,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::path::{Path, PathBuf};
 
+use bytes::Bytes;
 use database::{Expected, Progress};
 use format::{ConfChange, Entry, HardState, Metadata, Record, Request, SnapshotFile, SnapshotMark};
 use prost::Message;
@@ -114,6 +116,18 @@ pub async fn milestones(dir: &Path, shared_flaw: Option<&str>) -> Option<Vec<Mil
         }
     };
     tokio::task::spawn_blocking(read).await.ok()?
+}
+
+/// Whether a copy that is not in use has any of these keys, in its database or in its log. In doubt it has.
+pub async fn may_hold_any(dir: &Path, keys: Vec<String>) -> bool {
+    let dir = dir.join("member");
+    let look = move || {
+        if dir.join("wal").try_exists()? && replay(&dir)?.transactions.keys().any(|key| keys.contains(key)) {
+            return Ok(true);
+        }
+        database::holds_any(&dir.join("snap/db"), &keys)
+    };
+    !matches!(tokio::task::spawn_blocking(look).await, Ok(Ok(false)))
 }
 
 /// How far a copy's database has come, and the leader's if that is about to take its place.
@@ -226,6 +240,8 @@ struct Replay {
     /// The indexes after the base of all entries but heartbeats, reads and compactions.
     writes: BTreeSet<u64>,
     transactions: Transactions,
+    /// The request in each entry that was read, even from before the base.
+    requests: BTreeMap<u64, Bytes>,
     /// Whether the transactions do not tell what was written, since there is an alarm or some other kind of write.
     is_unclear: bool,
     /// Whether a restore has tried to erase the ledger.
@@ -245,6 +261,7 @@ impl Replay {
             milestones: BTreeMap::new(),
             writes: BTreeSet::new(),
             transactions: Transactions::default(),
+            requests: BTreeMap::new(),
             is_unclear: false,
             has_erasure: false,
         }
@@ -266,6 +283,10 @@ impl Replay {
 
     /// An entry replaces the one at its index, and all after it.
     fn add_entry(&mut self, entry: Entry) -> io::Result<()> {
+        self.requests.split_off(&entry.index);
+        if entry.kind != Entry::CONF_CHANGE {
+            self.requests.insert(entry.index, entry.data.clone());
+        }
         if entry.index > self.base.index {
             self.end = (entry.term, entry.index);
             self.changes.split_off(&entry.index);
@@ -299,7 +320,7 @@ impl Replay {
     /// etcd saves an entry in its log before it applies it, and its database before it takes a snapshot.
     fn expected(&self) -> Expected<'_> {
         let transactions = (!self.is_unclear).then_some(&self.transactions);
-        Expected { applied: self.base.index..=self.end.1, transactions }
+        Expected { applied: self.base.index..=self.end.1, transactions, requests: Some(&self.requests) }
     }
 
     /// Where the database that came with the leader's snapshot lies, until etcd puts it in the place of its own.

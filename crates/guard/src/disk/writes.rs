@@ -76,7 +76,7 @@ impl Transactions {
     }
 }
 
-fn deleted_keys(operation: &Operation) -> Option<Range<String>> {
+pub fn deleted_keys(operation: &Operation) -> Option<Range<String>> {
     let delete = operation.delete_range.as_ref()?;
     let keys = match delete.range_end.as_str() {
         "" => tutti_ledger::store::only(&delete.key),

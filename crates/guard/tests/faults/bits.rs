@@ -29,7 +29,7 @@ pub async fn commit(store: &EtcdStore, write: Transaction) {
 }
 
 /// A running ledger that holds the entry on all its disks.
-async fn with_entry() -> Rig {
+pub async fn with_entry() -> Rig {
     let rig = Rig::running().await;
     // etcd keeps a copy of a database as small as one entry in its memory, and would write that over a flipped bit.
     let write = Transaction::default().put(KEY, VALUE.into()).put("TEST/ballast", vec![0; 8192].into());
@@ -52,12 +52,12 @@ pub fn offsets(file: &Path, bytes: &[u8]) -> Vec<usize> {
     (0..all.len()).filter(|&at| all[at..].starts_with(bytes)).collect()
 }
 
-fn holds(file: &Path, bytes: &[u8]) -> bool {
+pub fn holds(file: &Path, bytes: &[u8]) -> bool {
     !offsets(file, bytes).is_empty()
 }
 
 /// Overwrites `old` wherever a member's database holds it. etcd maps the file, so it sees that at once.
-async fn overwrite(rig: &Rig, member: usize, old: &[u8], new: &[u8]) {
+pub async fn overwrite(rig: &Rig, member: usize, old: &[u8], new: &[u8]) {
     let path = database(rig, member);
     // etcd moves pages as it writes, so a whole copy may appear just after the search.
     until("the member holds only the new bytes", async || {
@@ -87,7 +87,7 @@ pub async fn make_leader(rig: &Rig, member: usize) -> u64 {
 }
 
 /// So many writes make etcd send its database to a new member, and not its log.
-async fn outgrow_the_log(store: &EtcdStore) {
+pub async fn outgrow_the_log(store: &EtcdStore) {
     let write = async |_| commit(store, Transaction::default().put("TEST/filler", "".into())).await;
     for _ in 0..60 {
         futures::future::join_all((0..100).map(write)).await;
@@ -373,7 +373,7 @@ async fn a_bad_bit_in_etcds_own_records_is_found_before_it_starts() {
 }
 
 /// Starts one guard alone, and returns what it says of its disk.
-async fn verdict(rig: &mut Rig, member: usize) -> String {
+pub async fn verdict(rig: &mut Rig, member: usize) -> String {
     rig.start(member);
     let mut detail = String::new();
     until("its guard has read the disk", async || {

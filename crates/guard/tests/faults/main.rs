@@ -5,6 +5,7 @@
 mod bits;
 mod bodies;
 mod copies;
+mod deletions;
 mod disks;
 mod five;
 mod histories;
