@@ -140,6 +140,7 @@ fn member_problems(members: &[MemberStatus]) -> Vec<String> {
 fn daemon_problems(node: &Node, leader: &Leader, record: &QueueRecord, last_published: BatchId) -> Vec<String> {
     let lost = node.ledger.lost_bodies(&record.name, last_published).into_iter();
     let mut problems = Vec::from_iter(lost.map(|id| Error::BodyLost(record.name.clone(), id).to_string()));
+    problems.extend(leader.obstacle());
     if !leader.term.has_room(&record.name) {
         problems.push(Error::Full.to_string());
     }

@@ -112,13 +112,17 @@ impl Leader {
         overview.get(name).ok_or_else(|| self.why_no_queue(name))
     }
 
+    /// Why this leader cannot save any queue's batches, if it cannot.
+    pub fn obstacle(&self) -> Option<String> {
+        self.context.ledger.obstacle().map(|why| format!("the leader cannot save batches, since {why}"))
+    }
+
     /// Adds to the scheduler's view of a queue the reasons to refuse a batch that the scheduler cannot see.
     pub fn add_own_refusals(&self, overview: &Overview, queue: &mut Queue) {
         let full = (!self.term.has_room(&queue.name)).then(|| Error::Full.to_string());
         let sets = overview.get(&queue.name).map(|it| &it.record.sets);
         let unopened = sets.and_then(|sets| self.context.keyring.get(&sets[sets.current])?.err());
-        let obstacle = self.context.ledger.obstacle().map(|why| format!("the leader cannot save batches, since {why}"));
-        for why in full.into_iter().chain(obstacle).chain(unopened.map(|unopened| unopened.to_string())) {
+        for why in full.into_iter().chain(self.obstacle()).chain(unopened.map(|unopened| unopened.to_string())) {
             queue.admitting = false;
             queue.problems.push(why);
         }
