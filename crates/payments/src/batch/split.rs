@@ -221,6 +221,7 @@ impl<F: PaymentField> PaymentsSplitter<F> {
         if let Some(top) = &mut self.top {
             let mut words = Reader::new(&piece[words_start..]);
             let section = Section::decode_without_multiproof(self.filled.into(), payments, section_body, &mut words)?;
+            let section = Section { padding_before: self.padding.into(), ..section };
             top.read_section(section, words, self.checkpoints[self.sections.len()].payments_hash)?;
         } else if self.slices.has_blobs() {
             self.records.resize(self.filled as usize, 0);

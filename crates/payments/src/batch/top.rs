@@ -72,6 +72,7 @@ impl<F: PaymentField> Top<F> {
         multiproof: Reader,
         payments_hash: F,
     ) -> Result<(), BatchError> {
+        self.check_room(&section)?;
         self.keep_nodes(&section, multiproof.clone())?;
         if let Some(words) = self.note.take() {
             self.play_waiting();
@@ -85,6 +86,22 @@ impl<F: PaymentField> Top<F> {
             self.play_waiting();
         }
         self.waiting.extend([(section, payments_hash)]);
+        Ok(())
+    }
+
+    /// A batch that names an account beyond the entries may be valid under a queue's other keys, so it does not fit these.
+    /// One that names an account which does not exist is invalid under any, and it is for a worker to say so.
+    fn check_room(&self, section: &Section<F>) -> Result<(), BatchError> {
+        let accounts_max = self.map.cut.accounts_max();
+        let is_beyond = |account: &u32| *account >= accounts_max && section.accounts.contains_key(account);
+        for (slot, payment) in section.range().zip(&section.payments) {
+            if let Some(account) = [payment.from, payment.to].into_iter().find(is_beyond) {
+                return Err(BatchError::OtherCircuit(format!(
+                    "payment {} names account {account}, and the keys were made with --accounts-max {accounts_max}",
+                    section.index(slot)
+                )));
+            }
+        }
         Ok(())
     }
 

@@ -41,3 +41,22 @@ async fn a_chain_goes_on_under_keys_with_a_cut_and_sizes() {
         "1024 accounts",
     );
 }
+
+#[tokio::test]
+async fn a_batch_that_names_accounts_beyond_the_new_keys_is_proven_under_the_old() {
+    // The old keys have no cut, and then a cut with more room.
+    for old in ["--curve bn254 --payments 3 --rows-log2 16", CUT] {
+        let cluster = Cluster::start(&format!("{old} --workers 2")).await;
+        let run = |args: &str| cluster.tutti(args);
+        for seed in 1..=3 {
+            succeeds(&mut run(&format!("generate --seed {seed} --accounts 1000 --out batch-{seed}")));
+        }
+        succeeds(&mut run(&format!("setup --insecure-test-keys --keys keys/few {}", CUT.replace("1000", "4"))));
+        for step in
+            ["keys add few", "keys switch few", "submit batch-1 --wait", "submit batch-2 --wait", "keys remove first"]
+        {
+            succeeds(&mut run(step));
+        }
+        fails_saying(&mut run("submit batch-3"), "the keys were made with --accounts-max 4");
+    }
+}

@@ -197,7 +197,12 @@ fn accounts_beyond_the_keys_stay_in_the_tree_and_no_payment_can_name_them() {
     assert!(genesis().pack(&beyond, packing(&circuit)).unwrap_err().to_string().starts_with(why));
     for cut in [cut, None] {
         let batch = genesis().pack(&beyond, Packing { unchecked: true, cut, ..packing(&circuit) }).unwrap();
-        assert!(refusal(&circuit, &batch).ends_with(why));
+        // The batch is valid under keys with more room, so it must not be saved under these, and fail.
+        let refused = circuit.split(&batch).map(drop).unwrap_err().to_string();
+        assert!(
+            refused.contains("payment 1 names account 64, and the keys were made with --accounts-max 64"),
+            "{refused}"
+        );
     }
 }
 
