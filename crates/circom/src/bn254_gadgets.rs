@@ -61,9 +61,13 @@ const POSEIDON_ROUNDS: [u64; 16] = [
 /// The same of the first round constants of MiMC7 and of MiMCSponge.
 const MIMC: [u64; 2] = [0x2eb8_6cb7_e70a_98e5, 0x27b6_88d1_2488_c5d4];
 
+pub(crate) fn are_valid_in<F: PrimeField>() -> bool {
+    F::MODULUS.as_ref()[0] == BN254_ORDER
+}
+
 /// The lowest 64 bits of those coefficients, or of their negatives, that [`check`] looks at.
 pub(crate) fn clues<F: PrimeField>(coefficients: impl Iterator<Item = F>) -> BTreeSet<u64> {
-    if F::MODULUS.as_ref()[0] == BN254_ORDER {
+    if are_valid_in::<F>() {
         return BTreeSet::new();
     }
     let clue = |value: F| {

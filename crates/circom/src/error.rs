@@ -51,6 +51,16 @@ pub enum SetupError {
     )]
     SignalOrder,
     #[error(
+        "steps are chained value by value, so each step's `{output}` would become the next one's `{input}`; declare the \
+         two with the same bus, or the same dimensions"
+    )]
+    OtherLayout { output: String, input: String },
+    #[error(
+        "these keys make each step's `{output}` the next one's `{input}`, so their proofs do not say what the circuit \
+         means; declare the two with the same bus, or the same dimensions, make new keys, and replace the verifier"
+    )]
+    CrossedKeys { output: String, input: String },
+    #[error(
         "this step's step_out is only its step_in, so a proof of many steps would say no more than a proof of one; \
          put what each step shows into step_out, or drop --steps to prove just one"
     )]
@@ -63,6 +73,8 @@ pub enum SetupError {
     Start(StepError),
     #[error(transparent)]
     Shape(#[from] ShapeError),
+    #[error(transparent)]
+    Unavailable(#[from] Unavailable),
 }
 
 /// Why a step, or the input of a plain circuit, has no witness.

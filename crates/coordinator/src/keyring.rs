@@ -188,6 +188,12 @@ impl Keyring {
         }
     }
 
+    /// As [`Catalog::vet`].
+    pub async fn vet(&self, keys: &OpenKeys) -> anyhow::Result<()> {
+        let (catalog, set) = (self.catalog.clone(), KeySet::new(keys.manifest.clone(), keys.store.clone()));
+        tokio::task::spawn_blocking(move || catalog.vet(set.manifest.curve, &set.recipe)).await?
+    }
+
     /// The verifying key of a set's size that has so many slices.
     pub async fn verifying_key_at(&self, set: &KeySetRecord, slices: usize) -> Result<Vec<u8>, tutti_keys::Error> {
         let smaller =

@@ -15,6 +15,13 @@ pub trait Catalog: Send + Sync {
 
     /// The recipe's circuit on BLS12-381.
     fn bls12_381(&self, recipe: &Recipe) -> anyhow::Result<Arc<dyn Circuit<ark_bls12_381::Fr>>>;
+
+    /// Fails if an earlier release made keys for this recipe that this one would refuse to make. Such keys still open,
+    /// but get no new contract, and enter service only by force. This may wait for the key store.
+    fn vet(&self, curve: CurveName, recipe: &Recipe) -> anyhow::Result<()> {
+        let _ = (curve, recipe);
+        Ok(())
+    }
 }
 
 /// A curve, as manifests and flags name it.

@@ -36,7 +36,8 @@ impl KeySet {
         Ok(KeySet::new(store.manifest_with_digest(manifest).await?, store))
     }
 
-    fn new(manifest: Manifest, store: KeyStore) -> Self {
+    /// The set of a manifest that has been read from `store`.
+    pub fn new(manifest: Manifest, store: KeyStore) -> Self {
         let hashes = manifest.assets.iter().map(|(name, hash)| (name.clone(), hash.0));
         let assets = Assets::new(hashes.collect(), Arc::new(store.clone()));
         let recipe = Recipe { assets, ..Recipe::new(&manifest.circuit, &manifest.params) };

@@ -94,6 +94,15 @@ impl Catalog for Builtin {
     fn bls12_381(&self, recipe: &Recipe) -> Result<Arc<dyn Circuit<ark_bls12_381::Fr>>> {
         Known::open(recipe).map(Known::shared)
     }
+
+    #[cfg(feature = "circom")]
+    fn vet(&self, curve: CurveName, recipe: &Recipe) -> Result<()> {
+        match curve {
+            _ if recipe.kind != tutti_circom::KIND => Ok(()),
+            CurveName::Bn254 => Ok(Circom::<ark_bn254::Fr>::new(recipe)?.vet()?),
+            CurveName::Bls12_381 => Ok(Circom::<ark_bls12_381::Fr>::new(recipe)?.vet()?),
+        }
+    }
 }
 
 impl Circuits for Builtin {

@@ -304,6 +304,11 @@ impl Keys {
         Ok(request.curve() == self.curve() && self.circuits.is_for(self.recipe(), &request)?)
     }
 
+    /// Fails if this release would refuse to make these keys.
+    pub fn vet(&self) -> Result<()> {
+        self.circuits.vet(self.curve(), self.recipe())
+    }
+
     pub fn curve(&self) -> CurveName {
         self.set.manifest.curve
     }

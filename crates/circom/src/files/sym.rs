@@ -6,7 +6,7 @@ use std::io::{BufRead, BufReader};
 use std::path::Path;
 
 use rayon::prelude::*;
-use tutti_circuit::Assets;
+use tutti_circuit::{Assets, Unavailable};
 
 use super::unreadable;
 use crate::SetupError;
@@ -76,20 +76,28 @@ fn parse(line: &[u8]) -> Option<(Option<Wire>, &[u8])> {
 /// The names of some wires, as far as the keys have them and they can be read.
 pub(crate) fn look_up(assets: &Assets, wires: &BTreeSet<Wire>) -> BTreeMap<Wire, String> {
     let chunks: Vec<_> = (0..).map(asset).take_while(|name| assets.hashes().contains_key(name)).collect();
-    let search = |chunk: &String| {
-        let bytes = assets.read(chunk).unwrap_or_default();
-        let mut rest = &bytes[..];
-        let mut name: Vec<u8> = Vec::new();
-        let mut found = Vec::new();
-        while let Ok(((wire, shared, suffix), after)) = postcard::take_from_bytes::<Entry>(rest) {
-            rest = after;
-            name.truncate(shared);
-            name.extend(suffix);
-            if wires.contains(&wire) {
-                found.push((wire, String::from_utf8_lossy(&name).into_owned()));
-            }
+    chunks.par_iter().flat_map_iter(|chunk| search(&assets.read(chunk).unwrap_or_default(), wires)).collect()
+}
+
+/// The names of the wires from 1 to `count`, within the main component. `None` if the keys lack any of them.
+pub(crate) fn first_names(assets: &Assets, count: u32) -> Result<Option<Vec<String>>, Unavailable> {
+    if !assets.hashes().contains_key(&asset(0)) {
+        return Ok(None);
+    }
+    let found = search(&assets.read(&asset(0))?, &(1..=count).collect());
+    Ok((1..=count).map(|wire| Some(found.get(&wire)?.strip_prefix("main.")?.to_owned())).collect())
+}
+
+fn search(mut chunk: &[u8], wires: &BTreeSet<Wire>) -> BTreeMap<Wire, String> {
+    let mut name: Vec<u8> = Vec::new();
+    let mut found = BTreeMap::new();
+    while let Ok(((wire, shared, suffix), rest)) = postcard::take_from_bytes::<Entry>(chunk) {
+        chunk = rest;
+        name.truncate(shared);
+        name.extend(suffix);
+        if wires.contains(&wire) {
+            found.insert(wire, String::from_utf8_lossy(&name).into_owned());
         }
-        found
-    };
-    chunks.par_iter().flat_map_iter(search).collect()
+    }
+    found
 }

@@ -32,6 +32,7 @@ use crate::slice::{LinksBySize, Slice};
 use crate::steps;
 use crate::steps::cluster::{Kit, SIGNALS_ASSET};
 use crate::sum::Wire;
+use crate::vetting::VETTED_ASSET;
 use crate::{Files, HintCounts, InCluster, KIND, Params, SetupError, Steps, bn254_gadgets, pack};
 
 /// Shorter runs share more wires, which costs rows. Longer ones take more memory, and keep fewer cores busy.
@@ -223,6 +224,7 @@ impl<F: PrimeField> Lowered<F> {
             self.scratch.keep(COMMON_ASSET.to_owned(), &encode(kit))?;
             self.scratch.keep(SIGNALS_ASSET.to_owned(), &encode(&kit.signals))?;
         }
+        self.scratch.keep(VETTED_ASSET.to_owned(), VETTED_ASSET.as_bytes())?;
         Ok(Recipe { assets: self.scratch.into_assets(), ..Recipe::new(KIND, &params) })
     }
 
@@ -296,8 +298,12 @@ impl<F: PrimeField> Lowered<F> {
         let variables = assembled.template.variables as usize;
         let gates = assembled.template.gates.len();
         let stored = Slice::new(assembled.template, crossings.iter().map(|crossing| crossing.link).collect(), plan);
-        let extent = self.scratch.keep(slice_asset(slice), &stored.to_asset(for_workers, other_links))?;
-        let solving_bytes = extent.bytes as usize - for_workers.len() + stored.memory_bytes();
+        // A batch's header hashes the slices' assets. Where the workers' wasm judges its steps, a batch must not fit keys
+        // with the same rows and another wasm. So slice 0 has the digest of the source too, though nothing reads it.
+        let source = if slice == 0 && self.in_cluster(shape).is_some() { self.source.as_bytes() } else { &[] };
+        let after_plan = [for_workers, source].concat();
+        let extent = self.scratch.keep(slice_asset(slice), &stored.to_asset(&after_plan, other_links))?;
+        let solving_bytes = extent.bytes as usize - after_plan.len() + stored.memory_bytes();
         let links = other_links.values().map(Vec::len).fold(crossings.len(), usize::max);
         Ok(Finished { variables, gates, links, solving_bytes, hinting_bytes, hints: hints.counts(), is_plain })
     }

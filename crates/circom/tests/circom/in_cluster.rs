@@ -203,6 +203,24 @@ fn a_step_that_breaks_only_an_assert_is_refused_by_the_cluster_too() {
 }
 
 #[test]
+fn a_batch_does_not_fit_keys_that_have_its_constraints_and_another_wasm() {
+    let with = |change: (&str, &str), sizes| {
+        let dir = TempDir::new().unwrap();
+        let files = Files::find(&compiler::compile_changed("ratio", &[change], dir.path()));
+        let recipe = Lowered::<Fr>::new(&files, Some(8)).unwrap().with_sizes(sizes).cut(5, None).unwrap();
+        (std::fs::read(&files.r1cs).unwrap(), Circom::<Fr>::new(&recipe).unwrap())
+    };
+    let halving = json!({"step_in": [1], "steps": [{"a": 6, "b": 2, "step_out": [4]}]});
+    for (change, sizes) in [(("input a, b;", "input a, b; assert(a != 8);"), 1), ((": 7 ", ": 9 "), 2)] {
+        let ((old_r1cs, old), (new_r1cs, new)) = (with(("", ""), sizes), with(change, sizes));
+        assert!(old_r1cs == new_r1cs);
+        for (own, other) in [(&old, &new), (&new, &old)] {
+            assert_says(other.split(&assert_same_witness(own, &halving)), "for another circuit");
+        }
+    }
+}
+
+#[test]
 fn pack_runs_steps_that_give_no_state_and_steps_that_span_many_slices() {
     let without =
         |step: usize| changed(inputs(100, 5), |v| drop(v["steps"][step].as_object_mut().unwrap().remove("step_out")));

@@ -4,6 +4,7 @@ mod circomlib;
 #[path = "../compiler/mod.rs"]
 mod compiler;
 mod in_cluster;
+mod layouts;
 mod published;
 mod steps;
 mod witnesses;

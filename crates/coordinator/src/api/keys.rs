@@ -12,7 +12,8 @@ use tutti_ledger::{Alternate, DEFAULT_QUEUE, KeyChange, KeySetRecord, QueueChang
 
 use super::call::{Answer, Call, Leading};
 use super::gate::check_started;
-use super::queues::{change, check_may_follow, check_stays_real, open_folder};
+use super::key_change::{check_batches_differ, check_may_follow, check_stays_real, vet};
+use super::queues::{change, open_folder};
 use crate::outcome::key_digest;
 use crate::problem::Problem;
 
@@ -140,7 +141,9 @@ pub(super) async fn add(call: Call, leader: Leading) -> Answer<StatusCode> {
     let sets = call.node.ledger.queue(&call.queue).await?.sets;
     // With two sets in service, this is a repeat, or else the ledger refuses it.
     if !force && sets.alternate.is_none() {
+        vet(&call.node, &keys).await?;
         check_may_follow(&call.node, &sets, &keys).await?;
+        check_batches_differ(&call.node, &sets, &keys).await?;
     }
     change(&call, &leader, QueueChange::Keys(KeyChange::Add(keys.record.clone()))).await
 }

@@ -8,6 +8,7 @@ mod connection;
 mod dashboard;
 mod forward;
 mod gate;
+mod key_change;
 mod keys;
 mod metrics;
 mod outcomes;

@@ -10,11 +10,10 @@ use serde::Deserialize;
 use tracing::info;
 use tutti_api::{Fit, Queue};
 use tutti_keys::FIRST_KEYS;
-use tutti_ledger::{
-    DEFAULT_QUEUE, Digest, Error, KeyChange, KeySetRecord, KeySets, QueueChange, QueueRecord, QueueSettings,
-};
+use tutti_ledger::{DEFAULT_QUEUE, Digest, Error, KeyChange, KeySets, QueueChange, QueueRecord, QueueSettings};
 
 use super::call::{Answer, Call, Leading};
+use super::key_change::{check_may_follow, vet};
 use super::ticket;
 use crate::keyring::OpenKeys;
 use crate::leader::{Leader, Overview};
@@ -95,6 +94,9 @@ pub(super) async fn add(call: Call, leader: Leading) -> Answer<Json<Fit>> {
     check_no_tokens_are_left(node, queue, earlier.as_ref(), &keys)?;
     if let Some(removed) = earlier.as_ref().filter(|earlier| earlier.is_removed && !wanted.force) {
         check_may_follow(node, &removed.sets, &keys).await?;
+    }
+    if !wanted.force && leader.queue(queue).is_err() {
+        vet(node, &keys).await?;
     }
     let keep_outcomes = earlier.and_then(|earlier| outcomes_kept_before(node, &earlier));
     let settings = wanted.over(QueueSettings { keep_outcomes, ..QueueSettings::default() });
@@ -217,47 +219,6 @@ fn check_no_tokens_are_left(node: &Node, queue: &str, earlier: Option<&QueueReco
              with `tutti credentials remove-token` first, or choose another name"
         ))),
     }
-}
-
-/// Refuses keys that anyone could forge for in place of real ones, and keys that none of a rollup's batches would fit.
-pub(super) async fn check_may_follow(node: &Node, sets: &KeySets, next: &OpenKeys) -> Answer<()> {
-    check_stays_real(sets, &next.record)?;
-    check_keeps_terms(node, &sets[sets.current], next).await
-}
-
-pub(super) fn check_stays_real(sets: &KeySets, next: &KeySetRecord) -> Answer<()> {
-    if next.is_insecure && !sets[sets.current].is_insecure {
-        return Err(Problem::conflict(format!(
-            "`{}` has test keys, for which anyone can forge a proof, and this queue has real ones; make real keys, or \
-             give --force",
-            next.name
-        )));
-    }
-    Ok(())
-}
-
-async fn check_keeps_terms(node: &Node, current: &KeySetRecord, next: &OpenKeys) -> Answer<()> {
-    let changes = match node.keyring.manifest_of(current).await {
-        Ok(manifest) => manifest.terms_changed_by(&next.manifest),
-        Err(error @ tutti_keys::Error::Unreachable { .. }) => {
-            return Err(Problem::conflict(format!(
-                "cannot compare the new keys with `{}`: {error}; mend the key store, or give --force",
-                current.name
-            )));
-        }
-        // Keys that are gone prove nothing, so no change can stop their queue. A restored ledger may name such keys.
-        Err(_) => Vec::new(),
-    };
-    if changes.is_empty() {
-        return Ok(());
-    }
-    Err(Problem::conflict(format!(
-        "no batch that is packed for the keys `{}` fits `{}`, which has {}; make the new keys with the old ones' \
-         --chain-id, --curve and --blobs, or give --force if the sequencer will change too",
-        current.name,
-        next.record.name,
-        changes.join(", and ")
-    )))
 }
 
 /// Opens the keys that are now in this folder of the key store.

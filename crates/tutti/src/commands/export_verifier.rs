@@ -4,7 +4,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use anyhow::{Result, ensure};
-use tutti_keys::{KeyKind, KeyStore, Manifest, VERIFYING_KEYS_FILE, is_test_key};
+use tutti_keys::{KeyKind, KeySet, KeyStore, VERIFYING_KEYS_FILE, is_test_key};
 
 use crate::receipt::read_keys;
 use crate::{Circuits, files, keys, outputs};
@@ -39,7 +39,9 @@ impl Options {
         let (keys, kind) = match &self.key {
             Some(file) => {
                 let keys = read_keys(file)?;
-                let beside = manifest_beside(file, &keys).await;
+                let beside = set_beside(file, &keys).await;
+                beside.iter().try_for_each(|set| circuits.vet(set.manifest.curve, &set.recipe))?;
+                let beside = beside.map(|set| set.manifest);
                 if beside.as_ref().is_some_and(|manifest| manifest.sizes().count() > keys.len()) {
                     eprintln!(
                         "warning: this contract refuses the batches of the other sizes; give {VERIFYING_KEYS_FILE} for all."
@@ -47,7 +49,11 @@ impl Options {
                 }
                 (keys, beside.map(|manifest| manifest.kind()))
             }
-            None => self.keys.open(circuits).await.map(|keys| (keys.verifying_keys(), Some(keys.kind())))?,
+            None => {
+                let keys = self.keys.open(circuits).await?;
+                keys.vet()?;
+                (keys.verifying_keys(), Some(keys.kind()))
+            }
         };
         let kind = if keys.iter().any(|key| is_test_key(key)) { Some(KeyKind::Test) } else { kind };
         let kind_text = kind.map_or(UNKNOWN_KIND.to_owned(), |kind| kind.to_string());
@@ -71,10 +77,10 @@ impl Options {
     }
 }
 
-/// The manifest in the same folder, if there is one and it has all of these keys.
-async fn manifest_beside(file: &Path, keys: &[Vec<u8>]) -> Option<Manifest> {
+/// The set in the same folder, if there is one and it has all of these keys.
+async fn set_beside(file: &Path, keys: &[Vec<u8>]) -> Option<KeySet> {
     let folder = std::path::absolute(file).ok()?.parent()?.to_owned();
-    let manifest = KeyStore::open(folder.to_str()?).ok()?.manifest().await.ok()?;
-    let known = manifest.verifying_keys();
-    keys.iter().all(|key| known.contains(key)).then_some(manifest)
+    let set = KeySet::open(KeyStore::open(folder.to_str()?).ok()?).await.ok()?;
+    let known = set.manifest.verifying_keys();
+    keys.iter().all(|key| known.contains(key)).then_some(set)
 }

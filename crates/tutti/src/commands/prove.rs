@@ -133,6 +133,7 @@ impl Options {
             "{location} holds keys for another circuit or other flags. Give another --dir, or delete that folder if \
              no verifier depends on its keys"
         );
+        keys.vet()?;
         Ok(keys)
     }
 }

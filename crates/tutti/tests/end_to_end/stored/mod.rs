@@ -8,6 +8,7 @@
 //!
 //! Batch N has the idempotency key `key-N`, and the name `stolen` is revoked. The replicated ledger is from etcd 3.4.
 
+mod circom;
 mod left_over;
 
 use std::fs::File;
@@ -25,7 +26,11 @@ const WRITER: &str = "0ae5b47";
 
 /// Unpacks the fixture of this kind of ledger, or the part of it under `path`.
 fn unpack_part(kind: &str, path: &str, dir: &Path) {
-    let fixture = repository().join(format!("crates/tutti/tests/end_to_end/stored/{WRITER}-{kind}.tar.gz"));
+    unpack_fixture(&format!("{WRITER}-{kind}"), path, dir);
+}
+
+fn unpack_fixture(name: &str, path: &str, dir: &Path) {
+    let fixture = repository().join(format!("crates/tutti/tests/end_to_end/stored/{name}.tar.gz"));
     succeeds(Command::new("tar").args(["--no-same-owner", "-xzf"]).arg(fixture).arg(path).current_dir(dir));
 }
 

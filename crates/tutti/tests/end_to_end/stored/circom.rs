@@ -1,0 +1,62 @@
+//! Keys for circom circuits that an earlier program made, by `make_circom.py`.
+//!
+//! ```text
+//! crossed        steps whose state comes out with its two fields in the other order
+//! renamed        steps whose state comes out with another name for a field
+//! lax, strict    steps with the same constraints, of which `strict` asserts that `a` is not 8
+//! ```
+
+use std::fs;
+
+use super::unpack_fixture;
+use crate::circom::compiler;
+use crate::support::*;
+
+/// A cluster's folder, with `lax` as its first keys, and the other sets in its key store.
+fn folder() -> Folder {
+    let dir = Folder::new();
+    unpack_fixture("55409c0c-circom", ".", dir.path());
+    fs::rename(dir.path().join("lax"), dir.path().join("keys")).unwrap();
+    for name in ["crossed", "renamed", "strict"] {
+        fs::rename(dir.path().join(name), dir.path().join("keys").join(name)).unwrap();
+    }
+    dir
+}
+
+#[test]
+fn keys_that_cross_a_states_fields_get_no_batch_and_no_contract() {
+    let dir = folder();
+    let run = |args: &str| tutti(dir.path(), args);
+    fs::write(dir.path().join("steps.json"), r#"{"step_in": [10, 1000], "steps": [{"fee": 1}]}"#).unwrap();
+    for command in [
+        "circom pack steps.json --out batch --keys keys/SET",
+        "export-verifier --force --keys keys/SET",
+        "export-verifier --force --key keys/SET/verifying-key.hex",
+    ] {
+        fails_saying(&mut run(&command.replace("SET", "crossed")), "`step_out.count` the next one's `step_in.balance`");
+        succeeds(&mut run(&command.replace("SET", "renamed")));
+    }
+}
+
+#[tokio::test]
+async fn doubtful_keys_enter_service_only_by_force_and_each_batch_is_run_by_its_own_wasm() {
+    let cluster = Cluster::start_in(folder(), "--workers 1").await;
+    let run = |args: &str| cluster.tutti(args);
+    fails_saying(&mut run("queue add crossed"), "`step_out.count` the next one's");
+    fails_saying(&mut run("keys add crossed"), "`step_out.count` the next one's");
+    fails_saying(&mut run("keys add strict"), "another wasm");
+    succeeds(&mut run("keys add strict --force"));
+    succeeds(&mut run("keys remove strict"));
+
+    compiler::compile_changed("ratio", &[("input a, b;", "input a, b; assert(a != 8);")], cluster.dir());
+    succeeds(&mut run("setup --keys keys/v2 --circuit ratio.r1cs --steps 2 --insecure-test-keys"));
+    fs::write(cluster.dir().join("steps.json"), r#"{"step_in": [1], "steps": [{"a": 8, "b": 2, "step_out": [5]}]}"#)
+        .unwrap();
+    succeeds(&mut run("circom pack steps.json --keys keys --out lax"));
+    succeeds(&mut run("circom pack steps.json --keys keys/v2 --out strict"));
+    succeeds(&mut run("keys add v2"));
+    fails_saying(&mut run("submit strict --wait"), "for another circuit");
+    succeeds(&mut run("keys switch v2"));
+    fails_saying(&mut run("submit strict --wait"), "an assertion failed");
+    succeeds(&mut run("submit lax --wait"));
+}

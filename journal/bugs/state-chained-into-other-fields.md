@@ -1,0 +1,22 @@
+# A state of buses was chained into other fields
+
+**Who found it.** An independent test of what proofs say.
+
+**How it showed.** A step's `step_in` and `step_out` were buses with the same fields, declared in another order. Each step could only lower
+the balance. Setup made real keys, and a verified proof said that two steps took balance 10 and count 1000 to balance 1000 and count 10.
+
+**Cause.** Slots chain values by their places, and `check_order` compared only the part of each name before `[` or `.`. The same mistake
+held for `batch_in` and `batch_out`, and for arrays of 2×3 and 3×2. A given `"step_out": {…}` is also laid out by `step_in`'s fields.
+
+**Fix.** Setup demands the same path for each output and the input that it becomes, unless one of the two signals is a flat array.
+Chaining by name was the other choice. It would have given one circuit two meanings, by the release that made its keys, and a receipt's last
+state would no longer compare word for word with the next one's first.
+
+Keys that exist already hold their signals' names, so `Circom::vet` can check them too. It refuses them only if a field of the output
+goes in at another place. Fields that merely have other names may be chained as their author meant, and such a rollup must not be stopped.
+`pack`, `prove` and `export-verifier` refuse crossed keys, and `keys add` and `queue add` need force. Nodes still open them, since a
+cluster must run for its keys to be changed. So a batch that was packed earlier is still proven, as its key reads it.
+
+**Cost.** New keys have one more small file, `vetted-1`, which spares them the second check. With older keys, `pack` reads one more file, of at most 8 MiB.
+
+**Test.** `circom/tests/circom/layouts.rs`, and end to end `stored/circom.rs`, on keys of `55409c0c`.

@@ -1,0 +1,21 @@
+# During a change of keys, steps were run by the other circuit's wasm
+
+**Who found it.** An independent test of what proofs say.
+
+**How it showed.** Two releases of a step differed only in an `assert`. Before the switch, a step that failed the new `assert`, packed for the new keys, was
+proven under the old ones. After it, a valid batch for the old keys failed with the new `assert`.
+
+**Cause.** A batch's header hashed only the slices' files, which follow from the constraints. The wasm, which judges the steps, is in the common
+file. So a batch fitted both sets, and went to the current one. A change to a `<--` alone did the same.
+
+**Fix.** Where the workers run the steps, setup puts the digest of the `.r1cs` and the wasm in slice 0's file, so the header depends on it.
+Hashing that digest into the header directly was the first plan. But nodes of the release before would then have computed another header for the
+same keys, and one that took over during an upgrade could not have split a saved batch.
+
+Two sets that an earlier release made can still share a header. `keys add` refuses the second without force.
+
+**Cost.** 64 bytes in the keys. A batch of steps no longer fits keys that are made again with another wasm, or keys of this release in place of an earlier one's.
+It is proven under its own keys until those are removed.
+
+**Test.** `a_batch_does_not_fit_keys_that_have_its_constraints_and_another_wasm`, and end to end
+`doubtful_keys_enter_service_only_by_force_and_each_batch_is_run_by_its_own_wasm`.
