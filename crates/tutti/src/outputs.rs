@@ -1,94 +1,123 @@
-//! The files that a command is told to write. A wrong name must not destroy what cannot be made again.
+//! The files that a command is told to write. A wrong name must not destroy anything, so a result replaces a file only
+//! if that is empty, or is an earlier result of the same kind.
 
 use std::fs::File;
-use std::io::Read;
+use std::io::{ErrorKind, Read};
 use std::path::{Path, PathBuf};
 
-use anyhow::{Result, bail, ensure};
-use tutti_files::{Error, Output, check_apart, folder_of, json};
-use tutti_payments::STATE_MAGIC;
+use anyhow::{Result, bail};
+use tutti_files::{Error, Output, check_apart, folder_of};
+use tutti_payments::{BLOB_BYTES, BLOBS_MAX, decode_blobs};
 
-/// How much of a file is read to tell what it is. A certificate and its key fit.
-const HEAD_BYTES: u64 = 4096;
-/// How a circuit, its witness calculator, a witness, powers of tau and a proving key start.
-const CIRCOM_MAGICS: [&str; 5] = ["r1cs", "\0asm", "wtns", "ptau", "zkey"];
+use crate::receipt::Receipt;
 
-/// Fails if writing `outputs` would replace another of them, any of `kept` or a file inside one, or a file that no
-/// command's output may replace. Call it before anything is changed.
-pub fn check(outputs: &[PathBuf], kept: &[PathBuf]) -> Result<()> {
-    check_all(&Vec::from_iter(outputs.iter().map(|path| Output::new(path))), kept)
+/// How much of a file is read to tell what it is. A batch's blobs fit, and so do their openings.
+const HEAD_BYTES: u64 = (BLOBS_MAX as u64 + 1) * BLOB_BYTES as u64;
+/// How a batch starts, unless its circuit has a format of its own.
+const BATCH_MAGIC: &[u8] = b"tutti/b1";
+pub const USUAL_BATCH: Kind = Kind::Batch(BATCH_MAGIC);
+
+/// What a command writes.
+#[derive(Clone, Copy)]
+pub enum Kind<'a> {
+    /// A batch that starts as these bytes do.
+    Batch(&'a [u8]),
+    Blobs,
+    Openings,
+    Verifier,
+    Settlement,
+    #[cfg_attr(not(feature = "circom"), expect(dead_code, reason = "only `prove` writes one"))]
+    Receipt,
+    #[cfg_attr(not(feature = "circom"), expect(dead_code, reason = "only `prove` writes it"))]
+    CallData,
 }
 
-/// [`check`], for all that a packer writes: the batch, and any blobs.
-pub fn check_packed(batch: &Output, has_blobs: bool, kept: &[PathBuf]) -> Result<()> {
-    check_all(&of_batch(batch, has_blobs), kept)?;
-    check_not_json(batch)
-}
-
-/// [`check`], for outputs that have been looked at already.
-pub fn check_all(outputs: &[Output], kept: &[PathBuf]) -> Result<()> {
-    check_apart(outputs, kept)?;
-    for output in outputs {
-        if let Some(what) = output.place().as_deref().and_then(irreplaceable) {
-            bail!(Error::WouldDestroy { output: output.name().into(), what: what.into() });
-        }
+/// Fails if writing `outputs` would replace another of them, any of `kept` or a file inside one, or a file of another
+/// kind. Call it before anything is changed.
+pub fn check(outputs: &[(Output, Kind)], kept: &[PathBuf]) -> Result<()> {
+    check_apart(&Vec::from_iter(outputs.iter().map(|(output, _)| output.clone())), kept)?;
+    for (output, kind) in outputs {
+        let Some(path) = output.place() else { continue };
+        let head = head(&path)?;
+        let what = if head.is_empty() {
+            continue;
+        } else if is_stored(&path, *kind) {
+            "a file that a ledger, an archive or a state keeps".to_owned()
+        } else if kind.describes(&path, &head) || (output.is_stream() && may_be_a_log(&path, &head)) {
+            continue;
+        } else {
+            format!("a file that is not {}", kind.name())
+        };
+        bail!(Error::WouldDestroy { output: output.name().into(), what });
     }
-    Ok(())
-}
-
-/// Fails if the file for a batch holds JSON. That may be a genesis, or another batch's payments or steps.
-pub fn check_not_json(batch: &Output) -> Result<()> {
-    let name = batch.name();
-    let is_json = !batch.is_stream() && matches!(json::text(&head(name)).trim_ascii_start(), [b'[' | b'{', ..]);
-    ensure!(!is_json, "writing {} would destroy JSON, which is no batch; name another file", name.display());
     Ok(())
 }
 
 /// A batch's file, and those of its blobs and their openings if it has any. A stream has none beside it.
-pub fn of_batch(batch: &Output, has_blobs: bool) -> Vec<Output> {
-    let endings = if has_blobs && !batch.is_stream() { &["blobs", "blobs.json"][..] } else { &[] };
-    let beside = endings.iter().map(|ending| Output::new(&batch.name().with_added_extension(ending)));
-    [batch.clone()].into_iter().chain(beside).collect()
+pub fn of_batch<'a>(batch: &Output, kind: Kind<'a>, has_blobs: bool) -> Vec<(Output, Kind<'a>)> {
+    let beside = [("blobs", Kind::Blobs), ("blobs.json", Kind::Openings)]
+        .map(|(ending, kind)| (Output::new(&batch.name().with_added_extension(ending)), kind));
+    [(batch.clone(), kind)].into_iter().chain(beside.into_iter().filter(|_| has_blobs && !batch.is_stream())).collect()
 }
 
-/// The start of a file, or nothing if it cannot be read.
-fn head(path: &Path) -> Vec<u8> {
-    let mut head = Vec::new();
-    let _ = File::open(path).and_then(|file| file.take(HEAD_BYTES).read_to_end(&mut head));
-    head
-}
+impl Kind<'_> {
+    fn name(self) -> &'static str {
+        match self {
+            Kind::Batch(_) => "a batch",
+            Kind::Blobs => "a batch's blobs",
+            Kind::Openings => "the openings of blobs",
+            Kind::Verifier => "a verifier as it was exported",
+            Kind::Settlement => "a settlement contract as this release exports it",
+            Kind::Receipt => "a receipt",
+            Kind::CallData => "a call to a verifier",
+        }
+    }
 
-/// What a file is, if it is of a kind that may be the only copy.
-fn irreplaceable(path: &Path) -> Option<&'static str> {
-    let head = head(path);
-    if head.is_empty() {
-        None
-    } else if head.starts_with(STATE_MAGIC) {
-        Some("a state of payments")
-    } else if head.starts_with(b"redb") {
-        Some("a ledger")
-    } else if head.starts_with(b"tutti ledger ") {
-        Some("a backup of a ledger")
-    } else if String::from_utf8_lossy(&head).contains("-----BEGIN ") {
-        Some("a private key or a certificate")
-    } else if path.ends_with("token") {
-        Some("a token")
-    } else if path.ends_with("coordinator/tokens") {
-        Some("the list of tokens")
-    } else if ["manifest.json", "verifying-key.hex", "verifying-keys.txt"].iter().any(|file| path.ends_with(file))
-        || is_in_key_store(path)
-    {
-        Some("a part of a set of keys")
-    } else if CIRCOM_MAGICS.iter().any(|magic| head.starts_with(magic.as_bytes()))
-        || path.extension().is_some_and(|extension| extension == "circom" || extension == "sym")
-    {
-        Some("a file of circom's or snarkjs's")
-    } else {
-        None
+    /// A contract that someone has edited is their own work, and no longer of its kind.
+    fn describes(self, path: &Path, head: &[u8]) -> bool {
+        match self {
+            Kind::Batch(like) => [BATCH_MAGIC, like.get(..BATCH_MAGIC.len()).unwrap_or(BATCH_MAGIC)].iter().any(|start| head.starts_with(start)),
+            Kind::Blobs => decode_blobs(head).is_ok(),
+            Kind::Openings => serde_json::from_slice::<serde_json::Value>(head)
+                .is_ok_and(|json| json["point"].is_string() && json["blobs"].is_array()),
+            Kind::Verifier => str::from_utf8(head).ok().and_then(tutti_solidity::keys_of).is_some(),
+            Kind::Settlement => [false, true].iter().any(|&blobs| tutti_solidity::settlement(blobs).as_bytes() == head),
+            Kind::Receipt => Receipt::read(path).is_ok(),
+            Kind::CallData => {
+                head.starts_with(crate::receipt::to_hex(&tutti_solidity::verify_call(0, &[], &[])[..4]).as_bytes())
+            }
+        }
     }
 }
 
-fn is_in_key_store(path: &Path) -> bool {
-    let folder = folder_of(path);
-    folder.ends_with("objects") && folder.with_file_name("manifest.json").exists()
+/// The start of a file, or nothing if there is none. A file that cannot be read may be anything.
+fn head(path: &Path) -> Result<Vec<u8>, Error> {
+    let mut head = Vec::new();
+    match File::open(path).and_then(|file| file.take(HEAD_BYTES).read_to_end(&mut head)) {
+        Err(error) if !matches!(error.kind(), ErrorKind::NotFound | ErrorKind::NotADirectory) => {
+            Err(Error::Read { path: path.into(), error })
+        }
+        _ => Ok(head),
+    }
+}
+
+/// Whether this is a saved batch's body, or the blobs that a state keeps. Only their places tell those from results.
+fn is_stored(path: &Path, kind: Kind) -> bool {
+    let name = path.file_name().unwrap_or_default().to_string_lossy();
+    let has_digest = name.split(['.', 'x']).any(|part| hex::decode(part).is_ok_and(|bytes| bytes.len() == 32));
+    match kind {
+        Kind::Batch(_) => folder_of(path).ends_with("bodies") && (has_digest || name.starts_with("body.")),
+        Kind::Blobs => has_digest && folder_of(path).extension().is_some_and(|extension| extension == "blobs"),
+        _ => false,
+    }
+}
+
+/// A shell's `>>` erases nothing, so a result may follow any text that Tutti does not read back.
+fn may_be_a_log(path: &Path, head: &[u8]) -> bool {
+    const READ_BACK: [&str; 6] = ["token", "tokens", ".json", ".toml", "verifying-key.hex", "verifying-keys.txt"];
+    let text = String::from_utf8_lossy(head);
+    // The head may end inside a character.
+    !text.trim_end_matches(char::REPLACEMENT_CHARACTER).contains(['\0', char::REPLACEMENT_CHARACTER])
+        && !text.contains("-----BEGIN ")
+        && !READ_BACK.iter().any(|ending| path.to_string_lossy().ends_with(ending))
 }

@@ -102,7 +102,7 @@ impl Command {
             }
             Command::Pack { keys, inputs, out, calculating } => {
                 let out = Output::new(&out);
-                outputs::check_packed(&out, false, &inputs)?;
+                outputs::check(&[(out.clone(), outputs::USUAL_BATCH)], &inputs)?;
                 let keys = keys.open(circuits).await?;
                 blocking(move || pack_to(&keys, &inputs, &out, &calculating)).await
             }

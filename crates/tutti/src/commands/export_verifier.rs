@@ -4,8 +4,10 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use anyhow::{Result, ensure};
+use tutti_files::Output;
 use tutti_keys::{KeyKind, KeySet, KeyStore, VERIFYING_KEYS_FILE, is_test_key};
 
+use crate::outputs::Kind;
 use crate::receipt::read_keys;
 use crate::{Circuits, files, keys, outputs};
 
@@ -34,7 +36,8 @@ pub struct Options {
 
 impl Options {
     pub async fn run(self, circuits: &Arc<dyn Circuits>) -> Result<()> {
-        let written = Vec::from_iter([self.out.clone()].into_iter().chain(self.settlement.clone()));
+        let mut written = vec![(Output::new(&self.out), Kind::Verifier)];
+        written.extend(self.settlement.iter().map(|path| (Output::new(path), Kind::Settlement)));
         outputs::check(&written, self.key.as_slice())?;
         let (keys, kind) = match &self.key {
             Some(file) => {

@@ -8,6 +8,7 @@ use tutti_files::{Access, Output};
 use tutti_payments::StateFile;
 
 use crate::keys;
+use crate::outputs::Kind;
 use crate::{Circuits, Traffic, outputs};
 
 #[derive(clap::Args)]
@@ -25,14 +26,14 @@ impl Options {
     pub async fn run(self, circuits: &Arc<dyn Circuits>) -> Result<()> {
         let keys = self.keys.open(circuits).await?;
         let state = self.keys.generator_state();
-        let has_blobs = keys.payments_params().is_ok_and(|params| params.blobs);
         let out = Output::new(&self.out);
-        outputs::check_all(&outputs::of_batch(&out, has_blobs), &StateFile::paths(&state))?;
-        // Another circuit's own batches may be JSON.
-        if keys.payments_params().is_ok() {
-            outputs::check_not_json(&out)?;
+        let check = |kind: Kind, has_blobs| outputs::check(&outputs::of_batch(&out, kind, has_blobs), &StateFile::paths(&state));
+        // Payments leave an undo record before they are kept. Only a batch shows how another circuit's batches start.
+        if let Ok(params) = keys.payments_params() {
+            check(outputs::USUAL_BATCH, params.blobs)?;
         }
         keys.generate_and_keep(&state, self.traffic, &mut |batch, blobs| {
+            check(Kind::Batch(batch), blobs.is_some())?;
             if let Some(blobs) = blobs {
                 let kept = blobs.keep(&state)?;
                 if out.is_stream() {

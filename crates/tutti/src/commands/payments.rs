@@ -95,7 +95,7 @@ impl Pack {
         let mut kept = StateFile::paths(&self.state);
         kept.extend(self.genesis.clone());
         kept.push(self.payments.clone());
-        outputs::check_packed(&out, self.blobs, &kept)?;
+        outputs::check(&outputs::of_batch(&out, outputs::USUAL_BATCH, self.blobs), &kept)?;
         blocking(move || self.pack(keys, &out)).await
     }
 
@@ -271,7 +271,8 @@ pub struct Open {
 
 impl Open {
     fn run(self) -> Result<()> {
-        outputs::check(&[self.blobs.with_added_extension("json")], &[self.blobs.clone(), self.receipt.clone()])?;
+        let openings = (Output::new(&self.blobs.with_added_extension("json")), outputs::Kind::Openings);
+        outputs::check(&[openings], &[self.blobs.clone(), self.receipt.clone()])?;
         let [_, old_hash, _, new_hash, point, _, _] = Receipt::read(&self.receipt)?.input_words()?[..] else {
             bail!("{} is not the receipt of a batch with blobs", self.receipt.display())
         };

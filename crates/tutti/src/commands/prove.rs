@@ -5,11 +5,13 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
 use tutti_circom::{Files, Sink};
+use tutti_files::Output;
 use tutti_keys::{KeyKind, Secrecy};
 
 use super::circom::{Calculating, is_json, pack};
 use crate::circom::PRIVACY_NOTE;
 use crate::keys::{KEYS, Keys};
+use crate::outputs::Kind;
 use crate::receipt::to_hex;
 use crate::{Circuits, CurveName, Request, files, outputs, progress, real_keys, secrecy};
 
@@ -72,7 +74,8 @@ impl Options {
             wasm: needs_wasm.then_some(wasm),
         };
         let dir = self.dir.clone().unwrap_or_else(|| r1cs.with_extension("tutti"));
-        outputs::check(self.out.as_slice(), &[&[r1cs.clone(), dir.join(KEYS)], &self.inputs[..]].concat())?;
+        let receipt = Vec::from_iter(self.out.iter().map(|out| (Output::new(out), Kind::Receipt)));
+        outputs::check(&receipt, &[&[r1cs.clone(), dir.join(KEYS)], &self.inputs[..]].concat())?;
         let keys = self.keys(&r1cs, &dir, circuits).await?;
 
         let spinner = progress::spinner("Proving");
@@ -105,6 +108,9 @@ impl Options {
             eprintln!("  On chain    to get a contract on BN254 all the same, give --curve bn254");
         } else {
             let source = format!("// {}.\n{}", keys.kind(), tutti_solidity::verifier(keys.verifying_key())?);
+            let written = [(VERIFIER_FILE, Kind::Verifier), (CALL_DATA_FILE, Kind::CallData)];
+            outputs::check(&written.map(|(name, kind)| (Output::new(&dir.join(name)), kind)), &[])
+                .context("the receipt was written, but the contract was not")?;
             files::replace(&dir.join(VERIFIER_FILE), source.as_bytes())?;
             files::replace(&dir.join(CALL_DATA_FILE), to_hex(&receipt.call_data()?).as_bytes())?;
             eprintln!("  On chain    deploy {shown}/{VERIFIER_FILE}, and call it with {shown}/{CALL_DATA_FILE}");

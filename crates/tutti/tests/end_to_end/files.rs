@@ -14,7 +14,7 @@ use crate::support::*;
 use crate::upload::uploads_are_open;
 
 /// Every file under `dir`.
-fn contents(dir: &Path) -> BTreeMap<PathBuf, Vec<u8>> {
+pub fn contents(dir: &Path) -> BTreeMap<PathBuf, Vec<u8>> {
     let (mut files, mut folders) = (BTreeMap::new(), vec![dir.to_owned()]);
     while let Some(folder) = folders.pop() {
         for path in folder.read_dir().unwrap().map(|entry| entry.unwrap().path()) {
@@ -29,7 +29,7 @@ fn contents(dir: &Path) -> BTreeMap<PathBuf, Vec<u8>> {
 }
 
 /// A folder with the accounts, three payments in `p0` to `p2`, and a state that has had the first.
-fn folder_with_a_state() -> Folder {
+pub fn folder_with_a_state() -> Folder {
     let (dir, fixtures) = (Folder::new(), repository().join("crates/payments/tests/fixtures/bn254"));
     fs::copy(fixtures.join("accounts.json"), dir.path().join("accounts")).unwrap();
     let payments: Vec<Value> = serde_json::from_slice(&fs::read(fixtures.join("payments.json")).unwrap()).unwrap();
@@ -234,6 +234,7 @@ fn a_redirected_stream_keeps_what_it_had_by_any_of_its_names() {
     for command in ["payments pack --state state --unchecked p1", "export-verifier --force"] {
         run(&format!("{command} --out result"));
         let result = fs::read(dir.path().join("result")).unwrap();
+        fs::remove_file(dir.path().join("result")).unwrap();
         for out in ["/dev/fd/3 3>>", "/proc/self/fd/3 3>>", "link 3>>", "/proc/self/fd/1 >>"] {
             fs::write(&file, "earlier").unwrap();
             run(&format!("{command} --out {out}redirected"));

@@ -72,3 +72,4 @@ mod tokens;
 mod two_releases;
 mod upload;
 mod upload_limits;
+mod wrong_outputs;
