@@ -7,6 +7,7 @@ DIR is left with the ceremony and the keys, for `tutti up --dir DIR`.
 """
 
 import os
+import re
 import subprocess
 import sys
 import time
@@ -56,7 +57,8 @@ def main(folder, curve, slices, rows_log2, contributions, threads, *circuit):
         run(points, "ceremony", "contribute", ceremony, "--name", f"Contributor {number + 1}", *work)
     run(points, "ceremony", "check", ceremony, *work)
     run(points, "setup", "--ceremony", ceremony, "--dir", folder, "--setup-threads", threads, *shape, *circuit)
-    run(points, "audit", "--dir", folder, *shape, *circuit)
+    fingerprint = re.findall(r"\b[0-9a-f]{64}\b", subprocess.check_output([TUTTI, "ceremony", "show", ceremony], text=True))[-1]
+    run(points, "audit", "--dir", folder, "--trust", fingerprint, *shape, *circuit)
     print(f"the ceremony has {size(ceremony):,} bytes, and the keys {size(folder / 'keys'):,}")
 
 

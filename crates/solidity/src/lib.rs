@@ -24,6 +24,9 @@
 //! # Ok::<(), Box<dyn std::error::Error>>(())
 //! ```
 
+mod deployed;
+
+pub use deployed::{is_same_code, router_storage_root};
 use sha3::{Digest, Keccak256};
 use tutti_verifier::{Bls12_381, Bn254, Curve, Rejected, VerifyingKey, key_digest};
 

@@ -76,7 +76,9 @@ impl Kind<'_> {
     /// A contract that someone has edited is their own work, and no longer of its kind.
     fn describes(self, path: &Path, head: &[u8]) -> bool {
         match self {
-            Kind::Batch(like) => [BATCH_MAGIC, like.get(..BATCH_MAGIC.len()).unwrap_or(BATCH_MAGIC)].iter().any(|start| head.starts_with(start)),
+            Kind::Batch(like) => [BATCH_MAGIC, like.get(..BATCH_MAGIC.len()).unwrap_or(BATCH_MAGIC)]
+                .iter()
+                .any(|start| head.starts_with(start)),
             Kind::Blobs => decode_blobs(head).is_ok(),
             Kind::Openings => serde_json::from_slice::<serde_json::Value>(head)
                 .is_ok_and(|json| json["point"].is_string() && json["blobs"].is_array()),

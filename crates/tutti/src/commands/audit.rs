@@ -6,19 +6,20 @@ use std::sync::Arc;
 use anyhow::{Context, Result, bail, ensure};
 use tutti_ceremony::{Chain, Curve, Hash, audit_sizes};
 use tutti_circuit::Recipe;
-use tutti_keys::{KeySet, KeyStore};
+use tutti_keys::{CeremonyOrigin, KeySet, KeyStore, VERIFYING_KEYS_FILE};
 use tutti_prover::{Bls12_381, Bn254};
 
 use super::audit_contract;
 use super::ceremony::show;
 use crate::receipt::{read_keys, to_hex};
+use crate::words::counted;
 use crate::{Circuits, CurveName, Request, files, keys, progress};
 
 #[derive(clap::Args)]
 pub struct Options {
     #[command(flatten)]
     keys: keys::Location,
-    /// A fingerprint that you got from a contributor whom you trust. Give as many as you like
+    /// A fingerprint that you got from a contributor whom you trust. Give one or more
     #[arg(long, value_name = "FINGERPRINT", value_delimiter = ',')]
     trust: Vec<Hash>,
     /// The keys that a verifier uses: one to a line as 0x and hex, or an exported .sol file [default: the store's copies]
@@ -30,6 +31,9 @@ pub struct Options {
     /// A JSON-RPC endpoint of that contract's chain
     #[arg(long, value_name = "URL", requires = "contract")]
     rpc: Option<String>,
+    /// The code that the contract must have: the folder that `solc --bin -o DIR` wrote for your own export of these keys
+    #[arg(long, value_name = "DIR", requires = "contract")]
+    compiled: Option<PathBuf>,
     #[command(flatten)]
     circuit: Request,
 }
@@ -43,20 +47,8 @@ impl Options {
         };
         let keys = set.manifest.verifying_keys();
         self.check_copies(&store, &keys).await?;
-        if let Some((contract, rpc)) = self.contract.as_ref().zip(self.rpc.as_ref()) {
-            audit_contract::check(contract, rpc, &keys).await?;
-        }
-
-        // Such gates can only be compared with their source. The hash of it that the store names proves nothing.
-        let has_store_gates = self.circuit == Request::default() && !circuits.is_built_in(&set.recipe.kind);
-        ensure!(
-            !has_store_gates || self.trust.is_empty(),
-            "this circuit's gates come from the key store, so no contributor can vouch for them; \
-             give --circuit, with a file that you compiled yourself"
-        );
-
         let chain = store.object(origin.chain).await?;
-        let subject = Subject { set: &set, chain: &chain, certificate: &origin.certificate, trusted: &self.trust };
+        let subject = Subject { set: &set, chain: &chain, origin, trusted: &self.trust };
         let recipe = self.recipe(&set, circuits)?;
         match set.manifest.curve {
             CurveName::Bn254 => subject.audit::<Bn254>(&recipe, circuits),
@@ -64,79 +56,88 @@ impl Options {
         }?;
         // Two capacities can round up to the same gates, and a cluster on these keys would follow the store's.
         ensure!(
-            recipe.kind == set.recipe.kind && audited_params(&recipe) == audited_params(&set.recipe),
+            recipe.kind == set.recipe.kind && has_params(&set.recipe, &recipe),
             "the audit failed: the key has this circuit's gates, but was made for `{}` with {}; check the flags",
             set.recipe.kind.escape_debug(),
             set.recipe.params
         );
+        check_files(&set.recipe, &recipe)?;
+        ensure!(
+            !self.trust.is_empty(),
+            "the audit failed: nothing shows whose ceremony this is, since anyone can write any name; get a fingerprint \
+             from a contributor whom you trust, and give --trust"
+        );
+        if let Some((contract, rpc)) = self.contract.as_ref().zip(self.rpc.as_ref()) {
+            let compiled = self.compiled.as_ref().context(
+                "the audit failed: a contract can claim any key, so its code must be compared; export these keys, \
+                 compile that file with `solc --via-ir --optimize --bin -o DIR`, and give --compiled DIR",
+            )?;
+            audit_contract::check(contract, rpc, compiled, &keys).await?;
+        }
 
         for key in &keys {
             println!("The audit has passed: the key {} is this circuit's.", to_hex(&tutti_verifier::key_digest(key)));
         }
         if let Some(contract) = &self.contract {
-            let held = if keys.len() == 1 { "this key" } else { "just these keys, in its verifiers" };
-            println!("The contract at {contract} says that it holds {held}. Its code was not examined.");
+            println!("The contract at {contract} has the code that you compiled, and holds no other key.");
         }
-        if has_store_gates {
-            println!(
-                "That circuit's gates are the key store's own word. They were not compared with the source that it \
-                 names, and may allow false statements. To compare them, give --circuit."
-            );
-        } else if self.circuit == Request::default() {
-            println!("That circuit is the one that the key store names. To audit for yours, give its flags.");
-        }
-        if self.trust.is_empty() {
-            println!(
-                "Anyone can write any name. Get a fingerprint from a contributor whom you trust, and give --trust."
-            );
-        } else {
-            println!("Nobody can forge a proof, if a contributor whom you trust drew random secrets and erased them.");
-        }
+        println!("Nobody can forge a proof, if a contributor whom you trust drew random secrets and erased them.");
         Ok(())
     }
 
     /// Returns if what verifiers are given has the manifest's `keys`, and no other.
     async fn check_copies(&self, store: &KeyStore, keys: &[Vec<u8>]) -> Result<()> {
-        let copies = match &self.key {
+        let not_the_one = "the audit failed: this key is not the one in the store's manifest";
+        let list = match &self.key {
             Some(path) if path.extension().is_some_and(|extension| extension == "sol") => {
-                let keys = tutti_solidity::keys_of(&String::from_utf8_lossy(&files::read(path)?));
-                vec![keys.with_context(|| {
+                let source = String::from_utf8_lossy(&files::read(path)?).replace("\r\n", "\n");
+                tutti_solidity::keys_of(&source).with_context(|| {
                     format!("{} is not what `tutti export-verifier` writes for any key", path.display())
-                })?]
+                })?
             }
-            Some(path) => vec![read_keys(path)?],
-            None => match store.verifying_keys().await {
-                Err(tutti_keys::Error::Missing(_)) if keys.len() == 1 => vec![vec![store.verifying_key().await?]],
-                list => vec![vec![store.verifying_key().await?], list?],
-            },
-        };
-        for copy in copies {
-            match &copy[..] {
-                [key] => {
-                    ensure!(keys.contains(key), "the audit failed: this key is not the one in the store's manifest")
+            Some(path) => read_keys(path)?,
+            None => {
+                let largest = store.verifying_key().await?;
+                ensure!(keys.last() == Some(&largest), not_the_one);
+                match store.verifying_keys().await {
+                    Err(tutti_keys::Error::Missing(_)) if keys.len() == 1 => vec![largest],
+                    list => list?,
                 }
-                list => ensure!(
-                    list == keys,
-                    "the audit failed: this list of {} keys is not the one in the store's manifest, which has {}",
-                    list.len(),
-                    keys.len()
-                ),
             }
-        }
+        };
+        ensure!(list.len() > 1 || list.iter().all(|key| keys.contains(key)), not_the_one);
+        ensure!(
+            list == keys,
+            "the audit failed: this list of {} is not the one in the store's manifest, which has {}; verifiers need \
+             just the keys in {VERIFYING_KEYS_FILE}, in that order",
+            counted(list.len() as u32, "key"),
+            keys.len()
+        );
         Ok(())
     }
 
     /// The circuit that the flags ask for. The curve, the shape and the count of sizes are the key's unless they are given.
     fn recipe(&self, set: &KeySet, circuits: &Arc<dyn Circuits>) -> Result<Recipe> {
-        if self.circuit == Request::default() {
-            return Ok(set.recipe.clone());
+        let kind = &set.recipe.kind;
+        // Such gates can only be compared with their source. The hash of it that the store names proves nothing.
+        ensure!(
+            self.circuit != Request::default() || circuits.is_built_in(kind),
+            "the audit failed: this circuit's gates come from the key store, so no contributor can vouch for them; \
+             give --circuit, with a file that you compiled yourself"
+        );
+        if ["random", "random-plain", "circom"].contains(&kind.as_str()) {
+            ensure!(
+                self.circuit.circuit.is_some(),
+                "the audit failed: the key store names the circuit `{kind}`; if you expect that, give --circuit"
+            );
+            ensure!(self.circuit.chain_id.is_none(), "the audit failed: the circuit `{kind}` has no chain id");
         }
         #[cfg(feature = "circom")]
         let shown = show_sources(&self.circuit)?;
         let curve = set.manifest.curve;
         ensure!(self.circuit.curve.is_none_or(|asked| asked == curve), "the audit failed: the key is on {curve}");
         let chain_id = set.recipe.params["chain_id"].as_u64().filter(|_| set.recipe.kind == tutti_payments::KIND);
-        if let Some(chain_id) = chain_id.filter(|&id| id != tutti_payments::CHAIN_ID_DEFAULT) {
+        if let Some(chain_id) = chain_id {
             ensure!(
                 self.circuit.chain_id.is_some(),
                 "the audit failed: the key store names the chain id {chain_id}; give the one that you expect as --chain-id"
@@ -152,10 +153,12 @@ impl Options {
         };
         let request = self.circuit.clone().or(of_key);
         // The same flags describe payments' keys with a cut tree, and older keys with none.
-        if set.recipe.kind == tutti_payments::KIND && circuits.is_for(&set.recipe, &request)? {
+        if set.recipe.kind == tutti_payments::KIND
+            && circuits.is_for(&set.recipe, &request).with_context(|| other_flags(set))?
+        {
             return Ok(set.recipe.clone());
         }
-        let recipe = circuits.recipe(&request)?;
+        let recipe = circuits.recipe(&request).with_context(|| other_flags(set))?;
         #[cfg(feature = "circom")]
         if let Some(shown) = shown.filter(|_| recipe.kind == tutti_circom::KIND) {
             let is_as_shown = tutti_circom::Params::of(&recipe)?.source == shown;
@@ -165,13 +168,42 @@ impl Options {
     }
 }
 
-/// A recipe's parameters, but for how a cluster runs circom's steps. That changes no gate, and older keys lack it.
-fn audited_params(recipe: &Recipe) -> serde_json::Value {
-    let mut params = recipe.params.clone();
-    if let Some(params) = params.as_object_mut().filter(|_| recipe.kind == "circom") {
+fn other_flags(set: &KeySet) -> String {
+    format!(
+        "the key store names `{}` with {}; give the flags that you expect its setup had, such as --circuit, --payments, \
+         --accounts-max, --blobs, --steps and --sizes",
+        set.recipe.kind.escape_debug(),
+        set.recipe.params
+    )
+}
+
+/// Whether `stored` has the parameters of `own`. Older keys do not say how a cluster runs circom's steps, and none does.
+fn has_params(stored: &Recipe, own: &Recipe) -> bool {
+    let mut params = own.params.clone();
+    if let Some(params) =
+        params.as_object_mut().filter(|_| own.kind == "circom" && stored.params.get("in_cluster").is_none())
+    {
         params.remove("in_cluster");
     }
-    params
+    params == stored.params
+}
+
+/// Returns if each file that nodes and packers take from the store is the one that the auditor's source gives. The key
+/// vouches only for the gates, and a circom circuit's wasm decides which steps are refused, and what open outputs are.
+fn check_files(stored: &Recipe, own: &Recipe) -> Result<()> {
+    // These depend on the release that made the keys. Wrong ones only keep proofs from verifying, or garble a reason.
+    let varies = |name: &str| {
+        own.kind == "circom" && ["slice-", "hints-", "names-", "vetted-"].iter().any(|it| name.starts_with(it))
+    };
+    for (name, hash) in stored.assets.hashes().iter().filter(|(name, _)| !varies(name)) {
+        ensure!(
+            own.assets.hashes().get(name) == Some(hash),
+            "the audit failed: the key store's file `{}` is not what your circuit gives. For a circom circuit, --circuit \
+             needs the .wasm and the .sym of the same compilation beside it",
+            name.escape_debug()
+        );
+    }
+    Ok(())
 }
 
 /// Prints the files that a circom circuit's gates are built from, as `sha256sum` would. It gives the digest by which a
@@ -196,7 +228,7 @@ fn show_sources(circuit: &Request) -> Result<Option<String>> {
 struct Subject<'a> {
     set: &'a KeySet,
     chain: &'a [u8],
-    certificate: &'a [u8],
+    origin: &'a CeremonyOrigin,
     trusted: &'a [Hash],
 }
 
@@ -204,9 +236,20 @@ impl Subject<'_> {
     fn audit<C: Curve>(&self, recipe: &Recipe, circuits: &Arc<dyn Circuits>) -> Result<()> {
         let chain = Chain::<C>::from_bytes(self.chain).context("the audit failed: the chain is not valid")?;
         show(&chain);
+        let (claimed, found) = (self.origin.contributions, chain.contributions().len());
+        ensure!(
+            claimed as usize == found,
+            "the audit failed: the manifest claims {claimed} contributions, and the chain has {found}"
+        );
         println!("The circuit is `{}` with {}.", recipe.kind.escape_debug(), recipe.params);
         let _spinner = progress::spinner("Building the circuit");
         let circuit = C::circuit(&**circuits, recipe)?;
-        Ok(audit_sizes(&chain, self.trusted, &*circuit, &self.set.manifest.verifying_keys(), self.certificate)?)
+        let audited =
+            audit_sizes(&chain, self.trusted, &*circuit, &self.set.manifest.verifying_keys(), &self.origin.certificate);
+        if recipe.params == self.set.recipe.params {
+            Ok(audited?)
+        } else {
+            audited.with_context(|| other_flags(self.set))
+        }
     }
 }

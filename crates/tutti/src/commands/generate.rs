@@ -27,7 +27,9 @@ impl Options {
         let keys = self.keys.open(circuits).await?;
         let state = self.keys.generator_state();
         let out = Output::new(&self.out);
-        let check = |kind: Kind, has_blobs| outputs::check(&outputs::of_batch(&out, kind, has_blobs), &StateFile::paths(&state));
+        let check = |kind: Kind, has_blobs| {
+            outputs::check(&outputs::of_batch(&out, kind, has_blobs), &StateFile::paths(&state))
+        };
         // Payments leave an undo record before they are kept. Only a batch shows how another circuit's batches start.
         if let Ok(params) = keys.payments_params() {
             check(outputs::USUAL_BATCH, params.blobs)?;

@@ -1,62 +1,25 @@
 //! A setup ceremony from its start to a proof on the EVM, in folders and on S3, and with its processes killed.
 
 use std::fs::{Permissions, set_permissions};
-use std::io::{BufRead, BufReader, Read, Write};
-use std::net::{TcpListener, TcpStream};
+use std::net::TcpStream;
 use std::os::unix::fs::PermissionsExt;
 use std::os::unix::process::ExitStatusExt;
 use std::path::Path;
 use std::process::{Command, Stdio};
-use std::time::{Duration, Instant};
 
 use rustix::process::Signal;
 use serde_json::{Value, json};
 use tutti_api::KeyKind;
 
+use crate::audit::compile_into;
+use crate::blobs::anvil::Anvil;
 use crate::keys::{S3, free_port};
-use crate::on_chain::{Chain, SpecId, compile, receipt, unhex};
+use crate::on_chain::{Chain, SpecId, receipt};
 use crate::support::*;
 
 /// Contributes, and returns the fingerprint.
-fn fingerprint(command: &mut Command) -> String {
+pub fn fingerprint(command: &mut Command) -> String {
     succeeds(command).split_whitespace().last().unwrap().to_owned()
-}
-
-/// Runs `command` against a JSON-RPC server that answers each `eth_call` from `chain`, and says whether it succeeded.
-pub fn with_rpc(chain: &mut Chain, mut command: Command) -> bool {
-    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
-    command.arg(format!("--rpc=http://{}", listener.local_addr().unwrap()));
-    let mut client = Running(command.stdout(Stdio::null()).stderr(Stdio::null()).spawn().unwrap());
-    listener.set_nonblocking(true).unwrap();
-    let start = Instant::now();
-    loop {
-        if let Some(status) = client.0.try_wait().unwrap() {
-            return status.success();
-        }
-        assert!(start.elapsed() < PATIENCE, "{command:?} has not ended");
-        match listener.accept() {
-            Ok((connection, _)) => answer_call(chain, connection),
-            Err(_) => std::thread::sleep(Duration::from_millis(20)),
-        }
-    }
-}
-
-fn answer_call(chain: &mut Chain, connection: TcpStream) {
-    connection.set_read_timeout(Some(PATIENCE)).unwrap();
-    let mut connection = BufReader::new(connection);
-    let head: Vec<_> = connection.by_ref().lines().map(Result::unwrap).take_while(|line| !line.is_empty()).collect();
-    let length = head.iter().find_map(|line| line.strip_prefix("content-length: ")).unwrap().parse().unwrap();
-    let request: Value = serde_json::from_reader(connection.by_ref().take(length)).unwrap();
-    assert_eq!(request["method"], "eth_call");
-    let [to, data] = ["to", "data"].map(|field| request["params"][0][field].as_str().unwrap());
-    let result = format!("0x{}", hex::encode(chain.read(to.parse().unwrap(), &unhex(data))));
-    let body = json!({ "jsonrpc": "2.0", "id": request["id"], "result": result }).to_string();
-    write!(
-        connection.get_mut(),
-        "HTTP/1.1 200 OK\r\nconnection: close\r\ncontent-length: {}\r\n\r\n{body}",
-        body.len()
-    )
-    .unwrap();
 }
 
 async fn from_the_start_to_the_evm(curve: &str, circuit: &str, other_circuit: &str) {
@@ -81,7 +44,7 @@ async fn from_the_start_to_the_evm(curve: &str, circuit: &str, other_circuit: &s
     // The table serves another circuit too, and an audit needs no table.
     succeeds(&mut run(&format!("setup --ceremony c --dir other {other_circuit}")));
     std::fs::remove_dir_all(dir.path().join("c")).unwrap();
-    succeeds(&mut run("audit"));
+    fails_saying(&mut run(&format!("audit {circuit}")), "give --trust");
     std::fs::write(dir.path().join("settings.toml"), "[audit]\ncontract = '0xdead'").unwrap();
     fails_saying(run("audit").env("TUTTI_CONFIG", "settings.toml"), "give --rpc too");
     succeeds(&mut run(&format!("audit {circuit} --trust {ada} --trust {ben}")));
@@ -98,15 +61,19 @@ async fn from_the_start_to_the_evm(curve: &str, circuit: &str, other_circuit: &s
     succeeds(&mut cluster.tutti("export-verifier --key keys/verifying-key.hex --out V.sol"));
     let source = std::fs::read_to_string(cluster.dir().join("V.sol")).unwrap();
     assert!(source.starts_with("// Ceremony keys, from 2 contributions"));
-    succeeds(&mut cluster.tutti("audit --key V.sol"));
+    let audit = |flags: &str| cluster.tutti(&format!("audit --trust {ada} {flags}"));
+    succeeds(&mut audit(&format!("{circuit} --key V.sol")));
     std::fs::write(cluster.dir().join("V.sol"), source.replace("!= 1) revert", "> 1) revert")).unwrap();
     fails_saying(&mut cluster.tutti("audit --key V.sol"), "is not what");
 
     let mut chain = Chain::new(SpecId::OSAKA);
-    let verifier = chain.deploy(&compile(&source, "TuttiVerifier"));
+    let code = compile_into(cluster.dir(), &source, "TuttiVerifier");
+    let verifier = chain.deploy(&code);
     chain.call(verifier, &receipt(&cluster, 1).to_call()).unwrap();
-    assert!(with_rpc(&mut chain, cluster.tutti(&format!("audit --contract {verifier}"))));
-    assert!(!with_rpc(&mut chain, cluster.tutti(&format!("audit --dir other --contract {verifier}"))));
+    let node = Anvil::empty().await;
+    let contract = format!("--contract {} --rpc {} --compiled .", node.deploy(&code).await, node.url);
+    succeeds(&mut audit(&format!("{circuit} {contract}")));
+    fails_saying(&mut audit(&format!("--dir other {other_circuit} {contract}")), "holds another key");
 }
 
 #[tokio::test]
@@ -125,10 +92,13 @@ fn an_audit_tells_apart_two_capacities_with_the_same_gates() {
     let dir = Folder::new();
     let run = |args: &str| tutti(dir.path(), args);
     succeeds(&mut run("ceremony new c --curve bn254 --slices 2 --rows-log2 16"));
-    succeeds(&mut run("ceremony contribute c --name Ada"));
+    let ada = fingerprint(&mut run("ceremony contribute c --name Ada"));
     succeeds(&mut run("setup --ceremony c --slices 2 --rows-log2 16 --payments-per-slice 2 --payments 4 --chain-id 7"));
-    succeeds(&mut run("audit --payments-per-slice 2 --payments 4"));
-    fails_saying(&mut run("audit --payments-per-slice 2 --payments 3"), "was made for");
+    succeeds(&mut run(&format!("audit --trust {ada} --chain-id 7 --payments-per-slice 2 --payments 4")));
+    fails_saying(
+        &mut run(&format!("audit --trust {ada} --chain-id 7 --payments-per-slice 2 --payments 3")),
+        "was made for",
+    );
 }
 
 /// The manifest's list of assets is the key store's word too, so an empty one must not make its circuit trusted.
@@ -139,7 +109,7 @@ fn no_contributor_vouches_for_a_circom_key_that_lists_no_assets() {
     succeeds(&mut run("ceremony new c --curve bn254 --slices 2 --rows-log2 8"));
     let ada = fingerprint(&mut run("ceremony contribute c --name Ada"));
     succeeds(&mut run("setup --ceremony c --circuit random --slices 2 --rows-log2 8"));
-    succeeds(&mut run(&format!("audit --trust {ada}")));
+    succeeds(&mut run(&format!("audit --trust {ada} --circuit random")));
 
     let path = dir.path().join("keys/manifest.json");
     let mut manifest: Value = serde_json::from_slice(&std::fs::read(&path).unwrap()).unwrap();
@@ -289,7 +259,7 @@ async fn a_crashed_contributor_dumps_nothing_and_each_killed_step_carries_on() {
     let status = crashing.0.wait().unwrap();
     assert!(status.signal().is_some() && !status.core_dumped(), "{status}");
     fails_saying(&mut run("ceremony check c"), "nobody has contributed");
-    succeeds(&mut run("ceremony contribute c --name Ada --threads 4 --work work"));
+    let ada = fingerprint(&mut run("ceremony contribute c --name Ada --threads 4 --work work"));
 
     let setup = "setup --ceremony c --circuit random --slices 8 --rows-log2 14";
     for (command, threads, outputs) in
@@ -302,7 +272,7 @@ async fn a_crashed_contributor_dumps_nothing_and_each_killed_step_carries_on() {
         let said = String::from_utf8_lossy(&resumed.stderr);
         assert!(resumed.status.success() && said.contains("% was done before"), "{said}");
     }
-    succeeds(&mut run("audit --circuit random"));
+    succeeds(&mut run(&format!("audit --circuit random --trust {ada}")));
 }
 
 #[test]

@@ -233,7 +233,7 @@ fn an_audit_does_not_take_the_stores_word_for_a_circuits_source() {
     succeeds(&mut audit("--dir factors --circuit factors.r1cs"));
     fails_saying(&mut audit("--dir poseidon --circuit factors.r1cs"), "audit failed");
     fails_saying(&mut audit("--dir poseidon"), "give --circuit");
-    assert!(succeeds(&mut run("audit --dir poseidon")).contains("not compared with the source"));
+    fails_saying(&mut run("audit --dir poseidon"), "give --circuit");
 }
 
 #[test]
@@ -241,15 +241,15 @@ fn an_audit_reads_exactly_the_file_that_it_is_given() {
     let dir = Folder::new();
     let run = |args: &str| tutti(dir.path(), args);
     succeeds(&mut run("ceremony new c --curve bn254 --slices 4 --rows-log2 8"));
-    succeeds(&mut run("ceremony contribute c --name Ada"));
+    let ada = crate::ceremony::fingerprint(&mut run("ceremony contribute c --name Ada"));
     let [_, other] = ["factors", "poseidon"].map(|name| compiler::compile(name, "bn128", "--O1", dir.path()));
     succeeds(&mut run("setup --ceremony c --circuit poseidon.r1cs --slices 2"));
     std::fs::copy(&other, dir.path().join("factors.r1cs.r1cs")).unwrap();
-    fails_saying(&mut run("audit --circuit factors.r1cs"), "audit failed");
+    fails_saying(&mut run(&format!("audit --circuit factors.r1cs --trust {ada}")), "audit failed");
     fails_saying(&mut run("audit --circuit ./poseidon"), "is no file");
 
     let sum = succeeds(std::process::Command::new("sha256sum").arg(other.canonicalize().unwrap()));
-    let said = succeeds(&mut run("audit --circuit poseidon.r1cs"));
+    let said = succeeds(&mut run(&format!("audit --circuit poseidon.r1cs --trust {ada}")));
     assert!(said.contains(&sum), "{said}");
 }
 
@@ -258,10 +258,10 @@ fn an_audit_passes_only_for_the_bytes_whose_hash_it_has_printed() {
     let dir = Folder::new();
     let run = |args: &str| tutti(dir.path(), args);
     succeeds(&mut run("ceremony new c --curve bn254 --slices 4 --rows-log2 8"));
-    succeeds(&mut run("ceremony contribute c --name Ada"));
+    let ada = crate::ceremony::fingerprint(&mut run("ceremony contribute c --name Ada"));
     let files = tutti_circom::Files::find(&compiler::compile("fees", "bn128", "--O1", dir.path()));
     succeeds(&mut run("setup --ceremony c --circuit fees.r1cs --steps 2 --slices 2"));
-    let audit = || run("audit --circuit fees.r1cs --steps 2");
+    let audit = || run(&format!("audit --circuit fees.r1cs --steps 2 --trust {ada}"));
     succeeds(&mut audit());
 
     let [r1cs, wasm] = [&files.r1cs, &files.wasm].map(|path| std::fs::read(path).unwrap());

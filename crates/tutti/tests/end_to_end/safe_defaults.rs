@@ -86,14 +86,14 @@ fn real_keys_for_payments_need_a_chain_id() {
     let dir = Folder::new();
     let run = |args: &str| tutti(dir.path(), &format!("{args} {PAYMENTS}"));
     succeeds(&mut run("ceremony new c --curve bn254"));
-    succeeds(&mut tutti(dir.path(), "ceremony contribute c --name Ada"));
+    let ada = crate::ceremony::fingerprint(&mut tutti(dir.path(), "ceremony contribute c --name Ada"));
     for setup in ["setup", "setup --circuit payments --curve bn254", "setup --ceremony c"] {
         fails_saying(&mut run(setup), "need --chain-id");
         assert!(!dir.path().join("keys").exists());
     }
     assert!(succeeds(&mut run("setup --ceremony c --chain-id 4242")).contains("the chain id 4242."));
     fails_saying(&mut run("audit"), "as --chain-id");
-    succeeds(&mut run("audit --chain-id 4242"));
+    succeeds(&mut run(&format!("audit --chain-id 4242 --trust {ada}")));
     succeeds(&mut run("bench --dir . --batches 1 --warmups 0 --threads 1"));
     assert!(succeeds(&mut run("setup --dir shared --chain-id 7")).contains("any test cluster"));
 }

@@ -3,8 +3,9 @@
 use alloy_sol_types::{SolError, SolValue};
 use serde_json::{Value, json};
 
+use crate::audit::compile_into;
 use crate::blobs::anvil::{Anvil, Refused, Transaction, UnknownKey, to_hex};
-use crate::ceremony::with_rpc;
+use crate::ceremony::fingerprint;
 use crate::circom::compiler;
 use crate::on_chain::{Chain, InvalidProof, Receipt, SpecId, compile, unhex};
 use crate::support::*;
@@ -42,11 +43,12 @@ async fn a_ceremonys_sizes_pass_their_audit_and_each_proves_the_steps_that_fit_i
     let run = |args: &str| tutti(dir.path(), args);
     compiler::compile("quintic", "bn128", "--O1", dir.path());
     succeeds(&mut run("ceremony new c --curve bn254 --slices 64 --rows-log2 6"));
-    succeeds(&mut run("ceremony contribute c --name Ada"));
+    let ada = fingerprint(&mut run("ceremony contribute c --name Ada"));
+    let audit = format!("audit {STEPS} --trust {ada}");
     fails_saying(&mut run(&format!("setup --ceremony c {STEPS} --sizes 25")), "use fewer sizes");
     succeeds(&mut run(&format!("setup --ceremony c {STEPS} --sizes 3")));
-    succeeds(&mut run(&format!("audit {STEPS} --sizes 3 --key keys/verifying-keys.txt")));
-    fails_saying(&mut run(&format!("audit {STEPS} --sizes 2")), "check --sizes");
+    succeeds(&mut run(&format!("{audit} --sizes 3 --key keys/verifying-keys.txt")));
+    fails_saying(&mut run(&format!("{audit} --sizes 2")), "check --sizes");
 
     // One key too many: in a verifier's own list, and then in the store's.
     succeeds(&mut run("setup --ceremony c --dir other --circuit random --slices 2 --rows-log2 6"));
@@ -58,21 +60,28 @@ async fn a_ceremonys_sizes_pass_their_audit_and_each_proves_the_steps_that_fit_i
         fails_saying(&mut run(audit), "this list of 4 keys is not the one");
     }
     std::fs::write(dir.path().join("keys/verifying-keys.txt"), &list).unwrap();
-    succeeds(&mut run("audit"));
+    succeeds(&mut run(&audit));
 
     let cluster = Cluster::start_in(dir, "--workers 2").await;
     assert_eq!(cluster.client.verifying_keys().await.unwrap(), Vec::from_iter(list.lines()));
     succeeds(&mut cluster.tutti("export-verifier --out V.sol"));
-    succeeds(&mut cluster.tutti("audit --key V.sol"));
+    succeeds(&mut cluster.tutti(&format!("{audit} --key V.sol")));
     let (source, mut chain) = (read(&cluster, "V.sol"), Chain::new(SpecId::OSAKA));
-    let verifiers = Vec::from_iter((0..3).map(|size| chain.deploy(&compile(&source, &format!("TuttiVerifier{size}")))));
-    let router = chain.deploy(&[compile(&source, "TuttiRouter"), verifiers.abi_encode()].concat());
-    assert!(with_rpc(&mut chain, cluster.tutti(&format!("audit --contract {router}"))));
-    assert!(!with_rpc(&mut chain, cluster.tutti(&format!("audit --contract {}", verifiers[2]))));
+    let codes = [0, 1, 2].map(|size| compile_into(cluster.dir(), &source, &format!("TuttiVerifier{size}")));
+    let router_code = compile_into(cluster.dir(), &source, "TuttiRouter");
+    let verifiers = Vec::from_iter(codes.iter().map(|code| chain.deploy(code)));
+    let router = chain.deploy(&[router_code.clone(), verifiers.abi_encode()].concat());
+
+    let node = Anvil::empty().await;
+    let deployed = vec![node.deploy(&codes[0]).await, node.deploy(&codes[1]).await, node.deploy(&codes[2]).await];
+    let audit_of = |contract| cluster.tutti(&format!("{audit} --contract {contract} --rpc {} --compiled .", node.url));
+    succeeds(&mut audit_of(node.deploy(&[router_code, deployed.abi_encode()].concat()).await));
+    fails_saying(&mut audit_of(deployed[2]), "give the router's address");
     let lax = compile(&source.replace("revert WrongVerifiers();", "{}"), "TuttiRouter");
-    for list in [[&verifiers[..], &verifiers[..1]].concat(), vec![verifiers[0]; 3]] {
-        let router = chain.deploy(&[lax.clone(), list.abi_encode()].concat());
-        assert!(!with_rpc(&mut chain, cluster.tutti(&format!("audit --contract {router}"))));
+    for (list, words) in
+        [([&deployed[..], &deployed[..1]].concat(), "has 4 verifiers"), (vec![deployed[0]; 3], "another key")]
+    {
+        fails_saying(&mut audit_of(node.deploy(&[lax.clone(), list.abi_encode()].concat()).await), words);
     }
 
     let mut last_digest = None::<String>;

@@ -80,14 +80,14 @@ impl Transaction {
 pub struct Anvil {
     _running: Running,
     _folder: Folder,
-    url: String,
+    pub url: String,
     accounts: Vec<Address>,
     settlement: Address,
 }
 
 impl Anvil {
-    /// Starts a node, and deploys these sources with a genesis that has this root.
-    pub async fn start(verifier: &str, settlement: &str, root: U256) -> Self {
+    /// Starts a node with no contracts.
+    pub async fn empty() -> Self {
         #[expect(deprecated, reason = "reqwest wants a provider, though this speaks no TLS")]
         let _already_installed = rustls::crypto::ring::default_provider().install_default();
         let folder = Folder::new();
@@ -104,6 +104,12 @@ impl Anvil {
 
         let accounts = node.ask("eth_accounts", json!([])).await.unwrap();
         node.accounts = accounts.as_array().unwrap().iter().map(address_in).collect();
+        node
+    }
+
+    /// Starts a node, and deploys these sources with a genesis that has this root.
+    pub async fn start(verifier: &str, settlement: &str, root: U256) -> Self {
+        let mut node = Anvil::empty().await;
         let verifier = node.deploy_verifier(verifier).await;
         let arguments = (verifier, node.accounts[0], root, U256::ZERO).abi_encode();
         node.settlement = node.deploy(&[compile(settlement, "BlobSettlement"), arguments].concat()).await;
@@ -150,7 +156,7 @@ impl Anvil {
         self.deploy(&[compile(source, "TuttiRouter"), verifiers.abi_encode()].concat()).await
     }
 
-    async fn deploy(&self, code: &[u8]) -> Address {
+    pub async fn deploy(&self, code: &[u8]) -> Address {
         let request = json!({ "from": self.accounts[0].to_string(), "gas": GAS_LIMIT, "input": to_hex(code) });
         address_in(&self.mine(request).await.unwrap()["contractAddress"])
     }
