@@ -1711,6 +1711,11 @@ components:
         name:
           description: The coordinator that was asked.
           type: string
+        notices:
+          description: The risks that the operator has chosen, such as `--serve-without-archive`.
+          items:
+            type: string
+          type: array
         problems:
           description: What is wrong, and what to do about it.
           items:

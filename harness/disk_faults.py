@@ -30,11 +30,12 @@ class Stuck(Exception):
 
 
 class Trial:
-    def __init__(self, cluster: Cluster, load: Load, random: Random, patience_s: float) -> None:
+    def __init__(self, cluster: Cluster, load: Load, random: Random, patience_s: float, serves_on: bool) -> None:
         self.cluster, self.load, self.random, self.patience_s = cluster, load, random, patience_s
         self.record, self.archive = cluster.record, cluster.archive
         self.keepers: list[Node] = cluster.coordinators + cluster.ledgers
         self.is_replicated, self.losses = bool(cluster.ledgers), 0
+        self.serves_on = serves_on and self.is_replicated
 
     def demand(self, what: str, condition: Callable[[], object], promise: str = "P8") -> None:
         if not self.record.demand(promise, what, condition, self.patience_s):
@@ -242,7 +243,7 @@ def copy_at_other_ports(node: Node, ports: dict[int, int]) -> Node:
 
 
 def endure(trial: Trial, is_unusable: bool) -> None:
-    """While the archive is broken, a replicated ledger serves on. A lone coordinator may refuse, or exit at its start.
+    """While the archive is broken, a ledger with --serve-without-archive serves on. Any other may refuse.
 
     Coordinators that all start before the ledger has noted the fault may refuse too: their ledger could have gone back.
     """
@@ -250,12 +251,12 @@ def endure(trial: Trial, is_unusable: bool) -> None:
     if restart == "at once":
         restart_coordinators(trial)
     time.sleep(trial.random.choice(BROKEN_S))
-    if trial.is_replicated and restart != "at once":
+    if trial.serves_on and restart != "at once":
         demand_service(trial, is_unusable)
     if restart == "later":
         restart_coordinators(trial)
         time.sleep(trial.random.choice(BROKEN_S))
-        if trial.is_replicated:
+        if trial.serves_on:
             demand_service(trial, is_unusable)
 
 

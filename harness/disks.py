@@ -43,6 +43,7 @@ def main() -> int:
     parser.add_argument("--jobs", type=int, default=max(1, len(os.sched_getaffinity(0)) // 3), help="trials at once")
     parser.add_argument("--faults", nargs="+", default=["*"], metavar="PATTERN", help=f"of {', '.join(FAULTS)}")
     parser.add_argument("--coordinators", nargs="+", type=int, choices=(1, 3), default=[1, 3])
+    parser.add_argument("--serve-without-archive", action="store_true", help="give that flag to replicated ledgers")
     parser.add_argument("--clients", nargs="+", choices=disk_clients.KINDS, default=disk_clients.KINDS)
     parser.add_argument("--patience", type=float, default=RECOVERY_S_MAX, metavar="SECONDS", help="for each recovery")
     parser.add_argument("--tutti", type=Path, default=ROOT / "target/release/tutti")
@@ -122,6 +123,8 @@ def run_one(options: argparse.Namespace, number: int, folder: Path) -> int:
     notes = record.Record(folder / "record.jsonl")
     # Batches are saved while the workers are frozen, so that some wait when the disks go.
     flags = [*CIRCUIT, f"--coordinators={coordinators}", "--coordinator-flag=--workers-needed=0"]
+    if coordinators > 1 and options.serve_without_archive:
+        flags.append("--coordinator-flag=--serve-without-archive")
     if fault == "all-pruned":
         flags.append("--coordinator-flag=--keep-outcomes=2")
     cluster = Cluster(options.tutti.resolve(), folder / "cluster", flags, notes, isolated=False)
@@ -150,7 +153,7 @@ def exercise(cluster: Cluster, fault: str, seed: int, options: argparse.Namespac
     notes.write("run", seed=seed, fault=fault, key=(keys / "verifying-key.hex").read_text().strip(), local=True)
     bodies = batches.generated(cluster.tutti, cluster.folder, keys, seed + 1)
     load = disk_clients.Load(Api(cluster.urls, cluster.token, notes), bodies, notes, seed, options.clients)
-    trial = Trial(cluster, load, Random(seed), options.patience)
+    trial = Trial(cluster, load, Random(seed), options.patience, options.serve_without_archive)
     load.start()
     with suppress(Stuck):
         trial.settle("at the start")

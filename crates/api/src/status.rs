@@ -38,6 +38,9 @@ pub struct Status {
     pub deadlines_missed: u64,
     /// What is wrong, and what to do about it.
     pub problems: Vec<String>,
+    /// The risks that the operator has chosen, such as `--serve-without-archive`.
+    #[serde(default)]
+    pub notices: Vec<String>,
     /// Who could forge proofs. Null while the leader cannot open the queue's keys.
     pub keys: Option<KeyKind>,
     /// Whether the keys come from the public test seed, so that anyone can forge proofs.

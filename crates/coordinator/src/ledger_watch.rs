@@ -36,6 +36,9 @@ pub(crate) async fn start(node: &Arc<Node>) -> anyhow::Result<()> {
             Err(Error::WentBack(_)) if is_replicated => break,
             Err(error @ (Error::Undeclared | Error::Restoring)) if is_replicated => warn!("{error}"),
             Err(error @ (Error::Unavailable(_) | Error::Archive(_) | Error::Full)) => {
+                if matches!(error, Error::Archive(_)) {
+                    archive::require_choice(&node.options, "this ledger has had an archive")?;
+                }
                 warn!("{}", explain(node, &error));
                 let _ = check_in(node).await;
             }
@@ -49,10 +52,12 @@ pub(crate) async fn start(node: &Arc<Node>) -> anyhow::Result<()> {
         sleep(PROGRESS_PERIOD).await;
     }
     spawn(node, watch_progress);
-    if node.ledger.has_had_archive().await == Ok(true) {
+    spawn(node, watch_archive);
+    if until_answered(|| node.ledger.has_had_archive()).await? {
         archive::require_choice(&node.options, "this ledger has had an archive")?;
     }
-    if let Ok(queues) = node.ledger.queues().await {
+    // No term begins on a ledger whose list of queues is damaged.
+    if let Ok(queues) = until_answered(|| node.ledger.queues()).await {
         if queues.iter().any(|queue| queue.sets.in_service().any(|set| !queue.sets[set].is_insecure)) {
             archive::require_choice(&node.options, "a queue has real keys")?;
         }
@@ -65,6 +70,25 @@ pub(crate) async fn start(node: &Arc<Node>) -> anyhow::Result<()> {
     spawn(node, watch_records);
     node.contact.wait_for_rollback_checks().await;
     Ok(())
+}
+
+/// A ledger that is silent has not said no.
+async fn until_answered<T, F: Future<Output = Result<T, Error>>>(read: impl Fn() -> F) -> Result<T, Error> {
+    loop {
+        match read().await {
+            Err(error @ Error::Unavailable(_)) => warn!("{error}"),
+            answer => return answer,
+        }
+        sleep(PROGRESS_PERIOD).await;
+    }
+}
+
+/// The ledger keeps what this finds, for the status.
+async fn watch_archive(node: Arc<Node>) {
+    loop {
+        let _ = node.ledger.recheck_archive().await;
+        sleep(RECORDS_PERIOD).await;
+    }
 }
 
 fn spawn<F: Future<Output = ()> + Send + 'static>(node: &Arc<Node>, watch: fn(Arc<Node>) -> F) {

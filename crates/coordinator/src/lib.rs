@@ -84,7 +84,7 @@ use anyhow::Context;
 use tracing::{error, info};
 use tutti_keys::{Catalog, KeySet, KeyStore};
 use tutti_ledger::objects::Folder;
-use tutti_ledger::{Archive, Ledger};
+use tutti_ledger::{Archive, Ledger, WithoutArchive};
 use tutti_net::{Acceptor, Connector};
 
 pub use crate::archive::{check_archive_apart, open_archive};
@@ -106,6 +106,10 @@ const FIRST_QUEUE_WAIT_MAX: Duration = Duration::from_secs(5);
 pub async fn run(options: Options, catalog: Arc<dyn Catalog>) -> anyhow::Result<()> {
     tutti_net::host::restore_process_name();
     let identity = tutti_net::credentials::coordinator(&options.credentials)?;
+    anyhow::ensure!(
+        !options.serve_without_archive || !options.ledger.is_empty(),
+        "--serve-without-archive needs a replicated --ledger, since a lone coordinator's disk would have the only copy"
+    );
     options.mark_file.as_deref().map(check_mark_file).transpose()?;
     let keys = KeySet::open(KeyStore::open(&options.keys)?.with_own_copy(&options.data_dir)?).await?;
     let key = tutti_ledger::digest(&keys.manifest.verifying_key);
@@ -219,6 +223,8 @@ fn open_ledger(options: &Options) -> anyhow::Result<Ledger> {
         true => Ledger::embedded(&options.data_dir)?,
         false => Ledger::etcd(&options.ledger, &options.credentials)?.awaiting_restore(),
     };
+    let choice = if options.serve_without_archive { WithoutArchive::Serve } else { WithoutArchive::Refuse };
+    let ledger = ledger.when_without_archive(choice);
     Ok(match &options.archive {
         Some(location) => {
             ledger.awaiting_declaration().with_archive(with_second_copies(open_archive(location)?, options))

@@ -258,7 +258,11 @@ impl Node {
             workers_linked: self.workers.count.load(std::sync::atomic::Ordering::Relaxed),
             why_mark_is_unsaved: self.ledger.why_mark_is_unsaved(),
             at_ms: SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64,
-            why_out_of_service: self.ledger.archive_problem().filter(|_| !self.contact.is_working()),
+            why_out_of_service: self.ledger.archive_outage().filter(|_| !self.can_read_ledger()),
+            archive: tutti_ledger::ArchiveReport {
+                may_serve_without: self.options.serve_without_archive,
+                problems: self.ledger.archive_problem().into_iter().chain(self.ledger.archive_rival()).collect(),
+            },
             open_keys: self.keyring.open_sets(),
         }
     }
@@ -274,7 +278,12 @@ impl Node {
     pub fn ledger_outage(&self) -> Option<String> {
         let members = self.ledger_members.lock();
         let outage = if members.is_empty() { None } else { tutti_guard::outage(&members) };
-        // A replicated ledger that is in contact serves without its archive.
-        outage.or_else(|| self.ledger.archive_problem().filter(|_| members.is_empty() || !self.contact.is_working()))
+        let does_without = self.options.serve_without_archive && self.can_read_ledger();
+        outage.or_else(|| self.ledger.archive_outage().filter(|_| !does_without))
+    }
+
+    /// Whether a client's read would have been answered a moment ago.
+    pub fn can_read_ledger(&self) -> bool {
+        self.contact.is_working() && !self.ledger.is_held_up_by_archive()
     }
 }

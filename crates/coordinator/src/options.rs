@@ -7,7 +7,7 @@ use std::time::Duration;
 use tutti_net::host;
 use tutti_scheduler::{Config, Settings, Tuning};
 
-/// What a replicated ledger can still serve while its archive is down: 51 minutes of a batch every 12 s. Each state that
+/// What can be served with no read of the archive's outcomes: 51 minutes of a batch every 12 s. Each state that
 /// the archive is sent holds them all, which is about 1 MB for each queue.
 const OUTCOMES_KEPT_BESIDE_ARCHIVE: u64 = 256;
 
@@ -65,6 +65,12 @@ pub struct Options {
     // copy. Turn it on for a trial whose batches do not matter: journal/archive.md.
     #[arg(long, conflicts_with = "archive")]
     pub no_archive: bool,
+    /// Let a replicated ledger take batches and publish proofs while its archive is down. If its disks are then lost or
+    /// go back, those batches are lost, and their ids can be given out again. Give every coordinator the same choice
+    // Keeps the rollup going through an outage of the archive. Off, since one id can then get two receipts that both
+    // verify. Turn it on where a stop costs more than that risk: journal/archive-outages.md.
+    #[arg(long)]
+    pub serve_without_archive: bool,
     /// Keep only this many of each queue's latest outcomes in the ledger. With an archive, older ones are served from
     /// there. With none, they are deleted. Give every coordinator the same number [default: 256 with an archive, or else all]
     // Bounds the ledger, whose default memory holds 240,000 outcomes. Off with no archive, since deleting what was

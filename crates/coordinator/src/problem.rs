@@ -85,6 +85,11 @@ impl Problem {
         Problem { blames_ledger: true, ..Problem::unavailable(detail) }
     }
 
+    /// Whether a client would not send the same request again.
+    pub fn is_final(&self) -> bool {
+        self.status.is_client_error() && self.retry_after.is_none()
+    }
+
     pub fn upload_broke_off() -> Self {
         Problem::bad_request(tutti_api::UPLOAD_BROKE_OFF)
     }

@@ -117,6 +117,7 @@ impl Ledger {
             return Ok(None);
         }
         self.all_progress().await?; // Nobody may lead a ledger that is halted, or waits to be restored.
+        self.check_archive_before_bid().await?;
         let epoch = seat.epoch().max(last_epoch.unwrap_or(0)).checked_add(1);
         let epoch = epoch.ok_or_else(|| Error::Damaged("the epochs have run out".into()))?;
         let mine = encode(&Seat::Held(LeaderRecord { name: name.into(), address: address.into(), epoch }));

@@ -178,15 +178,13 @@ impl Ledger {
     /// The id and the [`crate::request_digest`] of the batch that was saved with this key. A ledger that has gone
     /// back gives none, as in [`Ledger::all_progress`].
     pub async fn find(&self, queue: &str, idempotency_key: &str) -> Result<Option<(BatchId, Digest)>, Error> {
+        // The comparison may bring keys back, or take back the one change that the archive lacks. So it comes first.
+        if self.archive.is_some() {
+            let last_accepted = self.progress(queue).await?.last_accepted;
+            return Ok(self.request(queue, idempotency_key).await?.filter(|&(id, _)| id <= last_accepted));
+        }
         match self.request(queue, idempotency_key).await? {
-            Some(request) if self.archive.is_none() => {
-                self.checked_standings(Freshness::Answer).await.map(|_| Some(request))
-            }
-            // The comparison may take back the one change that the archive lacks, so only a read after it counts.
-            Some(_) => {
-                let last_accepted = self.progress(queue).await?.last_accepted;
-                Ok(self.request(queue, idempotency_key).await?.filter(|&(id, _)| id <= last_accepted))
-            }
+            Some(request) => self.confirm().await.map(|()| Some(request)),
             None => self.standing(queue).await.map(|_| None),
         }
     }

@@ -34,11 +34,14 @@ impl Ledger {
     /// other, has seen of it.
     pub(crate) async fn checked_standings(&self, freshness: Freshness) -> Result<ByQueue<Standing>, Error> {
         if let Some(archive) = &self.archive {
-            return self.archived_standings(archive, freshness).await;
+            return Ok(self.cleared_standings(archive, freshness).await?.0);
         }
         // The mark is taken before the read, so a ledger that has not gone back cannot be behind it.
         let mark = self.high_water.mark();
-        let (standings, found) = self.check_against(&mark).await?;
+        let before = Checksummed::new(&mark);
+        let keys = self.progress_keys().await?;
+        let (standings, found) = self.check_keys_against(&keys, &mark, &before).await?;
+        self.clear_with_no_archive(&keys, freshness)?;
         self.high_water.raise(found).await;
         Ok(standings)
     }
@@ -48,12 +51,7 @@ impl Ledger {
     }
 
     /// Halts the ledger if it is behind `mark`. Otherwise returns its standings, and the mark that it has reached.
-    async fn check_against(&self, mark: &Mark) -> Result<(ByQueue<Standing>, Mark), Error> {
-        let before = Checksummed::new(mark);
-        self.check_keys_against(&self.progress_keys().await?, mark, &before).await
-    }
-
-    /// As [`Ledger::check_against`], with keys that were read after the mark was `before`.
+    /// The keys were read after the mark was `before`.
     pub(crate) async fn check_keys_against(
         &self,
         progress_keys: &ProgressKeys,

@@ -35,6 +35,24 @@ pub struct CoordinatorRecord {
     pub why_out_of_service: Option<String>,
     /// The sets of keys that it had open.
     pub open_keys: Vec<KeySetId>,
+    /// Stored after the rest, where an earlier release neither writes nor reads it.
+    #[serde(skip)]
+    pub archive: ArchiveReport,
+}
+
+/// How a coordinator stands with the archive.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ArchiveReport {
+    /// Whether it has `--serve-without-archive`.
+    pub may_serve_without: bool,
+    /// Its [`Ledger::archive_problem`] and its [`Ledger::archive_rival`].
+    pub problems: Vec<String>,
+}
+
+impl CoordinatorRecord {
+    fn decode(key: &str, value: &bytes::Bytes) -> Result<Self, Error> {
+        decode(key, value).map(|(record, archive)| Self { archive, ..record }).or_else(|_| decode(key, value))
+    }
 }
 
 impl Ledger {
@@ -42,12 +60,12 @@ impl Ledger {
     pub async fn check_in(&self, own: CoordinatorRecord) -> Result<Vec<CoordinatorRecord>, Error> {
         let entries = self.read_all(schema::coordinators()).await?;
         let mut others: Vec<CoordinatorRecord> =
-            entries.iter().filter_map(|(key, value)| decode(key, value).ok()).collect();
+            entries.iter().filter_map(|(key, value)| CoordinatorRecord::decode(key, value).ok()).collect();
         others.retain(|other| other.name != own.name && own.at_ms.saturating_sub(other.at_ms) < SILENCE_MS_MAX);
         others.sort_by_key(|other| Reverse(other.at_ms));
         others.truncate(OTHERS_MAX);
 
-        let mut write = Transaction::default().put(schema::coordinator(&own.name), encode(&own));
+        let mut write = Transaction::default().put(schema::coordinator(&own.name), encode(&(&own, &own.archive)));
         for (key, _) in &entries {
             if others.iter().chain([&own]).all(|kept| schema::coordinator(&kept.name) != *key) {
                 write = write.delete(only(key));
@@ -79,6 +97,16 @@ mod tests {
         assert_eq!(check_in(&ledger, "b", SILENCE_MS_MAX - 1).await, ["a"]);
         assert_eq!(check_in(&ledger, "c", SILENCE_MS_MAX).await, ["b"]);
         assert_eq!(ledger.read_all(schema::coordinators()).await.unwrap().len(), 2);
+    }
+
+    #[test]
+    fn releases_with_and_without_a_report_on_the_archive_read_each_others_records() {
+        let plain = CoordinatorRecord { name: "a".into(), ..CoordinatorRecord::default() };
+        let archive = ArchiveReport { may_serve_without: true, problems: vec!["it fails".into()] };
+        let stored = encode(&(&plain, &archive));
+        assert_eq!(decode("", &stored), Ok(plain.clone()));
+        assert_eq!(CoordinatorRecord::decode("", &encode(&plain)), Ok(plain.clone()));
+        assert_eq!(CoordinatorRecord::decode("", &stored), Ok(CoordinatorRecord { archive, ..plain }));
     }
 
     #[tokio::test]

@@ -10,14 +10,23 @@ use crate::rollups::link_batches;
 use crate::{Archiving, Batch, Disaster, Fault, Outage, Queue, Scenario, When};
 
 impl Scenario {
+    /// From this seed on, every ledger stops while its archive is down, and its disks may go at that very time.
+    pub const FIRST_STRICT_SEED: u64 = 1_000_000;
+
     /// A very small cluster with the faults of [`Scenario::chaos`] but for lies, and with disasters.
     /// Changing how this draws changes what every seed means.
+    /// A replicated ledger has `--serve-without-archive` if the seed is below [`Scenario::FIRST_STRICT_SEED`].
     pub fn disasters(seed: u64) -> Scenario {
+        let serves_on = seed < Scenario::FIRST_STRICT_SEED;
         let rng = &mut ChaCha8Rng::seed_from_u64(seed.rotate_left(24) ^ 0xd15c);
         let mut scenario = Scenario::chaos_on(seed, pick(rng, &[1, 1, 2]), pick(rng, &[1, 2]));
         let delay_max = Duration::from_millis(pick(rng, &[2, 10, 60]));
-        scenario.archive =
-            Some(Archiving { delay_max, names_ids: rng.random_bool(0.4), waits_for_audits: rng.random_bool(0.005) });
+        scenario.archive = Some(Archiving {
+            delay_max,
+            names_ids: rng.random_bool(0.4),
+            waits_for_audits: rng.random_bool(0.005),
+            serves_on,
+        });
         scenario.coordinators = pick(rng, &[1, 1, 1, 2, 3]);
         scenario.machines.msm = Duration::from_millis(pick(rng, &[1, 5]));
         scenario.machines.input_bytes = 100;
@@ -59,7 +68,7 @@ impl Scenario {
                 scenario.faults.push((When { batch, after }, fault(rng, kind, batch)));
             }
         }
-        if scenario.coordinators > 1 {
+        if scenario.coordinators > 1 && serves_on {
             scenario.faults.iter_mut().for_each(|(_, fault)| keep_pause_survivable(fault));
         }
         scenario

@@ -5,7 +5,17 @@ use tutti_simulator::{Defect, Record, Scenario, Tally, Violation, run};
 
 #[test]
 fn nothing_is_lost_and_no_id_is_reused() {
-    let runs: Vec<_> = (0..600).into_par_iter().map(|seed| (seed, run(&Scenario::disasters(seed)))).collect();
+    check_seeds_from(0);
+}
+
+#[test]
+fn by_default_nothing_is_lost_even_if_the_disks_go_while_the_archive_is_down() {
+    check_seeds_from(Scenario::FIRST_STRICT_SEED);
+}
+
+fn check_seeds_from(first: u64) {
+    let runs: Vec<_> =
+        (first..first + 600).into_par_iter().map(|seed| (seed, run(&Scenario::disasters(seed)))).collect();
     let failures = Vec::from_iter(runs.iter().filter_map(|(seed, run)| Some((seed, run.as_ref().err()?))));
     assert!(failures.is_empty(), "`tutti-simulator replay SEED --disasters` shows each step of {failures:#?}");
 

@@ -51,8 +51,8 @@ const SLOW_END_TO_END: [&str; 3] = [
 const SLOW_WITH_DAEMONS: [&str; 4] = ["guard/faults", "guard/tutti_guard", "ledger/ledger", "sequencer/cluster"];
 
 /// The fault harness's runs. The second needs nodes that misbehave, and the first runs on the very program that users get.
-/// In the third, no archive hides what the ledger loses. The last has each fault of all disks once, on each kind of ledger.
-const FAULT_RUNS: [(&str, &str); 4] = [
+/// In the third, no archive hides what the ledger loses. The fourth has each fault of all disks once, on each kind of ledger.
+const FAULT_RUNS: [(&str, &str); 5] = [
     ("faults", "run.py --short"),
     (
         "misbehaviour and churn",
@@ -65,6 +65,8 @@ const FAULT_RUNS: [(&str, &str); 4] = [
          ledger-outvote-old ledger-two-old-disks ledger-flipped-bit leader-depose cut-leader-in everything-empty-disk",
     ),
     ("lost disks", "disks.py --trials 28 --jobs 4"),
+    // The same seeds as the trials of resumed machines and of a broken archive in the run above.
+    ("serving without the archive", "disks.py --first 14 --trials 14 --jobs 4 --serve-without-archive"),
 ];
 
 const KERNEL_ASSERTIONS: &str = "profile.release.package.tutti-kernels.debug-assertions=true";

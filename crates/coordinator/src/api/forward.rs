@@ -66,15 +66,20 @@ pub(super) async fn to_leader(call: Call, _: Request, next: Next) -> Answer<Resp
         loop {
             match call.read(route(node)).await? {
                 Some(Route::Here(leader)) => {
-                    let epoch = leader.term.epoch();
-                    head.extensions.insert(leader);
+                    head.extensions.insert(leader.clone());
                     let response = next.clone().run(Request::from_parts(head.clone(), Body::empty())).await;
-                    if head.method != http::Method::GET {
+                    // The ledger has confirmed a change that succeeded.
+                    if !head.method.is_safe() && !response.status().is_client_error() {
                         return Ok(response);
                     }
-                    // A leader that was paused meanwhile may have read its successor's work, and shown it as its own.
-                    let now = call.read(route(node)).await?;
-                    if matches!(now, Some(Route::Here(leader)) if leader.term.epoch() == epoch) {
+                    // A leader that was paused may have shown its successor's work as its own, or missed it.
+                    let confirm = async {
+                        match leader.term.confirm().await {
+                            Err(tutti_ledger::Error::Deposed) => Ok(false),
+                            confirmed => confirmed.map(|()| true),
+                        }
+                    };
+                    if call.read(confirm).await? && node.leader().is_some_and(|now| Arc::ptr_eq(&now, &leader)) {
                         return Ok(response);
                     }
                 }

@@ -83,6 +83,6 @@ pub(super) async fn readyz(State(node): State<Arc<Node>>) -> Answer<&'static str
         return Err(Problem::unavailable("this coordinator is stuck, and will restart; ask another").public());
     }
     let detail = "this coordinator cannot use the ledger; ask another, and run `tutti status`";
-    let is_ready = node.has_started() && node.contact.is_working() && node.workers.why_unserved().is_none();
+    let is_ready = node.has_started() && node.can_read_ledger() && node.workers.why_unserved().is_none();
     if is_ready && !node.leads_in_vain() { Ok("ok\n") } else { Err(Problem::unavailable(detail).public()) }
 }

@@ -80,8 +80,7 @@ async fn find_set(call @ Call { node, queue, .. }: &Call, digest: Option<&str>) 
         return Ok(first);
     }
     check_started(node)?;
-    call.read(node.ledger.progress(queue)).await?; // A ledger that has gone back may lack a change of keys.
-    let sets = call.read(node.ledger.queue(queue)).await?.sets;
+    let sets = call.read(node.ledger.confirmed(|| node.ledger.queue(queue))).await?.sets;
     let Some(digest) = digest else { return Ok(SetKeys::in_ledger(&sets[sets.current])) };
     if let Some(set) = sets.all.iter().rfind(|set| key_digest(&set.verifying_key) == digest) {
         return Ok(SetKeys::in_ledger(set));

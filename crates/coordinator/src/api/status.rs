@@ -69,6 +69,7 @@ pub(super) async fn status(Call { node, caller, queue: name, .. }: Call, leader:
         last_published: progress.last_published,
         last_pruned,
         problems: summary.problems,
+        notices: notices(&node),
         keys: manifest.as_ref().map(Manifest::kind),
         insecure_keys: current.is_insecure,
         credentials: Some(node.credentials.status(&node.workers)),
@@ -95,13 +96,11 @@ fn problems_for_operators(node: &Node, leader: &Leader, shown: &str, overview: &
         problems.extend(record.why_out_of_service.iter().map(|why| format!("{} cannot serve: {why}", record.name)));
     }
     let up = others.into_iter().filter(OtherCoordinator::is_up).map(|other| other.record);
-    for CoordinatorRecord { name, why_mark_is_unsaved, .. } in up.chain([node.own_record()]) {
+    for CoordinatorRecord { name, why_mark_is_unsaved, archive, .. } in up.chain([node.own_record()]) {
+        problems.extend(archive.problems.iter().map(|problem| format!("on {name}, {problem} (see docs/archive.md)")));
         if let Some(why) = why_mark_is_unsaved {
             problems.push(format!("{name} could not save its latest high-water mark in {why}; check that disk"));
         }
-    }
-    for problem in node.ledger.archive_problem().into_iter().chain(node.ledger.archive_rival()) {
-        problems.push(format!("{problem} (see docs/archive.md)"));
     }
     if let Some(ratio) = node.ledger_fill_ratio().filter(|&ratio| ratio >= FILL_RATIO_TO_NAME) {
         let advice =
@@ -109,6 +108,19 @@ fn problems_for_operators(node: &Node, leader: &Leader, shown: &str, overview: &
         problems.push(format!("the ledger is {:.0}% full, and refuses batches at 100%; {advice}", ratio * 100.0));
     }
     problems
+}
+
+/// The risks that the operator has chosen.
+fn notices(node: &Node) -> Vec<String> {
+    let others = node.other_coordinators.lock().clone();
+    let running = others.into_iter().filter(OtherCoordinator::is_running).map(|other| other.record);
+    let chosen = running.chain([node.own_record()]).filter(|record| record.archive.may_serve_without);
+    let mut names = Vec::from_iter(chosen.map(|record| record.name));
+    names.sort();
+    let risk = "while the archive is down, batches are acknowledged that only the ledger's own disks have";
+    Vec::from_iter(
+        (!names.is_empty()).then(|| format!("--serve-without-archive is set on {}: {risk}", names.join(", "))),
+    )
 }
 
 /// The last survey of the ledger's members, corrected for those that have stopped since. An operator who has just

@@ -111,7 +111,8 @@ async fn receive(call @ Call { node, .. }: &Call, body: Body) -> Answer<Response
     };
     let find_or_send = async {
         if let Some(updated) = &bound_updated {
-            node.uploads.allow_for(&call.read_patiently(node.ledger.queue(&upload.queue)).await?);
+            let record = node.ledger.confirmed(|| node.ledger.queue(&upload.queue));
+            node.uploads.allow_for(&call.read_patiently(record).await?);
             updated.cancel();
         }
         if may_be_repeat
@@ -144,7 +145,7 @@ async fn until_next(call @ Call { node, queue, .. }: &Call, id: BatchId) {
 
 /// The queue, or keys for larger batches, may be a moment old.
 async fn update_bound(call @ Call { node, queue, .. }: &Call) -> Answer<()> {
-    node.uploads.allow_for(&call.read(node.ledger.queue(queue)).await?);
+    node.uploads.allow_for(&call.read(node.ledger.confirmed(|| node.ledger.queue(queue))).await?);
     Ok(())
 }
 
@@ -241,7 +242,7 @@ async fn save(node: &Node, leader: &Arc<Leader>, upload: &Upload) -> Result<Resp
         return Ok(answer.into_response());
     }
     let refusal: Problem = match leader.submit(upload.clone()).await {
-        Ok(accepted) if leader.term.is_archiving() => {
+        Ok(accepted @ Accepted::New(_)) if leader.term.is_archiving() => {
             return Ok(repeat::answer(&upload.queue, accepted).into_response());
         }
         Ok(accepted) => {
@@ -261,6 +262,14 @@ async fn save(node: &Node, leader: &Arc<Leader>, upload: &Upload) -> Result<Resp
         .public(),
         Err(NotSaved::Ledger(error)) => error.into(),
     };
+    // A client takes such a refusal as final, and it rests on the queues and keys that this term remembers.
+    if refusal.is_final() {
+        match leader.term.confirm().await {
+            Ok(()) => {}
+            Err(tutti_ledger::Error::Deposed) => return Err(Unanswered::Undelivered),
+            Err(error) => return Ok(Problem::from(error).into_response()),
+        }
+    }
     // Another copy of the upload may have been saved while this one was open, and may even be what fills the backlog.
     Ok(answer_if_saved(node, upload).await.and_then(|saved| saved.ok_or(refusal)).into_response())
 }

@@ -16,15 +16,20 @@
 //!
 //! `compare` decides which of the store and the archive is behind, at every read. [`crate::recovery`] brings the store forward, and
 //! the term's `archiving` brings the archive forward. Every object but a body's part has a checksum that covers its name.
+//! `answers` decides what a client may be told, and `health` what the status says and who may lead.
 
+mod answers;
 mod bodies;
 mod compare;
+mod continuity;
 mod differences;
 mod found;
+mod health;
 mod history;
 mod log;
 pub mod objects;
 mod outcomes;
+mod places;
 mod scrub;
 mod second_copies;
 mod segment;
@@ -38,13 +43,17 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
+pub use answers::WithoutArchive;
+pub(crate) use answers::{Clearance, Coverage, Sight};
 pub(crate) use bodies::{BodyName, Offered, Parts};
 use bytes::Bytes;
 pub(crate) use compare::{FIRST_SLOT_PENDING, Freshness};
+pub(crate) use continuity::BehindRecord;
 pub(crate) use differences::Differences;
 pub(crate) use found::Found;
 pub(crate) use history::{History, Unreadable};
 pub(crate) use log::{Content, Entry, Tail};
+pub(crate) use places::PLACES_MAX;
 pub(crate) use segment::{SEGMENT_IDS, SegmentName};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -60,8 +69,10 @@ use crate::{BatchId, Error};
 
 /// How long a lone coordinator waits for one call. It can do nothing without the archive.
 const PATIENCE_ALONE: Duration = Duration::from_secs(20);
-/// How long a replicated ledger waits for each of two tries, before it goes on without the archive.
-const PATIENCE_REPLICATED: Duration = Duration::from_secs(2);
+/// How long a replicated ledger waits for each of two tries, before another coordinator gets its turn.
+const PATIENCE_REPLICATED: Duration = Duration::from_secs(4);
+/// The same, before it goes on without the archive.
+const PATIENCE_DISPENSABLE: Duration = Duration::from_secs(2);
 /// How many calls a bulk read or write has under way.
 pub(crate) const CALLS_IN_FLIGHT: usize = 16;
 
@@ -69,11 +80,12 @@ pub(crate) const CALLS_IN_FLIGHT: usize = 16;
 pub struct Archive {
     objects: Arc<dyn Objects>,
     /// As the operator named it.
-    location: String,
     pub(crate) lost_outcome: fn(BatchId) -> Bytes,
+    pub(crate) location: String,
     /// See [`Archive::with_second_copies`].
     second_copies: Option<Arc<Archive>>,
-    /// Whether the ledger has a majority of its own, and so serves on while the archive fails.
+    is_replicated: bool,
+    /// Whether the operator has chosen to serve on while the archive fails.
     pub(crate) is_dispensable: bool,
     pub(crate) watch: watch::Watch,
 }
@@ -115,6 +127,12 @@ pub(crate) enum Fault {
     Overtaken,
     #[error("may have the only copy of {which}, since {why}")]
     OnlyCopy { which: String, why: String },
+    #[error("lacks the ledger's latest changes. If the leader has no such fault, this is an old copy of its --archive")]
+    Lagging,
+    #[error("is an old copy: the ledger's archive has moved to {0}; give that as --archive")]
+    Moved(String),
+    #[error("is unknown to this coordinator, and this ledger has had an archive; give it as --archive")]
+    NotGiven,
 }
 
 impl Archive {
@@ -125,6 +143,7 @@ impl Archive {
             location: location.into(),
             lost_outcome,
             second_copies: None,
+            is_replicated: false,
             is_dispensable: false,
             watch: watch::Watch::default(),
         }
@@ -142,7 +161,7 @@ impl Archive {
         Error::Archive(self.describe(&fault))
     }
 
-    /// Makes a call. Before a replicated ledger goes on without the archive, it tries once more: a process that was frozen,
+    /// Makes a call. Before a replicated ledger counts the archive as failing, it tries once more: a process that was frozen,
     /// or resumed from a snapshot, finds that its calls have failed though the archive works.
     async fn call<T, F: Future<Output = Result<T, Fault>>>(
         &self,
@@ -150,13 +169,22 @@ impl Archive {
         call: impl Fn() -> F,
     ) -> Result<T, Fault> {
         match within(time_max, call()).await {
-            Err(Fault::Failing(_)) if self.is_dispensable => within(time_max, call()).await,
+            Err(Fault::Failing(_)) if self.is_replicated => within(time_max, call()).await,
             answer => answer,
         }
     }
 
     pub(crate) fn patience(&self) -> Duration {
-        if self.is_dispensable { PATIENCE_REPLICATED } else { PATIENCE_ALONE }
+        match (self.is_replicated, self.is_dispensable) {
+            (false, _) => PATIENCE_ALONE,
+            (true, false) => PATIENCE_REPLICATED,
+            (true, true) => PATIENCE_DISPENSABLE,
+        }
+    }
+
+    /// How long a change may take to reach the archive, before a reader counts that as a fault.
+    fn lag_max(&self) -> Duration {
+        3 * if self.is_replicated { PATIENCE_DISPENSABLE } else { PATIENCE_ALONE }
     }
 }
 

@@ -31,17 +31,22 @@ pub struct Known {
     last: Option<Probe>,
     /// The top folder and the slot at which the log was last known to end.
     pub(super) end: Option<(Arc<str>, u64)>,
-    /// Whether this process has ever found the store to have all that the archive holds.
+    /// Whether the store was found to have all that the last probe showed, so that background reads may go by that probe.
     pub has_compared: bool,
     /// Why this process could not write to the archive, until it has done so.
     pub write_fault: Option<Fault>,
+    pub(super) write_failed_at: Option<Instant>,
+    pub(super) lag: Option<super::health::Lag>,
+    /// Where the ledger's archive is now, if this one is a copy that a move has left behind.
+    pub(super) moved_to: Option<String>,
+    pub(super) continuity: super::continuity::Continuity,
     /// What the last comparison found wrong with the archive.
     pub compare_fault: Option<Fault>,
     /// What this process's work in the background has found wrong.
     pub upkeep: super::upkeep::Faults,
     /// Until when the archive is refused for having failed the test of its conditional writes.
     pub refused_until: Option<Instant>,
-    /// When a lone coordinator last found changes in the archive that another had made since it began to lead.
+    /// When this process last found changes in the archive that another ledger had made while it ran.
     pub rival_seen_at: Option<Instant>,
     /// Whether the log cannot be replayed, though its end is sound. A new state mends that.
     pub is_broken: bool,
@@ -97,7 +102,7 @@ impl Archive {
             known.probes_begun += 1;
             (known.probes_begun, known.end.clone())
         };
-        let found = self.call(self.patience() / 2, || self.find_tail(end.clone())).await;
+        let found = self.find_tail(end).await;
         let mut known = self.watch.known();
         if let Ok(Some(tail)) = &found {
             known.end = Some((tail.top.clone(), tail.slot));
@@ -111,14 +116,18 @@ impl Archive {
         if self.watch.known().refused_until > Some(Instant::now()) {
             return Err(Fault::NoConditionalWrites);
         }
+        let read_tail = async |top, first| {
+            let shelf = self.shelf_in(top);
+            self.call(self.patience() / 2, || shelf.read_tail(first)).await
+        };
         if let Some((top, slot)) = end
-            && let Some(tail) = self.shelf_in(top).read_tail(slot).await?
+            && let Some(tail) = read_tail(top, slot).await?
         {
             return Ok(Some(tail));
         }
         let mut logs = Vec::new();
-        for top in self.tops().await? {
-            logs.extend(self.shelf_in(top).read_tail(0).await?);
+        for top in self.call(self.patience() / 2, || self.tops()).await? {
+            logs.extend(read_tail(top, 0).await?);
         }
         if logs.len() > 1 { Err(Fault::SeveralLedgers) } else { Ok(logs.pop()) }
     }

@@ -8,7 +8,8 @@ use futures::stream::FuturesUnordered;
 use tokio::time::{sleep, timeout};
 
 use super::Holder;
-use crate::schema::{self, ARCHIVE_BEHIND, Record};
+use crate::archive::{Clearance, Freshness};
+use crate::schema::{self, Record};
 use crate::{BatchId, Error, Ledger};
 
 const POLL_PERIOD: Duration = Duration::from_millis(100);
@@ -20,8 +21,12 @@ impl Ledger {
     /// A save counts a member's copy before the batch has a record. If that member is replaced in between, its guard
     /// finds no body to copy, and the member works without one. A guard that starts later does find the record.
     pub async fn wait_for_copies(&self, queue: &str, id: BatchId) -> Result<(), Error> {
-        let has_archive = self.archive.is_some() && self.archive_problem().is_none();
-        if !self.has_holders() || (has_archive && self.get(ARCHIVE_BEHIND).await?.is_none()) {
+        if !self.has_holders() {
+            return Ok(());
+        }
+        if let Some(archive) = &self.archive
+            && self.cleared_standings(archive, Freshness::Answer).await?.1 == Clearance::Archived
+        {
             return Ok(());
         }
         let Some(record) = self.record::<Record>(&schema::batch(queue, id)).await? else { return Ok(()) };

@@ -347,6 +347,11 @@ impl Store for EtcdStore {
         Ok(answers.iter().all(|answer| stored(answer).all(KeyValue::is_intact) && entries(answer) == meant))
     }
 
+    async fn election(&self) -> Result<u64, StoreError> {
+        let answers = self.send_through_log(&self.small, to_read(&[only(crate::schema::BINDING)], 1), 1).await?;
+        Ok(answers[0].header.raft_term)
+    }
+
     async fn peek(&self, key: &str) -> Result<Option<Bytes>, StoreError> {
         // A reader of chunks checks its body's digest, and repairs a damaged one.
         let answers = self.send(&self.bulk, &[range(&only(key), 1, true)], 1, |_| false).await?;

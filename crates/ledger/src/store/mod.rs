@@ -96,6 +96,11 @@ pub trait Store: Send + Sync + 'static {
     ///
     /// A copy of a [checksummed](Transaction::checksummed) transaction in which a key has changed is not applied.
     async fn commit(&self, transaction: Transaction) -> Result<bool, StoreError>;
+
+    /// The number of the replicas' last election. They hold one whenever they have all been stopped.
+    async fn election(&self) -> Result<u64, StoreError> {
+        Ok(0)
+    }
 }
 
 /// An atomic compare-and-set.

@@ -4,10 +4,12 @@ use std::time::Duration;
 
 use tokio::time::{Instant, sleep, timeout};
 
+use super::head::Head;
 use super::writer::Writer;
-use crate::Error;
-use crate::archive::{Fault, Freshness, Shelf, Verdict};
-use crate::schema::ARCHIVE_BEHIND;
+use crate::archive::{Fault, Freshness, PLACES_MAX, Shelf, Verdict};
+use crate::schema::{ARCHIVE_BEHIND, ARCHIVE_PLACES, encode};
+use crate::store::{StoreError, Transaction};
+use crate::{Error, LastIds};
 
 const COMPARE_PERIOD: Duration = Duration::from_secs(1);
 /// Writing a state holds up every change. So an archive that keeps failing is tried ever more rarely, down to this.
@@ -20,19 +22,64 @@ impl Writer {
         let mut head = self.head.lock().await;
         let begin = async {
             self.level_archive(&mut head).await?;
-            // The test can take seconds, which a change of leader must not. A replicated ledger makes it with its audit.
-            if !archive.is_dispensable
-                && let Err(fault) = archive.test_conditional_writes().await
-            {
-                self.go_on_without_archive(&mut head, archive, fault).await?;
-            }
-            Ok(())
+            self.record_place(&mut head, archive).await
         };
         let begun = begin.await;
-        if begun.is_err() && !archive.is_dispensable {
+        if begun.is_err() && self.ledger.is_embedded {
             sleep(COMPARE_PERIOD).await; // A lone coordinator's next term begins at once.
         }
         begun
+    }
+
+    /// Records that the ledger's archive is at this term's `--archive`, once that has every change.
+    async fn record_place(&self, head: &mut Head, archive: &Shelf) -> Result<(), Error> {
+        let mut places = self.ledger.archive_places().await?;
+        if head.archived.is_none() || places.first() == Some(&archive.location) {
+            return Ok(());
+        }
+        // Two entries put the copy at the former place further behind than a leader's crash can leave an archive.
+        for _ in 0..if places.is_empty() { 0 } else { 2 } {
+            match self.advance(head, Transaction::default(), LastIds::default()).await {
+                Err(Error::Full) => return Ok(()), // A full store needs its leader all the same.
+                advanced => advanced?,
+            }
+        }
+        places.retain(|place| *place != archive.location);
+        places.insert(0, archive.location.clone());
+        places.truncate(PLACES_MAX);
+        match self.ledger.commit(&self.fenced().put(ARCHIVE_PLACES, encode(&places))).await {
+            Ok(_) | Err(StoreError::Full) => Ok(()),
+            Err(error) => Err(error.into()),
+        }
+    }
+
+    /// After a body could not be archived, gives the seat to a coordinator that may do better. But while batches wait and
+    /// small writes succeed, the term goes on: the archive may be nearly full, and only their outcomes make room.
+    async fn give_way_after_a_failed_write(&self, archive: &Shelf) -> Result<(), Error> {
+        let Some(fault) = archive.watch.known().write_fault.clone() else { return Ok(()) };
+        if self.ledger.is_embedded {
+            let _ = self.ledger.recheck_archive().await; // It has noted any fault.
+            return Ok(());
+        }
+        let is_idle = self.ledger.waiting(|_| true).await.is_ok_and(|waiting| waiting.is_empty());
+        if is_idle || archive.test_write().await.is_err() {
+            self.go_on_without_archive(&mut *self.head.lock().await, archive, fault).await?;
+        }
+        Ok(())
+    }
+
+    /// Renews the voucher of a term that goes without its archive. If the store does not take it, the last one runs out.
+    async fn vouch_for_store(&self) -> Result<(), Error> {
+        let is_read = self.ledger.all_progress().await.is_ok();
+        let head = self.head.lock().await;
+        self.check_may_go_on(&head)?;
+        if is_read
+            && head.archived.is_none()
+            && let Err(error) = self.write_behind_record().await
+        {
+            tracing::debug!(%error, "cannot renew the record that the archive is behind");
+        }
+        Ok(())
     }
 
     /// Notices an archive that fails, has gone back or works again, even while no change is made.
@@ -47,9 +94,15 @@ impl Writer {
                 return Err(self.end(Error::Deposed));
             }
             let was_level = self.head.lock().await.archived.is_some();
+            if !was_level {
+                self.vouch_for_store().await?;
+            }
             let is_sound = !keys.has(ARCHIVE_BEHIND) && !archive.watch.known().is_broken;
             let fault = match verdict {
-                Verdict::Level { .. } if was_level && is_sound => continue,
+                Verdict::Level { .. } if was_level && is_sound => {
+                    self.give_way_after_a_failed_write(&archive).await?;
+                    continue;
+                }
                 Verdict::Unusable(fault) => Some(fault),
                 _ if was_level => None,
                 _ if tried_at.elapsed() < pause => continue,
@@ -74,9 +127,7 @@ impl Writer {
 
     /// Does the part of catching up that need not hold up changes, and so finds out whether the archive takes writes.
     async fn prepare_to_level(&self, archive: &Shelf, verdict: &Verdict) -> Option<Fault> {
-        if matches!(verdict, Verdict::ArchiveBehind { tail: None })
-            && let Err(fault) = archive.make().await
-        {
+        if let Err(fault) = Self::open(archive, verdict).await {
             return Some(fault);
         }
         if let Err(fault) = archive.test_write().await {

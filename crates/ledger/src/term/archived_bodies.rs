@@ -31,7 +31,7 @@ impl Writer {
         archive.map(|archive| self.parts(archive, name))
     }
 
-    /// Writes what the archive lacks of a new batch's body. A lone coordinator must not save the batch without that.
+    /// Writes what the archive lacks of a new batch's body. By default the batch is not saved without that.
     pub(super) async fn archive_body(
         &self,
         queue: &str,
@@ -44,7 +44,7 @@ impl Writer {
         };
         match parts.finish(batch, body.clone(), offered).await {
             Err(fault) if !archive.is_dispensable => {
-                archive.watch.known().write_fault = Some(fault.clone());
+                archive.note_write_fault(&fault);
                 Err(archive.error(fault))
             }
             written => Ok(BodyCopy { _parts: Some(parts), written: Some(written) }),

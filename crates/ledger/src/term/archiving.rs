@@ -1,6 +1,6 @@
 //! A term's writes to the archive's log: each change as it is made, and a whole state if the archive has missed some.
 //!
-//! If the archive fails, a lone coordinator's term ends. A replicated ledger records that the archive is behind, and only
+//! If the archive fails, the term ends. With `--serve-without-archive` it records that the archive is behind instead, and only
 //! then acknowledges without it.
 //!
 //! ```text
@@ -18,7 +18,7 @@ use tutti_protocol::LedgerId;
 use super::head::Head;
 use super::writer::Writer;
 use crate::Error;
-use crate::archive::{Content, Entry, Fault, Freshness, Shelf, Tail, Verdict};
+use crate::archive::{BehindRecord, Content, Coverage, Entry, Fault, Freshness, Shelf, Sight, Tail, Verdict, within};
 use crate::high_water::Mark;
 use crate::schema::{ARCHIVE_BEHIND, ARCHIVE_SLOT, REVISION, encode};
 use crate::store::{Transaction, only};
@@ -41,6 +41,13 @@ pub struct NextEntry {
 impl Level {
     pub(super) fn at(slot: u64, entry: &Entry) -> Self {
         Self { slot, ledger: entry.ledger, mark: entry.mark.clone() }
+    }
+}
+
+impl super::Term {
+    /// Succeeds if a client may be told what this term knew when the call began.
+    pub async fn confirm(&self) -> Result<(), Error> {
+        self.writer.confirm_with_archive().await
     }
 }
 
@@ -106,9 +113,7 @@ impl Writer {
         let Some(archive) = &self.shelf else { return Ok(()) };
         match self.try_to_level(head, archive).await.map_err(|error| self.end(error))? {
             Ok(level) => {
-                if archive.watch.known().write_fault.take().is_some() {
-                    tracing::info!("the archive has caught up");
-                }
+                self.ledger.note_archive_is_level(archive);
                 head.archived = Some(level);
                 self.is_archiving.store(true, Relaxed);
                 Ok(())
@@ -123,6 +128,13 @@ impl Writer {
         // If the store was behind, the comparison has imported the archive, and that has taken the seat.
         self.confirm_seat().await?;
         let is_broken = archive.watch.known().is_broken;
+        let verdict = match verdict {
+            Verdict::Unusable(_) => verdict,
+            // Only a leader that can go on without the archive has not made this test before its bid.
+            _ => within(archive.patience(), Self::open(archive, &verdict))
+                .await
+                .map_or_else(Verdict::Unusable, |()| verdict),
+        };
         let level = match verdict {
             Verdict::Unusable(fault) => Err(fault),
             Verdict::Level { slot, entry } if !is_broken => Ok(Level::at(slot, &entry)),
@@ -143,7 +155,15 @@ impl Writer {
         Ok(level)
     }
 
-    /// Ends the term, unless the ledger is replicated and can record that it acknowledges without the archive.
+    /// Makes the archive if it is new, and tests its conditional writes. No entry is written or relied on before that.
+    pub(super) async fn open(archive: &Shelf, verdict: &Verdict) -> Result<(), Fault> {
+        if matches!(verdict, Verdict::ArchiveBehind { tail: None }) {
+            archive.make().await?;
+        }
+        archive.test_conditional_writes().await
+    }
+
+    /// Ends the term, unless it may acknowledge changes without the archive, and can record that.
     pub(super) async fn go_on_without_archive(
         &self,
         head: &mut Head,
@@ -154,37 +174,44 @@ impl Writer {
         self.is_archiving.store(false, Relaxed);
         // Whatever another has written there, the store may lack it. So it gives no answer until it has been compared.
         if fault == Fault::Overtaken {
-            archive.watch.known().has_compared = false;
+            self.ledger.doubt_store(archive);
             return Err(self.end(archive.error(fault)));
         }
-        if archive.watch.known().write_fault.replace(fault.clone()).is_none() {
-            tracing::error!("{}", archive.describe(&fault));
-        }
-        if !archive.is_dispensable {
+        archive.note_write_fault(&fault);
+        if !self.ledger.may_go_without_archive() {
             return Err(self.end(archive.error(fault)));
         }
-        self.record_archive_behind().await
+        self.record_archive_behind().await?;
+        *self.ledger.last_sight() = Sight { coverage: Coverage::Partial, is_recorded_as_behind: true };
+        Ok(())
     }
 
     /// Records that changes are acknowledged which the archive may lack.
     pub(super) async fn record_archive_behind(&self) -> Result<(), Error> {
-        // Each record differs, so that a late copy of the write that deleted an earlier one does not delete this.
-        let record = encode(&(self.epoch, self.times_behind.fetch_add(1, Relaxed)));
-        match self.ledger.commit(&self.fenced().put(ARCHIVE_BEHIND, record)).await {
-            Ok(true) => Ok(()),
-            Ok(false) => Err(self.end(Error::Deposed)),
-            Err(error) => Err(self.end(error.into())),
+        self.write_behind_record().await.map_err(|error| self.end(error))
+    }
+
+    pub(super) async fn write_behind_record(&self) -> Result<(), Error> {
+        let (number, voucher) = (self.times_behind.fetch_add(1, Relaxed), self.ledger.voucher().await?);
+        let record = encode(&BehindRecord { epoch: self.epoch, number, voucher });
+        self.ledger.commit(&self.fenced().put(ARCHIVE_BEHIND, record)).await?.then_some(()).ok_or(Error::Deposed)
+    }
+
+    /// Ends a term that goes without its archive, once it may no longer do so.
+    pub(super) fn check_may_go_on(&self, head: &Head) -> Result<(), Error> {
+        if self.shelf.is_none() || head.archived.is_some() || self.ledger.may_go_without_archive() {
+            return Ok(());
         }
+        Err(self.end(Error::Archive("only the archive can show that the ledger has not gone back".into())))
     }
 
     /// Call it before a client gets an answer from the head, with no write. This process may have been resumed from a
-    /// snapshot together with its store, and only the archive can tell.
+    /// snapshot together with its store, and only the archive can tell. Or it may have been deposed.
     pub(super) async fn confirm_with_archive(&self) -> Result<(), Error> {
         if self.shelf.is_some() {
-            self.ledger.checked_standings(Freshness::Answer).await?;
-            self.confirm_seat().await.map_err(|error| if error == Error::Deposed { self.end(error) } else { error })?;
+            self.ledger.confirm().await?;
         }
-        Ok(())
+        self.confirm_seat().await.map_err(|error| if error == Error::Deposed { self.end(error) } else { error })
     }
 
     pub(super) async fn confirm_seat(&self) -> Result<(), Error> {

@@ -10,8 +10,22 @@ use crate::store::Transaction;
 use crate::tip::FIRST_KEYS_CHAIN;
 use crate::{Error, KeySetRecord, KeySets, QueueChange, QueueName, QueueRecord, QueueSettings};
 
+enum Changed {
+    Now(QueueRecord),
+    Already(QueueRecord),
+}
+
 impl Writer {
     pub(super) async fn change_queue(&self, name: QueueName, change: QueueChange) -> Result<QueueRecord, Error> {
+        let answer = self.change_queue_in_head(name, change).await;
+        // A refusal, and a change that seems made already, rest on this term's memory alone.
+        if matches!(answer, Ok(Changed::Already(_)) | Err(Error::Unchanged(_) | Error::NoSuchQueue(_))) {
+            self.confirm_with_archive().await.map_err(|error| self.end(error))?;
+        }
+        answer.map(|(Changed::Now(record) | Changed::Already(record))| record)
+    }
+
+    async fn change_queue_in_head(&self, name: QueueName, change: QueueChange) -> Result<Changed, Error> {
         let mut head = self.head.lock().await;
         let queue = match (self.queue(&head, &name), change) {
             (Err(Error::NoSuchQueue(_)), QueueChange::Add { settings, keys }) => {
@@ -21,7 +35,7 @@ impl Writer {
             (Ok(queue), change) => {
                 let record = queue.record_after(change, head.next_rank())?;
                 if record == queue.record {
-                    return Ok(record);
+                    return Ok(Changed::Already(record));
                 }
                 Queue { record, ..queue }
             }
@@ -29,7 +43,7 @@ impl Writer {
         let writes = Transaction::default().put(schema::queue(&name), encode(&queue.record));
         self.advance_queue(&mut head, &queue, writes).await?;
         self.report(queue.to_change());
-        Ok(queue.record)
+        Ok(Changed::Now(queue.record))
     }
 
     async fn new_queue(

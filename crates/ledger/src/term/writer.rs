@@ -164,6 +164,7 @@ impl Writer {
     ///
     /// `writes` must have no checks of its own. `last_ids` must have any id that the change gives out.
     pub async fn advance(&self, head: &mut Head, writes: Transaction, last_ids: LastIds) -> Result<(), Error> {
+        self.check_may_go_on(head)?;
         let unchanged = self.fenced().check(REVISION, head.revision.as_ref().map(encode));
         let change = Transaction { checks: unchanged.checks, ..writes };
         let revision = head.revision.unwrap_or_default().after(&change);
@@ -187,6 +188,7 @@ impl Writer {
         head.revision = Some(revision);
         if is_whole {
             self.archive_change(head, entry, is_next).await?;
+            self.check_may_go_on(head)?;
         } else if self.ledger.archive.is_some() {
             return Err(self.end(Error::Deposed));
         }

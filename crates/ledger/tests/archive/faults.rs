@@ -16,7 +16,7 @@ async fn caught_up(site: &Site, ledger: &Ledger) {
 #[tokio::test(start_paused = true)]
 async fn a_replicated_ledger_serves_on_without_its_archive_says_so_and_catches_it_up() {
     for health in [Health::Down, Health::Hung, Health::Full] {
-        let site = Site::new(Kind::Replicated);
+        let site = Site::new(Kind::ServingOn);
         let (ledger, term) = site.start().await;
         save_and_prove(&term, [1]).await;
         site.set(health);
@@ -142,7 +142,7 @@ async fn an_empty_archive_or_another_ledgers_is_left_as_it_is() {
         }
         let own = std::mem::replace(&mut *site.objects.all(), stranger.archived());
         let revoked = term.revoke("thief").await;
-        assert_eq!(revoked, if kind == Kind::Lone { Err(Error::Deposed) } else { Ok(()) });
+        assert_eq!(revoked, if kind == Kind::ServingOn { Ok(()) } else { Err(Error::Deposed) });
         let expected = if is_empty { "is empty or missing" } else { "holds another ledger" };
         assert!(ledger.archive_problem().unwrap().contains(expected));
         assert_eq!(site.archived(), stranger.archived());
@@ -179,7 +179,7 @@ async fn a_store_that_lets_two_conditional_writes_win_is_refused() {
 
 #[tokio::test(start_paused = true)]
 async fn a_ledger_that_went_back_and_then_served_without_its_archive_is_halted_and_not_erased() {
-    let site = Site::new(Kind::Replicated);
+    let site = Site::new(Kind::ServingOn);
     let (_, term) = site.start().await;
     let twin = Site { health: Default::default(), ..site.twin() };
     let (ledger, rival) = twin.start().await;
@@ -195,7 +195,7 @@ async fn a_ledger_that_went_back_and_then_served_without_its_archive_is_halted_a
 
 #[tokio::test(start_paused = true)]
 async fn ids_that_were_lost_with_the_disks_while_the_archive_was_behind_are_skipped() {
-    let site = Site::new(Kind::Replicated);
+    let site = Site::new(Kind::ServingOn);
     let (ledger, term) = site.start().await;
     save_and_prove(&term, [1]).await;
     site.set(Health::Down);
@@ -218,7 +218,7 @@ async fn an_archive_that_is_swapped_in_the_middle_of_a_write_stays_its_own_ledge
         let term = begin(&ledger).await;
         *process.swap_at_create.lock().unwrap() = Some(stranger.archived());
         let revoked = term.revoke("thief").await;
-        assert_eq!(revoked, if kind == Kind::Lone { Err(Error::Deposed) } else { Ok(()) });
+        assert_eq!(revoked, if kind == Kind::ServingOn { Ok(()) } else { Err(Error::Deposed) });
         assert!(ledger.archive_problem().is_some());
         assert_eq!(site.archived(), stranger.archived());
     }
@@ -280,7 +280,7 @@ async fn a_replicated_ledger_names_a_lax_store_and_uses_one_that_is_slow_to_sett
     drop(term);
 
     site.set(Health::Lax);
-    let (ledger, term) = site.start().await;
+    let (ledger, term) = Site { kind: Kind::ServingOn, ..site }.start().await;
     until("it says so", async || ledger.archive_problem().is_some_and(|it| it.contains("two conditional writes")))
         .await;
     save(&term, 2).await;

@@ -21,7 +21,7 @@ async fn run(term: &Term, ids: impl Iterator<Item = BatchId>) {
 
 #[tokio::test(start_paused = true)]
 async fn pruned_outcomes_are_served_from_the_archive_even_after_the_disks_are_lost() {
-    let site = Site::new(Kind::Replicated);
+    let site = Site::new(Kind::ServingOn);
     let (ledger, term) = site.start().await;
     run(&term, 1..=200).await;
     assert_eq!((ledger.last_pruned(QUEUE).await, ledger.last_gone(QUEUE).await), (Ok(192), Ok(0)));

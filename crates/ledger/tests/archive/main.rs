@@ -8,6 +8,7 @@ mod history;
 mod limits;
 mod losses;
 mod objects;
+mod outages;
 mod restores;
 mod rig;
 mod rot;

@@ -22,9 +22,11 @@ pub const LONG: Duration = Duration::from_secs(900);
 pub enum Kind {
     Lone,
     Replicated,
+    /// Replicated, with `--serve-without-archive`.
+    ServingOn,
 }
 
-pub const KINDS: [Kind; 2] = [Kind::Lone, Kind::Replicated];
+pub const KINDS: [Kind; 3] = [Kind::Lone, Kind::Replicated, Kind::ServingOn];
 
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
 pub enum Health {
@@ -48,6 +50,9 @@ pub struct Site {
     pub health: Arc<Mutex<Health>>,
     /// The bytes that have been written to the archive.
     pub written_bytes: Arc<AtomicU64>,
+    pub location: &'static str,
+    /// How often the members have started from other disks.
+    pub elections: Arc<AtomicU64>,
 }
 
 /// One process's way to the store and the archive.
@@ -67,8 +72,8 @@ pub struct Process {
 
 impl Site {
     pub fn new(kind: Kind) -> Self {
-        let (store, objects, health, written_bytes) = Default::default();
-        Site { kind, store, objects, health, written_bytes }
+        let (store, objects, health, written_bytes, elections) = Default::default();
+        Site { kind, store, objects, health, written_bytes, location: "ARCHIVE", elections }
     }
 
     /// Another cluster's disks, which are a copy of these, with the same archive.
@@ -87,8 +92,9 @@ impl Site {
             loses_a_call: false.into(),
             swap_at_create: Mutex::default(),
         });
-        let archive = Archive::new(process.clone(), "ARCHIVE", lost);
-        (self.without_archive_in(process.clone()).with_archive(archive), process)
+        let archive = Archive::new(process.clone(), self.location, lost);
+        let choice = if self.kind == Kind::ServingOn { WithoutArchive::Serve } else { WithoutArchive::Refuse };
+        (self.without_archive_in(process.clone()).when_without_archive(choice).with_archive(archive), process)
     }
 
     pub fn without_archive(&self) -> Ledger {
@@ -99,7 +105,7 @@ impl Site {
         let options = Options::default();
         match self.kind {
             Kind::Lone => Ledger::new(store, Options { takeover_after: None, ..options }).alone(),
-            Kind::Replicated => Ledger::new(store, options),
+            Kind::Replicated | Kind::ServingOn => Ledger::new(store, options),
         }
     }
 
@@ -115,6 +121,7 @@ impl Site {
     }
 
     pub fn put_disks_back(&self, puts: Vec<(Key, Bytes)>) {
+        self.elections.fetch_add(1, SeqCst);
         self.store.apply(Transaction { puts, ..Transaction::default().delete("a".into().."z".into()) });
     }
 
@@ -248,6 +255,10 @@ impl Process {
 
 #[async_trait]
 impl Store for Process {
+    async fn election(&self) -> Result<u64, StoreError> {
+        Ok(self.site.elections.load(SeqCst))
+    }
+
     async fn read(&self, keys: Range<Key>, limit: usize) -> Result<Vec<(Key, Bytes)>, StoreError> {
         tokio::task::yield_now().await;
         self.go_back_if_due();

@@ -189,4 +189,6 @@ pub struct Archiving {
     /// Whether damage and stray bodies wait for the leader's next audit, in up to ten minutes. Otherwise the operator
     /// restarts the leader, whose new term audits at once, and the run is far shorter.
     pub waits_for_audits: bool,
+    /// Whether a replicated ledger has `--serve-without-archive`.
+    pub serves_on: bool,
 }

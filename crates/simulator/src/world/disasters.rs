@@ -6,7 +6,7 @@
 //! | The disks do not go back | The archive |
 //! |---|---|
 //! | until a leader has had time to mend an archive that went back or was damaged | does not go back, and is not damaged, until the disks have caught up |
-//! | while a replicated ledger's archive fails, or is recorded as behind | of a replicated ledger does not fail until then |
+//! | with `--serve-without-archive`, while the archive fails, or is recorded as behind | of such a ledger does not fail until then |
 //!
 //! No rule asks whether the archive has what clients were told. That is what the referee checks.
 
@@ -166,14 +166,14 @@ impl World<'_> {
     }
 
     fn is_survivable(&self, disaster: Disaster) -> bool {
-        let (storage, is_lone) = (&self.storage, self.scenario.coordinators == 1);
+        let (storage, is_strict) = (&self.storage, !self.serves_on());
         let are_disks_whole = storage.twin.is_none() && storage.stale_since.is_none();
         let is_failing = self.now < storage.failing_until + PROBE_TIME || self.is_archive_behind();
-        let is_archive_whole = !storage.is_harmed && (is_lone || !is_failing);
+        let is_archive_whole = !storage.is_harmed && (is_strict || !is_failing);
         match disaster {
             Disaster::LoseDisks { .. } => is_archive_whole,
             Disaster::Twin { .. } => is_archive_whole && storage.twin.is_none(),
-            Disaster::Outage { .. } | Disaster::PauseLeader { .. } => is_lone || are_disks_whole,
+            Disaster::Outage { .. } | Disaster::PauseLeader { .. } => is_strict || are_disks_whole,
             Disaster::RollBackArchive { .. } | Disaster::DamageArchive => are_disks_whole,
         }
     }

@@ -7,7 +7,7 @@ use std::time::Duration;
 use tokio::time::{Instant, sleep};
 use tutti_ledger::objects::Objects;
 use tutti_ledger::store::Store;
-use tutti_ledger::{Archive, Error, Ledger, Options};
+use tutti_ledger::{Archive, Error, Ledger, Options, WithoutArchive};
 use tutti_protocol::LedgerId;
 
 use super::{Step, World};
@@ -41,7 +41,16 @@ impl World<'_> {
             return ledger;
         }
         let archive = Archive::new(objects, "of the simulator", |_| "lost, which the referee refuses".into());
-        if is_lone { ledger.alone() } else { ledger }.awaiting_declaration().with_archive(archive)
+        let choice = if self.serves_on() { WithoutArchive::Serve } else { WithoutArchive::Refuse };
+        if is_lone { ledger.alone() } else { ledger }
+            .when_without_archive(choice)
+            .awaiting_declaration()
+            .with_archive(archive)
+    }
+
+    /// Whether the ledger goes on while its archive fails.
+    pub(super) fn serves_on(&self) -> bool {
+        self.scenario.coordinators > 1 && self.scenario.archive.is_some_and(|archive| archive.serves_on)
     }
 
     /// Binds the ledger, says when that has first succeeded, and then reads its progress for as long as the process lives.

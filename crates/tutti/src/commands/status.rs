@@ -132,6 +132,7 @@ fn print(status: &Status, zones: &Groups, kernels: &Groups, releases: &BTreeMap<
         super::queue::print_table(&status.queues);
     }
     println!();
+    status.notices.iter().for_each(|notice| println!("Note: {notice}."));
     if status.problems.is_empty() {
         println!("Nothing is wrong.");
     }

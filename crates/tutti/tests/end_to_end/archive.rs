@@ -117,13 +117,15 @@ async fn a_lone_coordinator_gets_its_ledger_back_from_a_real_s3_server() {
 }
 
 #[tokio::test]
-async fn a_lone_coordinator_answers_503_without_its_archive_and_a_replicated_ledger_serves_on() {
-    for coordinators in [1, 3] {
-        let cluster = Cluster::start(&format!("{TINY} --workers 2 --coordinators {coordinators}")).await;
+async fn a_cluster_answers_503_without_its_archive_unless_it_was_told_to_serve_on() {
+    for (coordinators, flag) in [(1, ""), (3, ""), (3, "--coordinator-flag=--serve-without-archive")] {
+        let cluster = Cluster::start(format!("{TINY} --workers 2 --coordinators {coordinators} {flag}").trim()).await;
+        let names_flag = succeeds(&mut cluster.tutti("status --dir .")).contains("--serve-without-archive");
+        assert_eq!(names_flag, !flag.is_empty());
         cluster.prove(1).await;
         let (archive, away) = (cluster.dir().join("archive"), cluster.dir().join("away"));
         fs::rename(&archive, &away).unwrap();
-        if coordinators == 1 {
+        if flag.is_empty() {
             let read = cluster.request("coordinator-0", "GET", "/v1/batches/2");
             let upload = cluster.request("coordinator-0", "PUT", "/v1/batches/2").body(cluster.generate(2));
             for request in [read, upload] {
