@@ -153,7 +153,7 @@ impl<'a> Call<'a> {
         let spelt_out = |arg: &Arg| {
             let flag = arg.get_long().filter(|flag| !ignored.contains(*flag))?;
             let Source::File(depth) = self.source(arg)? else { return None };
-            let value = words(self.tables[depth]?.get(flag)?).ok()?.into_iter().next()?;
+            let value = self.value_in_file(depth, flag)?;
             match arg.get_action().takes_values() {
                 true => Some(format!("--{flag}={value}")),
                 false => (value == "true").then(|| format!("--{flag}")),
@@ -195,7 +195,24 @@ impl<'a> Call<'a> {
             && self.source(strong) == Some(Source::File(1));
         self.source(strong) > self.source(weak)
             && !is_members_folder
+            && !self.is_switched_off(strong)
             && (is_listed || is_wrong_queues() || conflicts(strong, weak) || conflicts(weak, strong))
+    }
+
+    /// Whether a flag that takes no value is set to `false`, which chooses no alternative.
+    fn is_switched_off(&self, arg: &Arg) -> bool {
+        let flag = arg.get_long().unwrap_or_default();
+        let value = match self.source(arg) {
+            Some(Source::Environment) => std::env::var(variable(flag)).ok(),
+            Some(Source::File(depth)) => self.value_in_file(depth, flag),
+            Some(Source::CommandLine) | None => None,
+        };
+        !arg.get_action().takes_values() && value.is_some_and(|value| value != "true")
+    }
+
+    /// Of a list, the first value.
+    fn value_in_file(&self, depth: usize, flag: &str) -> Option<String> {
+        words(self.tables[depth]?.get(flag)?).ok()?.into_iter().next()
     }
 
     fn has_url(&self) -> bool {

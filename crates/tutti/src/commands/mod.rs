@@ -307,6 +307,8 @@ mod tests {
             (ledger, "ledger --member 0 --credentials own --data-dir disk", &["members"]),
             ("all-queues = true", "credentials add-token one --role read --queue one", &[]),
             ("back = 3", "payments rewind --state state --to 1", &[]),
+            ("ceremony = 'c'\n[setup]\ninsecure-test-keys = true", "setup", &["insecure-test-keys"]),
+            ("ceremony = 'c'\n[setup]\ninsecure-test-keys = false", "setup", &["ceremony", "insecure-test-keys"]),
         ] {
             assert_eq!(flags_taken(file, line), taken, "{line}, with\n{file}");
         }
