@@ -98,7 +98,10 @@ pub(super) async fn add(call: Call, leader: Leading) -> Answer<Json<Fit>> {
     if !wanted.force && leader.queue(queue).is_err() {
         vet(node, &keys).await?;
     }
-    let keep_outcomes = earlier.and_then(|earlier| outcomes_kept_before(node, &earlier));
+    let keep_outcomes = match &earlier {
+        Some(earlier) => outcomes_kept_before(node, earlier).await?,
+        None => None,
+    };
     let settings = wanted.over(QueueSettings { keep_outcomes, ..QueueSettings::default() });
     let fit = leader.view(|scheduler, _| scheduler.fit(queue, &settings, &keys.record, &keys.proof_system.workload()));
     // A queue that is there already is no new load. The ledger says whether this request repeats the one that added it.
@@ -157,9 +160,15 @@ fn is_new_in(folder: &str, manifest: Digest, sets: &KeySets) -> Answer<bool> {
     Ok(false)
 }
 
-/// The name's own `keep_outcomes`, if the coordinators' flag would delete outcomes that it has kept.
-fn outcomes_kept_before(node: &Node, earlier: &QueueRecord) -> Option<u64> {
-    earlier.settings.keep_outcomes.filter(|&own| node.options.keep_outcomes.is_some_and(|default| default < own))
+/// The `keep_outcomes` that the name needs of its own, if the coordinators' flag would delete outcomes that it has kept.
+async fn outcomes_kept_before(node: &Node, earlier: &QueueRecord) -> Answer<Option<u64>> {
+    let mut kept = earlier.settings.keep_outcomes;
+    // The flag may have come, or been lowered, since the queue was removed. With an archive, pruning deletes nothing.
+    if earlier.is_removed && node.options.archive.is_none() {
+        let last = node.ledger.progress(&earlier.name).await?.last_accepted;
+        kept = kept.max(Some(last.saturating_sub(node.ledger.last_pruned(&earlier.name).await?)));
+    }
+    Ok(kept.filter(|&own| node.options.keep_outcomes.is_some_and(|default| default < own)))
 }
 
 /// A restore is given the last id of each queue in service. Any other may have been added after the backup, or added again.

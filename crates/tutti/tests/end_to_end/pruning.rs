@@ -154,3 +154,19 @@ async fn a_queue_that_is_added_again_keeps_as_many_outcomes_as_before() {
     assert_eq!(cluster.client.queues().await.unwrap()[0].keep_outcomes, Some(1000));
     cluster.proof(1).await;
 }
+
+#[tokio::test]
+async fn a_queue_that_is_added_again_loses_no_outcome_to_a_flag_that_came_while_it_was_removed() {
+    let mut cluster = Cluster::start(&format!("{TINY} --workers 1 {NO_ARCHIVE}")).await;
+    for seed in 1..=3 {
+        cluster.prove(seed).await;
+    }
+    succeeds(&mut cluster.tutti("queue remove default"));
+    cluster.end("coordinator-0", Signal::TERM).await;
+    cluster.restart("coordinator-0", &["--keep-outcomes=1".into()]);
+    for _ in 0..2 {
+        succeeds_once_answered(&mut cluster.tutti("queue add default --force"));
+    }
+    assert_eq!(cluster.client.queues().await.unwrap()[0].keep_outcomes, Some(3));
+    cluster.proof(1).await;
+}
