@@ -6,7 +6,8 @@ info:
   description: |
     Any coordinator may be asked anything. It answers from the ledger, forwards to the leader, or says 503; no answer
     is stale. Errors are RFC 9457 problem documents whose `detail` says what to do. A token that has used up its
-    share of a coordinator's connections or memory gets 503 there.
+    share of a coordinator's connections or memory gets 503 there. Under `/v1`, a parameter that a route does not
+    list gets 400.
 
     A fleet serves one or more queues, each with its own circuit, ids, chain and idempotency keys. The routes for batches,
     outcomes, keys and status directly under `/v1` are those of the queue `default`. Every queue has the same under
@@ -464,6 +465,7 @@ paths:
         - $ref: "#/components/parameters/Ticket"
       responses:
         "204": { description: The ledger has the change. }
+        "400": { $ref: "#/components/responses/Problem" }
         "401": { $ref: "#/components/responses/Problem" }
         "403": { $ref: "#/components/responses/Forbidden" }
         "404": { $ref: "#/components/responses/NoSuchQueue" }
@@ -607,6 +609,7 @@ paths:
           content:
             application/json:
               schema: { $ref: "#/components/schemas/Draining" }
+        "400": { $ref: "#/components/responses/Problem" }
         "401": { $ref: "#/components/responses/Problem" }
         "403": { $ref: "#/components/responses/Forbidden" }
         "404": { $ref: "#/components/responses/Problem" }

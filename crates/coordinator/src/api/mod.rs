@@ -12,6 +12,7 @@ mod key_change;
 mod keys;
 mod metrics;
 mod outcomes;
+mod parameters;
 mod queues;
 mod repeat;
 mod shares;
@@ -46,6 +47,7 @@ pub(crate) fn routes(node: Arc<Node>) -> Router {
         .route_layer(middleware::from_fn_with_state(node.clone(), forward::to_leader))
         .merge(routes_of_a_queue("/v1", &node))
         .merge(routes_of_a_queue("/v1/queues/{queue}", &node))
+        .route_layer(middleware::from_fn(parameters::check))
         .merge(dashboard::routes())
         .route("/metrics", get(metrics::metrics))
         .route("/healthz", get("ok\n"))

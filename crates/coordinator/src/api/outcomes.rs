@@ -123,7 +123,10 @@ where
 /// Server-sent events, each with its batch's id. The stream ends if the ledger cannot be read, or if the token has too
 /// much that is unread. The client resumes on any coordinator with `Last-Event-ID`.
 pub(super) async fn stream(call: Call) -> Answer<Response> {
-    let resumed = call.head.headers.get("last-event-id").and_then(|id| id.to_str().ok()?.parse().ok());
+    let resumed = call.head.headers.get("last-event-id").filter(|id| !id.is_empty());
+    let resumed = resumed.map(|id| id.to_str().unwrap_or_default().parse()).transpose();
+    let resumed =
+        resumed.map_err(|_| Problem::bad_request("Last-Event-ID is a batch's id, which is a whole number"))?;
     let after: BatchId = resumed.unwrap_or(call.query::<Page>()?.after);
     let Call { node, queue, .. } = &call;
     node.note_published(queue, call.read(node.ledger.progress(queue)).await?.last_published);

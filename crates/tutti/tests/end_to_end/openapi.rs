@@ -72,6 +72,39 @@ async fn every_operation_answers_as_it_is_described() {
     check(&description, &description["paths"]["/v1/queues/{queue}"]["delete"], remove.send().await.unwrap()).await;
 }
 
+#[tokio::test]
+async fn every_operation_takes_exactly_the_parameters_that_are_described() {
+    let cluster = Cluster::start(&format!("{TINY} --workers 1")).await;
+    let description = description();
+    let in_query = |operation: &Value| {
+        let resolve =
+            |it: &Value| it["$ref"].as_str().and_then(|to| description.pointer(&to[1..])).unwrap_or(it).clone();
+        let parameters = operation["parameters"].as_array().into_iter().flatten().map(resolve);
+        BTreeSet::from_iter(
+            parameters.filter(|it| it["in"] == "query").map(|it| it["name"].as_str().unwrap().to_owned()),
+        )
+    };
+    let paths = description["paths"].as_object().unwrap().iter().filter(|(path, _)| path.starts_with("/v1/"));
+    let operations =
+        paths.flat_map(|(path, all)| all.as_object().unwrap().iter().map(move |(method, it)| (path, method, it)));
+    let operations = Vec::from_iter(operations.filter(|(_, method, _)| *method != "parameters"));
+    let mut names = BTreeSet::from_iter(operations.iter().flat_map(|(_, _, operation)| in_query(operation)));
+    names.extend(["rewind_from", "at_least"].map(String::from));
+    for (template, method, operation) in operations {
+        let path = template.replace("{queue}", "nobody").replace("{id}", "1").replace("{name}", "nobody");
+        for name in &names {
+            let request = cluster.request("coordinator-0", &method.to_uppercase(), &format!("{path}?{name}=x"));
+            let response = request.send().await.unwrap();
+            let is_refused = response.status() == 400 && response.text().await.unwrap().contains("has no parameter");
+            assert_eq!(is_refused, !in_query(operation).contains(name), "{method} {path}?{name}");
+        }
+        assert!(operation["responses"].get("400").is_some(), "{method} {template}");
+    }
+    let resume = |id| cluster.request("coordinator-0", "GET", "/v1/outcomes/stream").header("last-event-id", id).send();
+    assert_eq!(resume("3x").await.unwrap().status(), 400);
+    assert_eq!(resume("").await.unwrap().status(), 200);
+}
+
 /// The status must be one that the operation lists, and a JSON body must be of the type given for it.
 async fn check(description: &Value, operation: &Value, response: reqwest::Response) {
     let resolve = |item: &Value| match item["$ref"].as_str() {
