@@ -67,6 +67,13 @@ pub(crate) struct KeySet {
     pub awaited_since: Option<Duration>,
 }
 
+impl KeySet {
+    /// How many slices a batch may have, as far as that is known.
+    pub fn sizes(&self) -> impl Iterator<Item = u32> {
+        self.costs.iter().flat_map(|costs| costs.workload.smaller_sizes.iter().copied()).chain([self.slices])
+    }
+}
+
 #[derive(Debug, Default)]
 pub(crate) struct KeySets {
     /// As the workers are told them: the current set of each queue with a deadline comes before the others.

@@ -33,6 +33,8 @@ pub enum Shortage {
     Connecting { alive: u32, needed: u32 },
     #[error("no live worker holds the keys of {slices} slices yet: they are being fetched")]
     Keys { slices: u32 },
+    #[error("no live worker holds the keys of {slices} slices, and they lack the room for them: start more workers")]
+    Room { slices: u32 },
     #[error("the backlog is full, with {batches} batches waiting for their proofs")]
     Backlog { batches: u32 },
 }

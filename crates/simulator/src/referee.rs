@@ -293,6 +293,13 @@ impl Referee {
         self.queues[queue].acknowledged.iter().map(|(&id, &batch)| (id, batch))
     }
 
+    /// The queue's oldest batch with no outcome, if that has been acknowledged.
+    pub fn first_waiting(&self, queue: usize) -> Option<&Statement> {
+        let batch = *self.queues[queue].acknowledged.get(&(self.last_published(queue) + 1))?;
+        let jobs = self.jobs.values().filter(|(statement, _)| statement.index == batch);
+        jobs.max_by_key(|(_, sealed_at)| sealed_at).map(|(statement, _)| statement)
+    }
+
     pub fn awaits_outcomes(&self) -> bool {
         self.queues.iter().any(|queue| queue.last_id > queue.published.len() as u64)
     }

@@ -8,6 +8,7 @@ mod absence;
 mod homes;
 mod newcomers;
 mod replication;
+mod room;
 mod surplus;
 #[cfg(test)]
 mod tests;
@@ -35,6 +36,8 @@ pub(crate) struct Placement {
     costs: Vec<f32>,
     /// How many slices each smaller size has, the smallest first. Each is spread evenly, as the whole is.
     pub smaller_sizes: Vec<u32>,
+    /// The keys from this slice on give way to earlier ones, even if they have no other copy.
+    expendable_from: Option<SliceId>,
     /// By slice: the holder that is given it when a batch starts.
     pub homes: Vec<Option<WorkerId>>,
     /// By slice: the home that it goes to once some worker has returned, or has fetched the key.

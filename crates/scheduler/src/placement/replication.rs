@@ -35,6 +35,7 @@ impl Placement {
     ) {
         self.promise_homes(workers);
         let mut replicator = Replicator::new(self, workers, config, now);
+        replicator.trim_to_limits(out);
         for copies in 1..=replicator.copies {
             for slice in 0..replicator.placement.slices() {
                 if replicator.is_short(slice, copies) && !replicator.add_copy(slice, copies == 1, out) && copies == 1 {
@@ -43,6 +44,7 @@ impl Placement {
             }
         }
         for (slice, holders) in distrusted {
+            std::mem::take(&mut replicator.without_room).into_iter().for_each(|id| replicator.enqueue(id));
             let has_only_those = replicator.staying_planned_holders(*slice).all(|holder| holders.contains(&holder));
             if has_only_those && !replicator.add_copy(*slice, true, out) {
                 replicator.fall_back_on_draining(*slice, holders);
@@ -71,6 +73,8 @@ struct Replicator<'a> {
     planned_holders: Vec<Vec<WorkerId>>,
     /// By zone: the workers that can fetch, the one with the fewest keys for each core first.
     emptiest: Vec<BinaryHeap<Reverse<(usize, u32, WorkerId)>>>,
+    /// The workers that have left `emptiest`, since they had no room for a vital key, and so have none for a later slice's.
+    without_room: Vec<WorkerId>,
 }
 
 impl<'a> Replicator<'a> {
@@ -93,6 +97,7 @@ impl<'a> Replicator<'a> {
             expected_back,
             planned_holders,
             emptiest,
+            without_room: Vec::new(),
         };
         for id in workers.ids() {
             let disk = &mut replicator.placement.disks[id.index()];
@@ -145,7 +150,7 @@ impl<'a> Replicator<'a> {
 
     /// Has one of a zone's emptiest workers fetch this key. If it `is_vital`, which means that a proof cannot go
     /// on without it, it goes to the front of that worker's list, and a worker at its limit gives up another key for
-    /// it. Returns whether a worker was found.
+    /// it. The search then goes on until it meets a worker that can. Returns whether a worker was found.
     fn add_copy_in(&mut self, zone: Zone, slice: SliceId, is_vital: bool, out: &mut Outbox) -> bool {
         let planned_holders = &self.planned_holders[slice as usize];
         let mut seen = Vec::new();
@@ -153,6 +158,10 @@ impl<'a> Replicator<'a> {
         while seen.len() < HOSTS_TRIED_MAX + planned_holders.len()
             && let Some(Reverse((.., id))) = self.emptiest[zone].pop()
         {
+            if is_vital && self.is_full(id) && self.key_to_give_up(id, slice).is_none() {
+                self.without_room.push(id);
+                continue;
+            }
             seen.push(id);
             if planned_holders.contains(&id) || (self.is_full(id) && !is_vital) {
                 continue;
@@ -163,8 +172,11 @@ impl<'a> Replicator<'a> {
             }
             chosen = chosen.or(Some(id));
         }
-        let chosen = chosen.filter(|&id| !self.is_full(id) || self.make_room(id, out));
         if let Some(id) = chosen {
+            if self.is_full(id) {
+                let other = self.key_to_give_up(id, slice).expect("a full worker is chosen only if it can make room");
+                self.give_up(id, other, out);
+            }
             self.planned_holders[slice as usize].push(id);
             let disk = &mut self.placement.disks[id.index()];
             if is_vital { disk.fetch_first(slice) } else { disk.to_fetch.push(slice) }
@@ -191,17 +203,45 @@ impl<'a> Replicator<'a> {
         }
     }
 
-    /// Gives up the worker's key that has the most other copies, unless each is the last one.
-    fn make_room(&mut self, id: WorkerId, out: &mut Outbox) -> bool {
-        let spare_copies = |slice: SliceId| self.staying_planned_holders(slice).count() - 1;
-        let held = self.placement.held_by(id).iter().copied();
-        let Some(slice) = held.filter(|&slice| spare_copies(slice) > 0).max_by_key(|&slice| spare_copies(slice)) else {
-            return false;
-        };
-        self.placement.remove_key(id, slice);
+    /// The key that a full worker would give up for the `vital` one: a spare copy, or else one that is expendable.
+    fn key_to_give_up(&self, id: WorkerId, vital: SliceId) -> Option<SliceId> {
+        let disk = &self.placement.disks[id.index()];
+        self.most_copied(&disk.held).or_else(|| self.most_copied(&disk.to_fetch)).or_else(|| {
+            let expendable_from = self.placement.expendable_from.filter(|&first| vital < first)?;
+            disk.held.iter().chain(&disk.to_fetch).copied().max().filter(|&last| last >= expendable_from)
+        })
+    }
+
+    /// The one of a worker's keys that has the most other copies, unless each is the last one.
+    fn most_copied<'s>(&self, slices: impl IntoIterator<Item = &'s SliceId>) -> Option<SliceId> {
+        let with_copies = slices.into_iter().map(|&slice| (self.staying_planned_holders(slice).count(), slice));
+        with_copies.max().filter(|&(copies, _)| copies > 1).map(|(_, slice)| slice)
+    }
+
+    /// Has a worker delete a key, or not fetch it after all.
+    fn give_up(&mut self, id: WorkerId, slice: SliceId, out: &mut Outbox) {
+        if self.placement.remove_key(id, slice) {
+            out.send(&self.workers[id], Order::DropKey(KeyId { srs: self.placement.srs, slice }));
+        }
+        let disk = &mut self.placement.disks[id.index()];
+        disk.to_fetch.retain(|&other| other != slice);
+        disk.urgent.remove(&slice);
         self.planned_holders[slice as usize].retain(|&holder| holder != id);
-        out.send(&self.workers[id], Order::DropKey(KeyId { srs: self.placement.srs, slice }));
-        true
+    }
+
+    /// A key that was given up during its download still comes, and takes its worker past the limit.
+    fn trim_to_limits(&mut self, out: &mut Outbox) {
+        for id in self.workers.ids() {
+            let disk = &self.placement.disks[id.index()];
+            let is_past_limit = disk.len() > self.placement.keys_max(id, self.workers, self.config);
+            let away_from_home = disk.held.iter().filter(|&&slice| self.placement.homes[slice as usize] != Some(id));
+            if is_past_limit
+                && self.is_staying(id)
+                && let Some(slice) = self.most_copied(away_from_home)
+            {
+                self.give_up(id, slice, out);
+            }
+        }
     }
 
     /// Gives each worker more keys, until it holds its part of all the copies.
@@ -265,8 +305,7 @@ impl<'a> Replicator<'a> {
     }
 
     fn is_full(&self, id: WorkerId) -> bool {
-        let keys_per_core_max = self.config.keys_per_core_max(self.placement.slices());
-        self.placement.disks[id.index()].len() >= keys_per_core_max * self.workers[id].cores as usize
+        self.placement.disks[id.index()].len() >= self.placement.keys_max(id, self.workers, self.config)
     }
 
     fn is_expected(&self, id: WorkerId) -> bool {

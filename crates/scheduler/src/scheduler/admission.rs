@@ -94,6 +94,8 @@ impl Scheduler {
             (Shortage::Connecting { alive, needed }, Duration::ZERO)
         } else if alive < needed {
             (Shortage::Workers { alive, needed }, self.wait_for_workers(queue))
+        } else if slices > 0 && !self.has_room_for_keys(set, size) {
+            (Shortage::Room { slices }, HINT_MAX)
         } else if slices > 0 {
             (Shortage::Keys { slices }, self.workers.task_time(self.key_sets[set].keys.srs))
         } else if batches >= queue.settings.backlog_max {
@@ -102,6 +104,10 @@ impl Scheduler {
             return Ok(());
         };
         Err(Refused { why, retry_after: Duration::from_secs(wait.as_secs_f64().ceil().max(1.0) as u64) })
+    }
+
+    fn has_room_for_keys(&self, set: KeySetId, size: u32) -> bool {
+        self.key_sets.placement_of(set).has_room_for(self.key_sets[set].slices.min(size), &self.workers, &self.config)
     }
 
     /// Whether a batch would be admitted only by counting on workers that may have died unnoticed, since probes grow rare

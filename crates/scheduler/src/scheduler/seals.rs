@@ -133,7 +133,7 @@ impl Scheduler {
         let are_workers_coming = match refused.why {
             Shortage::Connecting { .. } => true,
             // Only a moment after it joins does a worker answer its first probe, and say which keys it holds.
-            Shortage::Workers { .. } | Shortage::Keys { .. } => wait == Wait::Connecting,
+            Shortage::Workers { .. } | Shortage::Keys { .. } | Shortage::Room { .. } => wait == Wait::Connecting,
             Shortage::Backlog { .. } => false,
         };
         if are_workers_coming && may_wait_for(Wait::Connecting) {

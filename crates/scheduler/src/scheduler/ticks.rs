@@ -167,6 +167,11 @@ impl Scheduler {
             Vec::from_iter(self.key_sets.placements.values().map(|placement| self.distrusted_holders(placement)));
         for (placement, distrusted) in self.key_sets.placements.values_mut().zip(distrusted) {
             if self.startup == Startup::Complete {
+                let srs = placement.srs;
+                let sizes = self.key_sets.list.iter().filter(|set| set.keys.srs == srs).flat_map(|set| set.sizes());
+                let sealed = self.queues.iter().flat_map(Queue::proving_sealed).filter(|batch| batch.srs == srs);
+                let sealed = sealed.map(|batch| batch.slices.len() as u32);
+                placement.choose_expendable_keys(sizes, sealed, &self.workers, &self.config);
                 placement.replicate_keys(&self.workers, &distrusted, &self.config, self.now, &mut self.out);
             }
             placement.choose_homes(&self.workers, may_even_out, &self.config.tuning);

@@ -30,6 +30,10 @@ pub(super) struct Client {
     pub is_finished: bool,
     /// When the last fault will have ended, or the last outcome came if that is later.
     pub calm_at: Duration,
+    /// When the last fault will have ended, leaving out the absences of workers.
+    pub disturbed_until: Duration,
+    /// When no saved batch was last seen to stand still without a reason.
+    pub moved_at: Duration,
     /// When the latest quarantine began.
     pub quarantined_at: Duration,
     /// When a leader last gave out the id of a batch that the client did not know yet.
@@ -45,6 +49,8 @@ impl Client {
             has_begun: false,
             is_finished: false,
             calm_at: Duration::ZERO,
+            disturbed_until: Duration::ZERO,
+            moved_at: Duration::ZERO,
             quarantined_at: Duration::ZERO,
             answered_at: Duration::ZERO,
             attempts: vec![0; batches],
@@ -114,6 +120,7 @@ impl World<'_> {
         self.referee.require(!was_written_by_deposed, "P3", || "a deposed leader acknowledged or published".into());
 
         self.check_leftovers();
+        self.check_progress();
         self.add_missing_queues();
         let is_over = self.referee.has_every_outcome() && !self.client.is_told.contains(&false);
         let is_archive_whole = self.tend_archive(is_over);

@@ -156,11 +156,13 @@ impl World<'_> {
     /// Notes how long a fault lasts, and returns its end.
     pub(super) fn last(&mut self, length: Duration) -> Duration {
         raise(&mut self.client.calm_at, self.now + length);
+        raise(&mut self.client.disturbed_until, self.now + length);
         self.now + length
     }
 
     pub(super) fn note_absence(&mut self, index: u32, length: Duration) -> Duration {
-        let end = self.last(length);
+        let end = self.now + length;
+        raise(&mut self.client.calm_at, end);
         let (since, until) = &mut self.workers[index as usize].absence;
         if *until <= self.now {
             *since = self.now;

@@ -14,6 +14,7 @@ mod keys;
 mod links;
 mod opening;
 mod operator;
+mod progress;
 mod reader;
 mod upload;
 mod worker;
