@@ -19,7 +19,7 @@ The options that lost were judged by reasoning, and not built.
 | Which proofs are settled? | Those found by walking back from the queue's last proof. | The first that starts from the contract's state. After a rewind that is the abandoned one, and the contract could never follow the rollup again. |
 | Who opens the blobs? | The settler, with c-kzg, from `STATE.blobs/POINT.blobs`. That costs seconds of CPU at its first blob, to load the setup. | Reading the packer's openings. They are written after the seal, so a crash loses them, and mostly under a name that the next batch replaces. Using our own faster KZG, which would bring the kernels into this build. |
 | How does the contract say "not the next state"? | A new function, `settleFrom`, that is told the start. The settler asks once whether a contract has it. | Changing `settle`, which breaks every caller. Renaming the verifier's `InvalidProof`, which would call a bad proof a wrong order. |
-| What is the last bid? | Once either ceiling passes half its cap, both go to their caps. | Clamping each fee. A node replaces a blob transaction only if every fee doubles, so a bid of 60 under a cap of 100 would be stuck at a price of 80. |
+| What is the last bid? | Once either ceiling passes half its limit, both go to their limits. A limit is half of a cap, which leaves room for [a withdrawal](withdrawals.md). | Clamping each fee. A node replaces a blob transaction only if every fee doubles, so a bid of 60 under a limit of 100 would be stuck at a price of 80. |
 | How is a refusal understood? | By asking the pool for the transaction, and for the next free nonce. | Matching each node's words for "already known" and "underpriced". |
 
 ## What went wrong

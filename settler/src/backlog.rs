@@ -4,13 +4,13 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Bound::{Excluded, Unbounded};
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use tracing::info;
 use tutti_client::{Batch, Client, Error, Follower, State};
 
 use crate::abi::Checkpoint;
 use crate::proof::Proof;
-use crate::route;
+use crate::route::Route;
 
 /// Four weeks of a batch in every slot, and about 500 MB. Later proofs are read as these are confirmed.
 const PROOFS_MAX: usize = 200_000;
@@ -18,56 +18,80 @@ const PROOFS_MAX: usize = 200_000;
 pub struct Backlog {
     client: Client,
     follower: Follower,
+    /// The follower's place.
+    read_to: u64,
     /// The last confirmed batch.
     after: u64,
     /// Each with the time when it was read.
     proofs: BTreeMap<u64, (Proof, Instant)>,
     lost: BTreeSet<u64>,
+    /// What the operator has given for batches that are lost.
+    receipts: Vec<Proof>,
     /// Whether the last page that was read was the queue's end. If not, the next may have a rewind.
     is_whole: bool,
 }
 
 impl Backlog {
-    pub fn new(client: Client, after: u64) -> Backlog {
-        let follower = client.follow(after);
-        Backlog { client, follower, after, proofs: BTreeMap::new(), lost: BTreeSet::new(), is_whole: false }
+    pub fn new(client: Client, receipts: Vec<Proof>) -> Backlog {
+        let (follower, proofs, lost) = (client.follow(0), BTreeMap::new(), BTreeSet::new());
+        Backlog { client, follower, read_to: 0, after: 0, proofs, lost, receipts, is_whole: false }
     }
 
-    /// Forgets the batches up to this one. If a reorg has undone some that were forgotten, they will be read again.
+    /// Forgets the batches up to this one, and reads none of them. If a reorg has undone some that were forgotten, they
+    /// will be read again.
     pub fn start_after(&mut self, confirmed: u64) {
-        if confirmed < self.after {
-            *self = Backlog::new(self.client.clone(), confirmed);
-        }
+        let is_read = (self.after..=self.read_to).contains(&confirmed);
         self.after = confirmed;
         self.proofs.retain(|&id, _| id > confirmed);
         self.lost.retain(|&id| id > confirmed);
+        if !is_read {
+            self.read_again();
+        }
     }
 
-    /// Reads the outcomes that are new.
-    pub async fn read(&mut self) -> Result<()> {
+    /// Reads the outcomes that are new. The contract has settled the batch `settled`, so the queue must have that id.
+    pub async fn read(&mut self, settled: u64) -> Result<()> {
+        let is_behind = || {
+            format!(
+                "the queue lacks an outcome that it should have, and the contract takes only ids above {settled}. Check --url \
+                 and --queue, and whether the ledger has lost ids"
+            )
+        };
         while self.proofs.len() < PROOFS_MAX {
             let kept = match self.follower.next_page().await {
                 Ok(page) if page.is_empty() => break,
                 Ok(page) => page.into_iter().try_for_each(|batch| self.keep(batch)),
-                Err(error @ Error::WentBack { .. }) => Err(error.into()),
+                Err(error @ Error::WentBack { .. }) => Err(error).with_context(is_behind),
                 // A new contract's last id is 0, however late the state that it starts from.
                 Err(error @ Error::Rejected { status: 410, .. }) => {
-                    self.follower = self.client.follow(self.client.status().await?.last_pruned);
+                    self.follow(self.client.status().await?.last_pruned);
                     return Err(error.into());
                 }
                 Err(error) => return Err(error.into()),
             };
             self.is_whole = false;
             if kept.is_err() {
-                *self = Backlog::new(self.client.clone(), self.after);
+                self.read_again();
                 return kept;
             }
         }
         self.is_whole = true;
+        ensure!(self.read_to >= settled, is_behind());
         Ok(())
     }
 
+    fn read_again(&mut self) {
+        self.proofs.clear();
+        self.lost.clear();
+        self.follow(self.after);
+    }
+
+    fn follow(&mut self, after: u64) {
+        (self.follower, self.read_to, self.is_whole) = (self.client.follow(after), after, false);
+    }
+
     fn keep(&mut self, Batch { batch_id, state, key, lost, .. }: Batch) -> Result<()> {
+        self.read_to = batch_id;
         match state {
             _ if batch_id <= self.after => {}
             State::Published { public_inputs, proof } => {
@@ -75,20 +99,21 @@ impl Backlog {
                 let proof = proof.with_context(|| format!("cannot use batch {batch_id}"))?;
                 self.proofs.insert(batch_id, (proof, Instant::now()));
             }
-            _ if lost => _ = self.lost.insert(batch_id),
+            _ if lost => match self.receipts.iter().find(|receipt| receipt.batch_id == batch_id) {
+                Some(receipt) => _ = self.proofs.insert(batch_id, (receipt.clone(), Instant::now())),
+                None => _ = self.lost.insert(batch_id),
+            },
             _ => info!(batch = batch_id, "passing over a batch that failed"),
         }
         Ok(())
     }
 
-    /// The proofs to settle, in order, on a contract with this last batch and this state.
-    pub fn route(&self, last_batch: u64, state: Checkpoint) -> Result<Vec<&Proof>> {
-        if !self.is_whole {
-            return Ok(Vec::new());
-        }
+    /// The route for a contract with this last batch and this state. It is not known until the queue's end has been read.
+    pub fn route(&self, last_batch: u64, state: Checkpoint, hold_after: Option<u64>) -> Option<Route<'_>> {
         let later = (Excluded(last_batch), Unbounded);
         let proofs = Vec::from_iter(self.proofs.range(later).map(|(_, (proof, _))| proof));
-        route::choose(state, &proofs, self.lost.range(later).next().copied())
+        let lost = Vec::from_iter(self.lost.range(later).copied());
+        self.is_whole.then(|| Route::new(state, &proofs, &lost, hold_after.unwrap_or(u64::MAX)))
     }
 
     pub fn last_proven(&self) -> u64 {

@@ -2,7 +2,9 @@
 //!
 //! Only the blobs are sure to be on disk once a batch is sealed, so the packer's own openings are not used.
 
-use std::path::Path;
+use std::path::{Path, PathBuf};
+use std::sync::mpsc;
+use std::time::Duration;
 use std::{fs, thread};
 
 use alloy_eips::eip4844::{BLS_MODULUS, BYTES_PER_BLOB, Bytes48, kzg_to_versioned_hash};
@@ -10,13 +12,19 @@ use alloy_eips::eip7594::BlobTransactionSidecarEip7594 as Sidecar;
 use alloy_primitives::{B256, U256, keccak256};
 use alloy_sol_types::SolValue;
 use anyhow::{Context, Result, ensure};
-use c_kzg::{Blob, KzgSettings};
+use c_kzg::{Blob, CELLS_PER_EXT_BLOB, KzgSettings};
+use tokio::sync::Semaphore;
 
 use crate::proof::Proof;
 
 /// c-kzg passes blobs and their cells by value.
 const STACK_BYTES: usize = 16 << 20;
-const BLOBS_MAX: usize = 6;
+pub const BLOBS_MAX: usize = 6;
+/// Less than a block's time, since no transaction is withdrawn meanwhile.
+const READ_TIME_MAX: Duration = Duration::from_secs(5);
+/// A read that hangs cannot be stopped, and keeps its thread.
+const READS_MAX: usize = 16;
+static READS: Semaphore = Semaphore::const_new(READS_MAX);
 
 #[derive(Default)]
 pub struct Opened {
@@ -27,8 +35,25 @@ pub struct Opened {
 
 pub fn open(folder: &Path, proof: &Proof, point: B256) -> Result<Opened> {
     let path = folder.join(format!("{point}.blobs"));
-    let read = || open_all(&fs::read(&path)?, proof, point);
+    let read = || open_all(&read_in_time(path.clone())?, proof, point);
     read().with_context(|| format!("cannot use the blobs in {}", path.display()))
+}
+
+/// Blobs of zeros. Their commitments and their proofs are all the point at infinity.
+pub fn empty(count: usize) -> Sidecar {
+    let infinity = Bytes48::right_padding_from(&[0xc0]);
+    Sidecar::new(vec![Default::default(); count], vec![infinity; count], vec![infinity; count * CELLS_PER_EXT_BLOB])
+}
+
+fn read_in_time(path: PathBuf) -> Result<Vec<u8>> {
+    let permit =
+        READS.try_acquire().ok().context("its reads hang; if the folder has been mended, restart the settler")?;
+    let (sender, bytes) = mpsc::channel();
+    thread::Builder::new().spawn(move || {
+        let _too_late = sender.send(fs::read(path));
+        drop(permit);
+    })?;
+    Ok(bytes.recv_timeout(READ_TIME_MAX).ok().context("its read hangs; check the folder's disk or server")??)
 }
 
 fn open_all(bytes: &[u8], proof: &Proof, point: B256) -> Result<Opened> {

@@ -13,6 +13,7 @@ mod contract;
 mod fees;
 mod metrics;
 mod options;
+mod pool;
 mod proof;
 mod route;
 mod rpc;
@@ -21,6 +22,7 @@ mod settler;
 mod signer;
 mod step;
 mod verifiers;
+mod withdrawals;
 
 use std::process::ExitCode;
 

@@ -40,7 +40,7 @@ impl Figures {
             ("lag_batches", "gauge", "The proofs after the last confirmed batch.", self.lag_batches as u64),
             ("lag_seconds", "gauge", "How long this process has known the oldest such proof.", self.lag.as_secs()),
             ("fee_raises_total", "counter", "Bids that replaced a lower one.", self.raises),
-            ("at_fee_cap", "gauge", "1 if a transaction waits whose fees are at the caps.", self.is_at_cap.into()),
+            ("at_fee_cap", "gauge", "1 if a transaction waits at half of the caps.", self.is_at_cap.into()),
             ("failing", "gauge", "1 if the last turn failed. The log says why.", is_failing.into()),
         ];
         String::from_iter(series.map(|(name, kind, help, value)| {

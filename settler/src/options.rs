@@ -11,7 +11,10 @@ use anyhow::{Context, Result, bail};
 use clap::{ArgGroup, Parser, value_parser};
 use tutti_client::{Client, Url};
 
-/// How long the cluster may hold a turn up. The proofs that have been read are settled without it.
+use crate::fees::Caps;
+use crate::proof::Proof;
+
+/// How long the cluster may hold a turn up.
 const CLUSTER_PATIENCE: Duration = Duration::from_secs(10);
 
 /// Follows a Tutti queue, and settles each proof on Ethereum together with its blobs
@@ -33,6 +36,12 @@ pub struct Options {
     /// For keys with blobs, the packer's folder STATE.blobs
     #[arg(long, value_name = "FOLDER")]
     pub blobs: Option<PathBuf>,
+    /// The receipt of a batch whose outcome a restore of the ledger has lost
+    #[arg(long, value_name = "FILE")]
+    receipt: Vec<PathBuf>,
+    /// Settle no batch after this one, and withdraw any that waits. Use it while the rollup replaces those batches
+    #[arg(long, value_name = "ID")]
+    pub hold_after: Option<u64>,
 
     /// An Ethereum node's HTTP URL
     #[arg(long, env = "TUTTI_RPC", hide_env_values = true, value_name = "URL")]
@@ -60,11 +69,11 @@ pub struct Options {
     /// Raise a transaction's fees once it has waited for this many blocks
     #[arg(long, default_value_t = 5, value_name = "BLOCKS", value_parser = value_parser!(u64).range(1..))]
     pub raise_after: u64,
-    /// The most to pay for a unit of gas, tip included
-    #[arg(long, default_value = "100", value_name = "GWEI", value_parser = wei)]
+    /// The most to pay for a unit of gas, tip included. A batch bids at most half, so that it can be withdrawn
+    #[arg(long, default_value = "200", value_name = "GWEI", value_parser = wei)]
     pub fee_max: u128,
-    /// The most to pay for a unit of blob gas
-    #[arg(long, default_value = "100", value_name = "GWEI", value_parser = wei)]
+    /// The most to pay for a unit of blob gas. A batch bids at most half, so that it can be withdrawn
+    #[arg(long, default_value = "200", value_name = "GWEI", value_parser = wei)]
     pub blob_fee_max: u128,
     /// Each transaction's gas limit. Gas that is not used is not paid for
     #[arg(long, default_value_t = 1_500_000, value_name = "GAS")]
@@ -87,6 +96,16 @@ pub struct Options {
 impl Options {
     pub fn poll_period(&self) -> Duration {
         Duration::from_millis(self.poll_ms.into())
+    }
+
+    pub fn caps(&self) -> Caps {
+        Caps { gas: self.fee_max, blob: self.blob_fee_max }
+    }
+
+    pub fn receipts(&self) -> Result<Vec<Proof>> {
+        let read =
+            |path: &PathBuf| Proof::read(path).with_context(|| format!("cannot use --receipt {}", path.display()));
+        self.receipt.iter().map(read).collect()
     }
 
     pub fn cluster(&self) -> Result<Client> {

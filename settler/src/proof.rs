@@ -1,9 +1,16 @@
 //! A published batch of the payments circuit, in the contract's terms.
 
+use std::fs;
+use std::path::Path;
+
 use alloy_primitives::{B256, Bytes, U256};
 use anyhow::{Context, Result, bail};
+use serde::Deserialize;
 
 use crate::abi::Checkpoint;
+
+/// As in contracts/BlobSettlement.sol.
+const PAYMENTS_PER_BLOB: u32 = 8192;
 
 #[derive(Clone, Debug, PartialEq)]
 pub struct Proof {
@@ -42,8 +49,26 @@ impl Proof {
         })
     }
 
+    /// Reads a receipt, or a published outcome, that a client has kept.
+    pub fn read(path: &Path) -> Result<Proof> {
+        #[derive(Deserialize)]
+        struct Kept {
+            batch_id: u64,
+            public_inputs: Vec<String>,
+            proof: String,
+            key: Option<String>,
+        }
+        let kept: Kept = serde_json::from_str(&fs::read_to_string(path)?).context("it is not a receipt's JSON")?;
+        let key = kept.key.context("it has no `key`; copy that field from an outcome with the same keys and size")?;
+        Proof::parse(kept.batch_id, &kept.public_inputs, &kept.proof, Some(&key))
+    }
+
     /// An empty batch has none, whatever its keys.
+    pub fn blob_count(&self) -> usize {
+        self.binding.map_or(0, |binding| binding.payments.div_ceil(PAYMENTS_PER_BLOB) as usize)
+    }
+
     pub fn has_blobs(&self) -> bool {
-        self.binding.is_some_and(|binding| binding.payments > 0)
+        self.blob_count() > 0
     }
 }

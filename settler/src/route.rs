@@ -3,31 +3,73 @@
 //! A queue's proofs form a tree, since a client may rewind. A proof on a branch that was left would settle too, and the
 //! contract could then never follow the rollup again. So the route is traced backwards from the last proof.
 
-use anyhow::{Result, bail};
+use std::collections::BTreeSet;
+
+use anyhow::{Error, Result, bail};
 
 use crate::abi::Checkpoint;
+use crate::blobs::BLOBS_MAX;
 use crate::proof::Proof;
 
-/// `proofs` are all those after the contract's last batch, in order. `lost` is the first batch after it that a restore of
-/// the ledger has lost.
-pub fn choose<'a>(state: Checkpoint, proofs: &[&'a Proof], lost: Option<u64>) -> Result<Vec<&'a Proof>> {
-    if let Some(route) = trace(state, proofs) {
-        return Ok(route);
+pub struct Route<'a> {
+    /// To settle, in order.
+    pub proofs: Vec<&'a Proof>,
+    /// The other batches after the contract's last that have a proof, or may have had one. None of them may be settled.
+    pub off: BTreeSet<u64>,
+    /// The most blobs that any of all those batches may have.
+    pub blobs_max: usize,
+    /// Why nothing can be settled.
+    pub obstacle: Option<Error>,
+}
+
+impl<'a> Route<'a> {
+    /// `proofs` are all those after the contract's last batch, in order. `lost` are the batches after it that a restore of
+    /// the ledger has lost, in order too. The route stops after the batch `last`.
+    pub fn new(state: Checkpoint, proofs: &[&'a Proof], lost: &[u64], last: u64) -> Route<'a> {
+        let (mut chosen, obstacle) = match choose(state, proofs, lost) {
+            Ok(chosen) => (chosen, None),
+            Err(obstacle) => (Vec::new(), Some(obstacle)),
+        };
+        chosen.retain(|proof| proof.batch_id <= last);
+        let blobs = |proof: &&Proof| match proof.binding {
+            Some(_) if !lost.is_empty() => BLOBS_MAX,
+            _ => proof.blob_count(),
+        };
+        let blobs_max = proofs.iter().map(blobs).max().unwrap_or(0);
+        let route = Route { proofs: chosen, off: BTreeSet::new(), blobs_max, obstacle };
+        let left_out = proofs.iter().filter(|proof| !route.has(proof.batch_id, proof.end));
+        Route { off: left_out.map(|proof| proof.batch_id).chain(lost.iter().copied()).collect(), ..route }
     }
-    let Some(lost) = lost else {
-        bail!(
-            "no proofs lead from the contract's state, with the root {:#066x}, to the queue's last proof. Check --queue and \
-             --contract. If the queue was rewound behind a settled batch, rewind it to the contract's state",
-            state.root
-        );
+
+    /// The end counts too, since a ledger that has gone back may give an id to another batch.
+    pub fn has(&self, batch_id: u64, end: Checkpoint) -> bool {
+        let place = self.proofs.binary_search_by_key(&batch_id, |proof| proof.batch_id);
+        place.is_ok_and(|place| self.proofs[place].end == end)
+    }
+}
+
+/// A lost batch may have rewound behind any proof before it. So those are settled only if a later proof builds on them.
+fn choose<'a>(state: Checkpoint, proofs: &[&'a Proof], lost: &[u64]) -> Result<Vec<&'a Proof>> {
+    let Some(route) = trace(state, proofs) else {
+        match lost.first() {
+            Some(lost) => bail!(
+                "a restore of the ledger has lost batch {lost}, and no proofs lead from the contract's state to the queue's \
+                 last proof. Give each lost receipt as --receipt, or rewind the queue to a proof that it still has"
+            ),
+            None => bail!(
+                "no proofs lead from the contract's state, with the root {:#066x}, to the queue's last proof. Check --queue \
+                 and --contract. If the queue was rewound behind a settled batch, rewind it to the contract's state",
+                state.root
+            ),
+        }
     };
-    match trace(state, &proofs[..proofs.partition_point(|proof| proof.batch_id < lost)]) {
-        Some(route) if !route.is_empty() => Ok(route),
-        _ => bail!(
-            "a restore of the ledger has lost batch {lost}, and the later proofs do not start from the contract's state. \
-             Settle its receipt by hand, or rewind the queue to the contract's state"
-        ),
+    if let Some(lost) = route.last().and_then(|last| lost.iter().find(|&&lost| lost > last.batch_id)) {
+        bail!(
+            "a restore of the ledger has lost batch {lost}, which may have rewound the queue. Wait for the queue's next proof, \
+             or give each lost receipt as --receipt"
+        );
     }
+    Ok(route)
 }
 
 fn trace<'a>(state: Checkpoint, proofs: &[&'a Proof]) -> Option<Vec<&'a Proof>> {
@@ -61,7 +103,7 @@ mod tests {
             key: Default::default(),
             bytes: Default::default(),
         }));
-        Ok(choose(state(0), &Vec::from_iter(&proofs), lost)?.iter().map(|proof| proof.batch_id).collect())
+        Ok(choose(state(0), &Vec::from_iter(&proofs), lost.as_slice())?.iter().map(|proof| proof.batch_id).collect())
     }
 
     #[test]
@@ -87,9 +129,15 @@ mod tests {
     }
 
     #[test]
+    fn nothing_is_settled_that_a_lost_batch_may_have_rewound_behind() {
+        for proofs in [&[(1, 0, 1), (3, 2, 3)][..], &[(1, 0, 1)]] {
+            assert!(route(proofs, Some(2)).unwrap_err().to_string().contains("lost batch 2"));
+        }
+    }
+
+    #[test]
     fn a_lost_batch_stops_the_route_only_if_it_is_needed() {
         assert_eq!(route(&[(1, 0, 1), (3, 1, 2)], Some(2)).unwrap(), [1, 3]);
-        assert_eq!(route(&[(1, 0, 1), (3, 2, 3)], Some(2)).unwrap(), [1]);
         assert!(route(&[(3, 2, 3)], Some(2)).unwrap_err().to_string().contains("lost batch 2"));
     }
 }

@@ -1,28 +1,35 @@
-//! One turn: read the chain, read the queue, and offer the steps that lead from the one to the other.
+//! One turn: read the chain, read the queue, withdraw what has left the route between them, and offer the next steps.
+
+use std::rc::Rc;
 
 use alloy_primitives::B256;
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, bail};
 use tracing::{info, warn};
 
 use crate::backlog::Backlog;
 use crate::contract::{Contract, Position};
 use crate::metrics::Figures;
 use crate::options::Options;
+use crate::pool::Pool;
+use crate::proof::Proof;
 use crate::sender::{Pooled, Sender};
 use crate::step::Step;
 use crate::verifiers::Verifiers;
+use crate::withdrawals::Withdrawals;
 
 pub struct Settler {
     contract: Contract,
     backlog: Backlog,
     verifiers: Verifiers,
     sender: Sender,
+    withdrawals: Withdrawals,
+    hold_after: Option<u64>,
     confirmations: u64,
     in_flight_max: usize,
     position: Position,
     /// The last batch that is deep enough, and the head at which that was read.
     confirmed: (u64, B256),
-    /// The head and the last proof of the last turn that went well. Until one changes, there is nothing to do.
+    /// The head and the last proof of the last turn that went well. Until one changes, there is nothing to offer.
     done_for: Option<(B256, u64)>,
 }
 
@@ -31,10 +38,13 @@ impl Settler {
         // First, since the cluster's client chooses the process's provider of TLS.
         let cluster = options.cluster()?;
         let contract = Contract::connect(&options.rpc, options.contract).await?;
+        let pool = Rc::new(Pool::new(contract.clone(), options)?);
         let mut settler = Settler {
-            backlog: Backlog::new(cluster, 0),
+            backlog: Backlog::new(cluster, options.receipts()?),
             verifiers: Verifiers::new(contract.clone(), &options.verifier),
-            sender: Sender::new(contract.clone(), options)?,
+            sender: Sender::new(pool.clone(), options),
+            withdrawals: Withdrawals::new(pool, options),
+            hold_after: options.hold_after,
             confirmations: options.confirmations,
             in_flight_max: options.in_flight_max.into(),
             position: contract.position(None).await?,
@@ -48,21 +58,25 @@ impl Settler {
         Ok(settler)
     }
 
-    /// The queue is read even if the node is down, so that the lag shows. What has been read is settled even if the
-    /// cluster is down.
+    /// The queue is read even if the node is down, so that the lag shows. While the cluster is down, withdrawals go on, but
+    /// no step is sent: the queue may have been rewound since it was read.
     pub async fn turn(&mut self) -> Result<()> {
         let done_for = self.done_for.take();
         let chain = self.read_chain().await;
-        let queue = self.backlog.read().await.context("cannot read the queue");
+        let at = self.position;
+        let queue = self.backlog.read(at.last_batch).await.context("cannot read the queue");
         chain?;
-        let seen = Some((self.position.block_hash, self.backlog.last_proven()));
+        let Some(route) = self.backlog.route(at.last_batch, at.state, self.hold_after) else { return queue };
+        self.withdrawals.tend(&route, &mut self.sender.offers, &at).await?;
+        queue?;
+        route.obstacle.map_or(Ok(()), Err)?;
+        let seen = Some((at.block_hash, self.backlog.last_proven()));
         if seen != done_for {
             let mut steps = Vec::new();
-            let planned = self.plan(&mut steps).await;
+            let planned = plan(&route.proofs, &mut self.verifiers, &at, self.in_flight_max, &mut steps).await;
             self.offer(&steps).await?;
             planned?;
         }
-        queue?;
         self.done_for = seen;
         Ok(())
     }
@@ -90,32 +104,28 @@ impl Settler {
         Ok(())
     }
 
-    /// Adds the next steps. Those that were added before an error are good.
-    async fn plan(&mut self, steps: &mut Vec<Step>) -> Result<()> {
-        let at = &self.position;
-        let mut in_use = at.verifier;
-        for proof in self.backlog.route(at.last_batch, at.state)?.into_iter().take(self.in_flight_max) {
-            let verifier = self.verifiers.find(proof.key, in_use, at).await;
-            let verifier = verifier.with_context(|| format!("cannot settle batch {}", proof.batch_id))?;
-            if verifier.address != in_use {
-                in_use = verifier.address;
-                steps.push(Step::ChangeVerifier(in_use));
-            }
-            steps.push(Step::Settle { proof: Box::new(proof.clone()), is_routed: verifier.is_router });
-        }
-        Ok(())
-    }
-
     async fn offer(&mut self, steps: &[Step]) -> Result<()> {
         // A node's pool takes an account's transactions with blobs, or those without, but not both at once.
         let alike = steps.iter().take_while(|step| step.has_blobs() == steps[0].has_blobs());
         for (nonce, step) in (self.position.nonce..).zip(alike.take(self.in_flight_max)) {
-            let pooled =
-                self.sender.offer(step, nonce, &self.position).await.with_context(|| format!("cannot {step}"))?;
-            // The other transaction may do something else, and all that followed it would then revert.
-            if pooled == Pooled::Another {
+            // The steps after a withdrawal, or after a transaction that may do something else, would revert.
+            if self.withdrawals.has(nonce) {
                 break;
             }
+            match self.sender.offer(step, nonce, &self.position).await.with_context(|| format!("cannot {step}"))? {
+                Pooled::Ours => {}
+                Pooled::Another => break,
+                Pooled::Outdated => return self.withdraw_from(nonce).await,
+            }
+        }
+        Ok(())
+    }
+
+    /// Withdraws this settler's transactions from a nonce on, since the plan has changed there.
+    async fn withdraw_from(&mut self, first: u64) -> Result<()> {
+        while let Some((&nonce, offer)) = self.sender.offers.range(first..).next() {
+            self.withdrawals.withdraw(nonce, offer.step.blob_count(), &self.position).await?;
+            self.sender.offers.remove(&nonce);
         }
         Ok(())
     }
@@ -131,4 +141,40 @@ impl Settler {
             is_at_cap: self.sender.is_at_cap(),
         }
     }
+}
+
+/// Adds steps until there are `count`. Those that were added before an error are good.
+async fn plan(
+    route: &[&Proof],
+    verifiers: &mut Verifiers,
+    at: &Position,
+    count: usize,
+    steps: &mut Vec<Step>,
+) -> Result<()> {
+    let mut in_use = at.verifier;
+    let mut barred_key = None;
+    for (place, &proof) in route.iter().enumerate() {
+        let Proof { batch_id, key, .. } = *proof;
+        if steps.len() >= count {
+            break;
+        }
+        let found = if barred_key == Some(key) { Ok(None) } else { verifiers.find(key, in_use, at).await };
+        let Some(verifier) = found.with_context(|| format!("cannot settle batch {batch_id}"))? else {
+            // The later proofs do not need an empty batch.
+            if proof.start == proof.end && place + 1 < route.len() {
+                barred_key = Some(key);
+                continue;
+            }
+            bail!(
+                "cannot settle batch {batch_id}: found no allowed verifier for the key {key}. Deploy one, and have the governor \
+                 allow it. If one is allowed already, name it with --verifier"
+            );
+        };
+        if verifier.address != in_use {
+            in_use = verifier.address;
+            steps.push(Step::ChangeVerifier(in_use));
+        }
+        steps.push(Step::Settle { proof: Box::new(proof.clone()), is_routed: verifier.is_router });
+    }
+    Ok(())
 }

@@ -5,9 +5,11 @@ use std::path::Path;
 
 use alloy_eips::eip7594::BlobTransactionSidecarEip7594 as Sidecar;
 use alloy_primitives::{Address, Bytes};
-use alloy_sol_types::SolCall;
+use alloy_sol_types::{SolCall, SolInterface};
 use anyhow::{Context, Result};
 
+use crate::abi::Plain::PlainCalls;
+use crate::abi::WithBlobs::WithBlobsCalls;
 use crate::abi::{Base, Checkpoint, Plain, WithBlobs};
 use crate::blobs::{self, Opened};
 use crate::proof::Proof;
@@ -23,9 +25,23 @@ pub struct Payload {
     pub sidecar: Option<Sidecar>,
 }
 
+impl Payload {
+    /// A call that only reads, with this many empty blobs.
+    pub fn withdrawal(blobs: usize) -> Payload {
+        Payload { input: Base::operatorCall {}.abi_encode().into(), sidecar: (blobs > 0).then(|| blobs::empty(blobs)) }
+    }
+}
+
 impl Step {
+    pub fn blob_count(&self) -> usize {
+        match self {
+            Step::ChangeVerifier(_) => 0,
+            Step::Settle { proof, .. } => proof.blob_count(),
+        }
+    }
+
     pub fn has_blobs(&self) -> bool {
-        matches!(self, Step::Settle { proof, .. } if proof.has_blobs())
+        self.blob_count() > 0
     }
 
     /// With blobs, this reads a file and computes for a while.
@@ -61,6 +77,18 @@ fn settle_call(proof: &Proof, is_routed: bool, openings: Bytes, has_settle_from:
         }
         (Some(count), false) => WithBlobs::settleCall::new((id, root, hash, count, openings, bytes)).abi_encode(),
     }
+}
+
+/// The id and the end of the batch that a call would settle, if it would settle any.
+pub fn settled_by(input: &[u8]) -> Option<(u64, Checkpoint)> {
+    let (id, root, hash) = match (PlainCalls::abi_decode(input), WithBlobsCalls::abi_decode(input)) {
+        (Ok(PlainCalls::settle(call)), _) => (call.batchId, call.newRoot, call.newPaymentsHash),
+        (Ok(PlainCalls::settleFrom(call)), _) => (call.batchId, call.newRoot, call.newPaymentsHash),
+        (_, Ok(WithBlobsCalls::settle(call))) => (call.batchId, call.newRoot, call.newPaymentsHash),
+        (_, Ok(WithBlobsCalls::settleFrom(call))) => (call.batchId, call.newRoot, call.newPaymentsHash),
+        (Err(_), Err(_)) => return None,
+    };
+    Some((id, Checkpoint { root, paymentsHash: hash }))
 }
 
 impl fmt::Display for Step {

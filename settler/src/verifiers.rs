@@ -12,10 +12,13 @@ use crate::abi::{Base, keyDigestCall, verifierOfCall};
 use crate::contract::{Contract, Position};
 use crate::rpc::node_error;
 
-/// Providers limit the blocks whose events one request may ask for.
-const PAGE_BLOCKS: u64 = 10_000;
+/// Nodes limit the blocks whose events one request may ask for, each to its own number. So a page is halved after an error.
+const PAGE_BLOCKS_MAX: u64 = 10_000;
+const PAGE_BLOCKS_MIN: u64 = 50;
 /// Ten weeks of Ethereum.
-const PAGES_MAX: usize = 50;
+const SEARCH_BLOCKS_MAX: u64 = 500_000;
+/// So many blocks are searched again, since a reorg may have replaced them.
+const REORG_BLOCKS_MAX: u64 = 128;
 
 #[derive(Clone, Copy)]
 pub struct Verifier {
@@ -28,42 +31,51 @@ pub struct Verifiers {
     contract: Contract,
     /// Those that were named, have been in use, or were found in an event.
     known: BTreeSet<Address>,
+    /// Every verifier in the events before this block is known.
+    unsearched_from: u64,
 }
 
 impl Verifiers {
     pub fn new(contract: Contract, named: &[Address]) -> Verifiers {
-        Verifiers { contract, known: named.iter().copied().collect() }
+        Verifiers { contract, known: named.iter().copied().collect(), unsearched_from: 0 }
     }
 
     /// Prefers `in_use`, which needs no change.
-    pub async fn find(&mut self, key: B256, in_use: Address, at: &Position) -> Result<Verifier> {
+    pub async fn find(&mut self, key: B256, in_use: Address, at: &Position) -> Result<Option<Verifier>> {
         self.known.insert(in_use);
         for &address in [&in_use].into_iter().chain(self.known.iter().filter(|&&known| known != in_use)) {
             if let Some(verifier) = self.check(address, key, at).await? {
-                return Ok(verifier);
+                return Ok(Some(verifier));
             }
         }
-        let advice = || {
-            format!(
-                "found no allowed verifier for the key {key}. Deploy one, and have the governor allow it. If one is allowed \
-                 already, name it with --verifier"
-            )
-        };
-        let verifier = self.search_events(key, at).await.with_context(advice)?.with_context(advice)?;
-        self.known.insert(verifier.address);
-        Ok(verifier)
+        let found = self.search_events(key, at).await;
+        found.context("cannot search the contract's events for a verifier; name it with --verifier")
     }
 
-    async fn search_events(&self, key: B256, at: &Position) -> Result<Option<Verifier>> {
+    async fn search_events(&mut self, key: B256, at: &Position) -> Result<Option<Verifier>> {
         let allowed = Filter::new().address(self.contract.address).event_signature(Base::Allowed::SIGNATURE_HASH);
-        for last in (0..=at.block_number).rev().step_by(PAGE_BLOCKS as usize).take(PAGES_MAX) {
-            let page = allowed.clone().from_block(last.saturating_sub(PAGE_BLOCKS - 1)).to_block(last);
-            for log in self.contract.node.get_logs(&page).await.map_err(node_error)?.iter().rev() {
-                if let Some(verifier) = self.check(Base::Allowed::decode_log(&log.inner)?.verifier, key, at).await? {
+        let first = at.block_number.saturating_sub(SEARCH_BLOCKS_MAX - 1).max(self.unsearched_from);
+        let (mut end, mut page_blocks) = (at.block_number + 1, PAGE_BLOCKS_MAX);
+        while end > first {
+            let start = end.saturating_sub(page_blocks).max(first);
+            let logs = match self.contract.node.get_logs(&allowed.clone().from_block(start).to_block(end - 1)).await {
+                Ok(logs) => logs,
+                Err(_) if (end - start) / 2 >= PAGE_BLOCKS_MIN => {
+                    page_blocks = (end - start) / 2;
+                    continue;
+                }
+                Err(error) => return Err(node_error(error)),
+            };
+            for log in logs.iter().rev() {
+                let address = Base::Allowed::decode_log(&log.inner)?.verifier;
+                self.known.insert(address);
+                if let Some(verifier) = self.check(address, key, at).await? {
                     return Ok(Some(verifier));
                 }
             }
+            end = start;
         }
+        self.unsearched_from = at.block_number.saturating_sub(REORG_BLOCKS_MAX);
         Ok(None)
     }
 

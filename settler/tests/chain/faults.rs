@@ -48,7 +48,7 @@ pub async fn killed_at_every_step(rollup: &Rollup) {
 pub async fn two_at_once(rollup: &Rollup) {
     let chain = rollup.chain().await;
     let start = |cap| settler(&rollup.cluster, &chain, &chain.url, &format!("{WITH_KEY} --fee-max {cap}"));
-    let settlers = ["100", "1.5"].map(start);
+    let settlers = ["200", "3"].map(start);
     for settler in &settlers {
         eventually("the settler offers batch 1", async || {
             ["sent: settle batch 1", "has the nonce to settle batch 1"]
@@ -91,7 +91,7 @@ pub async fn stuck_and_dropped(rollup: &Rollup) {
     let chain = rollup.chain().await;
     let gateway = Gateway::start(&chain.url).await;
     gateway.record().is_crowded = true;
-    let flags = format!("{WITH_KEY} --in-flight-max 1 --raise-after 2 --fee-max 20 --blob-fee-max 3");
+    let flags = format!("{WITH_KEY} --in-flight-max 1 --raise-after 2 --fee-max 40 --blob-fee-max 6");
     let settler = settler(&rollup.cluster, &chain, &gateway.url, &flags);
     let fees = |sent: &TxEnvelope| {
         [sent.max_priority_fee_per_gas().unwrap(), sent.max_fee_per_gas(), sent.max_fee_per_blob_gas().unwrap()]
@@ -101,7 +101,7 @@ pub async fn stuck_and_dropped(rollup: &Rollup) {
         fees(&gateway.record().sent[number])
     };
     let (mut last, mut raises) = (bid(0).await, 0);
-    while last[1..] != [20 * GWEI, 3 * GWEI] {
+    while last[1..] != [20 * GWEI - 1, 3 * GWEI - 1] {
         chain.mine().await;
         chain.mine().await;
         raises += 1;
@@ -113,7 +113,7 @@ pub async fn stuck_and_dropped(rollup: &Rollup) {
     let settle_from = keccak256("settleFrom((uint256,uint256),uint64,uint256,uint256,uint32,bytes,bytes)");
     assert_eq!(gateway.record().sent[0].input()[..4], settle_from[..4]);
 
-    // At the caps the settler only looks whether the node still has the transaction, and sends the same if not.
+    // At half of the caps the settler only looks whether the node still has the transaction, and sends the same if not.
     for _ in 0..3 {
         gateway.record().methods.clear();
         chain.mine().await;
@@ -149,7 +149,12 @@ pub async fn troubles(rollup: &Rollup) {
         fs::copy(file.path(), copies.join(file.file_name())).unwrap();
     }
     settler.says("the remote signer did not sign: HTTP status 502").await;
+    signer.record().error_page = Some(StatusCode::SERVICE_UNAVAILABLE);
+    assert_eq!(settler.says("HTTP status 503").await, "");
+    signer.record().complains = true;
     signer.record().error_page = None;
+    settler.says("is over its quota").await;
+    signer.record().complains = false;
     settler.says("the signer signed another transaction").await;
     chain.fund(U256::ZERO).await;
     signer.record().tampers = false;
@@ -195,7 +200,7 @@ pub async fn wrong_settings(rollup: &Rollup) {
     drop(starved);
 
     let stingy = settler(&rollup.cluster, &chain, &chain.url, &format!("{WITH_KEY} --fee-max 0.001"));
-    stingy.says("--fee-max is 0.001 gwei, below the base fee").await;
+    stingy.says("--fee-max is 0.001 gwei, below twice the base fee").await;
     drop(stingy);
 
     let settler = settler(&rollup.cluster, &chain, &chain.url, WITH_KEY);

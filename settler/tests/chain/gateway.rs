@@ -4,17 +4,19 @@ use std::sync::{Arc, Mutex, MutexGuard};
 
 use alloy_consensus::{SignableTransaction, TxEnvelope};
 use alloy_eips::{Decodable2718, Encodable2718};
-use alloy_primitives::Bytes;
+use alloy_primitives::{Bytes, U64};
 use alloy_rpc_types_eth::TransactionRequest;
 use alloy_signer::SignerSync;
 use axum::extract::State;
 use axum::http::{HeaderMap, StatusCode};
+use axum::response::{IntoResponse, Response};
 use axum::routing::post;
 use axum::{Json, Router};
 use serde_json::{Value, json};
 use tokio::net::TcpListener;
 
 use crate::anvil::operator;
+use crate::busy_pool::BusyPool;
 use crate::support::http;
 
 /// It is both the path of the gateway's URL, as a provider's key would be, and the signer's token.
@@ -36,10 +38,16 @@ pub struct Record {
     pub methods: Vec<String>,
     /// The request of this number, and each later one, is carried out but never answered.
     pub silent_from: Option<usize>,
-    /// Answers with this status, and a page that repeats the URL.
+    /// Answers with this status, and a page that repeats the URL. A 503 has `Retry-After`.
     pub error_page: Option<StatusCode>,
     /// Keeps the last transaction that it was sent, and passes none on, as if others always bid more.
     pub is_crowded: bool,
+    /// Keeps each transaction, by a real node's rules, until it is released.
+    pub pool: Option<BusyPool>,
+    /// The most blocks whose events one request may ask for.
+    pub page_blocks_max: Option<u64>,
+    /// Answers with a JSON-RPC error that repeats the key.
+    pub complains: bool,
     /// The next question about a nonce gets this answer, as if from a later block than it names.
     pub later_nonce: Option<&'static str>,
     /// Signs with another nonce than it is given.
@@ -60,15 +68,24 @@ impl Gateway {
         self.record.lock().unwrap()
     }
 
+    fn as_real_node(&self, method: &str, params: &Value) -> Option<Result<Value, String>> {
+        let mut record = self.record();
+        let block = |name: &str| serde_json::from_value::<U64>(params[0][name].clone()).unwrap().to::<u64>();
+        let is_too_long = |blocks_max| block("toBlock") - block("fromBlock") >= blocks_max;
+        match method {
+            _ if record.complains => Some(Err(format!("the key {SECRET} is over its quota"))),
+            "eth_getLogs" if record.page_blocks_max.is_some_and(is_too_long) => Some(Err("too many blocks".into())),
+            _ => record.pool.as_mut()?.answer(method, params),
+        }
+    }
+
     fn as_crowded_pool(&self, method: &str, argument: &Value) -> Option<Value> {
         let record = self.record();
         match method {
             _ if !record.is_crowded => None,
             "eth_sendRawTransaction" => Some(json!(decode(argument).tx_hash())),
             "eth_getTransactionByHash" => {
-                let mut held = json!(record.sent.last().filter(|held| json!(held.tx_hash()) == *argument)?);
-                held["from"] = json!(operator().address());
-                Some(held)
+                record.sent.last().filter(|held| json!(held.tx_hash()) == *argument).map(show)
             }
             _ => None,
         }
@@ -84,16 +101,20 @@ impl Gateway {
     }
 }
 
-async fn answer(
-    State(gateway): State<Gateway>,
-    headers: HeaderMap,
-    Json(request): Json<Value>,
-) -> Result<Json<Value>, (StatusCode, String)> {
+async fn answer(State(gateway): State<Gateway>, headers: HeaderMap, Json(request): Json<Value>) -> Response {
     if let Some(status) = gateway.record().error_page {
-        return Err((status, format!("Cannot POST {}", gateway.url)));
+        let retry_after = (status == StatusCode::SERVICE_UNAVAILABLE).then_some([("retry-after", "1")]);
+        return (status, retry_after, format!("Cannot POST {}", gateway.url)).into_response();
     }
     let (method, argument) = (request["method"].as_str().unwrap(), request["params"][0].clone());
-    let mut answer = if let Some(result) = gateway.as_crowded_pool(method, &argument) {
+    let mut answer = if let Some(answer) = gateway.as_real_node(method, &request["params"]) {
+        match answer {
+            Ok(result) => json!({ "jsonrpc": "2.0", "id": request["id"], "result": result }),
+            Err(words) => {
+                json!({ "jsonrpc": "2.0", "id": request["id"], "error": { "code": -32000, "message": words } })
+            }
+        }
+    } else if let Some(result) = gateway.as_crowded_pool(method, &argument) {
         json!({ "jsonrpc": "2.0", "id": request["id"], "result": result })
     } else if method != "eth_signTransaction" {
         gateway.http.post(&gateway.node_url).json(&request).send().await.unwrap().json().await.unwrap()
@@ -101,7 +122,7 @@ async fn answer(
         let raw = gateway.sign(serde_json::from_value(argument.clone()).unwrap());
         json!({ "jsonrpc": "2.0", "id": request["id"], "result": raw })
     } else {
-        return Err((StatusCode::UNAUTHORIZED, String::new()));
+        return StatusCode::UNAUTHORIZED.into_response();
     };
     let is_silent = {
         let mut record = gateway.record();
@@ -117,11 +138,18 @@ async fn answer(
     if is_silent {
         std::future::pending::<()>().await;
     }
-    Ok(Json(answer))
+    Json(answer).into_response()
+}
+
+/// A waiting transaction, as a node shows it.
+pub fn show(transaction: &TxEnvelope) -> Value {
+    let mut shown = json!(transaction);
+    shown["from"] = json!(operator().address());
+    shown
 }
 
 /// A raw transaction, without its blobs.
-fn decode(raw: &Value) -> TxEnvelope {
+pub fn decode(raw: &Value) -> TxEnvelope {
     match TxEnvelope::decode_2718_exact(&raw.as_str().unwrap().parse::<Bytes>().unwrap()).unwrap() {
         TxEnvelope::Eip4844(signed) => signed.map(|whole| whole.tx().clone()).into(),
         other => other,

@@ -1,17 +1,23 @@
 //! The settler from outside, between a real cluster and a real Ethereum node. `cargo xtask settler-test` runs these.
 
+mod abandoned;
 mod anvil;
+mod busy_pool;
 mod cluster;
 mod faults;
 mod gateway;
 mod largest;
+mod nodes;
 mod rollup;
+mod stalls;
+mod stand_in;
 mod support;
 
 use std::thread::{self, Scope};
 
 use crate::anvil::{Anvil, compile};
 use crate::cluster::Cluster;
+use crate::nodes::NODES;
 use crate::rollup::*;
 use crate::support::*;
 
@@ -30,6 +36,21 @@ async fn each_batch_settles_once_whatever_happens() {
         start(scope, rollup, faults::troubles);
         start(scope, rollup, faults::wrong_settings);
         start(scope, rollup, largest::settles_after_pruned_outcomes);
+        for node in NODES {
+            start(scope, rollup, async move |rollup| abandoned::is_withdrawn(rollup, node).await);
+        }
+        start(scope, rollup, abandoned::cannot_be_withdrawn);
+        start(scope, rollup, abandoned::two_settlers_that_see_no_pool);
+        start(scope, rollup, abandoned::held_back);
+        start(scope, rollup, abandoned::cut_off_from_the_cluster);
+        start(scope, rollup, abandoned::behind_a_lost_batch);
+        start(scope, rollup, stalls::queue_behind_the_contract);
+        start(scope, rollup, stalls::old_outcomes_out_of_reach);
+        start(scope, rollup, stalls::too_little_ether_for_a_raise);
+        start(scope, rollup, stalls::doubled_caps);
+        start(scope, rollup, stalls::empty_batch_with_barred_keys);
+        start(scope, rollup, stalls::short_pages_of_events);
+        start(scope, rollup, stalls::hung_blobs);
     });
 }
 

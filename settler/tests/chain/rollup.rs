@@ -12,6 +12,7 @@ use tokio::process::Command;
 use crate::anvil::{Anvil, OPERATOR_KEY, compile};
 use crate::cluster::Cluster;
 use crate::gateway::SECRET;
+use crate::stand_in::TAKES_ANYTHING;
 use crate::support::*;
 
 const SHAPE: &str = "--curve bls12-381 --blobs --payments 3 --accounts-max 1000";
@@ -33,6 +34,7 @@ pub struct Rollup {
     next_verifier: Bytes,
     pub settlement: Bytes,
     pub first_settlement: Bytes,
+    pub stand_in: Bytes,
 }
 
 impl Rollup {
@@ -42,8 +44,9 @@ impl Rollup {
         cluster.run("export-verifier --force --out Sizes.sol --settlement Settlement.sol").await;
         cluster.run(&format!("setup --keys keys/v2 --insecure-test-keys {SHAPE} --sizes 1 --rows-log2 15")).await;
         cluster.run("export-verifier --keys keys/v2 --force --out Next.sol").await;
+        fs::write(cluster.dir().join("StandIn.sol"), TAKES_ANYTHING).unwrap();
         let code = async |file: &str, name| compile(&cluster.dir().join(file), name).await;
-        let ((first, last), small, large, router, next_verifier, settlement, first_settlement) = tokio::join!(
+        let ((first, last), small, large, router, next_verifier, settlement, first_settlement, stand_in) = tokio::join!(
             fill_queue(&cluster),
             code("Sizes.sol", "TuttiVerifier0"),
             code("Sizes.sol", "TuttiVerifier1"),
@@ -51,8 +54,19 @@ impl Rollup {
             code("Next.sol", "TuttiVerifier"),
             code("Settlement.sol", "BlobSettlement"),
             first_contract("BlobSettlement"),
+            code("StandIn.sol", "StandIn"),
         );
-        Rollup { cluster, first, last, sizes: [small, large], router, next_verifier, settlement, first_settlement }
+        Rollup {
+            cluster,
+            first,
+            last,
+            sizes: [small, large],
+            router,
+            next_verifier,
+            settlement,
+            first_settlement,
+            stand_in,
+        }
     }
 
     /// A new chain, on which every batch can be settled.

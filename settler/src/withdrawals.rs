@@ -1,0 +1,183 @@
+//! Stops each waiting transaction that could settle a batch which is not on the route.
+//!
+//! A signed transaction is void only once another has used its nonce. A *withdrawal* is such another: it calls the
+//! contract, and changes nothing. Unlike the route's next step, it can always be sent, and in the form that a pool demands
+//! of a replacement: with blobs only if the old transaction has them, and for nethermind with at least as many.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::rc::Rc;
+
+use alloy_consensus::Transaction;
+use alloy_primitives::B256;
+use anyhow::{Context, Result, bail};
+use tracing::warn;
+
+use crate::contract::Position;
+use crate::fees::Caps;
+use crate::options::Options;
+use crate::pool::{Pool, Submitted};
+use crate::route::Route;
+use crate::sender::Offer;
+use crate::step::{self, Payload, Step};
+
+/// A withdrawal uses about 21,300 on Ethereum. Other chains charge more.
+const GAS_LIMIT: u64 = 100_000;
+
+pub struct Withdrawals {
+    pool: Rc<Pool>,
+    caps: Caps,
+    raise_after_blocks: u64,
+    in_flight_max: u64,
+    /// By nonce, until a block has used it.
+    waiting: BTreeMap<u64, Withdrawal>,
+    doubt: Doubt,
+}
+
+#[derive(Clone, Copy)]
+struct Withdrawal {
+    hash: B256,
+    /// Its ceiling for a unit of gas.
+    fee: u128,
+    blobs: usize,
+    /// The head when it was sent, or first seen.
+    block_number: u64,
+}
+
+/// Which transactions may be older than the settler's knowledge of an abandoned batch. Only those are withdrawn unseen,
+/// or two settlers would withdraw each other's for ever.
+#[derive(Default)]
+struct Doubt {
+    below_nonce: u64,
+    /// What was off the route, and the operator's nonce, at the last look.
+    off_route: BTreeSet<u64>,
+    nonce: u64,
+}
+
+impl Withdrawals {
+    pub fn new(pool: Rc<Pool>, options: &Options) -> Withdrawals {
+        Withdrawals {
+            pool,
+            caps: options.caps(),
+            raise_after_blocks: options.raise_after,
+            in_flight_max: options.in_flight_max.into(),
+            waiting: BTreeMap::new(),
+            doubt: Doubt::default(),
+        }
+    }
+
+    pub fn has(&self, nonce: u64) -> bool {
+        self.waiting.contains_key(&nonce)
+    }
+
+    /// Withdraws what must not be settled, and keeps each withdrawal in the pool until a block takes it. `offers` are this
+    /// settler's own transactions. One failure does not keep the other nonces from their turn.
+    pub async fn tend(&mut self, route: &Route<'_>, offers: &mut BTreeMap<u64, Offer>, at: &Position) -> Result<()> {
+        self.waiting = self.waiting.split_off(&at.nonce);
+        self.update_doubt(route, at).await?;
+        if route.off.is_empty() && self.waiting.is_empty() && !offers.values().any(|offer| strays(offer, route)) {
+            return Ok(());
+        }
+        let next_free = self.pool.next_free_nonce().await?;
+        let end = offers.keys().chain(self.waiting.keys()).map(|nonce| nonce + 1).fold(next_free, u64::max);
+        let mut outcome = Ok(());
+        for nonce in at.nonce..end {
+            outcome = outcome.and(self.tend_nonce(nonce, nonce < next_free, route, offers, at).await);
+        }
+        outcome
+    }
+
+    /// The doubt begins anew when a batch leaves the route, and when a reorg puts transactions back in the pool.
+    async fn update_doubt(&mut self, route: &Route<'_>, at: &Position) -> Result<()> {
+        let doubt = &mut self.doubt;
+        if !route.off.is_subset(&doubt.off_route) || at.nonce < doubt.nonce {
+            // The node's count leaves out what waits behind a gap, or has not reached it yet.
+            let in_flight_end = at.nonce.max(doubt.nonce) + self.in_flight_max;
+            doubt.below_nonce = self.pool.next_free_nonce().await?.max(in_flight_end).max(doubt.below_nonce);
+        }
+        (doubt.off_route, doubt.nonce) = (route.off.clone(), at.nonce);
+        Ok(())
+    }
+
+    async fn tend_nonce(
+        &mut self,
+        nonce: u64,
+        is_taken: bool,
+        route: &Route<'_>,
+        offers: &mut BTreeMap<u64, Offer>,
+        at: &Position,
+    ) -> Result<()> {
+        let (shown, own) = (self.pool.shown_at(nonce).await, offers.get(&nonce));
+        let shown_blobs = shown.as_ref().and_then(|shown| shown.blob_versioned_hashes()).map_or(0, <[B256]>::len);
+        let is_own_astray = own.is_some_and(|own| strays(own, route));
+        let is_to_withdraw = match (shown, own) {
+            (Some(shown), _) if *shown.input() == Payload::withdrawal(0).input => {
+                let (hash, fee) = (*shown.inner.tx_hash(), shown.max_fee_per_gas());
+                if self.waiting.get(&nonce).is_none_or(|known| known.hash != hash) {
+                    self.waiting
+                        .insert(nonce, Withdrawal { hash, fee, blobs: shown_blobs, block_number: at.block_number });
+                }
+                true
+            }
+            (Some(shown), _) => {
+                self.waiting.remove(&nonce);
+                step::settled_by(shown.input()).is_some_and(|(batch_id, end)| !route.has(batch_id, end))
+            }
+            (None, _) if is_own_astray || self.has(nonce) => true,
+            (None, Some(own)) if self.pool.has(own.hash).await? => false,
+            (None, _) => is_taken && !route.off.is_empty() && nonce < self.doubt.below_nonce,
+        };
+        if is_to_withdraw {
+            let blobs = own.map_or(0, |own| own.step.blob_count()).max(shown_blobs).max(route.blobs_max);
+            self.withdraw(nonce, blobs, at)
+                .await
+                .context("an abandoned batch may be settled, which cannot be undone")?;
+        }
+        if is_to_withdraw || is_own_astray {
+            offers.remove(&nonce);
+        }
+        Ok(())
+    }
+
+    /// Puts a withdrawal in the place of a transaction that has at most `blobs_max` blobs, unless one is there and is not stuck.
+    pub async fn withdraw(&mut self, nonce: u64, blobs_max: usize, at: &Position) -> Result<()> {
+        let last = self.waiting.get(&nonce).copied();
+        let mut fee_to_beat = 0;
+        if let Some(last) = last
+            && self.pool.has(last.hash).await?
+        {
+            let is_stuck = at.block_number.saturating_sub(last.block_number) >= self.raise_after_blocks;
+            if !is_stuck || nonce > at.nonce || last.fee >= self.caps.gas {
+                return Ok(());
+            }
+            fee_to_beat = last.fee;
+        }
+        let blobs_max = last.map_or(blobs_max, |last| last.blobs.max(blobs_max));
+        let bids = self.caps.withdrawals(self.pool.prices(blobs_max > 0, at).await?);
+        let mut refusals = BTreeSet::new();
+        for bid in bids.into_iter().filter(|bid| bid.gas > fee_to_beat) {
+            refusals.clear();
+            for blobs in BTreeSet::from([0, blobs_max]) {
+                let Submitted { hash, refusal } =
+                    self.pool.submit(&Payload::withdrawal(blobs), GAS_LIMIT, nonce, bid).await?;
+                let Some(refusal) = refusal else {
+                    warn!(nonce, %hash, fee = bid.gas, blobs, "sent a withdrawal, in place of a transaction that waited");
+                    self.waiting.insert(nonce, Withdrawal { hash, fee: bid.gas, blobs, block_number: at.block_number });
+                    return Ok(());
+                };
+                refusals.insert(format!("{refusal:#}"));
+            }
+            if self.pool.first_unused_nonce().await? > nonce {
+                return Ok(());
+            }
+        }
+        bail!(
+            "cannot withdraw the transaction with the nonce {nonce}, even at the caps. Check the operator's ether, or restart \
+             with twice the --fee-max and the --blob-fee-max: {}",
+            Vec::from_iter(refusals).join("; ")
+        )
+    }
+}
+
+fn strays(offer: &Offer, route: &Route) -> bool {
+    matches!(&offer.step, Step::Settle { proof, .. } if !route.has(proof.batch_id, proof.end))
+}

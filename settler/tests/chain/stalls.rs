@@ -1,0 +1,121 @@
+//! What could stop a settler. It goes on if it can, and otherwise says that it is failing.
+
+use std::fs;
+
+use alloy_consensus::Transaction;
+use alloy_primitives::U256;
+use serde_json::json;
+use tokio::process::Command;
+
+use crate::nodes::Node;
+use crate::rollup::*;
+use crate::stand_in::{Stage, word};
+use crate::support::*;
+
+async fn with_two_batches_settled(rollup: &Rollup) -> Stage<'_> {
+    let stage = Stage::new(rollup).await;
+    stage.publish([0, 1], 0);
+    stage.publish([1, 2], 0);
+    let _settler = stage.settler("");
+    stage.chain.mine_until(2).await;
+    stage
+}
+
+/// The rollup goes on in a new cluster, whose ids start at 1 again.
+pub async fn queue_behind_the_contract(rollup: &Rollup) {
+    let stage = with_two_batches_settled(rollup).await;
+    stage.queue().outcomes.clear();
+    stage.publish([2, 3], 0);
+    for flags in ["--confirmations 1", "--confirmations 12"] {
+        let settler = stage.settler(flags);
+        settler.says("the contract takes only ids above 2").await;
+        reports(&settler, &[("failing", 1)]).await;
+    }
+}
+
+pub async fn old_outcomes_out_of_reach(rollup: &Rollup) {
+    let stage = with_two_batches_settled(rollup).await;
+    stage.queue().readable_from = 2;
+    let _settler = stage.settler("--confirmations 1");
+    stage.chain.mine_until(stage.publish([2, 3], 0)).await;
+}
+
+/// The waiting transaction is the first settler's own, and for the second it is another's.
+pub async fn too_little_ether_for_a_raise(rollup: &Rollup) {
+    let stage = Stage::new(rollup).await;
+    stage.publish([0, 1], 0);
+    let first = stage.settler("--raise-after 1");
+    first.says("sent: settle batch 1").await;
+    let sent = stage.gateway.record().sent[0].clone();
+    stage.chain.fund(U256::from(sent.max_fee_per_gas() * u128::from(sent.gas_limit()))).await;
+    stage.gateway.record().complains = true;
+    stage.chain.ask("evm_setBlockGasLimit", json!(["0x10000"])).await;
+    stage.chain.mine().await;
+    stage.chain.ask("evm_setBlockGasLimit", json!(["0x1000000"])).await;
+    stage.gateway.record().complains = false;
+    for settler in [first, stage.settler("--gas-limit 3000000")] {
+        settler.says("nsufficient funds").await;
+        stage.turn().await;
+        reports(&settler, &[("failing", 1), ("at_fee_cap", 0), ("fee_raises_total", 0)]).await;
+    }
+}
+
+/// The waiting bid's tip has been raised, and the next settler's first bid is at its limits, with a lower tip.
+pub async fn doubled_caps(rollup: &Rollup) {
+    let stage = Stage::new(rollup).await;
+    stage.crowd(Node::Geth);
+    stage.publish([0, 1], 0);
+    let is_outbid = async || {
+        let old = stage.holds(1).await;
+        eventually("the waiting bid is replaced", async || {
+            stage.chain.ask("anvil_setNextBlockBaseFeePerGas", json!([U256::from(19_000_000_000u64)])).await;
+            stage.chain.mine().await;
+            stage.turn().await;
+            stage.held() != old
+        })
+        .await;
+    };
+    let settler = stage.settler("--raise-after 1 --fee-max 20");
+    is_outbid().await;
+    reports(&settler, &[("at_fee_cap", 1)]).await;
+    drop(settler);
+    let _settler = stage.settler("--raise-after 1 --fee-max 40");
+    is_outbid().await;
+    stage.release().await;
+    assert_eq!(stage.chain.settled().await, [1]);
+}
+
+pub async fn empty_batch_with_barred_keys(rollup: &Rollup) {
+    let stage = Stage::new(rollup).await;
+    stage.publish([0, 0], 0);
+    stage.queue().outcomes[0]["key"] = json!(word(7));
+    let _settler = stage.settler("--in-flight-max 1");
+    stage.chain.mine_until(stage.publish([0, 1], 0)).await;
+}
+
+/// The next verifier was allowed several pages ago.
+pub async fn short_pages_of_events(rollup: &Rollup) {
+    let stage = Stage::new(rollup).await;
+    stage.chain.allow(stage.chain.deploy(&rollup.stand_in, &word(7)[..]).await).await;
+    stage.chain.ask("anvil_mine", json!(["0x100"])).await;
+    stage.gateway.record().page_blocks_max = Some(100);
+    stage.publish([0, 1], 0);
+    stage.queue().outcomes[0]["key"] = json!(word(7));
+    let _settler = stage.settler("");
+    stage.chain.mine_until(1).await;
+}
+
+/// A FIFO stands for a file whose server is down.
+pub async fn hung_blobs(rollup: &Rollup) {
+    let stage = Stage::new(rollup).await;
+    stage.publish([0, 1], 1);
+    let file = fs::read_dir(&stage.folder).unwrap().next().unwrap().unwrap().path();
+    let away = stage.folder.path().join("away");
+    fs::rename(&file, &away).unwrap();
+    succeeds(Command::new("mkfifo").arg(&file)).await;
+    let settler = stage.settler("");
+    settler.says("its read hangs").await;
+    reports(&settler, &[("failing", 1), ("lag_batches", 1)]).await;
+    fs::rename(away, file).unwrap();
+    stage.chain.mine_until(1).await;
+}
