@@ -11,12 +11,14 @@ use tracing::{info, warn};
 use tutti_client::{BatchWriter, Client, Error, Rewind, Submitted};
 use tutti_payments::{Blobs, Packer, Packing, PaymentField, State, read_payments};
 
+use crate::cluster::Cluster;
 use crate::folder::{Folder, OpenBlock};
 
 const POLL_PERIOD: Duration = Duration::from_millis(20);
 
 /// One block, and how its batch is to be submitted.
 pub struct Filling {
+    pub cluster: Cluster,
     pub client: Client,
     pub folder: Folder,
     pub packing: Packing,
@@ -46,6 +48,7 @@ impl Filling {
     /// Packs the block as it comes, and returns once the cluster has saved it.
     pub async fn submit<F: PaymentField>(self, mut state: State<F>) -> Result<Saved<F>> {
         let before = state.snapshot();
+        let was_sealed_before = self.folder.sealed().has(&self.cluster, self.batch_id)?;
         let streamed = match self.folder.wait_for_block(self.block).await? {
             Some(open) => self.pack_open(&mut state, open).await?,
             None => None,
@@ -54,7 +57,11 @@ impl Filling {
             Some(sent) => sent,
             None => self.pack_closed(&mut state).await?,
         };
-        let Submitted { batch_id, attempts, .. } = upload.await??;
+        let answer = upload.await?;
+        if !was_sealed_before && answer.as_ref().is_err_and(has_saved_nothing) {
+            self.folder.sealed().remove(&self.cluster, |id| id == self.batch_id)?;
+        }
+        let Submitted { batch_id, attempts, .. } = answer?;
         // Only now, so as not to hold the seal up. After a crash the block is packed again.
         state.save(&self.folder.state(), &before)?;
         if let Some(blobs) = &blobs {
@@ -111,6 +118,7 @@ impl Filling {
         } else {
             self.folder.delete_blobs(self.block)?;
         }
+        self.folder.sealed().add(&self.cluster, self.batch_id)?;
         writer.write(sealed.bytes);
         writer.seal();
         Ok(sealed.blobs)
@@ -121,4 +129,16 @@ impl Filling {
         let (writer, upload) = self.client.open_batch_as(self.batch_id, self.rewind.clone());
         (writer, AbortOnDropHandle::new(tokio::spawn(upload)))
     }
+}
+
+/// The id is then free for another client's batch, or has one.
+fn has_saved_nothing(error: &Error) -> bool {
+    matches!(
+        error,
+        Error::IdIsTaken { .. }
+            | Error::IdIsAhead { .. }
+            | Error::WentBack { .. }
+            | Error::ChainEndsElsewhere { .. }
+            | Error::Rejected { may_have_acted: false, .. }
+    )
 }

@@ -11,6 +11,8 @@ use serde::de::DeserializeOwned;
 use tracing::warn;
 use tutti_payments::{CheckpointWords, Payment, PaymentField, State, Target, parse_payments, rewind_file};
 
+use crate::sealed::SealedBatches;
+
 const BLOCK_POLL_PERIOD: Duration = Duration::from_millis(100);
 
 #[derive(Clone)]
@@ -81,6 +83,10 @@ impl Folder {
 
     pub fn progress(&self) -> PathBuf {
         self.0.join("progress.json")
+    }
+
+    pub fn sealed(&self) -> SealedBatches {
+        SealedBatches(self.0.join("sealed.json"))
     }
 
     /// Keeps other sequencers out until the file is dropped or the process dies.

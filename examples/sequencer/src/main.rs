@@ -2,21 +2,23 @@
 //!
 //! README.md says how to run it, and `sequencer.rs` how it survives crashes, failed batches and reorgs.
 
+mod cluster;
 mod filling;
 mod folder;
 mod made_up;
 mod receipt;
+mod sealed;
 mod sequencer;
 
 use std::path::PathBuf;
 use std::time::Duration;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Result, ensure};
 use clap::{Parser, Subcommand, ValueEnum};
 use tutti_client::api::parse_state;
-use tutti_client::{Client, Url};
 use tutti_payments::{Blobs, CheckpointWords, Cut, Packing, PaymentField};
 
+use crate::cluster::Cluster;
 use crate::folder::Folder;
 use crate::receipt::PinnedKeys;
 use crate::sequencer::Sequencer;
@@ -44,18 +46,8 @@ enum Curve {
 enum Command {
     /// Get each block proven, starting while it is still open
     Run {
-        /// The coordinators' URLs, separated by commas
-        #[arg(long, required = true, value_delimiter = ',')]
-        url: Vec<Url>,
-        /// This rollup's queue, on a fleet that serves several
-        #[arg(long, value_name = "NAME", default_value = "default")]
-        queue: String,
-        /// A file with a token that may submit
-        #[arg(long, value_name = "FILE")]
-        token_file: PathBuf,
-        /// The authority to trust for https URLs [default: the system's]
-        #[arg(long, value_name = "FILE")]
-        ca: Option<PathBuf>,
+        #[command(flatten)]
+        cluster: Cluster,
         /// A file of verifying keys to trust, one to a line. Give this twice while the cluster changes its keys
         #[arg(long, required = true, value_name = "FILE")]
         key: Vec<PathBuf>,
@@ -79,7 +71,7 @@ enum Command {
         #[arg(long, value_name = "BLOCK")]
         until: Option<u64>,
     },
-    /// Abandon the proofs of the blocks after this one, so that those blocks can be replaced
+    /// Abandon the blocks after this one, and cancel their batches, so that those blocks can be replaced
     Rewind {
         /// The last block to keep, or 0 for none
         block: u64,
@@ -129,19 +121,19 @@ async fn main() -> Result<()> {
 /// `F` is the scalar field of the cluster's curve.
 async fn execute<F: PaymentField>(folder: Folder, command: Command) -> Result<()> {
     match command {
-        Command::Run { url, queue, token_file, ca, key, blobs, payments_per_slice, cut, capacity, until } => {
+        Command::Run { cluster, key, blobs, payments_per_slice, cut, capacity, until } => {
             if blobs {
                 ensure!(F::NAME == ark_bls12_381::Fr::NAME, "--blobs needs --curve bls12-381");
                 Blobs::prepare();
             }
-            let token = std::fs::read_to_string(token_file).context("cannot read --token-file")?;
-            let ca_pem = ca.map(std::fs::read).transpose().context("cannot read --ca")?;
-            let client = Client::new(url, &token, ca_pem.as_deref())?;
             let packing = Packing { unchecked: false, per_slice: payments_per_slice, capacity, blobs, cut };
             let keys = PinnedKeys::read(&key)?;
-            Sequencer::<F>::open(folder)?.run(client, &queue, &keys, packing, until.unwrap_or(u64::MAX)).await
+            let cluster = cluster.with_absolute_paths()?;
+            Sequencer::<F>::open(folder)?.run(&cluster, &keys, packing, until.unwrap_or(u64::MAX)).await
         }
-        Command::Rewind { block, chain_end, queue } => Sequencer::<F>::open(folder)?.rewind(block, chain_end, &queue),
+        Command::Rewind { block, chain_end, queue } => {
+            Sequencer::<F>::open(folder)?.rewind(block, chain_end, &queue).await
+        }
         Command::MakeUp { blocks, payments, seed, fill_time } => {
             made_up::add_blocks::<F>(&folder, blocks, payments, seed, fill_time)
         }

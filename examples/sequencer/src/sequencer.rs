@@ -1,11 +1,12 @@
 //! From blocks to receipts.
 //!
-//! The sequencer packs a few blocks ahead of the last proof, so that the cluster always has work. It saves nothing
-//! about those batches. It saves only its [`Progress`], and recovers from everything by packing again from there:
+//! The sequencer packs a few blocks ahead of the last proof, so that the cluster always has work. It saves only those
+//! batches' ids, and its [`Progress`]. It recovers from everything by packing again from there:
 //!
 //! - **After a crash** it sends the same bytes under the same ids. The cluster confirms them, and proves nothing twice.
 //! - **After a failed batch or a reorg** it begins a new *attempt*, at the queue's next id. The first batch of an attempt
 //!   rewinds, and names the state at which this rollup has left the chain. So it can undo no other rollup's proof.
+//!   A reorg first cancels the old blocks' batches.
 //! - **The loss of a coordinator** is the client library's business, and nothing here notices it.
 //!
 //! It stops if the cluster lacks an id that it gave out, has lost an outcome, or has a chain that ends at another state.
@@ -21,6 +22,7 @@ use tutti_client::api::spell_state;
 use tutti_client::{Batch, Client, Error, Rewind, Status};
 use tutti_payments::{CheckpointWords, Packing, PaymentField, State, UndoLog};
 
+use crate::cluster::Cluster;
 use crate::filling::{Filling, Saved};
 use crate::folder::{Folder, read_json, write_json};
 use crate::receipt::{PinnedKeys, Receipt};
@@ -110,15 +112,9 @@ impl<F: PaymentField> Sequencer<F> {
     }
 
     /// Gets every block up to `last_block` proven. After an error, or a kill, open the folder and run again.
-    pub async fn run(
-        mut self,
-        client: Client,
-        queue: &str,
-        keys: &PinnedKeys,
-        packing: Packing,
-        last_block: u64,
-    ) -> Result<()> {
-        let client = &client.for_queue(queue);
+    pub async fn run(mut self, cluster: &Cluster, keys: &PinnedKeys, packing: Packing, last_block: u64) -> Result<()> {
+        let (client, queue) = (&cluster.client()?, &cluster.queue);
+        self.folder.sealed().cancel_in(cluster, &self.knowing_ids(client)).await?;
         let mut failures = 0;
         let mut filling = None;
         // To go back to, if this turns out to be another rollup's queue.
@@ -132,7 +128,8 @@ impl<F: PaymentField> Sequencer<F> {
             if may_submit && let Some(state) = self.state.take() {
                 let (batch_id, rewind) = self.next_batch(client).await?;
                 let (client, folder) = (self.knowing_ids(client), self.folder.clone());
-                let block = Filling { client, folder, packing, block: next_block, batch_id, rewind };
+                let block =
+                    Filling { cluster: cluster.clone(), client, folder, packing, block: next_block, batch_id, rewind };
                 filling = Some(Box::pin(block.submit(state)));
             }
             // One block fills at a time, since each needs the accounts after the last. Receipts are kept meanwhile.
@@ -155,7 +152,7 @@ impl<F: PaymentField> Sequencer<F> {
                         _ => return Err(error.context(format!("block {next_block}"))),
                     },
                 },
-                outcome = self.oldest_outcome(client), if !self.in_flight.is_empty() => match outcome {
+                outcome = self.oldest_outcome(cluster, client), if !self.in_flight.is_empty() => match outcome {
                     Ok(Batch { state: tutti_client::State::Failed { reason }, .. }) => reason,
                     Err(error) if matches!(error.downcast_ref(), Some(Error::OutcomeLost { .. })) => {
                         self.begin_attempt(self.progress.proven, self.progress.checkpoint, self.abandoned())?;
@@ -179,7 +176,7 @@ impl<F: PaymentField> Sequencer<F> {
 
     /// Abandons the blocks after `block`, proven or in flight, so that others can take their places. With `chain_end`, the
     /// next run on `queue` undoes a proof that ends at that state, whoever's it is.
-    pub fn rewind(&mut self, block: u64, chain_end: Option<CheckpointWords>, queue: &str) -> Result<()> {
+    pub async fn rewind(&mut self, block: u64, chain_end: Option<CheckpointWords>, queue: &str) -> Result<()> {
         let proven = self.progress.proven;
         ensure!(block <= proven, "only the blocks up to {proven} are proven; rewind to that, and keep those you want");
         let checkpoint = match block == proven {
@@ -189,6 +186,10 @@ impl<F: PaymentField> Sequencer<F> {
         let next = chain_end.map_or(self.abandoned(), |chain_end| Next::Undecided { chain_end, abandoned_id: None });
         if chain_end.is_some() {
             self.progress.taking_over = Some(queue.into());
+        }
+        self.folder.sealed().abandon_all()?;
+        if let Err(error) = self.folder.sealed().cancel_where_sent().await {
+            warn!("{error:#}. It may still be proven, and settled, until the next `run` cancels it");
         }
         self.begin_attempt(block, checkpoint, next)
     }
@@ -264,8 +265,13 @@ impl<F: PaymentField> Sequencer<F> {
         ))
     }
 
-    async fn oldest_outcome(&self, client: &Client) -> Result<Batch> {
-        match self.knowing_ids(client).outcome(self.in_flight[0].batch_id).await {
+    async fn oldest_outcome(&self, cluster: &Cluster, client: &Client) -> Result<Batch> {
+        let batch_id = self.in_flight[0].batch_id;
+        let outcome = self.knowing_ids(client).outcome(batch_id).await;
+        if matches!(outcome, Ok(_) | Err(Error::OutcomeLost { .. })) {
+            self.folder.sealed().remove(cluster, |id| id <= batch_id)?;
+        }
+        match outcome {
             Err(error @ Error::Rejected { status: 410, .. }) => Err(error).context(format!(
                 "an outcome was pruned before it was read; raise --keep-outcomes. To send its block again, run `rewind {}`",
                 self.progress.proven

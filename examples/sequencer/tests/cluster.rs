@@ -2,6 +2,8 @@
 //!
 //! Cargo gives a test only its own package's programs. So this one is `tutti` as well, when [`AS_TUTTI`] is set.
 
+mod reorgs;
+
 use std::fs;
 use std::io::{BufRead, BufReader};
 use std::os::unix::fs::symlink;
@@ -98,7 +100,17 @@ fn main() -> ExitCode {
         a_cluster_that_has_an_archive_loses_its_disks_unnoticed();
         Ok(())
     });
+    let rewound = Trial::test("a_rewind_cancels_the_blocks_in_flight", || {
+        reorgs::a_rewind_cancels_the_blocks_in_flight();
+        Ok(())
+    });
+    let rewound_alone = Trial::test("the_next_run_cancels_what_a_rewind_could_not", || {
+        reorgs::the_next_run_cancels_what_a_rewind_could_not();
+        Ok(())
+    });
     let trials = vec![
+        rewound,
+        rewound_alone,
         archived,
         older,
         test,

@@ -1,0 +1,106 @@
+//! The batches that this sequencer has sealed, and has seen no outcome of. A reorg must cancel them.
+//!
+//! Otherwise each would be proven, and be the queue's last proof until the new block had one. A settler would settle it,
+//! which cannot be undone. The list is kept since an id alone does not show whose batch it is.
+
+use std::path::PathBuf;
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use serde::{Deserialize, Serialize};
+use tracing::{info, warn};
+use tutti_client::{Client, Error};
+
+use crate::cluster::Cluster;
+use crate::folder::{read_json, write_json};
+
+/// How long `rewind` waits for the answer to each cancel.
+const REWIND_PATIENCE: Duration = Duration::from_secs(15);
+
+/// A file with the list, the oldest batch first.
+pub struct SealedBatches(pub PathBuf);
+
+#[derive(Serialize, Deserialize)]
+struct Sealed {
+    batch_id: u64,
+    cluster: Cluster,
+    is_abandoned: bool,
+}
+
+impl Sealed {
+    fn is(&self, cluster: &Cluster, batch_id: u64) -> bool {
+        (&self.cluster.queue, self.batch_id) == (&cluster.queue, batch_id)
+    }
+}
+
+impl SealedBatches {
+    pub fn has(&self, cluster: &Cluster, batch_id: u64) -> Result<bool> {
+        Ok(self.read()?.iter().any(|sealed| sealed.is(cluster, batch_id)))
+    }
+
+    /// Call this before the seal, so that no crash leaves a saved batch off the list.
+    pub fn add(&self, cluster: &Cluster, batch_id: u64) -> Result<()> {
+        self.change(|list| {
+            list.retain(|sealed| !sealed.is(cluster, batch_id));
+            list.push(Sealed { batch_id, cluster: cluster.clone(), is_abandoned: false });
+            list.sort_by_key(|sealed| sealed.batch_id);
+        })
+    }
+
+    pub fn remove(&self, cluster: &Cluster, is_meant: impl Fn(u64) -> bool) -> Result<()> {
+        self.change(|list| list.retain(|sealed| sealed.cluster.queue != cluster.queue || !is_meant(sealed.batch_id)))
+    }
+
+    pub fn abandon_all(&self) -> Result<()> {
+        self.change(|list| list.iter_mut().for_each(|sealed| sealed.is_abandoned = true))
+    }
+
+    /// Cancels each abandoned batch where it was sent. One that is not there stays on the list: its seal may be on its way.
+    pub async fn cancel_where_sent(&self) -> Result<()> {
+        let mut outcome = Ok(());
+        for Sealed { batch_id, cluster, .. } in self.abandoned()? {
+            let attempt = async {
+                let is_there = cancel(&cluster.client()?.with_patience(REWIND_PATIENCE), batch_id).await?;
+                self.remove(&cluster, |id| is_there && id == batch_id)
+            };
+            outcome = outcome.and(attempt.await.with_context(|| format!("cannot cancel batch {batch_id}")));
+        }
+        outcome
+    }
+
+    /// Cancels this queue's abandoned batches. Its coordinators may have moved since those were sent.
+    pub async fn cancel_in(&self, cluster: &Cluster, client: &Client) -> Result<()> {
+        for Sealed { batch_id, .. } in self.abandoned()?.filter(|sealed| sealed.cluster.queue == cluster.queue) {
+            cancel(client, batch_id).await.with_context(|| format!("cannot cancel batch {batch_id}"))?;
+            self.remove(cluster, |id| id == batch_id)?;
+        }
+        Ok(())
+    }
+
+    fn abandoned(&self) -> Result<impl Iterator<Item = Sealed>> {
+        Ok(self.read()?.into_iter().filter(|sealed| sealed.is_abandoned))
+    }
+
+    fn read(&self) -> Result<Vec<Sealed>> {
+        if self.0.try_exists()? { read_json(&self.0) } else { Ok(Vec::new()) }
+    }
+
+    fn change(&self, change: impl FnOnce(&mut Vec<Sealed>)) -> Result<()> {
+        let mut list = self.read()?;
+        change(&mut list);
+        write_json(&self.0, &list)
+    }
+}
+
+/// Returns whether the cluster has the batch.
+async fn cancel(client: &Client, batch_id: u64) -> Result<bool> {
+    match client.cancel(batch_id).await {
+        Ok(()) => info!(batch_id, "cancelled"),
+        Err(Error::Rejected { status: 404, .. }) => return Ok(false),
+        Err(Error::Rejected { status: 409 | 410, .. }) => {
+            warn!(batch_id, "it is too late to cancel; a settler must be held back with --hold-after");
+        }
+        Err(error) => return Err(error.into()),
+    }
+    Ok(true)
+}

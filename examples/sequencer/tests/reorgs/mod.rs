@@ -1,0 +1,71 @@
+//! A settler takes the queue's last proof for the rollup's word. So the blocks that a reorg has replaced must get none.
+
+use std::fs;
+
+use rustix::process::Signal;
+use serde_json::Value;
+
+use crate::{KEY, PATIENCE, Rollup, Running, eventually, succeeds, tutti};
+
+/// Block 2 is empty, so block 3 could be proven without it.
+pub fn a_rewind_cancels_the_blocks_in_flight() {
+    let rollup = with_two_blocks_in_flight();
+    succeeds(rollup.sequencer("rewind 1"));
+    rollup.signal_workers(Signal::CONT);
+    eventually("the old blocks have outcomes", || rollup.status()["last_published"] == 3);
+    replace_blocks(&rollup);
+    succeeds(rollup.run_until(2, KEY));
+    assert_eq!(published_ids(&rollup), [1, 4]);
+}
+
+pub fn the_next_run_cancels_what_a_rewind_could_not() {
+    let rollup = with_two_blocks_in_flight();
+    let [token, away] = ["token", "token-away"].map(|name| rollup.dir.path().join(name));
+    fs::rename(&token, &away).unwrap();
+    let rewound = rollup.sequencer("rewind 1").output().unwrap();
+    assert!(rewound.status.success());
+    fs::rename(away, token).unwrap();
+    replace_blocks(&rollup);
+
+    // Another rollup has a batch in flight under the same id.
+    let tutti = |args: &str| succeeds(tutti(rollup.dir.path(), &format!("{args} --timeout {}", PATIENCE.as_secs())));
+    for seed in [1, 2] {
+        succeeds(crate::tutti(rollup.dir.path(), &format!("generate --dir . --seed {seed} --out stray")));
+        tutti("submit stray --queue theirs");
+    }
+    succeeds(rollup.run_until(1, &format!("{KEY} --queue theirs")));
+    succeeds(rollup.run_until(1, KEY));
+    rollup.signal_workers(Signal::CONT);
+    succeeds(rollup.run_until(2, KEY));
+    assert_eq!(published_ids(&rollup), [1, 4]);
+    tutti("receipt 2 --queue theirs");
+    assert!(String::from_utf8_lossy(&rewound.stderr).contains("may still be proven"));
+}
+
+/// The workers are left paused.
+fn with_two_blocks_in_flight() -> Rollup {
+    let rollup = Rollup::start("--coordinator-flag=--workers-needed=0");
+    let add = format!("queue add theirs --keys-folder first --background --force --timeout {}", PATIENCE.as_secs());
+    succeeds(tutti(rollup.dir.path(), &add));
+    for payments in [2, 0, 2] {
+        succeeds(rollup.sequencer(&format!("make-up --blocks 1 --payments {payments}")));
+    }
+    succeeds(rollup.run_until(1, KEY));
+    rollup.signal_workers(Signal::STOP);
+    let _killed = Running(rollup.run_until(3, KEY).spawn().unwrap());
+    eventually("every block is saved", || rollup.status()["last_accepted"] == 3);
+    rollup
+}
+
+fn replace_blocks(rollup: &Rollup) {
+    for block in [2, 3] {
+        fs::remove_file(rollup.dir.path().join(format!("rollup/blocks/{block}.json"))).unwrap();
+    }
+    succeeds(rollup.sequencer("make-up --blocks 1 --payments 1 --seed 7"));
+}
+
+fn published_ids(rollup: &Rollup) -> Vec<u64> {
+    let outcomes = succeeds(tutti(rollup.dir.path(), "outcomes"));
+    let outcomes = outcomes.lines().map(|line| serde_json::from_str::<Value>(line).unwrap());
+    outcomes.filter(|outcome| outcome["state"] == "published").map(|it| it["batch_id"].as_u64().unwrap()).collect()
+}
