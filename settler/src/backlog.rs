@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Bound::{Excluded, Unbounded};
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use tracing::info;
 use tutti_client::{Batch, Client, Error, Follower, State};
 
@@ -25,8 +25,10 @@ pub struct Backlog {
     /// Each with the time when it was read.
     proofs: BTreeMap<u64, (Proof, Instant)>,
     lost: BTreeSet<u64>,
-    /// What the operator has given for batches that are lost.
-    receipts: Vec<Proof>,
+    /// The proofs that stand in for lost batches: the operator's, and those that were read before the ledger went back.
+    receipts: BTreeMap<u64, Proof>,
+    /// Why the queue's last proof cannot be used. An earlier one is passed over, since the queue may have had another circuit.
+    unusable: Option<String>,
     /// Whether the last page that was read was the queue's end. If not, the next may have a rewind.
     is_whole: bool,
 }
@@ -34,7 +36,8 @@ pub struct Backlog {
 impl Backlog {
     pub fn new(client: Client, receipts: Vec<Proof>) -> Backlog {
         let (follower, proofs, lost) = (client.follow(0), BTreeMap::new(), BTreeSet::new());
-        Backlog { client, follower, read_to: 0, after: 0, proofs, lost, receipts, is_whole: false }
+        let receipts = receipts.into_iter().map(|receipt| (receipt.batch_id, receipt)).collect();
+        Backlog { client, follower, read_to: 0, after: 0, proofs, lost, receipts, unusable: None, is_whole: false }
     }
 
     /// Forgets the batches up to this one, and reads none of them. If a reorg has undone some that were forgotten, they
@@ -58,31 +61,34 @@ impl Backlog {
             )
         };
         while self.proofs.len() < PROOFS_MAX {
-            let kept = match self.follower.next_page().await {
+            match self.follower.next_page().await {
                 Ok(page) if page.is_empty() => break,
-                Ok(page) => page.into_iter().try_for_each(|batch| self.keep(batch)),
-                Err(error @ Error::WentBack { .. }) => Err(error).with_context(is_behind),
+                Ok(page) => {
+                    self.is_whole = false;
+                    page.into_iter().for_each(|batch| self.keep(batch));
+                }
+                Err(error @ Error::WentBack { .. }) => {
+                    self.receipts.extend(self.proofs.iter().map(|(&id, (proof, _))| (id, proof.clone())));
+                    self.read_again();
+                    return Err(error).with_context(is_behind);
+                }
                 // A new contract's last id is 0, however late the state that it starts from.
                 Err(error @ Error::Rejected { status: 410, .. }) => {
                     self.follow(self.client.status().await?.last_pruned);
                     return Err(error.into());
                 }
                 Err(error) => return Err(error.into()),
-            };
-            self.is_whole = false;
-            if kept.is_err() {
-                self.read_again();
-                return kept;
             }
         }
         self.is_whole = true;
         ensure!(self.read_to >= settled, is_behind());
-        Ok(())
+        self.unusable.as_ref().map_or(Ok(()), |why| bail!("{why}"))
     }
 
     fn read_again(&mut self) {
         self.proofs.clear();
         self.lost.clear();
+        self.unusable = None;
         self.follow(self.after);
     }
 
@@ -90,22 +96,27 @@ impl Backlog {
         (self.follower, self.read_to, self.is_whole) = (self.client.follow(after), after, false);
     }
 
-    fn keep(&mut self, Batch { batch_id, state, key, lost, .. }: Batch) -> Result<()> {
+    fn keep(&mut self, Batch { batch_id, state, key, lost, .. }: Batch) {
         self.read_to = batch_id;
         match state {
             _ if batch_id <= self.after => {}
             State::Published { public_inputs, proof } => {
-                let proof = Proof::parse(batch_id, &public_inputs, &proof, key.as_deref());
-                let proof = proof.with_context(|| format!("cannot use batch {batch_id}"))?;
-                self.proofs.insert(batch_id, (proof, Instant::now()));
+                match Proof::parse(batch_id, &public_inputs, &proof, key.as_deref()) {
+                    Ok(proof) => self.keep_proof(proof),
+                    Err(error) => self.unusable = Some(format!("cannot use batch {batch_id}: {error:#}")),
+                }
             }
-            _ if lost => match self.receipts.iter().find(|receipt| receipt.batch_id == batch_id) {
-                Some(receipt) => _ = self.proofs.insert(batch_id, (receipt.clone(), Instant::now())),
+            _ if lost => match self.receipts.get(&batch_id) {
+                Some(receipt) => self.keep_proof(receipt.clone()),
                 None => _ = self.lost.insert(batch_id),
             },
             _ => info!(batch = batch_id, "passing over a batch that failed"),
         }
-        Ok(())
+    }
+
+    fn keep_proof(&mut self, proof: Proof) {
+        self.unusable = None;
+        self.proofs.insert(proof.batch_id, (proof, Instant::now()));
     }
 
     /// The route for a contract with this last batch and this state. It is not known until the queue's end has been read.

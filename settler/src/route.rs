@@ -33,7 +33,7 @@ impl<'a> Route<'a> {
         chosen.retain(|proof| proof.batch_id <= last);
         let blobs = |proof: &&Proof| match proof.binding {
             Some(_) if !lost.is_empty() => BLOBS_MAX,
-            _ => proof.blob_count(),
+            _ => proof.blob_count().min(BLOBS_MAX), // Another circuit's inputs may read as any count.
         };
         let blobs_max = proofs.iter().map(blobs).max().unwrap_or(0);
         let route = Route { proofs: chosen, off: BTreeSet::new(), blobs_max, obstacle };

@@ -3,7 +3,6 @@
 use std::fs;
 
 use alloy_consensus::{Transaction, TxEnvelope};
-use serde_json::json;
 
 use crate::nodes::Node;
 use crate::rollup::*;
@@ -125,8 +124,7 @@ pub async fn behind_a_lost_batch(rollup: &Rollup) {
     for states in [[0, 1], [1, 2], [1, 3]] {
         stage.publish(states, 0);
     }
-    let lost = json!({ "batch_id": 3, "state": "failed", "reason": "", "lost": true });
-    let receipt = std::mem::replace(&mut stage.queue().outcomes[2], lost);
+    let receipt = stage.lose(3);
     let settler = stage.settler("");
     reports(&settler, &[("proven_batch", 2)]).await;
     stage.publish([3, 4], 0);
@@ -140,4 +138,19 @@ pub async fn behind_a_lost_batch(rollup: &Rollup) {
     let _settler = stage.settler(&format!("--receipt {}", path.display()));
     stage.chain.mine_until(4).await;
     assert_eq!(stage.chain.settled().await, [1, 3, 4]);
+}
+
+/// The settler still has the lost proof, so it needs no receipt.
+pub async fn behind_a_batch_that_is_lost_once_read(rollup: &Rollup) {
+    let stage = Stage::new(rollup).await;
+    for states in [[0, 1], [1, 2], [1, 3]] {
+        stage.publish(states, 0);
+    }
+    let settler = stage.settler("");
+    settler.says("sent: settle batch 3").await;
+    stage.lose(3);
+    settler.says("its ledger has gone back").await;
+    stage.turn().await;
+    stage.chain.mine().await;
+    assert_eq!(stage.chain.settled().await, [1, 3]);
 }

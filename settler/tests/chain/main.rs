@@ -44,6 +44,7 @@ async fn each_batch_settles_once_whatever_happens() {
         start(scope, rollup, abandoned::held_back);
         start(scope, rollup, abandoned::cut_off_from_the_cluster);
         start(scope, rollup, abandoned::behind_a_lost_batch);
+        start(scope, rollup, abandoned::behind_a_batch_that_is_lost_once_read);
         start(scope, rollup, stalls::queue_behind_the_contract);
         start(scope, rollup, stalls::old_outcomes_out_of_reach);
         start(scope, rollup, stalls::too_little_ether_for_a_raise);
@@ -51,6 +52,7 @@ async fn each_batch_settles_once_whatever_happens() {
         start(scope, rollup, stalls::empty_batch_with_barred_keys);
         start(scope, rollup, stalls::short_pages_of_events);
         start(scope, rollup, stalls::hung_blobs);
+        start(scope, rollup, stalls::proof_of_another_circuit);
     });
 }
 

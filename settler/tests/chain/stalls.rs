@@ -119,3 +119,13 @@ pub async fn hung_blobs(rollup: &Rollup) {
     fs::rename(away, file).unwrap();
     stage.chain.mine_until(1).await;
 }
+
+pub async fn proof_of_another_circuit(rollup: &Rollup) {
+    let stage = Stage::new(rollup).await;
+    stage.publish([0, 0], 0);
+    stage.queue().outcomes[0]["public_inputs"] = json!([word(1)]);
+    let settler = stage.settler("");
+    settler.says("check --queue").await;
+    stage.chain.mine_until(stage.publish([0, 1], 0)).await;
+    reports(&settler, &[("included_batch", 2), ("failing", 0)]).await;
+}

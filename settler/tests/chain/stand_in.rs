@@ -116,6 +116,12 @@ impl<'a> Stage<'a> {
         batch_id
     }
 
+    /// A restore loses a batch. Returns the outcome that it had.
+    pub fn lose(&self, batch_id: usize) -> Value {
+        let lost = json!({ "batch_id": batch_id, "state": "failed", "reason": "", "lost": true });
+        std::mem::replace(&mut self.queue().outcomes[batch_id - 1], lost)
+    }
+
     /// From now on no block takes a transaction of the operator's. The pool starts empty.
     pub fn crowd(&self, node: Node) {
         self.gateway.record().pool = Some(BusyPool { node, first_nonce: 0, held: Default::default() });
