@@ -70,7 +70,7 @@ pub enum Error {
     Damaged(String),
     /// No copy of this batch's body matches its digest.
     #[error(
-        "every copy of the body of batch {1} is damaged. Unless an archive has the body, run `tutti cancel {1} --queue {0}`, and submit the batch again"
+        "every copy of the body of batch {1} is damaged or missing. Send the same upload again, with its id or idempotency key. Otherwise the batch fails after ten minutes, or at once with `tutti cancel {1} --queue {0}`"
     )]
     BodyLost(QueueName, BatchId),
     /// The store has lost writes that a coordinator saw. Nothing more is read or written until it is restored.

@@ -104,6 +104,16 @@ impl Ledger {
         lost.iter().filter(|(of, _)| **of == *queue).map(|&(_, id)| id).collect()
     }
 
+    /// Whether the batch is among the [`Ledger::lost_bodies`].
+    pub fn is_body_lost(&self, queue: &str, id: BatchId) -> bool {
+        self.lost_bodies(queue, 0).contains(&id)
+    }
+
+    /// Whether an id that was given out is yet to get its outcome.
+    pub async fn is_waiting(&self, queue: &str, id: BatchId) -> Result<bool, Error> {
+        Ok(!self.is_published(queue, id).await?)
+    }
+
     async fn body_from_anywhere(&self, queue: &str, id: BatchId) -> Result<Option<Bytes>, Error> {
         let Some(record) = self.queue_entry::<Record>(queue, &schema::batch(queue, id)).await? else { return Ok(None) };
         let found = self.stored_body(queue, id, record).await;

@@ -414,12 +414,12 @@ async fn a_save_that_overlaps_a_replacement_waits_for_its_second_copy() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_batch_that_is_published_or_has_no_copy_left_is_still_acknowledged() {
+async fn a_batch_with_no_copy_left_is_acknowledged_only_once_it_is_published() {
     let (store, _, term) = leading().await;
     let ledger = Ledger::new(store.clone(), Options { deadline: Duration::from_secs(1), ..options() });
     store.save_on_two(&term, 1).await;
     store.members.iter().for_each(|member| member.wipe());
-    assert_eq!(ledger.wait_for_copies(QUEUE, 1).await, Ok(()));
+    assert!(matches!(ledger.wait_for_copies(QUEUE, 1).await, Err(Error::Unavailable(_))));
     prove(&term, 1, "proof".into()).await.unwrap();
     store.members.iter().for_each(|member| member.is(Health::Paused));
     assert_eq!(timeout(PATIENCE, ledger.wait_for_copies(QUEUE, 1)).await, Ok(Ok(())));

@@ -66,6 +66,7 @@ pub(super) async fn to_leader(call: Call, _: Request, next: Next) -> Answer<Resp
         loop {
             match call.read(route(node)).await? {
                 Some(Route::Here(leader)) => {
+                    leader.learn_all_that_was_shown().await;
                     head.extensions.insert(leader.clone());
                     let response = next.clone().run(Request::from_parts(head.clone(), Body::empty())).await;
                     // The ledger has confirmed a change that succeeded.

@@ -3,6 +3,7 @@
 use axum::Json;
 use axum::http::{StatusCode, header};
 use axum::response::{IntoResponse, Response};
+use tokio::sync::Semaphore;
 use tutti_api::Acknowledgement;
 use tutti_ledger::{Accepted, BatchId, DEFAULT_QUEUE, Digest, Error, GivenId, Ledger, Unmet, request_digest};
 
@@ -11,7 +12,11 @@ use super::connection::HangUp;
 use crate::problem::Problem;
 use crate::upload::Terms;
 
+/// A repeat has no room in memory, so only this many at once may read the saved body.
+static BODY_CHECKS: Semaphore = Semaphore::const_new(2);
+
 /// The saved batch that has an upload's id or its idempotency key.
+#[derive(Clone, Copy)]
 pub(super) enum Earlier {
     WithId(GivenId),
     WithKey { id: BatchId, request_digest: Digest },
@@ -32,6 +37,15 @@ impl Earlier {
         Ok(found.map(|(id, request_digest)| Earlier::WithKey { id, request_digest }))
     }
 
+    /// The batch's id, if this coordinator found no copy of its body when it last looked. The leader then needs the bytes.
+    pub fn id_of_lost_body(self, ledger: &Ledger, queue: &str) -> Option<BatchId> {
+        let id = match self {
+            Earlier::WithId(given) => given.id(),
+            Earlier::WithKey { id, .. } => id,
+        };
+        ledger.is_body_lost(queue, id).then_some(id)
+    }
+
     /// The answer to an upload whose body has this digest.
     pub async fn answer(self, ledger: &Ledger, queue: &str, terms: &Terms, digest: Digest) -> Answer<Response> {
         let accepted = match self {
@@ -44,16 +58,29 @@ impl Earlier {
     }
 }
 
-/// As [`answer`], for a batch that the archive may lack. While too few disks have the body, neither an id nor a refusal
+/// As [`answer`], for a batch whose body the archive may lack. While too few disks have the body, neither an id nor a refusal
 /// would be true, so the client gets no answer.
 pub(super) async fn answer_once_copied(ledger: &Ledger, queue: &str, accepted: Accepted) -> Answer<Response> {
-    if let Accepted::New(id) | Accepted::Repeat(id) = accepted
-        && let Err(error) = ledger.wait_for_copies(queue, id).await
-    {
-        tracing::warn!(queue, batch = id, %error, "cannot acknowledge a saved batch yet");
-        return Ok(HangUp.into_response());
+    let (Accepted::New(id) | Accepted::Repeat(id)) = accepted else { return answer(queue, accepted) };
+    let copied = async {
+        if accepted == Accepted::Repeat(id) && ledger.is_waiting(queue, id).await? {
+            let _turn = BODY_CHECKS.acquire().await;
+            ledger.body(queue, id).await?;
+        }
+        ledger.wait_for_copies(queue, id).await
+    };
+    match copied.await {
+        Ok(()) => answer(queue, accepted),
+        Err(Error::BodyLost(..)) => {
+            let detail =
+                format!("batch {id} has lost its body, and this request has not saved it again; send it again");
+            Err(Problem::unavailable(detail).public())
+        }
+        Err(error) => {
+            tracing::warn!(queue, batch = id, %error, "cannot acknowledge a saved batch yet");
+            Ok(HangUp.into_response())
+        }
     }
-    answer(queue, accepted)
 }
 
 pub(super) fn answer(queue: &str, accepted: Accepted) -> Answer<Response> {

@@ -84,6 +84,7 @@ async fn receive(call @ Call { node, .. }: &Call, body: Body) -> Answer<Response
     if may_be_repeat
         && !is_read_at_once
         && let Some(earlier) = call.read(Earlier::find(&node.ledger, &queue, &terms)).await?
+        && earlier.id_of_lost_body(&node.ledger, &queue).is_none()
     {
         // A standby may be in doubt about this very upload, and any other refusal would tell it that it was not saved.
         let cut_short = || Problem::unavailable("the batch did not reach the leader whole; send it again").public();
@@ -120,7 +121,11 @@ async fn receive(call @ Call { node, .. }: &Call, body: Body) -> Answer<Response
             && let Some(earlier) =
                 call.read_patiently(Earlier::find(&node.ledger, &upload.queue, &upload.terms)).await?
         {
-            return earlier.answer(&node.ledger, &upload.queue, &upload.terms, upload.sealed().await?.digest).await;
+            let answer =
+                earlier.answer(&node.ledger, &upload.queue, &upload.terms, upload.sealed().await?.digest).await;
+            if answer.is_ok() || earlier.id_of_lost_body(&node.ledger, &upload.queue).is_none() {
+                return answer;
+            }
         }
         send_to_leader(call, &upload).await
     };
@@ -238,7 +243,7 @@ async fn save_forwarded(Call { node, head, .. }: &Call, upload: &Upload) -> Answ
 
 async fn save(node: &Node, leader: &Arc<Leader>, upload: &Upload) -> Result<Response, Unanswered> {
     // The upload is looked up again here, because an earlier term could have saved it until this term began.
-    if let Some(answer) = answer_if_saved(node, upload).await.transpose() {
+    if let Some(answer) = answer_if_saved(node, leader, upload).await.transpose() {
         return Ok(answer.into_response());
     }
     let refusal: Problem = match leader.submit(upload.clone()).await {
@@ -248,7 +253,7 @@ async fn save(node: &Node, leader: &Arc<Leader>, upload: &Upload) -> Result<Resp
         Ok(accepted) => {
             return Ok(repeat::answer_once_copied(&node.ledger, &upload.queue, accepted).await.into_response());
         }
-        Err(NotSaved::OutOfTurn) => return Ok(answer_out_of_turn(node, upload).await.into_response()),
+        Err(NotSaved::OutOfTurn) => return Ok(answer_out_of_turn(node, leader, upload).await.into_response()),
         Err(NotSaved::Unsealed(problem)) => return Ok(problem.into_response()),
         Err(NotSaved::Ledger(tutti_ledger::Error::Deposed)) => return Err(Unanswered::InDoubt),
         Err(NotSaved::Refused(problem)) => problem,
@@ -271,7 +276,7 @@ async fn save(node: &Node, leader: &Arc<Leader>, upload: &Upload) -> Result<Resp
         }
     }
     // Another copy of the upload may have been saved while this one was open, and may even be what fills the backlog.
-    Ok(answer_if_saved(node, upload).await.and_then(|saved| saved.ok_or(refusal)).into_response())
+    Ok(answer_if_saved(node, leader, upload).await.and_then(|saved| saved.ok_or(refusal)).into_response())
 }
 
 /// The refusal of a batch for another circuit, if its queue's keys were replaced in the key store. Packing the batch
@@ -288,21 +293,36 @@ async fn blame_replaced_keys(node: &Node, upload: &Upload) -> Option<Problem> {
     keys.are_replaced_in_store().await.then(|| Problem::new(StatusCode::UNPROCESSABLE_ENTITY, detail))
 }
 
-/// The answer to an upload whose id or idempotency key has been used.
-async fn answer_if_saved(node: &Node, upload @ Upload { queue, terms, .. }: &Upload) -> Answer<Option<Response>> {
+/// The answer to an upload whose id or idempotency key has been used. If that batch has lost its body, this one takes its place.
+async fn answer_if_saved(
+    node: &Node,
+    leader: &Leader,
+    upload @ Upload { queue, terms, .. }: &Upload,
+) -> Answer<Option<Response>> {
     let Some(earlier) = Earlier::find(&node.ledger, queue, terms).await? else { return Ok(None) };
-    earlier.answer(&node.ledger, queue, terms, upload.sealed().await?.digest).await.map(Some)
+    let seal = upload.sealed().await?;
+    let answer = earlier.answer(&node.ledger, queue, terms, seal.digest).await;
+    let Some(id) =
+        earlier.id_of_lost_body(&node.ledger, queue).filter(|_| answer.as_ref().is_err_and(|it| !it.is_final()))
+    else {
+        return answer.map(Some);
+    };
+    if let Err(error) = leader.term.save_body_again(queue, id, seal.body).await {
+        tracing::warn!(%queue, batch = id, %error, "cannot save a lost body again yet");
+        return Ok(Some(HangUp.into_response())); // A part of the save may have succeeded.
+    }
+    earlier.answer(&node.ledger, queue, terms, seal.digest).await.map(Some)
 }
 
 /// A client may take a gap for a ledger that has gone back. So only the ledger says that there is one, and not a leader,
 /// which may have been deposed.
-async fn answer_out_of_turn(node: &Node, upload: &Upload) -> Answer<Response> {
+async fn answer_out_of_turn(node: &Node, leader: &Leader, upload: &Upload) -> Answer<Response> {
     let last_accepted = node.ledger.progress(&upload.queue).await?.last_accepted;
     if upload.terms.id.is_some_and(|id| id - 1 > last_accepted) {
         return repeat::answer(&upload.queue, Accepted::Unmet(Unmet::IdIsAhead { last_accepted }));
     }
     let too_late = || Problem::unavailable("batch not saved: the batch before it came late; send it again").public();
-    answer_if_saved(node, upload).await?.ok_or_else(too_late)
+    answer_if_saved(node, leader, upload).await?.ok_or_else(too_late)
 }
 
 /// When the client began its upload. Of two with one id or key the later is the live one, in whichever order their

@@ -71,6 +71,12 @@ impl Overview {
 }
 
 impl Leader {
+    /// A standby shows a change as soon as the archive has it, which may be before this leader's scheduler hears of it.
+    pub async fn learn_all_that_was_shown(self: &Arc<Self>) {
+        self.term.wait_for_reports().await;
+        self.catch_up();
+    }
+
     pub async fn overview(&self) -> Arc<Overview> {
         self.ask(|copies, state, _| copies.overview(state)).await
     }

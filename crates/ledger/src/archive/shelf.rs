@@ -76,7 +76,7 @@ impl Shelf {
             let create = |racer: u8| self.objects.create(&whole_path, vec![racer].into());
             let race = async { Ok((try_join_all((0..RACERS).map(create)).await?, create(RACERS).await?)) };
             let (won, won_late) = within(RACE_TIME_MAX, race).await?;
-            self.delete(&path).await?;
+            self.delete_test_object(&path).await;
             Ok::<_, Fault>(won.iter().filter(|&&won| won).count() <= 1 && !won_late)
         };
         // An archive that goes back in the middle of a race has two winners too. That explains one such race, and no more.
@@ -98,7 +98,15 @@ impl Shelf {
     pub(crate) async fn test_write(&self) -> Result<(), Fault> {
         let path = test_path();
         self.put(&path, Bytes::from_static(b"test")).await?;
-        self.delete(&path).await
+        self.delete_test_object(&path).await;
+        Ok(())
+    }
+
+    /// A store that refuses deletes still keeps every change, so that fails no test.
+    async fn delete_test_object(&self, path: &str) {
+        if let Err(fault) = self.delete(path).await {
+            tracing::warn!("{}", self.describe(&fault));
+        }
     }
 
     pub(crate) async fn make(&self) -> Result<(), Fault> {

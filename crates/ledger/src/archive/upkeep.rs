@@ -11,6 +11,8 @@ use crate::QueueName;
 pub enum Chore {
     /// The leader's replay of the log.
     Audit,
+    /// Deleting the bodies that no batch needs.
+    Deleting,
     /// Keeping both copies of this segment sound.
     Segment(SegmentName),
     /// Copying this queue's outcomes, so that they can be pruned.
@@ -38,7 +40,7 @@ impl Faults {
 
     /// Forgets the faults of the chores that only a leader repeats.
     pub fn end_term(&mut self) {
-        self.0.retain(|chore, _| !matches!(chore, Chore::Audit | Chore::Pruning(_)));
+        self.0.retain(|chore, _| !matches!(chore, Chore::Audit | Chore::Deleting | Chore::Pruning(_)));
     }
 }
 

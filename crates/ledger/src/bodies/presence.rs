@@ -40,7 +40,7 @@ impl Ledger {
             _ = copies.by_ref().take(most).count() => Ok(()),
             published = self.wait_until_published(queue, id) => published,
             () = sleep(self.options.deadline) => match self.stored_chunks(queue, id, record).await {
-                Ok(None) | Err(Error::BodyLost(..)) => Ok(()), // No copy is to come.
+                Ok(None) => Ok(()),
                 _ => Err(Error::Unavailable(format!("too few members have the body of batch {id}"))),
             },
         }

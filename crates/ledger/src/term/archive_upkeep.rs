@@ -6,7 +6,7 @@ use tokio::time::{Instant, sleep, timeout};
 
 use super::head::Head;
 use super::writer::Writer;
-use crate::archive::{Fault, Freshness, PLACES_MAX, Shelf, Verdict};
+use crate::archive::{Chore, Fault, Freshness, PLACES_MAX, Shelf, Verdict};
 use crate::schema::{ARCHIVE_BEHIND, ARCHIVE_PLACES, encode};
 use crate::store::{StoreError, Transaction};
 use crate::{Error, LastIds};
@@ -115,6 +115,7 @@ impl Writer {
                 }
             };
             let mut head = self.head.lock().await;
+            self.note_all_reported(&head); // So that the status does not wait for a catch-up.
             match fault {
                 None => self.level_archive(&mut head).await?,
                 Some(fault) if head.archived.is_some() => {
@@ -140,8 +141,14 @@ impl Writer {
     pub(super) async fn keep_deleting_bodies(&self, archive: Shelf) -> Result<(), Error> {
         loop {
             let _ = timeout(COMPARE_PERIOD, self.archive_has_moved.notified()).await;
-            if let Err(fault) = self.delete_own_bodies(&archive).await? {
-                tracing::debug!("cannot delete a body yet: {}", archive.describe(&fault));
+            let fault = self.delete_own_bodies(&archive).await?.err();
+            let has_failed = fault.is_some();
+            // The store's own words name the object, and so the batch's digest.
+            archive.note(
+                Chore::Deleting,
+                fault.map(|_| Fault::Failing("it does not delete the bodies of finished batches".into())),
+            );
+            if has_failed {
                 sleep(COMPARE_PERIOD).await;
             }
         }

@@ -84,6 +84,11 @@ impl Conditions {
 }
 
 impl GivenId {
+    /// The id itself.
+    pub fn id(self) -> BatchId {
+        self.id
+    }
+
     /// The answer to a request that names this id, and whose body has this digest.
     pub fn answer(self, digest: Digest, rewinds: bool) -> Accepted {
         let GivenId { id, last_accepted, batch } = self;

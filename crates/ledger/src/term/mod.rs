@@ -14,6 +14,7 @@ mod audit;
 mod conditions;
 mod export;
 mod head;
+mod lost_bodies;
 mod outcomes;
 mod queues;
 mod seeds;
@@ -106,6 +107,17 @@ impl Term {
     /// If it is called twice in one term.
     pub fn take_changes(&self) -> UnboundedReceiver<Change> {
         self.changes.lock().expect("no holder of the lock panics").take().expect("a term's changes have one reader")
+    }
+
+    /// Returns once [`Term::take_changes`] has been sent every change that any coordinator had shown when the call began.
+    pub async fn wait_for_reports(&self) {
+        let mut is_due = self.writer.is_report_due.subscribe();
+        if *is_due.borrow_and_update() {
+            tokio::select! {
+                _ = is_due.changed() => {}
+                head = self.writer.head.lock() => self.writer.note_all_reported(&head),
+            }
+        }
     }
 
     /// The queues whose records could not be read when the term began, each with the reason. The term reports no change

@@ -5,8 +5,8 @@ use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::sync::{Mutex, MutexGuard, OnceLock};
 
 use bytes::Bytes;
-use tokio::sync::Notify;
 use tokio::sync::mpsc::UnboundedSender;
+use tokio::sync::{Notify, watch};
 use tokio_util::sync::CancellationToken;
 
 use super::archived_bodies::OwnBodies;
@@ -46,6 +46,8 @@ pub struct Writer {
     /// Whether the head's `archived` is set, for those who do not hold its lock.
     pub is_archiving: AtomicBool,
     pub archive_has_moved: Notify,
+    /// Whether the store may have a change that is yet to be [reported](Writer::report).
+    pub is_report_due: watch::Sender<bool>,
     /// How often this term has recorded that the archive is behind.
     pub times_behind: AtomicU64,
     pub own_bodies: Mutex<OwnBodies>,
@@ -112,6 +114,7 @@ impl Writer {
             shelf,
             is_archiving: false.into(),
             archive_has_moved: Notify::new(),
+            is_report_due: watch::Sender::default(),
             times_behind: 0.into(),
             own_bodies: own_bodies.into(),
             copied_outcomes: Mutex::default(),
@@ -172,6 +175,7 @@ impl Writer {
         let mark = Mark { restore: self.restore.clone(), revision, last_ids };
         let entry = self.next_entry(head, &mut change, &mark)?;
         let meant = Checksummed::new(&change.puts);
+        self.is_report_due.send_replace(true);
         let (answer, is_next) = tokio::join!(biased; self.ledger.commit(&change), self.is_next(entry.as_ref()));
         let answer = match answer {
             Err(StoreError::Unavailable(why)) => return Err(self.end(Error::Unavailable(why))),
@@ -239,6 +243,12 @@ impl Writer {
     /// Tells the leader of a change. Call it before unlocking the head, so that changes are reported in order.
     pub fn report(&self, change: Change) {
         let _ = self.changes.send(change); // The reader may have gone, at the end of the term.
+        self.is_report_due.send_replace(false);
+    }
+
+    /// Some changes get no report. Whoever has just locked the head knows that none is still to come.
+    pub fn note_all_reported(&self, _just_locked: &Head) {
+        self.is_report_due.send_replace(false);
     }
 
     pub async fn revoke(&self, worker: &str) -> Result<(), Error> {

@@ -7,6 +7,7 @@ mod faults;
 mod history;
 mod limits;
 mod losses;
+mod lost_bodies;
 mod objects;
 mod outages;
 mod restores;

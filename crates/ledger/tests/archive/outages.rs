@@ -295,3 +295,57 @@ async fn two_ledgers_on_one_archive_name_each_other_and_neither_serves_without_i
     assert_silent(&first).await;
     assert_never_leads(&first).await;
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_coordinator_that_runs_through_the_restore_of_a_backup_waits_for_the_archive() {
+    let (site, backup) = (Site::new(Kind::ServingOn), tempfile::NamedTempFile::new().unwrap());
+    let (ledger, term) = site.start().await;
+    ledger.backup(backup.path()).await.unwrap();
+    save_and_prove(&term, [1]).await;
+    drop(term);
+    site.set(Health::Down);
+    site.put_disks_back(Vec::new());
+    site.without_archive().restore(Some(backup.path()), &last_id(1), lost).await.unwrap();
+    assert_silent(&ledger).await;
+    assert_never_leads(&ledger).await;
+    site.set(Health::Sound);
+    let _term = begin(&ledger).await;
+    assert_eq!(ledger.outcome(QUEUE, 1).await, Ok(Some(proof(1))));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_leader_can_wait_until_it_has_reported_what_a_standby_has_shown() {
+    let site = Site::new(Kind::Replicated);
+    let (ledger, process) = site.process();
+    let term = begin(&ledger).await;
+    save(&term, 1).await;
+    let mut changes = term.take_changes();
+    let read = async {
+        while site.without_archive().progress(QUEUE).await.unwrap().last_published == 0 {
+            tokio::task::yield_now().await;
+        }
+        process.loses_a_call.store(true, SeqCst); // The listing that follows the entry.
+        assert_eq!(site.process().0.outcome(QUEUE, 1).await, Ok(Some(proof(1))));
+        let mut is_reported =
+            || std::iter::from_fn(|| changes.try_recv().ok()).any(|it| matches!(it, Change::Published { .. }));
+        assert!(!is_reported(), "the leader is not held up");
+        term.wait_for_reports().await;
+        assert!(is_reported());
+    };
+    assert_eq!(tokio::join!(prove(&term, 1, proof(1)), read).0, Ok(()));
+}
+
+/// Such a disk and an empty folder are just what a ledger has when it is first given an archive.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "known issue: an id is given out again")]
+async fn a_disk_from_before_the_first_archive_waits_for_that_archive_to_be_mounted() {
+    let site = Site::new(Kind::Lone);
+    drop(begin(&site.without_archive()).await);
+    let old = site.disks();
+    save(&site.start().await.1, 1).await;
+    site.put_disks_back(old);
+    let (ledger, _) = Site { objects: Default::default(), ..site }.process();
+    if let Ok(term) = timeout(LONG, ledger.campaign("a", "")).await {
+        assert!(term.accept(numbered(2)).await != Ok(Accepted::New(1)), "known issue: an id is given out again");
+    }
+}

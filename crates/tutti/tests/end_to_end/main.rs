@@ -3,6 +3,7 @@
 //! `cargo xtask test` installs the other programs that these tests run.
 
 mod archive;
+mod archive_outages;
 mod audit;
 mod bad_input;
 mod bad_memory;

@@ -1,0 +1,67 @@
+//! No copy of a waiting batch's body is left, in the store or in the archive.
+
+use std::time::Duration;
+
+use tokio::time::{Instant, sleep};
+use tutti_ledger::store::Transaction;
+use tutti_ledger::*;
+
+use crate::common::*;
+use crate::rig::*;
+
+/// Batch 1 has lost its body. If the ledger `is_replayed` after that, it has lost its seed too.
+async fn lose_a_body(kind: Kind, is_replayed: bool) -> (Site, Ledger, Term) {
+    let site = Site::new(kind);
+    let (_, term) = site.start().await;
+    let old = site.disks();
+    save(&term, 1).await;
+    drop(term);
+    site.objects.all().retain(|path, _| !path.contains("/bodies/"));
+    site.store.apply(Transaction::default().delete("body/".into().."body0".into()));
+    if is_replayed {
+        site.put_disks_back(old);
+    }
+    let (ledger, term) = site.start().await;
+    assert_eq!(ledger.body(QUEUE, 1).await, Err(Error::BodyLost(QUEUE.into(), 1)));
+    (site, ledger, term)
+}
+
+async fn is_cancelled(ledger: &Ledger) -> bool {
+    ledger.batch(QUEUE, 1).await.unwrap().unwrap().is_cancelled()
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_same_bytes_bring_a_lost_body_back_and_no_others_do() {
+    for (kind, is_replayed) in KINDS.into_iter().flat_map(|kind| [(kind, false), (kind, true)]) {
+        let (site, ledger, term) = lose_a_body(kind, is_replayed).await;
+        term.save_body_again(QUEUE, 1, numbered(2).body).await.unwrap();
+        assert!(ledger.body(QUEUE, 1).await.is_err());
+        term.save_body_again(QUEUE, 1, numbered(1).body).await.unwrap();
+        assert_eq!(site.without_archive().body(QUEUE, 1).await, Ok(Some(numbered(1).body)));
+        assert_eq!(site.restored().await, view(&ledger).await);
+        term.wait_for_lost_body(QUEUE, 1).await.unwrap();
+        assert!(!is_cancelled(&ledger).await);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_batch_fails_once_its_body_has_been_absent_for_ten_minutes() {
+    let (_, ledger, term) = lose_a_body(Kind::Replicated, false).await;
+    let began = Instant::now();
+    term.wait_for_lost_body(QUEUE, 1).await.unwrap();
+    assert!(is_cancelled(&ledger).await);
+    assert_eq!(began.elapsed().as_secs() / 60, 10);
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_archive_that_is_down_or_not_mounted_has_not_said_that_it_lacks_a_body() {
+    for is_mounted in [true, false] {
+        let (site, ledger, term) = lose_a_body(Kind::ServingOn, false).await;
+        let fail = async {
+            sleep(Duration::from_secs(300)).await;
+            if is_mounted { site.set(Health::Down) } else { site.objects.all().clear() }
+        };
+        assert_eq!(tokio::join!(term.wait_for_lost_body(QUEUE, 1), fail).0, Ok(()));
+        assert!(!is_cancelled(&ledger).await);
+    }
+}
