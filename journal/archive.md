@@ -75,7 +75,7 @@ is down. So a start and a restore do grow with the number of keys, by 80 bytes e
 
 ## What no archive can do
 
-- If a replicated ledger's disks all go while its archive is behind, the changes of that time are gone. Refusing to serve instead would make the archive a single point of failure.
+- If a replicated ledger's disks all go while its archive is behind, the changes of that time are gone. So by default [the cluster now stops](archive-outages.md) while the archive is down.
 - If the disks and the archive go back together, only a coordinator's own mark or a client's named id can notice.
 - With no archive, a batch that a restore has lost gets a second id if it is sent again by POST: nothing remembers its key.
 

@@ -7,6 +7,7 @@ all:
     tutti_keys: http://keys.internal:8000
 
     # The ledger's archive: in S3, or a folder that all the coordinators have mounted. It is as secret as the batches.
+    # The cluster stops while it is down, so it must outlast a zone: docs/archive.md.
     tutti_archive: s3://quillmark-ledger/archive
     # Variables for S3, unless the machines have roles. Keep secrets in ansible-vault. A worker's must not open the archive.
     tutti_coordinator_environment: { AWS_REGION: us-east-1 }

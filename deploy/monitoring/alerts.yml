@@ -149,7 +149,7 @@ groups:
         for: 5m
         labels: { severity: ticket }
         annotations:
-          summary: The archive lacks the ledger's latest changes, or cannot be reached. `tutti status` says why.
+          summary: The archive lacks the ledger's latest changes, or cannot be reached, which can stop the cluster. `tutti status` says why.
           runbook_url: docs/runbook.md#tuttiarchivebehind
 
       - alert: TuttiLedgerFilling

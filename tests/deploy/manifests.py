@@ -157,6 +157,8 @@ def an_archive_is_declined_only_by_name():
         assert done.returncode != 0 and "archive.claim" in done.stderr, (settings, done.stderr)
     assert "--no-archive" not in container("coordinator", "")["args"]
     assert "--no-archive" in container("coordinator", "archive.claim=,archive.none=true")["args"]
+    assert "--serve-without-archive" not in container("coordinator", "")["args"]
+    assert "--serve-without-archive" in container("coordinator", "archive.serveWithout=true")["args"]
     assert "TUTTI_ARCHIVE" not in variables("coordinator", "archive.claim=,archive.none=true")
 
 

@@ -19,6 +19,9 @@ archive:
   # Or go without. That saves a bucket and a write for each change, but a ledger that loses most of its disks then loses
   # batches. So it is off. Turn it on only for a trial: journal/archive.md.
   none: false
+  # Takes batches while the archive is down. It is off, since a loss of the ledger's disks in that time loses those batches,
+  # and can give their ids out again. Turn it on where a stop costs more than that risk: journal/archive-outages.md.
+  serveWithout: false
   # A Secret whose entries become environment variables of the coordinators alone. They override those of keysSecret,
   # so they must give access to the key store too.
   secret: ""

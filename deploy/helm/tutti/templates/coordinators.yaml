@@ -46,6 +46,9 @@ spec:
             {{- if $archive.none }}
             - --no-archive
             {{- end }}
+            {{- if $archive.serveWithout }}
+            - --serve-without-archive
+            {{- end }}
             {{- range $values.extraArgs }}
             - {{ . | quote }}
             {{- end }}
