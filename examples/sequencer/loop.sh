@@ -45,8 +45,9 @@ mkdir stranger
 cp rollup/genesis.json stranger
 cd stranger
 chain fetch "$contract" blobs >files
-rebuilt=$(xargs tutti payments rebuild --state state --genesis genesis.json <files)
-settled=$(chain checkpoint "$contract")
+settled=$(chain checkpoint "$contract" | tee settled.json)
+end=$(node -p 'const { root, payments_hash } = require("./settled.json"); [root, payments_hash].join()')
+rebuilt=$(xargs tutti payments rebuild --state state --genesis genesis.json --ends-at "$end" <files)
 echo "The stranger has $rebuilt"
 echo "The chain has    $settled"
 [ "$rebuilt" = "$settled" ]

@@ -37,14 +37,15 @@ fn main() {
         let from_genesis = folder.path().join(format!("{seed}.state"));
         let name = format!("rebuild {} from the genesis", files.len());
         assert_eq!(
-            time(&name, || rebuild_files(&from_genesis, Some(&genesis), &files).unwrap()),
+            time(&name, || rebuild_files(&from_genesis, Some(&genesis), &files, None).unwrap()),
             state.checkpoint_words()
         );
         std::fs::remove_file(from_genesis).unwrap();
         if seed == 0 {
-            rebuild_files(&rebuilt, Some(&genesis), &[]).unwrap();
+            rebuild_files(&rebuilt, Some(&genesis), &[], None).unwrap();
         }
-        let end = time("rebuild 1 from a state", || rebuild_files(&rebuilt, None, &files[seed as usize..]).unwrap());
+        let end =
+            time("rebuild 1 from a state", || rebuild_files(&rebuilt, None, &files[seed as usize..], None).unwrap());
         assert_eq!(end, state.checkpoint_words());
     }
 }

@@ -64,6 +64,7 @@ pub struct Rewound {
     /// The [kept](Packed::kept) payments of the batches that it has undone, the oldest first.
     pub kept: Vec<PathBuf>,
     /// Those of other batches that started where it has been: one whose packer died at the seal, or that was undone earlier.
+    /// Each is followed by those that go on from it.
     pub abandoned: Vec<PathBuf>,
 }
 
@@ -79,7 +80,10 @@ pub enum FileError {
     Json { path: PathBuf, error: serde_json::Error },
     #[error("the payments from the pipe: {0}; docs/payments.md gives the format")]
     PipedJson(serde_json::Error),
-    #[error("{error}. The batch was written; once it is proven, `tutti payments rewind` takes the state to its end")]
+    #[error(
+        "{error}. The batch was written; once it is proven, `tutti payments rewind` takes the state to its end, and \
+         `tutti payments open` makes the openings of any blobs"
+    )]
     StateBehind { error: Box<FileError> },
     #[error("{} is damaged, or is not a payments state on {curve}; restore it from a copy", .path.display())]
     Damaged { path: PathBuf, curve: &'static str },
@@ -130,6 +134,21 @@ pub enum FileError {
         .path.display()
     )]
     DoesNotFollow { path: PathBuf, index: usize, why: Invalid },
+    #[error(
+        "{} is not the whole batch that starts here, by the point in {named_by}; give every batch's blobs once, in the \
+         order of settlement", .path.display()
+    )]
+    OtherPoint { path: PathBuf, named_by: String },
+    #[error(
+        "nothing shows that {} is the whole batch that comes next, since neither its name nor any openings beside it \
+         have its point; give --ends-at, with the contract's root and payments hash", .0.display()
+    )]
+    EndUnknown(PathBuf),
+    #[error(
+        "the batches end at 0x{},0x{} and not at --ends-at; check the genesis, and give every batch's blobs once, whole, \
+         and in the order of settlement", hex::encode(.0[0]), hex::encode(.0[1])
+    )]
+    OtherEnd(CheckpointWords),
     #[error(
         "{error}. The batch and its blobs were written; once it is proven, `tutti payments open` makes the openings"
     )]

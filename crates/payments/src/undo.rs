@@ -11,7 +11,7 @@
 //!
 //! Rewinding deletes no record, and a record can be applied in either direction. So a rewind can itself be undone.
 
-use std::collections::HashSet;
+use std::collections::{BTreeMap, HashMap, HashSet};
 use std::fs::{self, File};
 use std::io::{ErrorKind, Read};
 use std::path::{Path, PathBuf};
@@ -30,6 +30,8 @@ use crate::{FileError, Funds, Payment, PaymentField, Rewound, State};
 const GENESIS: &str = "genesis";
 /// The file there that a pipe's payments go to until the seal. Nothing reads it, and the next pipe replaces it.
 const DRAFT: &str = "unsealed";
+/// The folder there for the records of a rebuild that has not passed its checks yet.
+const TRIAL: &str = "unchecked";
 
 /// A root and a payments hash, as a receipt's public inputs have them.
 pub type CheckpointWords = [Word; 2];
@@ -89,7 +91,7 @@ impl UndoLog {
     pub(crate) fn delete_spent_payments<F: PaymentField>(&self, state: &State<F>) -> Result<(), FileError> {
         let lineage = self.lineage(state.checkpoint_words())?;
         let in_use: HashSet<_> = lineage.windows(2).map(|batch| self.payments_path(batch[1], batch[0])).collect();
-        let mut abandoned = self.all_kept_payments()?;
+        let mut abandoned = Vec::from_iter(self.all_kept_payments()?.into_keys());
         abandoned.retain(|path| !in_use.contains(path));
         if abandoned.is_empty() {
             return Ok(());
@@ -219,11 +221,25 @@ impl UndoLog {
         }
         let kept = back.iter().rev().filter_map(|&end| self.kept_payments(end).transpose());
         let kept = kept.collect::<Result<Vec<_>, _>>()?;
-        let suffixes = Vec::from_iter(back.into_iter().chain([target]).map(payments_suffix));
-        let starts_on_the_way = |path: &Path| suffixes.iter().any(|suffix| path.to_string_lossy().ends_with(suffix));
-        let mut abandoned = self.all_kept_payments()?;
-        abandoned.retain(|path| !kept.contains(path) && starts_on_the_way(path));
+        let mut abandoned = self.payments_from(back.into_iter().chain([target]))?;
+        abandoned.retain(|path| !kept.contains(path));
         Ok(Rewound { checkpoint: target, kept, abandoned })
+    }
+
+    /// The kept payments of the batches that start at these checkpoints, and of all that follow on from those. Each file
+    /// comes after one that leads to its start.
+    fn payments_from(&self, starts: impl Iterator<Item = CheckpointWords>) -> Result<Vec<PathBuf>, FileError> {
+        let mut by_start = HashMap::<_, Vec<_>>::new();
+        for (path, [end, start]) in self.all_kept_payments()? {
+            by_start.entry(start).or_default().push((path, end));
+        }
+        let mut take = |start: Word| by_start.remove(&start).unwrap_or_default();
+        let (mut pending, mut files) = (Vec::from_iter(starts.flat_map(|[_, start]| take(start))), Vec::new());
+        while let Some((path, end)) = pending.pop() {
+            files.push(path);
+            pending.extend(take(end));
+        }
+        Ok(files)
     }
 
     pub(crate) fn route(&self, from: CheckpointWords, to: CheckpointWords) -> Result<Route, FileError> {
@@ -280,16 +296,38 @@ impl UndoLog {
         Ok(self.checkpoint_before(end)?.map(|start| self.payments_path(start, end)).filter(|path| path.exists()))
     }
 
-    /// Every file of kept payments, whether or not a record leads to it.
-    fn all_kept_payments(&self) -> Result<Vec<PathBuf>, FileError> {
-        let is_hash = |text: &str| hex::decode(text).is_ok_and(|bytes| bytes.len() == size_of::<Word>());
-        let is_kept = |name: &str| matches!(Vec::from_iter(name.split('.'))[..], [end, start, "json"] if is_hash(end) && is_hash(start));
-        let entries = match self.folder.read_dir().and_then(Iterator::collect::<Result<Vec<_>, _>>) {
-            Err(error) if error.kind() == ErrorKind::NotFound => Vec::new(),
-            entries => entries.map_err(|error| FileError::Read { path: self.folder.clone(), error })?,
+    /// Every file of kept payments, whether or not a record leads to it, with the payments hashes at its end and its start.
+    fn all_kept_payments(&self) -> Result<BTreeMap<PathBuf, [Word; 2]>, FileError> {
+        let hash = |text: &str| hex::decode(text).ok()?.try_into().ok();
+        let with_hashes = |path: PathBuf| {
+            let [end, start, "json"] = Vec::from_iter(path.file_name()?.to_str()?.split('.'))[..] else { return None };
+            Some((path.clone(), [hash(end)?, hash(start)?]))
         };
-        let kept = entries.iter().filter(|entry| entry.file_name().to_str().is_some_and(is_kept));
-        Ok(kept.map(|entry| entry.path()).collect())
+        Ok(self.files()?.into_iter().filter_map(with_hashes).collect())
+    }
+
+    fn files(&self) -> Result<Vec<PathBuf>, FileError> {
+        match self.folder.read_dir().and_then(|entries| entries.map(|entry| Ok(entry?.path())).collect()) {
+            Err(error) if error.kind() == ErrorKind::NotFound => Ok(Vec::new()),
+            files => files.map_err(|error| FileError::Read { path: self.folder.clone(), error }),
+        }
+    }
+
+    /// Gives `work` a log of its own, whose records join this one only if it succeeds. The caller must hold the state's file.
+    pub(crate) fn all_or_none(&self, work: impl FnOnce(&UndoLog) -> Result<(), FileError>) -> Result<(), FileError> {
+        let trial = UndoLog { folder: self.folder.join(TRIAL) };
+        let clear = || match fs::remove_dir_all(&trial.folder) {
+            Err(error) if error.kind() != ErrorKind::NotFound => {
+                Err(FileError::Write { path: trial.folder.clone(), error })
+            }
+            _ => Ok(()),
+        };
+        let keep = |record: PathBuf| {
+            let path = self.folder.join(record.file_name().unwrap_or_default());
+            tutti_files::rename(&record, &path).map_err(|error| FileError::Write { path, error })
+        };
+        clear()?;
+        work(&trial).and_then(|()| trial.files()?.into_iter().try_for_each(keep)).and(clear())
     }
 }
 

@@ -36,11 +36,12 @@ fn blobs_rebuild_the_packers_state_however_the_batches_were_padded() {
             packer.push(payment).unwrap();
         }
         let file = folder.path().join(format!("{count}.blobs"));
-        packer.seal().blobs.unwrap().save(&file).unwrap();
+        let blobs = packer.seal().blobs.unwrap();
+        blobs.save(&file).and_then(|()| blobs.save_openings(&file)).unwrap();
         files.push(file);
     }
-    let middle = rebuild_files(&path, None, &files[..1]).unwrap();
-    assert_eq!(rebuild_files(&path, None, &files[1..]).unwrap(), state.checkpoint_words());
+    let middle = rebuild_files(&path, None, &files[..1], None).unwrap();
+    assert_eq!(rebuild_files(&path, None, &files[1..], None).unwrap(), state.checkpoint_words());
     assert!(State::load(&path).unwrap() == state);
     assert_eq!(rewind_file(&path, Target::Back(1)).unwrap(), middle);
 }
@@ -49,7 +50,7 @@ fn blobs_rebuild_the_packers_state_however_the_batches_were_padded() {
 fn a_rebuild_that_meets_bad_blobs_leaves_the_state_alone() {
     let folder = TempDir::new().unwrap();
     let [state, good, bad] = ["state", "good", "bad"].map(|name| folder.path().join(name));
-    rebuild_files(&state, Some(&fixture("bls12-381", "accounts.json")), &[]).unwrap();
+    rebuild_files(&state, Some(&fixture("bls12-381", "accounts.json")), &[], None).unwrap();
     let before = fs::read(&state).unwrap();
     let paying = |to, amount| encode_blobs(&[Payment::<Fr> { to, amount, ..Payment::default() }.record()]);
     fs::write(&good, paying(1, 1)).unwrap();
@@ -60,7 +61,7 @@ fn a_rebuild_that_meets_bad_blobs_leaves_the_state_alone() {
     ];
     for (bytes, words) in cases {
         fs::write(&bad, bytes).unwrap();
-        let error = rebuild_files(&state, None, &[good.clone(), bad.clone()]).unwrap_err().to_string();
+        let error = rebuild_files(&state, None, &[good.clone(), bad.clone()], None).unwrap_err().to_string();
         assert!(error.contains(words) && error.contains("bad"), "{error}");
         assert_eq!(fs::read(&state).unwrap(), before);
     }
@@ -71,7 +72,7 @@ fn accounts_on_bn254_have_no_blobs() {
     let folder = TempDir::new().unwrap();
     let [state, out] = ["state", "batch"].map(|name| folder.path().join(name));
     assert!(matches!(pack("bn254", &state, Sink::File(&out)), Err(FileError::BlobsOnBn254)));
-    let rebuilt = rebuild_files(&state, Some(&fixture("bn254", "accounts.json")), &[]);
+    let rebuilt = rebuild_files(&state, Some(&fixture("bn254", "accounts.json")), &[], None);
     assert!(matches!(rebuilt, Err(FileError::BlobsOnBn254)));
 }
 

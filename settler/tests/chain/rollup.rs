@@ -97,7 +97,7 @@ impl Rollup {
         let mut fetch = Command::new("node");
         fetch.arg(repository().join("examples/sequencer/chain/chain.js")).env("RPC_URL", &chain.url);
         let files = succeeds(fetch.args(["fetch", &chain.settlement.to_string(), "."]).current_dir(&stranger)).await;
-        let rebuild = format!("payments rebuild --state state {files}");
+        let rebuild = format!("payments rebuild --state state --ends-at {},{} {files}", self.last[2], self.last[3]);
         let rebuilt: Value = serde_json::from_str(&succeeds(&mut tutti(stranger.path(), &rebuild)).await).unwrap();
         let word = |name: &str| rebuilt[name].as_str().unwrap().parse::<U256>().unwrap();
         assert_eq!([word("root"), word("payments_hash")], self.last[2..4]);

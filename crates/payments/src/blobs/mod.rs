@@ -7,6 +7,7 @@ mod encoding;
 mod kzg;
 mod rebuild;
 
+use std::fs;
 use std::path::{Path, PathBuf};
 use std::sync::Once;
 
@@ -17,7 +18,7 @@ use serde_json::{Value, json};
 use sha2::{Digest as _, Sha256};
 use sha3::{Digest as _, Keccak256};
 use tutti_circuit::batch::{Word, to_word};
-use tutti_files::{Access, Output, follow_links};
+use tutti_files::{Access, Output, folder_of, follow_links, sync_folder};
 
 use self::encoding::BLOB_WORDS;
 pub use self::encoding::{BLOB_BYTES, BlobError, decode_blobs, encode_blobs};
@@ -112,18 +113,29 @@ impl Blobs {
         let folder = follow_links(state).with_added_extension("blobs");
         let path = folder.join(format!("0x{}.blobs", hex::encode(self.point)));
         create_folder(&folder)?;
-        self.save(&path).map(|()| path)
+        Output::new(&path).write(&self.bytes, Access::Usual)?;
+        Ok(path)
     }
 
-    /// Writes the blobs to `path`, durably. If that name may be used again, [keep](Blobs::keep) them first.
+    /// Writes the blobs to `path`, durably, once it has deleted any openings beside it, which are another batch's.
+    /// If that name may be used again, [keep](Blobs::keep) them first.
     pub fn save(&self, path: &Path) -> Result<(), FileError> {
+        let openings = follow_links(&path.with_added_extension("json"));
+        if openings.is_file() {
+            let deleted = fs::remove_file(&openings).and_then(|()| sync_folder(folder_of(&openings)));
+            deleted.map_err(|error| FileError::Write { path: openings, error })?;
+        }
         Ok(Output::new(path).write(&self.bytes, Access::Usual)?)
     }
 
     /// Works out the [openings](Blobs::openings), and writes them beside the blobs, to `path` with `.json` added.
+    /// A new file gets the mode of the blobs'.
     pub fn save_openings(&self, path: &Path) -> Result<(), FileError> {
-        let openings = self.openings().to_string();
-        Ok(Output::new(&path.with_added_extension("json")).write(openings.as_bytes(), Access::Usual)?)
+        let file = path.with_added_extension("json");
+        let of_blobs = path.metadata().ok().filter(|blobs| blobs.is_file() && !file.exists());
+        Output::new(&file).write(self.openings().to_string().as_bytes(), Access::Usual)?;
+        let _ = of_blobs.map(|blobs| fs::set_permissions(&file, blobs.permissions())); // Some file systems have no modes.
+        Ok(())
     }
 }
 

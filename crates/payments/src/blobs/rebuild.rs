@@ -1,32 +1,81 @@
 //! The state from the genesis and the blobs alone. Signatures are not in the blobs: the proof answers for them.
+//!
+//! Nor are nonces, so a batch's blobs apply just as well twice, out of order or in part. Only a payments hash tells. Each
+//! covers all the payments before it, and a batch's point hashes those at its two ends.
 
 use std::path::{Path, PathBuf};
 
 use ark_bls12_381::Fr;
+use serde::Deserialize;
+use serde::de::Error;
+use tutti_circuit::batch::Word;
 
-use super::decode_blobs;
+use super::{Blobs, decode_blobs};
 use crate::field::hash;
 use crate::files::{AnyState, read, replace};
 use crate::pack::Overlay;
 use crate::{CheckpointWords, FileError, Invalid, Payment, State, StateFile, UndoLog};
 
 /// Applies each file of blobs, a batch's in each, to the state in a file, and returns the checkpoint that it is then at.
-/// Give `genesis` only if there is no state yet. After an error the state is as it was.
-pub fn rebuild_files(state: &Path, genesis: Option<&Path>, batches: &[PathBuf]) -> Result<CheckpointWords, FileError> {
+/// Give `genesis` only if there is no state yet. After an error the state and its undo log are as they were.
+///
+/// It needs `ends_at`, unless the last file is named by its point, or has its openings beside it.
+pub fn rebuild_files(
+    state: &Path,
+    genesis: Option<&Path>,
+    batches: &[PathBuf],
+    ends_at: Option<CheckpointWords>,
+) -> Result<CheckpointWords, FileError> {
     let _lock = StateFile::lock(state)?;
     let AnyState::Bls12_381(mut rebuilt) = AnyState::open(state, genesis)? else {
         return Err(FileError::BlobsOnBn254);
     };
-    for path in batches {
-        let records = decode_blobs(&read(path)?).map_err(|error| FileError::Blobs { path: path.clone(), error })?;
-        let before = rebuilt.snapshot();
-        if let Err((index, why)) = rebuilt.apply_records(&records) {
-            return Err(FileError::DoesNotFollow { path: path.clone(), index, why });
+    UndoLog::of(state).all_or_none(|log| {
+        batches.iter().try_for_each(|path| apply_file(&mut rebuilt, path, log))?;
+        match (ends_at, batches.last()) {
+            (Some(end), _) if end != rebuilt.checkpoint_words() => Err(FileError::OtherEnd(rebuilt.checkpoint_words())),
+            (None, Some(last)) if named_point(last)?.is_none() => Err(FileError::EndUnknown(last.clone())),
+            _ => Ok(()),
         }
-        UndoLog::of(state).record(&before, &rebuilt)?;
-    }
+    })?;
     replace(state, &rebuilt.to_bytes())?;
     Ok(rebuilt.checkpoint_words())
+}
+
+fn apply_file(state: &mut State<Fr>, path: &Path, log: &UndoLog) -> Result<(), FileError> {
+    let no_blobs = |error| FileError::Blobs { path: path.into(), error };
+    let (bytes, before, [_, start]) = (read(path)?, state.snapshot(), state.checkpoint_words());
+    if let Err((index, why)) = state.apply_records(&decode_blobs(&bytes).map_err(no_blobs)?) {
+        return Err(FileError::DoesNotFollow { path: path.into(), index, why });
+    }
+    if let Some((point, named_by)) = named_point(path)?
+        && Blobs::commit(bytes, [start, state.checkpoint_words()[1]]).map_err(no_blobs)?.point() != point
+    {
+        return Err(FileError::OtherPoint { path: path.into(), named_by });
+    }
+    log.record(&before, state)
+}
+
+/// The point in the name of a file of blobs, or else in the openings beside it, and which of those has it.
+fn named_point(path: &Path) -> Result<Option<(Word, String)>, FileError> {
+    #[derive(Deserialize)]
+    struct Openings {
+        point: String,
+    }
+    let word = |text: &str| Word::try_from(hex::decode(text.strip_prefix("0x")?).ok()?).ok();
+    if let Some(point) = path.file_stem().and_then(|stem| word(stem.to_str()?)) {
+        return Ok(Some((point, "its name".into())));
+    }
+    let path = path.with_added_extension("json");
+    if !path.exists() {
+        return Ok(None);
+    }
+    let openings = serde_json::from_slice::<Openings>(tutti_files::json::text(&read(&path)?));
+    match openings.and_then(|openings| word(&openings.point).ok_or_else(|| Error::custom("the point is not 32 bytes")))
+    {
+        Ok(point) => Ok(Some((point, path.display().to_string()))),
+        Err(error) => Err(FileError::Read { path, error: error.into() }),
+    }
 }
 
 impl State<Fr> {

@@ -176,7 +176,7 @@ impl Rewind {
         }
         if !abandoned.is_empty() {
             eprintln!(
-                "These have the payments of batches that were cut short, or undone earlier. Pack any that you still need:"
+                "These have the payments of batches that were cut short, or undone earlier. Pack any that you still need, in this order:"
             );
             abandoned.iter().for_each(|path| eprintln!("  {}", path.display()));
         }
@@ -246,6 +246,10 @@ pub struct Rebuild {
     /// The accounts to start a new state from
     #[arg(long, value_name = "ACCOUNTS.json")]
     genesis: Option<PathBuf>,
+    /// Where the batches must end, as the contract or the last receipt has it. It is needed unless the last file is named
+    /// by its point, or has its openings beside it
+    #[arg(long, value_name = "ROOT,PAYMENTS_HASH", value_parser = checkpoint)]
+    ends_at: Option<CheckpointWords>,
     /// A file for each batch, in the order of settlement, with that batch's blobs one after another. With
     /// none, the state stays as it is
     #[arg(value_name = "FILE.blobs")]
@@ -254,7 +258,7 @@ pub struct Rebuild {
 
 impl Rebuild {
     fn run(self) -> Result<()> {
-        print_checkpoint(rebuild_files(&self.state, self.genesis.as_deref(), &self.batches)?);
+        print_checkpoint(rebuild_files(&self.state, self.genesis.as_deref(), &self.batches, self.ends_at)?);
         Ok(())
     }
 }
@@ -282,6 +286,15 @@ impl Open {
         ensure!(blobs.point() == point, "{name} is not the blobs of the batch in {}", self.receipt.display());
         Ok(blobs.save_openings(&self.blobs)?)
     }
+}
+
+fn checkpoint(text: &str) -> Result<CheckpointWords, &'static str> {
+    let word = |text: &str| {
+        let bytes = tutti_files::json::integer(text.trim())?.to_biguint()?.to_bytes_be();
+        [vec![0; 32usize.checked_sub(bytes.len())?], bytes].concat().try_into().ok()
+    };
+    let words = text.split_once(',').and_then(|(root, payments_hash)| Some([word(root)?, word(payments_hash)?]));
+    words.ok_or("give the root, a comma and the payments hash, each in decimal or as 0x and hex")
 }
 
 fn print_checkpoint([root, payments_hash]: CheckpointWords) {

@@ -28,14 +28,20 @@ pub fn contents(dir: &Path) -> BTreeMap<PathBuf, Vec<u8>> {
     files
 }
 
-/// A folder with the accounts, three payments in `p0` to `p2`, and a state that has had the first.
-pub fn folder_with_a_state() -> Folder {
-    let (dir, fixtures) = (Folder::new(), repository().join("crates/payments/tests/fixtures/bn254"));
+/// A folder with the accounts, and three payments in `p0` to `p2`.
+pub fn folder_with_payments(curve: &str) -> Folder {
+    let (dir, fixtures) = (Folder::new(), repository().join("crates/payments/tests/fixtures").join(curve));
     fs::copy(fixtures.join("accounts.json"), dir.path().join("accounts")).unwrap();
     let payments: Vec<Value> = serde_json::from_slice(&fs::read(fixtures.join("payments.json")).unwrap()).unwrap();
     for (index, payment) in payments.iter().enumerate() {
         fs::write(dir.path().join(format!("p{index}")), format!("[{payment}]")).unwrap();
     }
+    dir
+}
+
+/// The same on BN254, with a state that has had the first.
+pub fn folder_with_a_state() -> Folder {
+    let dir = folder_with_payments("bn254");
     succeeds(&mut tutti(dir.path(), "payments pack --state state --genesis accounts p0 --out batch"));
     dir
 }

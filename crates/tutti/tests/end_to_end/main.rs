@@ -53,6 +53,7 @@ mod poison;
 mod pruning;
 mod queues;
 mod ready_file;
+mod rebuilding;
 mod rewinding;
 mod safe_defaults;
 mod scaling;
