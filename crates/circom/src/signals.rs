@@ -1,6 +1,7 @@
 //! The values of input signals, from JSON as snarkjs takes it.
 
 use std::collections::BTreeMap;
+use std::ops::Bound;
 
 use ark_ff::PrimeField;
 use num_bigint::Sign;
@@ -31,11 +32,31 @@ pub(crate) fn flatten<F: PrimeField>(name: &str, value: &Value, named: &mut Name
                 name: shown(name),
                 value: value.to_string().chars().take(VALUE_CHARS_SHOWN).collect(),
             })?;
-            // A signal of length zero is none. `"p.x"` and `"p": {"x": …}` name one signal.
-            let is_repeated = !numbers.is_empty() && named.insert(name.to_owned(), numbers).is_some();
-            if is_repeated { Err(StepError::Repeated(shown(name))) } else { Ok(()) }
+            // A signal of length zero is none.
+            if !numbers.is_empty() {
+                check_not_given(name, named)?;
+                named.insert(name.to_owned(), numbers);
+            }
+            Ok(())
         }
     }
+}
+
+/// `"p.x"` and `"p": {"x": …}` name one signal, and a flat `"p": […]` has that signal too.
+fn check_not_given<F>(name: &str, named: &Named<F>) -> Result<(), StepError> {
+    let mut wholes = name.match_indices(['[', '.']).map(|(end, _)| &name[..end]).chain([name]);
+    if wholes.any(|whole| named.contains_key(whole)) {
+        return Err(StepError::Repeated(shown(name)));
+    }
+    let later = named.range::<str, _>((Bound::Excluded(name), Bound::Unbounded)).map(|(other, _)| other);
+    let part =
+        later.take_while(|other| other.starts_with(name)).find(|other| other[name.len()..].starts_with(['[', '.']));
+    part.map_or(Ok(()), |part| Err(StepError::Repeated(shown(part))))
+}
+
+/// `step_in` and `[1].x`, for `step_in[1].x`.
+pub(crate) fn signal_and_path(name: &str) -> (&str, &str) {
+    name.split_at(name.find(['[', '.']).unwrap_or(name.len()))
 }
 
 /// What every item of an array must have in common with the others.

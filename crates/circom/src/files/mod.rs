@@ -11,9 +11,11 @@ use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
 use ark_ff::PrimeField;
+use tutti_circuit::Recipe;
 
 use self::r1cs::R1cs;
 use crate::SetupError;
+use crate::pack::inputs::WASM_ASSET;
 
 /// Where a compiled circuit is. Only the `.r1cs` must exist, and for steps the `.wasm` and the `.sym`.
 #[derive(Clone, Debug)]
@@ -54,6 +56,14 @@ impl Files {
             Err(SetupError::OtherField) => Ok(false),
             opened => opened.map(|_| true),
         }
+    }
+
+    /// Whether a plain circuit's keys hold a witness calculator, and these files have another.
+    pub fn has_other_wasm_than(&self, recipe: &Recipe) -> Result<bool, SetupError> {
+        let Some(stored) = recipe.assets.hashes().get(WASM_ASSET).filter(|_| self.wasm.exists()) else {
+            return Ok(false);
+        };
+        Ok(blake3::hash(&std::fs::read(&self.wasm).map_err(unreadable(&self.wasm))?) != *stored)
     }
 
     /// The hash of the `.r1cs`, and of the `.wasm` if it is to be repeated in steps, in hex.

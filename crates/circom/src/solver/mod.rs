@@ -1,21 +1,25 @@
 //! Solving a step from its R1CS alone, which is several times as fast as circom's wasm.
 //!
 //! Setup [plans](plan) an order in which the constraints give each wire, from the step's inputs. Each action takes the
-//! only value that the constraints allow, with two exceptions. A wire that no other constraint reads, and that is no
-//! output, is 0 if any value would do. And 254 bits are those of the number below the field's order.
+//! only value that the constraints allow, with one exception: a wire that no other constraint reads, and that is no
+//! output, is 0 if any value would do. A sum may have [two sets of bits](aliases), and then the constraints must refuse one.
 //!
 //! So the solver never chooses an output. If the constraints leave one open there is no plan, or the solver gives that
 //! step up, and the wasm decides. A step's wires depend on its inputs alone, and not on the steps solved beside it.
 
+mod aliases;
 mod constraints;
 mod plan;
 #[cfg(test)]
 mod tests;
 
+use std::sync::OnceLock;
+
 use ark_ff::{BigInteger, PrimeField, serial_batch_inversion_and_mul};
 use serde::{Deserialize, Serialize};
 use tutti_circuit::scaled;
 
+use self::aliases::Cones;
 pub(crate) use self::constraints::Constraints;
 use crate::encoding::Stored;
 use crate::sum::Wire;
@@ -27,6 +31,9 @@ pub(crate) struct Solver<F> {
     first_input: Wire,
     actions: Vec<Action>,
     scales: Vec<Stored<F>>,
+    /// Worked out from the actions when it is first needed.
+    #[serde(skip)]
+    cones: OnceLock<Cones>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -80,7 +87,7 @@ impl<F: PrimeField> Solver<F> {
         let mut lanes: Vec<_> = inputs.iter().map(|inputs| self.lane(inputs)).collect();
         for stretch in self.actions.split_inclusive(|action| matches!(action, Action::Divide { .. })) {
             for lane in lanes.iter_mut().filter(|lane| !lane.is_given_up) {
-                self.follow_to_division(constraints, stretch, &mut lane.wires);
+                lane.is_given_up = self.follow_to_division(constraints, stretch, &mut lane.wires).is_none();
             }
             if let Some(&Action::Divide { wire, constraint, if_zero }) = stretch.last() {
                 self.divide(constraints, wire as usize, constraint, if_zero, &mut lanes);
@@ -97,18 +104,20 @@ impl<F: PrimeField> Solver<F> {
         Lane { wires, is_given_up: false }
     }
 
-    fn follow_to_division(&self, constraints: &Constraints<F>, actions: &[Action], wires: &mut [F]) {
+    /// `None` if the constraints may allow two sets of bits for a sum.
+    fn follow_to_division(&self, constraints: &Constraints<F>, actions: &[Action], wires: &mut [F]) -> Option<()> {
         for action in actions {
             match action {
                 Action::Linear { wire, value } => wires[*wire as usize] = self.evaluate(constraints, *value, wires),
                 Action::Bits { sum, places } => {
                     let sum = self.evaluate(constraints, *sum, wires).into_bigint();
-                    let ones = places.iter().filter(|&&(_, place)| sum.get_bit(place.into()));
-                    ones.for_each(|&(wire, _)| wires[wire as usize] = F::ONE);
+                    self.rule_out_alias(constraints, sum, places, wires)?;
+                    set_bits(sum, places, wires);
                 }
-                Action::Divide { .. } => return,
+                Action::Divide { .. } => break,
             }
         }
+        Some(())
     }
 
     fn divide(
@@ -147,5 +156,21 @@ impl<F: PrimeField> Solver<F> {
     #[inline]
     fn evaluate(&self, constraints: &Constraints<F>, Scaled { constraint, scale }: Scaled, wires: &[F]) -> F {
         scaled(self.scales[scale as usize].0, constraints.residue(constraint, wires))
+    }
+}
+
+fn set_bits<F: PrimeField>(number: F::BigInt, places: &[(Wire, u8)], wires: &mut [F]) {
+    let ones = places.iter().filter(|&&(_, place)| number.get_bit(place.into()));
+    ones.for_each(|&(wire, _)| wires[wire as usize] = F::ONE);
+}
+
+impl Action {
+    /// The wires that it gives.
+    fn wires(&self) -> impl Iterator<Item = Wire> {
+        let (one, several) = match self {
+            Action::Linear { wire, .. } | Action::Divide { wire, .. } => (Some(*wire), &[][..]),
+            Action::Bits { places, .. } => (None, &places[..]),
+        };
+        one.into_iter().chain(several.iter().map(|&(wire, _)| wire))
     }
 }

@@ -22,17 +22,14 @@ impl<F: PrimeField> Solver<F> {
         inputs.clone().for_each(|wire| planner.learn(wire));
         let mut actions = Vec::new();
         while let Some(action) = planner.next_action() {
-            match &action {
-                Action::Linear { wire, .. } | Action::Divide { wire, .. } => planner.learn(*wire),
-                Action::Bits { places, .. } => places.iter().for_each(|&(wire, _)| planner.learn(wire)),
-            }
+            action.wires().for_each(|wire| planner.learn(wire));
             actions.push(action);
         }
         let is_needed = |&wire: &Wire| wire < inputs.start || !planner.users[wire as usize].is_empty();
         let is_complete = (1..wires).filter(is_needed).all(|wire| planner.is_known[wire as usize]);
         let inverse = |k: &F| Stored(k.inverse().expect("no coefficient is zero"));
         let scales = planner.coefficients.items.iter().map(inverse).collect();
-        is_complete.then_some(Solver { wires, first_input: inputs.start, actions, scales })
+        is_complete.then_some(Solver { wires, first_input: inputs.start, actions, scales, cones: Default::default() })
     }
 }
 

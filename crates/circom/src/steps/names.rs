@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::calculator::Calculator;
 use crate::files::sym;
-use crate::signals::shown;
+use crate::signals::{shown, signal_and_path};
 use crate::{StepError, Steps};
 
 /// What Nova-Scotia calls the state that enters a step, and what Sonobe does.
@@ -47,7 +47,7 @@ pub(super) trait Names: Sync {
     fn signals(&self, names: Vec<String>) -> Result<Signals, StepError> {
         let public = self.public_signals().map(|(name, _)| name);
         let signal = |(length, name): (u32, String)| match length {
-            1.. if !public.contains(&name.as_str()) => Ok((name, length as usize)),
+            1.. if !public.contains(&signal_and_path(&name).0) => Ok((name, length as usize)),
             _ => Err(StepError::UnknownSignal(shown(&name))),
         };
         let signals = self.lengths(&names)?.into_iter().zip(names).map(signal).collect::<Result<Vec<_>, _>>()?;

@@ -11,7 +11,7 @@ use tutti_circuit::Assets;
 
 use super::names::{ACCUMULATORS_IN, ACCUMULATORS_OUT, CONSTANTS, STATE_IN_NAMES, STATE_OUT_NAMES};
 use crate::files::sym;
-use crate::signals::shown;
+use crate::signals::{shown, signal_and_path};
 use crate::{SetupError, Steps};
 
 impl Steps {
@@ -66,11 +66,6 @@ impl Steps {
             },
         )
     }
-}
-
-/// `step_in` and `[1].x`, for `step_in[1].x`.
-fn signal_and_path(name: &str) -> (&str, &str) {
-    name.split_at(name.find(['[', '.']).unwrap_or(name.len()))
 }
 
 fn is_flat(names: &[String]) -> bool {

@@ -178,6 +178,26 @@ fn an_output_that_the_constraints_leave_open_is_the_wasms() {
 }
 
 #[test]
+fn a_sum_with_two_sets_of_bits_is_the_wasms_unless_the_constraints_refuse_one() {
+    let dir = TempDir::new().unwrap();
+    let circuit = setup::<Fr>(&compiler::compile("halves", "bn128", "--O1", dir.path()), Some(2), 11).unwrap();
+    let step = |low: &str, high: &str, end: u32| json!({"step_in": [0], "steps": [{"low": low, "high": high, "step_out": [end]}]});
+    // The halves of the field's order plus 1.
+    let (low, high) = ("0x2833e84879b9709143e1f593f0000002", "0x60c89ce5c263405370a08b6d0302b0ba");
+    assert_same_witness(&circuit, &step(low, high, 0));
+    assert_says(verdict(&circuit, &step(low, high, 1)), "step 0: its step_out is not the one");
+
+    // With next to no fuel, only the solver can pass this step.
+    let strict = [("    sum ===", "    AliasCheck()(bits);\n    sum ===")];
+    let files = Files::find(&compiler::compile_changed("halves", &strict, dir.path()));
+    let mut recipe = Lowered::<Fr>::new(&files, Some(2)).unwrap().cut(12, None).unwrap();
+    recipe.params["in_cluster"]["limits"]["fuel_max"] = json!(1000);
+    let circuit = Circom::<Fr>::new(&recipe).unwrap();
+    assert_says(verdict_by(RunBy::Cluster, &circuit, &step("1", "0", 1)), "more than 1000 wasm");
+    verdict_by(RunBy::ClusterSkippingAsserts, &circuit, &step("1", "0", 1)).unwrap();
+}
+
+#[test]
 fn an_input_that_the_compiler_has_dropped_is_still_checked() {
     let dir = TempDir::new().unwrap();
     let changes = [("signal input a, b;", "signal input a, b, copy; copy === step_in[0];")];

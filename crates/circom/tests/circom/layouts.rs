@@ -46,3 +46,23 @@ fn a_bus_is_chained_to_its_like_or_to_a_flat_array() {
         assert_eq!(circuit.split(&batch).unwrap().public_inputs[2..4], [8, 1002].map(Fr::from));
     }
 }
+
+#[test]
+fn a_field_that_is_given_twice_does_not_stand_in_for_a_missing_input() {
+    let dir = TempDir::new().unwrap();
+    let r1cs = compiler::compile_changed(
+        "ledger",
+        &[("signal input fee;", "signal input fee; input Before() leg;")],
+        dir.path(),
+    );
+    let (plain, steps) = (setup::<Fr>(&r1cs, None, 6).unwrap(), setup::<Fr>(&r1cs, Some(2), 6).unwrap());
+    let input = json!({"step_in": [1, 2], "batch_in": [0, 0], "leg": [2, 3], "leg.count": 5});
+    assert_says(plain.pack_input(input.to_string().as_bytes(), None, Limits::default()), "`leg.count` is given twice");
+    for (step, words) in [
+        (json!({"leg": [2, 3], "leg.count": 5}), "`leg.count` is given twice"),
+        (json!({"leg": [2, 3], "step_in.count": 2}), "no private input named `step_in.count`"),
+    ] {
+        let inputs = json!({"step_in": [1, 2], "steps": [step]});
+        assert_says(steps.pack_steps(inputs.to_string().as_bytes(), Limits::default()), words);
+    }
+}

@@ -140,6 +140,11 @@ impl Options {
              no verifier depends on its keys"
         );
         keys.vet()?;
+        if Files::find(r1cs).has_other_wasm_than(keys.recipe())? {
+            eprintln!(
+                "{location} holds an earlier wasm. `prove` does not use it, but give `circom pack` yours as --wasm."
+            );
+        }
         Ok(keys)
     }
 }

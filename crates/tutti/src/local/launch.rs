@@ -93,6 +93,17 @@ impl Launch {
             !self.has_circuit_flags || keys.are_for(&self.circuit)?,
             "{location} holds keys for {keys}, which is not what the flags ask for; drop them, or use a new --dir"
         );
+        #[cfg(feature = "circom")]
+        if let Some(files) =
+            self.circuit.circom_path().filter(|_| self.has_circuit_flags).map(tutti_circom::Files::find)
+        {
+            ensure!(
+                !files.has_other_wasm_than(keys.recipe())?,
+                "{location} holds another wasm than {}, and `circom pack` would run that one; use a new --dir, or drop \
+                 the circuit's flags and give `circom pack` --wasm",
+                files.wasm.display()
+            );
+        }
         Ok(keys)
     }
 

@@ -237,6 +237,17 @@ fn an_audit_does_not_take_the_stores_word_for_a_circuits_source() {
 }
 
 #[test]
+fn up_does_not_resume_with_another_wasm_than_it_is_given() {
+    let dir = Folder::new();
+    compiler::compile_changed("ratio", &[], dir.path());
+    succeeds(&mut tutti(dir.path(), "setup --circuit ratio.r1cs --insecure-test-keys"));
+    compiler::compile_changed("ratio", &[(": 7 ", ": 9 ")], dir.path());
+    let up = tutti(dir.path(), "up --dir . --circuit ratio.r1cs --workers 1 --detach").output().unwrap();
+    tutti(dir.path(), "down --dir .").output().unwrap();
+    assert!(!up.status.success() && String::from_utf8_lossy(&up.stderr).contains("holds another wasm"), "{up:?}");
+}
+
+#[test]
 fn an_audit_reads_exactly_the_file_that_it_is_given() {
     let dir = Folder::new();
     let run = |args: &str| tutti(dir.path(), args);

@@ -1,5 +1,6 @@
 //! Steps that go into the batch as they are given, for the cluster to run.
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 
 use ark_ff::PrimeField;
@@ -9,12 +10,11 @@ use tutti_circuit::SliceId;
 
 use super::{BatchStart, Form, RunBy};
 use crate::encoding::load;
-use crate::signals::shown;
 use crate::steps::chain::Chain;
 use crate::steps::cluster::{GivenStep, SIGNALS_ASSET, STEPS_FOLLOW, STEPS_TO_SOLVE_FOLLOW, write_input};
-use crate::steps::inputs::{self, Inputs, at};
-use crate::steps::names::{Names, SignalTable, Signals};
-use crate::{Circom, PackError, StepError, Steps};
+use crate::steps::inputs::{self, Inputs};
+use crate::steps::names::{SignalTable, Signals};
+use crate::{Circom, PackError, Steps};
 
 pub(super) struct GivenSteps<'a, F> {
     circuit: &'a Circom<F>,
@@ -68,17 +68,9 @@ impl<'a, F: PrimeField> GivenSteps<'a, F> {
     }
 
     /// For each private input in the order of the table, its place in the order of `signals`.
-    fn order(&self, signals: &Signals) -> Result<Vec<usize>, StepError> {
-        let mut order = vec![None; self.table.private_inputs()];
-        let places = signals.0.iter().flat_map(|(name, _)| self.table.places[name].clone().map(move |at| (name, at)));
-        for (given, (name, place)) in places.enumerate() {
-            let place = place.checked_sub(self.table.public_inputs());
-            let place = place.ok_or_else(|| StepError::UnknownSignal(shown(name)))?;
-            if order[place as usize].replace(given).is_some() {
-                return Err(StepError::Repeated(shown(name)));
-            }
-        }
-        Ok(order.into_iter().map(|given| given.expect("the signals have as many values as there are places")).collect())
+    fn order(&self, signals: &Signals) -> Vec<usize> {
+        let places = signals.0.iter().flat_map(|(name, _)| self.table.places[name].clone());
+        BTreeMap::from_iter(places.zip(0..)).into_values().collect()
     }
 }
 
@@ -88,7 +80,7 @@ impl<F: PrimeField> Form<F> for GivenSteps<'_, F> {
             Some(signals) => signals.clone(),
             None => inputs::signals::<F>(&steps[0], &self.table)?,
         };
-        let order = self.order(&signals).map_err(at(0))?;
+        let order = self.order(&signals);
         let count = self.private.len();
         let inputs = Inputs::parse(count, self.chain.states[count].clone(), steps, &signals, &self.table)?;
         for step in inputs.steps {
