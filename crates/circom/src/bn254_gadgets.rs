@@ -8,8 +8,11 @@ use std::collections::BTreeSet;
 use std::ops::RangeInclusive;
 
 use ark_ff::{BigInteger, PrimeField};
+use rustc_hash::FxHashSet;
 
 use crate::SetupError;
+use crate::run::{Constraint, Run};
+use crate::sum::Term;
 
 /// The lowest 64 bits of the order of BN254's field.
 const BN254_ORDER: u64 = 0x43e1_f593_f000_0001;
@@ -17,8 +20,9 @@ const BN254_ORDER: u64 = 0x43e1_f593_f000_0001;
 /// Baby Jubjub's a and d in Edwards form, and its A in Montgomery form.
 const EDWARDS: [u64; 2] = [168_700, 168_696];
 const MONTGOMERY: u64 = 168_698;
-/// A circuit that has other coefficients in this range is counting, and may have the curve's by chance.
 const AROUND_THE_CURVES: RangeInclusive<u64> = 168_690..=168_710;
+/// A circuit with this many other coefficients in that range is counting, and may have the curve's by chance.
+const COUNTING_MIN: usize = 3;
 
 /// The lowest 64 bits of the first entry of Poseidon's mixing matrix, for each width from 2 to 17.
 const POSEIDON: [u64; 16] = [
@@ -58,39 +62,92 @@ const POSEIDON_ROUNDS: [u64; 16] = [
     0x0c53_f036_a306_5b65,
     0x3d1d_001d_a58b_85a5,
 ];
-/// The same of the first round constants of MiMC7 and of MiMCSponge.
-const MIMC: [u64; 2] = [0x2eb8_6cb7_e70a_98e5, 0x27b6_88d1_2488_c5d4];
+/// The same of a coefficient that `--O2` leaves in each partial round of `poseidon_old`, whatever the inputs are. With the
+/// widths from 2 to 4, it can fold both of the above away.
+const POSEIDON_FOLDED: [u64; 3] = [0x7b4e_1f0f_1480_1c70, 0x451d_6ee8_5b4c_be9e, 0x73ba_9cfa_2c79_a72a];
+/// The first round constants of MiMC7 and of MiMCSponge. The compiler adds a constant key to each, so only their differences show.
+const MIMC: [[&str; 3]; 2] = [
+    [
+        "20888961410941983456478427210666206549300505294776164667214940546594746570981",
+        "15265126113435022738560151911929040668591755459209400716467504685752745317193",
+        "8334177627492981984476504167502758309043212251641796197711684499645635709656",
+    ],
+    [
+        "7120861356467848435263064379192047478074060781135320967663101236819528304084",
+        "5024705281721889198577876690145313457398658950011302225525409148828000436681",
+        "17980351014018068290387269214713820287804403312720763401943303895585469787384",
+    ],
+];
+
+/// Something in a run that [`check`] looks at.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Clue {
+    /// A coefficient near Baby Jubjub's.
+    Near(u64),
+    /// One constraint has a and d, and no other such coefficient.
+    EdwardsEquation,
+    /// A is a constant term, as in every sum of two points.
+    MontgomeryTerm,
+    Mimc,
+    Poseidon,
+}
 
 pub(crate) fn are_valid_in<F: PrimeField>() -> bool {
     F::MODULUS.as_ref()[0] == BN254_ORDER
 }
 
-/// The lowest 64 bits of those coefficients, or of their negatives, that [`check`] looks at.
-pub(crate) fn clues<F: PrimeField>(coefficients: impl Iterator<Item = F>) -> BTreeSet<u64> {
-    if are_valid_in::<F>() {
+pub(crate) fn clues<F: PrimeField>(run: &Run<F>) -> BTreeSet<Clue> {
+    // In a field of one word, as tests have, any two coefficients may differ as MiMC's do.
+    if are_valid_in::<F>() || F::MODULUS_BIT_SIZE <= u64::BITS {
         return BTreeSet::new();
     }
-    let clue = |value: F| {
-        let number = value.into_bigint();
-        let lowest = number.as_ref()[0];
-        // A circuit that emulates BN254's field has the hashes' constants in pieces, and is sound.
-        let is_clue = match number.num_bits() {
-            ..=u64::BITS => AROUND_THE_CURVES.contains(&lowest),
-            _ => POSEIDON.contains(&lowest) || POSEIDON_ROUNDS.contains(&lowest) || MIMC.contains(&lowest),
-        };
-        is_clue.then_some(lowest)
-    };
-    coefficients.flat_map(|value| [value, -value]).filter_map(clue).collect()
+    let values: FxHashSet<F> = run.coefficients().flat_map(|value| [value, -value]).collect();
+    let mut clues: BTreeSet<_> = values.iter().filter_map(|&value| near_the_curves(value)).map(Clue::Near).collect();
+    if !clues.is_empty() {
+        clues.extend(run.constraints().flat_map(curve_clues));
+    }
+    clues.extend(values.iter().any(is_poseidons).then_some(Clue::Poseidon));
+    let mut gaps = MIMC.iter().flat_map(|constants| {
+        let [first, second, third] = constants.map(|digits| F::from_str(digits).ok().expect("it is a number"));
+        [second - first, third - second]
+    });
+    clues.extend(gaps.any(|gap| values.iter().any(|&value| values.contains(&(value + gap)))).then_some(Clue::Mimc));
+    clues
+}
+
+fn near_the_curves<F: PrimeField>(value: F) -> Option<u64> {
+    let small = [value, -value].map(F::into_bigint).into_iter().find(|number| number.num_bits() <= u64::BITS)?;
+    Some(small.as_ref()[0]).filter(|number| AROUND_THE_CURVES.contains(number))
+}
+
+fn curve_clues<F: PrimeField>(Constraint { a, b, c }: Constraint<F>) -> impl Iterator<Item = Clue> {
+    let terms = [&a, &b, &c].into_iter().flat_map(|sum| sum.iter());
+    let near = Vec::from_iter(terms.filter_map(|(term, value)| Some((term, near_the_curves(value)?))));
+    let is_edwards = BTreeSet::from_iter(near.iter().map(|&(_, value)| value)) == EDWARDS.into();
+    let is_montgomery = near.contains(&(Term::One, MONTGOMERY));
+    [is_edwards.then_some(Clue::EdwardsEquation), is_montgomery.then_some(Clue::MontgomeryTerm)].into_iter().flatten()
+}
+
+/// A circuit that emulates BN254's field has the constants in pieces, and is sound.
+fn is_poseidons<F: PrimeField>(value: &F) -> bool {
+    let number = value.into_bigint();
+    let mut constants = POSEIDON.iter().chain(&POSEIDON_ROUNDS).chain(&POSEIDON_FOLDED);
+    number.num_bits() > u64::BITS && constants.any(|&lowest| lowest == number.as_ref()[0])
 }
 
 /// Fails if the clues of a whole circuit show a gadget.
-pub(crate) fn check(clues: &BTreeSet<u64>) -> Result<(), SetupError> {
-    let has = |constant: &u64| clues.contains(constant);
-    let is_counting = clues.range(AROUND_THE_CURVES).any(|clue| !EDWARDS.contains(clue) && *clue != MONTGOMERY);
+pub(crate) fn check(clues: &BTreeSet<Clue>) -> Result<(), SetupError> {
+    let has = |clue| clues.contains(&clue);
+    let others =
+        AROUND_THE_CURVES.filter(|&near| has(Clue::Near(near)) && !EDWARDS.contains(&near) && near != MONTGOMERY);
+    let has_constants = EDWARDS.map(Clue::Near).into_iter().all(has) || has(Clue::MontgomeryTerm);
     let gadgets = [
-        ("Baby Jubjub (EdDSA, Pedersen)", !is_counting && (EDWARDS.iter().all(has) || has(&MONTGOMERY))),
-        ("MiMC", MIMC.iter().any(has)),
-        ("Poseidon", POSEIDON.iter().chain(&POSEIDON_ROUNDS).any(has)),
+        (
+            "Baby Jubjub (EdDSA, Pedersen)",
+            has(Clue::EdwardsEquation) || (has_constants && others.count() < COUNTING_MIN),
+        ),
+        ("MiMC", has(Clue::Mimc)),
+        ("Poseidon", has(Clue::Poseidon)),
     ];
     let found = Vec::from_iter(gadgets.into_iter().filter_map(|(name, is_there)| is_there.then_some(name)));
     if found.is_empty() { Ok(()) } else { Err(SetupError::Bn254Gadgets(found.join(" and "))) }
@@ -98,18 +155,32 @@ pub(crate) fn check(clues: &BTreeSet<u64>) -> Result<(), SetupError> {
 
 #[cfg(test)]
 mod tests {
-    use super::*;
+    use ark_bls12_381::Fr;
 
-    fn is_refused(coefficients: impl IntoIterator<Item = u64>) -> bool {
-        check(&clues(coefficients.into_iter().map(ark_bls12_381::Fr::from))).is_err()
+    use super::*;
+    use crate::run::RunBuilder;
+    use crate::sum::Sum;
+
+    /// Each pair is the coefficient of a wire and the constant term, in one constraint.
+    fn is_refused(pairs: impl IntoIterator<Item = [u64; 2]>) -> bool {
+        let constraint = |[k, constant]: [u64; 2]| {
+            let c = [(Term::Linear(1), Fr::from(k)), (Term::One, constant.into())].into_iter().collect();
+            Constraint { a: Sum::default(), b: Sum::default(), c }
+        };
+        let mut run = RunBuilder::new();
+        run.extend(Vec::from_iter(pairs.into_iter().map(constraint)));
+        check(&clues(&run.finish::<Fr>().unwrap())).is_err()
     }
 
     #[test]
     fn a_circuit_that_has_a_gadgets_constant_by_chance_is_not_refused() {
-        assert!(is_refused(EDWARDS) && is_refused([MONTGOMERY]));
+        let alone = |constant| [1, constant];
+        assert!(is_refused(EDWARDS.map(alone)) && is_refused([alone(MONTGOMERY)]));
         for step in [1, 2, 4, 100] {
-            assert!(!is_refused((0..200_000).step_by(step)), "a table in steps of {step}");
+            let table = (0..200_000).step_by(step).map(alone);
+            assert!(!is_refused(table.clone()), "a table in steps of {step}");
+            assert!(is_refused(table.chain([EDWARDS])), "the curve's equation, beside a table in steps of {step}");
         }
-        assert!(!is_refused(POSEIDON), "one word of each constant");
+        assert!(!is_refused(POSEIDON.map(alone)), "one word of each constant");
     }
 }

@@ -22,7 +22,7 @@ impl<F: PrimeField> Circom<F> {
         }
         let mut clues = BTreeSet::new();
         for number in 0..self.params.runs {
-            clues.extend(bn254_gadgets::clues(load::<Run<F>>(&self.assets, &run::asset(number))?.coefficients()));
+            clues.extend(bn254_gadgets::clues(&load::<Run<F>>(&self.assets, &run::asset(number))?));
         }
         bn254_gadgets::check(&clues)
     }

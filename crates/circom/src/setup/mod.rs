@@ -143,7 +143,7 @@ impl<F: PrimeField> Lowered<F> {
             for &wire in &run.wires {
                 let _already_two = users[wire as usize].try_update(Relaxed, Relaxed, |n| (n < 2).then_some(n + 1));
             }
-            Ok((self.scratch.keep(run::asset(number), &encode(&run))?, bn254_gadgets::clues(run.coefficients())))
+            Ok((self.scratch.keep(run::asset(number), &encode(&run))?, bn254_gadgets::clues(&run)))
         };
         let (runs, clues): (Vec<_>, Vec<_>) =
             (0..index.runs.len()).into_par_iter().map(read).collect::<Result<_, SetupError>>()?;

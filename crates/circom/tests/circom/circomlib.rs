@@ -42,6 +42,43 @@ fn gadgets_that_are_made_for_bn254_are_refused_on_bls12_381() {
     }
 }
 
+/// Lowers, on BLS12-381, a circuit with this body, the inputs `a` and `b`, and the output `out`.
+fn lower_on_bls12_381(library: &str, body: &str, optimisation: &str) -> Result<(), tutti_circom::SetupError> {
+    let dir = tempfile::TempDir::new().unwrap();
+    let (source, file) = (
+        format!(
+            "pragma circom 2.1.0; include \"circomlib/circuits/{library}.circom\"; \
+             template T() {{ signal input a, b; signal output out; {body} }} component main = T();"
+        ),
+        dir.path().join("gadget.circom"),
+    );
+    std::fs::write(&file, source).unwrap();
+    compiler::compile_file(file.to_str().unwrap(), "bls12381", optimisation, dir.path());
+    setup::<Bls12_381>(&file.with_extension("r1cs"), None, 12).map(drop)
+}
+
+#[test]
+fn a_gadget_is_known_whatever_constants_the_compiler_has_folded_into_it() {
+    let mut missed = Vec::new();
+    for (library, body, gadget) in [
+        ("mimc", "out <== MiMC7(91)(a, 1);", "MiMC"),
+        ("mimc", "out <== MultiMiMC7(1, 91)([a], 7);", "MiMC"),
+        ("mimcsponge", "signal outs[1] <== MiMCSponge(2, 220, 1)([a, b], -3 ** 99); out <== outs[0];", "MiMC"),
+        ("poseidon_old", "out <== Poseidon(2)([1, a]);", "Poseidon"),
+        ("poseidon_old", "out <== Poseidon(2)([a + 1, b]);", "Poseidon"),
+        ("babyjub", "BabyCheck()(a, b); out <== a * b * 168701;", "Baby Jubjub"),
+        ("montgomery", "signal sum[2] <== MontgomeryAdd()([a, b], [b, a]); out <== sum[1];", "Baby Jubjub"),
+        ("bitify", "out <== a * b * 168698;", "no gadget"),
+    ] {
+        for optimisation in ["--O1", "--O2"] {
+            let found =
+                lower_on_bls12_381(library, body, optimisation).err().map_or("no gadget".into(), |it| it.to_string());
+            missed.extend((!found.contains(gadget)).then_some((body, optimisation)));
+        }
+    }
+    assert!(missed.is_empty(), "{missed:?}");
+}
+
 #[test]
 fn eddsa() {
     assert_eq!(run::<Bn254>("eddsa", "bn128", "--O1", 16), 10_120);

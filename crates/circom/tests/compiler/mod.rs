@@ -22,7 +22,7 @@ pub fn compile_changed(name: &str, changes: &[(&str, &str)], dir: &Path) -> Path
     changed.with_extension("r1cs")
 }
 
-fn compile_file(source: &str, prime: &str, optimisation: &str, dir: &Path) {
+pub fn compile_file(source: &str, prime: &str, optimisation: &str, dir: &Path) {
     let options = ["--r1cs", "--wasm", "--sym", optimisation, "--prime", prime, "-l", "tests/js/node_modules"];
     node(&[&["tests/js/node_modules/circom2/cli.js", source, "-o", dir.to_str().unwrap()], &options[..]].concat());
 }

@@ -4,6 +4,7 @@
 //! crossed        steps whose state comes out with its two fields in the other order
 //! renamed        steps whose state comes out with another name for a field
 //! lax, strict    steps with the same constraints, of which `strict` asserts that `a` is not 8
+//! gadget         circomlib's Poseidon on BLS12-381
 //! ```
 
 use std::fs;
@@ -16,8 +17,9 @@ use crate::support::*;
 fn folder() -> Folder {
     let dir = Folder::new();
     unpack_fixture("55409c0c-circom", ".", dir.path());
+    unpack_fixture("0ae5b47-gadget", ".", dir.path());
     fs::rename(dir.path().join("lax"), dir.path().join("keys")).unwrap();
-    for name in ["crossed", "renamed", "strict"] {
+    for name in ["crossed", "renamed", "strict", "gadget"] {
         fs::rename(dir.path().join(name), dir.path().join("keys").join(name)).unwrap();
     }
     dir
@@ -38,11 +40,25 @@ fn keys_that_cross_a_states_fields_get_no_batch_and_no_contract() {
     }
 }
 
+#[test]
+fn keys_for_a_gadget_of_bn254s_on_bls12_381_get_no_contract() {
+    let dir = folder();
+    let run = |args: &str| tutti(dir.path(), args);
+    fails_saying(&mut run("export-verifier --force --keys keys/gadget"), "circomlib's Poseidon");
+    compiler::compile("poseidon", "bls12381", "--O1", dir.path());
+    fs::create_dir(dir.path().join("poseidon.tutti")).unwrap();
+    fs::rename(dir.path().join("keys/gadget"), dir.path().join("poseidon.tutti/keys")).unwrap();
+    fs::write(dir.path().join("input.json"), "{}").unwrap();
+    fails_saying(&mut run("prove poseidon.r1cs input.json"), "circomlib's Poseidon");
+}
+
 #[tokio::test]
 async fn doubtful_keys_enter_service_only_by_force_and_each_batch_is_run_by_its_own_wasm() {
     let cluster = Cluster::start_in(folder(), "--workers 1").await;
     let run = |args: &str| cluster.tutti(args);
     fails_saying(&mut run("queue add crossed"), "`step_out.count` the next one's");
+    fails_saying(&mut run("queue add gadget"), "circomlib's Poseidon");
+    fails_saying(&mut run("keys add gadget"), "circomlib's Poseidon");
     fails_saying(&mut run("keys add crossed"), "`step_out.count` the next one's");
     fails_saying(&mut run("keys add strict"), "another wasm");
     succeeds(&mut run("keys add strict --force"));
