@@ -140,17 +140,16 @@ impl Manifest {
         SrsId(u64::from_be_bytes(std::array::from_fn(|index| digest[index])))
     }
 
-    /// Why no batch that a rollup packs for these keys would fit `next`, as phrases. Only a circuit with a `chain_id`
-    /// among its parameters has such terms: its payments are signed for that id and that curve, and packed with or without
-    /// blobs.
+    /// Why no batch that a rollup packs for these keys would fit `next`, as phrases. Every batch is for one curve. A circuit
+    /// with a `chain_id` among its parameters has more terms: its payments are signed for that id, and packed with or without blobs.
     pub fn terms_changed_by(&self, next: &Manifest) -> Vec<String> {
-        let terms = |manifest: &Manifest| {
-            let chain_id = manifest.params["chain_id"].as_u64()?;
+        let [old, new] = [self, next].map(|manifest| {
+            let curve = format!("the curve {}", manifest.curve);
+            let chain_id =
+                manifest.params["chain_id"].as_u64().map_or("no chain id".into(), |id| format!("the chain id {id}"));
             let blobs = if manifest.params["blobs"] == true { "blobs" } else { "no blobs" };
-            Some([format!("the chain id {chain_id}"), format!("the curve {}", manifest.curve), blobs.to_owned()])
-        };
-        let Some(old) = terms(self) else { return Vec::new() };
-        let Some(new) = terms(next) else { return vec![format!("no chain id in place of {}", old[0])] };
+            if self.params["chain_id"].is_u64() { vec![chain_id, curve, blobs.to_owned()] } else { vec![curve] }
+        });
         let changed = old.iter().zip(&new).filter(|(old, new)| old != new);
         changed.map(|(old, new)| format!("{new} in place of {old}")).collect()
     }

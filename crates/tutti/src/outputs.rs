@@ -26,9 +26,9 @@ pub enum Kind<'a> {
     Openings,
     Verifier,
     Settlement,
-    #[cfg_attr(not(feature = "circom"), expect(dead_code, reason = "only `prove` writes one"))]
+    #[cfg_attr(not(feature = "circom"), allow(dead_code, reason = "only `prove` writes one"))]
     Receipt,
-    #[cfg_attr(not(feature = "circom"), expect(dead_code, reason = "only `prove` writes it"))]
+    #[cfg_attr(not(feature = "circom"), allow(dead_code, reason = "only `prove` writes it"))]
     CallData,
 }
 

@@ -1,5 +1,7 @@
 //! The keys that enter a queue's service only by force.
 
+use std::sync::Arc;
+
 use tutti_circuit::{COMMON_ASSET, is_node_asset};
 use tutti_keys::Manifest;
 use tutti_ledger::{KeySetRecord, KeySets};
@@ -36,7 +38,8 @@ pub(super) async fn check_batches_differ(node: &Node, sets: &KeySets, next: &Ope
     Ok(())
 }
 
-/// Refuses keys that anyone could forge for in place of real ones, and keys that none of a rollup's batches would fit.
+/// Refuses keys that anyone could forge for in place of real ones, keys that none of a rollup's batches would fit,
+/// and keys that would leave its chain.
 pub(super) async fn check_may_follow(node: &Node, sets: &KeySets, next: &OpenKeys) -> Answer<()> {
     check_stays_real(sets, &next.record)?;
     check_keeps_terms(node, &sets[sets.current], next).await
@@ -54,9 +57,10 @@ pub(super) fn check_stays_real(sets: &KeySets, next: &KeySetRecord) -> Answer<()
 }
 
 async fn check_keeps_terms(node: &Node, current: &KeySetRecord, next: &OpenKeys) -> Answer<()> {
-    let changes = manifest_of(node, current).await?.map_or(Vec::new(), |old| old.terms_changed_by(&next.manifest));
+    let Some(old) = manifest_of(node, current).await? else { return Ok(()) };
+    let changes = old.terms_changed_by(&next.manifest);
     if changes.is_empty() {
-        return Ok(());
+        return check_keeps_chain(node, current, &next.record).await;
     }
     Err(Problem::conflict(format!(
         "no batch that is packed for the keys `{}` fits `{}`, which has {}; make the new keys with the old ones' \
@@ -64,6 +68,18 @@ async fn check_keeps_terms(node: &Node, current: &KeySetRecord, next: &OpenKeys)
         current.name,
         next.record.name,
         changes.join(", and ")
+    )))
+}
+
+async fn check_keeps_chain(node: &Node, current: &KeySetRecord, next: &KeySetRecord) -> Answer<()> {
+    let has_no_state = |keys: Arc<OpenKeys>| keys.proof_system.state_length() == 0;
+    if current.chain == next.chain || node.keyring.open_soon(current).await.is_ok_and(has_no_state) {
+        return Ok(());
+    }
+    Err(Problem::conflict(format!(
+        "`{}` has another kind of circuit or length of state than `{}`, so it would begin a new chain, from any state; \
+         give --force if you mean that",
+        next.name, current.name
     )))
 }
 

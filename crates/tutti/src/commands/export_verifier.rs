@@ -6,10 +6,11 @@ use std::sync::Arc;
 use anyhow::{Result, ensure};
 use tutti_files::Output;
 use tutti_keys::{KeyKind, KeySet, KeyStore, VERIFYING_KEYS_FILE, is_test_key};
+use tutti_verifier::{Bn254, Curve};
 
 use crate::outputs::Kind;
 use crate::receipt::read_keys;
-use crate::{Circuits, files, keys, outputs};
+use crate::{Circuits, CurveName, files, keys, outputs, real_keys};
 
 const UNKNOWN_KIND: &str = "Keys of unknown origin: not test keys, but only `tutti audit` can tie them to a ceremony";
 
@@ -26,6 +27,9 @@ pub struct Options {
     /// Also write the contract that settles batches of payments with that verifier, and with their blobs if the keys have them
     #[arg(long, value_name = "FILE", conflicts_with = "key")]
     settlement: Option<PathBuf>,
+    /// The curve that the keys are on. A contract on bn254, which is treated as insecure, is written only if this names it
+    #[arg(long, value_name = "bn254|bls12-381")]
+    curve: Option<CurveName>,
     /// Export an insecure test key all the same. Anyone can forge proofs that its contract accepts
     // Lets contracts be tried with quick test keys. Off, since anyone can forge proofs for them. Turn it on only for
     // a test chain. There is no gain to measure. No journal entry covers the switch; the contract's is
@@ -65,6 +69,16 @@ impl Options {
             "{kind_text}. Make real keys with `tutti setup`, or give --force for a test chain"
         );
         let source = format!("// {kind_text}.\n{}", tutti_solidity::verifiers(&keys)?);
+        let curve = if keys[0].len() == Bn254::KEY_BYTES { CurveName::Bn254 } else { CurveName::Bls12_381 };
+        ensure!(self.curve.is_none_or(|named| named == curve), "the keys are on {curve}; check --curve");
+        if kind != Some(KeyKind::Test) && curve == CurveName::Bn254 {
+            let caution = real_keys::caution(curve);
+            ensure!(
+                self.curve.is_some(),
+                "the keys are on BN254. {caution} To get their contract all the same, give --curve bn254"
+            );
+            eprintln!("{caution}");
+        }
         eprintln!("{kind_text}.");
         if let Some(path) = &self.settlement {
             let has_blobs = self.keys.open(circuits).await?.payments_params()?.blobs;

@@ -99,7 +99,7 @@ impl Options {
             return Ok(());
         }
         if keys.sizes().is_some() {
-            eprintln!("  On chain    tutti export-verifier --dir {shown}");
+            eprintln!("  On chain    tutti export-verifier --dir {shown} --curve {}", keys.curve());
             return Ok(());
         }
         // Nor is one on the weak curve. A folder that has a contract already must not be left with stale call data.

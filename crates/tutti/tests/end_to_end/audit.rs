@@ -80,11 +80,11 @@ fn an_audit_compares_the_wasm_that_workers_and_packers_run() {
 fn an_audit_fails_a_contract_that_lacks_a_size() {
     let (dir, audit) = keys_for(STEPS);
     let run = |args: &str| tutti(dir.path(), args);
-    succeeds(&mut run("export-verifier --key keys/verifying-key.hex --out One.sol"));
+    succeeds(&mut run("export-verifier --curve bn254 --key keys/verifying-key.hex --out One.sol"));
     for file in ["One.sol", "keys/verifying-key.hex"] {
         fails_saying(&mut run(&format!("{audit} --key {file}")), "this list of 1 key is not the one");
     }
-    let from_windows = succeeds(&mut run("export-verifier --out -")).replace('\n', "\r\n");
+    let from_windows = succeeds(&mut run("export-verifier --curve bn254 --out -")).replace('\n', "\r\n");
     fs::write(dir.path().join("All.sol"), from_windows).unwrap();
     succeeds(&mut run(&format!("{audit} --key All.sol")));
 }
@@ -92,7 +92,7 @@ fn an_audit_fails_a_contract_that_lacks_a_size() {
 #[tokio::test]
 async fn an_audit_fails_a_contract_that_answers_rightly_and_is_another() {
     let ((dir, audit), node) = (keys_for(STEPS), Anvil::empty().await);
-    let source = succeeds(&mut tutti(dir.path(), "export-verifier --out -"));
+    let source = succeeds(&mut tutti(dir.path(), "export-verifier --curve bn254 --out -"));
     let [first, second, _] =
         ["TuttiVerifier0", "TuttiVerifier1", "TuttiRouter"].map(|name| compile_into(dir.path(), &source, name));
     let verifiers = vec![node.deploy(&first).await, node.deploy(&second).await];

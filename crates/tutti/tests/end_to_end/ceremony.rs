@@ -58,7 +58,7 @@ async fn from_the_start_to_the_evm(curve: &str, circuit: &str, other_circuit: &s
     cluster.prove(1).await;
     succeeds(&mut cluster.frozen_verifier("receipt-1"));
 
-    succeeds(&mut cluster.tutti("export-verifier --key keys/verifying-key.hex --out V.sol"));
+    succeeds(&mut cluster.tutti(&format!("export-verifier --curve {curve} --key keys/verifying-key.hex --out V.sol")));
     let source = std::fs::read_to_string(cluster.dir().join("V.sol")).unwrap();
     assert!(source.starts_with("// Ceremony keys, from 2 contributions"));
     let audit = |flags: &str| cluster.tutti(&format!("audit --trust {ada} {flags}"));
@@ -211,7 +211,7 @@ fn keys_of_a_single_party_say_so_and_fail_the_audit() {
     let dir = Folder::new();
     assert!(succeeds(&mut tutti(dir.path(), &format!("setup --curve bn254 {TINY}"))).contains("Single-party"));
     fails_saying(&mut tutti(dir.path(), "audit"), "no ceremony");
-    succeeds(&mut tutti(dir.path(), "export-verifier"));
+    succeeds(&mut tutti(dir.path(), "export-verifier --curve bn254"));
     assert!(std::fs::read_to_string(dir.path().join("TuttiVerifier.sol")).unwrap().starts_with("// Single-party"));
 }
 

@@ -127,7 +127,7 @@ async fn another_circuit_on_another_curve_takes_over_under_load_and_no_batch_is_
 
     let operator = async {
         load.goes_on("first").await;
-        keys_command(&cluster, "add v2").await;
+        keys_command(&cluster, "add v2 --force").await;
         cluster.end("worker-0", Signal::KILL).await;
         cluster.wipe("worker-0");
         cluster.restart("worker-0", &[]);

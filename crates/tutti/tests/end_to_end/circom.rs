@@ -111,7 +111,7 @@ async fn a_running_cluster_goes_over_to_a_circom_circuit_with_its_files_fetched_
     succeeds(&mut cluster.tutti("setup --keys keys/v2 --circuit quintic.r1cs --rows-log2 6"));
     cluster.prove(1).await;
     succeeds(&mut cluster.tutti("circom pack --keys keys/v2 witness.wtns --out batch"));
-    succeeds(&mut cluster.tutti("keys add v2"));
+    succeeds(&mut cluster.tutti("keys add v2 --force"));
     succeeds(&mut cluster.tutti("keys switch v2"));
 
     // The workers go over without the store.

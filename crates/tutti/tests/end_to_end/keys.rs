@@ -93,6 +93,11 @@ fn a_test_key_is_known_by_its_bytes_alone() {
                 fails_saying(&mut export, "--force");
                 assert!(!contract.exists());
                 export.arg("--force");
+            } else {
+                fails_saying(&mut export, "give --curve bn254");
+                fails_saying(&mut run(&format!("export-verifier {source} --curve bls12-381")), "the keys are on bn254");
+                assert!(!contract.exists());
+                export.arg("--curve=bn254");
             }
             succeeds(&mut export);
             assert_eq!(std::fs::read_to_string(&contract).unwrap().contains("INSECURE"), is_test);

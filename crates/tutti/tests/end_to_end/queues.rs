@@ -182,7 +182,7 @@ async fn a_queue_is_added_if_it_fits_and_removed_if_it_is_empty_and_its_ids_carr
 
     // It comes back with other keys, in a folder of another name, and is then the only queue.
     make_keys(&cluster, "side-2", &format!("{TINY} --curve bls12-381"));
-    succeeds(&mut cluster.tutti("queue add side --keys-folder side-2"));
+    succeeds(&mut cluster.tutti("queue add side --keys-folder side-2 --force"));
     succeeds(&mut cluster.tutti("queue remove default"));
     let cluster = Cluster::start_in(cluster.stop(Signal::TERM).await, "").await;
     assert!(succeeds_once_answered(&mut cluster.tutti("status")).contains("the queue `side`"));

@@ -122,6 +122,30 @@ async fn keys_that_no_batch_of_the_rollup_fits_are_added_only_by_force() {
 }
 
 #[tokio::test]
+async fn a_rollup_of_steps_changes_its_curve_or_its_chain_only_by_force() {
+    let dir = Folder::new();
+    for (store, name, prime, steps) in [
+        ("keys", "quintic", "bls12381", 2),
+        ("keys/larger", "quintic", "bls12381", 3),
+        ("keys/curve", "quintic", "bn128", 2),
+        ("keys/shorter", "fees", "bls12381", 2),
+    ] {
+        compiler::compile(name, prime, "--O1", dir.path());
+        let setup = format!("setup --keys {store} --circuit {name}.r1cs --steps {steps} --insecure-test-keys");
+        succeeds(&mut tutti(dir.path(), &setup));
+    }
+    let cluster = up_with_only(dir, "--workers 1").await;
+    fails_saying(&mut cluster.tutti("keys add curve"), "the curve bn254 in place of the curve bls12-381");
+    fails_saying(&mut cluster.tutti("keys add shorter"), "would begin a new chain");
+    for step in
+        ["keys add larger", "keys remove larger", "keys add curve --force", "keys remove curve", "queue remove default"]
+    {
+        succeeds(&mut cluster.tutti(step));
+    }
+    fails_saying(&mut cluster.tutti("queue add default --keys-folder shorter"), "would begin a new chain");
+}
+
+#[tokio::test]
 async fn test_keys_follow_real_ones_only_by_force() {
     let cluster = Cluster::start_in(real_keys(), "--workers 1").await;
     let run = |args: &str| cluster.tutti(args);

@@ -64,7 +64,7 @@ async fn a_ceremonys_sizes_pass_their_audit_and_each_proves_the_steps_that_fit_i
 
     let cluster = Cluster::start_in(dir, "--workers 2").await;
     assert_eq!(cluster.client.verifying_keys().await.unwrap(), Vec::from_iter(list.lines()));
-    succeeds(&mut cluster.tutti("export-verifier --out V.sol"));
+    succeeds(&mut cluster.tutti("export-verifier --curve bn254 --out V.sol"));
     succeeds(&mut cluster.tutti(&format!("{audit} --key V.sol")));
     let (source, mut chain) = (read(&cluster, "V.sol"), Chain::new(SpecId::OSAKA));
     let codes = [0, 1, 2].map(|size| compile_into(cluster.dir(), &source, &format!("TuttiVerifier{size}")));
