@@ -337,6 +337,8 @@ fn advise(reports: &[Report]) -> &'static str {
          old or damaged disks and a joining member hold, and deletes no copy of them"
     } else if reports.iter().any(|report| report.state == State::Learning) {
         "waits for another member to catch up"
+    } else if !have_all_stopped(reports) {
+        "waits to join the others; if that lasts, its log says why"
     } else {
         "is about to start"
     }

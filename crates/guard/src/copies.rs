@@ -3,6 +3,7 @@
 //! ```text
 //! etcd/                   the copy in use
 //! etcd/flaw               why the guard stopped using it, if it has
+//! etcd/pinned/            a second name for its database
 //! etcd/recovery           the recovery that it follows, if there has been one
 //! previous/N/             the copies that were in use before, from 1, until the new one has been checked
 //! set-aside/N/            those that may hold a change which the ledger lacks; only an operator deletes them
@@ -15,29 +16,34 @@
 //! And a ledger that has had every change may since have lost a record, so every id is accounted for first.
 
 use std::io;
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
+use std::sync::{Mutex, MutexGuard};
 
 use tokio::fs::{self, DirBuilder, File};
 use tutti_ledger::Ledger;
 use tutti_ledger::etcd::Client;
 
-use crate::disk::{self, Disk};
+use crate::disk::{self, Disk, Verdict};
 use crate::recovery::Recovery;
 use crate::{Error, keys};
 
 /// The flaw of a copy that has not applied the same writes as the others.
 pub const OTHER_WRITES: &str = "its writes differ from the other members'";
 const FLAW: &str = "flaw";
+const PINNED: &str = "pinned";
 const PREVIOUS: &str = "previous";
 const SET_ASIDE: &str = "set-aside";
 
 pub struct Copies {
     data_dir: PathBuf,
+    /// The flaw of the copy in use, if the disk did not take the note of it.
+    unsaved_flaw: Mutex<Option<String>>,
 }
 
 impl Copies {
     pub fn new(data_dir: &Path) -> Self {
-        Self { data_dir: data_dir.into() }
+        Self { data_dir: data_dir.into(), unsaved_flaw: Mutex::default() }
     }
 
     /// etcd's data folder.
@@ -51,14 +57,31 @@ impl Copies {
         if !matches!(disk, Disk::Holds(_)) {
             return (disk, recovery, None);
         }
-        let noted = fs::read_to_string(self.flaw_file()).await.ok();
-        // Damage is excused if every disk has it, and writes that differ never are.
-        let found = if noted.as_deref() == Some(OTHER_WRITES) { None } else { disk::find_flaw(&self.in_use()).await };
-        (disk, recovery, found.or(noted))
+        let noted = self.noted_flaw().await;
+        match disk::check(&self.in_use()).await {
+            // Such a disk counts as lost, so its log vouches for no other.
+            Verdict::Unknown(why) => (Disk::Damaged(why.clone()), recovery, noted.or(Some(why))),
+            // Damage is excused if every disk has it, and writes that differ never are.
+            Verdict::Flawed(found) if noted.as_deref() != Some(OTHER_WRITES) => (disk, recovery, Some(found)),
+            Verdict::Flawed(_) | Verdict::Sound => (disk, recovery, noted),
+        }
     }
 
-    /// As [`Copies::examine`], but without reading the whole database for a flaw.
-    pub async fn read(&self) -> (Disk, Recovery) {
+    /// A note that is there, but does not say what the flaw is, stands for the one that no check of the disk finds.
+    async fn noted_flaw(&self) -> Option<String> {
+        let saved = match fs::read_to_string(self.flaw_file()).await {
+            Ok(flaw) if !flaw.is_empty() => Some(flaw),
+            Err(error) if error.kind() == io::ErrorKind::NotFound => None,
+            Ok(_) | Err(_) => Some(OTHER_WRITES.into()),
+        };
+        self.unsaved_flaw().clone().or(saved)
+    }
+
+    fn unsaved_flaw(&self) -> MutexGuard<'_, Option<String>> {
+        self.unsaved_flaw.lock().expect("no holder of the lock panics")
+    }
+
+    async fn read(&self) -> (Disk, Recovery) {
         match (disk::load(&self.in_use()).await, self.recovery().await) {
             (disk @ Disk::Holds(_), Some(recovery)) => (disk, recovery),
             (Disk::Holds(_), None) => {
@@ -90,17 +113,52 @@ impl Copies {
     }
 
     /// Notes a flaw for the sessions to come. That a member's writes differ cannot be seen from its disk alone.
-    pub async fn note_flaw(&self, flaw: &str) -> io::Result<()> {
-        fs::write(self.flaw_file(), flaw).await
+    pub async fn note_flaw(&self, flaw: &str) {
+        let save = async {
+            fs::write(self.flaw_file(), flaw).await?;
+            sync(&self.flaw_file()).await?;
+            sync(&self.in_use()).await
+        };
+        if let Err(error) = save.await {
+            tracing::error!(%error, "cannot note on the disk that this copy is damaged; check that disk");
+            *self.unsaved_flaw() = Some(flaw.into());
+        }
     }
 
     /// Forgets the note, for a copy that is to be used all the same.
     pub async fn forget_flaw(&self) -> io::Result<()> {
-        unless_missing(fs::remove_file(self.flaw_file()).await)
+        unless_missing(fs::remove_file(self.flaw_file()).await)?;
+        *self.unsaved_flaw() = None;
+        Ok(())
+    }
+
+    /// Gives the database in use a second name. etcd asks no guard before it puts its leader's database in the place of its
+    /// own. If it has done so since the last call, the database that it had becomes a previous copy, with no log.
+    pub async fn pin_database(&self) -> io::Result<()> {
+        let (database, copy) = (self.in_use().join(disk::DATABASE), self.in_use().join(PINNED));
+        let pin = copy.join(disk::DATABASE);
+        if !fs::try_exists(&database).await? {
+            return Ok(());
+        }
+        if fs::try_exists(&pin).await? {
+            if fs::metadata(&pin).await?.ino() == fs::metadata(&database).await?.ino() {
+                return Ok(());
+            }
+            self.move_into(PREVIOUS, &copy).await?;
+        }
+        DirBuilder::new().recursive(true).mode(0o700).create(pin.parent().expect("it is in a folder")).await?;
+        fs::hard_link(database, pin).await
     }
 
     /// Makes room for a new copy.
     pub async fn keep_as_previous(&self) -> io::Result<()> {
+        self.pin_database().await?;
+        self.retire().await?;
+        *self.unsaved_flaw() = None;
+        Ok(())
+    }
+
+    async fn retire(&self) -> io::Result<()> {
         let copy = self.in_use();
         if fs::try_exists(copy.join("member/wal")).await?
             || disk::milestones(&copy, None).await.is_none_or(|all| !all.is_empty())
@@ -154,9 +212,17 @@ impl Copies {
         Ok(())
     }
 
+    /// The previous copies, and those that are set aside.
+    pub async fn earlier(&self) -> io::Result<Vec<PathBuf>> {
+        Ok([self.list(PREVIOUS).await?, self.list(SET_ASIDE).await?]
+            .concat()
+            .into_iter()
+            .map(|(_, copy)| copy)
+            .collect())
+    }
+
     pub async fn count_earlier(&self) -> usize {
-        let count = async |folder| self.list(folder).await.map_or(0, |copies| copies.len());
-        count(PREVIOUS).await + count(SET_ASIDE).await
+        self.earlier().await.map_or(0, |copies| copies.len())
     }
 
     /// The copies in a folder, with their numbers, in order.
@@ -221,14 +287,14 @@ async fn is_covered(
         return Ok(true);
     }
     let latest_first = kept.iter().rev().map(|(_, kept)| kept.clone());
-    let unflawed = Vec::from_iter(latest_first.filter(|kept| !kept.join(FLAW).exists()));
+    let unflawed = Vec::from_iter(latest_first.filter(|kept| matches!(kept.join(FLAW).try_exists(), Ok(false))));
     Ok(!unflawed.is_empty() && disk::is_superseded(copy, unflawed, shared_flaw).await)
 }
 
 /// Whether `copy` may have whole what is damaged in all the running members. One with no milestone has nothing.
 async fn may_be_sounder(copy: &Path, shared_flaw: Option<&str>) -> bool {
-    shared_flaw.is_some()
-        && disk::find_flaw(copy).await.as_deref() != shared_flaw
+    let Some(shared_flaw) = shared_flaw else { return false };
+    disk::check(copy).await != Verdict::Flawed(shared_flaw.into())
         && disk::milestones(copy, None).await.is_none_or(|all| !all.is_empty())
 }
 

@@ -18,6 +18,7 @@ use crate::copies::Copies;
 use crate::detour::{self, Detour};
 use crate::disk::{self, Disk};
 use crate::inspection::Inspection;
+use crate::mending::mend;
 use crate::peers::{self, Peers};
 use crate::process::{self, Birth, Etcd};
 use crate::recovery::Recovery;
@@ -229,7 +230,7 @@ impl Guard {
         if self.bodies.is_open() {
             self.copy_bodies().await;
         }
-        let clear = || persist("cannot join the other members yet", || rejoin::clear(&self.peers, self.me));
+        let clear = || persist("cannot join the other members yet", || self.clear());
         let clearance = clear().await;
         let Report { failures, trouble, .. } = self.report.borrow().clone();
         // The source may have damage that no check knows. The fault may as well be ours, so it is changed ever more rarely.
@@ -239,6 +240,20 @@ impl Guard {
         tracing::warn!(failures, "joining keeps failing, so another member is asked to lead, and to be copied from");
         upkeep::hand_over(&self.peers, clearance.source.place).await.ok();
         clear().await
+    }
+
+    /// Checks that this member may join the others. Damage that they all have is first mended from this member's copies.
+    async fn clear(&self) -> Result<Clearance, Error> {
+        let source = rejoin::check_source(&self.peers, self.me).await?;
+        let etcd = &self.peers.etcd[source.place];
+        if source.shared_flaw.is_some()
+            && mend(etcd, &[vec![self.copies.in_use()], self.copies.earlier().await?].concat()).await?
+        {
+            return Err(Error::StartOver("the others' copies have just been mended"));
+        }
+        // Once this member has left, its disk counts for nothing in a round, and no other member can join until it has.
+        rejoin::check_room(etcd, &self.options.data_dir).await?;
+        rejoin::clear(&self.peers, self.me, source).await
     }
 
     /// Pledges to a round as soon as there is one, and returns it once all have pledged, if we have a part in it.
@@ -330,6 +345,7 @@ impl Guard {
                 Birth::Found(round.sessions[0])
             }
             Start::FromDisk => {
+                self.copies.pin_database().await?;
                 self.copies.forget_flaw().await?;
                 self.bodies.open(&self.copies).await?;
                 self.bodies.take_from_copy().await?;
@@ -440,7 +456,7 @@ impl Guard {
         tokio::select! {
             why = etcd.ended() => Err(why),
             flaw = inspection.run() => {
-                self.copies.note_flaw(&flaw).await?;
+                self.copies.note_flaw(&flaw).await;
                 upkeep::hand_over(peers, *me).await.ok();
                 Err(Error::Flaw(flaw))
             }

@@ -3,7 +3,7 @@
 //!
 //! | The member | Its guard |
 //! |---|---|
-//! | has a damaged entry, but the same writes as the others | stops it once it could join them again |
+//! | has a damaged entry, but the same writes as the others | stops it once it could join them again, and until then tries to mend the entry from an earlier copy |
 //! | has a damaged entry, and other writes | stops it at once, since its answers are wrong |
 //! | has other writes, and is outvoted | has the others scrubbed, and stops it if it is still outvoted by sound ones |
 //! | has other keys, and lacks a record that an id calls for | stops it if another member lacks none |
@@ -23,6 +23,8 @@ use tutti_ledger::Ledger;
 
 use crate::compare::{Depth, compare, is_outvoted};
 use crate::copies::{Copies, OTHER_WRITES};
+use crate::disk::{Disk, Verdict};
+use crate::mending::mend;
 use crate::peers::Peers;
 use crate::report::Report;
 use crate::scrub::scrub;
@@ -31,6 +33,12 @@ use crate::{disk, keys, rejoin, upkeep};
 const COMPARE_PERIOD: Duration = Duration::from_secs(1);
 /// etcd takes its keys from a file only as it starts, or is sent a database. So they are compared at once, and then seldom.
 const KEYS_PERIOD: Duration = Duration::from_secs(600);
+/// etcd reads its log only as it starts, so no running member copies damage there. A reading takes up to 128 MB.
+const LOG_PERIOD: Duration = Duration::from_secs(30);
+/// A copy that cannot be checked for this long counts as flawed.
+const UNCHECKED_TIME_MAX: Duration = Duration::from_secs(10);
+/// Each attempt to mend reads all the earlier copies.
+const MENDING_PERIOD: Duration = Duration::from_secs(30);
 const RETRY_PAUSE: Duration = Duration::from_millis(250);
 const SCRUB_REST_MIN: Duration = Duration::from_secs(2);
 const SCRUB_REST_MAX: Duration = Duration::from_secs(60);
@@ -58,6 +66,7 @@ impl Inspection<'_> {
     }
 
     async fn keep_scrubbing(&self) -> Infallible {
+        let (mut unchecked_since, mut log_read_at) = (None, Instant::now());
         loop {
             self.report.send_modify(|report| report.scrubs.begun += 1);
             // A member that works has applied all the writes so far.
@@ -76,7 +85,18 @@ impl Inspection<'_> {
             };
             if damage.is_none() {
                 // etcd answers from an index in its memory, but a new member builds its own from the file.
-                damage = disk::find_flaw_in_use(&self.copies.in_use()).await;
+                let verdict = self.check_files(&mut log_read_at).await;
+                unchecked_since.take_if(|_| !matches!(verdict, Verdict::Unknown(_)));
+                damage = match verdict {
+                    Verdict::Sound => None,
+                    Verdict::Unknown(_)
+                        if unchecked_since.get_or_insert_with(Instant::now).elapsed() < UNCHECKED_TIME_MAX =>
+                    {
+                        sleep(RETRY_PAUSE).await;
+                        continue;
+                    }
+                    Verdict::Flawed(flaw) | Verdict::Unknown(flaw) => Some(flaw),
+                };
             }
             if let Some(flaw) = damage.as_ref().filter(|_| damage != self.report.borrow().flaw) {
                 tracing::error!(flaw, "this member's copy is damaged; test this machine's disk and memory");
@@ -91,11 +111,23 @@ impl Inspection<'_> {
         }
     }
 
+    async fn check_files(&self, log_read_at: &mut Instant) -> Verdict {
+        if log_read_at.elapsed() >= LOG_PERIOD {
+            // A log can seem damaged for a moment, while etcd writes to it.
+            if let Disk::Damaged(why) = disk::load(&self.copies.in_use()).await {
+                return Verdict::Unknown(why);
+            }
+            *log_read_at = Instant::now();
+        }
+        disk::check_in_use(&self.copies.in_use()).await
+    }
+
     async fn keep_comparing(&self) -> String {
         // The last scrub since which this member was seen to have as many entries as the others.
         let mut counted = 0;
         // When this member was last seen to have the same keys as each other one.
         let mut same_keys_at = BTreeMap::new();
+        let mut mending_due = Instant::now();
         loop {
             sleep(COMPARE_PERIOD).await;
             let scrubbed = self.report.borrow().scrubs.ended;
@@ -113,12 +145,23 @@ impl Inspection<'_> {
             }
             let differs = comparisons.iter().any(|&order| order != Some(Ordering::Equal));
             let damage = self.report.borrow().flaw.clone();
+            if let Err(error) = self.copies.pin_database().await {
+                tracing::debug!(%error, "cannot give the database a second name now");
+            }
             match damage {
                 // Other keys alone show no other writes, since a damaged entry's key may be anything.
                 Some(damage)
                     if comparisons.iter().flatten().any(|order| order.is_ne()) || self.can_be_replaced().await =>
                 {
                     return damage;
+                }
+                Some(_) if Instant::now() >= mending_due => {
+                    let mending = async { mend(&self.peers.etcd[self.me], &self.copies.earlier().await?).await };
+                    match mending.await {
+                        Ok(_) => mending_due = Instant::now() + MENDING_PERIOD,
+                        Err(error) => tracing::debug!(%error, "cannot mend this member's copy now"),
+                    }
+                    self.scrub_wanted.notify_one();
                 }
                 Some(_) => {}
                 None if differs => {

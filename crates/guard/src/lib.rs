@@ -11,7 +11,7 @@
 //! etcd does not check its database either. So the guard checks its member's copy before etcd starts (`disk`) and all
 //! the while that it runs (`inspection`), and a copy with a *flaw* is one more kind of bad disk. A member copies only from
 //! one that has just been checked, and keeps its previous copy until the new one has been checked too, and is known to
-//! lack none of its changes (`copies`).
+//! lack none of its changes (`copies`). Damage that every running member has is mended from such a copy (`mending`).
 //!
 //! So is a disk of another ledger, of another member, or from before a [`recover`] (`recovery`).
 //!
@@ -60,6 +60,7 @@ mod guard;
 mod inspection;
 mod keys;
 mod lobby;
+mod mending;
 mod options;
 mod peers;
 mod plan;

@@ -6,6 +6,9 @@
 //! quorum never changes. Each step is in etcd's own log, so a guard that dies midway just begins again.
 
 use std::cmp::Ordering;
+use std::io;
+use std::os::unix::fs::DirBuilderExt;
+use std::path::Path;
 use std::time::Duration;
 
 use futures::StreamExt;
@@ -13,8 +16,8 @@ use futures::future::{join, join_all};
 use futures::stream::FuturesUnordered;
 use tokio::net::TcpStream;
 use tokio::time::{sleep, timeout};
-use tutti_ledger::etcd::barrier;
 use tutti_ledger::etcd::messages::{Member, MemberAdd, MemberList, MemberRemove, Status};
+use tutti_ledger::etcd::{Client, barrier};
 
 use crate::compare::{Depth, compare};
 use crate::peers::Peers;
@@ -24,6 +27,8 @@ use crate::turn::Turn;
 use crate::{Error, quorum};
 
 const CALL_TIME_MAX: Duration = Duration::from_secs(3);
+/// A new etcd takes two segments for its log.
+const LOG_BYTES: u64 = 128_000_000;
 
 /// Shows that a guard has checked that it may swap its member for a new one.
 pub struct Clearance {
@@ -43,9 +48,8 @@ pub struct Source {
 }
 
 /// Checks that the cluster can do without the member at `me`, whose etcd must be stopped, and that no other is out.
-pub async fn clear(peers: &Peers, me: usize) -> Result<Clearance, Error> {
-    let source = check_source(peers, me).await?;
-    // That may have taken long, so see afresh who works.
+pub async fn clear(peers: &Peers, me: usize, source: Source) -> Result<Clearance, Error> {
+    // Checking the source may have taken long, so see afresh who works.
     let working = working_quorum(peers, me).await?;
     let etcd = &peers.etcd[working[0]];
     // With three members, both the others have just worked, so neither can be leaving.
@@ -99,6 +103,24 @@ pub async fn check_source(peers: &Peers, me: usize) -> Result<Source, Error> {
     let report = peers.report_of(leader).await.ok().filter(|report| report.state == State::Voting);
     let recovery = report.ok_or_else(|| unfit("it has just stopped".into()))?.recovery;
     Ok(Source { place: leader, shared_flaw: flaw, recovery })
+}
+
+/// Checks that the disk under `dir` can be written, and has room for a copy of `source`.
+pub async fn check_room(source: &Client, dir: &Path) -> Result<(), Error> {
+    let needed_bytes = source.call(Status {}, CALL_TIME_MAX).await?.db_size + LOG_BYTES;
+    let dir = dir.to_owned();
+    let check = move || {
+        std::fs::DirBuilder::new().recursive(true).mode(0o700).create(&dir)?;
+        let disk = rustix::fs::fstatvfs(tempfile::tempfile_in(&dir)?)?;
+        if disk.f_bavail.saturating_mul(disk.f_frsize) < needed_bytes {
+            return Err(io::Error::other(format!(
+                "a new copy needs {} MiB of free space",
+                needed_bytes.div_ceil(1 << 20)
+            )));
+        }
+        Ok(())
+    };
+    Ok(tokio::task::spawn_blocking(check).await.map_err(io::Error::from)??)
 }
 
 /// The place of etcd's leader, as the member at `asked` knows it.

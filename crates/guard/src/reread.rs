@@ -1,6 +1,6 @@
 //! Reading a disk again that seemed damaged or empty, as after a read error or before it was mounted.
 //!
-//! A log that lacks its end reads as a sound one, and no number of readings shows that an operator's copy has ended. So a
+//! A log that lacks its end can read as a sound one, and no number of readings shows that an operator's copy has ended. So a
 //! later reading counts only if no file has changed since the first, which could then have found just the same.
 //! journal/bugs/one-read-error-kept-the-ledger-down.md has the attempt that lost a write.
 
@@ -40,7 +40,7 @@ pub async fn wait_for_log(copies: &Copies, read_at: Moment) {
     let mut has_warned = false;
     loop {
         sleep(PERIOD).await;
-        if !matches!(copies.read().await, (Disk::Holds(_), _)) {
+        if !matches!(copies.examine().await, (Disk::Holds(_), ..)) {
             continue;
         }
         if is_unchanged().await {

@@ -13,25 +13,34 @@ const CALL_TIME_MAX: Duration = Duration::from_secs(10);
 const PAGE_ENTRIES_MAX: i64 = 64;
 /// How much of a damaged key is shown. A flipped length can make one very long.
 const KEY_BYTES_SHOWN_MAX: usize = 100;
+const ENTRIES_KEPT_MAX: usize = 64;
 
-/// The damaged entries of one copy: the key of each, and a hash of its value.
+/// The damaged entries of one copy.
 #[derive(Default)]
-pub struct Damage(BTreeSet<(Bytes, u32)>);
+pub struct Damage {
+    /// The key of each, and a hash of its value.
+    all: BTreeSet<(Bytes, u32)>,
+    /// The first few, whole.
+    pub first: Vec<KeyValue>,
+}
 
 impl Damage {
     pub fn check(&mut self, entry: &KeyValue) {
         if !entry.is_intact() {
             let key = Bytes::copy_from_slice(&entry.key[..entry.key.len().min(KEY_BYTES_SHOWN_MAX)]);
-            self.0.insert((key, crc32c::crc32c(&entry.value)));
+            self.all.insert((key, crc32c::crc32c(&entry.value)));
+            if self.first.len() < ENTRIES_KEPT_MAX {
+                self.first.push(entry.clone());
+            }
         }
     }
 
     /// The damage in words, if there is any. Two copies get the same words only if they have the same damage.
     pub fn describe(&self) -> Option<String> {
-        let (first, _) = self.0.first()?;
+        let (first, _) = self.all.first()?;
         let add = |sum, (key, hash): &(Bytes, u32)| crc32c::crc32c_append(sum ^ hash, key);
-        let fingerprint = self.0.iter().fold(0, add);
-        let others = if self.0.len() > 1 { format!(", with {} more", self.0.len() - 1) } else { String::new() };
+        let fingerprint = self.all.iter().fold(0, add);
+        let others = if self.all.len() > 1 { format!(", with {} more", self.all.len() - 1) } else { String::new() };
         Some(format!("the entry {} fails its checksum{others} [{fingerprint:08x}]", first.escape_ascii()))
     }
 }

@@ -432,3 +432,31 @@ async fn a_member_that_is_down_is_unreachable_and_a_slow_one_is_not() {
     store.members[1].is(Health::Down);
     assert_eq!(store.ledger().unreachable_members(&[0, 1, 2], PATIENCE).await, [(1, "down".into())]);
 }
+
+#[tokio::test]
+async fn a_member_that_the_leader_cannot_reach_deletes_a_body_once_it_is_published() {
+    let store = Replicated::new();
+    store.members[0].is(Health::Down);
+    let term = lead(&store.ledger(), "a", "").await;
+    let mut keeper = store.keeper(0);
+    let mut keep = async || {
+        keeper.catch_up().await.unwrap();
+        keeper.delete_garbage().await.unwrap();
+        store.members[0].paths().len()
+    };
+    for job in [1, 2] {
+        term.accept(batch(job, 10, None)).await.unwrap();
+    }
+    assert_eq!(keep().await, 2);
+    prove(&term, 1, "proof".into()).await.unwrap();
+    assert_eq!(keep().await, 1);
+}
+
+#[tokio::test]
+async fn a_chunk_that_cannot_be_read_is_not_called_absent() {
+    let store = Replicated::new();
+    let (member, key) = (&store.members[0], Key::from("body/default/1/1/0"));
+    assert_eq!(member.holds(vec![(key.clone(), None)]).await, Ok(vec![false]));
+    fs::create_dir(member.disk.path().join(key.replace('/', "."))).unwrap();
+    assert!(member.holds(vec![(key, None)]).await.is_err());
+}

@@ -1,6 +1,6 @@
 //! The database that etcd keeps beside its log: a bbolt file, whose first two pages are copies of its header.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs::File;
 use std::io;
 use std::ops::RangeInclusive;
@@ -14,9 +14,9 @@ use tutti_ledger::etcd::with_checksum;
 use tutti_ledger::{Milestone, is_erasure};
 
 use super::deletions::Deletions;
-use super::invalid;
 use super::tree::Trees;
 use super::writes::{Transactions, Values, fingerprint};
+use super::{Verdict, invalid};
 use crate::scrub::Damage;
 
 /// bbolt's mark, in the machine's byte order, and where it lies in a header's page.
@@ -48,7 +48,7 @@ pub struct Expected<'a> {
 }
 
 impl Expected<'_> {
-    const ANYTHING: Self = Self { applied: 0..=u64::MAX, transactions: None, requests: None };
+    pub const ANYTHING: Self = Self { applied: 0..=u64::MAX, transactions: None, requests: None };
 }
 
 /// How far a database has come.
@@ -66,6 +66,8 @@ struct Contents {
     progress: Progress,
     damage: Damage,
     deletions: Deletions,
+    /// That of the last record, if any was read.
+    revision: Option<u64>,
     is_damaged_after_milestone: bool,
     /// Those that were asked for.
     values: Values,
@@ -98,7 +100,7 @@ impl Contents {
 /// Whether etcd is sure to refuse the database at `path`.
 ///
 /// In doubt it is not, since a good disk that is taken for a bad one may be the last that holds a write. So a file that
-/// is missing, empty or unreadable is left for etcd to judge.
+/// is missing, empty or unreadable is left to [`verdict`].
 pub fn is_ruined(path: &Path) -> bool {
     let Ok(file) = File::open(path) else { return false };
     let has_magic = |page: u64| {
@@ -110,30 +112,53 @@ pub fn is_ruined(path: &Path) -> bool {
     headers[..2] == [Some(false); 2] && !headers.contains(&Some(true))
 }
 
-/// What is wrong with the database at `path`, in which etcd would start all the same. In doubt, nothing is.
-pub fn find_flaw(path: &Path, expected: &Expected) -> Option<String> {
-    let (trees, buckets) = open(path)?;
-    check(&trees, buckets, expected, &[], &mut None).map_or_else(as_flaw, |contents| contents.damage.describe())
+/// Checks the database at `path`, in which etcd might start however damaged it is.
+pub fn verdict(path: &Path, expected: &Expected) -> Verdict {
+    // etcd fills a new database from a log that begins at its start.
+    if expected.applied.contains(&0) && is_empty(path).is_ok_and(|is_empty| is_empty) {
+        return Verdict::Sound;
+    }
+    let describe = |contents: Contents| contents.damage.describe().map_or(Verdict::Sound, Verdict::Flawed);
+    read(path, expected, &[]).map_or_else(judge, describe)
 }
 
-/// What is wrong with the way in which a running etcd's database files its entries. In doubt, nothing is.
+/// Checks the way in which a running etcd's database files its entries.
 ///
 /// Checksums are left to a scrub, since the file also has the entries that await the next compaction.
-pub fn find_flaw_in_use(path: &Path) -> Option<String> {
-    let (mut trees, _) = open(path)?;
-    let mut from = None;
-    for _ in 0..INTERRUPTIONS_MAX {
-        trees.headers_before = Some(trees.headers().ok()?);
-        match check(&trees, Header::latest(&trees.file)?.buckets, &Expected::ANYTHING, &[], &mut from) {
-            Err(error) if error.kind() == io::ErrorKind::Interrupted => {}
-            result => return result.err().and_then(as_flaw),
+pub fn verdict_in_use(path: &Path) -> Verdict {
+    let read = || {
+        let (mut trees, _) = open(path)?;
+        let mut from = None;
+        for _ in 0..INTERRUPTIONS_MAX {
+            trees.headers_before = Some(trees.headers()?);
+            match check(&trees, Header::latest(&trees.file)?.buckets, &Expected::ANYTHING, &[], &mut from) {
+                Err(error) if error.kind() == io::ErrorKind::Interrupted => {}
+                result => return result,
+            }
         }
-    }
-    None
+        Err(io::ErrorKind::Interrupted.into())
+    };
+    read().map_or_else(judge, |_| Verdict::Sound)
 }
 
-fn as_flaw(error: io::Error) -> Option<String> {
-    (error.kind() == io::ErrorKind::InvalidData).then(|| format!("in etcd's database, {error}"))
+fn judge(error: io::Error) -> Verdict {
+    match error.kind() {
+        io::ErrorKind::InvalidData => Verdict::Flawed(format!("in etcd's database, {error}")),
+        _ => Verdict::unchecked(error),
+    }
+}
+
+/// The sound records of these keys, as far as damage lets the database be read.
+pub fn records(path: &Path, keys: &BTreeSet<Bytes>) -> io::Result<Vec<KeyValue>> {
+    let mut found = Vec::new();
+    let mut look = |_, record: Bytes| {
+        found.extend(KeyValue::decode(record).ok().filter(|entry| keys.contains(&entry.key) && entry.is_intact()));
+        Ok(())
+    };
+    match open(path).and_then(|(trees, buckets)| trees.read(buckets, ENTRIES, &mut look)) {
+        Err(error) if !matches!(error.kind(), io::ErrorKind::InvalidData | io::ErrorKind::NotFound) => Err(error),
+        _ => Ok(found),
+    }
 }
 
 /// Reads the database at `path`, to learn its last milestone. Damage that may hide that is an error.
@@ -150,7 +175,7 @@ pub fn progress(path: &Path, shared_flaw: Option<&str>) -> io::Result<Progress> 
     Ok(contents.progress)
 }
 
-/// How far the database at `path` has come, if it has passed all these milestones. Whatever [`find_flaw`] finds is an
+/// How far the database at `path` has come, if it has passed all these milestones. Whatever [`verdict`] finds is an
 /// error, unless it is `shared_flaw`.
 pub fn progress_past(
     path: &Path,
@@ -180,13 +205,13 @@ fn is_empty(path: &Path) -> io::Result<bool> {
 }
 
 fn read(path: &Path, expected: &Expected, keys: &[String]) -> io::Result<Contents> {
-    let (trees, buckets) = open(path).ok_or_else(|| invalid("it has no header"))?;
+    let (trees, buckets) = open(path)?;
     check(&trees, buckets, expected, keys, &mut None)
 }
 
 /// Whether the database at `path` holds a ledger from before there were queues. In doubt, it does not.
 pub fn holds_older_ledger(path: &Path) -> bool {
-    let Some((trees, buckets)) = open(path) else { return false };
+    let Ok((trees, buckets)) = open(path) else { return false };
     let mut is_older = false;
     // An error ends the reading. One intact entry settles the matter too, so little of a sound database is read.
     let mut look = |_, record: Bytes| {
@@ -199,10 +224,10 @@ pub fn holds_older_ledger(path: &Path) -> bool {
 }
 
 /// The database's trees, and the bucket that lists all the others.
-fn open(path: &Path) -> Option<(Trees, Bytes)> {
-    let file = File::open(path).ok()?;
+fn open(path: &Path) -> io::Result<(Trees, Bytes)> {
+    let file = File::open(path)?;
     let header = Header::latest(&file)?;
-    Some((Trees { file, page_bytes: header.page_bytes, headers_before: None }, header.buckets))
+    Ok((Trees { file, page_bytes: header.page_bytes, headers_before: None }, header.buckets))
 }
 
 /// Also finds the values of `keys`. The entries are [read from](Trees::read_from) the revision `from`.
@@ -223,7 +248,10 @@ fn check(
     // etcd would skip the writes up to an index that is too high, and refuses one from before its snapshot.
     let index = number("consistent_index");
     if !expected.applied.contains(&index) {
-        return Err(invalid("the index of the last applied entry does not fit the log"));
+        // If the index is too high, it may as well be the log that has lost its end.
+        let kind =
+            if index > *expected.applied.end() { io::ErrorKind::UnexpectedEof } else { io::ErrorKind::InvalidData };
+        return Err(io::Error::new(kind, "the index of the last applied entry does not fit the log"));
     }
     // etcd would count its writes on from that revision, and the sound members would seem to be behind.
     if note("finishedCompactRev").zip(note("scheduledCompactRev")).is_some_and(|(finished, begun)| finished > begun) {
@@ -240,6 +268,11 @@ fn check(
     let has_entries = read_entries(trees, buckets, number("scheduledCompactRev"), from, &mut contents)?;
     if (has_entries && !has_notes) || (!has_entries && index != 0) {
         return Err(invalid("a bucket is missing"));
+    }
+    // etcd 3.5 would count its writes on from there too. Only a compaction that has finished can have taken the last record.
+    let begun = number("scheduledCompactRev");
+    if begun != number("finishedCompactRev") && contents.revision.is_some_and(|last| begun > last) {
+        return Err(invalid("a compaction has begun past the last revision"));
     }
     // A damaged entry would seem to be missing too, and has better words of its own.
     let is_whole = contents.damage.describe().is_none();
@@ -260,7 +293,7 @@ fn read_entries(
     from: &mut Option<Bytes>,
     contents: &mut Contents,
 ) -> io::Result<bool> {
-    // etcd goes on counting from the last record's revision. The order of the keys vouches for the others.
+    // etcd goes on counting from the last record's revision. The order of the keys vouches for the other deletions.
     let mut is_last_revision_right = true;
     // The revision of the record before, unless that is not read. An empty database is at revision 1.
     let mut previous = from.is_none().then_some(1);
@@ -282,10 +315,14 @@ fn read_entries(
         } else {
             revision.cast_signed() == entry.mod_revision
         };
+        if !is_last_revision_right && entry.is_intact() {
+            return Err(invalid("an entry is under the wrong revision"));
+        }
         previous = Some(revision);
         Ok(())
     };
     let is_found = trees.read_from(buckets, ENTRIES, from, &mut check)?;
+    contents.revision = previous;
     if is_last_revision_right { Ok(is_found) } else { Err(invalid("the last entry is under the wrong revision")) }
 }
 
@@ -299,21 +336,25 @@ struct Header {
 
 impl Header {
     /// The first whole header tells where the second lies. The other offsets may hold a batch, which can look like anything.
-    fn latest(file: &File) -> Option<Self> {
-        let page_bytes = HEADER_OFFSETS.into_iter().find_map(|page| Self::read(file, page))?.page_bytes;
-        [0, page_bytes].into_iter().filter_map(|page| Self::read(file, page)).max_by_key(|header| header.transaction)
+    fn latest(file: &File) -> io::Result<Self> {
+        let missing = || invalid("both headers are damaged");
+        let first = HEADER_OFFSETS.into_iter().find_map(|page| Self::read(file, page).transpose());
+        let page_bytes = first.ok_or_else(missing)??.page_bytes;
+        let whole = [Self::read(file, 0)?, Self::read(file, page_bytes)?].into_iter().flatten();
+        whole.max_by_key(|header| header.transaction).ok_or_else(missing)
     }
 
-    fn read(file: &File, page: u64) -> Option<Self> {
+    /// `None` if no whole header lies there.
+    fn read(file: &File, page: u64) -> io::Result<Option<Self>> {
         let mut bytes = [0; HEADER_BYTES];
-        file.read_exact_at(&mut bytes, page + MAGIC_OFFSET).ok()?;
+        file.read_exact_at(&mut bytes, page + MAGIC_OFFSET)?;
         let mut fields = &bytes[..];
         let [magic, _version, page_bytes, _flags] = [(); 4].map(|()| fields.get_u32_ne());
         let buckets = fields.copy_to_bytes(16);
         let [_free_list, _pages, transaction, hash] = [(); 4].map(|()| fields.get_u64_ne());
         let page_bytes = u64::from(page_bytes);
         let is_whole = magic == MAGIC && hash == fnv(&bytes[..HEADER_BYTES - 8]) && (page == 0 || page == page_bytes);
-        is_whole.then_some(Self { page_bytes, buckets, transaction })
+        Ok(is_whole.then_some(Self { page_bytes, buckets, transaction }))
     }
 }
 
@@ -373,7 +414,11 @@ mod tests {
     fn flaw(database: &[u8]) -> Option<String> {
         let file = tempfile::NamedTempFile::new().unwrap();
         std::fs::write(&file, database).unwrap();
-        find_flaw(file.path(), &Expected { applied: 0..=0, ..Expected::ANYTHING })
+        match verdict(file.path(), &Expected { applied: 0..=0, ..Expected::ANYTHING }) {
+            Verdict::Sound => None,
+            Verdict::Flawed(flaw) => Some(flaw),
+            Verdict::Unknown(why) => panic!("{why}"),
+        }
     }
 
     /// etcd starts with any of these, and may send the database to another member before it ends or misses the entry.
@@ -412,8 +457,8 @@ mod tests {
         assert_eq!(flaw(&sound), None);
     }
 
-    #[test]
-    fn a_reading_that_commits_interrupt_goes_on_and_misses_no_key() {
+    /// A database whose keys a to d each have a leaf, on pages 6 to 9.
+    fn deep_database() -> tempfile::NamedTempFile {
         let branch = |number: u64, children: [(u8, u64); 2]| {
             let mut page = number.to_ne_bytes().to_vec();
             [1, 2, 0, 0].into_iter().for_each(|field| page.put_u16_ne(field));
@@ -430,7 +475,23 @@ mod tests {
         pages.iter_mut().for_each(|page| page.resize(PAGE_BYTES, 0));
         let file = tempfile::NamedTempFile::new().unwrap();
         std::fs::write(&file, [&database()[..3 * PAGE_BYTES], &pages.concat()].concat()).unwrap();
+        file
+    }
 
+    #[test]
+    fn a_bad_bit_that_empties_a_page_is_a_flaw() {
+        for page in 3..=9 {
+            let file = deep_database();
+            file.as_file().write_all_at(&[0; 2], page * PAGE_BYTES as u64 + 10).unwrap();
+            let (trees, buckets) = open(file.path()).unwrap();
+            let read = trees.read(buckets, ENTRIES, &mut |_, _| Ok(()));
+            assert_eq!(read.map_err(|error| error.kind()), Err(io::ErrorKind::InvalidData), "page {page}");
+        }
+    }
+
+    #[test]
+    fn a_reading_that_commits_interrupt_goes_on_and_misses_no_key() {
+        let file = deep_database();
         let (mut trees, buckets) = open(file.path()).unwrap();
         let (mut from, mut seen) = (None, Vec::new());
         let mut read = || {

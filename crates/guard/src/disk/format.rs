@@ -25,7 +25,7 @@ impl Record {
 }
 
 /// `etcdserverpb.Metadata`
-#[derive(Message)]
+#[derive(Clone, Copy, PartialEq, Message)]
 pub struct Metadata {
     #[prost(uint64, tag = 1)]
     pub member_id: u64,
@@ -36,6 +36,10 @@ pub struct Metadata {
 /// `raftpb.HardState`
 #[derive(Message)]
 pub struct HardState {
+    #[prost(uint64, tag = 1)]
+    pub term: u64,
+    #[prost(uint64, tag = 2)]
+    pub vote: u64,
     #[prost(uint64, tag = 3)]
     pub commit: u64,
 }

@@ -28,6 +28,11 @@ use tutti_ledger::etcd::messages::{KeyValue, Operation, Txn};
 use tutti_ledger::{Milestone, is_erasure, is_heartbeat};
 use writes::Transactions;
 
+/// Where a copy has its database.
+pub const DATABASE: &str = "member/snap/db";
+/// No ledger holds so many elections, and a member's id, which is random, is almost surely higher.
+const TERM_MAX: u64 = 1 << 32;
+
 /// What a guard finds in its data folder.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Disk {
@@ -75,24 +80,49 @@ pub async fn load(dir: &Path) -> Disk {
     tokio::task::spawn_blocking(move || read(&dir)).await.unwrap_or_else(|error| Disk::Damaged(error.to_string()))
 }
 
-/// Reads the whole of a stopped member's database, and says what is wrong with it, if anything surely is.
-pub async fn find_flaw(dir: &Path) -> Option<String> {
+/// What a check of a database has shown.
+#[derive(Debug, PartialEq)]
+pub enum Verdict {
+    Sound,
+    Flawed(String),
+    /// Neither the database nor the log can be relied on, though both may be sound once they can be read whole.
+    Unknown(String),
+}
+
+impl Verdict {
+    fn unchecked(why: impl std::fmt::Display) -> Self {
+        Self::Unknown(format!("etcd's database cannot be checked: {why}"))
+    }
+}
+
+/// Reads the whole of a stopped member's database, and holds it against the log.
+pub async fn check(dir: &Path) -> Verdict {
     let dir = dir.join("member");
-    let find = move || {
-        let log = replay(&dir).ok()?;
-        let mut expected = log.expected();
-        if log.leaders_database(&dir).try_exists().ok()? {
-            expected.applied = 0..=log.end.1;
+    let check = move || {
+        let log = replay(&dir)?;
+        let (own, leaders) = (dir.join("snap/db"), log.leaders_database(&dir));
+        if !leaders.try_exists()? {
+            return Ok(database::verdict(&own, &log.expected()));
         }
-        database::find_flaw(&dir.join("snap/db"), &expected)
+        io::Result::Ok(match database::verdict(&own, &Expected { applied: 0..=log.end.1, ..log.expected() }) {
+            Verdict::Sound => database::verdict(&leaders, &Expected::ANYTHING),
+            other => other,
+        })
     };
-    tokio::task::spawn_blocking(find).await.ok()?
+    let check = move || check().unwrap_or_else(Verdict::unchecked);
+    tokio::task::spawn_blocking(check).await.unwrap_or_else(Verdict::unchecked)
 }
 
 /// Reads the whole of a running member's database, for damage that its etcd does not meet, but one that copies it would.
-pub async fn find_flaw_in_use(dir: &Path) -> Option<String> {
-    let path = dir.join("member/snap/db");
-    tokio::task::spawn_blocking(move || database::find_flaw_in_use(&path)).await.ok()?
+pub async fn check_in_use(dir: &Path) -> Verdict {
+    let path = dir.join(DATABASE);
+    tokio::task::spawn_blocking(move || database::verdict_in_use(&path)).await.unwrap_or_else(Verdict::unchecked)
+}
+
+/// The sound records of these keys in the database of a copy that is not in use, whatever else is wrong with it.
+pub async fn records(dir: &Path, keys: BTreeSet<Bytes>) -> io::Result<Vec<KeyValue>> {
+    let path = dir.join(DATABASE);
+    tokio::task::spawn_blocking(move || database::records(&path, &keys)).await?
 }
 
 /// Whether a stopped member's database holds a ledger that this release refuses. Its entries would all seem damaged.
@@ -230,7 +260,8 @@ impl Base {
 struct Replay {
     base: Base,
     is_base_marked: bool,
-    metadata: Metadata,
+    metadata: Option<Metadata>,
+    term: u64,
     commit: u64,
     end: (u64, u64),
     /// The changes of membership after the base, by index.
@@ -254,7 +285,8 @@ impl Replay {
         Self {
             base,
             is_base_marked: false,
-            metadata: Metadata::default(),
+            metadata: None,
+            term: 1,
             commit: 0,
             end,
             changes: BTreeMap::new(),
@@ -267,22 +299,34 @@ impl Replay {
         }
     }
 
+    /// No checksum covers a record's kind. A record that is read as another kind has fields that fit nothing before it.
     fn add(&mut self, record: Record) -> io::Result<()> {
         match record.kind {
-            Record::METADATA => self.metadata = Metadata::decode(record.data)?,
-            Record::STATE => self.commit = HardState::decode(record.data)?.commit,
+            Record::CRC => require(record.data.is_empty())?,
+            Record::METADATA => {
+                let metadata = Metadata::decode(record.data)?;
+                require(self.metadata.is_none_or(|known| known == metadata))?;
+                self.metadata = Some(metadata);
+            }
+            _ if self.metadata.is_none() => require(false)?,
+            Record::STATE => {
+                let HardState { term, commit, .. } = HardState::decode(record.data)?;
+                require((self.term..TERM_MAX).contains(&term))?;
+                (self.term, self.commit) = (term, commit);
+            }
             Record::SNAPSHOT => {
                 let mark = SnapshotMark::decode(record.data)?;
                 self.is_base_marked |= (mark.term, mark.index) == (self.base.term, self.base.index);
             }
             Record::ENTRY => self.add_entry(Entry::decode(record.data)?)?,
-            _ => {}
+            _ => require(false)?,
         }
         Ok(())
     }
 
     /// An entry replaces the one at its index, and all after it.
     fn add_entry(&mut self, entry: Entry) -> io::Result<()> {
+        require((1..TERM_MAX).contains(&entry.term) && (1..=self.end.1.saturating_add(1)).contains(&entry.index))?;
         self.requests.split_off(&entry.index);
         if entry.kind != Entry::CONF_CHANGE {
             self.requests.insert(entry.index, entry.data.clone());
@@ -338,7 +382,7 @@ impl Replay {
         }
         let (members, members_at_end) = (committed.members, at_end.members);
         let last_write = self.writes.last().copied().unwrap_or(self.base.index);
-        let Metadata { cluster_id, member_id } = self.metadata;
+        let Metadata { cluster_id, member_id } = self.metadata.ok_or_else(|| invalid("the log names no member"))?;
         Ok(Log { cluster_id, member_id, end: self.end, last_write, members, members_at_end })
     }
 }
@@ -362,6 +406,10 @@ fn is_idle_txn(txn: &Txn) -> bool {
         };
     // With no condition, a transaction cannot fail.
     txn.success.iter().all(is_idle) && (txn.compare.is_empty() || txn.failure.iter().all(is_idle))
+}
+
+fn require(fits: bool) -> io::Result<()> {
+    if fits { Ok(()) } else { Err(invalid("a record in the log does not follow from those before it")) }
 }
 
 fn invalid(why: &str) -> io::Error {

@@ -29,7 +29,7 @@ impl Segment {
     }
 
     fn commit(self, commit: u64) -> Self {
-        self.with(Record::STATE, HardState { commit })
+        self.with(Record::STATE, HardState { term: 2, vote: 0x8e9e_05c5_2164_694d, commit })
     }
 
     fn write(self, term: u64, index: u64) -> Self {
@@ -128,10 +128,53 @@ fn heartbeats_are_not_writes() {
 
 #[test]
 fn a_torn_entry_is_not_in_the_log() {
-    let mut bytes = Segment::founded().write(2, 4).write(2, 5).bytes();
-    let length = bytes.len();
-    bytes[length - 9..].fill(0);
-    check(&bytes, (2, 4), &[1, 2, 3], &[1, 2, 3]);
+    let long = Entry { kind: 0, term: 2, index: 5, data: vec![1; 2000].into() };
+    let whole = Segment::founded().write(2, 4).with(Record::ENTRY, long).write(2, 6).bytes();
+    check(&whole[..1000], (2, 4), &[1, 2, 3], &[1, 2, 3]);
+    for unwritten in [512..1024, 1024..whole.len()] {
+        let mut bytes = whole.clone();
+        bytes[unwritten].fill(0);
+        check(&bytes, (2, 4), &[1, 2, 3], &[1, 2, 3]);
+    }
+}
+
+/// No checksum covers a record's length or its kind.
+#[test]
+fn no_bad_bit_makes_a_log_pass_for_another() {
+    let entries = Segment::founded().write(2, 4).write(2, 5);
+    for segment in [entries.clone().commit(5), entries] {
+        let whole = [segment.bytes(), vec![0; 4096]].concat();
+        let dir = folder(&whole, &snapshot());
+        let sound = read(dir.path());
+        for bit in 0..segment.bytes().len() * 8 {
+            let mut bytes = whole.clone();
+            bytes[bit / 8] ^= 1 << (bit % 8);
+            fs::write(dir.path().join("member/wal/0-0.wal"), bytes).unwrap();
+            let found = read(dir.path());
+            assert!(found == sound || matches!(found, Disk::Damaged(_)), "bit {bit}: {found:?}");
+        }
+    }
+}
+
+#[test]
+fn a_log_with_a_hole_is_damaged() {
+    let is_damaged = |segments: &[&[u8]]| {
+        let dir = folder(&[], &snapshot());
+        for (number, bytes) in segments.iter().enumerate() {
+            fs::write(dir.path().join(format!("member/wal/{number}-{}.wal", 5 * number)), bytes).unwrap();
+        }
+        matches!(read(dir.path()), Disk::Damaged(_))
+    };
+    assert!(is_damaged(&[&Segment::founded().write(2, 5).bytes()]));
+
+    let start = Segment::founded().write(2, 4);
+    let first = start.clone().commit(4);
+    let mut bytes = first.clone().with(Record::CRC, ()).write(2, 5).bytes();
+    let (hole, seam) = (start.bytes().len(), first.bytes().len());
+    assert!(!is_damaged(&[&bytes[..seam], &bytes[seam..]]));
+    assert!(is_damaged(&[&bytes[..hole], &bytes[seam..]]));
+    bytes[hole..hole + 8].fill(0);
+    assert!(is_damaged(&[&bytes[..seam], &bytes[seam..]]) && is_damaged(&[&bytes]));
 }
 
 #[test]

@@ -128,7 +128,9 @@ impl Trees {
                 Content::Child(_) if depth == DEPTH_MAX => return Err(invalid("its pages form a loop")),
                 Content::Child(number) => {
                     let child = self.page(number)?;
-                    if is_searched_by && elements(&child)?.first().is_some_and(|(first, _)| *first < key) {
+                    // bbolt drops a child that has become empty. One bad bit can make a count 0.
+                    let (lowest, _) = elements(&child)?.into_iter().next().ok_or_else(|| invalid("a page is empty"))?;
+                    if is_searched_by && lowest < key {
                         return Err(invalid("its keys are out of order"));
                     }
                     if index > first {
@@ -182,6 +184,9 @@ fn elements(page: &Bytes) -> io::Result<Vec<(Bytes, Content)>> {
     let part = |start: usize, length: usize| page.get(start..start + length).ok_or_else(malformed);
     let mut header = part(8, 4)?;
     let (kind, count) = (header.get_u16_ne(), usize::from(header.get_u16_ne()));
+    if count == 0 && kind != LEAF {
+        return Err(malformed());
+    }
     let mut elements = Vec::new();
     let mut key_start = HEADER_BYTES + count * ELEMENT_BYTES;
     for start in (0..count).map(|index| HEADER_BYTES + index * ELEMENT_BYTES) {

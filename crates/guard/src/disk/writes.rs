@@ -42,6 +42,7 @@ impl Transactions {
     }
 
     pub fn add(&mut self, index: u64, txn: &Txn) {
+        // A condition on a revision is taken for one that the entry is absent. That never holds once the entry has been put.
         let checks = txn.compare.iter().map(|check| (&check.key, check.value.as_deref().unwrap_or_default()));
         let puts = txn.success.iter().filter_map(|operation| operation.put.as_ref());
         let transaction = Transaction {

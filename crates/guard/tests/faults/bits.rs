@@ -4,9 +4,10 @@ use std::fs;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
+use prost::Message;
 use tokio::time::{sleep, timeout};
 use tutti_ledger::credentials::Identity;
-use tutti_ledger::etcd::messages::{Compare, MemberList, MoveLeader, Operation, Put, Status, Txn};
+use tutti_ledger::etcd::messages::{Compare, KeyValue, MemberList, MoveLeader, Operation, Put, Status, Txn};
 use tutti_ledger::etcd::{Client, barrier, with_checksum};
 use tutti_ledger::store::{EtcdStore, Store, Transaction, only};
 
@@ -17,8 +18,8 @@ use crate::snapshots::pause_with_descendants;
 
 /// An entry of the tests' own, beside the ledger's.
 const KEY: &str = "TEST/entry";
-const VALUE: &[u8] = b"a value that stays the same";
-const FLIPPED: &[u8] = b"a value that stays the samd";
+pub const VALUE: &[u8] = b"a value that stays the same";
+pub const FLIPPED: &[u8] = b"a value that stays the samd";
 
 pub fn store(rig: &Rig) -> EtcdStore {
     EtcdStore::new(&rig.cluster.members, &Identity::load(rig.dir.path()).unwrap()).unwrap()
@@ -95,7 +96,7 @@ pub async fn outgrow_the_log(store: &EtcdStore) {
 }
 
 /// Checks that each member's own copy has the entry, and each of `fenced`.
-async fn assert_whole(rig: &Rig, fenced: &[&str]) {
+pub async fn assert_whole(rig: &Rig, fenced: &[&str]) {
     rig.healed().await;
     let store = store(rig);
     for member in 0..3 {
@@ -223,6 +224,43 @@ async fn a_member_whose_writes_differ_is_mended_though_its_checksums_hold() {
     signal("CONT", rig.guard_pid(1));
     rig.says(1, "replaced a damaged copy (its writes differ").await;
     assert_whole(&rig, &["TEST/1"]).await;
+}
+
+/// The member's entry stands for a seat that the member has kept, since a bad bit in a condition made it skip a bid.
+#[tokio::test]
+async fn a_write_that_only_one_member_has_applied_does_not_read_back() {
+    let rig = with_entry().await;
+    signal("STOP", rig.guard_pid(0));
+    let deposed = store(&rig);
+    until("the member answers with the other value", async || {
+        overwrite(&rig, 0, &with_checksum(KEY, VALUE), &with_checksum(KEY, FLIPPED)).await;
+        deposed.read_replica(0, only(KEY), 1).await.is_ok_and(|copy| copy[0].1 == FLIPPED)
+    })
+    .await;
+    until("the member has taken a write", async || {
+        make_leader(&rig, 0).await;
+        let write = Transaction::default().check(KEY, Some(FLIPPED.into())).put("TEST/ballast", "deposed".into());
+        deposed.commit(write).await == Ok(true)
+    })
+    .await;
+    let written = vec![("TEST/ballast".to_owned(), "deposed".into())];
+    let (is_seen, read) = tokio::join!(deposed.is_seen_to_hold(&written), deposed.read(only("TEST/ballast"), 1));
+    assert!(is_seen != Ok(true) && read != Ok(written), "one member's word is taken against two");
+}
+
+#[tokio::test]
+async fn a_bad_bit_in_an_entrys_revision_stops_no_read_and_is_found() {
+    let mut rig = with_entry().await;
+    let range = tutti_ledger::etcd::requests::range(&only(KEY), 1, true);
+    let sound = rig.etcd(0).call(range, PATIENCE).await.unwrap().kvs.remove(0);
+    let damaged = KeyValue { mod_revision: sound.mod_revision ^ 1, ..sound.clone() };
+    rig.kill(2);
+    overwrite(&rig, 0, &sound.encode_to_vec(), &damaged.encode_to_vec()).await;
+    let store = store(&rig);
+    assert_eq!(answer(async || Ok(store.read(only(KEY), 1).await?)).await.unwrap()[0].1, VALUE);
+    rig.start(2);
+    rig.says(0, "replaced a damaged copy (in etcd's database, an entry is under the wrong revision").await;
+    assert_whole(&rig, &[]).await;
 }
 
 /// etcd itself copies its leader's database, damage and all, to a member that lags far behind.
@@ -357,6 +395,7 @@ async fn a_bad_bit_in_etcds_own_records_is_found_before_it_starts() {
     for (name, distance, flaw) in [
         ("lease", -17, "a bucket is missing"),
         ("finishedCompactRev", 22, "a compaction has finished that never began"),
+        ("scheduledCompactRev", 24, "a compaction has begun past the last revision"),
         ("consistent_index", 19, "the index of the last applied entry does not fit"),
         ("consistent_index", 0, "its keys are out of order"),
         ("consistent_index", 15, "the index of the last applied entry does not fit"),
@@ -506,18 +545,24 @@ async fn a_ledger_from_before_queues_is_refused_and_not_taken_for_a_damaged_one(
 /// The bad bit is sent to etcd, as it would be in a bid or a resignation.
 #[tokio::test(flavor = "multi_thread")]
 async fn a_seat_that_is_damaged_on_its_way_does_not_stop_elections() {
-    elects_after(|seat| seat[1] ^= 1).await;
+    elects_after(Rig::running().await, |seat| seat[1] ^= 1).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_seat_that_is_damaged_on_its_way_does_not_stop_elections_while_a_member_is_down() {
+    let mut rig = Rig::running().await;
+    rig.kill(2);
+    elects_after(rig, |seat| seat[1] ^= 1).await;
 }
 
 /// A bad bit in the value's tag or length leaves none of it, or only its start.
 #[tokio::test(flavor = "multi_thread")]
 async fn a_seat_that_is_cut_short_on_its_way_does_not_stop_elections() {
-    elects_after(Vec::clear).await;
-    elects_after(|seat| seat.truncate(2)).await;
+    elects_after(Rig::running().await, Vec::clear).await;
+    elects_after(Rig::running().await, |seat| seat.truncate(2)).await;
 }
 
-async fn elects_after(damage: fn(&mut Vec<u8>)) {
-    let rig = Rig::running().await;
+async fn elects_after(rig: Rig, damage: fn(&mut Vec<u8>)) {
     let (ledger, store, etcd) = (rig.ledger(), store(&rig), rig.etcd(0));
     let epoch = ledger.campaign("a", "").await.epoch();
     until("the seat is damaged", async || {

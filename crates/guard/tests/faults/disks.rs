@@ -20,7 +20,7 @@ use crate::rig::{PATIENCE, QUEUE, Rig, answer, signal, until};
 
 /// Leaves all three down, with batch 1 on the disks of 0 and 1 only, and with a copy of 1's disk from before it.
 /// Returns the command lines of the three etcd processes.
-async fn write_to_two(rig: &mut Rig) -> [Vec<u8>; 3] {
+pub async fn write_to_two(rig: &mut Rig) -> [Vec<u8>; 3] {
     let commands =
         [0, 1, 2].map(|member| fs::read(format!("/proc/{}/cmdline", rig.etcd_pid(member).unwrap())).unwrap());
     rig.kill(2);
@@ -232,15 +232,14 @@ async fn a_voter_destroyed_while_another_rejoins_needs_no_command_and_loses_noth
     let mut load = Load::start(&rig);
     rig.kill(2);
     rig.wipe(2);
-    // A file where its folder should be lets the guard enrol, and then keeps its etcd from starting.
-    fs::write(rig.data_dir(2), "").unwrap();
+    rig.hold_empty_members();
     rig.start(2);
-    until("it has enrolled", async || fs::read_to_string(rig.log(2)).unwrap().contains("check the disk")).await;
+    until("it has enrolled", async || rig.held_members() > 0).await;
     load.advances().await;
     rig.kill(1);
     rig.kill(2);
     rig.wipe(1);
-    fs::remove_file(rig.data_dir(2)).unwrap();
+    rig.release_empty_members();
     rig.start_all();
     load.check(&rig).await;
 }

@@ -220,3 +220,21 @@ async fn storm(seed: u64, rounds: usize) {
     rig.start_all();
     load.check(&rig).await;
 }
+
+#[tokio::test]
+async fn a_member_whose_disk_takes_nothing_shuts_no_other_out() {
+    let mut rig = Rig::five_running().await;
+    rig.kill(4);
+    rig.wipe(4);
+    std::fs::write(rig.data_dir(4), "not a folder").unwrap();
+    rig.start(4);
+    let log = rig.log(4);
+    let has_logged = |words| std::fs::read_to_string(&log).unwrap().contains(words);
+    until("its guard has tried the disk", async || has_logged("check the disk")).await;
+    assert!(!has_logged("joining them"), "it has taken the one place for a member that is out");
+    rig.terminate(0);
+    rig.start(0);
+    until("the restarted member works", async || rig.working().await[0]).await;
+    std::fs::remove_file(rig.data_dir(4)).unwrap();
+    rig.healed().await;
+}

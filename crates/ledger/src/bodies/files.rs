@@ -182,10 +182,12 @@ impl Holder for BodyFiles {
 
     async fn holds(&self, chunks: Vec<(Key, Option<u32>)>) -> Result<Vec<bool>, StoreError> {
         let look = move |files: &Self| {
-            let has = |(key, wanted): (Key, Option<u32>)| {
-                files.checksum_of(&key).is_ok_and(|found| wanted.is_none_or(|wanted| wanted == found))
+            let has = |(key, wanted): (Key, Option<u32>)| match files.checksum_of(&key) {
+                Ok(found) => Ok(wanted.is_none_or(|wanted| wanted == found)),
+                Err(error) if matches!(error.kind(), ErrorKind::NotFound | ErrorKind::UnexpectedEof) => Ok(false),
+                Err(error) => Err(error),
             };
-            Ok(chunks.into_iter().map(has).collect())
+            chunks.into_iter().map(has).collect()
         };
         self.on_disk(look).await.map_err(|error| self.explain(error))
     }

@@ -22,6 +22,8 @@ pub struct Keeper {
     files: BodyFiles,
     /// When each waiting body is next to be checked.
     due: BTreeMap<(QueueName, Upload, Digest), Instant>,
+    /// The uploads that were seen to wait, until they are seen to be published.
+    seen: BTreeMap<(QueueName, Upload), BatchId>,
 }
 
 /// What [`Keeper::catch_up`] has found.
@@ -39,6 +41,7 @@ pub struct Findings {
 #[derive(Default)]
 struct Backlog {
     waiting: Vec<(QueueName, BatchId, Record)>,
+    last_published: BTreeMap<QueueName, BatchId>,
     /// The queues whose records are damaged, so that any of their bodies may be waiting.
     unread: BTreeSet<QueueName>,
 }
@@ -46,12 +49,14 @@ struct Backlog {
 impl Keeper {
     /// A keeper that has checked nothing yet.
     pub fn new(ledger: Ledger, files: BodyFiles) -> Self {
-        Self { ledger, files, due: BTreeMap::new() }
+        Self { ledger, files, due: BTreeMap::new(), seen: BTreeMap::new() }
     }
 
     /// Copies each waiting body that this member lacks or has damaged. It is an error if the ledger cannot be read.
     pub async fn catch_up(&mut self) -> Result<Findings, Error> {
-        let Backlog { waiting, .. } = self.backlog().await?;
+        let Backlog { waiting, last_published, .. } = self.backlog().await?;
+        self.seen.extend(waiting.iter().map(|(queue, id, record)| ((queue.clone(), record.upload), *id)));
+        self.release_published(&last_published).await;
         let (before, mut findings) = (std::mem::take(&mut self.due), Findings::default());
         findings.disk_fault = self.files.check_writable().await.err();
         for (queue, id, record) in waiting {
@@ -68,6 +73,16 @@ impl Keeper {
             }
         }
         Ok(findings)
+    }
+
+    /// The leader releases a published body too, but may not reach this member.
+    async fn release_published(&mut self, last_published: &BTreeMap<QueueName, BatchId>) {
+        let is_published = |queue: &QueueName, id: &BatchId| Some(id) <= last_published.get(queue);
+        let published = self.seen.iter().filter(|((queue, _), id)| is_published(queue, id));
+        let ranges = Vec::from_iter(published.map(|((queue, upload), _)| upload.until(queue, upload.next())));
+        if !ranges.is_empty() && self.files.release(ranges).await.is_ok() {
+            self.seen.retain(|(queue, _), id| !is_published(queue, id));
+        }
     }
 
     /// Says whether this member has a sound copy of a body now, or else needs none.
@@ -124,7 +139,7 @@ impl Keeper {
         {
             return Ok(());
         }
-        let Backlog { waiting, unread } = self.backlog().await?;
+        let Backlog { waiting, unread, .. } = self.backlog().await?;
         if self.ledger.get(SEAT).await? != Some(seat) {
             return Ok(());
         }
@@ -144,7 +159,10 @@ impl Keeper {
             Backlog { unread: self.ledger.queue_records().await?.into_keys().collect(), ..Backlog::default() };
         for (queue, standing) in self.ledger.standings().await? {
             let batches = match standing {
-                Ok(standing) => self.ledger.backlog(&queue, standing.progress).await,
+                Ok(standing) => {
+                    backlog.last_published.insert(queue.clone(), standing.progress.last_published);
+                    self.ledger.backlog(&queue, standing.progress).await
+                }
                 Err(error) => Err(error),
             };
             match batches {

@@ -66,7 +66,7 @@ pub struct TxnAnswer {
     pub responses: Vec<OperationAnswer>,
 }
 
-/// A test for equality, of the version or of the value.
+/// A test for equality, of the version, the revision or the value.
 #[derive(Clone, Message)]
 pub struct Compare {
     #[prost(int32, tag = 2)]
@@ -75,20 +75,28 @@ pub struct Compare {
     pub key: String,
     #[prost(int64, optional, tag = 4)]
     pub version: Option<i64>,
+    #[prost(int64, optional, tag = 6)]
+    pub mod_revision: Option<i64>,
     #[prost(bytes = "bytes", optional, tag = 7)]
     pub value: Option<Bytes>,
 }
 
 impl Compare {
     const VERSION: i32 = 0;
+    const MOD_REVISION: i32 = 2;
     const VALUE: i32 = 3;
 
     /// Holds if `key` has this value, or with `None`, if it is absent.
     pub fn equal(key: String, value: Option<Bytes>) -> Self {
         match value {
-            Some(_) => Compare { target: Self::VALUE, key, version: None, value },
-            None => Compare { target: Self::VERSION, key, version: Some(0), value },
+            Some(_) => Compare { target: Self::VALUE, key, value, ..Self::default() },
+            None => Compare { target: Self::VERSION, key, version: Some(0), ..Self::default() },
         }
+    }
+
+    /// Holds if `key` was last written at this revision.
+    pub fn written_at(key: String, revision: i64) -> Self {
+        Compare { target: Self::MOD_REVISION, key, mod_revision: Some(revision), ..Self::default() }
     }
 }
 

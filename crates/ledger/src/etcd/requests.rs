@@ -43,6 +43,13 @@ pub fn to_empty(key: &str, found: &KeyValue) -> Txn {
     Txn { compare: vec![is_unchanged; 2], ..to_commit(&Transaction::default().put(key, Bytes::new())) }
 }
 
+/// The request that gives `key` this value, unless it has been written since it was `found`. The condition is not on the
+/// value, so a member that has the entry whole applies the request too.
+pub fn to_rewrite(key: &str, found: &KeyValue, value: Bytes) -> Txn {
+    let is_unchanged = Compare::written_at(key.into(), found.mod_revision);
+    Txn { compare: vec![is_unchanged; 2], ..to_commit(&Transaction::default().put(key, value)) }
+}
+
 /// What to send if `txn` puts nothing, and is refused for lack of space all the same. Late releases of etcd 3.5 count the
 /// puts in the bounds, and a full store must still read and delete.
 pub fn without_bounds(txn: &Txn) -> Option<Txn> {

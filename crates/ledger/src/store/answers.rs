@@ -7,9 +7,12 @@ use bytes::Bytes;
 use super::{Key, StoreError};
 use crate::etcd::messages::{KeyValue, TxnAnswer};
 
+/// A listing has only revisions to go by. Those have no checksum, so two sound values that are equal count too.
 pub fn have_same_versions(one: &TxnAnswer, other: &TxnAnswer) -> bool {
-    let versions = |answer| stored(answer).map(|entry| (&entry.key, entry.mod_revision));
-    versions(one).eq(versions(other))
+    let is_same = |(a, b): (&KeyValue, &KeyValue)| {
+        a.key == b.key && (a.mod_revision == b.mod_revision || (a.value == b.value && a.is_intact()))
+    };
+    stored(one).count() == stored(other).count() && stored(one).zip(stored(other)).all(is_same)
 }
 
 pub fn stored(answer: &TxnAnswer) -> impl Iterator<Item = &KeyValue> {

@@ -12,7 +12,7 @@ use std::time::Duration;
 use async_trait::async_trait;
 use bytes::Bytes;
 use futures::StreamExt;
-use futures::future::try_join_all;
+use futures::future::join_all;
 use futures::stream::FuturesUnordered;
 use prost::Message;
 use tokio::sync::watch;
@@ -160,8 +160,9 @@ impl EtcdStore {
         Ok(answers)
     }
 
-    /// Returns once `wanted` members have answered, one of them soundly. Suspect answers are then left out. If more than
-    /// one is wanted, every member is asked at once.
+    /// Returns once `wanted` members have answered soundly. One will do if another's answer fails its checksum. That another
+    /// is behind is not enough, since the first may have applied a write that it should have refused. If more than one
+    /// answer is wanted, every member is asked at once.
     async fn send(
         &self,
         lane: &Lane,
@@ -181,6 +182,7 @@ impl EtcdStore {
         let [mut suspects, mut refusing] = [(); 2].map(|()| BTreeSet::new());
         let (mut next, mut skipping, mut sound) = (Some(first), Vec::new(), BTreeMap::new());
         let (mut last, mut sent, companions) = (first, asked.len(), asked.len());
+        let mut damaged = BTreeSet::new();
         while sent < COPIES_MAX || !attempts.is_empty() {
             if let Some(member) = next.filter(|_| sent < COPIES_MAX) {
                 attempts.push(attempt(member));
@@ -208,8 +210,9 @@ impl EtcdStore {
             match answer {
                 Ok(answer) if is_suspect(&answer) => {
                     suspects.insert(member);
-                    if !answer.succeeded && !stored(&answer).all(KeyValue::is_intact) {
-                        skipping.push(answer.header.member_id);
+                    if !stored(&answer).all(KeyValue::is_intact) {
+                        damaged.insert(member);
+                        skipping.extend((!answer.succeeded).then_some(answer.header.member_id));
                     }
                     let have_all_had_time =
                         asked.len() == members && (wanted == 1 || attempts.is_empty() || sent > members);
@@ -248,7 +251,7 @@ impl EtcdStore {
                     }
                 }
             }
-            if !sound.is_empty() && (sound.len() >= wanted || suspects.iter().any(|it| !sound.contains_key(it))) {
+            if !sound.is_empty() && (sound.len() >= wanted || damaged.iter().any(|it| !sound.contains_key(it))) {
                 self.diverged.lock().expect("no holder of the lock panics").extend(skipping);
                 self.note_answers(first, &sound);
                 return Ok(sound.into_values().collect());
@@ -343,8 +346,10 @@ impl Store for EtcdStore {
 
     async fn is_seen_to_hold(&self, meant: &[(Key, Bytes)]) -> Result<bool, StoreError> {
         let txn = to_read(&Vec::from_iter(meant.iter().map(|(key, _)| only(key))), 1);
-        let answers = self.send_through_log(&self.small, txn, self.replicas().min(2)).await?;
-        Ok(answers.iter().all(|answer| stored(answer).all(KeyValue::is_intact) && entries(answer) == meant))
+        let wanted = self.replicas().min(2);
+        let answers = self.send_through_log(&self.small, txn, wanted).await?;
+        let is_as_meant = |answer| stored(answer).all(KeyValue::is_intact) && entries(answer) == meant;
+        Ok(answers.len() >= wanted && answers.iter().all(is_as_meant))
     }
 
     async fn election(&self) -> Result<u64, StoreError> {
@@ -376,10 +381,20 @@ impl Store for EtcdStore {
     }
 
     async fn correct(&self, key: &str) -> Result<(), StoreError> {
-        let copies = try_join_all((0..self.replicas()).map(|replica| self.ask_replica(replica, only(key), 1))).await?;
-        let copies = Vec::from_iter(copies.iter().flat_map(stored));
+        let family = |replica| self.ask_replica(replica, key.into()..format!("{key}0"), usize::MAX);
+        let (answers, errors): (Vec<_>, Vec<_>) =
+            join_all((0..self.replicas()).map(family)).await.into_iter().partition(Result::is_ok);
+        let all = || answers.iter().flatten().flat_map(stored);
+        let copies = Vec::from_iter(all().filter(|entry| entry.key == key));
         // If a member has another value, the rest may have skipped its writes, and must not come to look sound.
-        let is_shared = copies.len() == self.replicas() && copies.iter().all(|copy| copy.value == copies[0].value);
+        let is_shared = copies.len() == answers.len() && copies.iter().all(|copy| copy.value == copies[0].value);
+        // A silent member may have such a value, unless this one never served: nothing under it has been written since.
+        let has_served = all().any(|entry| copies.iter().any(|copy| entry.mod_revision > copy.mod_revision));
+        if let Some(Err(silence)) = errors.into_iter().next()
+            && (has_served || answers.len() <= self.replicas() / 2)
+        {
+            return Err(silence);
+        }
         if is_shared && !copies[0].is_intact() {
             self.send_through_log(&self.small, to_empty(key, copies[0]), 1).await?;
             tracing::warn!(key, "a value was damaged as it was saved, and is emptied; test its writer's memory");

@@ -74,7 +74,7 @@ pub trait Store: Send + Sync + 'static {
         self.read(keys, limit).await
     }
 
-    /// If every replica has the same damage in this key's value, stores the empty value that reads give, so that a check can match it.
+    /// If this key's value was damaged on its way to the replicas, stores the empty value that reads give, so that a check can match it.
     async fn correct(&self, _key: &str) -> Result<(), StoreError> {
         Ok(())
     }

@@ -89,16 +89,14 @@ impl EtcdStore {
         Err(StoreError::Unavailable("no second member confirms the copy of the one that answers".into()))
     }
 
-    /// Whether the later of two answers that differ is right: another member had the same at that revision. A member that
-    /// has not reached the revision even now is the one that has skipped a write.
+    /// Whether the later of two answers that differ is right: another member had the same at that revision.
     async fn is_borne_out(&self, later: &TxnAnswer, listing: &messages::Range) -> bool {
         let listing = messages::Range { revision: later.header.revision, ..listing.clone() };
         let listings = (0..self.members.count()).map(|member| self.list(member, listing.clone()));
         let is_borne_out = FuturesUnordered::from_iter(listings).any(|other| {
             ready(match other {
                 Ok(Ok(other)) => other.header.member_id != later.header.member_id && have_same_versions(later, &other),
-                Ok(Err(error)) => error.message().ends_with("required revision is a future revision"),
-                Err(_) => false,
+                Ok(Err(_)) | Err(_) => false,
             })
         });
         timeout(self.small.pacing.gap(self.members.count()), is_borne_out).await == Ok(true)

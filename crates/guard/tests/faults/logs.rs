@@ -1,0 +1,94 @@
+//! Logs that are damaged or cut short, and databases that cannot be checked.
+
+use std::fs;
+use std::os::unix::fs::FileExt;
+use std::path::PathBuf;
+
+use crate::bits::{database, verdict};
+use crate::disks::{assert_saved, save};
+use crate::rig::Rig;
+
+/// A young member's only segment, its bytes, and where each of its frames begins.
+fn segment(rig: &Rig, member: usize) -> (PathBuf, Vec<u8>, Vec<usize>) {
+    let path = rig.data_dir(member).join("etcd/member/wal/0000000000000000-0000000000000000.wal");
+    let (bytes, mut frames, mut at) = (fs::read(&path).unwrap(), Vec::new(), 0);
+    while let header @ 1.. = u64::from_le_bytes(*bytes[at..].first_chunk().unwrap()) {
+        frames.push(at);
+        at += 8 + header as u32 as usize + (header >> 56 & 7) as usize;
+    }
+    (path, bytes, frames)
+}
+
+/// Member 2 lags, and member 0's disk is lost. So member 1 alone has the batch, after the place where its log is spoilt.
+async fn assert_guards_wait(spoil: fn(&mut Vec<u8>, usize)) {
+    let mut rig = Rig::running().await;
+    let before_the_batch = *segment(&rig, 1).2.last().unwrap();
+    rig.healed().await;
+    rig.kill(2);
+    save(&rig, 1).await;
+    rig.takes_a_snapshot(1).await;
+    rig.kill_all();
+    rig.wipe(0);
+    let (path, whole, _) = segment(&rig, 1);
+    let mut spoilt = whole.clone();
+    spoil(&mut spoilt, before_the_batch);
+    fs::write(&path, spoilt).unwrap();
+    let detail = verdict(&mut rig, 1).await;
+    assert!(detail.contains("has a damaged disk"), "{detail}");
+    rig.start_all();
+    rig.says(2, "no disk that can lead is sure to hold the last writes").await;
+
+    rig.kill(1);
+    fs::write(path, whole).unwrap();
+    rig.start(1);
+    assert_saved(&rig, 1).await;
+}
+
+#[tokio::test]
+async fn half_a_log_does_not_vouch_for_a_member_that_lags() {
+    assert_guards_wait(Vec::truncate).await;
+}
+
+#[tokio::test]
+async fn a_log_with_a_bad_bit_does_not_vouch_for_a_member_that_lags() {
+    assert_guards_wait(|log, frame| log[frame + 12] ^= 1).await;
+}
+
+#[tokio::test]
+async fn a_database_that_cannot_be_read_does_not_pass_for_a_sound_one() {
+    let mut rig = Rig::running().await;
+    save(&rig, 1).await;
+    rig.takes_a_snapshot(0).await;
+    // The running etcd has the file open, and notices nothing.
+    fs::remove_file(database(&rig, 0)).unwrap();
+    rig.says(0, "replaced a damaged copy (etcd's database cannot be checked").await;
+
+    rig.healed().await;
+    rig.takes_a_snapshot(1).await;
+    rig.kill_all();
+    fs::remove_file(database(&rig, 1)).unwrap();
+    let detail = verdict(&mut rig, 1).await;
+    assert!(detail.contains("has a damaged disk (etcd's database cannot be checked"), "{detail}");
+    rig.start_all();
+    assert_saved(&rig, 1).await;
+}
+
+#[tokio::test]
+async fn a_note_of_a_flaw_counts_though_it_cannot_be_read() {
+    let mut rig = Rig::running().await;
+    rig.kill_all();
+    fs::create_dir(rig.data_dir(0).join("etcd/flaw")).unwrap();
+    let detail = verdict(&mut rig, 0).await;
+    assert!(detail.contains("has a damaged copy (its writes differ"), "{detail}");
+}
+
+#[tokio::test]
+async fn a_bad_bit_in_a_running_members_log_is_found_and_the_copy_replaced() {
+    let rig = Rig::running().await;
+    save(&rig, 1).await;
+    let (path, bytes, frames) = segment(&rig, 0);
+    let at = frames[5] + 12;
+    fs::File::options().write(true).open(path).unwrap().write_all_at(&[bytes[at] ^ 1], at as u64).unwrap();
+    rig.says(0, "replaced a damaged copy (the log is damaged").await;
+    assert_saved(&rig, 1).await;
+}
