@@ -56,6 +56,7 @@ mod credentials;
 mod handover;
 mod keyring;
 mod leader;
+mod leader_contact;
 mod ledger_contact;
 mod ledger_watch;
 mod limits;
@@ -110,6 +111,7 @@ pub async fn run(options: Options, catalog: Arc<dyn Catalog>) -> anyhow::Result<
         !options.serve_without_archive || !options.ledger.is_empty(),
         "--serve-without-archive needs a replicated --ledger, since a lone coordinator's disk would have the only copy"
     );
+    check_members(&options)?;
     options.mark_file.as_deref().map(check_mark_file).transpose()?;
     let keys = KeySet::open(KeyStore::open(&options.keys)?.with_own_copy(&options.data_dir)?).await?;
     let key = tutti_ledger::digest(&keys.manifest.verifying_key);
@@ -193,6 +195,16 @@ fn advise(options: &Options, error: anyhow::Error) -> anyhow::Error {
         "{error}. Give both commands `--data-dir {dir}`. Or, to give out old ids again on purpose, delete that folder and any \
          --mark-file, and run `tutti ledger init`"
     )
+}
+
+/// Fails if the guards would refuse every body, since a majority of this list may be none of the ledger's.
+fn check_members(options: &Options) -> anyhow::Result<()> {
+    let cluster = tutti_guard::Cluster { members: options.ledger.clone(), credentials: options.credentials.clone() };
+    anyhow::ensure!(
+        options.ledger.is_empty() || cluster.addresses().is_ok(),
+        "--ledger needs three or five different addresses; give it the same list as the members' --members"
+    );
+    Ok(())
 }
 
 /// Fails if no mark could ever be saved in `path`, since the operator counts on it. A full disk may get room again.

@@ -17,6 +17,7 @@ use crate::credentials::Credentials;
 use crate::handover::{Handovers, STAND_BY_TIME};
 use crate::keyring::Keyring;
 use crate::leader::{Leader, ReadAhead, TermContext};
+use crate::leader_contact::LeaderContact;
 use crate::ledger_contact::LedgerContact;
 use crate::limits::{Scrapes, Turns};
 use crate::linked_workers::LinkedWorkers;
@@ -52,6 +53,7 @@ pub(crate) struct Node {
     pub leadership: watch::Sender<Option<Arc<Leader>>>,
     /// The epoch of the leader that this coordinator has just seen in the seat, or has become.
     pub epoch_seen: watch::Sender<u64>,
+    leader_contact: LeaderContact,
 
     // The rest is what `ledger_watch` last saw.
     pub contact: LedgerContact,
@@ -119,6 +121,7 @@ impl Node {
             started: watch::Sender::default(),
             leadership: watch::Sender::default(),
             epoch_seen: watch::Sender::default(),
+            leader_contact: LeaderContact::default(),
             contact: LedgerContact::new(!options.ledger.is_empty()),
             ledger_identity: watch::Sender::default(),
             ledger_members: Mutex::default(),
@@ -137,9 +140,9 @@ impl Node {
         self.leadership.borrow().clone()
     }
 
-    /// Whether this coordinator leads, and cannot save a batch. A standby saves none itself: it passes them on.
-    pub fn leads_in_vain(&self) -> bool {
-        self.leader().is_some() && self.ledger.obstacle().is_some()
+    /// Whether nothing is known to keep this coordinator from saving a batch as the leader, or passing one on as a standby.
+    pub fn can_take_batches(&self) -> bool {
+        if self.leader().is_some() { self.ledger.obstacle() } else { self.leader_contact.why_broken() }.is_none()
     }
 
     /// Stands for election, leads until its term ends, and stands again.
@@ -147,24 +150,26 @@ impl Node {
     /// It returns only after a term in which this process found that it cannot be trusted, and must restart.
     pub async fn campaign(self: Arc<Self>) {
         let address = self.options.advertised();
-        let ledger = self.ledger.clone();
+        let node = self.clone();
         let probe = move || {
-            let ledger = ledger.clone();
-            async move { ledger.keep_probing().await }
+            let node = node.clone();
+            async move { _ = tokio::join!(node.ledger.keep_probing(), node.leader_contact.keep_dialling(&node.connector)) }
         };
-        tokio::spawn(tutti_net::keep_running("probes the ledger's members", probe));
+        tokio::spawn(tutti_net::keep_running("probes the members and the leader", probe));
         let mut handovers = Handovers::default();
         let mut slow_leaders = SlowLeaders::default();
         loop {
             let mut takeover = Takeover::new(self.config.workers_min, self.config.workers_expected);
             let is_due = |leader: &LeaderRecord, beat: Beat| {
                 self.contact.note_poll();
+                self.leader_contact.stand_by_for(Some(leader));
                 self.epoch_seen.send_replace(leader.epoch);
                 let here = self.workers.counts(leader.epoch);
                 takeover.is_due(leader, beat.workers, here)
                     || slow_leaders.is_due(leader, beat, self.ledger.delay(), here.linked)
             };
             let term = self.ledger.campaign_against(&self.name, &address, self.workers.count.clone(), is_due).await;
+            self.leader_contact.stand_by_for(None);
             self.contact.wait_for_rollback_checks().await;
             let leader = match self.begin_to_lead(&term).await {
                 Ok(leader) => leader,
@@ -203,6 +208,7 @@ impl Node {
     }
 
     async fn begin_to_lead(&self, term: &Term) -> anyhow::Result<Arc<Leader>> {
+        term.claim_epoch().await?;
         if self.options.archive.is_none() {
             term.leave_archive_behind().await?;
         }
@@ -258,7 +264,11 @@ impl Node {
             workers_linked: self.workers.count.load(std::sync::atomic::Ordering::Relaxed),
             why_mark_is_unsaved: self.ledger.why_mark_is_unsaved(),
             at_ms: SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64,
-            why_out_of_service: self.ledger.archive_outage().filter(|_| !self.can_read_ledger()),
+            why_out_of_service: self
+                .ledger
+                .archive_outage()
+                .filter(|_| !self.can_read_ledger())
+                .or_else(|| self.leader_contact.why_broken()),
             archive: tutti_ledger::ArchiveReport {
                 may_serve_without: self.options.serve_without_archive,
                 problems: self.ledger.archive_problem().into_iter().chain(self.ledger.archive_rival()).collect(),

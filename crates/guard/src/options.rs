@@ -26,7 +26,8 @@ pub struct Cluster {
 }
 
 impl Cluster {
-    pub(crate) fn addresses(&self) -> Result<Vec<Address>, Error> {
+    /// The members, if they are as many as a ledger can have, and all different.
+    pub fn addresses(&self) -> Result<Vec<Address>, Error> {
         let different: BTreeSet<_> = self.members.iter().map(Address::peer_url).collect();
         let is_valid = matches!(self.members.len(), 3 | 5) && different.len() == self.members.len();
         is_valid.then(|| self.members.clone()).ok_or(Error::Members)

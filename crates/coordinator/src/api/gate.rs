@@ -84,5 +84,5 @@ pub(super) async fn readyz(State(node): State<Arc<Node>>) -> Answer<&'static str
     }
     let detail = "this coordinator cannot use the ledger; ask another, and run `tutti status`";
     let is_ready = node.has_started() && node.can_read_ledger() && node.workers.why_unserved().is_none();
-    if is_ready && !node.leads_in_vain() { Ok("ok\n") } else { Err(Problem::unavailable(detail).public()) }
+    if is_ready && node.can_take_batches() { Ok("ok\n") } else { Err(Problem::unavailable(detail).public()) }
 }

@@ -20,7 +20,7 @@ pub(super) async fn redeem<T>(
     change: impl Future<Output = Answer<T>>,
 ) -> Answer<T> {
     let mut used = leader.tickets_used.lock().await;
-    let due = format!("{}-{}{suffix}", leader.term.epoch(), used.get(&call.queue).unwrap_or(&0));
+    let due = format!("{}-{}{suffix}", leader.ticket_series, used.get(&call.queue).unwrap_or(&0));
     if call.head.headers.get(TICKET_HEADER).is_some_and(|ticket| *ticket != due) {
         return Err(Problem::needs_ticket(due));
     }

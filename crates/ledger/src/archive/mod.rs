@@ -11,6 +11,7 @@
 //! checkpoints/SLOT           the state at that slot, so that the log before it can go
 //! bodies/QUEUE.JOB.DIGEST    a waiting batch's parts, and its seed        `bodies`
 //! outcomes/QUEUE.SEGMENT     outcomes that are pruned from the store      `segment`, `outcomes`
+//! epochs/EPOCH.CHECKSUM      the latest epoch that has had a leader       `epochs`
 //! set-aside/NAME             a file of outcomes that was replaced by one that may lack some
 //! ```
 //!
@@ -23,6 +24,7 @@ mod bodies;
 mod compare;
 mod continuity;
 mod differences;
+mod epochs;
 mod found;
 mod health;
 mod history;

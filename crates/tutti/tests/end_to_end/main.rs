@@ -25,6 +25,7 @@ mod credentials;
 mod crowd;
 mod cut_tree;
 mod dashboard;
+mod epochs;
 mod files;
 mod five_members;
 mod flipped_bits;

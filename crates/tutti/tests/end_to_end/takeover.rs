@@ -90,6 +90,13 @@ async fn standbys_that_cannot_reach_the_leader_do_not_take_it_for_dead() {
     for seed in 1..=2 {
         cluster.prove(seed).await;
     }
+    eventually("the status names a standby, which is not ready", async || {
+        let problems = cluster.client.status().await.unwrap().problems;
+        let named = problems.iter().find_map(|it| it.split_once(" cannot serve: it cannot reach the leader"));
+        let Some((standby, _)) = named else { return false };
+        cluster.request(standby, "GET", "/readyz").send().await.unwrap().status() == 503
+    })
+    .await;
     assert!(!has_seen_a_death(&cluster));
 }
 
@@ -152,4 +159,15 @@ async fn a_leader_that_the_guards_ports_refuse_says_so_and_gives_way() {
 #[tokio::test]
 async fn a_leader_that_lists_the_members_in_another_order_says_so_and_gives_way() {
     assert_gives_way(|members| members.rotate_left(1)).await;
+}
+
+#[tokio::test]
+async fn a_coordinator_that_lists_only_some_members_does_not_start() {
+    const NAME: &str = "coordinator-0";
+    let mut cluster = Cluster::start(&format!("{TINY} --workers 1 --coordinators 3")).await;
+    let members = cluster.flag(NAME, "--ledger");
+    cluster.end(NAME, Signal::KILL).await;
+    cluster.restart(NAME, &[format!("--ledger={}", members.rsplit_once(',').unwrap().0)]);
+    eventually("it has ended", async || has_ended(cluster.pid(NAME))).await;
+    assert!(cluster.log(NAME).contains("--ledger needs three or five different addresses"));
 }
