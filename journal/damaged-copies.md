@@ -100,8 +100,8 @@ for the others' scrubs before it leaves, and needs room for two copies.
 
 - etcd itself sends its leader's database to a member that lags far behind, and asks no guard. Damage that is younger than the last
   scrub can spread that way. Both copies are then replaced from the third, which a test shows. After a stop of all, a member need
-  not lag far, and its own copy is overwritten. So damage that the check of the file misses [can reach all three](bugs/bad-bit-in-a-revision.md).
+  not lag far, and its own copy is overwritten. So damage that the check of the file misses [can reach all three](bugs/bad-bit-in-a-revision.md). The overwritten database [is kept](bugs/known-damage-reached-every-member.md) until the new one has been checked.
 - Of etcd's own records, that check reads [only those that were seen to do harm](bugs/bad-bit-in-etcds-own-records.md). It [holds the index of
   the last applied entry against the log](bugs/applied-index-skipped-a-write.md), unless etcd has an alarm. The thousand trials flip no bit in those records.
 - A bit that flips in etcd's memory, in a transaction's condition, makes that member skip it. The guard stops it within seconds,
-  but until then a deposed leader could write on it. The trials flip bits only in the file.
+  and until then a deposed leader can write on it, [but gets no confirmation](bugs/one-member-confirmed-a-deposed-leaders-write.md). The trials flip bits only in the file.

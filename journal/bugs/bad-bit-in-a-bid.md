@@ -10,7 +10,7 @@ A bid needs the last epoch, so no coordinator bids for a seat that it cannot rea
 a seat that cannot be read counts as vacant, and the next epoch is still known. A restore takes the seat with no bid, so its epoch counts too.
 
 In etcd, the coordinator first replaces the damaged value by a sound empty one, which its bid can check. It does so only if every member answers with the same damage. If one has another
-value, the rest may have skipped its writes, and must not come to look sound. So those elections wait for a member that is down.
+value, the rest may have skipped its writes, and must not come to look sound. So those elections waited for a member that was down, [until a later fix](one-bad-bit-stopped-the-ledger.md).
 
 | Other fix | Trouble |
 |---|---|

@@ -15,7 +15,7 @@ started from a member that lagged. No number of readings shows that a copy has e
 without the error would have found. It judges by each file's time of change, which no copying program can set back, and by its folder's time of modification, which shows a deletion.
 If files have changed, the log asks for a restart once they are whole.
 
-**What is left.** Nothing shows that a copy has ended, so a guard that is started during one can still take half a log for a whole. Stop a guard before you put its disk back.
+**What is left.** A guard that is started during a copy knows half a log [only by its database](half-a-log-passed-for-a-whole-one.md). Stop a guard before you put its disk back.
 The times of files come from the machine's own clock, and setting that back is allowed for. On a network file system whose server's clock is behind, a copy that is made within that lag would pass.
 
 **Test.** `a_disk_that_could_not_be_read_is_read_again`, `a_disk_that_is_mounted_late_is_read_again` and `a_disk_that_is_being_copied_back_is_not_read_again`, in `guard/tests/faults/disks.rs`.

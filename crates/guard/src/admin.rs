@@ -258,7 +258,9 @@ fn activity(report: &Report, commits: bool, objection: Option<String>, advice: &
     if let Some(disk) = objection {
         return format!("has {disk}, and {advice}");
     }
-    if let Some(flaw) = &report.flaw {
+    if let Some(flaw) = &report.flaw
+        && !matches!(report.state, State::Stopped(Disk::Damaged(_)))
+    {
         let next = if commits { "runs until the others have a better one to give" } else { advice };
         return format!("has a damaged copy ({flaw}), and {next}");
     }

@@ -54,8 +54,10 @@ impl Copies {
     /// What the copy in use holds, the recovery that it follows, and its flaw. etcd must be stopped.
     pub async fn examine(&self) -> (Disk, Recovery, Option<String>) {
         let (disk, recovery) = self.read().await;
-        if !matches!(disk, Disk::Holds(_)) {
-            return (disk, recovery, None);
+        match &disk {
+            Disk::Blank => return (disk, recovery, None),
+            Disk::Damaged(why) => return (disk.clone(), recovery, Some(why.clone())),
+            Disk::Holds(_) => {}
         }
         let noted = self.noted_flaw().await;
         match disk::check(&self.in_use()).await {

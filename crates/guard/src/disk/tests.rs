@@ -169,7 +169,12 @@ fn a_log_with_a_hole_is_damaged() {
 
     let start = Segment::founded().write(2, 4);
     let first = start.clone().commit(4);
-    let mut bytes = first.clone().with(Record::CRC, ()).write(2, 5).bytes();
+    let mut bytes = first
+        .clone()
+        .with(Record::CRC, ())
+        .with(Record::METADATA, Metadata { member_id: 1, cluster_id: 7 })
+        .write(2, 5)
+        .bytes();
     let (hole, seam) = (start.bytes().len(), first.bytes().len());
     assert!(!is_damaged(&[&bytes[..seam], &bytes[seam..]]));
     assert!(is_damaged(&[&bytes[..hole], &bytes[seam..]]));

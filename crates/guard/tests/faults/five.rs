@@ -40,18 +40,17 @@ async fn a_second_member_does_not_leave_while_the_first_is_out() {
     let mut load = Load::start(&rig);
     rig.kill(4);
     rig.wipe(4);
-    // A file where its folder should be lets the guard enrol, and then keeps its etcd from starting.
-    std::fs::write(rig.data_dir(4), "").unwrap();
+    rig.hold_empty_members();
     rig.start(4);
     let has_logged = |rig: &Rig, member, words| std::fs::read_to_string(rig.log(member)).unwrap().contains(words);
-    until("it has enrolled", async || has_logged(&rig, 4, "check the disk")).await;
+    until("it has enrolled", async || rig.held_members() > 0).await;
     rig.kill(4);
     rig.kill(3);
     rig.start(3);
     until("it waits", async || has_logged(&rig, 3, "another member has yet to catch up")).await;
     load.advances().await;
     assert_eq!(voters(&rig, 0).await, 4);
-    std::fs::remove_file(rig.data_dir(4)).unwrap();
+    rig.release_empty_members();
     rig.start(4);
     load.check(&rig).await;
 }

@@ -1,0 +1,15 @@
+# Epochs fell with an old disk, and an old ticket undid a later change
+
+**Who found it.** Independent tests of the archive and of the core.
+
+**How it showed.** A disk came back that lacked only some elections. The status showed a lower epoch. Once an epoch had come round again, a late copy of an operator's command was taken, and undid a later command.
+
+**Cause.** An election is no change, so the archive had no trace of one. And a ticket named its term by the epoch alone.
+
+**Fix.** A ticket names its term by a random number. And a new leader notes its epoch in the archive's folder `epochs/` before it leads. If that epoch or a later one is there, it bids again above that (`ledger/src/archive/epochs.rs`).
+
+Making each election a change was rejected: a ledger that has lost nothing would then need a replay, or be halted. With no archive, or one that does not answer within 2 s, an old disk can still bring an epoch back. No ticket rests on that now.
+
+**Cost.** Three calls to the archive at each change of leader. An earlier release ignores the folder.
+
+**Test.** `tutti/tests/end_to_end/epochs.rs`.
