@@ -27,16 +27,21 @@ Most took two faults. One took none: a trial restore into a scratch folder wrote
 A restored store notes the archive's slot that it has joined. Its first leader gives the archive a state, after the same planner has checked that the state lacks nothing of the archive's.
 If the archive has moved on meanwhile, the store is joined with it again.
 
+That leader first leaves a *claim* in the archive, and waits four seconds. Any other ledger's leader looks for a claim each second, and refuses it (`archive/claim.rs`).
+A heartbeat in the archive would show the same, but it would cost every idle cluster a write each second, and the claim costs a read.
+
 ## What was wrong at first
 `each_call.rs` spoils every call of seven paths in six ways. It showed at once that one bad bit in a *read* of the store made the planner call an outcome lost. So the store's damage, too, now needs two readings.
 
 ## What it costs
 - A catch-up reads the archive's last state, which is a checkpoint and up to about 256 entries, and a replay reads the store.
 - Between a restore and its first leader, only the store knows the skipped ids. If the disks are lost again just then, the restore must be repeated with the same ids.
+- The first term after a restore with last ids begins four seconds later.
 - A restore with both a backup and an archive holds the backup in memory.
 - An id that showed as lost shows its proof again, once a copy of that turns up and is restored.
 
 ## What it leaves
+- A restore with no archive has one source, so it still streams the backup into the store, after `backup/cover.rs` has checked that nothing is lost. Such a ledger can be larger than memory.
+- A replicated ledger's second copies of outcomes are on other machines than the command, so they are no source. A lone coordinator's are.
 - A waiting batch is lost if the only copy of its record is damaged, even if its body is sound: the body does not say which id or keys it had. So it is if the only record of its queue's keys is damaged.
-- If only a file of outcomes has a chain's last proof, the chain goes on from the proof before. The ledger cannot read an outcome.
-- A coordinator that is *started* on a trial restore, with the live archive, is a second ledger, and its leader writes there.
+- A ledger that has no leader for the whole of a claim cannot refuse it. It then follows the restore, or is halted if it has more.

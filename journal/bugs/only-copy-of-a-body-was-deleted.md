@@ -6,8 +6,8 @@
 
 **Cause.** The leader deleted on its memory's word alone. The replay read a failure as "nothing to rescue".
 
-**Fix.** A leader deletes bodies only once a new probe shows no entry beyond its own. A replay leaves the store's copy in place unless it has read a sound one in the archive, and stops at a failed read: see [the planner](../recovery.md).
+**Fix.** A leader deletes the body of a failed upload only once a new probe shows no entry beyond its own. A replay leaves the store's copy in place unless it has read a sound one in the archive, and stops at a failed read: see [the planner](../recovery.md).
 
-**Cost.** One more probe for each published batch, off the path of any request.
+**Cost.** One more probe for each failed upload, off the path of any request.
 
 **Test.** `a_leader_that_is_resumed_during_an_upload_deletes_no_acknowledged_body` and `no_spoilt_call_makes_a_replay_to_old_disks_lose_anything`.

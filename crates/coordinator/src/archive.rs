@@ -8,7 +8,7 @@ use tutti_ledger::Archive;
 use tutti_ledger::objects::{Bucket, Folder, Objects};
 
 use crate::options::Options;
-use crate::outcome::lost_in_restore;
+use crate::outcome::{is_proof, lost_in_restore};
 
 /// The archive in a folder, or under an `s3://` URL. Nothing is read or made yet.
 pub fn open_archive(location: &str) -> anyhow::Result<Archive> {
@@ -29,7 +29,7 @@ pub fn open_archive(location: &str) -> anyhow::Result<Archive> {
             Arc::new(Bucket::new(store, prefix))
         }
     };
-    Ok(Archive::new(objects, location, lost_in_restore))
+    Ok(Archive::new(objects, location, lost_in_restore, is_proof))
 }
 
 /// Fails unless the operator has named an archive, or has declined one. `why` says what needs one.

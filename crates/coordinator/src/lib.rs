@@ -225,8 +225,9 @@ fn check_mark_file(path: &Path) -> anyhow::Result<()> {
     }
 }
 
-fn with_second_copies(archive: Archive, options: &Options) -> Archive {
-    let folder = options.data_dir.join("pruned-outcomes");
+/// Gives an archive the second copies of pruned outcomes that a coordinator keeps in its `--data-dir`.
+pub fn with_second_copies(archive: Archive, data_dir: &std::path::Path) -> Archive {
+    let folder = data_dir.join("pruned-outcomes");
     archive.with_second_copies(Arc::new(Folder::new(folder.clone())), &folder.display().to_string())
 }
 
@@ -239,7 +240,7 @@ fn open_ledger(options: &Options) -> anyhow::Result<Ledger> {
     let ledger = ledger.when_without_archive(choice);
     Ok(match &options.archive {
         Some(location) => {
-            ledger.awaiting_declaration().with_archive(with_second_copies(open_archive(location)?, options))
+            ledger.awaiting_declaration().with_archive(with_second_copies(open_archive(location)?, &options.data_dir))
         }
         None => ledger.awaiting_declaration(),
     })

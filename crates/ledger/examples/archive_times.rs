@@ -65,7 +65,7 @@ async fn seal_to_id(dir: &Path, bytes: usize) -> [(Duration, Duration); 2] {
 async fn write_history(dir: &Path, outcomes: u64) {
     let objects = Arc::<MemoryObjects>::default();
     let ledger = Ledger::new(Arc::<MemoryStore>::default(), Options::default()).alone();
-    let term = lead(&ledger.with_archive(Archive::new(objects.clone(), "memory", |_| Bytes::new()))).await;
+    let term = lead(&ledger.with_archive(Archive::new(objects.clone(), "memory", |_| Bytes::new(), |_| true))).await;
     for id in 1..=outcomes {
         term.accept(batch(id, "a body".into())).await.unwrap();
         term.publish(DEFAULT_QUEUE, id, vec![0; OUTCOME_BYTES].into(), true, false).await.unwrap();
@@ -97,7 +97,7 @@ async fn time_to_lead(dir: &Path, copy: u32) -> Duration {
 }
 
 fn archived(ledger: Ledger, dir: &Path) -> Ledger {
-    ledger.with_archive(Archive::new(Arc::new(Folder::new(dir.join("archive"))), "archive", |_| Bytes::new()))
+    ledger.with_archive(Archive::new(Arc::new(Folder::new(dir.join("archive"))), "archive", |_| Bytes::new(), |_| true))
 }
 
 async fn lead(ledger: &Ledger) -> Term {

@@ -3,7 +3,7 @@
 //! The set only grows, so a write that is repeated undoes nothing. Only the leader writes, and a new leader reads the set
 //! before it takes on workers. So no leader can miss a revocation that has been confirmed.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use crate::schema::{self, append_checksum, verify_checksum};
 use crate::store::Transaction;
@@ -25,7 +25,16 @@ impl Ledger {
 
     /// Every name that has been revoked.
     pub async fn revoked(&self) -> Result<BTreeSet<String>, Error> {
-        let entries = self.read_all(schema::revocations()).await?;
+        let mut entries = BTreeMap::from_iter(self.read_all(schema::revocations()).await?);
+        // A leader's audit mends the store, but nobody leads before it has read these.
+        if let Some(archive) = &self.archive
+            && entries.iter().any(|(key, value)| verify_checksum(key, value).is_err())
+            && let Some(tail) = archive.probe().await.map_err(|fault| archive.error(fault))?
+        {
+            let state = archive.shelf(self.id_and_restore().await?.0).state_at(tail.slot).await;
+            let archived = state.map_err(|fault| archive.error(fault))?.entries().into_iter();
+            entries.extend(archived.filter(|(key, _)| schema::revocations().contains(key)));
+        }
         let name_in = |key: &str| key.split_once('/').map_or(key, |(_, name)| name).to_owned();
         entries.iter().map(|(key, value)| verify_checksum(key, value).map(|_| name_in(key))).collect()
     }

@@ -57,7 +57,7 @@ impl Rig {
     }
 
     fn coordinator(&self) -> Ledger {
-        self.without_archive().with_archive(Archive::new(self.objects.clone(), "archive", lost))
+        self.without_archive().with_archive(Archive::new(self.objects.clone(), "archive", lost, is_proof))
     }
 
     fn entries(&self) -> Vec<(Key, Bytes)> {

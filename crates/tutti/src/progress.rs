@@ -29,6 +29,18 @@ fn start(what: &str, template: &str) -> ProgressBar {
 /// Where no bar can be drawn, a long step says how far it is this often.
 const LINE_PAUSE: Duration = Duration::from_secs(10);
 
+/// Shows on a spinner what is being waited for. Where none can be drawn, a wait that lasts gets a line.
+pub fn hindrances(spinner: &ProgressBar) -> impl FnMut(String) {
+    let (mut last_line, mut said) = (Instant::now(), String::new());
+    move |hindrance| {
+        if spinner.is_hidden() && last_line.elapsed() >= LINE_PAUSE && hindrance != said {
+            eprintln!("Still waiting: {hindrance}");
+            (last_line, said) = (Instant::now(), hindrance.clone());
+        }
+        spinner.set_message(hindrance);
+    }
+}
+
 /// A bar with the time left for each of a ceremony's steps, and afterwards a line with the time that it took.
 #[derive(Default)]
 pub struct Steps(Mutex<Option<Step>>);

@@ -111,7 +111,8 @@ async fn sealing() {
         NewBatch { digest: tutti_ledger::digest(&body), body: body.into(), ..sized_batch(job, 0) }
     };
     let rig = Rig::running().await;
-    let archive = Archive::new(Arc::new(Folder::new(rig.dir.path().join("archive"))), "archive", |_| "".into());
+    let archive =
+        Archive::new(Arc::new(Folder::new(rig.dir.path().join("archive"))), "archive", |_| "".into(), |_| true);
     let ledger = rig.ledger();
     ledger.bind([1; 32]).await.unwrap();
     let ledger = ledger.with_archive(archive);

@@ -129,6 +129,7 @@ impl Ledger {
             known.lag.take_if(|lag| lag.position <= position(&entry.mark));
         }
         if is_covered {
+            known.is_claim_refused = false;
             known.lag = None;
             known.moved_to = None;
         } else {

@@ -6,9 +6,13 @@ use bytes::Bytes;
 use futures::{StreamExt, stream};
 
 use super::state::{checkpoint_path, state_path};
-use super::{CALLS_IN_FLIGHT, Content, Entry, Fault, Shelf, missing};
+use super::{CALLS_IN_FLIGHT, Content, Entry, Fault, Shelf, missing, within};
+use crate::revision::Revision;
 use crate::schema::{REVISION, encode};
 use crate::store::Key;
+
+/// If more entries than this fail in a row, the whole archive is taken to fail.
+const UNREADABLE_IN_A_ROW_MAX: usize = 8;
 
 /// What the log has up to some slot.
 #[derive(Default, PartialEq)]
@@ -49,12 +53,18 @@ impl Shelf {
         // The slot before each that is listed is read too, so that a hole has a name.
         let slots = listed.iter().flat_map(|&slot| [slot.saturating_sub(1), slot]).chain(checkpoints.clone());
         let slots = BTreeSet::from_iter(slots.chain([last]).filter(|slot| (1..=last).contains(slot)));
-        let read = async |slot| (slot, self.entry(slot).await);
+        // A bucket's client may repeat a refused read for minutes, and a catch-up holds up every change.
+        let read = async |slot| match unreadable {
+            Unreadable::PassOver => (slot, within(self.patience() / 2, self.entry(slot)).await),
+            Unreadable::Fail => (slot, self.entry(slot).await),
+        };
         let mut entries = stream::iter(slots.into_iter().rev()).map(read).buffered(CALLS_IN_FLIGHT);
-        let mut history = History::default();
+        let (mut history, mut failures) = (History::default(), 0);
         while history.base.is_none()
             && let Some((slot, entry)) = entries.next().await
         {
+            failures = if matches!(entry, Err(Fault::Failing(_))) { failures + 1 } else { 0 };
+            let unreadable = if failures > UNREADABLE_IN_A_ROW_MAX { Unreadable::Fail } else { unreadable };
             if checkpoints.contains(&slot) {
                 let checkpoint = self.checkpoint(slot, entry.as_ref().ok()).await;
                 history.base = history.note(checkpoint, unreadable)?.flatten();
@@ -86,8 +96,8 @@ impl Shelf {
     async fn checkpoint(&self, slot: u64, entry: Option<&Entry>) -> Result<Option<Vec<(Key, Bytes)>>, Fault> {
         let path = checkpoint_path(slot);
         let is_of_another = |state: &[(Key, Bytes)]| {
-            let revision = state.iter().find(|(key, _)| key == REVISION);
-            entry.zip(revision).is_some_and(|(entry, (_, revision))| *revision != encode(&entry.mark.revision))
+            let (none, revision) = (encode(&Revision::default()), state.iter().find(|(key, _)| key == REVISION));
+            entry.is_some_and(|entry| *revision.map_or(&none, |(_, value)| value) != encode(&entry.mark.revision))
         };
         let fault = match self.get::<Vec<_>>(&path).await {
             Ok(Some(state)) if is_of_another(&state) => Fault::Damaged(format!("{path} is not the state of its entry")),

@@ -2,12 +2,13 @@
 
 use std::ops::Range;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tutti_protocol::LedgerId;
 
-use super::{Fault, Shelf, append_checksum, hex, missing, number_in, verify_checksum};
+use super::{Fault, Shelf, append_checksum, hex, missing, number_in, verify_checksum, within};
 use crate::Digest;
 use crate::high_water::Mark;
 use crate::revision::Revision;
@@ -56,10 +57,32 @@ impl Entry {
 impl Shelf {
     /// The end of the log, unless that is before the slot `first`.
     pub(super) async fn read_tail(&self, first: u64) -> Result<Option<Tail>, Fault> {
+        let (time_max, listed) = (self.patience() / 2, AtomicU64::new(0));
+        let found = self.call(time_max, || self.list_and_read_tail(first, &listed)).await;
+        let (Err(Fault::Failing(_)), slot @ 1..) = (&found, listed.load(Relaxed)) else { return found };
+        // The listing has worked. If the entry before can be read too, only the last object is at fault.
+        let read = async |slot| within(time_max, self.get_bytes(&path(slot))).await;
+        let entry = match tokio::join!(biased; read(slot - 1), read(slot)) {
+            (_, Ok(Some(object))) => open(slot, &object),
+            (Ok(_), Err(Fault::Failing(why))) => Err(Fault::Failing(format!("its last entry, {}: {why}", path(slot)))),
+            _ => return found,
+        };
+        Ok(Some(Tail { top: self.top.clone(), slot, entry }))
+    }
+
+    /// One try at [`Shelf::read_tail`]. The last slot goes to `listed` as soon as it is known.
+    async fn list_and_read_tail(&self, first: u64, listed: &AtomicU64) -> Result<Option<Tail>, Fault> {
         // The log seldom grows between two probes, so the entry that was last is fetched beside the listing.
         let first_path = path(first);
         let known = async { if first == 0 { Ok(None) } else { self.get_bytes(&first_path).await } };
-        let (mut slots, known) = tokio::try_join!(self.slots_from(first), known)?;
+        let list = async {
+            let slots = self.slots_from(first).await?;
+            listed.store(slots.last().copied().unwrap_or(0), Relaxed);
+            Ok::<_, Fault>(slots)
+        };
+        // A read that fails does not cut the listing short.
+        let (mut slots, known) = tokio::try_join!(list, async { Ok(known.await) })?;
+        let known = known?;
         let Some(slot) = slots.pop() else { return Ok(None) };
         let object = if slot == first && known.is_some() { known } else { self.get_bytes(&path(slot)).await? };
         let object = object.ok_or_else(|| Fault::Failing("its log changed while it was read".into()))?;

@@ -12,6 +12,7 @@
 //! bodies/QUEUE.JOB.DIGEST    a waiting batch's parts, and its seed        `bodies`
 //! outcomes/QUEUE.SEGMENT     outcomes that are pruned from the store      `segment`, `outcomes`
 //! epochs/EPOCH.CHECKSUM      the latest epoch that has had a leader       `epochs`
+//! claims/latest              a restored ledger asks for the archive       `claim`
 //! set-aside/NAME             a file of outcomes that was replaced by one that may lack some
 //! ```
 //!
@@ -21,6 +22,7 @@
 
 mod answers;
 mod bodies;
+mod claim;
 mod compare;
 mod continuity;
 mod differences;
@@ -49,6 +51,7 @@ pub use answers::WithoutArchive;
 pub(crate) use answers::{Clearance, Coverage, Sight};
 pub(crate) use bodies::{BodyName, Offered, Parts};
 use bytes::Bytes;
+pub(crate) use claim::CLAIM_POLL_PERIOD;
 pub(crate) use compare::{FIRST_SLOT_PENDING, Freshness};
 pub(crate) use continuity::BehindRecord;
 pub(crate) use differences::Differences;
@@ -84,6 +87,7 @@ pub struct Archive {
     /// As the operator named it.
     pub(crate) lost_outcome: fn(BatchId) -> Bytes,
     pub(crate) location: String,
+    pub(crate) is_proof: fn(&[u8]) -> bool,
     /// See [`Archive::with_second_copies`].
     second_copies: Option<Arc<Archive>>,
     is_replicated: bool,
@@ -117,6 +121,11 @@ pub(crate) enum Fault {
          for what it holds, and restore a backup with an empty --archive and --new-archive"
     )]
     Disagrees(String),
+    #[error(
+        "is in use by another ledger, so this restored one adds nothing to it. For a trial, give a copy of the archive. To \
+         replace that ledger, stop its coordinators, and then restart this one"
+    )]
+    InUse,
     #[error("holds several ledgers; move every `ledger-` folder but this ledger's out of it")]
     SeveralLedgers,
     #[error("was written by a later release of tutti; install that release")]
@@ -139,11 +148,18 @@ pub(crate) enum Fault {
 
 impl Archive {
     /// An archive in `objects`, which messages call `location`. `lost_outcome` is as in [`crate::Ledger::restore`].
-    pub fn new(objects: Arc<dyn Objects>, location: &str, lost_outcome: fn(BatchId) -> Bytes) -> Self {
+    /// `is_proof` tells a proof from a failure, for a restore that has an outcome and not the change that published it.
+    pub fn new(
+        objects: Arc<dyn Objects>,
+        location: &str,
+        lost_outcome: fn(BatchId) -> Bytes,
+        is_proof: fn(&[u8]) -> bool,
+    ) -> Self {
         Self {
             objects,
             location: location.into(),
             lost_outcome,
+            is_proof,
             second_copies: None,
             is_replicated: false,
             is_dispensable: false,

@@ -174,7 +174,7 @@ impl Shelf {
         }
     }
 
-    fn merger<'a>(&self, name: &'a SegmentName) -> Merger<'a> {
+    pub(crate) fn merger<'a>(&self, name: &'a SegmentName) -> Merger<'a> {
         Merger { name, lost_outcome: self.lost_outcome }
     }
 }

@@ -18,7 +18,7 @@ impl Archive {
     /// Keeps a second copy of every pruned outcome in `objects`, which messages call `location`. Run
     /// [`crate::Ledger::keep_pruned_outcomes`] too.
     pub fn with_second_copies(self, objects: Arc<dyn Objects>, location: &str) -> Self {
-        Self { second_copies: Some(Arc::new(Self::new(objects, location, self.lost_outcome))), ..self }
+        Self { second_copies: Some(Arc::new(Self::new(objects, location, self.lost_outcome, self.is_proof))), ..self }
     }
 
     /// A fault of the second copies, as it is told of their archive.
@@ -30,7 +30,7 @@ impl Archive {
 
 impl Shelf {
     /// This ledger's second copies, if any are kept.
-    pub(super) fn second_copies(&self) -> Option<Shelf> {
+    pub(crate) fn second_copies(&self) -> Option<Shelf> {
         self.second_copies.as_ref().map(|second| second.shelf_in(self.top.clone()))
     }
 

@@ -25,7 +25,7 @@ pub struct SegmentName {
 
 /// How much an outcome tells of its batch. One that tells less never replaces one that tells more.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub(super) enum Worth {
+pub(crate) enum Worth {
     /// A restore wrote it for an id of which it found nothing.
     Placeholder,
     /// A ledger that was lost may have published another outcome first.
@@ -34,7 +34,7 @@ pub(super) enum Worth {
 }
 
 /// The rules for the copies of one segment.
-pub(super) struct Merger<'a> {
+pub(crate) struct Merger<'a> {
     pub name: &'a SegmentName,
     pub lost_outcome: fn(BatchId) -> Bytes,
 }

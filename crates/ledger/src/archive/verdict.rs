@@ -13,7 +13,7 @@ use std::sync::Arc;
 use super::{Archive, Entry, FIRST_SLOT_PENDING, Fault, Tail};
 use crate::high_water::Mark;
 use crate::rollback::ProgressKeys;
-use crate::schema::{ARCHIVE_SLOT, BINDING, Binding, IMPORTING, RESTORED_FROM};
+use crate::schema::{ARCHIVE_BEHIND, ARCHIVE_SLOT, BINDING, Binding, IMPORTING, RESTORED_FROM};
 use crate::{Error, Ledger};
 
 /// What the store has for its slot if it is from a backup of a ledger that had an archive.
@@ -46,6 +46,22 @@ impl ProgressKeys {
 }
 
 impl Ledger {
+    /// Whether the store is known to have the change in `slot`, whose entry has this fault. Each entry's slot is noted in
+    /// the store first.
+    fn can_vouch_for(&self, slot: u64, fault: &Fault, keys: &ProgressKeys) -> Result<bool, Error> {
+        let since = keys.record::<u64>(ARCHIVE_SLOT)?.and_then(|own| own.max(1).checked_sub(slot));
+        let (store, seen) = (keys.mark()?, self.high_water.mark());
+        Ok(since.is_some_and(|since| match fault {
+            Fault::Damaged(_) => true,
+            // The entry may be sound, and another's. But the mark passes no change until the archive has that change.
+            Fault::Failing(_) => {
+                let was_seen = seen.revision.number.saturating_add(since) >= store.revision.number;
+                was_seen && seen.revision.number > 0 && seen.restore == store.restore && !keys.has(ARCHIVE_BEHIND)
+            }
+            _ => false,
+        }))
+    }
+
     pub(super) async fn find_verdict(
         &self,
         archive: &Arc<Archive>,
@@ -71,8 +87,7 @@ impl Ledger {
             Err(Fault::Damaged(_)) if tail.slot > SLOT_UNKNOWN && keys.is_only_restored()? => {
                 return Ok(Finding::StoreBehind { tail });
             }
-            // Each entry's slot is noted in the store first, so the store can tell that it has the one that is damaged.
-            Err(Fault::Damaged(_)) if store_slot.is_some_and(|own| own.max(1) >= tail.slot) => {
+            Err(fault) if self.can_vouch_for(tail.slot, fault, keys)? => {
                 let is_own = archive.shelf_in(tail.top.clone()).is_of(self.id_and_restore().await?.0);
                 return if is_own { archive_behind(Some(tail)) } else { unusable(Fault::OtherLedger) };
             }

@@ -50,6 +50,8 @@ pub struct Known {
     pub rival_seen_at: Option<Instant>,
     /// Whether the log cannot be replayed, though its end is sound. A new state mends that.
     pub is_broken: bool,
+    /// Whether another ledger's leader has refused this process's [claim](super::claim).
+    pub is_claim_refused: bool,
 }
 
 struct Probe {
@@ -116,10 +118,7 @@ impl Archive {
         if self.watch.known().refused_until > Some(Instant::now()) {
             return Err(Fault::NoConditionalWrites);
         }
-        let read_tail = async |top, first| {
-            let shelf = self.shelf_in(top);
-            self.call(self.patience() / 2, || shelf.read_tail(first)).await
-        };
+        let read_tail = async |top, first| self.shelf_in(top).read_tail(first).await;
         if let Some((top, slot)) = end
             && let Some(tail) = read_tail(top, slot).await?
         {

@@ -1,6 +1,6 @@
 //! Reading every source before anything is decided. A read that fails ends the recovery, with nothing written.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
@@ -61,7 +61,18 @@ impl Ledger {
         let (store, lost_outcome) = (self.read_records().await?, archive.lost_outcome);
         let key = *self.first_key.lock().expect("no holder of the lock panics");
         let (keys, filed) = (keys.clone(), Filed::default());
-        Ok(Sources { keys, store, slot, is_tail_sound: true, history, filed, key, order: None, lost_outcome })
+        Ok(Sources {
+            keys,
+            store,
+            slot,
+            is_tail_sound: true,
+            history,
+            filed,
+            key,
+            order: None,
+            lost_outcome,
+            is_proof: archive.is_proof,
+        })
     }
 
     /// All of the store that an archive keeps.
@@ -85,9 +96,7 @@ impl Ledger {
                 entries => entries?,
             };
             for (key, value) in entries {
-                if schema::revocations().contains(&key) {
-                    stored.records.0.insert(key, schema::append_checksum(&[])); // Its key says it all.
-                } else if schema::verify_checksum(&key, &value).is_ok() {
+                if schema::verify_checksum(&key, &value).is_ok() {
                     stored.records.0.insert(key, value);
                 } else {
                     stored.damaged.push(key);
@@ -103,6 +112,7 @@ impl Ledger {
 async fn read_filed(archive: &Shelf, sources: &Sources) -> Result<Filed, Error> {
     let (archived, _) = Records::of_history(&sources.history)?;
     let is_restore = sources.is_restore()?;
+    let second_copies = archive.second_copies().filter(|_| is_restore);
     let mut keys = Vec::from_iter(sources.store.records.0.keys());
     let mut wanted = BTreeSet::new();
     if is_restore {
@@ -116,7 +126,11 @@ async fn read_filed(archive: &Shelf, sources: &Sources) -> Result<Filed, Error> 
         // Ids are called lost on the word of this listing, so it is made twice.
         let (first, second) =
             tokio::try_join!(biased; archive.segments(), archive.segments()).map_err(|fault| archive.error(fault))?;
-        for (queue, first) in first.into_iter().chain(second) {
+        let copied = match &second_copies {
+            Some(copies) => copies.segments().await.map_err(|fault| copies.error(fault))?,
+            None => Vec::new(),
+        };
+        for (queue, first) in [first, second, copied].concat() {
             let name = SegmentName::of(&queue, first);
             if *name.ids().end() > archived.last_pruned(&queue)? {
                 wanted.insert(name);
@@ -130,11 +144,12 @@ async fn read_filed(archive: &Shelf, sources: &Sources) -> Result<Filed, Error> 
             wanted.insert(SegmentName::of(queue, id));
         }
     }
+    let second_copies = &second_copies;
     let read = |name: SegmentName| async move {
-        let read = || archive.segment(&name.queue, *name.ids().start());
-        let found = match read().await? {
-            Found::Absent | Found::Damaged(_) => read().await?,
-            sound => sound,
+        let copy = if let Some(copies) = second_copies { read_segment(copies, &name).await? } else { Found::Absent };
+        let found = match (read_segment(archive, &name).await?, copy) {
+            (Found::Sound(one), Found::Sound(other)) => Found::Sound(archive.merger(&name).merge(&[&one, &other])),
+            (_, found @ Found::Sound(_)) | (found, _) => found,
         };
         Ok((name, found))
     };
@@ -147,4 +162,13 @@ async fn read_filed(archive: &Shelf, sources: &Sources) -> Result<Filed, Error> 
         }
     }
     Ok(filed)
+}
+
+/// Damage counts only at a second reading.
+async fn read_segment(shelf: &Shelf, name: &SegmentName) -> Result<Found<BTreeMap<Key, Bytes>>, Fault> {
+    let read = || shelf.segment(&name.queue, *name.ids().start());
+    match read().await? {
+        Found::Absent | Found::Damaged(_) => read().await,
+        sound => Ok(sound),
+    }
 }

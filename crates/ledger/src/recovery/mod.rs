@@ -76,6 +76,11 @@ impl Ledger {
             if self.has_live_leader().await? {
                 break;
             }
+            if let Some(damage) = &sources.history.damage {
+                let advice =
+                    "That may have been a revocation, a cancel or a change of a queue, so check the latest of those";
+                tracing::warn!("{}. {advice}", archive.describe(damage));
+            }
             match (Install { ledger: self, archive, sources, backup: opened.as_ref() }).run(&target, epoch).await {
                 // The last write may have been refused for its own first copy.
                 Ok(()) | Err(Error::Deposed) if self.holds(&target, sources).await? => return Ok(target.lost),
@@ -160,10 +165,19 @@ impl Ledger {
         keys: &ProgressKeys,
         last: u64,
     ) -> Result<Result<State, Fault>, Error> {
-        // A new state is also what mends a log with an unreadable entry.
-        let history =
-            if last == 0 { Ok(History::default()) } else { archive.history(last, Unreadable::PassOver).await };
-        let planned = match history {
+        let restore = keys.mark()?.restore;
+        let history = async {
+            if last == 0 {
+                return Ok(History::default());
+            }
+            // A new state is also what mends a log with an unreadable entry.
+            let history = archive.history(last, Unreadable::PassOver).await?;
+            if restore.epoch > 0 && history.last.as_ref().is_none_or(|entry| entry.mark.restore != restore) {
+                archive.claim(restore.epoch).await?;
+            }
+            Ok(history)
+        };
+        let planned = match history.await {
             Ok(history) => self.sources(archive, keys, last, history).await?.plan_for_archive()?,
             Err(fault) => Err(fault),
         };

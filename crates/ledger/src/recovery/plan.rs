@@ -33,6 +33,7 @@ pub struct Sources {
     /// What an operator has asked for. A coordinator has none.
     pub order: Option<Order>,
     pub lost_outcome: LostOutcome,
+    pub is_proof: fn(&[u8]) -> bool,
 }
 
 /// What the store holds.
@@ -124,6 +125,11 @@ impl Sources {
         let mut state = self.whole_store()?.clone();
         check_replaceable(&self.store.damaged)?;
         if self.history.last.is_none() || self.keys.mark()?.restore == self.archived().restore {
+            // The comparison may have found the last entry damaged, and it can be read after all.
+            let (own, archived) = (self.keys.mark()?.revision, self.archived().revision);
+            if archived.number > own.number || archived.is_bypassed_by(own, &state.0)? {
+                return Ok(Err(Fault::Overtaken));
+            }
             carry_over(&mut state, &Records::of_history(&self.history)?.0, |_| false)?;
             // An object that cannot be read may have the only copy of what the store lacks.
             return Ok(match &self.history.unread {
@@ -248,7 +254,8 @@ impl Sources {
         let (mut records, mut lost) = (Records(std::mem::take(&mut union.permanent)), BTreeMap::new());
         let mut filed = self.known_in(&self.filed.records)?;
         for (name, &last_id) in &last_ids.0 {
-            let (queue, filed) = (std::mem::take(union.queue(name)), &filed.queue(name).outcomes);
+            let (mut queue, filed) = (std::mem::take(union.queue(name)), &filed.queue(name).outcomes);
+            queue.follow_chains(self.is_proof)?;
             let is_gone = |&id: &BatchId| {
                 let segment = SegmentName::of(name, id);
                 let is_filed =

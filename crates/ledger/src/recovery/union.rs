@@ -177,6 +177,19 @@ impl KnownQueue {
         }
     }
 
+    /// Moves each chain's tip past the outcomes that came after the last standing that is known.
+    pub fn follow_chains(&mut self, is_proof: fn(&[u8]) -> bool) -> Result<(), Error> {
+        for (&id, Record { batch, .. }) in self.batches.iter().filter(|(_, record)| record.batch.link.is_some()) {
+            let set = self.record.as_ref().and_then(|queue| queue.sets.all.get(batch.key_set as usize));
+            let Some((set, outcome)) = set.zip(self.outcomes.get(&id)) else { continue };
+            let tip = self.standing.tips.entry(set.chain).or_default();
+            if !matches!(*tip, Tip::Proof { id: last, .. } | Tip::Failure { id: last, .. } if last >= id) {
+                *tip = tip.after(id, batch.link, is_proof(&schema::verify_checksum("an outcome", outcome)?));
+            }
+        }
+        Ok(())
+    }
+
     /// Drops each record that can be of no use: its outcome was published and is lost, or its keys are not known.
     pub fn drop_lost_batches(&mut self) {
         let last_published = self.standing.progress.last_published.max(self.last_concluded());

@@ -13,8 +13,16 @@ use crate::schema::Record;
 use crate::store::Transaction;
 use crate::{Batch, Error, LastIds};
 
-/// The names that this term has written under or inherited, each with its parts while an upload holds those.
-pub type OwnBodies = BTreeMap<BodyName, Weak<Parts>>;
+/// The names that this term has written under or inherited.
+pub type OwnBodies = BTreeMap<BodyName, OwnBody>;
+
+#[derive(Default)]
+pub struct OwnBody {
+    /// Its parts, while an upload holds those.
+    parts: Weak<Parts>,
+    /// Whether it has been seen to wait under an id. If it waits no more, it then has its outcome.
+    has_waited: bool,
+}
 
 /// What became of the archive's copy of a body that is about to get its id.
 pub struct BodyCopy {
@@ -109,32 +117,30 @@ impl Writer {
             needed
                 .extend(self.queue(&head, &queue)?.backlog.values().map(|record| BodyName::of(&queue, &record.batch)));
         }
-        let is_unused = |(name, parts): (&BodyName, &Weak<Parts>)| {
-            (!needed.contains(name) && parts.strong_count() == 0).then(|| name.clone())
-        };
-        let mut unused = Vec::new();
-        {
-            let mut own = self.own_bodies();
-            for name in Vec::from_iter(own.iter().filter_map(is_unused)) {
+        let (mut unused, mut are_all_published) = (Vec::new(), true);
+        for (name, own) in self.own_bodies().iter_mut() {
+            if needed.contains(name) {
+                own.has_waited = true;
+            } else if own.parts.strong_count() == 0 {
+                are_all_published &= own.has_waited;
                 let parts = Parts::new(archive.clone(), name.clone());
-                own.insert(name.clone(), Arc::downgrade(&parts));
+                own.parts = Arc::downgrade(&parts);
                 let deleting = parts.deleting.clone().try_write_owned().expect("nobody else has these parts yet");
-                unused.push((name, parts, deleting));
+                unused.push((name.clone(), parts, deleting));
             }
         }
         drop(head);
-        if unused.is_empty() {
-            return Ok(Ok(()));
-        }
-        // This process may have been resumed from a snapshot, after one of these uploads had got its id. The log then has
-        // entries that this term has not written.
-        let tail = match archive.archive.probe().await {
-            Ok(tail) => tail,
-            Err(fault) => return Ok(Err(fault)),
-        };
-        let own_slot = self.head.lock().await.archived.as_ref().map(|level| level.slot);
-        if tail.is_none_or(|tail| Some(tail.slot) > own_slot) {
-            return Ok(Ok(()));
+        if !are_all_published {
+            // This process may have been resumed from a snapshot, after one of these uploads had got its id. The log then has
+            // entries that this term has not written.
+            let tail = match archive.archive.probe().await {
+                Ok(tail) => tail,
+                Err(fault) => return Ok(Err(fault)),
+            };
+            let own_slot = self.head.lock().await.archived.as_ref().map(|level| level.slot);
+            if tail.is_none_or(|tail| Some(tail.slot) > own_slot) {
+                return Ok(Ok(()));
+            }
         }
         for (name, parts, _deleting) in unused {
             if let Err(fault) = archive.delete_body(&name).await {
@@ -170,9 +176,9 @@ impl Writer {
 
     fn parts(&self, archive: &Shelf, name: BodyName) -> Arc<Parts> {
         let mut own = self.own_bodies();
-        own.get(&name).and_then(Weak::upgrade).unwrap_or_else(|| {
+        own.get(&name).and_then(|own| own.parts.upgrade()).unwrap_or_else(|| {
             let parts = Parts::new(archive.clone(), name.clone());
-            own.insert(name, Arc::downgrade(&parts));
+            own.entry(name).or_default().parts = Arc::downgrade(&parts);
             parts
         })
     }

@@ -1,14 +1,28 @@
 //! Giving an archive that has missed changes the store's whole state.
 
+use std::sync::atomic::Ordering::Relaxed;
+
 use super::archiving::Level;
 use super::writer::Writer;
 use crate::Error;
-use crate::archive::{Entry, FIRST_SLOT_PENDING, Fault, Shelf};
+use crate::archive::{CLAIM_POLL_PERIOD, Entry, FIRST_SLOT_PENDING, Fault, Shelf};
 use crate::rollback::ProgressKeys;
 use crate::schema::{ARCHIVE_SLOT, REVISION, encode};
 use crate::store::{StoreError, Transaction};
 
 impl Writer {
+    /// Keeps a ledger that was restored elsewhere from giving its state to this ledger's archive.
+    pub(super) async fn keep_refusing_claims(&self, archive: Shelf) -> Result<(), Error> {
+        loop {
+            tokio::time::sleep(CLAIM_POLL_PERIOD).await;
+            // Otherwise the claim may be this term's own, or its successor's.
+            let still_leads = async { self.is_archiving.load(Relaxed) && self.confirm_seat().await.is_ok() };
+            if let Err(fault) = archive.refuse_claim(still_leads).await {
+                tracing::debug!("cannot look for a claim: {}", archive.describe(&fault));
+            }
+        }
+    }
+
     /// Notes a state's slot in the store before the state takes it, as a change does. The store can then vouch for the
     /// entry, however soon that is damaged.
     async fn note_slot(&self, slot: u64, keys: &ProgressKeys) -> Result<(), Error> {

@@ -86,6 +86,8 @@ impl Term {
         });
         term.spawn_vital(|writer| async move { writer.keep_sweeping().await });
         if let Some(archive) = &term.writer.shelf {
+            let claimed = archive.clone();
+            term.spawn_vital(|writer| async move { writer.keep_refusing_claims(claimed).await });
             let [first, second, third] = [archive; 3].map(Clone::clone);
             term.spawn_vital(|writer| async move { writer.keep_archive_level(first).await });
             term.spawn_vital(|writer| async move { writer.keep_deleting_bodies(second).await });

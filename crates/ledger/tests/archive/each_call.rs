@@ -2,8 +2,8 @@
 
 use std::io;
 use std::ops::Range;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicI64, Ordering::SeqCst};
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use async_trait::async_trait;
@@ -207,7 +207,9 @@ async fn a_leader_that_is_resumed_during_an_upload_deletes_no_acknowledged_body(
 }
 
 /// One process's way to the store and the archive, which spoils one call.
-struct Tap {
+pub struct Tap {
+    /// An object whose every read fails.
+    pub unreadable: OnceLock<String>,
     site: Site,
     harm: Harm,
     calls_left: AtomicI64,
@@ -216,9 +218,19 @@ struct Tap {
 }
 
 impl Tap {
+    pub fn sound(site: &Site) -> (Ledger, Arc<Self>) {
+        Self::process(site, Harm::Fails, i64::MAX, Duration::ZERO)
+    }
+
     fn process(site: &Site, harm: Harm, sound_calls: i64, log_delay: Duration) -> (Ledger, Arc<Self>) {
-        let tap = Arc::new(Self { site: site.clone(), harm, calls_left: sound_calls.into(), log_delay });
-        (site.without_archive_in(tap.clone()).with_archive(Archive::new(tap.clone(), "ARCHIVE", lost)), tap)
+        let tap = Arc::new(Self {
+            site: site.clone(),
+            harm,
+            calls_left: sound_calls.into(),
+            log_delay,
+            unreadable: OnceLock::new(),
+        });
+        (site.without_archive_in(tap.clone()).with_archive(Archive::new(tap.clone(), "ARCHIVE", lost, is_proof)), tap)
     }
 
     /// `spoil` empties or damages an answer.
@@ -268,6 +280,9 @@ impl Store for Tap {
 #[async_trait]
 impl Objects for Tap {
     async fn get(&self, path: &str) -> io::Result<Option<Bytes>> {
+        if self.unreadable.get().is_some_and(|unreadable| unreadable == path) {
+            return Err(io::Error::other("bad sector"));
+        }
         let spoil = |object: &mut Option<Bytes>| {
             object.take_if(|_| self.harm == Harm::Empties);
             object.iter_mut().for_each(|bytes| self.spoil_bytes(bytes));

@@ -14,3 +14,4 @@ mod restores;
 mod rig;
 mod rot;
 mod seeds;
+mod stalls;

@@ -312,3 +312,95 @@ async fn no_filed_outcome_counts_as_gone_after_a_restore_beside_a_damaged_log() 
     site.without_archive().restore(Some(backup.path()), &last_id(70), lost).await.unwrap();
     assert_eq!(site.start().await.0.last_gone(QUEUE).await, Ok(0));
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_log_that_grows_into_a_checkpoint_from_before_it_went_back_loses_nothing() {
+    let site = Site::new(Kind::Lone);
+    let (ledger, term) = site.start().await;
+    save_and_prove(&term, 1..=125).await;
+    let mut cut_short = site.archived();
+    save_and_prove(&term, 126..=130).await;
+    until("there is a checkpoint", async || !site.paths_in("checkpoints/").is_empty()).await;
+    drop(term);
+    cut_short.extend(site.archived().into_iter().filter(|(path, _)| path.contains("/checkpoints/")));
+    *site.objects.all() = cut_short;
+    save_and_prove(&begin(&ledger).await, 131..=140).await;
+    assert_eq!(site.restored().await.outcomes, proofs(1..=140));
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "known issue: `last_pruned` counts outcomes that are served")]
+async fn pruning_without_the_archive_counts_none_of_its_outcomes_as_gone() {
+    let site = Site::new(Kind::Lone);
+    let (ledger, term) = site.start().await;
+    save_and_prove(&term, 1..=70).await;
+    prune(&ledger, &term).await;
+    drop(term);
+    begin(&site.without_archive()).await.prune(QUEUE, 69).await.unwrap();
+    let (ledger, _term) = site.start().await;
+    assert_eq!(ledger.outcome(QUEUE, 1).await, Ok(Some(proof(1))));
+    assert_eq!(ledger.last_gone(QUEUE).await, Ok(0), "known issue: `last_pruned` counts outcomes that are served");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_coordinator_on_a_trial_restore_takes_no_archive_that_an_idle_ledger_uses() {
+    for kind in KINDS {
+        let site = Site::new(kind);
+        let (ledger, term) = site.start().await;
+        save_and_prove(&term, [1]).await;
+        let scratch = Site { kind: Kind::Lone, store: Default::default(), ..site.clone() };
+        restore(&scratch, None, last_id(100)).await.unwrap();
+        let (log, (trial, _)) = (site.paths_in("log/"), scratch.process());
+        trial.bind(KEY).await.unwrap();
+        let leads = async || tokio::time::timeout(LONG / 10, trial.campaign("trial", "")).await.is_ok();
+        assert!(!leads().await && trial.archive_problem().unwrap().contains("is in use"));
+        drop(term);
+        assert!(!leads().await && site.paths_in("log/") == log);
+        save(&begin(&ledger).await, 2).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_chain_goes_on_from_a_last_outcome_that_only_a_file_of_outcomes_has() {
+    for (is_proof, last_proof) in [(true, 64), (false, 63)] {
+        let site = Site::new(Kind::Lone);
+        let (_, term) = site.start().await;
+        for id in 1..=64 {
+            let link = Some(StateTransition { start: [id as u8 - 1; 32], end: [id as u8; 32], rewinds: false });
+            term.accept(NewBatch { link, ..numbered(id) }).await.unwrap();
+            let is_proof = is_proof || id < 64;
+            term.publish(QUEUE, id, if is_proof { proof(id) } else { "invalid".into() }, is_proof, false)
+                .await
+                .unwrap();
+        }
+        let last_outcome = site.paths_in("log/").pop().unwrap();
+        term.prune(QUEUE, 64).await.unwrap();
+        until("outcomes are filed", async || !site.paths_in("outcomes/").is_empty()).await;
+        drop(term);
+        site.put_disks_back(Vec::new());
+        damage(&site, &last_outcome);
+        restore(&site, None, last_id(64)).await.unwrap();
+        let tip = Tip::Proof { id: last_proof, end: [last_proof as u8; 32] };
+        assert_eq!(site.start().await.0.tips(QUEUE).await, Ok([(keys("").chain, tip)].into()));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_restore_takes_an_outcome_that_only_a_second_copy_has() {
+    let (site, second) = (Site::new(Kind::Lone), std::sync::Arc::<objects::MemoryObjects>::default());
+    let open = || {
+        let archive = Archive::new(site.objects.clone(), "ARCHIVE", lost, is_proof);
+        site.without_archive().with_archive(archive.with_second_copies(second.clone(), "OWN"))
+    };
+    let (ledger, term) = (open(), begin(&open()).await);
+    save_and_prove(&term, 1..=64).await;
+    let last_outcome = site.paths_in("log/").pop().unwrap();
+    term.prune(QUEUE, 64).await.unwrap();
+    until("outcomes are copied", async || !second.all().is_empty()).await;
+    drop(term);
+    site.put_disks_back(Vec::new());
+    damage(&site, &last_outcome);
+    site.objects.all().retain(|path, _| !path.contains("/outcomes/"));
+    ledger.restore_with_archive(None, &last_id(64)).await.unwrap();
+    assert_eq!(site.start().await.0.outcomes_after(QUEUE, 0, 99).await, Ok(proofs(1..=64)));
+}

@@ -92,7 +92,7 @@ impl Site {
             loses_a_call: false.into(),
             swap_at_create: Mutex::default(),
         });
-        let archive = Archive::new(process.clone(), self.location, lost);
+        let archive = Archive::new(process.clone(), self.location, lost, is_proof);
         let choice = if self.kind == Kind::ServingOn { WithoutArchive::Serve } else { WithoutArchive::Refuse };
         (self.without_archive_in(process.clone()).when_without_archive(choice).with_archive(archive), process)
     }

@@ -69,7 +69,7 @@ const SPOILS: [Spoil; 3] = [Spoil::FlipBit, Spoil::Delete, Spoil::Unreadable];
 impl Coordinator {
     fn of(site: &Site) -> Self {
         let (archive, own) = (Disk::of(site.objects.clone()), Disk::of(Arc::default()));
-        let both = Archive::new(archive.clone(), "ARCHIVE", lost).with_second_copies(own.clone(), "OWN");
+        let both = Archive::new(archive.clone(), "ARCHIVE", lost, is_proof).with_second_copies(own.clone(), "OWN");
         Self { ledger: site.without_archive().with_archive(both), archive, own }
     }
 

@@ -37,6 +37,8 @@ const FIRST_AUDIT_TIME: Duration = Duration::from_secs(8);
 /// The same for a term's later audits.
 const AUDIT_TIME_MAX: Duration = Duration::from_secs(640);
 const POSTPONEMENT: Duration = Duration::from_millis(700);
+/// A leader looks for bodies to delete each second, and the calls then take a while. Only a body that outlasts that is a stray.
+const DELETION_TIME: Duration = Duration::from_secs(2);
 
 /// The archive, and what has befallen it and the disks.
 pub(super) struct Storage {
@@ -51,6 +53,8 @@ pub(super) struct Storage {
     failing_until: Duration,
     is_harmed: bool,
     postponed: u32,
+    /// When every batch was first seen to have its outcome.
+    over_since: Option<Duration>,
 }
 
 impl Storage {
@@ -70,6 +74,7 @@ impl Storage {
             failing_until: Duration::ZERO,
             is_harmed: false,
             postponed: 0,
+            over_since: None,
         }
     }
 }
@@ -154,6 +159,7 @@ impl World<'_> {
         self.storage.is_harmed &= !is_audited;
 
         let has_bodies = self.storage.bucket.lock().has_bodies();
+        let is_over = is_over && self.now >= *self.storage.over_since.get_or_insert(self.now) + DELETION_TIME;
         let has_strays = has_bodies && is_over && self.now >= self.client.calm_at + LATENESS_MAX;
         let is_due = self.now >= (began_at + FIRST_AUDIT_TIME).max(troubled_until + PROBE_TIME);
         if (self.storage.is_harmed || has_strays) && is_due && !archive.waits_for_audits {

@@ -40,7 +40,12 @@ impl World<'_> {
         if self.scenario.archive.is_none() || self.scenario.defect == Some(Defect::NoArchive) {
             return ledger;
         }
-        let archive = Archive::new(objects, "of the simulator", |_| "lost, which the referee refuses".into());
+        let archive = Archive::new(
+            objects,
+            "of the simulator",
+            |_| "lost, which the referee refuses".into(),
+            |_| unreachable!("no operator names last ids"),
+        );
         let choice = if self.serves_on() { WithoutArchive::Serve } else { WithoutArchive::Refuse };
         if is_lone { ledger.alone() } else { ledger }
             .when_without_archive(choice)

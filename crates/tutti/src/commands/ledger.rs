@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
-use tutti_coordinator::{check_archive_apart, lost_in_restore, open_archive};
+use tutti_coordinator::{check_archive_apart, lost_in_restore, open_archive, with_second_copies};
 use tutti_guard::Cluster;
 use tutti_ledger::{
     Address, Archive, BackupError, BatchId, DEFAULT_QUEUE, LastIds, Ledger, QueueName, Restored, check_queue_name,
@@ -232,6 +232,10 @@ async fn restore(
     );
     location.start_empty_members().await?;
     let ledger = location.open()?;
+    let archive = match &location.data_dir {
+        Some(data_dir) => archive.map(|archive| with_second_copies(archive, data_dir)),
+        None => archive,
+    };
     if let Some(archived) = archive.map(|archive| ledger.clone().with_archive(archive)) {
         if last_ids.0.is_empty() {
             return replay(&archived).await;

@@ -111,6 +111,7 @@ impl Cluster {
             launch.ledger_made = true;
             launch.save(&cluster.dir)?;
         }
+        let has_lost_every_member = cluster.nodes(Role::Ledger).all(|(_, member)| !member.data_dir.exists());
         for node in &mut cluster.description.processes {
             cluster.processes.push(Process::start(node, &[])?);
         }
@@ -119,14 +120,31 @@ impl Cluster {
             tutti_ledger::Ledger::etcd(&ledger.members, &ledger.credentials)?.declare_new().await?;
             launch.ledger_made = true;
             launch.save(&cluster.dir)?;
+        } else if let Some(members) = cluster.ledger.as_ref().filter(|_| has_lost_every_member) {
+            cluster.restore(members).await?;
         }
-        cluster.ready(|hindrance| spinner.set_message(hindrance)).await?;
+        cluster.ready(progress::hindrances(&spinner)).await?;
         Ok(cluster)
+    }
+
+    /// Fills members that have all lost their folders from the archive.
+    async fn restore(&self, members: &tutti_guard::Cluster) -> Result<()> {
+        let archive = tutti_coordinator::open_archive(&self.dir.join("archive").display().to_string())?;
+        let ledger = tutti_ledger::Ledger::etcd(&members.members, &members.credentials)?.with_archive(archive);
+        if ledger.is_archive_empty().await? {
+            eprintln!(
+                "The ledger's folders are lost, and there is no archive. Run `tutti ledger restore` with a backup."
+            );
+            return Ok(());
+        }
+        tutti_guard::init(members).await?;
+        // The coordinators then replay the archive, as a lone one does on an empty disk.
+        Ok(ledger.declare_new().await?)
     }
 
     /// Waits until every node works and every worker holds its keys, then writes `cluster.json`.
     /// Meanwhile `tell` hears what it waits for.
-    pub async fn ready(&mut self, tell: impl Fn(String)) -> Result<()> {
+    pub async fn ready(&mut self, mut tell: impl FnMut(String)) -> Result<()> {
         loop {
             if let Some((node, status)) = self.newly_ended().first() {
                 bail!("{} ended ({status}). The end of {}:\n{}", node.name, node.log.display(), log_tail(&node.log));
@@ -152,9 +170,9 @@ impl Cluster {
             // With no queue, there are no keys to wait for.
             Ok(None) => match client.snapshot().await {
                 Ok(snapshot) => self.replace_workers(&snapshot.revoked).await?,
-                Err(_) => return Ok(Some("no coordinator leads yet".into())),
+                Err(error) => return Ok(Some(format!("no coordinator leads yet: {error}"))),
             },
-            Err(_) => return Ok(Some("no coordinator leads yet".into())),
+            Err(error) => return Ok(Some(format!("no coordinator leads yet: {error}"))),
         }
         if let Some(url) = self.client.unready().await.first() {
             return Ok(Some(format!("the coordinator at {url} is not ready yet")));

@@ -91,6 +91,15 @@ async fn a_replicated_ledger_that_has_lost_every_disk_is_restored_with_no_last_i
     }
 }
 
+#[tokio::test]
+async fn up_gets_a_replicated_ledger_back_when_every_folder_is_lost() {
+    let cluster = Cluster::start(&format!("{TINY} --workers 2 --coordinators 3")).await;
+    let first = cluster.prove(1).await;
+    let dir = cluster.stop(Signal::TERM).await;
+    fs::remove_dir_all(dir.path().join("data")).unwrap();
+    assert_eq!(Cluster::start_in(dir, "").await.proof(1).await, first);
+}
+
 #[test]
 fn a_restore_takes_an_empty_archive_for_a_new_one_only_when_told() {
     let dir = tempfile::tempdir().unwrap();

@@ -194,8 +194,9 @@ async fn a_restored_ledger_keeps_its_proofs_and_uses_no_id_twice() {
     // Test keys are the same everywhere, so the backup fits a new cluster, here with the other engine.
     let dir = Folder::new();
     std::fs::copy(replicated.dir().join("backup"), dir.path().join("backup")).unwrap();
-    let flags = "--data-dir data/coordinator-0 --archive archive --new-archive";
-    let restore = |id| tutti(dir.path(), &format!("ledger restore --from backup --last-id {id} {flags}"));
+    let flags = "--data-dir data/coordinator-0 --archive archive --from backup";
+    fails_saying(&mut tutti(dir.path(), &format!("ledger restore --last-id 2 {flags}")), "is empty or missing");
+    let restore = |id| tutti(dir.path(), &format!("ledger restore --last-id {id} {flags} --new-archive"));
     fails_saying(&mut restore(0), "goes up to 1");
     succeeds(&mut restore(2));
     fails_saying(&mut restore(2), "in use");
