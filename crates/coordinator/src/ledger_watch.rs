@@ -134,6 +134,9 @@ async fn read_progress(node: &Node, had_trouble: bool) -> Result<(), Error> {
             node.published.send_modify(|published| _ = published.remove(&queue));
         }
         node.note_published(&queue, progress.last_published);
+        if progress.last_accepted > 0 {
+            node.workers.note_ledger_in_use();
+        }
     }
     node.contact.note_answer();
     Ok(())
@@ -174,6 +177,8 @@ async fn check_in(node: &Node) -> Result<(), Error> {
     let (own, is_up) = (node.own_record(), node.has_started() && node.contact.is_working());
     if !node.options.ledger.is_empty() && (is_up || own.why_out_of_service.is_some()) {
         let others = node.ledger.check_in(own.clone()).await?;
+        let keepers = others.len() as u32 + 1;
+        node.ledger_keepers.send_if_modified(|known| std::mem::replace(known, keepers) != keepers);
         let mut known = node.other_coordinators.lock();
         *known = others.into_iter().map(|other| hear_of(other, &known, own.at_ms)).collect();
     }

@@ -4,9 +4,11 @@
 //! latest few are kept.
 //!
 //! Coordinators that do not share one ledger know nothing of each other, so only workers can tell. They serve one of
-//! the ledgers, and a coordinator whose ledger none of them serves must not answer for the cluster.
+//! the ledgers, and a coordinator whose ledger none of them serves must not answer for the cluster. Nor must one whose
+//! embedded ledger is unused, until a worker serves it: it may lack its `--ledger`, and be in no worker's list.
 
 use std::collections::BTreeMap;
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, AtomicU64, Ordering::Relaxed};
 
@@ -14,6 +16,8 @@ use parking_lot::Mutex;
 use time::OffsetDateTime;
 use tokio_util::sync::CancellationToken;
 use tutti_protocol::LedgerConflict;
+
+use crate::options::Options;
 
 /// The longest host name with a port.
 const ADDRESS_CHARACTERS_MAX: usize = 260;
@@ -29,6 +33,8 @@ pub(crate) struct LinkedWorkers {
     links_made: AtomicU64,
     /// How many names there are. A leader's heartbeat reads it.
     pub count: Arc<AtomicU32>,
+    /// While nothing shows that this coordinator's ledger is the cluster's, the file that will show it after a restart.
+    unwritten_note: Mutex<Option<PathBuf>>,
 }
 
 /// What is known of one link.
@@ -59,6 +65,20 @@ pub(crate) struct Counts {
 }
 
 impl LinkedWorkers {
+    pub fn new(options: &Options) -> Self {
+        let note = options.data_dir.join("ledger-in-use");
+        let awaits_first_worker = options.ledger.is_empty() && options.workers_needed > 0 && !note.exists();
+        LinkedWorkers { unwritten_note: awaits_first_worker.then_some(note).into(), ..Self::default() }
+    }
+
+    /// The ledger has given out an id, or a worker serves it.
+    pub fn note_ledger_in_use(&self) {
+        let Some(note) = self.unwritten_note.lock().take() else { return };
+        if let Err(error) = std::fs::write(&note, "") {
+            tracing::warn!(%error, "cannot write {}, so a restart may wait for a worker", note.display());
+        }
+    }
+
     pub fn add<'a>(&'a self, worker: &'a str, certificate_expires: OffsetDateTime) -> Entry<'a> {
         let number = self.links_made.fetch_add(1, Relaxed);
         let replaced = CancellationToken::new();
@@ -109,22 +129,38 @@ impl LinkedWorkers {
         counts.iter().rev().take(CONFLICTS_SHOWN_MAX).map(|(conflict, workers)| describe(conflict, *workers)).collect()
     }
 
-    /// Why no worker serves this coordinator's ledger, if some are linked and none does. One that does is enough, so
-    /// that no worker's word can silence a coordinator that others serve. A link that has yet to speak counts for neither.
+    /// Why no worker serves this coordinator's ledger, if none ever has, or if some are linked and none does.
+    /// One that does is enough, so that no worker's word can silence a coordinator that others serve.
+    /// A link that has yet to speak counts for neither.
     pub fn why_unserved(&self) -> Option<String> {
-        let serves = |link: &Link| match &link.conflict {
-            None => link.has_named_leader,
+        if self.by_name.lock().values().flat_map(BTreeMap::values).any(Link::serves) {
+            return None;
+        }
+        let unused = "no worker has served this coordinator's own ledger yet, so it may not be the cluster's; start the \
+                      workers, or give this coordinator the cluster's --ledger";
+        let is_unused = self.unwritten_note.lock().is_some();
+        self.ledger_conflicts().into_iter().next().or(is_unused.then(|| unused.into()))
+    }
+}
+
+impl Link {
+    fn serves(&self) -> bool {
+        match &self.conflict {
+            None => self.has_named_leader,
             Some(conflict) => matches!(conflict, LedgerConflict::Ignores(_)),
-        };
-        let is_served = self.by_name.lock().values().flat_map(BTreeMap::values).any(serves);
-        if is_served { None } else { self.ledger_conflicts().into_iter().next() }
+        }
     }
 }
 
 impl Entry<'_> {
     pub fn update(&self, change: impl FnOnce(&mut Link)) {
         let mut by_name = self.table.by_name.lock();
-        change(by_name.get_mut(self.worker).and_then(|links| links.get_mut(&self.number)).expect("it is listed"));
+        let link = by_name.get_mut(self.worker).and_then(|links| links.get_mut(&self.number)).expect("it is listed");
+        change(link);
+        if link.serves() {
+            drop(by_name);
+            self.table.note_ledger_in_use();
+        }
     }
 }
 
@@ -153,8 +189,8 @@ fn describe(conflict: &LedgerConflict, workers: u32) -> String {
             format!("{workers} of this coordinator's workers serve the ledger at {address}, which is not the one here")
         }
         LedgerConflict::Awaits(_) => format!(
-            "this coordinator has a ledger of its own, but {workers} of its workers dial others too. Such a worker serves \
-             none while it has not reached {address}, which may keep another ledger"
+            "{workers} of this coordinator's workers also dial others, which are not known to share its ledger. Such a \
+             worker serves none while it has not reached {address}, which may keep another ledger"
         ),
     };
     format!("{finding}; give all coordinators the same --ledger, or run only one and list only that in --coordinators")

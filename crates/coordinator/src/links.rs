@@ -86,7 +86,7 @@ async fn serve(
 
 /// Serves one worker's link until it breaks.
 async fn serve_worker(node: &Node, hello: &Hello, link: Link, admission: &Admission, threads: &LinkThreads) {
-    let Link { mut sender, mut receiver, received, peer, .. } = link;
+    let Link { mut sender, mut receiver, received, peer, version, .. } = link;
     // A joined worker depends on the nodes' authority only to verify this coordinator.
     let authority_expires = if hello.is_transient { node.credentials.own_expiry } else { peer.expires };
     let entry = node.workers.add(&hello.name, authority_expires);
@@ -99,16 +99,21 @@ async fn serve_worker(node: &Node, hello: &Hello, link: Link, admission: &Admiss
     let announce = async {
         let mut leadership = node.leadership.subscribe();
         let mut ledger_identity = node.ledger_identity.subscribe();
+        let mut keepers = node.ledger_keepers.subscribe();
         loop {
-            let ledger = *ledger_identity.borrow_and_update();
+            let (ledger, count) = (*ledger_identity.borrow_and_update(), *keepers.borrow_and_update());
             if let Some(ledger) = ledger {
                 let _ = follower.outbox.send(vec![Down::Ledger(ledger)]).await;
+                if count > 1 && Down::Keepers(count).is_in_version(version) {
+                    let _ = follower.outbox.send(vec![Down::Keepers(count)]).await;
+                }
             }
             let epoch = leadership.borrow_and_update().as_ref().map(|leader| leader.term.epoch());
             let _ = follower.outbox.send(vec![Down::Leads(epoch)]).await;
             tokio::select! {
                 _ = leadership.changed() => {}
                 _ = ledger_identity.changed() => {}
+                _ = keepers.changed() => {}
             }
         }
     };

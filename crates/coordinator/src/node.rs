@@ -59,6 +59,8 @@ pub(crate) struct Node {
     pub contact: LedgerContact,
     /// Which ledger this coordinator keeps, once it has been able to use one.
     pub ledger_identity: watch::Sender<Option<LedgerIdentity>>,
+    /// How many coordinators that ledger's roster names, with this one.
+    pub ledger_keepers: watch::Sender<u32>,
     /// An embedded ledger has no members.
     pub ledger_members: Mutex<Vec<MemberStatus>>,
     /// Every queue, and the removed ones too.
@@ -113,7 +115,7 @@ impl Node {
             connector,
             credentials: Credentials::load(&options)?,
             tokens: watch::Sender::new(Tokens::load(&options.credentials)?),
-            workers: LinkedWorkers::default(),
+            workers: LinkedWorkers::new(&options),
             uploads: Uploads::new(&options),
             reads: Turns::new(),
             scrapes: Scrapes::default(),
@@ -124,6 +126,7 @@ impl Node {
             leader_contact: LeaderContact::default(),
             contact: LedgerContact::new(!options.ledger.is_empty()),
             ledger_identity: watch::Sender::default(),
+            ledger_keepers: watch::Sender::new(1),
             ledger_members: Mutex::default(),
             queues: watch::Sender::default(),
             other_coordinators: Mutex::default(),

@@ -22,6 +22,8 @@ const WALL_TIME_EXTRA: Duration = Duration::from_secs(60);
 
 pub(crate) struct Meter<'a> {
     pub limits: Limits<'a>,
+    /// The most memory that the request had taken at any poll.
+    pub taken_mib: u64,
     memory_mib_before: u64,
     container: Option<&'a Container>,
     /// The process's processor time at the first poll and at the last. A short request is never polled.
@@ -35,7 +37,16 @@ impl<'a> Meter<'a> {
     pub fn new(limits: Limits<'a>, memory_mib_before: u64) -> Self {
         let zero = Duration::ZERO;
         let container = Container::ours();
-        Meter { limits, memory_mib_before, container, processor: None, waited: zero, asleep: zero, stopped: zero }
+        Meter {
+            limits,
+            taken_mib: 0,
+            memory_mib_before,
+            container,
+            processor: None,
+            waited: zero,
+            asleep: zero,
+            stopped: zero,
+        }
     }
 
     /// Looks at a process for which the caller has just `waited`, and fails if it must not go on.
@@ -51,6 +62,7 @@ impl<'a> Meter<'a> {
         }
 
         let taken_mib = memory_mib(process)?.saturating_sub(self.memory_mib_before);
+        self.taken_mib = self.taken_mib.max(taken_mib);
         if !(self.limits.is_wanted)() {
             Err(Failure::Trouble("its answer is no longer wanted".into()))
         } else if used.saturating_sub(first) + self.asleep > self.limits.time {

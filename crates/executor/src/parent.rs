@@ -118,9 +118,8 @@ impl Executor {
         &mut self,
         slice: SliceId,
         input: Bytes,
-        limits: Limits,
+        meter: &mut Meter,
     ) -> Result<(Witness<F>, Duration), Failure> {
-        let meter = &mut self.meter(limits);
         let reply = self.ask_within(Question::Witness { slice, input }, meter)?;
         let Reply::Witness { values, cpu_time } = reply else { return Err(garbled()) };
         Ok((Witness { values: self.receive_values(values, meter)? }, cpu_time))

@@ -16,6 +16,9 @@ use crate::{Failure, Limits};
 /// The leader learns only from reports that a circuit's witnesses are slow, and until then its limit would stop them all.
 /// So a witness also gets this many times the extra time that its circuit expects.
 const EXTRA_WITNESS_FACTOR: u32 = 4;
+/// A worker's machine or container often runs out of memory before a witness reaches its limit. That counts against the input
+/// once the witness has taken this part of the default limit: 1 GiB for 2^21 rows, whose three wires hold 192 MiB.
+const EXCESS_DIVISOR: u64 = 4;
 
 /// The executors for one set of keys: one for each witness that is built at once. The memory that each keeps between
 /// witnesses is taken out of the worker's budget.
@@ -56,7 +59,12 @@ impl Witnesses {
         let patient_until = Instant::now() + preparing;
         let is_wanted = &|| (limits.is_wanted)() || Instant::now() < patient_until;
         let time = limits.time.saturating_add(extra_witness * EXTRA_WITNESS_FACTOR);
-        let built = executor.witness(slice, input, Limits { time, is_wanted, ..limits });
+        let mut meter = executor.meter(Limits { time, is_wanted, ..limits });
+        let excess_mib = crate::default_memory_mib(&self.keys.manifest.shape) / EXCESS_DIVISOR;
+        let built = match executor.witness(slice, input, &mut meter) {
+            Err(Failure::Trouble(_)) if meter.taken_mib > excess_mib => Err(Failure::OutOfMemory(excess_mib)),
+            built => built,
+        };
         drop(room);
         if matches!(built, Ok(_) | Err(Failure::Invalid(_) | Failure::Unavailable(_))) {
             self.keep(executor);

@@ -45,6 +45,15 @@ pub enum Down {
     Ledger(LedgerIdentity),
     /// Some [`Order::Assign`]s in fewer bytes.
     Bundle(Bundle),
+    /// This many coordinators are known to keep the ledger that was just named. It is sent only if there are several.
+    Keepers(u32),
+}
+
+impl Down {
+    /// Whether a link of this version of the protocol can carry the message.
+    pub fn is_in_version(&self, version: u32) -> bool {
+        version >= 7 || !matches!(self, Down::Keepers(_))
+    }
 }
 
 /// A message that goes up a link: from a worker to a coordinator.
@@ -172,6 +181,18 @@ pub enum Report {
     Crashed(RunId),
     /// The sum of some replies that were deferred.
     Sum(Sum),
+    /// As [`Report::Crashed`], but the machine ended the witness, as by a kill from outside. That says nothing about the input.
+    Interrupted(RunId),
+}
+
+impl Report {
+    /// The nearest report that a link of this version of the protocol can carry.
+    pub fn for_version(self, version: u32) -> Report {
+        match self {
+            Report::Interrupted(run) if version < 7 => Report::Crashed(run),
+            report => report,
+        }
+    }
 }
 
 /// What a worker has and what it has done: its first report to a leader.

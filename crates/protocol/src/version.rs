@@ -8,7 +8,7 @@ pub const RELEASE: &str = env!("CARGO_PKG_VERSION");
 
 /// The newest version of the protocol between nodes. It covers the messages of workers and of the ledger's guards, the
 /// tasks, and the bytes of a slice's input, challenges and replies.
-pub const PROTOCOL_VERSION: u32 = 6;
+pub const PROTOCOL_VERSION: u32 = 7;
 
 /// The oldest version that this release still speaks.
 pub const PROTOCOL_VERSION_MIN: u32 = 6;

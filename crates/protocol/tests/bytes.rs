@@ -28,7 +28,7 @@ fn tasks() -> TaskSet {
 
 #[test]
 fn the_version_and_the_hello() {
-    assert_eq!(PROTOCOL_VERSION, 6);
+    assert_eq!(PROTOCOL_VERSION, 7);
     let hello = Hello {
         name: "w".into(),
         host: "h".into(),
@@ -86,6 +86,7 @@ fn from_a_coordinator() {
         (Down::Order(Order::Crowded(true)), "000c01"),
         (Down::Leads(Some(4)), "010104"),
         (Down::Ledger(ledger), "0201020301"),
+        (Down::Keepers(3), "0403"),
     ]);
 }
 
@@ -124,6 +125,8 @@ fn from_a_worker() {
         (Up::Report(Report::Problems(vec![(set(), "p".into())])), "00090101010101010101010170"),
         (Up::Report(Report::Crashed(RUN)), "000a07ac02"),
         (Up::Report(Report::Sum(sum)), "000b07010205ac02c5387297d6503a470172"),
+        (Up::Report(Report::Interrupted(RUN).for_version(7)), "000c07ac02"),
+        (Up::Report(Report::Interrupted(RUN).for_version(6)), "000a07ac02"),
         (Up::Follows(4), "0104"),
         (Up::LedIn(Some(4)), "020104"),
         (Up::LedgerConflict(Some(LedgerConflict::Ignores("a".into()))), "0301000161"),

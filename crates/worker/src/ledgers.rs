@@ -6,8 +6,9 @@
 //! 1. A replicated ledger comes before an embedded one, then an older one before a newer, and then a later restore of
 //!    one ledger before an earlier.
 //! 2. A coordinator that is down still counts with the ledger that it last named, so no other takes that one's place.
-//! 3. An embedded ledger is served only once every coordinator has named its own. A replicated one does not wait for
-//!    that, since its coordinators are meant to work without each other.
+//! 3. An embedded ledger is served only once every coordinator has named its own. A replicated one waits only until the
+//!    ledgers of most coordinators are known. Each coordinator says how many keep its own, so one of three is enough. A
+//!    restored ledger does not wait, since it has forgotten its coordinators, and the disaster may have taken most of them.
 //!
 //! A ledger that was replaced must not hold the workers for ever. So once any coordinator has gone over from one ledger
 //! to another, rule 2 no longer holds for the first. Nor does it hold for a coordinator whose authority is no longer trusted.
@@ -27,8 +28,12 @@ pub(crate) struct Ledgers(BTreeMap<String, Coordinator>);
 struct Coordinator {
     /// The ledger that it named last.
     ledger: Option<LedgerIdentity>,
+    /// The most coordinators that it has said keep that ledger.
+    keepers: usize,
     /// The one that it named before that.
     replaced: Option<LedgerIdentity>,
+    /// Whether TLS has failed with it. It is then another cluster's, whatever its ledger.
+    is_foreign: bool,
     /// Whether it has named a ledger on a link that is still open.
     is_linked: bool,
     /// What it has been told on that link.
@@ -45,8 +50,18 @@ impl Ledgers {
         let coordinator = self.coordinator(address);
         if coordinator.ledger != Some(ledger) {
             coordinator.replaced = coordinator.ledger.replace(ledger);
+            coordinator.keepers = 1;
         }
         coordinator.is_linked = true;
+    }
+
+    pub fn note_keepers(&mut self, address: &str, count: u32) {
+        let coordinator = self.coordinator(address);
+        coordinator.keepers = coordinator.keepers.max(count as usize);
+    }
+
+    pub fn note_foreign(&mut self, address: &str) {
+        self.coordinator(address).is_foreign = true;
     }
 
     pub fn note_closed_link(&mut self, address: &str) {
@@ -80,7 +95,7 @@ impl Ledgers {
         let (chosen_address, chosen) = self.candidates().min_by_key(|&(_, ledger)| rank(ledger))?;
         let unheard = self.0.iter().find(|(_, coordinator)| coordinator.ledger.is_none());
         if let Some((unheard, _)) = unheard
-            && chosen.is_embedded
+            && (chosen.is_embedded || (chosen.restore_epoch == 0 && !self.knows_most(chosen)))
         {
             return Some(LedgerConflict::Awaits(unheard.clone()));
         }
@@ -93,6 +108,14 @@ impl Ledgers {
         }
         let ignored = self.0.iter().find(|(other, coordinator)| coordinator.is_linked && !keeps_chosen(other));
         ignored.map(|(other, _)| LedgerConflict::Ignores(other.clone()))
+    }
+
+    /// Whether most coordinators are known either to keep `chosen`, or to keep another ledger.
+    fn knows_most(&self, chosen: LedgerIdentity) -> bool {
+        let heard = self.0.values().filter(|coordinator| coordinator.ledger.is_some() || coordinator.is_foreign);
+        let (same, others): (Vec<_>, Vec<_>) = heard.partition(|coordinator| coordinator.ledger == Some(chosen));
+        let keepers = same.iter().map(|coordinator| coordinator.keepers).fold(same.len(), usize::max);
+        keepers.saturating_add(others.len()) > self.0.len() / 2
     }
 
     /// The ledgers to choose from, each with the address of a coordinator that keeps it.
@@ -155,6 +178,7 @@ mod tests {
             ([embedded(1), embedded(1), embedded(1)], "a"),
             ([embedded(1), replicated(2), replicated(2)], "bc"),
             ([replicated(1), replicated(1), replicated(1)], "abc"),
+            ([replicated(1), replicated(1), replicated(2)], "ab"),
         ] {
             for order in ORDERS {
                 let mut ledgers = Ledgers::new(&order.map(|k| ADDRESSES[k].into()));
@@ -176,7 +200,15 @@ mod tests {
     fn one_coordinator_of_a_replicated_ledger_is_enough_and_is_told_nothing() {
         let mut ledgers = Ledgers::new(&ADDRESSES.map(String::from));
         ledgers.note_ledger("c", replicated(1));
+        ledgers.note_keepers("c", 3);
         assert_eq!((served(&ledgers), ledgers.take_news("c")), ("c".into(), None));
+    }
+
+    #[test]
+    fn one_coordinator_of_a_restored_ledger_is_enough() {
+        let mut ledgers = Ledgers::new(&ADDRESSES.map(String::from));
+        ledgers.note_ledger("c", LedgerIdentity { restore_epoch: 9, ..replicated(1) });
+        assert_eq!(served(&ledgers), "c");
     }
 
     #[test]

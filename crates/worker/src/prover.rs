@@ -103,7 +103,7 @@ impl<C: NamedCurve> ProverOn<C> {
             }
             failure => {
                 warn!(job = job.0, slice, "gave up on a witness: {failure}");
-                TaskResult::Crashed
+                if matches!(failure, Failure::Trouble(_)) { TaskResult::Interrupted } else { TaskResult::Crashed }
             }
         })
     }

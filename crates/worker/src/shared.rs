@@ -137,6 +137,17 @@ impl SharedAgenda {
         self.lock().ledgers.note_ledger(address, ledger);
     }
 
+    /// Records how many coordinators keep that ledger, by the same one's word. It takes effect in the same way.
+    pub fn set_keepers(&self, address: &str, count: u32) {
+        self.lock().ledgers.note_keepers(address, count);
+    }
+
+    /// Records that the coordinator at `address` and this worker do not trust each other.
+    pub fn note_foreign(&self, address: &str) {
+        self.lock().ledgers.note_foreign(address);
+        self.set_link(address, None);
+    }
+
     /// Forgets which ledger the coordinator at `address` keeps. Its link must be closed.
     pub fn forget_ledger(&self, address: &str) {
         self.lock().ledgers.forget(address);

@@ -78,6 +78,7 @@ impl Uplink {
                 }
                 Err(Error::Io(error)) if error.kind() == std::io::ErrorKind::InvalidData => {
                     error!(coordinator, %error, "TLS failed; check that --credentials are this cluster's, and have not expired");
+                    shared.note_foreign(coordinator);
                     pause = REFUSED_PAUSE;
                 }
                 Err(error) if error.to_string() == last_error => {}
@@ -92,14 +93,21 @@ impl Uplink {
 
     async fn converse(
         &self,
-        Link { mut sender, mut receiver, peer, .. }: Link,
+        Link { mut sender, mut receiver, peer, version, .. }: Link,
         shared: &SharedAgenda,
     ) -> Result<Infallible, Error> {
         let (outbox, mut queue) = mpsc::unbounded_channel();
         let read = async {
             loop {
                 match receiver.receive().await? {
-                    Down::Ledger(ledger) => shared.set_ledger(&self.address, ledger),
+                    Down::Ledger(ledger) => {
+                        shared.set_ledger(&self.address, ledger);
+                        // A coordinator of the release before cannot say, and is trusted as its own workers trust it.
+                        if !Down::Keepers(0).is_in_version(version) {
+                            shared.set_keepers(&self.address, u32::MAX);
+                        }
+                    }
+                    Down::Keepers(count) => shared.set_keepers(&self.address, count),
                     Down::Leads(epoch) => {
                         shared.set_link(&self.address, Some(CoordinatorLink { epoch, outbox: outbox.clone() }));
                     }
@@ -138,7 +146,7 @@ impl Uplink {
                 flush_at = hold.map(|hold| now + hold).into_iter().chain(flush_at).min();
                 for message in messages.drain(..) {
                     match message {
-                        Up::Report(report) => sender.queue(&recent_replies.encode(report))?,
+                        Up::Report(report) => sender.queue(&recent_replies.encode(report.for_version(version)))?,
                         other => sender.queue(&other)?,
                     }
                 }

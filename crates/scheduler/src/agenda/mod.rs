@@ -98,6 +98,8 @@ pub enum TaskResult {
     Refused,
     /// The circuit's code crashed on the input, or passed a limit.
     Crashed,
+    /// The machine ended the witness, as by a kill from outside.
+    Interrupted,
     /// The slice's key could not be read, and is no longer on disk.
     KeyLost,
     /// The worker cannot go on with this set of keys, for this reason, as when a file of its circuit cannot be read.
@@ -285,11 +287,12 @@ impl<S> Agenda<S> {
             TaskResult::KeyLost => self.runs[index].evict(),
             TaskResult::Unable(reason) => self.on_unable(work.set, reason, reports),
             TaskResult::Refused => reports.push(Report::Refused(Tag::first(self.runs.remove(index).id))),
-            TaskResult::Crashed => {
+            TaskResult::Crashed | TaskResult::Interrupted => {
                 // The batch's other inputs may do the same, so the leader decides whether they are tried.
                 let crashed = self.runs.remove(index).id;
                 self.runs.retain(|run| run.id.job != crashed.job || run.was_built);
-                reports.push(Report::Crashed(crashed));
+                let report = if matches!(result, TaskResult::Crashed) { Report::Crashed } else { Report::Interrupted };
+                reports.push(report(crashed));
             }
             TaskResult::Failed => {
                 self.runs.remove(index);

@@ -59,7 +59,8 @@ pub(super) struct Inquiry {
     pub complaints: Vec<Complaint>,
     /// The leader's own checks, by slice. `None` is the whole batch.
     pub checks: BTreeMap<Option<SliceId>, Check>,
-    /// The long tries that have crashed. A crash within the usual limit may only show that a witness is slow.
+    /// The long tries that have crashed. A crash within the usual limit may only show that a witness is slow, and a
+    /// try that its machine has interrupted shows nothing.
     pub confirmations: BTreeSet<(SliceId, WorkerId)>,
     /// The worker that may confirm a crash alone, since there is no second one even when all is well.
     pub lone_worker: Option<WorkerId>,

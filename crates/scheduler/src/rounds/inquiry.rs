@@ -25,6 +25,16 @@ impl ProvingBatch {
 
     /// A worker says that the circuit's code crashed on the slice's input, or passed a limit. That convicts nobody.
     pub fn on_crash(&mut self, slice: SliceId, author: Author, now: Duration) {
+        self.on_no_witness(slice, author, self.tries.is_long(slice, author.worker), now);
+    }
+
+    /// A worker says that its machine ended the witness. The input may yet be the cause, so it is checked and held back as after
+    /// a crash. But this confirms no crash of the check.
+    pub fn on_interruption(&mut self, slice: SliceId, author: Author, now: Duration) {
+        self.on_no_witness(slice, author, false, now);
+    }
+
+    fn on_no_witness(&mut self, slice: SliceId, author: Author, confirms: bool, now: Duration) {
         self.inquiry.add_complaint(Complaint { slice, author, is_crash: true });
         self.doubt(slice, author.worker);
         if slice >= self.first_invalid_slice() {
@@ -32,7 +42,7 @@ impl ProvingBatch {
         }
         let before = self.finding(slice);
         let suspect = self.tries.on_report(slice, author.worker, now);
-        if self.tries.is_long(slice, author.worker) {
+        if confirms {
             self.inquiry.confirmations.insert((slice, author.worker));
         }
         if (before, self.finding(slice)) == (Finding::OnTrial, Finding::AwaitsSecond) {

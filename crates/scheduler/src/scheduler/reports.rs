@@ -2,6 +2,7 @@
 //! range, and reports may come in any order.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use tutti_protocol::{
     Ability, Done, HeldKeys, Inventory, JobId, KeyId, KeySetId, Order, Report, RunId, SliceId, SrsId, Sum, Tag, TaskId,
@@ -13,7 +14,7 @@ use crate::Action;
 use crate::assignments::Run;
 use crate::costs::TIME_RATIO_MAX;
 use crate::rounds::{ProvingBatch, Sender};
-use crate::workers::{Health, WorkerId};
+use crate::workers::{Author, Health, WorkerId};
 
 impl Scheduler {
     pub(super) fn on_report(&mut self, id: WorkerId, report: Report) {
@@ -30,7 +31,8 @@ impl Scheduler {
             Report::Echo { is_computing: true, .. } => {}
             Report::Echo { is_computing: false, .. } => self.on_idle(id),
             Report::Refused(tag) => self.on_refused(id, tag),
-            Report::Crashed(run) => self.on_crashed(id, run),
+            Report::Crashed(run) => self.on_no_witness(id, run, ProvingBatch::on_crash),
+            Report::Interrupted(run) => self.on_no_witness(id, run, ProvingBatch::on_interruption),
             Report::Failed => self.convict(self.workers.author(id), "its prover failed".into()),
             Report::KeysHeld(srs, slices) => {
                 if let Some(placement) = self.key_sets.placements.get_mut(&srs) {
@@ -290,7 +292,7 @@ impl Scheduler {
         self.tick_soon();
     }
 
-    fn on_crashed(&mut self, id: WorkerId, crashed: RunId) {
+    fn on_no_witness(&mut self, id: WorkerId, crashed: RunId, tell: fn(&mut ProvingBatch, SliceId, Author, Duration)) {
         // The worker has dropped these runs and their inputs, even if this leader has not started on that batch yet.
         let is_dropped = |run: &&Run| run.id == crashed || (run.id.job == crashed.job && run.done.is_empty());
         let dropped: Vec<_> = self.assignments.of(id).filter(is_dropped).map(|run| run.id).collect();
@@ -299,7 +301,7 @@ impl Scheduler {
         self.assignments.resend_inputs(id, crashed.job);
         if dropped.contains(&crashed) {
             let (author, now) = (self.workers.author(id), self.now);
-            self.with_batch(crashed.job, |batch| batch.on_crash(crashed.slice, author, now));
+            self.with_batch(crashed.job, |batch| tell(batch, crashed.slice, author, now));
         }
         self.on_idle(id);
         self.tick_soon();

@@ -143,6 +143,27 @@ async fn a_spell_of_crashes_on_the_leader_does_not_bear_out_those_of_a_lone_work
     cluster.prove(1).await;
 }
 
+#[tokio::test]
+async fn a_kill_from_outside_on_a_worker_does_not_bear_out_the_leaders_crashes() {
+    let mut cluster = Cluster::start_poisoned(&format!("{TINY} --workers 1")).await;
+    make_faulty(&mut cluster, "coordinator-0", &[Poison::Abort, Poison::Harmless, Poison::Abort].repeat(1000)).await;
+    make_faulty(&mut cluster, "worker-0", &[Poison::Loop; 1000]).await;
+    let id = cluster.submit(1).await;
+    waits_with_problem(&cluster, id, "workers have not confirmed").await;
+    // Only a long try gets this much time.
+    signal(executor_busy_for(cluster.pid("worker-0"), Duration::from_secs(3)).await, Signal::KILL);
+    eventually("the worker has seen the kill", async || cluster.log("worker-0").contains("was killed")).await;
+    let checks = || cluster.log("coordinator-0").matches("a check has no answer yet").count();
+    let before = checks();
+    eventually("the leader has checked again, or has failed the batch", async || {
+        checks() > before || cluster.client.batch(id).await.unwrap().state.is_final()
+    })
+    .await;
+    make_faulty(&mut cluster, "worker-0", &[]).await;
+    make_faulty(&mut cluster, "coordinator-0", &[]).await;
+    cluster.proof(id).await;
+}
+
 /// As with a broken release. The circuit's own example crashes too.
 #[tokio::test]
 async fn a_valid_batch_waits_while_every_node_crashes_on_every_input() {
@@ -196,9 +217,13 @@ async fn a_check_dies_with_its_coordinator() {
 
 /// A running child of the coordinator that has had a fifth of a second of processor time, which only a poisoned batch takes.
 pub async fn busy_executor(coordinator: u32) -> u32 {
+    executor_busy_for(coordinator, Duration::from_millis(200)).await
+}
+
+async fn executor_busy_for(parent: u32, time: Duration) -> u32 {
     let is_busy_check = |stat: &Stat| {
-        let is_busy = stat.utime + stat.stime > procfs::ticks_per_second() / 5;
-        stat.ppid == coordinator as i32 && stat.state == 'R' && is_busy
+        let is_busy = stat.utime + stat.stime > procfs::ticks_per_second() * time.as_millis() as u64 / 1000;
+        stat.ppid == parent as i32 && stat.state == 'R' && is_busy
     };
     let mut found = None;
     eventually("a check is under way", async || {

@@ -52,6 +52,26 @@ async fn a_batch_that_eats_all_memory_fails() {
     fails_and_the_next_is_proven(Poison::EatMemory, "--check-memory").await;
 }
 
+/// The test does what the kernel would do on workers that have 1000 MiB to spare.
+#[tokio::test]
+async fn a_batch_that_eats_all_memory_fails_though_its_executors_are_killed_below_their_limit() {
+    let cluster = Cluster::start_poisoned(FLAGS).await;
+    let id = cluster.submit_poisoned(1, Poison::EatMemory, 2).await;
+    let workers = Vec::from_iter(cluster.names("worker").iter().map(|name| cluster.pid(name) as i32));
+    eventually("the batch has its outcome", async || {
+        for executor in executors(&cluster).iter().filter(|it| workers.contains(&it.ppid)) {
+            if executor.rss * procfs::page_size() > 1000 << 20 {
+                // It may have ended meanwhile.
+                let _ =
+                    rustix::process::kill_process(rustix::process::Pid::from_raw(executor.pid).unwrap(), Signal::KILL);
+            }
+        }
+        cluster.client.batch(id).await.unwrap().state.is_final()
+    })
+    .await;
+    assert!(cluster.failure(id).await.contains("--check-memory"));
+}
+
 #[tokio::test]
 async fn a_batch_that_deadlocks_fails() {
     fails_and_the_next_is_proven(Poison::Deadlock, "--check-time").await;

@@ -18,12 +18,13 @@ struct Second {
 }
 
 impl Second {
-    fn start(cluster: &Cluster) -> Second {
+    fn start(cluster: &Cluster, workers_needed: u32) -> Second {
         // No other test uses this address, so the ports of the first coordinator are free on it.
         let [api, listen] =
             ["--api", "--listen"].map(|flag| cluster.flag(FIRST, flag).replace("127.0.0.1", "127.0.19.1"));
-        let flags =
-            "--name second --workers 2 --workers-needed 0 --keys keys --credentials credentials --data-dir second";
+        let flags = format!(
+            "--name second --workers 2 --workers-needed {workers_needed} --keys keys --credentials credentials --data-dir second"
+        );
         succeeds(&mut cluster.tutti("ledger init --data-dir second"));
         let mut command = cluster.tutti(&format!("coordinator {flags} --api {api} --listen {listen}"));
         Second { _process: Running(command.stderr(Stdio::null()).spawn().unwrap()), api, listen }
@@ -60,7 +61,7 @@ async fn workers_serve_one_ledger_whichever_they_reach_first() {
     for worker in WORKERS {
         cluster.end(worker, Signal::KILL).await;
     }
-    let second = Second::start(&cluster);
+    let second = Second::start(&cluster, 0);
     let first = cluster.flag(FIRST, "--listen");
 
     // The workers reach only the second coordinator, and list the two in different orders.
@@ -81,6 +82,49 @@ async fn workers_serve_one_ledger_whichever_they_reach_first() {
     second.assert_unserved(&cluster, &why).await;
     cluster.restart(FIRST, &[]);
     assert_eq!(cluster.prove(3).await.batch_id, 3);
+}
+
+#[tokio::test]
+async fn a_stray_ledger_that_no_worker_reaches_denies_no_batch() {
+    let mut cluster = Cluster::start(&format!("{TINY} --workers 1")).await;
+    cluster.prove(1).await;
+    let second = Second::start(&cluster, 1);
+    second.assert_unserved(&cluster, "").await;
+    assert!(second.ask(&cluster, "GET", "/v1/outcomes").await.unwrap().1.contains("no worker has served"));
+
+    // The cluster's own ledger needs no worker to answer.
+    for node in [WORKERS[0], FIRST] {
+        cluster.end(node, Signal::KILL).await;
+    }
+    cluster.restart(FIRST, &[]);
+    cluster.proof(1).await;
+}
+
+#[tokio::test]
+async fn a_new_worker_serves_a_replicated_ledger_only_if_most_of_its_coordinators_keep_it() {
+    let mut cluster = Cluster::start(&format!("{TINY} --workers 1 --coordinators 3")).await;
+    let is_known = async || cluster.client.status().await.unwrap().coordinators.len() == 3;
+    eventually("the ledger knows all three coordinators", is_known).await;
+    for node in [WORKERS[0], "coordinator-1", "coordinator-2"] {
+        cluster.end(node, Signal::KILL).await;
+    }
+
+    // These stand for the coordinators of an older ledger, which do not answer.
+    let silent = [(); 5].map(|()| std::net::TcpListener::bind("127.0.0.1:0").unwrap());
+    let others = silent.each_ref().map(|listener| listener.local_addr().unwrap().to_string()).join(",");
+    let before = cluster.log(WORKERS[0]).len();
+    cluster.restart(WORKERS[0], &[format!("--coordinators={},{others}", cluster.flag(FIRST, "--listen"))]);
+    eventually("the worker waits for the others", async || {
+        assert!(!cluster.log(WORKERS[0])[before..].contains("following a leader"));
+        cluster.has_problem("has not reached").await
+    })
+    .await;
+    assert_eq!(cluster.request(FIRST, "GET", "/v1/batches/1").send().await.unwrap().status(), 503);
+
+    // One coordinator of the ledger's own three is enough.
+    cluster.end(WORKERS[0], Signal::KILL).await;
+    cluster.restart(WORKERS[0], &[]);
+    cluster.prove(1).await;
 }
 
 async fn prove_and_end(cluster: &Cluster, seed: u64) -> u64 {
