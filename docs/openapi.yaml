@@ -40,6 +40,7 @@ paths:
         - $ref: "#/components/parameters/Rewind"
         - $ref: "#/components/parameters/RewindFrom"
         - $ref: "#/components/parameters/IdempotencyKey"
+        - $ref: "#/components/parameters/ContentDigest"
       requestBody: &submitBatchBody
         required: true
         content:
@@ -80,6 +81,7 @@ paths:
         - $ref: "#/components/parameters/Rewind"
         - $ref: "#/components/parameters/RewindFrom"
         - $ref: "#/components/parameters/IdempotencyKey"
+        - $ref: "#/components/parameters/ContentDigest"
       requestBody: *submitBatchBody
       responses: &putBatchResponses
         "202":
@@ -710,6 +712,13 @@ components:
         A name for this batch, bare or in double quotes. A key seen before gets its first id again, even while new batches
         are refused. A batch that names its id needs none.
       schema: { type: string, minLength: 1, maxLength: 255 }
+    ContentDigest:
+      name: Content-Digest
+      in: header
+      description: >-
+        The body's SHA-256 in base64, as `sha-256=:DIGEST:` (RFC 9530). A body that does not match gets 503, and is not
+        saved. A streamed body may have it as a trailer, after the header `Trailer: Content-Digest`.
+      schema: { type: string }
     Queue:
       name: queue
       in: path

@@ -71,7 +71,7 @@ outcome, so that lying workers or a very slow batch cannot be kept from a proof 
 
 ## Limits
 
-- A bit that flips in a batch's `rewind` or idempotency key, between the upload and the save, is saved: there is no second copy.
+- A bit that flips in a batch's `rewind` or idempotency key, before it is parsed or while the ledger saves the body, is saved: there is no second copy.
 - A witness that passes the check but crashes on every worker, say for want of memory there, counts as machine trouble. It waits.
 - A crash in a check [needs a control](bugs/valid-batch-failed-on-a-fresh-leader.md), and [two workers to confirm it](bugs/two-faults-failed-a-valid-batch.md).
 - While a coordinator cannot run checks at all, an invalid batch waits. The status says why.
@@ -140,7 +140,7 @@ tried alone every 30 s or more, for 16 times as long each time, and a worker tha
 
 - The code grew by about 480 lines. The guessing from deaths was shorter than an executor that serves both daemons.
 - A worker whose executor always crashes is not convicted, and is named in the status only while no other builds the slice. It costs each batch a check.
-- A bit that flips in a body before it is first hashed is saved as the client's own. Only a checksum from the client could show it.
+- A bit that flips in a body before it is first hashed is saved as the client's own, unless the client [sends a digest](bugs/bad-bit-before-the-hash-was-saved.md).
 - What an executor keeps between witnesses is reserved in its worker's memory budget, as measured after each. At first the slack
   covered that, but each set of keys has executors of its own, so many queues would have outgrown it. What the circuit's code
   takes while it builds a witness is held only by its limit, and the peak that a worker reports leaves executors out.

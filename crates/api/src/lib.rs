@@ -19,6 +19,7 @@
 
 mod batch;
 mod cluster;
+mod content_digest;
 mod credentials;
 mod keys;
 #[cfg(test)]
@@ -32,6 +33,7 @@ mod timeline;
 
 pub use batch::*;
 pub use cluster::*;
+pub use content_digest::*;
 pub use credentials::*;
 pub use keys::*;
 pub use problem::*;

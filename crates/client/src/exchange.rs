@@ -10,7 +10,7 @@ use bytes::Bytes;
 use reqwest::{Method, RequestBuilder, Response, StatusCode, header};
 use rustls::CertificateError;
 use tokio::time::{Instant, sleep, sleep_until};
-use tutti_api::{Problem, TICKET_HEADER, UPLOAD_BROKE_OFF};
+use tutti_api::{CONTENT_DIGEST, Problem, TICKET_HEADER, UPLOAD_BROKE_OFF};
 
 use crate::progress::{CHUNK_BYTES, Progress};
 use crate::request::{Body, Request};
@@ -68,6 +68,21 @@ impl Client {
         request: &Request,
         progress: Progress,
     ) -> Result<Bytes, AttemptError> {
+        match self.exchange_once(coordinator, request, &progress).await {
+            // An open batch can be refused before its digest is checked, for damage that a second copy would not have.
+            Err(AttemptError::Rejected { status: 400 | 413 | 422, .. }) if matches!(request.body, Body::Open(_)) => {
+                self.exchange_once(coordinator, request, &progress).await
+            }
+            answer => answer,
+        }
+    }
+
+    async fn exchange_once(
+        &self,
+        coordinator: usize,
+        request: &Request,
+        progress: &Progress,
+    ) -> Result<Bytes, AttemptError> {
         let mut url = format!("{}/{}", self.urls[coordinator].as_str().trim_end_matches('/'), request.path);
         if self.at_least > 0 && request.method == Method::GET && self.is_in_queue(&request.path) {
             url += &format!("{}at-least={}", if request.path.contains('?') { '&' } else { '?' }, self.at_least);
@@ -79,16 +94,19 @@ impl Client {
         if request.is_batch {
             http = http.header(header::CONTENT_TYPE, "application/octet-stream");
         }
+        if let Some(digest) = request.digest {
+            http = http.header(CONTENT_DIGEST, digest.to_string());
+        }
         let (http, _sending) = match &request.body {
             Body::Whole(_) if request.method != Method::POST && !request.is_batch => (http, None),
             Body::Whole(body) if body.len() <= CHUNK_BYTES => (http.body(body.clone()), None),
             Body::Whole(body) => {
-                let parts = futures::stream::iter([Ok(body.clone())]);
-                (http.header(header::CONTENT_LENGTH, body.len()).body(progress.track(parts)), None)
+                let parts = progress.track(futures::stream::iter([Ok(body.clone())]));
+                (http.header(header::CONTENT_LENGTH, body.len()).body(reqwest::Body::wrap_stream(parts)), None)
             }
             Body::Open(body) => {
-                let (parts, sending) = body.replay();
-                (http.body(progress.track(parts)), Some(sending))
+                let (body, sending) = body.to_http(progress);
+                (http.header(header::TRAILER, CONTENT_DIGEST).body(body), Some(sending))
             }
         };
         let too_late = async {
@@ -104,7 +122,7 @@ impl Client {
         };
         tokio::select! {
             biased;
-            result = async { read(request, self.at_least, send(request, http).await?, &progress).await } => result,
+            result = async { read(request, self.at_least, send(request, http).await?, progress).await } => result,
             result = too_late => result,
         }
     }

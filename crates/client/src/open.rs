@@ -5,10 +5,15 @@
 
 use bytes::Bytes;
 use futures::channel::oneshot;
-use futures::stream::{self, Stream};
+use futures::stream::{self, Stream, StreamExt, TryStreamExt};
+use http_body::Frame;
+use http_body_util::StreamBody;
 use reqwest::Method;
+use reqwest::header::HeaderMap;
 use tokio::sync::watch;
+use tutti_api::{CONTENT_DIGEST, ContentHasher};
 
+use crate::progress::Progress;
 use crate::request::{Body, Request};
 use crate::{Client, Error, Submitted};
 
@@ -19,6 +24,7 @@ pub struct BatchWriter(watch::Sender<Written>);
 struct Written {
     parts: Vec<Bytes>,
     bytes: usize,
+    hasher: ContentHasher,
     is_sealed: bool,
 }
 
@@ -33,6 +39,7 @@ impl BatchWriter {
         if !part.is_empty() {
             self.0.send_modify(|written| {
                 written.bytes += part.len();
+                written.hasher.update(&part);
                 written.parts.push(part);
             });
         }
@@ -97,9 +104,20 @@ impl OpenBody {
         self.0.clone().wait_for(|written| written.is_sealed).await.map(drop).map_err(|_| Error::Abandoned)
     }
 
+    /// One attempt's body, with its digest as a trailer.
+    pub fn to_http(&self, progress: &Progress) -> (reqwest::Body, Sending) {
+        let ((parts, sending), written) = (self.replay(), self.0.clone());
+        let trailer = stream::once(async move {
+            let (mut fields, digest) = (HeaderMap::new(), written.borrow().hasher.digest());
+            fields.insert(CONTENT_DIGEST, digest.to_string().parse().expect("a digest is spelt in ASCII"));
+            Ok(Frame::trailers(fields))
+        });
+        (reqwest::Body::wrap(StreamBody::new(progress.track(parts).map_ok(Frame::data).chain(trailer))), sending)
+    }
+
     /// The body from its start. Unless the batch is sealed, it ends in an error, so that no coordinator takes a part of
     /// a batch for the whole.
-    pub fn replay(&self) -> (impl Stream<Item = Result<Bytes, Error>> + Send + use<>, Sending) {
+    fn replay(&self) -> (impl Stream<Item = Result<Bytes, Error>> + Send + use<>, Sending) {
         // After an early answer, the connection would otherwise go on sending with nobody waiting for it.
         let (sending, dropped) = oneshot::channel();
         let next_part =

@@ -52,8 +52,8 @@ impl Progress {
         self.times().received = Some(Instant::now());
     }
 
-    /// A body of these parts, whose progress this is.
-    pub fn track(&self, parts: impl Stream<Item = Result<Bytes, Error>> + Send + 'static) -> reqwest::Body {
+    /// The chunks of a body of these parts, whose progress this is.
+    pub fn track<S: Stream<Item = Result<Bytes, Error>>>(&self, parts: S) -> impl Stream<Item = S::Item> + use<S> {
         let progress = self.clone();
         let note = move |chunk: &Bytes| {
             let (mut times, now) = (progress.times(), Instant::now());
@@ -61,7 +61,7 @@ impl Progress {
             times.bytes_sent += chunk.len();
             times.sent = Some(now);
         };
-        reqwest::Body::wrap_stream(parts.map_ok(chunks).try_flatten().inspect_ok(note))
+        parts.map_ok(chunks).try_flatten().inspect_ok(note)
     }
 
     fn times(&self) -> MutexGuard<'_, Times> {

@@ -5,6 +5,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use percent_encoding::percent_decode_str;
 use reqwest::Method;
+use tutti_api::ContentDigest;
 
 use crate::Error;
 use crate::open::OpenBody;
@@ -20,6 +21,8 @@ pub(crate) struct Request {
     pub path: String,
     pub body: Body,
     pub is_batch: bool,
+    /// That of a whole batch. An open one has its own, from its seal on.
+    pub digest: Option<ContentDigest>,
     /// The id that a batch names.
     pub batch_id: Option<u64>,
     pub idempotency_key: Option<String>,
@@ -49,6 +52,7 @@ impl Request {
             path: path.into(),
             body,
             is_batch: false,
+            digest: None,
             batch_id: None,
             idempotency_key: None,
             long_poll_time,
@@ -58,7 +62,11 @@ impl Request {
     }
 
     pub fn batch(method: Method, path: &str, body: Body) -> Self {
-        Request { method, body, is_batch: true, ..Request::get(path) }
+        let digest = match &body {
+            Body::Whole(bytes) => Some(ContentDigest::of(bytes)),
+            Body::Open(_) => None,
+        };
+        Request { method, body, is_batch: true, digest, ..Request::get(path) }
     }
 
     pub fn post(path: &str, body: Bytes) -> Self {

@@ -154,9 +154,25 @@ async fn a_rejection_ends_the_upload_before_the_seal() {
     let (mut writer, upload) = client(&[&only]).open_batch("key", false);
     let submitted = tokio::spawn(upload);
     writer.write("one".into());
-    let upload = only.receives("one").await;
-    upload.answer.send((400, "no batch")).unwrap();
+    for _ in 0..2 {
+        let upload = only.receives("one").await;
+        upload.answer.send((400, "no batch")).unwrap();
+    }
     assert!(matches!(submitted.await.unwrap(), Err(Error::Rejected { status: 400, .. })));
+}
+
+#[tokio::test]
+async fn a_rejection_of_one_copy_before_its_digest_is_not_final() {
+    let mut only = Coordinator::start().await;
+    let (mut writer, upload) = client(&[&only]).open_batch("key", false);
+    let submitted = tokio::spawn(upload);
+    writer.write("one".into());
+    let damaged = only.receives("one").await;
+    damaged.answer.send((400, "no batch")).unwrap();
+    let sound = only.receives("one").await;
+    writer.seal();
+    sound.expect_seal_and_save().await;
+    assert_eq!(submitted.await.unwrap().unwrap().batch_id, 7);
 }
 
 #[tokio::test]

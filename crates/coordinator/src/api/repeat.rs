@@ -3,9 +3,10 @@
 use axum::Json;
 use axum::http::{StatusCode, header};
 use axum::response::{IntoResponse, Response};
+use futures::future::OptionFuture;
 use tokio::sync::Semaphore;
 use tutti_api::Acknowledgement;
-use tutti_ledger::{Accepted, BatchId, DEFAULT_QUEUE, Digest, Error, GivenId, Ledger, Unmet, request_digest};
+use tutti_ledger::{Accepted, BatchId, DEFAULT_QUEUE, Digest, Error, GivenId, Ledger, Term, Unmet, request_digest};
 
 use super::call::Answer;
 use super::connection::HangUp;
@@ -19,29 +20,56 @@ static BODY_CHECKS: Semaphore = Semaphore::const_new(2);
 #[derive(Clone, Copy)]
 pub(super) enum Earlier {
     WithId(GivenId),
-    WithKey { id: BatchId, request_digest: Digest },
+    /// The id and the request's digest. A key in quotes has two names, and an earlier release may have saved a batch under each.
+    WithKey {
+        saved: (BatchId, Digest),
+        other: Option<(BatchId, Digest)>,
+    },
 }
 
 impl Earlier {
+    /// A key that was seen before decides, whatever id the upload names.
     pub async fn find(ledger: &Ledger, queue: &str, terms: &Terms) -> Result<Option<Self>, Error> {
-        if let Some(id) = terms.id
-            && let Some(given) = ledger.given_id(queue, id).await?
-        {
-            return Ok(Some(Earlier::WithId(given)));
+        // The id is read first, so a key that was saved with it is not missed.
+        let given = OptionFuture::from(terms.id.map(|id| ledger.given_id(queue, id))).await.transpose()?.flatten();
+        let mut found = Vec::new();
+        if let Some(key) = &terms.key {
+            for name in key.all_names() {
+                found.extend(ledger.find(queue, &name).await?);
+            }
         }
-        let Some(key) = &terms.key else { return Ok(None) };
-        let mut found = ledger.find(queue, &key.spelling).await?;
-        if found.is_none() && key.name != key.spelling {
-            found = ledger.find(queue, &key.name).await?;
-        }
-        Ok(found.map(|(id, request_digest)| Earlier::WithKey { id, request_digest }))
+        let with_key = found.first().map(|&saved| Earlier::WithKey { saved, other: found.get(1).copied() });
+        Ok(with_key.or(given.map(Earlier::WithId)))
+    }
+
+    /// The upload's key, if it has not been seen before. It gets the id only once the leader has saved it too.
+    pub fn new_key(self, terms: &Terms) -> Option<&str> {
+        terms.key.as_ref().filter(|_| matches!(self, Earlier::WithId(_))).map(|key| &*key.name)
+    }
+
+    /// Saves the [`Earlier::new_key`] of an upload whose body has this digest, if the upload is a repeat.
+    pub async fn keep_key(
+        self,
+        ledger: &Ledger,
+        term: &Term,
+        queue: &str,
+        terms: &Terms,
+        digest: Digest,
+    ) -> Answer<Self> {
+        let (Earlier::WithId(given), Some(key)) = (self, self.new_key(terms)) else { return Ok(self) };
+        let Accepted::Repeat(id) = given.answer(digest, terms.rewinds()) else { return Ok(self) };
+        terms.check_intact()?;
+        term.save_key(queue, key, (id, request_digest(digest, terms.rewinds()))).await?;
+        let saved = ledger.find(queue, key).await?;
+        let gone = || Problem::unavailable("the ledger changed while it was read; send the batch again").public();
+        saved.map(|saved| Earlier::WithKey { saved, other: None }).ok_or_else(gone)
     }
 
     /// The batch's id, if this coordinator found no copy of its body when it last looked. The leader then needs the bytes.
     pub fn id_of_lost_body(self, ledger: &Ledger, queue: &str) -> Option<BatchId> {
         let id = match self {
             Earlier::WithId(given) => given.id(),
-            Earlier::WithKey { id, .. } => id,
+            Earlier::WithKey { saved: (id, _), .. } => id,
         };
         ledger.is_body_lost(queue, id).then_some(id)
     }
@@ -50,10 +78,12 @@ impl Earlier {
     pub async fn answer(self, ledger: &Ledger, queue: &str, terms: &Terms, digest: Digest) -> Answer<Response> {
         let accepted = match self {
             Earlier::WithId(given) => given.answer(digest, terms.rewinds()),
-            Earlier::WithKey { id, request_digest: saved } => {
-                terms.conditions().answer_to_key((id, saved), request_digest(digest, terms.rewinds()))
+            Earlier::WithKey { saved, other } => {
+                let answer = |saved| terms.conditions().answer_to_key(saved, request_digest(digest, terms.rewinds()));
+                answer(other.filter(|_| answer(saved) == Accepted::Conflict).unwrap_or(saved))
             }
         };
+        terms.check_intact()?;
         answer_once_copied(ledger, queue, accepted).await
     }
 }
@@ -170,9 +200,9 @@ mod tests {
             term.accept(batch).await.unwrap();
         }
         for (saved, key) in (1..).zip(keys) {
-            let terms = Terms { id: None, key: Some(key.parse().unwrap()), rewind: Rewind::No };
+            let terms = Terms::new(None, Some(key.parse().unwrap()), Rewind::No, crate::upload::Claim::None);
             let found = Earlier::find(&ledger, "q", &terms).await.unwrap();
-            assert!(matches!(found, Some(Earlier::WithKey { id, .. }) if id == saved), "{key}");
+            assert!(matches!(found, Some(Earlier::WithKey { saved: (id, _), .. }) if id == saved), "{key}");
         }
     }
 }

@@ -15,6 +15,7 @@ use axum::body::{Body, HttpBody};
 use axum::http::{self, Method, StatusCode};
 use axum::response::{IntoResponse, Response};
 use futures::TryStreamExt;
+use http_body_util::StreamBody;
 use serde::Deserialize;
 use tokio::sync::watch;
 use tokio::time::sleep;
@@ -31,7 +32,7 @@ use crate::leader::{Leader, NotSaved};
 use crate::node::Node;
 use crate::problem::Problem;
 use crate::splitters;
-use crate::upload::{IdempotencyKey, Received, Terms, Upload};
+use crate::upload::{Claim, IdempotencyKey, Received, Terms, Upload};
 
 const IDEMPOTENCY_KEY: &str = "idempotency-key";
 /// Names the term for which a standby has forwarded an upload.
@@ -69,7 +70,7 @@ async fn receive(call @ Call { node, .. }: &Call, body: Body) -> Answer<Response
     let mut terms = terms(call)?;
     let may_be_repeat = terms.id.is_some() || terms.key.is_some();
     if !may_be_repeat {
-        terms.key = Some(IdempotencyKey::random());
+        terms = Terms::new(None, Some(IdempotencyKey::random()), terms.rewind, terms.claim);
     }
     // If there is room, the body is read while the ledger is, or a slow ledger would hide the order in which uploads end.
     let known = node.uploads.of(&queue);
@@ -85,11 +86,14 @@ async fn receive(call @ Call { node, .. }: &Call, body: Body) -> Answer<Response
         && !is_read_at_once
         && let Some(earlier) = call.read(Earlier::find(&node.ledger, &queue, &terms)).await?
         && earlier.id_of_lost_body(&node.ledger, &queue).is_none()
+        && earlier.new_key(&terms).is_none()
     {
         // A standby may be in doubt about this very upload, and any other refusal would tell it that it was not saved.
         let cut_short = || Problem::unavailable("the batch did not reach the leader whole; send it again").public();
-        let sent =
-            uploads.digest(body).await.map_err(|why| if call.caller.via.is_some() { cut_short() } else { why })?;
+        let sent = uploads
+            .digest(body, &terms.claim)
+            .await
+            .map_err(|why| if call.caller.via.is_some() { cut_short() } else { why })?;
         return earlier.answer(&node.ledger, &queue, &terms, sent).await;
     }
     let room = Arc::new(match (spare_room, terms.id) {
@@ -120,6 +124,7 @@ async fn receive(call @ Call { node, .. }: &Call, body: Body) -> Answer<Response
             && is_read_at_once
             && let Some(earlier) =
                 call.read_patiently(Earlier::find(&node.ledger, &upload.queue, &upload.terms)).await?
+            && earlier.new_key(&upload.terms).is_none()
         {
             let answer =
                 earlier.answer(&node.ledger, &upload.queue, &upload.terms, upload.sealed().await?.digest).await;
@@ -136,7 +141,7 @@ async fn receive(call @ Call { node, .. }: &Call, body: Body) -> Answer<Response
     }?;
     // A client takes such a refusal as final, and it may have come before the seal, where the copy is checked.
     if answer.status().is_client_error() && answer.status() != StatusCode::TOO_MANY_REQUESTS {
-        upload.check_intact()?;
+        upload.check_before_refusal().await?;
     }
     Ok(answer)
 }
@@ -193,6 +198,9 @@ async fn pass_on(call: &Call, leader: &LeaderRecord, upload: &Upload) -> Result<
     if let Some(key) = &upload.terms.key {
         request = request.header(IDEMPOTENCY_KEY, &key.spelling);
     }
+    if let Some((name, value)) = upload.terms.claim.header() {
+        request = request.header(name, value);
+    }
     request = request.header(EPOCH, leader.epoch).header(AGE, upload.began.elapsed().as_millis() as u64);
     if let Some(length) = upload.length {
         request = request.header(http::header::CONTENT_LENGTH, length);
@@ -204,10 +212,10 @@ async fn pass_on(call: &Call, leader: &LeaderRecord, upload: &Upload) -> Result<
         }
     };
     let (break_off, broke_off) = watch::channel(None);
-    let body = Body::from_stream(upload.pieces_in_turn().map_err(move |problem| {
+    let body = Body::new(StreamBody::new(upload.frames_in_turn().map_err(move |problem| {
         break_off.send_replace(Some(problem));
         "the upload broke off"
-    }));
+    })));
     let answer = tokio::select! {
         answer = forward::ask(call, leader, request, body) => answer,
         () = overdue => Err(Unanswered::InDoubt),
@@ -301,6 +309,7 @@ async fn answer_if_saved(
 ) -> Answer<Option<Response>> {
     let Some(earlier) = Earlier::find(&node.ledger, queue, terms).await? else { return Ok(None) };
     let seal = upload.sealed().await?;
+    let earlier = earlier.keep_key(&node.ledger, &leader.term, queue, terms, seal.digest).await?;
     let answer = earlier.answer(&node.ledger, queue, terms, seal.digest).await;
     let Some(id) =
         earlier.id_of_lost_body(&node.ledger, queue).filter(|_| answer.as_ref().is_err_and(|it| !it.is_final()))
@@ -350,5 +359,5 @@ fn terms(call: &Call) -> Answer<Terms> {
         Options { rewind: true, .. } => Rewind::Yes,
         Options { rewind: false, .. } => Rewind::No,
     };
-    Ok(Terms { id, key: key.transpose().map_err(Problem::bad_request)?, rewind })
+    Ok(Terms::new(id, key.transpose().map_err(Problem::bad_request)?, rewind, Claim::of(&call.head.headers)?))
 }

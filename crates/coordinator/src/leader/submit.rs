@@ -142,6 +142,7 @@ impl Attempt<'_> {
             key_set,
             seed,
         };
+        upload.check_head().map_err(NotSaved::Unsealed)?; // It may have waited for seconds since its seal.
         let explain = |error| match error {
             Error::Refused(_) => upload.check_intact().map_or_else(NotSaved::Refused, |()| NotSaved::Ledger(error)),
             _ => NotSaved::Ledger(error),

@@ -5,6 +5,7 @@
 //!
 //! An upload may lie in memory for minutes, and nothing else holds it. So a copy with a bad bit never reaches its seal.
 
+mod claim;
 mod line;
 mod room;
 mod terms;
@@ -15,9 +16,11 @@ use std::time::Instant;
 use bytes::Bytes;
 use futures::future::OptionFuture;
 use futures::{FutureExt, Stream, StreamExt, TryStreamExt, stream};
+use hyper::body::Frame;
 use tokio::sync::{SemaphorePermit, watch};
 use tutti_ledger::{Digest, QueueName, checksum};
 
+pub(crate) use self::claim::Claim;
 use self::line::{Line, Place};
 use self::room::Room;
 pub(crate) use self::room::Uploads;
@@ -38,7 +41,7 @@ pub(crate) struct Upload {
     /// The upload's share of the memory for uploads. A save goes on after its client hangs up, so this must live as
     /// long as the body does.
     room: Arc<Room>,
-    /// The [`checksum`] of the queue and the terms.
+    /// The [`checksum`] of the queue.
     checksum: Digest,
 }
 
@@ -83,7 +86,7 @@ impl Upload {
         received: watch::Receiver<Received>,
         room: Arc<Room>,
     ) -> Self {
-        let checksum = checksum(&(&queue, &terms));
+        let checksum = checksum(&queue);
         Upload { queue, terms, began, length, received, room, checksum }
     }
 
@@ -118,14 +121,15 @@ impl Upload {
     }
 
     /// As [`Upload::pieces`], but what is left at the seal waits for the earlier uploads. So does the end of the stream,
-    /// which is the seal of a body with no stated length.
-    pub fn pieces_in_turn(&self) -> impl Stream<Item = Result<Bytes, Problem>> + use<> {
+    /// which is the seal of a body with no stated length, and has its trailer.
+    pub fn frames_in_turn(&self) -> impl Stream<Item = Result<Frame<Bytes>, Problem>> + use<> {
         let upload = self.clone();
         self.pieces().map_ok(Some).chain(stream::iter([Ok(None)])).try_filter_map(move |piece| {
+            let frame = piece.map(Frame::data).or_else(|| upload.terms.claim.trailers().map(Frame::trailers));
             let earlier = upload.wait_for_earlier();
             async move {
                 earlier.await;
-                Ok(piece)
+                Ok(frame)
             }
         })
     }
@@ -155,8 +159,21 @@ impl Upload {
         if has_intact_body && self.has_intact_head() { Ok(()) } else { Err(damaged()) }
     }
 
+    /// Checks that a final refusal does not rest on damage. If the digest came first, the body is whole at its client, and
+    /// this waits for the rest of it.
+    pub async fn check_before_refusal(&self) -> Result<(), Problem> {
+        let end = if matches!(self.terms.claim, Claim::InHeader(_)) { Some(self.sealed().await) } else { self.end() };
+        end.transpose()?;
+        self.check_intact()
+    }
+
+    /// Checks the queue and the terms alone.
+    pub fn check_head(&self) -> Result<(), Problem> {
+        if self.has_intact_head() { Ok(()) } else { Err(damaged()) }
+    }
+
     fn has_intact_head(&self) -> bool {
-        checksum(&(&self.queue, &self.terms)) == self.checksum
+        checksum(&self.queue) == self.checksum && self.terms.check_intact().is_ok()
     }
 
     /// Waits for the end of the body.

@@ -15,7 +15,8 @@ use std::time::Duration;
 use axum::body::{Body, HttpBody};
 use axum::http::StatusCode;
 use futures::future::OptionFuture;
-use futures::{FutureExt, StreamExt, TryStreamExt};
+use futures::{FutureExt, TryStreamExt};
+use http_body_util::{BodyExt, BodyStream, StreamBody};
 use parking_lot::Mutex;
 use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore, watch};
 use tokio::time::{Instant, sleep, sleep_until, timeout};
@@ -25,7 +26,7 @@ use tutti_circuit::BatchError;
 use tutti_ledger::{Digest, QueueName, QueueRecord, checksum};
 use tutti_scheduler::EARLIER_IDS_WAIT_MAX;
 
-use super::{Line, Received, Seal, Terms, damaged};
+use super::{Claim, Line, Received, Seal, Terms, damaged};
 use crate::options::Options;
 use crate::problem::Problem;
 
@@ -159,11 +160,11 @@ impl QueueUploads {
     /// Holds back what a body has beyond the present bound, which may yet grow, until `resumed` is cancelled.
     pub fn pause_at_bound(&self, body: Body, resumed: CancellationToken) -> Body {
         let (bytes_max, mut bytes) = (self.batch_bytes_max(), 0);
-        Body::from_stream(body.into_data_stream().and_then(move |chunk| {
-            bytes += chunk.len();
+        Body::new(StreamBody::new(BodyStream::new(body).and_then(move |frame| {
+            bytes += frame.data_ref().map_or(0, |chunk| chunk.len());
             let pause = OptionFuture::from((bytes > bytes_max).then(|| resumed.clone().cancelled_owned()));
-            pause.map(|_| Ok(chunk))
-        }))
+            pause.map(|_| Ok(frame))
+        })))
     }
 
     /// Waits a moment for room for a body of this length.
@@ -203,7 +204,7 @@ impl QueueUploads {
         let length = body.size_hint().exact().unwrap_or(0);
         received.send_modify(|received| received.bytes.reserve_exact(length as usize));
         let (mut last_chunk, mut digest) = (Vec::new(), None);
-        let read = self.read(body, Some(room), |chunk, hasher| {
+        let read = self.read(body, &terms.claim, Some(room), |chunk, hasher| {
             digest = Some(hasher.finalize().into());
             // A leader takes the last byte of a stated length for the seal, so that must not reach it any sooner.
             if (received.borrow().bytes.len() + chunk.len()) as u64 == length {
@@ -228,20 +229,21 @@ impl QueueUploads {
 
     /// A body's digest. It keeps none of the body, and so needs no room. Nor does `--batch-max` hold for it, since the batch
     /// may have been saved under a higher one.
-    pub async fn digest(&self, body: Body) -> Result<Digest, Problem> {
-        self.read(body, None, |_, _| ()).await
+    pub async fn digest(&self, body: Body, claim: &Claim) -> Result<Digest, Problem> {
+        self.read(body, claim, None, |_, _| ()).await
     }
 
     /// Passes a body to `keep` as it comes, with the hash of all that has come, and returns its digest.
     async fn read(
         &self,
-        body: Body,
+        mut body: Body,
+        claim: &Claim,
         room: Option<&Room>,
         mut keep: impl FnMut(&[u8], &blake3::Hasher),
     ) -> Result<Digest, Problem> {
         let check_length = |bytes| if room.is_some() { self.check_length(bytes) } else { self.check_capacity(bytes) };
         check_length(body.size_hint().lower())?;
-        let (mut chunks, mut hasher) = (body.into_data_stream(), blake3::Hasher::new());
+        let (mut hasher, mut for_claim) = (blake3::Hasher::new(), claim.hasher());
         let deadline = Instant::now() + self.limits.open_time_max;
         let timed_out = |why: String| Problem::new(StatusCode::REQUEST_TIMEOUT, format!("batch not saved: {why}"));
         loop {
@@ -250,21 +252,29 @@ impl QueueUploads {
                 sleep(SILENCE_BEFORE_EVICTION).await;
                 room.pool.is_needed.notified().await;
             };
-            let chunk = tokio::select! {
+            let frame = tokio::select! {
                 biased;
                 () = sleep_until(deadline) => {
                     let seconds = self.limits.open_time_max.as_secs();
                     let why = format!("an upload may stay open for {seconds} s, by --upload-time-max");
                     return Err(if self.limits.is_intact() { timed_out(why) } else { damaged() });
                 }
-                chunk = chunks.next() => chunk,
+                frame = body.frame() => frame,
                 () = evicted => return Err(timed_out("the upload stalled, and another needed its room".into())),
             };
-            let Some(chunk) = chunk else { return Ok(hasher.finalize().into()) };
-            let chunk = chunk.map_err(|_| Problem::upload_broke_off())?;
+            let Some(frame) = frame else { return claim.check(for_claim).map(|()| hasher.finalize().into()) };
+            let frame = frame.map_err(|_| Problem::upload_broke_off())?;
+            if let Some(trailers) = frame.trailers_ref() {
+                claim.note_trailers(trailers)?;
+            }
+            let Some(chunk) = frame.data_ref() else { continue };
             check_length(hasher.count() + chunk.len() as u64)?;
-            hasher.update(&chunk);
-            keep(&chunk, &hasher);
+            hasher.update(chunk);
+            // This hash comes second, so that it sees any bit that flipped before the first.
+            if let Some(for_claim) = &mut for_claim {
+                for_claim.update(chunk);
+            }
+            keep(chunk, &hasher);
         }
     }
 
@@ -345,7 +355,7 @@ mod tests {
         uploads.allow_for(100);
         let room = uploads.spare_room_for(None).unwrap();
         let body = uploads.pause_at_bound(vec![0; 101].into(), resumed.clone());
-        let mut read = std::pin::pin!(uploads.read(body, Some(&room), |_, _| ()));
+        let mut read = std::pin::pin!(uploads.read(body, &Claim::None, Some(&room), |_, _| ()));
         assert!(read.as_mut().now_or_never().is_none());
         uploads.allow_for(101);
         resumed.cancel();
@@ -359,7 +369,7 @@ mod tests {
             let uploads = QueueUploads::new(limits);
             uploads.allow_for(100);
             let room = uploads.room_for(None).await.unwrap();
-            uploads.read(body, Some(&room), |_, _| ()).await.unwrap_err().into_response().status()
+            uploads.read(body, &Claim::None, Some(&room), |_, _| ()).await.unwrap_err().into_response().status()
         };
         assert_eq!(status(sound, vec![0; 101].into()).await, 413);
         assert_eq!(status(Limits { batch_bytes_max: 0, ..sound }, "a batch".into()).await, 503);

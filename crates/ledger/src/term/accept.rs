@@ -14,6 +14,7 @@ use super::uploads::Throttle;
 use super::writer::Writer;
 use crate::bodies::{Offers, damaged_in_saving};
 use crate::ledger::FREE_BYTES_MIN;
+use crate::requests::Request;
 use crate::schema::{self, Record, encode};
 use crate::store::Transaction;
 use crate::{Batch, BatchId, Change, Digest, Error, KeySetIndex, QueueName, Seed, StateTransition};
@@ -70,7 +71,7 @@ impl NewBatch {
 
     /// The same for every copy of this request, if its copies can be told.
     fn name_of_copies(&self) -> Option<String> {
-        let by_key = self.idempotency_key.as_ref().map(|key| format!("key {key}"));
+        let by_key = self.idempotency_key.as_deref().map(name_by_key);
         by_key.or_else(|| self.conditions.id.map(|id| format!("id {id}")))
     }
 
@@ -87,6 +88,10 @@ impl NewBatch {
             seed: Some(self.seed),
         }
     }
+}
+
+fn name_by_key(key: &str) -> String {
+    format!("key {key}")
 }
 
 impl Writer {
@@ -165,7 +170,32 @@ impl Writer {
         };
         let lacks_id = || self.end(Error::Damaged(format!("the store lacks batch {id} of `{}`", new.queue)));
         let given = self.ledger.given_id(&new.queue, id).await?.ok_or_else(lacks_id)?;
-        Ok(given.answer(new.digest, new.rewinds))
+        match (given.answer(new.digest, new.rewinds), &new.idempotency_key) {
+            (Accepted::Repeat(_), Some(key)) => {
+                let saved = self.save_key_alone(&new.queue, key, (id, new.request_digest())).await?;
+                Ok(new.conditions.answer_to_key(saved, new.request_digest()))
+            }
+            (answer, _) => Ok(answer),
+        }
+    }
+
+    /// See [`crate::Term::save_key`].
+    pub(super) async fn save_key(&self, queue: &QueueName, key: &str, request: Request) -> Result<(), Error> {
+        let throttle = self.throttle(queue).await?;
+        let _turn = throttle.wait_for_earlier_copies(&name_by_key(key)).await;
+        self.save_key_alone(queue, key, request).await.map(drop)
+    }
+
+    /// Returns what the key stands for from now on. No other request with that key may be under way.
+    async fn save_key_alone(&self, name: &str, key: &str, request: Request) -> Result<Request, Error> {
+        if let Some(saved) = self.ledger.request(name, key).await? {
+            return self.confirm_with_archive().await.map(|()| saved);
+        }
+        self.spare_bytes(name).ok_or(Error::Full)?;
+        let mut head = self.head.lock().await;
+        let queue = self.queue(&head, name)?;
+        let writes = Transaction::default().put(schema::request(name, key), encode(&request));
+        self.advance_queue(&mut head, &queue, writes).await.map(|()| request)
     }
 
     /// The store's free space, beyond what it keeps for the outcome of every live upload. `None` if it lacks even that,

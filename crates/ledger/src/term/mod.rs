@@ -199,6 +199,13 @@ impl Term {
         self.run(|writer| async move { writer.accept(batch).await }).await
     }
 
+    /// Saves a further idempotency key for a saved batch, with that batch's id and [`crate::request_digest`]. A key that is in
+    /// use stays as it is, so look it up afterwards.
+    pub async fn save_key(&self, queue: &str, key: &str, request: (BatchId, crate::Digest)) -> Result<(), Error> {
+        let (queue, key) = (QueueName::from(queue), key.to_owned());
+        self.run(|writer| async move { writer.save_key(&queue, &key, request).await }).await
+    }
+
     /// Publishes the outcome of the queue's oldest batch that has none, and deletes its body. The same write moves
     /// the [tip](crate::Tip::after) of the batch's chain, and counts a missed deadline if the outcome `is_late`.
     ///

@@ -26,6 +26,7 @@ mod crowd;
 mod cut_tree;
 mod dashboard;
 mod epochs;
+mod digests;
 mod files;
 mod five_members;
 mod flipped_bits;

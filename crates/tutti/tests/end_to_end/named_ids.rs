@@ -180,6 +180,46 @@ async fn a_key_in_quotes_is_the_same_key() {
     assert_eq!(send("coordinator-0", "POST", "/v1/batches", "b").await.id(), 4);
 }
 
+async fn with_key(cluster: &Cluster, coordinator: &str, route: &str, key: &str, batch: &Bytes) -> Answer {
+    let (method, path) = route.split_once(' ').unwrap();
+    answer(cluster.request(coordinator, method, path).header("idempotency-key", key).body(batch.clone())).await
+}
+
+#[tokio::test]
+async fn a_key_whose_text_is_in_quotes_is_another_key() {
+    let cluster = Cluster::start(&format!("{TINY} --workers 1 {ALWAYS_ADMIT} {LONG_BACKLOG}")).await;
+    let [one, two] = [1, 2].map(|seed| cluster.generate(seed));
+    let send = async |key, batch| with_key(&cluster, "coordinator-0", "POST /v1/batches", key, batch).await;
+    for _ in 0..2 {
+        for (key, batch, id) in [(r#""\"a\"""#, &one, 1), ("a", &two, 2), (r#""a""#, &two, 2)] {
+            assert_eq!(send(key, batch).await.id(), id, "{key}");
+        }
+        for (key, id) in [(r#""\"b\"""#, 3), (r#""b""#, 4)] {
+            assert_eq!(send(key, &one).await.id(), id, "{key}");
+        }
+    }
+    send(r#""a""#, &one).await.assert_is(422, "another batch");
+    send(r#""\"\\\"a\\\"\"""#, &one).await.assert_is(400, "three pairs");
+}
+
+#[tokio::test]
+async fn a_key_holds_though_its_upload_names_an_id() {
+    let cluster = Cluster::start(&format!("{TINY} --workers 1 --coordinators 3 {ALWAYS_ADMIT}")).await;
+    let [one, two] = [1, 2].map(|seed| cluster.generate(seed));
+    for name in cluster.names("coordinator") {
+        let send = async |route, key, batch| with_key(&cluster, &name, route, key, batch).await;
+        assert_eq!(send("PUT /v1/batches/1", "one", &one).await.id(), 1);
+        assert_eq!(send("PUT /v1/batches/2", "two", &two).await.id(), 2);
+        // A key that is refused stays free, and one that gets an id keeps it.
+        assert_refused(send("PUT /v1/batches/1", &name, &two).await, 409, 2);
+        assert_eq!(send("PUT /v1/batches/2", &name, &two).await.id(), 2);
+        assert_eq!(send("POST /v1/batches", &name, &two).await.id(), 2);
+        send("POST /v1/batches", &name, &one).await.assert_is(422, "another batch");
+        send("PUT /v1/batches/2", "one", &two).await.assert_is(422, "another batch");
+        send("PUT /v1/batches/1?rewind=true", "one", &one).await.assert_is(422, "rewind");
+    }
+}
+
 #[tokio::test]
 async fn a_rewind_is_saved_only_if_the_chain_ends_where_its_client_says() {
     let cluster = Cluster::start(&format!("{PAYMENTS} --coordinators 3 {ALWAYS_ADMIT}")).await;
