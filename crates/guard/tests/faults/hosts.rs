@@ -189,3 +189,27 @@ async fn an_embedded_ledger_outlasts_a_full_disk() {
     assert_eq!(ledger.body(QUEUE, 1).await, Ok(Some(batch(1).body)));
     run(&format!("umount --lazy {}", rig.dir.path().display()));
 }
+
+#[tokio::test]
+async fn an_embedded_ledger_publishes_its_saved_batches_on_a_disk_that_another_program_has_filled() {
+    const BATCHES: u64 = 100;
+    let Some(rig) = hosts() else { return };
+    run(&format!("mount -t tmpfs -o size=64m disk {}", rig.dir.path().display()));
+    let ledger = Ledger::embedded(rig.dir.path()).unwrap();
+    add_queue(&ledger).await;
+    let term = ledger.campaign("a", "").await;
+    for id in 1..=BATCHES {
+        assert_eq!(term.accept(sized_batch(id, 10)).await, Ok(Accepted::New(id)));
+    }
+    let mut filler = fs::File::create(rig.dir.path().join("filler")).unwrap();
+    std::io::copy(&mut std::io::repeat(0), &mut filler).unwrap_err();
+    let mut refusals = 0;
+    for id in 1..=BATCHES {
+        while let Err(error) = term.publish(QUEUE, id, vec![1; 6000].into(), true, false).await {
+            refusals += 1;
+            assert!(error == Error::Full && refusals < BATCHES, "batch {id} gets no outcome: {error}");
+        }
+    }
+    assert_eq!(term.accept(sized_batch(0, 10)).await, Err(Error::Full));
+    run(&format!("umount --lazy {}", rig.dir.path().display()));
+}

@@ -16,6 +16,7 @@ use tutti_net::private_file;
 
 use super::chunk_files::ChunkFiles;
 use super::overlay::Overlay;
+use super::reserve::Reserve;
 use super::table::{self, Checked};
 use super::{Key, Store, StoreError, Transaction};
 use crate::schema;
@@ -32,6 +33,7 @@ const RELEASE_POLL_PERIOD: Duration = Duration::from_millis(20);
 pub struct EmbeddedStore {
     path: PathBuf,
     chunks: ChunkFiles,
+    reserve: Reserve,
     /// `None` after a failure, when memory and disk may differ. The next call recovers from the disk.
     database: Arc<Mutex<Option<Database>>>,
 }
@@ -43,10 +45,11 @@ impl EmbeddedStore {
         // redb may panic on a damaged file.
         let database = catch_unwind(|| create_once_free(dir, &path))
             .unwrap_or_else(|_| Err(redb::Error::Corrupted("unreadable".into())));
-        let database = database.map_err(|error| explain(&path, error))?;
+        let reserve = Reserve::new(dir);
+        let database = database.map_err(|error| make_room(&reserve, explain(&path, error)))?;
         let chunks = ChunkFiles::open(dir).and_then(|chunks| sync_folders(dir).map(|()| chunks));
         let chunks = chunks.map_err(|error| explain(dir, error.into()))?;
-        Ok(Self { path, chunks, database: Arc::new(Mutex::new(Some(database))) })
+        Ok(Self { path, chunks, reserve, database: Arc::new(Mutex::new(Some(database))) })
     }
 
     /// Reads the store in `dir` without writing to its file, which opening it would do. `None` if that cannot be done:
@@ -72,7 +75,7 @@ impl EmbeddedStore {
             Ok(answer)
         });
         let answer = task.await.map_err(|panic| StoreError::Unavailable(panic.to_string()))?;
-        answer.map_err(|error| explain(&self.path, error))?
+        answer.map_err(|error| make_room(&self.reserve, explain(&self.path, error)))?
     }
 }
 
@@ -89,12 +92,13 @@ impl Store for EmbeddedStore {
 
     /// The disk's free space. Pages that are free inside the file are not counted.
     fn free_bytes(&self) -> u64 {
-        rustix::fs::statvfs(&self.path).map_or(u64::MAX, |disk| disk.f_bavail.saturating_mul(disk.f_frsize))
+        let Ok(disk) = rustix::fs::statvfs(&self.path) else { return u64::MAX };
+        disk.f_bavail.saturating_mul(disk.f_frsize).saturating_sub(self.reserve.lacking_bytes())
     }
 
     async fn commit(&self, transaction: Transaction) -> Result<bool, StoreError> {
-        let chunks = self.chunks.clone();
-        self.run(move |database| commit(database, &chunks, transaction)).await
+        let (chunks, reserve) = (self.chunks.clone(), self.reserve.clone());
+        self.run(move |database| commit(database, &chunks, &reserve, transaction)).await
     }
 }
 
@@ -109,7 +113,7 @@ fn read(database: &Database, chunks: &ChunkFiles, keys: &Range<Key>, limit: usiz
 }
 
 /// The records change all at once. Chunks are put before that, and deleted after it.
-fn commit(database: &Database, chunks: &ChunkFiles, transaction: Transaction) -> Checked<bool> {
+fn commit(database: &Database, chunks: &ChunkFiles, reserve: &Reserve, transaction: Transaction) -> Checked<bool> {
     let Transaction { checks, deletes, puts, .. } = &transaction;
     let holds = table::holds(database, checks)?;
     let holds = transaction.check_keys().and(holds);
@@ -118,7 +122,9 @@ fn commit(database: &Database, chunks: &ChunkFiles, transaction: Transaction) ->
     }
     let (new_chunks, records): (Vec<_>, Vec<_>) =
         puts.iter().cloned().partition(|(key, _)| schema::chunks().contains(key));
-    if let Err(error) = new_chunks.iter().try_for_each(|(key, chunk)| chunks.put(key, chunk)) {
+    if let Err(error) =
+        new_chunks.iter().try_for_each(|(key, chunk)| reserve.fill().and_then(|()| chunks.put(key, chunk)))
+    {
         return Ok(Err(explain_for_chunk(error)));
     }
     let changes_records = !records.is_empty() || !deletes.iter().all(are_chunks);
@@ -199,6 +205,14 @@ fn builder() -> redb::Builder {
     let mut builder = Database::builder();
     builder.set_cache_size(CACHE_BYTES).set_check_integrity_on_open(true);
     builder
+}
+
+/// A call that has found the disk full still fails. Its next attempt has room.
+fn make_room(reserve: &Reserve, error: StoreError) -> StoreError {
+    if error == StoreError::Full {
+        reserve.give();
+    }
+    error
 }
 
 fn explain_for_chunk(error: std::io::Error) -> StoreError {

@@ -9,6 +9,7 @@ mod members;
 mod memory;
 mod overlay;
 mod pacing;
+mod reserve;
 mod table;
 
 use std::ops::Range;
