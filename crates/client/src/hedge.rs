@@ -9,7 +9,8 @@
 //! An open batch is with one coordinator at a time, and moves on when that one fails or falls silent. From its seal on,
 //! it is a request like any other.
 //!
-//! A rejection speaks only for its own attempt. If another may have been acted on, the error says so.
+//! A rejection speaks only for its own attempt. If another may have been acted on, the error says so. A gap in the ids,
+//! or the end of the chain, may change while another copy of the batch waits. So such a refusal waits for those copies' answers.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::atomic::Ordering;
@@ -33,6 +34,9 @@ const DENIED_PAUSE: Duration = Duration::from_secs(1);
 /// A request that is still being retried is logged after this long, and again after each period.
 const FIRST_WARNING_AFTER: Duration = Duration::from_secs(5);
 const WARNING_PERIOD: Duration = Duration::from_secs(30);
+
+/// How long a refusal waits for the other copies of its batch: twice the time that a coordinator holds one for the ids before it.
+const OTHER_COPIES_WAIT_MAX: Duration = Duration::from_secs(10);
 
 pub(crate) struct Answer {
     pub body: Bytes,
@@ -102,6 +106,9 @@ impl Client {
                     let is_unsure =
                         matches!(result, Err(AttemptError::Failed(_) | AttemptError::Refused { everywhere: false, .. }));
                     is_in_doubt |= is_unsure && request.is_sealed();
+                    if matches!(result, Err(AttemptError::Failed(_))) && request.is_sealed() {
+                        request.note_unanswered_copy();
+                    }
                     let may_have_acted = request.method != Method::GET && (is_in_doubt || !in_flight.is_empty());
                     // A coordinator's own explanation is worth more than another's failure to connect.
                     denying.remove(&coordinator);
@@ -114,6 +121,10 @@ impl Client {
                         Ok(body) => return Ok(self.prefer(request, coordinator, Answer { body, attempts, refusals })),
                         Err(AttemptError::Rejected { status, detail }) => {
                             return Err(Error::Rejected { status, detail, may_have_acted });
+                        }
+                        Err(AttemptError::Final(refusal)) if refusal.may_pass() => {
+                            let body = hear_out(request, in_flight).await.ok_or(refusal)?;
+                            return Ok(Answer { body, attempts, refusals });
                         }
                         Err(AttemptError::Final(error)) => return Err(error),
                         Err(AttemptError::Untrusted(detail)) => {
@@ -269,4 +280,23 @@ impl Client {
         };
         (coordinator, result)
     }
+}
+
+/// Waits for the attempts that are still in flight, and returns the answer of one that succeeds.
+async fn hear_out(
+    request: &Request,
+    mut in_flight: FuturesUnordered<impl Future<Output = (usize, Result<Bytes, AttemptError>)>>,
+) -> Option<Bytes> {
+    let deadline = Instant::now() + OTHER_COPIES_WAIT_MAX;
+    while let Ok(Some((_, result))) = timeout_at(deadline, in_flight.next()).await {
+        match result {
+            Ok(body) => return Some(body),
+            Err(AttemptError::Failed(_)) => request.note_unanswered_copy(),
+            Err(_) => {}
+        }
+    }
+    if !in_flight.is_empty() {
+        request.note_unanswered_copy();
+    }
+    None
 }

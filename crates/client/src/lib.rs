@@ -92,7 +92,7 @@ pub enum Error {
         /// The queue's last id.
         last_accepted: u64,
     },
-    /// An id before the named one has not been given out. A copy that is still on its way may be saved once that changes.
+    /// An id before the named one has not been given out. Every copy of the batch has been refused.
     #[error(
         "the cluster answered 409: it cannot save batch {batch_id}, since the last id given out is {last_accepted}; send \
          the batches between first. If it has acknowledged one of those, its ledger has gone back"
@@ -112,7 +112,8 @@ pub enum Error {
         /// The batch whose proof ends the chain.
         last_proof: u64,
     },
-    /// An attempt got no answer, and no coordinator's certificate can be trusted now. A batch may be saved all the same.
+    /// An attempt got no answer, and then no coordinator's certificate could be trusted, or another attempt met a gap in the
+    /// ids or another end of the chain. A batch may be saved all the same, now or later.
     #[error("{0}; but an earlier attempt at the request may have taken effect")]
     InDoubt(String),
     /// No coordinator gave an answer in time.
@@ -150,6 +151,11 @@ pub enum Error {
 }
 
 impl Error {
+    /// Whether this refusal of a batch rests on something that a later batch can change.
+    fn may_pass(&self) -> bool {
+        matches!(self, Error::IdIsAhead { .. } | Error::ChainEndsElsewhere { .. })
+    }
+
     fn confirms_another_request() -> Self {
         Error::Malformed(de::Error::custom("it confirms another request"))
     }

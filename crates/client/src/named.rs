@@ -24,7 +24,7 @@ impl Client {
     ///
     /// Another batch under that id is [`Error::IdIsTaken`]. If an earlier id is missing, this waits for the earlier batches
     /// that this client or a clone is sending, and the cluster waits a few seconds for any others. Then it is
-    /// [`Error::IdIsAhead`].
+    /// [`Error::IdIsAhead`], or [`Error::InDoubt`] if a copy of the batch got no answer.
     pub fn submit_as(
         &self,
         batch_id: u64,
@@ -65,6 +65,9 @@ impl Listed {
                     return Err(Error::WentBack { batch_id: client.at_least });
                 }
                 Err(Error::IdIsAhead { .. }) if had_earlier || has_earlier(&underway.borrow()) => {}
+                Err(refusal) if refusal.may_pass() && request.has_unanswered_copy() => {
+                    return Err(Error::InDoubt(format!("to one copy of the batch, {refusal}")));
+                }
                 Ok(submitted) if submitted.batch_id != batch_id => return Err(Error::confirms_another_request()),
                 answer => return answer,
             }

@@ -1,5 +1,6 @@
 //! What the client asks, apart from whom it asks and how often.
 
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -31,6 +32,7 @@ pub(crate) struct Request {
     /// Whether a coordinator's yes is a 204. Any other request's answer is known by its body.
     pub has_empty_answer: bool,
     pub has_ticket: bool,
+    has_unanswered_copy: AtomicBool,
 }
 
 pub(crate) enum Body {
@@ -58,6 +60,7 @@ impl Request {
             long_poll_time,
             has_empty_answer: false,
             has_ticket: false,
+            has_unanswered_copy: false.into(),
         }
     }
 
@@ -99,6 +102,15 @@ impl Request {
             Some(name) => Err(Error::Settings(format!("{name:?} cannot be a name in a URL, so nothing was sent"))),
             None => Ok(()),
         }
+    }
+
+    pub fn note_unanswered_copy(&self) {
+        self.has_unanswered_copy.store(true, Relaxed);
+    }
+
+    /// Whether a whole copy was sent and got no answer, so that it may still be acted on.
+    pub fn has_unanswered_copy(&self) -> bool {
+        self.has_unanswered_copy.load(Relaxed)
     }
 
     pub fn hedge_delay(&self) -> Duration {

@@ -12,6 +12,7 @@ use tutti_client::{Client, Error, Rewind, State, Url};
 /// When each request came, and its idempotency key.
 type Seen = Arc<Mutex<Vec<(Instant, String)>>>;
 
+const GAP: (u16, &str) = (409, r#"{"title": "Conflict", "status": 409, "detail": "", "last_accepted": 5}"#);
 const SAVED: (u16, &str) = (202, r#"{"batch_id": 7}"#);
 
 /// Gives the answers in turn, and repeats the last. Every answer says `Retry-After: 1`.
@@ -66,7 +67,6 @@ async fn a_date_in_retry_after_is_honoured() {
 
 #[tokio::test]
 async fn a_gap_is_final_unless_the_client_is_still_sending_an_earlier_batch() {
-    const GAP: (u16, &str) = (409, r#"{"title": "Conflict", "status": 409, "detail": "", "last_accepted": 5}"#);
     let (url, seen) = scripted(&[GAP, GAP, SAVED]).await;
     let client = client(&[&url]);
     let alone = client.submit_as(7, "batch".into(), Rewind::No).await;
@@ -81,6 +81,30 @@ async fn a_gap_is_final_unless_the_client_is_still_sending_an_earlier_batch() {
     assert_eq!(later.await.unwrap().unwrap().batch_id, 7);
     // An answer for another id confirms nothing.
     assert!(matches!(client.submit_as(8, "batch".into(), Rewind::No).await, Err(Error::Malformed(_))));
+}
+
+#[tokio::test]
+async fn a_gap_is_not_final_while_another_copy_of_the_batch_waits() {
+    let ((slow, listener), (quick, refused)) = (silent().await, scripted(&[GAP]).await);
+    let save_after_the_refusal = async move || {
+        while refused.lock().unwrap().is_empty() {
+            tokio::time::sleep(Duration::from_millis(20)).await;
+        }
+        tokio::time::sleep(Duration::from_millis(200)).await;
+        SAVED.1
+    };
+    tokio::spawn(axum::serve(listener, axum::Router::new().fallback(save_after_the_refusal)).into_future());
+    assert_eq!(client(&[&slow, &quick]).submit_as(7, "batch".into(), Rewind::No).await.unwrap().batch_id, 7);
+}
+
+#[tokio::test]
+async fn a_gap_leaves_a_batch_in_doubt_if_a_copy_got_no_answer() {
+    let ((paused, _listener), (broken, _)) = (silent().await, scripted(&[(502, "")]).await);
+    let (refusing, _) = scripted(&[GAP]).await;
+    for first in [paused, broken] {
+        let answer = client(&[&first, &refusing]).submit_as(7, "batch".into(), Rewind::No).await;
+        assert!(matches!(&answer, Err(Error::InDoubt(why)) if why.contains("last id given out is 5")), "{answer:?}");
+    }
 }
 
 #[tokio::test]
