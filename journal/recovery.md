@@ -42,6 +42,7 @@ A heartbeat in the archive would show the same, but it would cost every idle clu
 
 ## What it leaves
 - A restore with no archive has one source, so it still streams the backup into the store, after `backup/cover.rs` has checked that nothing is lost. Such a ledger can be larger than memory.
-- A replicated ledger's second copies of outcomes are on other machines than the command, so they are no source. A lone coordinator's are.
+- A replicated ledger's second copies of outcomes are on other machines than the command. Its first leader adds its own.
+- A batch whose outcome is lost is not proven again if a later id has an outcome, even if a backup has its body.
 - A waiting batch is lost if the only copy of its record is damaged, even if its body is sound: the body does not say which id or keys it had. So it is if the only record of its queue's keys is damaged.
 - A ledger that has no leader for the whole of a claim cannot refuse it. It then follows the restore, or is halted if it has more.

@@ -69,7 +69,16 @@ impl Ledger {
     /// Replays what the store lacks of the archive. It is an error if the archive holds no ledger, or another.
     pub async fn replay_archive(&self) -> Result<(), Error> {
         let archive = self.archive()?;
-        match self.compare(archive, Freshness::Now).await?.0 {
+        let last_slot = archive.probe().await.map_err(|fault| archive.error(fault))?.map(|tail| tail.slot);
+        let compared = self.compare(archive, Freshness::Now).await;
+        // A ledger that still runs may always be ahead. The store then needs only what the archive had at the start.
+        if compared.as_ref().is_err_and(|error| *error == archive.error(Fault::Overtaken)) {
+            let keys = self.progress_keys().await?;
+            if !keys.has(IMPORTING) && keys.record(ARCHIVE_SLOT)? >= last_slot.or(Some(u64::MAX)) {
+                return Ok(());
+            }
+        }
+        match compared?.0 {
             Verdict::Unusable(fault) => Err(archive.error(fault)),
             Verdict::ArchiveBehind { tail: None } => Err(archive.holds_no_ledger()),
             _ => Ok(()),

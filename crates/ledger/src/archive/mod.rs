@@ -39,6 +39,7 @@ mod second_copies;
 mod segment;
 mod shelf;
 mod state;
+mod unfiled;
 mod upkeep;
 mod verdict;
 mod watch;

@@ -77,7 +77,7 @@ impl Ledger {
             return Ok(segment);
         }
         let reconciled = archive.reconcile(&name, &Segment::new()).await;
-        archive.note(Chore::Segment(name.clone()), reconciled.fault(&name, gone));
+        self.note_segment(&archive, &name, reconciled.fault(&name, gone)).await;
         let Reconciled { mut merged, unread, .. } = reconciled;
         if unread.is_some() {
             // The copy that is unknown may have a better outcome than these.

@@ -125,7 +125,7 @@ fn has_room_to_spare(spare_bytes: &Result<Option<u64>, Fault>) -> bool {
 async fn check(ledger: &Ledger, archive: &Shelf, name: SegmentName) -> Result<(), Error> {
     let gone = ledger.last_gone(&name.queue).await?;
     let fault = archive.reconcile(&name, &Segment::new()).await.fault(&name, gone);
-    archive.note(Chore::Segment(name), fault);
+    ledger.note_segment(archive, &name, fault).await;
     Ok(())
 }
 

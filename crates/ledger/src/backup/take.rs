@@ -75,6 +75,7 @@ impl Ledger {
         for queue in backup.queues.keys() {
             origin.skipped.insert(queue.clone(), self.record(&schema::skipped(queue)).await?.unwrap_or_default());
         }
+        origin.unfiled.extend(self.read_all(schema::all_unfiled()).await?.into_iter().map(|(key, _)| key));
         check_replaceable(path, &mut backup, origin)?;
         draft.install()?;
         Ok(backup.last_ids())

@@ -36,15 +36,7 @@ impl Ledger {
             }
         }
         sources.filed = read_filed(archive, &sources).await?;
-        // A disk that was unmounted meanwhile has made every object look absent.
-        if sources.is_restore()?
-            && archive
-                .archive
-                .probe()
-                .await
-                .map_err(|fault| archive.error(fault))?
-                .is_none_or(|now| now.slot < tail.slot)
-        {
+        if sources.is_restore()? && !archive.has_reached(tail.slot).await? {
             return Err(archive.error(Fault::Failing("it went back while it was read".into())));
         }
         Ok(sources)

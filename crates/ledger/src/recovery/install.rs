@@ -164,7 +164,7 @@ impl Install<'_> {
         })
     }
 
-    /// `None` if two reads find it damaged or missing, and the log has not moved, as it does before a body is deleted.
+    /// `None` if two reads find it damaged or missing. A ledger that still runs may have published the batch meanwhile.
     async fn archived_body(&self, queue: &str, record: &Record) -> Result<Option<(Option<Seed>, Bytes)>, Error> {
         let archive = self.archive;
         let found = match archive.body(queue, &record.batch).await {
@@ -173,8 +173,8 @@ impl Install<'_> {
         };
         match found {
             Ok(found) => Ok(Some(found)),
-            Err(fault @ Fault::Damaged(_)) if archive.ends_at(self.sources.slot).await? => {
-                tracing::error!("{}", archive.describe(&fault));
+            Err(Fault::Damaged(_)) if archive.has_reached(self.sources.slot).await? => {
+                tracing::warn!(queue, "the archive no longer has a sound body for a batch that waited");
                 Ok(None)
             }
             Err(fault) => Err(archive.error(fault)),

@@ -34,12 +34,18 @@ use tokio::time::{Instant, sleep};
 use crate::archive::{Archive, Fault, History, Shelf, State, Tail, Unreadable, without_seeds};
 use crate::high_water::Mark;
 use crate::rollback::ProgressKeys;
-use crate::schema::{BEAT, FORMAT, HALT, IMPORTING, LastRestore, NEW, RESTORE, SEAT, Seat, decode};
+use crate::schema::{BEAT, FORMAT, HALT, IMPORTING, LastRestore, NEW, RESTORE, REVISION, SEAT, Seat, decode};
 use crate::store::MemoryStore;
 use crate::{BackupError, BatchId, Error, Halt, LastIds, Ledger, Options, QueueName, check_queue_name};
 
 /// How often a restore is planned, if the store keeps changing before the plan is written.
 const PLANS_MAX: u32 = 4;
+
+#[derive(Clone, Copy, PartialEq)]
+enum Asker {
+    Operator,
+    Leader,
+}
 
 impl Ledger {
     /// Goes on after `last_ids`, from all that the store, the archive and the backup hold together. Returns the ids that
@@ -59,37 +65,62 @@ impl Ledger {
             in_memory.restore(backup, last_ids, archive.lost_outcome).await?;
             records = Some(in_memory.read_records().await?.records);
         }
+        self.carry_out(Order { last_ids: last_ids.clone(), backup: records }, opened.as_ref(), Asker::Operator)
+            .await
+            .map_err(Into::into)
+    }
+
+    /// Repeats the store's last restore, with this coordinator's second copies as one more source: no command can read
+    /// those. A leader calls it before the first change. If they add anything, the restore takes its seat.
+    pub(crate) async fn join_second_copies(&self) -> Result<(), Error> {
+        let restore: LastRestore = self.record(RESTORE).await?.unwrap_or_default();
+        if restore.epoch > 0 {
+            self.carry_out(Order { last_ids: restore.last_ids, backup: None }, None, Asker::Leader).await?;
+        }
+        Ok(())
+    }
+
+    /// Returns the ids that are lost. `backup` has the bodies of the order's backup.
+    async fn carry_out(
+        &self,
+        order: Order,
+        backup: Option<&Ledger>,
+        asker: Asker,
+    ) -> Result<BTreeMap<QueueName, Vec<BatchId>>, Error> {
+        let archive = self.archive()?;
         for _ in 0..PLANS_MAX {
             let tail = archive.probe().await.map_err(|fault| archive.error(fault))?;
             let tail = tail.ok_or_else(|| archive.holds_no_ledger())?;
             let (archive, keys) = (&archive.shelf_in(tail.top.clone()), self.progress_keys().await?);
             keys.check_readable()?;
-            let order = Order { last_ids: last_ids.clone(), backup: records.clone() };
-            let sources = &self.gather_sources(archive, &keys, &tail, Some(order)).await?;
+            if asker == Asker::Leader && (keys.has(HALT) || keys.has(IMPORTING) || keys.has(REVISION)) {
+                return Err(Error::Deposed);
+            }
+            let sources = &self.gather_sources(archive, &keys, &tail, Some(order.clone())).await?;
             let epoch = self.epoch_above(sources).await?;
             let target = match sources.plan_for_store(epoch)? {
                 Plan::Write(target) => target,
                 Plan::Keep => return Ok(BTreeMap::new()),
-                Plan::Halt { why, last_ids } => return Err(Error::WentBack(Halt { why, last_ids }).into()),
-                Plan::Refuse(fault) => return Err(archive.error(fault).into()),
+                Plan::Halt { why, last_ids } => return Err(Error::WentBack(Halt { why, last_ids })),
+                Plan::Refuse(fault) => return Err(archive.error(fault)),
             };
-            if self.has_live_leader().await? {
+            if asker == Asker::Operator && self.has_live_leader().await? {
                 break;
             }
             if let Some(damage) = &sources.history.damage {
                 let advice =
-                    "That may have been a revocation, a cancel or a change of a queue, so check the latest of those";
+                    "That may have held an idempotency key, a revocation, a cancel or a change of a queue; check those";
                 tracing::warn!("{}. {advice}", archive.describe(damage));
             }
-            match (Install { ledger: self, archive, sources, backup: opened.as_ref() }).run(&target, epoch).await {
+            match (Install { ledger: self, archive, sources, backup }).run(&target, epoch).await {
                 // The last write may have been refused for its own first copy.
                 Ok(()) | Err(Error::Deposed) if self.holds(&target, sources).await? => return Ok(target.lost),
                 Ok(()) | Err(Error::Deposed) => {}
-                Err(error) => return Err(error.into()),
+                Err(error) => return Err(error),
             }
         }
         let advice = "To restore it all the same, first stop every coordinator";
-        Err(Error::Unchanged(format!("this ledger is in use, and is left as it is. {advice}")).into())
+        Err(Error::Unchanged(format!("this ledger is in use, and is left as it is. {advice}")))
     }
 
     /// Has this handle leave an empty store as it is, until an operator's command has filled it or
@@ -116,10 +147,12 @@ impl Ledger {
     ) -> BoxFuture<'static, Result<(), Error>> {
         // A reader that gives up must not leave the work half done, or a crowd of readers would each begin it.
         let (ledger, archive, keys) = (self.clone(), archive.shelf_in(tail.top.clone()), keys.clone());
+        let Tail { top, slot, .. } = tail;
         let import = async move {
             let _importing = archive.watch.importing.lock().await;
             // Another import may have ended meanwhile, and have left the store with the very same keys.
-            if archive.ends_at(tail.slot).await != Ok(true) || ledger.progress_keys().await? != keys {
+            let Ok(Some(tail)) = archive.archive.probe().await else { return Ok(()) };
+            if tail.top != top || tail.slot < slot || ledger.progress_keys().await? != keys {
                 return Ok(());
             }
             ledger.import_alone(&archive, &keys, &tail).await
@@ -230,8 +263,9 @@ impl Ledger {
 }
 
 impl Shelf {
-    async fn ends_at(&self, slot: u64) -> Result<bool, Error> {
-        Ok(self.archive.probe().await.map_err(|fault| self.error(fault))?.is_some_and(|tail| tail.slot == slot))
+    /// An archive that has gone back, or is no longer mounted, makes objects look absent.
+    async fn has_reached(&self, slot: u64) -> Result<bool, Error> {
+        Ok(self.archive.probe().await.map_err(|fault| self.error(fault))?.is_some_and(|tail| tail.slot >= slot))
     }
 
     /// The error for a fault that stops a recovery, which the status then names too.

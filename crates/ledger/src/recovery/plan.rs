@@ -53,6 +53,7 @@ pub struct Filed {
     pub damaged: BTreeSet<SegmentName>,
 }
 
+#[derive(Clone)]
 pub struct Order {
     pub last_ids: LastIds,
     pub backup: Option<Records>,

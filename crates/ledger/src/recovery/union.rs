@@ -38,7 +38,12 @@ impl Known {
         let mut known = Self::default();
         for (key, value) in entries {
             match Kind::of(key)? {
-                Kind::Batch(queue, id) => _ = known.queue(queue).batches.insert(id, decode(key, value)?),
+                Kind::Batch(queue, id) => {
+                    let (queue, record) = (known.queue(queue), decode(key, value)?);
+                    if queue.batches.insert(id, record).is_some_and(|earlier| !earlier.is_same_batch(&record)) {
+                        queue.outcomes.remove(&id); // It is of a history that was given up.
+                    }
+                }
                 Kind::Outcome(_, id) if schema::verify_checksum(key, value)? == lost(id) => {}
                 Kind::Outcome(queue, id) => _ = known.queue(queue).outcomes.insert(id, value.clone()),
                 Kind::Queue(queue) => known.queue(queue).record = Some(decode(key, value)?),
@@ -197,6 +202,10 @@ impl KnownQueue {
         let sets = self.record.as_ref().map_or(0, |record| record.sets.all.len());
         self.batches.retain(|id, record| {
             (*id > last_published || self.outcomes.contains_key(id)) && (record.batch.key_set as usize) < sets
+        });
+        // A placeholder tells its client to send the batch again, and that must save it.
+        self.requests.retain(|_, (id, _)| {
+            *id <= self.last_pruned || self.batches.contains_key(id) || self.outcomes.contains_key(id)
         });
     }
 

@@ -22,6 +22,10 @@ impl Writer {
         let mut head = self.head.lock().await;
         let begin = async {
             self.level_archive(&mut head).await?;
+            if head.revision.is_none() && head.archived.is_some() && archive.second_copies().is_some() {
+                self.ledger.join_second_copies().await?;
+                self.confirm_seat().await?;
+            }
             self.record_place(&mut head, archive).await
         };
         let begun = begin.await;

@@ -195,7 +195,7 @@ async fn a_leader_that_is_resumed_during_an_upload_deletes_no_acknowledged_body(
     for kind in KINDS {
         let site = Site::new(kind);
         let (ledger, term) = site.start().await;
-        let resumed = begin(&Tap::process(&site.twin(), Harm::Fails, i64::MAX, Duration::from_millis(200)).0).await;
+        let resumed = begin(&Tap::slow(&site.twin())).await;
         let (large, mut open) = (batch(1, (2 << 20) + 9, Some("key 1")), resumed.arriving_body(QUEUE, 1));
         open.push(&large.body);
         term.accept(large).await.unwrap();
@@ -218,6 +218,10 @@ pub struct Tap {
 }
 
 impl Tap {
+    pub fn slow(site: &Site) -> Ledger {
+        Self::process(site, Harm::Fails, i64::MAX, Duration::from_millis(200)).0
+    }
+
     pub fn sound(site: &Site) -> (Ledger, Arc<Self>) {
         Self::process(site, Harm::Fails, i64::MAX, Duration::ZERO)
     }

@@ -5,6 +5,7 @@ mod common;
 mod each_call;
 mod faults;
 mod history;
+mod last_copies;
 mod limits;
 mod losses;
 mod lost_bodies;

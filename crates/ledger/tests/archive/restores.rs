@@ -10,21 +10,21 @@ use crate::common::*;
 use crate::rig::*;
 
 /// As `tutti ledger restore --archive` does. Returns the ids that are said to be lost.
-async fn restore(site: &Site, backup: Option<&Path>, last_ids: LastIds) -> Result<Vec<BatchId>, BackupError> {
+pub async fn restore(site: &Site, backup: Option<&Path>, last_ids: LastIds) -> Result<Vec<BatchId>, BackupError> {
     Ok(site.process().0.restore_with_archive(backup, &last_ids).await?.remove(QUEUE).unwrap_or_default())
 }
 
-async fn back_up(site: &Site) -> NamedTempFile {
+pub async fn back_up(site: &Site) -> NamedTempFile {
     let file = NamedTempFile::new().unwrap();
     site.without_archive().backup(file.path()).await.unwrap();
     file
 }
 
-fn damage(site: &Site, path: &str) {
+pub fn damage(site: &Site, path: &str) {
     site.objects.all().insert(path.into(), "damaged".into());
 }
 
-fn proofs(ids: impl IntoIterator<Item = BatchId>) -> Vec<(BatchId, bytes::Bytes)> {
+pub fn proofs(ids: impl IntoIterator<Item = BatchId>) -> Vec<(BatchId, bytes::Bytes)> {
     ids.into_iter().map(|id| (id, proof(id))).collect()
 }
 
@@ -249,7 +249,7 @@ async fn a_backup_never_replaces_the_file_that_has_a_lost_proof() {
 }
 
 /// Prunes the first 64 outcomes.
-async fn prune(ledger: &Ledger, term: &Term) {
+pub async fn prune(ledger: &Ledger, term: &Term) {
     let is_pruned = async || term.prune(QUEUE, 64).await.is_ok() && ledger.last_pruned(QUEUE).await == Ok(64);
     until("it is pruned", is_pruned).await;
 }

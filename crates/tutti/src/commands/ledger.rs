@@ -148,7 +148,7 @@ impl Command {
             }
             Command::Recover { cluster, archive } => {
                 let ledger = Ledger::etcd(&cluster.members, &cluster.credentials)?;
-                let archived = archive.open()?.map(|archive| ledger.with_archive(archive));
+                let archived = archive.open()?.map(|archive| ledger.clone().with_archive(archive));
                 if let Some(archived) = &archived {
                     ensure!(
                         !archived.is_archive_empty().await?,
@@ -157,7 +157,7 @@ impl Command {
                 }
                 tutti_guard::recover(&cluster).await?;
                 match archived {
-                    Some(archived) => replay(&archived).await?,
+                    Some(archived) => replay(&archived, &ledger).await?,
                     None => println!(
                         "The ledger works again. If it has lost writes, the coordinators replay those from the archive. \
                          With no archive, they will halt it and say so."
@@ -200,7 +200,7 @@ async fn init(location: &Location, archive: Option<Archive>, is_new_archive: boo
     }
     let ledger = location.open()?;
     match archive.map(|archive| ledger.clone().with_archive(archive)) {
-        Some(archived) if !archived.is_archive_empty().await? => replay(&archived).await?,
+        Some(archived) if !archived.is_archive_empty().await? => replay(&archived, &ledger).await?,
         Some(_) if ledger.has_had_archive().await? => {
             ensure!(
                 is_new_archive,
@@ -238,7 +238,7 @@ async fn restore(
     };
     if let Some(archived) = archive.map(|archive| ledger.clone().with_archive(archive)) {
         if last_ids.0.is_empty() {
-            return replay(&archived).await;
+            return replay(&archived, &ledger).await;
         }
         if !archived.is_archive_empty().await? {
             return restore_with_archive(&archived, &ledger, from, last_ids).await;
@@ -283,7 +283,7 @@ async fn restore_with_archive(
         let sources = if from.is_some() { "the archive or the backup" } else { "the archive" };
         for run in lost.chunk_by(|id, next| id + 1 == *next) {
             let (first, last) = (run[0], run[run.len() - 1]);
-            println!("Batches {first} to {last}{} were not in {sources}, and show as lost.", of_queue(&queue));
+            println!("Batches {first} to {last}{} have no outcome in {sources}, and show as lost.", of_queue(&queue));
         }
     }
     print_recovered(store).await
@@ -304,9 +304,9 @@ async fn restore_backup(
     Ok(restored?)
 }
 
-async fn replay(ledger: &Ledger) -> Result<()> {
-    ledger.replay_archive().await?;
-    print_recovered(ledger).await
+async fn replay(archived: &Ledger, store: &Ledger) -> Result<()> {
+    archived.replay_archive().await?;
+    print_recovered(store).await
 }
 
 async fn print_recovered(ledger: &Ledger) -> Result<()> {
@@ -316,7 +316,10 @@ async fn print_recovered(ledger: &Ledger) -> Result<()> {
         println!("The next id{} is {}.", of_queue(&queue), progress.last_accepted + 1);
     }
     for (queue, id) in ledger.batches_without_bodies().await? {
-        println!("Batch {id}{} has no outcome, and no copy of its body was found. Cancel it.", of_queue(&queue));
+        println!(
+            "Batch {id}{} has no outcome, and no copy of its body was found. If this ledger is to serve, cancel it.",
+            of_queue(&queue)
+        );
     }
     Ok(())
 }
