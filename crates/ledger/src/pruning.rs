@@ -87,14 +87,21 @@ impl Ledger {
             copied = end;
         }
         if copied > pruned {
-            // A pruning deletes from id 0, and a recovery may have left outcomes there that their segments lack.
-            let left = self.read_all(schema::outcome(queue, 1)..schema::outcome(queue, pruned + 1)).await?;
-            let segments = left.iter().map(|(key, _)| Ok(SegmentName::of(queue, schema::id_in(key)?)));
-            for segment in segments.collect::<Result<BTreeSet<_>, Error>>()? {
-                self.archive_outcomes(archive, queue, segment.ids()).await?;
-            }
+            self.file_recovered_outcomes(queue).await?; // A pruning deletes from id 0.
         }
         Ok(copied)
+    }
+
+    /// Gives the archive the pruned outcomes that a recovery has left in the store, because their segments lacked them.
+    pub(crate) async fn file_recovered_outcomes(&self, queue: &str) -> Result<(), Error> {
+        let Some(archive) = &self.archive else { return Ok(()) };
+        let pruned = self.last_pruned(queue).await?;
+        let left = self.read_all(schema::outcome(queue, 1)..schema::outcome(queue, pruned + 1)).await?;
+        let segments = left.iter().map(|(key, _)| Ok(SegmentName::of(queue, schema::id_in(key)?)));
+        for segment in segments.collect::<Result<BTreeSet<_>, Error>>()? {
+            self.archive_outcomes(archive, queue, segment.ids()).await?;
+        }
+        Ok(())
     }
 
     /// The next step in pruning the ids up to `last`, which must have their outcomes and be

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::{StreamExt, stream};
 
 use super::plan::{Filed, Order, Sources, Stored};
 use super::records::{Kind, Records};
@@ -146,7 +146,14 @@ async fn read_filed(archive: &Shelf, sources: &Sources) -> Result<Filed, Error> 
         Ok((name, found))
     };
     let (mut segments, mut filed) = (stream::iter(wanted).map(read).buffered(CALLS_IN_FLIGHT), Filed::default());
-    while let Some((name, found)) = segments.try_next().await.map_err(|fault| archive.refusal(fault))? {
+    // Within one history, a file only lets the store drop its own copies. So it keeps them if the file is unknown.
+    let needs_every_file = is_restore || sources.keys.mark()?.restore != sources.archived().restore;
+    while let Some(read) = segments.next().await {
+        let (name, found) = match read {
+            Ok(read) => read,
+            Err(fault) if needs_every_file => return Err(archive.refusal(fault)),
+            Err(_) => continue,
+        };
         match found {
             Found::Sound(segment) => filed.records.0.extend(segment),
             Found::Damaged(_) => _ = filed.damaged.insert(name),

@@ -26,6 +26,9 @@ impl Writer {
                 if let Err(error) = self.prune_surplus(&queue).await {
                     tracing::warn!(%queue, %error, "cannot prune old outcomes yet");
                 }
+                if let Err(error) = self.ledger.file_recovered_outcomes(&queue).await {
+                    tracing::warn!(%queue, %error, "cannot give the archive the outcomes that it has lost yet");
+                }
                 if let Err(error) = self.take_back_what_is_not_gone(&queue).await {
                     tracing::warn!(%queue, %error, "cannot record which old outcomes the archive has yet");
                 }

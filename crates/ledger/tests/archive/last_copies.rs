@@ -95,3 +95,20 @@ async fn a_trial_restore_succeeds_beside_a_busy_ledger() {
     };
     tokio::select! { () = busy => unreachable!(), () = trials => {} }
 }
+
+#[tokio::test(start_paused = true)]
+async fn an_old_disk_is_replayed_beside_an_unreadable_file_of_outcomes_and_its_leader_mends_that() {
+    let site = Site::new(Kind::Lone);
+    let (ledger, term) = site.start().await;
+    save_and_prove(&term, 1..=70).await;
+    let old = site.disks();
+    prune(&ledger, &term).await;
+    drop(term);
+    site.put_disks_back(old);
+    let ((ledger, tap), file) = (Tap::sound(&site), site.paths_in("outcomes/").remove(0));
+    damage(&site, &file);
+    tap.unreadable.set(file.clone()).unwrap();
+    let _term = begin(&ledger).await;
+    until("the file is mended", async || site.archived()[&file] != "damaged").await;
+    assert_eq!(site.restored().await.outcomes, proofs(1..=70));
+}
