@@ -33,6 +33,8 @@ use crate::tools::Tool;
 const USAGE: &str = "\
 usage: cargo xtask test [ARGS]   install what the tests need, then run them all; ARGS, such as -p CRATE, go to `cargo test`
        cargo xtask faults [ARGS] the fault harness's long run; ARGS go to harness/run.py
+       cargo xtask known-issues [ARGS]
+                                 show the open bugs on the real program; ARGS go to tests/known_issues/run.py
        cargo xtask upgrade-test [OLD_TUTTI]
                                  upgrade a running cluster to a made-up next release, or from an earlier one's program
        cargo xtask settler-test  the settler's tests, between a cluster and a local Ethereum node
@@ -57,6 +59,7 @@ fn main() -> Result<()> {
         Some(("test", [])) => suite::run(&sh),
         Some(("test", rest)) => some_tests(&sh, rest),
         Some(("faults", rest)) => tools::install(&sh, &needs::EVERYTHING).and_then(|()| faults(&sh, rest)),
+        Some(("known-issues", rest)) => show_known_issues(&sh, rest),
         Some(("upgrade-test", [])) => rehearse_upgrade(&sh),
         Some(("upgrade-test", [old])) => upgrade_test(&sh, &std::path::absolute(old)?, &this_release(&sh)),
         Some(("settler-test", [])) => settler_test(&sh),
@@ -93,6 +96,11 @@ fn shed_package_variables() -> Result<()> {
 fn some_tests(sh: &Shell, args: &[String]) -> Result<()> {
     tools::install(sh, &needs::of_tests(args))?;
     Ok(cmd!(sh, "cargo test --release --locked --no-fail-fast {args...}").run()?)
+}
+
+fn show_known_issues(sh: &Shell, args: &[String]) -> Result<()> {
+    tools::install(sh, &[Tool::Python, Tool::JavaScript, Tool::Network, Tool::Etcd, Tool::FakeTime])?;
+    Ok(known_issues::cases(sh, &dist::program(sh)?).args(args).run()?)
 }
 
 fn rehearse_upgrade(sh: &Shell) -> Result<()> {

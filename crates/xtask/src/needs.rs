@@ -3,7 +3,8 @@
 use crate::tools::Tool::{self, *};
 
 /// What the whole suite needs. The end-to-end tests, in the crate `tutti`, use nearly all of it.
-pub const EVERYTHING: [Tool; 9] = [Python, JavaScript, Browser, Network, Etcd, OldEtcd, Seaweed, Promtool, Valgrind];
+pub const EVERYTHING: [Tool; 10] =
+    [Python, JavaScript, Browser, Network, Etcd, OldEtcd, Seaweed, Promtool, Valgrind, FakeTime];
 
 /// The tools that `cargo test ARGS` needs.
 pub fn of_tests(args: &[String]) -> Vec<Tool> {

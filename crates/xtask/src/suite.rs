@@ -18,7 +18,7 @@ use xshell::{Shell, cmd};
 
 use crate::programs::{self, Program};
 use crate::steps::{Job, Steps, run_quietly, side_by_side};
-use crate::{dist, needs, next_release, settler, tools};
+use crate::{dist, known_issues, needs, next_release, settler, tools};
 
 /// The folders of the crates whose tests only compute, and start no other program of the workspace.
 const ONLY_COMPUTE: [&str; 11] = [
@@ -179,6 +179,7 @@ impl Suite {
     fn tests_of_releases<'a>(&'a self, end_to_end: &'a Program, releases: &'a Releases) -> Vec<Job<'a>> {
         let Releases { shipped, next } = releases;
         let mut jobs = Vec::from_iter(FAULT_RUNS.map(|(name, args)| self.job(name, |sh| faults(sh, shipped, args))));
+        jobs.push(self.job("known issues", move |sh| run_quietly(sh, known_issues::cases(sh, shipped))));
         jobs.push(self.job("settler", move |sh| run_quietly(sh, settler::tests(sh, shipped))));
         jobs.push(self.job("upgrade", move |sh| {
             let test = end_to_end.command(sh).args(UPGRADE_TEST);

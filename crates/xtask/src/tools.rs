@@ -30,6 +30,8 @@ pub enum Tool {
     Seaweed,
     Promtool,
     Valgrind,
+    /// libfaketime, which gives one process a wrong clock.
+    FakeTime,
     /// qemu, and what Rust needs to build for aarch64.
     Emulator,
     /// Coq, with the libraries that the proof of soundness uses.
@@ -63,6 +65,7 @@ impl Tool {
             Self::JavaScript => &[(&["node", "--version"], "nodejs"), (&["npm", "--version"], "npm")],
             Self::Browser => &[(&["chromium", "--version"], "chromium")],
             Self::Valgrind => &[(&["valgrind", "--version"], "valgrind")],
+            Self::FakeTime => &[(&["faketime", "--version"], "faketime")],
             Self::Network => &[(&["nft", "--version"], "nftables"), (&["ip", "-V"], "iproute2")],
             Self::Emulator => &[
                 (&["qemu-aarch64", "--version"], "qemu-user"),
@@ -106,7 +109,7 @@ impl Tool {
             Self::CargoDeny => cargo_deny(sh),
             Self::Helm => helm(sh),
             Self::Ansible => python_packages(sh, "import ansible", &["ansible-core==2.19.*"]),
-            Self::Browser | Self::Network | Self::Valgrind | Self::Coq | Self::Buildah => Ok(()),
+            Self::Browser | Self::Network | Self::Valgrind | Self::FakeTime | Self::Coq | Self::Buildah => Ok(()),
         }
     }
 }

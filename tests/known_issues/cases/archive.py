@@ -1,0 +1,92 @@
+"""An archive that hangs, or comes back after an outage."""
+
+import contextlib
+import os
+import time
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+from bucket import Bucket
+from rig import PATIENCE, Cluster, attempt, case, run, until, wait_for
+
+
+@case
+def a_folder_that_hung_for_long_catches_up_once_it_is_mounted_afresh(control):
+    """A named pipe stands for the old mount, on which 64 calls never return. In the control only two do not."""
+    cluster = Cluster(members=3).start("--serve-without-archive --workers-needed 0", workers=0)
+    cluster.save()
+    wait_for("the archive to be level", lambda: not cluster.is_archive_behind())
+    os.mkfifo("pipe")
+    os.open("pipe", os.O_RDWR)  # With a writer, a reader gets a descriptor before it hangs.
+    run("cp -a archive sound && for entry in archive/ledger-*/log/*; do ln -f pipe $entry; done")
+
+    def hung_calls():
+        count = 0
+        for descriptor in Path(f"/proc/{cluster.nodes['c0'].child.pid}/fd").iterdir():
+            with contextlib.suppress(OSError):
+                count += descriptor.samefile("pipe")
+        return count
+
+    wait_for("the calls to hang", lambda: hung_calls() >= (2 if control else 64))
+    run("mv archive hung && mv sound archive")
+    cluster.save()
+    has_caught_up = until(lambda: not cluster.is_archive_behind(), 20)
+    return has_caught_up, f"with the sound folder back, the status names {cluster.status()['problems']}"
+
+
+@case
+def a_full_ledger_takes_batches_again_once_its_archive_is_mended(control):
+    """The control restarts the coordinator too."""
+    cluster = Cluster(members=3)
+    cluster.start_members("--memory-mib 257")
+    # These ids stand for the outcomes that other queues keep, so that the ledger fills sooner.
+    restore = f"tutti ledger restore --last-id default=0 --last-id other=700 {cluster.ledger}"
+    wait_for("a ledger", lambda: attempt(restore).code == 0)
+    cluster.start("--serve-without-archive --keep-outcomes 2").prove(body := cluster.generate())
+    archive = Path("archive")
+    away = archive.rename("away")
+    archive.touch()  # Every call to the archive fails.
+
+    def is_full():
+        return "ledger is full" in str(cluster.submit(body, seconds=0))
+
+    def stays_full_when_idle():
+        return cluster.outcome(cluster.status()["last_accepted"]) and not until(lambda: not is_full(), 5)
+
+    with ThreadPoolExecutor(8) as pool:
+        list(pool.map(lambda _: wait_for("a full ledger", is_full), range(8)))
+    wait_for("the last proof, and the pruning that follows it", stays_full_when_idle)
+    archive.unlink()
+    away.rename(archive)
+    wait_for("the archive to catch up", lambda: not cluster.is_archive_behind())
+    if control:
+        cluster.nodes["c0"].restart()
+    answer = cluster.submit(body, seconds=20)
+    return answer.code == 202, f"after the archive has caught up, a batch gets {answer}"
+
+
+@case
+def an_archive_that_stalls_while_it_catches_up_is_served_without(control):
+    """Each read of a body hangs until a new batch has had its answer. The control stalls only once it has caught up."""
+    bucket, refusals = Bucket(), []
+    cluster = Cluster(members=3, bucket=bucket)
+    cluster.start("--serve-without-archive --workers-needed 0 --backlog-max 1000", workers=0)
+    cluster.save(body := cluster.generate())
+    bucket.fault = lambda *_: True
+    cluster.save(body)
+    wait_for("the archive to fall behind", cluster.is_archive_behind)
+
+    def send_a_batch():
+        if (answer := cluster.submit(body, seconds=14)).code != 202:
+            refusals.append(str(answer))
+
+    def hold_reads(verb, key):
+        if verb == "GET" and "/bodies/" in key and not control:
+            send_a_batch()
+
+    bucket.fault = hold_reads
+    wait_for("the catch-up", lambda: refusals or not cluster.is_archive_behind())
+    if not refusals:
+        bucket.fault = lambda *_: time.sleep(PATIENCE)
+        send_a_batch()
+    return not refusals, f"with the archive stalled, batches met these refusals: {refusals}"

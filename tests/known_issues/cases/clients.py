@@ -1,0 +1,100 @@
+"""Clients that are killed or meet a dead coordinator, and files as people really save them."""
+
+import json
+import re
+import sys
+from pathlib import Path
+
+from rig import ROOT, Cluster, Process, attempt, case, circom, copy_payments, free_port, need, run, wait_for
+
+PACK = "tutti payments pack --state state --genesis accounts.json"
+DEEP_CIRCUIT = """
+function depth(n) {
+    var padding[3]; // With other sizes of frame, circom's own calculator runs off the end of its memory.
+    if (n == 0) { return 0; }
+    return depth(n - 1) + 1;
+}
+template T() { signal input n; signal d <-- depth(n); signal output out <== d * n; }
+component main = T();
+"""
+
+
+@case
+def the_python_client_stays_with_a_coordinator_that_answers(control):
+    """A dead coordinator is listed first, or in the control last. Each try at a paused one would cost 30 s."""
+    cluster, dead = Cluster().start(), f"http://127.0.0.1:{free_port()}"
+    page = (ROOT / "docs/clients.md").read_text()
+    Path("submit.py").write_text(re.search("```python\n(.*?)```", page, re.DOTALL)[1])
+    Path("no-hooks.yaml").write_text("post_hooks: []")
+    generate = f"-m openapi_python_client generate --path '{ROOT}/docs/openapi.yaml' --config no-hooks.yaml"
+    run(f"'{sys.executable}' {generate} --meta none --output-path tutti_client")
+    cluster.generate()
+    urls = f"{cluster.url},{dead}" if control else f"{dead},{cluster.url}"
+    client = run(f"TUTTI_URL={urls} TUTTI_TOKEN={cluster.token} '{sys.executable}' submit.py batch 1")
+    tries = client.said.count(dead)
+    return tries <= 1, f"for one batch, the client tried the dead coordinator {tries} times"
+
+
+@case
+def a_submit_that_is_killed_and_run_again_saves_its_batch_once(control):
+    """In the control both runs name the id."""
+    cluster = Cluster().start("--workers-needed 0", workers=0)
+    cluster.generate()
+    for name in ("first", "second"):
+        submit = Process(name, f"submit batch --wait {cluster.api}" + " --id 1" * control)
+        wait_for("the batch to be saved", lambda submit=submit: "as batch" in submit.said())
+        submit.kill()
+    saved = cluster.status()["last_accepted"]
+    return saved == 1, f"the cluster has saved {saved} batches"
+
+
+@case
+def a_producer_that_dies_seals_no_short_batch(control):
+    """It dies after the first payment of three. In the control it dies in the middle of a line."""
+    first, second = (json.dumps(payment) for payment in copy_payments()[:2])
+    Path("written").write_text(f"{first}\n{second[:40] * control}")
+    pack = attempt(f"(cat written; kill -9 $BASHPID) | {PACK} - --out batch")
+    return pack.code != 0, f"the pipeline ends with {pack.code}: {pack.said}"
+
+
+@case
+def an_empty_file_of_payments_is_not_packed_in_silence(control):
+    """A failed export leaves such a file. In the control it has left one byte."""
+    copy_payments()
+    Path("payments.json").write_text("[" * control)
+    pack = attempt(f"{PACK} payments.json --out batch")
+    return pack.code or re.search("(?i)warning|empty", pack.said), f"pack ends with {pack.code}: {pack.said}"
+
+
+@case
+def a_file_in_utf_16_is_read_or_its_encoding_is_named(control):
+    """The control is in UTF-8."""
+    Path("payments.json").write_text(json.dumps(copy_payments()), encoding="utf-8" if control else "utf-16")
+    pack = attempt(f"{PACK} payments.json --out batch")
+    return pack.code == 0 or "UTF" in pack.said.upper(), f"pack ends with {pack.code}: {pack.said}"
+
+
+@case
+def a_circuit_that_recurses_deeply_is_packed(control):
+    """A function recurses 7,000 deep, or in the control 100."""
+    circom("deep", DEEP_CIRCUIT)
+    Path("input.json").write_text(json.dumps({"n": 100 if control else 7000}))
+    run("node deep_js/generate_witness.js deep_js/deep.wasm input.json reference.wtns")
+    run("tutti setup --dir . --circuit deep.r1cs --insecure-test-keys")
+    pack = attempt("tutti circom pack --keys keys input.json --out batch")
+    need(pack.code == 0 or "call stack exhausted" in pack.said, pack.said)
+    return pack.code == 0, f"circom's own calculator gives a witness, and pack ends with {pack.code}: {pack.said}"
+
+
+@case
+def its_notes_make_no_batch_too_large(control):
+    """One payment between far accounts is made for keys with a cut, and goes to keys with none.
+
+    In the control it is made for the latter, and so has no notes.
+    """
+    shape, accounts = "--insecure-test-keys --curve bn254 --rows-log2 15", 1 << 20
+    cluster = Cluster(f"{shape} --payments 1").start("--workers-needed 0", workers=0)
+    run(f"tutti setup --dir . --keys keys/cut {shape} --payments 2 --sizes 2 --accounts-max {accounts}")
+    answer = cluster.submit(cluster.generate("default" if control else "cut", f"--fill 1 --accounts {accounts}"))
+    need(answer.code in (202, 413), answer)
+    return answer.code == 202, f"keys with room for one payment answer {answer}"

@@ -1,0 +1,56 @@
+"""Machines whose clocks disagree."""
+
+from pathlib import Path
+
+from rig import Cluster, case, need, until, wait_for
+
+
+def restart_with_clock(node, clock, control):
+    """The control loads libfaketime too, with a right clock."""
+    libraries = need(sorted(Path("/usr/lib").glob("*/faketime/libfaketimeMT.so.1")), "libfaketime is missing")
+    node.env = {
+        "LD_PRELOAD": str(libraries[0]),
+        "FAKETIME": "+0" if control else clock,
+        "FAKETIME_DONT_FAKE_MONOTONIC": "1",
+        "NO_FAKE_STAT": "1",
+    }
+    node.kill()
+    node.start()
+
+
+@case
+def the_status_lists_a_standby_whose_clock_is_a_day_behind(control):
+    cluster = Cluster(coordinators=2, members=3).start()
+    k = 1 - int(cluster.status()["leader"].removeprefix("c"))
+
+    def lacks_one():
+        return len(cluster.status()["coordinators"]) < 2
+
+    wait_for("both to be listed", lambda: not lacks_one())
+    restart_with_clock(cluster.nodes[f"c{k}"], "-25h", control)
+    cluster.save(k=k)
+    is_hidden = until(lacks_one, 60)
+    return not is_hidden, f"both coordinators serve, and the status leaves one out: {is_hidden}"
+
+
+@case
+def a_new_leaders_clock_makes_no_batch_miss_its_deadline(control):
+    """The deadline is 20 minutes, and the second leader's clock is an hour ahead of the first's."""
+    cluster = Cluster().start("--deadline 1200 --workers-needed 0", workers=0)
+    batch_id = cluster.save()
+    restart_with_clock(cluster.nodes["c0"], "+1h", control)
+    cluster.start_worker("w0")
+    took = need(cluster.outcome(batch_id), "the batch has no outcome")["stats"]["from_seal_ms"] // 1000
+    missed = cluster.status()["deadlines_missed"]
+    return took < 1200 and not missed, f"the outcome says {took} s, and the status {missed} missed deadlines"
+
+
+@case
+def a_worker_whose_clock_is_unset_joins(control):
+    cluster = Cluster().start()
+    worker = cluster.nodes["w0"]
+    worker.stop()
+    wait_for("the worker to be missed", lambda: not cluster.status()["workers"]["alive"])
+    restart_with_clock(worker, "@1970-01-02 00:00:00", control)
+    wait_for("its try to join", lambda: "not valid yet" in worker.said() or cluster.status()["workers"]["alive"])
+    return cluster.status()["workers"]["alive"], f"the worker says: {worker.said().splitlines()[-1]}"
