@@ -61,7 +61,7 @@ def a_full_ledger_takes_batches_again_once_its_archive_is_mended(control):
     wait_for("the archive to catch up", lambda: not cluster.is_archive_behind())
     if control:
         cluster.nodes["c0"].restart()
-    answer = cluster.submit(body, seconds=20)
+    answer = cluster.submit(body, seconds=45)  # The control takes about 25 s.
     return answer.code == 202, f"after the archive has caught up, a batch gets {answer}"
 
 

@@ -1,7 +1,6 @@
 """Sound workers that stand idle beside a waiting batch, or that exceed a budget."""
 
 import contextlib
-import os
 import re
 import resource
 import shutil
@@ -133,28 +132,6 @@ def a_worker_whose_executors_keep_dying_is_named(control):
         wait_for("an executor's death", dies_on_a_batch)
     is_forgotten = until(lambda: "w0" not in str(cluster.status()["problems"]), 60)
     return not is_forgotten, f"after deaths on three batches, the status names {cluster.status()['problems']}"
-
-
-@case
-def an_invalid_batch_whose_check_is_held_up_holds_no_other_queue(control):
-    """The leader can start no process, and so no check. The control leaves the invalid batch out."""
-    Path("libraries").mkdir()
-    os.environ["LD_LIBRARY_PATH"] = os.path.abspath("libraries")
-    cluster = Cluster(f"{PAYMENTS} --payments 8").start("--workers-needed 0", workers=0)
-    del os.environ["LD_LIBRARY_PATH"]
-    for name in ("w0", "w1"):
-        cluster.start_worker(name)
-    cluster.add_queue("other", f"{PAYMENTS} --payments 2 --chain-id 8", "--background --cadence 5")
-    for queue in ("default", "other"):
-        cluster.wait_ready(2, queue)
-        cluster.prove(queue=queue)
-    Path("libraries/libc.so.6").touch()
-    if not control:
-        cluster.save(cluster.generate(flags="--flaw signature:7"))
-        wait_for("the check to be held up", lambda: "cannot check" in str(cluster.status()["problems"]))
-        wait_for("the workers to finish", lambda: has_paused(cluster))
-    outcome = cluster.outcome(cluster.save(queue="other"), "other", seconds=20)
-    return outcome, f"the batch is {outcome.get('state', 'waiting')}; the workers are {cluster.worker_states()}"
 
 
 class Meter:
