@@ -7,7 +7,7 @@ use tutti_ledger::*;
 
 use crate::common::*;
 use crate::each_call::Tap;
-use crate::restores::{back_up, damage, proofs, prune, restore};
+use crate::restores::{back_up, damage, disk_from_before_a_pruning, proofs, prune, restore};
 use crate::rig::*;
 
 #[tokio::test(start_paused = true)]
@@ -98,13 +98,7 @@ async fn a_trial_restore_succeeds_beside_a_busy_ledger() {
 
 #[tokio::test(start_paused = true)]
 async fn an_old_disk_is_replayed_beside_an_unreadable_file_of_outcomes_and_its_leader_mends_that() {
-    let site = Site::new(Kind::Lone);
-    let (ledger, term) = site.start().await;
-    save_and_prove(&term, 1..=70).await;
-    let old = site.disks();
-    prune(&ledger, &term).await;
-    drop(term);
-    site.put_disks_back(old);
+    let site = disk_from_before_a_pruning().await;
     let ((ledger, tap), file) = (Tap::sound(&site), site.paths_in("outcomes/").remove(0));
     damage(&site, &file);
     tap.unreadable.set(file.clone()).unwrap();

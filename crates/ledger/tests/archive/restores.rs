@@ -248,6 +248,18 @@ async fn a_backup_never_replaces_the_file_that_has_a_lost_proof() {
     assert_eq!(view(&site.start().await.0).await.outcomes, proofs(1..=70));
 }
 
+/// A disk that has 70 proofs, beside an archive into which 64 of them have been pruned since.
+pub async fn disk_from_before_a_pruning() -> Site {
+    let site = Site::new(Kind::Lone);
+    let (ledger, term) = site.start().await;
+    save_and_prove(&term, 1..=70).await;
+    let old = site.disks();
+    prune(&ledger, &term).await;
+    drop(term);
+    site.put_disks_back(old);
+    site
+}
+
 /// Prunes the first 64 outcomes.
 pub async fn prune(ledger: &Ledger, term: &Term) {
     let is_pruned = async || term.prune(QUEUE, 64).await.is_ok() && ledger.last_pruned(QUEUE).await == Ok(64);
@@ -256,13 +268,7 @@ pub async fn prune(ledger: &Ledger, term: &Term) {
 
 #[tokio::test(start_paused = true)]
 async fn a_replay_keeps_the_outcomes_of_an_old_disk_whose_file_the_archive_has_lost() {
-    let site = Site::new(Kind::Lone);
-    let (ledger, term) = site.start().await;
-    save_and_prove(&term, 1..=70).await;
-    let old = site.disks();
-    prune(&ledger, &term).await;
-    drop(term);
-    site.put_disks_back(old);
+    let site = disk_from_before_a_pruning().await;
     damage(&site, &site.paths_in("outcomes/")[0]);
     assert_eq!(view(&site.start().await.0).await.outcomes, proofs(1..=70));
 }
