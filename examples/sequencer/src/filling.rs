@@ -9,7 +9,7 @@ use anyhow::{Result, bail};
 use tokio_util::task::AbortOnDropHandle;
 use tracing::{info, warn};
 use tutti_client::{BatchWriter, Client, Error, Rewind, Submitted};
-use tutti_payments::{Blobs, Packer, Packing, PaymentField, State, read_payments};
+use tutti_payments::{Blobs, Packing, PaymentField, Sealed, Snapshot, State, UndoLog, read_payments};
 
 use crate::cluster::Cluster;
 use crate::folder::{Folder, OpenBlock};
@@ -50,12 +50,12 @@ impl Filling {
         let before = state.snapshot();
         let was_sealed_before = self.folder.sealed().has(&self.cluster, self.batch_id)?;
         let streamed = match self.folder.wait_for_block(self.block).await? {
-            Some(open) => self.pack_open(&mut state, open).await?,
+            Some(open) => self.pack_open(&before, &mut state, open).await?,
             None => None,
         };
         let Sent { upload, blobs } = match streamed {
             Some(sent) => sent,
-            None => self.pack_closed(&mut state).await?,
+            None => self.pack_closed(&before, &mut state).await?,
         };
         let answer = upload.await?;
         if !was_sealed_before && answer.as_ref().is_err_and(has_saved_nothing) {
@@ -72,7 +72,12 @@ impl Filling {
     }
 
     /// Follows the block until it is closed, and seals its batch. `None` if it must be sent whole instead.
-    async fn pack_open<F: PaymentField>(&self, state: &mut State<F>, mut open: OpenBlock) -> Result<Option<Sent>> {
+    async fn pack_open<F: PaymentField>(
+        &self,
+        before: &Snapshot,
+        state: &mut State<F>,
+        mut open: OpenBlock,
+    ) -> Result<Option<Sent>> {
         let (mut writer, upload) = self.open_batch();
         let mut packer = state.packer(self.packing);
         info!(block = self.block, "open");
@@ -92,12 +97,12 @@ impl Filling {
             }
             tokio::time::sleep(POLL_PERIOD).await;
         }
-        let blobs = self.seal(packer, writer)?;
+        let blobs = self.seal(packer.seal(), before, state, writer)?;
         Ok(Some(Sent { upload, blobs }))
     }
 
     /// Packs the whole block at once.
-    async fn pack_closed<F: PaymentField>(&self, state: &mut State<F>) -> Result<Sent> {
+    async fn pack_closed<F: PaymentField>(&self, before: &Snapshot, state: &mut State<F>) -> Result<Sent> {
         while !self.folder.block(self.block).exists() {
             tokio::time::sleep(POLL_PERIOD).await;
         }
@@ -105,19 +110,26 @@ impl Filling {
         let mut packer = state.packer(self.packing);
         packer.extend(&payments)?;
         let (writer, upload) = self.open_batch();
-        let blobs = self.seal(packer, writer)?;
+        let blobs = self.seal(packer.seal(), before, state, writer)?;
         Ok(Sent { upload, blobs })
     }
 
-    /// Ends the batch's body, once its blobs are saved.
-    fn seal<F: PaymentField>(&self, packer: Packer<F>, mut writer: BatchWriter) -> Result<Option<Blobs>> {
-        let sealed = packer.seal();
+    /// Ends the batch's body, once its blobs and its end are saved.
+    fn seal<F: PaymentField>(
+        &self,
+        sealed: Sealed<F>,
+        before: &Snapshot,
+        after: &State<F>,
+        mut writer: BatchWriter,
+    ) -> Result<Option<Blobs>> {
         if let Some(blobs) = &sealed.blobs {
             blobs.keep(&self.folder.state())?; // After a reorg, another block takes this number.
             blobs.save(&self.folder.blobs(self.block))?;
         } else {
             self.folder.delete_blobs(self.block)?;
         }
+        // By this record the sequencer knows the proof for its own, even if the answer to the seal never comes.
+        UndoLog::of(&self.folder.state()).record(before, after)?;
         self.folder.sealed().add(&self.cluster, self.batch_id)?;
         writer.write(sealed.bytes);
         writer.seal();

@@ -223,13 +223,13 @@ impl<F: PaymentField> Sequencer<F> {
     ) -> Result<Option<CheckpointWords>> {
         let Some(first_id) = first_id else { return Ok(None) };
         for batch_id in (first_id..=last_accepted.min(first_id + IN_FLIGHT_MAX as u64 - 1)).rev() {
-            let Receipt { start, end, .. } = match client.outcome(batch_id).await {
+            let Receipt { end, .. } = match client.outcome(batch_id).await {
                 Ok(batch @ Batch { state: tutti_client::State::Published { .. }, .. }) => Receipt::of(&batch)?,
                 Ok(_) | Err(Error::OutcomeLost { .. } | Error::Rejected { status: 410, .. }) => continue,
                 Err(error) => return Err(error.into()),
             };
-            // Another client may have taken the id.
-            if UndoLog::of(&self.folder.state()).leads(self.progress.checkpoint, start)? {
+            // Another client may have taken the id, or this sequencer, before its folder went back to an old copy.
+            if UndoLog::of(&self.folder.state()).leads(self.progress.checkpoint, end)? {
                 return Ok(Some(end));
             }
         }
@@ -259,8 +259,9 @@ impl<F: PaymentField> Sequencer<F> {
     async fn how_to_take_over(&self, client: &Client, queue: &str, last_proof: u64) -> Result<String> {
         let end = spell_state(&Receipt::of(&client.batch(last_proof).await?)?.end);
         Ok(format!(
-            "the queue's last proof, that of batch {last_proof}, is not this rollup's last. Check --url and --queue, and \
-             whether a restore has lost proofs. To go on in this queue all the same, run `rewind {} --chain-end {end} --queue {queue}`",
+            "the queue's last proof, that of batch {last_proof}, is not this rollup's last. Check --url and --queue, \
+             whether this folder is an old copy, and whether a restore has lost proofs. A proof that is settled must not be \
+             undone. To go on in this queue all the same, run `rewind {} --chain-end {end} --queue {queue}`",
             self.progress.proven
         ))
     }

@@ -108,7 +108,12 @@ fn main() -> ExitCode {
         reorgs::the_next_run_cancels_what_a_rewind_could_not();
         Ok(())
     });
+    let old_folder = Trial::test("an_old_folder_undoes_only_a_proof_that_it_has_sealed", || {
+        reorgs::an_old_folder_undoes_only_a_proof_that_it_has_sealed();
+        Ok(())
+    });
     let trials = vec![
+        old_folder,
         rewound,
         rewound_alone,
         archived,

@@ -1,11 +1,12 @@
 //! A settler takes the queue's last proof for the rollup's word. So the blocks that a reorg has replaced must get none.
 
 use std::fs;
+use std::process::Command;
 
 use rustix::process::Signal;
-use serde_json::Value;
+use serde_json::{Value, json};
 
-use crate::{KEY, PATIENCE, Rollup, Running, eventually, succeeds, tutti};
+use crate::{KEY, PATIENCE, Rollup, Running, eventually, fails_saying, succeeds, tutti};
 
 /// Block 2 is empty, so block 3 could be proven without it.
 pub fn a_rewind_cancels_the_blocks_in_flight() {
@@ -40,6 +41,43 @@ pub fn the_next_run_cancels_what_a_rewind_could_not() {
     assert_eq!(published_ids(&rollup), [1, 4]);
     tutti("receipt 2 --queue theirs");
     assert!(String::from_utf8_lossy(&rewound.stderr).contains("may still be proven"));
+}
+
+/// The folder goes back to before block 2, whose proof may be settled.
+pub fn an_old_folder_undoes_only_a_proof_that_it_has_sealed() {
+    let rollup = Rollup::start("");
+    let shell = |line: &str| {
+        assert!(Command::new("sh").args(["-c", line]).current_dir(&rollup.dir).status().unwrap().success());
+    };
+    succeeds(rollup.sequencer("make-up --blocks 2 --payments 2"));
+    succeeds(rollup.run_until(1, KEY));
+    shell("cp -R rollup old");
+    succeeds(rollup.run_until(2, KEY));
+    shell("rm -r rollup && cp -R old rollup");
+    let replace_block = || {
+        shell("rm rollup/blocks/2.json");
+        succeeds(rollup.sequencer("make-up --blocks 1 --payments 1 --seed 7"));
+    };
+    replace_block();
+    fails_saying(rollup.run_until(2, KEY), "is not this rollup's");
+    shell("cp old/blocks/2.json rollup/blocks");
+    succeeds(rollup.run_until(2, KEY));
+    assert_eq!(published_ids(&rollup), [1, 2]);
+
+    // Now the old folder seals block 2, and never hears that it is saved. A reorg may then replace it.
+    shell("rm -r rollup && cp -R old rollup");
+    let refusal = json!({ "title": "", "status": 400, "detail": "no answer" }).to_string();
+    let routes =
+        axum::Router::new().fallback(async move |_: axum::body::Bytes| (axum::http::StatusCode::BAD_REQUEST, refusal));
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    let listener = runtime.block_on(tokio::net::TcpListener::bind("127.0.0.1:0")).unwrap();
+    let run = format!("run --url http://{} --token-file token --key {KEY}", listener.local_addr().unwrap());
+    runtime.spawn(axum::serve(listener, routes).into_future());
+    fails_saying(rollup.sequencer(&run), "no answer");
+    succeeds(rollup.sequencer("rewind 1"));
+    replace_block();
+    succeeds(rollup.run_until(2, KEY));
+    assert_eq!(rollup.proven_ids(), [1, 3]);
 }
 
 /// The workers are left paused.
