@@ -12,9 +12,7 @@ use crate::abi::Checkpoint;
 use crate::proof::Proof;
 use crate::route::Route;
 
-/// Four weeks of a batch in every slot, and about 500 MB. Later proofs are read as these are confirmed.
-const PROOFS_MAX: usize = 200_000;
-
+/// It holds them all, at about 2.5 KB each, since the last may have rewound behind the first.
 pub struct Backlog {
     client: Client,
     follower: Follower,
@@ -40,6 +38,11 @@ impl Backlog {
         Backlog { client, follower, read_to: 0, after: 0, proofs, lost, receipts, unusable: None, is_whole: false }
     }
 
+    pub fn set_client(&mut self, client: Client) {
+        self.follower.set_client(client.clone());
+        self.client = client;
+    }
+
     /// Forgets the batches up to this one, and reads none of them. If a reorg has undone some that were forgotten, they
     /// will be read again.
     pub fn start_after(&mut self, confirmed: u64) {
@@ -60,7 +63,7 @@ impl Backlog {
                  and --queue, and whether the ledger has lost ids"
             )
         };
-        while self.proofs.len() < PROOFS_MAX {
+        loop {
             match self.follower.next_page().await {
                 Ok(page) if page.is_empty() => break,
                 Ok(page) => {

@@ -59,7 +59,7 @@ async fn run(options: Options) -> Result<()> {
     let page = metrics::serve(options.metrics).await?;
     let mut last_problem = None;
     loop {
-        let problem = settler.turn().await.err().map(|error| format!("{error:#}"));
+        let problem = settler.turn(&options).await.err().map(|error| format!("{error:#}"));
         match &problem {
             _ if problem == last_problem => {}
             Some(problem) => warn!("{problem}"),

@@ -24,7 +24,7 @@ pub struct Options {
     /// The coordinators' URLs, with commas between
     #[arg(long, env = "TUTTI_URL", required = true, value_delimiter = ',')]
     url: Vec<Url>,
-    /// A file with a token that may read the queue
+    /// A file with a token that may read the queue. It is read again whenever the cluster refuses the token
     #[arg(long, env = "TUTTI_TOKEN_FILE", value_name = "FILE")]
     token_file: PathBuf,
     /// The cluster's api-ca.pem
@@ -106,6 +106,11 @@ impl Options {
         let read =
             |path: &PathBuf| Proof::read(path).with_context(|| format!("cannot use --receipt {}", path.display()));
         self.receipt.iter().map(read).collect()
+    }
+
+    /// A client with the token that the file has now, if that can be used. A pipe can be read only once.
+    pub fn cluster_again(&self) -> Option<Client> {
+        self.ca.iter().chain([&self.token_file]).all(|path| path.is_file()).then(|| self.cluster().ok())?
     }
 
     pub fn cluster(&self) -> Result<Client> {

@@ -5,6 +5,7 @@ use std::rc::Rc;
 use alloy_primitives::B256;
 use anyhow::{Context, Result, bail};
 use tracing::{info, warn};
+use tutti_client::Error;
 
 use crate::backlog::Backlog;
 use crate::contract::{Contract, Position};
@@ -60,11 +61,17 @@ impl Settler {
 
     /// The queue is read even if the node is down, so that the lag shows. While the cluster is down, withdrawals go on, but
     /// no step is sent: the queue may have been rewound since it was read.
-    pub async fn turn(&mut self) -> Result<()> {
+    pub async fn turn(&mut self, options: &Options) -> Result<()> {
         let done_for = self.done_for.take();
         let chain = self.read_chain().await;
         let at = self.position;
         let queue = self.backlog.read(at.last_batch).await.context("cannot read the queue");
+        if let Err(error) = &queue
+            && let Some(Error::Rejected { status: 401 | 403, .. }) = error.downcast_ref()
+            && let Some(cluster) = options.cluster_again()
+        {
+            self.backlog.set_client(cluster);
+        }
         chain?;
         let Some(route) = self.backlog.route(at.last_batch, at.state, self.hold_after) else { return queue };
         self.withdrawals.tend(&route, &mut self.sender.offers, &at).await?;

@@ -37,6 +37,11 @@ impl Follower {
         Ok(page)
     }
 
+    /// Goes on from the same place through another client of the same queue, such as one with a new token.
+    pub fn set_client(&mut self, client: Client) {
+        self.client = client;
+    }
+
     /// Waits until there may be more.
     pub async fn wait(&self) -> Result<(), Error> {
         match self.client.outcome(self.after.saturating_add(1)).await {

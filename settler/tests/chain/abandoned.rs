@@ -3,10 +3,11 @@
 use std::fs;
 
 use alloy_consensus::{Transaction, TxEnvelope};
+use serde_json::json;
 
 use crate::nodes::Node;
 use crate::rollup::*;
-use crate::stand_in::Stage;
+use crate::stand_in::{Stage, word};
 use crate::support::*;
 
 /// With these, a step's first bid is its last.
@@ -153,4 +154,20 @@ pub async fn behind_a_batch_that_is_lost_once_read(rollup: &Rollup) {
     stage.turn().await;
     stage.chain.mine().await;
     assert_eq!(stage.chain.settled().await, [1, 3]);
+}
+
+/// Four weeks of a batch in every slot lie between the first proof and the one that rewinds behind it.
+pub async fn behind_a_long_backlog(rollup: &Rollup) {
+    let stage = Stage::new(rollup).await;
+    stage.publish([0, 1], 0);
+    let key = word(0).to_string();
+    stage.queue().outcomes.extend((2..=200_000).map(|id| {
+        json!({ "batch_id": id, "state": "published", "public_inputs": ["1", "1", "1", "1"], "proof": "0x", "key": key })
+    }));
+    let rewound = stage.publish([0, 2], 0);
+    let settler = stage.settler("");
+    let first = settler.says("sent: settle batch ").await;
+    assert!(first.starts_with(&rewound.to_string()), "it sent batch {first}");
+    stage.chain.mine_until(rewound).await;
+    assert_eq!(stage.chain.settled().await, [rewound]);
 }

@@ -41,6 +41,7 @@ async fn each_batch_settles_once_whatever_happens() {
         }
         start(scope, rollup, abandoned::cannot_be_withdrawn);
         start(scope, rollup, abandoned::two_settlers_that_see_no_pool);
+        start(scope, rollup, abandoned::behind_a_long_backlog);
         start(scope, rollup, abandoned::held_back);
         start(scope, rollup, abandoned::cut_off_from_the_cluster);
         start(scope, rollup, abandoned::behind_a_lost_batch);
@@ -51,6 +52,7 @@ async fn each_batch_settles_once_whatever_happens() {
         start(scope, rollup, stalls::doubled_caps);
         start(scope, rollup, stalls::empty_batch_with_barred_keys);
         start(scope, rollup, stalls::short_pages_of_events);
+        start(scope, rollup, stalls::replaced_token);
         start(scope, rollup, stalls::hung_blobs);
         start(scope, rollup, stalls::proof_of_another_circuit);
     });

@@ -150,7 +150,10 @@ pub fn settler(cluster: &Cluster, chain: &Anvil, rpc: &str, flags: &str) -> Runn
 pub fn settler_of(queue_url: &str, dir: &Path, chain: &Anvil, rpc: &str, flags: &str) -> Running {
     let mut command = Command::new(env!("CARGO_BIN_EXE_tutti-settler"));
     command.args(["--url", queue_url, "--contract", &chain.settlement.to_string()]).env("TUTTI_RPC", rpc);
-    command.args("--token-file credentials/token --metrics 127.0.0.1:0 --poll-ms 50".split(' '));
+    if !flags.contains("--token-file") {
+        command.args(["--token-file", "credentials/token"]);
+    }
+    command.args("--metrics 127.0.0.1:0 --poll-ms 50".split(' '));
     Running::start(command.args(flags.split_whitespace()).current_dir(dir))
 }
 

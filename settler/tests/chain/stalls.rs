@@ -129,3 +129,16 @@ pub async fn proof_of_another_circuit(rollup: &Rollup) {
     stage.chain.mine_until(stage.publish([0, 1], 0)).await;
     reports(&settler, &[("included_batch", 2), ("failing", 0)]).await;
 }
+
+pub async fn replaced_token(rollup: &Rollup) {
+    let stage = Stage::new(rollup).await;
+    let file = stage.folder.path().join("token");
+    fs::write(&file, "old").unwrap();
+    let settler = stage.settler(&format!("--token-file {}", file.display()));
+    stage.chain.mine_until(stage.publish([0, 1], 0)).await;
+    stage.queue().token = Some("new");
+    settler.says("cannot read the queue").await;
+    fs::write(file, "new").unwrap();
+    stage.chain.mine_until(stage.publish([1, 2], 0)).await;
+    reports(&settler, &[("included_batch", 2), ("failing", 0)]).await;
+}

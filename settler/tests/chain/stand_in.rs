@@ -7,7 +7,7 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use alloy_consensus::TxEnvelope;
 use alloy_eips::eip4844::{BLS_MODULUS, kzg_to_versioned_hash};
 use alloy_primitives::{B256, U256, keccak256};
-use axum::http::{StatusCode, Uri};
+use axum::http::{HeaderMap, StatusCode, Uri};
 use axum::{Json, Router};
 use serde_json::{Value, json};
 use tempfile::TempDir;
@@ -27,6 +27,8 @@ contract StandIn {
     constructor(bytes32 key) { keyDigest = key; }
     function verify(uint64, uint256[] calldata, bytes calldata) external pure {}
 }";
+
+const PAGE_OUTCOMES: usize = 1000;
 
 pub fn word(number: u64) -> B256 {
     U256::from(number).into()
@@ -72,17 +74,21 @@ pub struct Queue {
     pub outcomes: Vec<Value>,
     /// A request that starts before this id is refused.
     pub readable_from: usize,
+    /// The only token that is taken. With none, any is.
+    pub token: Option<&'static str>,
 }
 
 impl Queue {
-    fn answer(&self, uri: &Uri) -> (StatusCode, Json<Value>) {
+    fn answer(&self, uri: &Uri, headers: &HeaderMap) -> (StatusCode, Json<Value>) {
         let problem =
             |status: StatusCode| (status, Json(json!({ "title": "", "status": status.as_u16(), "detail": "" })));
         let id: usize = uri.to_string().rsplit(['=', '/']).next().unwrap().parse().unwrap();
-        if id < self.readable_from {
+        if self.token.is_some_and(|token| headers["authorization"] != format!("Bearer {token}")) {
+            problem(StatusCode::UNAUTHORIZED)
+        } else if id < self.readable_from {
             problem(StatusCode::FORBIDDEN)
         } else if uri.path().ends_with("outcomes") {
-            (StatusCode::OK, Json(json!(self.outcomes.get(id..).unwrap_or_default())))
+            (StatusCode::OK, Json(self.outcomes.iter().skip(id).take(PAGE_OUTCOMES).cloned().collect()))
         } else {
             self.outcomes.get(id - 1).map_or(problem(StatusCode::NOT_FOUND), |it| (StatusCode::OK, Json(it.clone())))
         }
@@ -94,7 +100,8 @@ impl<'a> Stage<'a> {
         let (chain, queue) = (chain(rollup).await, Arc::<Mutex<Queue>>::default());
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let (queue_url, served) = (format!("http://{}", listener.local_addr().unwrap()), queue.clone());
-        let routes = Router::new().fallback(async move |uri: Uri| served.lock().unwrap().answer(&uri));
+        let routes = Router::new()
+            .fallback(async move |uri: Uri, headers: HeaderMap| served.lock().unwrap().answer(&uri, &headers));
         tokio::spawn(axum::serve(listener, routes).into_future());
         let (gateway, folder) = (Gateway::start(&chain.url).await, tempfile::tempdir().unwrap());
         Stage { rollup, chain, gateway, folder, queue, queue_url }
