@@ -54,8 +54,12 @@ def keys_that_queues_share_reach_the_workers_that_can_use_them(control):
     shutil.copytree("keys", "mirror")
     cluster.start_ledger()
     cluster.start_coordinator(0, "--workers 18 --workers-needed 1")
-    for k in range(stale + 2):
-        cluster.start_worker(f"w{k}", "--memory 200", keys="mirror" if k < stale else "keys")
+    for k in range(stale):
+        cluster.start_worker(f"stale{k}", "--memory 200", keys="mirror")
+    if stale:
+        cluster.wait_ready(stale)  # Otherwise the sound workers could come first, and be given every key.
+    for k in range(2):
+        cluster.start_worker(f"sound{k}", "--memory 200")
     cluster.wait_ready(stale + 2)
     cluster.prove()
     run(f"tutti setup --dir . --keys keys/other {RANDOM}-plain {shape}")
