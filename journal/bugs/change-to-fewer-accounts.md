@@ -19,3 +19,17 @@ The refusal is not "too large", since that advises several batches, which would 
 
 **Test.** `accounts_beyond_the_keys_stay_in_the_tree_and_no_payment_can_name_them`, and end to end
 `a_batch_that_names_accounts_beyond_the_new_keys_is_proven_under_the_old`.
+
+## The fix stopped a queue after an upgrade
+
+**Who found it.** An independent test of this fix.
+
+**How it showed.** The release before had saved such a batch. After the upgrade it got no outcome, and nor did any batch behind it, until it was cancelled.
+
+**Cause.** The splitter refused saved batches too, and a leader takes that for a fault of its own, and tries for ever. Any new refusal in a splitter would do the same.
+
+**Fix.** A splitter is told when its batch is saved already (`Splitter::expect_saved`). Payments then leave the accounts to a worker, so the batch fails in its turn.
+
+**Cost.** None.
+
+**Test.** End to end, `a_saved_batch_that_would_now_be_refused_fails_in_its_turn`, on a ledger of `55409c0c`.

@@ -23,6 +23,12 @@ pub trait Splitter<F>: Send {
     ///
     /// Returns all the inputs. Those that `advance` returned are unchanged, and are not made again.
     fn finish(self: Box<Self>, body: &Bytes) -> Result<Split<F>, BatchError>;
+
+    /// Says, before any other call, that the batch is saved already, perhaps by an earlier release.
+    ///
+    /// Without this a splitter may refuse a batch that [`Circuit::split`] takes, so that it goes to the queue's other keys.
+    /// A saved batch must be split, or it would never get an outcome.
+    fn expect_saved(&mut self) {}
 }
 
 /// The splitter of a circuit that needs its whole batch. It waits for the end, and calls [`Circuit::split`].

@@ -129,7 +129,7 @@ impl Splitters {
 
     /// Splits a saved batch.
     pub async fn split_saved(&self, body: Bytes, afresh: bool) -> Result<SplitBatch, NotSplit> {
-        self.call_on_taken_batch(afresh, |splitter, limits| splitter.finish(body, limits)).await
+        self.call_on_taken_batch(afresh, |splitter, limits| splitter.split_saved(body, limits)).await
     }
 
     /// Splits a batch a second time, for the digest of its public inputs. `None` if what was split does not have `digest`.

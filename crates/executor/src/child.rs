@@ -171,8 +171,9 @@ fn answer<F: PrimeField>(
             Ok(Reply::Split(SplitBatch::new(circuit, split).summary()).into())
         }
         Question::Append(_) => unreachable!("it has no answer"),
-        Question::Advance | Question::Finish => {
-            let mut splitting = arriving.splitting.take().unwrap_or_else(|| Splitting::new(shared.clone()));
+        Question::Advance | Question::Finish | Question::FinishSaved => {
+            let begin = if matches!(question, Question::FinishSaved) { Splitting::of_saved } else { Splitting::new };
+            let mut splitting = arriving.splitting.take().unwrap_or_else(|| begin(shared.clone()));
             let step = match question {
                 Question::Advance => {
                     splitting.advance(&arriving.body).inspect(|_| arriving.splitting = Some(splitting))

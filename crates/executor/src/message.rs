@@ -60,6 +60,8 @@ pub(crate) enum Question {
     Advance,
     /// Ends that batch.
     Finish,
+    /// The same for a whole batch that is saved already.
+    FinishSaved,
     /// Ends that batch, and asks for none of its inputs.
     FinishWithDigests,
     Witness {

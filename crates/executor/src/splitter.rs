@@ -45,8 +45,17 @@ impl Splitter {
 
     /// Adds the rest of the body, and ends the batch.
     pub fn finish(&mut self, rest: Bytes, limits: Limits) -> SplitResult<SplitBatch> {
+        self.finish_by(Question::Finish, rest, limits)
+    }
+
+    /// Splits a whole batch that is saved already.
+    pub fn split_saved(&mut self, body: Bytes, limits: Limits) -> SplitResult<SplitBatch> {
+        self.finish_by(Question::FinishSaved, body, limits)
+    }
+
+    fn finish_by(&mut self, question: Question, rest: Bytes, limits: Limits) -> SplitResult<SplitBatch> {
         let meter = &mut self.executor.meter(limits);
-        match self.ask(rest, Question::Finish, meter)? {
+        match self.ask(rest, question, meter)? {
             Ok(Reply::Finished { mut batch, inputs }) => {
                 batch.inputs = self.receive(inputs, meter)?;
                 self.forget_batch();

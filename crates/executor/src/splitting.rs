@@ -27,6 +27,13 @@ impl<F: PrimeField> Splitting<F> {
         Splitting { splitter: circuit.clone().splitter(), circuit, early: Vec::new(), sent: Sent::default() }
     }
 
+    /// For a batch that the ledger has already.
+    pub fn of_saved(circuit: Arc<dyn Circuit<F>>) -> Self {
+        let mut splitting = Splitting::new(circuit);
+        splitting.splitter.expect_saved();
+        splitting
+    }
+
     pub fn advance(&mut self, body: &[u8]) -> Result<Step, BatchError> {
         let (inputs, active) = (self.splitter.advance(body)?, self.circuit.shape().active);
         if inputs.iter().any(|&(slice, _)| slice >= active) {
@@ -59,7 +66,7 @@ impl<F: PrimeField> Splitting<F> {
 }
 
 pub(crate) fn digests<F: PrimeField>(circuit: &Arc<dyn Circuit<F>>, body: &Bytes) -> Result<SplitDigests, BatchError> {
-    let batch = SplitBatch::new(&**circuit, circuit.clone().splitter().finish(body)?);
+    let batch = SplitBatch::new(&**circuit, Splitting::of_saved(circuit.clone()).splitter.finish(body)?);
     let public_inputs = blake3::hash(batch.public_inputs.as_flattened()).into();
     Ok(SplitDigests { body: blake3::hash(body).into(), public_inputs })
 }

@@ -374,7 +374,9 @@ impl<F: PaymentField> Circuit<F> for Payments<F> {
     }
 
     fn split(&self, batch: &Bytes) -> Result<Split<F>, BatchError> {
-        Box::new(PaymentsSplitter::new(self.slices.clone(), self.chain_id)).finish(batch)
+        let mut splitter = Box::new(PaymentsSplitter::new(self.slices.clone(), self.chain_id));
+        splitter.expect_saved();
+        splitter.finish(batch)
     }
 
     fn splitter(self: Arc<Self>) -> Box<dyn Splitter<F>> {

@@ -25,6 +25,8 @@ pub(crate) struct PaymentsSplitter<F> {
     /// How long the body must be before it is worth trying that part again.
     wanted_bytes: usize,
     has_ended: bool,
+    /// See [`Splitter::expect_saved`].
+    is_saved: bool,
     /// Whether the last part was a note.
     has_note: bool,
     /// The batch's first checkpoint, and then the one after each section.
@@ -80,6 +82,10 @@ impl<F: PaymentField> Splitter<F> for PaymentsSplitter<F> {
         split.inputs.extend(self.inputs);
         Ok(split)
     }
+
+    fn expect_saved(&mut self) {
+        self.is_saved = true;
+    }
 }
 
 impl<F: PaymentField> PaymentsSplitter<F> {
@@ -91,6 +97,7 @@ impl<F: PaymentField> PaymentsSplitter<F> {
             offset: HEADER_BYTES,
             wanted_bytes: 0,
             has_ended: false,
+            is_saved: false,
             has_note: false,
             checkpoints: Vec::new(),
             sections: Vec::new(),
@@ -222,6 +229,9 @@ impl<F: PaymentField> PaymentsSplitter<F> {
             let mut words = Reader::new(&piece[words_start..]);
             let section = Section::decode_without_multiproof(self.filled.into(), payments, section_body, &mut words)?;
             let section = Section { padding_before: self.padding.into(), ..section };
+            if !self.is_saved {
+                top.check_room(&section)?;
+            }
             top.read_section(section, words, self.checkpoints[self.sections.len()].payments_hash)?;
         } else if self.slices.has_blobs() {
             self.records.resize(self.filled as usize, 0);

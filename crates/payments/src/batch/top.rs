@@ -72,7 +72,6 @@ impl<F: PaymentField> Top<F> {
         multiproof: Reader,
         payments_hash: F,
     ) -> Result<(), BatchError> {
-        self.check_room(&section)?;
         self.keep_nodes(&section, multiproof.clone())?;
         if let Some(words) = self.note.take() {
             self.play_waiting();
@@ -91,7 +90,7 @@ impl<F: PaymentField> Top<F> {
 
     /// A batch that names an account beyond the entries may be valid under a queue's other keys, so it does not fit these.
     /// One that names an account which does not exist is invalid under any, and it is for a worker to say so.
-    fn check_room(&self, section: &Section<F>) -> Result<(), BatchError> {
+    pub fn check_room(&self, section: &Section<F>) -> Result<(), BatchError> {
         let accounts_max = self.map.cut.accounts_max();
         let is_beyond = |account: &u32| *account >= accounts_max && section.accounts.contains_key(account);
         for (slot, payment) in section.range().zip(&section.payments) {

@@ -188,7 +188,8 @@ fn a_bad_payment_is_named_and_breaks_a_constraint_too() {
 #[test]
 fn accounts_beyond_the_keys_stay_in_the_tree_and_no_payment_can_name_them() {
     let cut = Some(Cut { entries_log2: 4, ..CUT });
-    let circuit = Payments::new(Params { blobs: false, cut, ..params() }).unwrap();
+    let new = || Payments::new(Params { blobs: false, cut, ..params() }).unwrap();
+    let circuit = new();
     let within = genesis().pack(&payments(&[(0, 63)]), packing(&circuit)).unwrap();
     assert_eq!(check(&circuit, &circuit.split(&within).unwrap()), Ok(()));
 
@@ -197,8 +198,9 @@ fn accounts_beyond_the_keys_stay_in_the_tree_and_no_payment_can_name_them() {
     assert!(genesis().pack(&beyond, packing(&circuit)).unwrap_err().to_string().starts_with(why));
     for cut in [cut, None] {
         let batch = genesis().pack(&beyond, Packing { unchecked: true, cut, ..packing(&circuit) }).unwrap();
+        assert!(refusal(&circuit, &batch).ends_with(why), "one that is saved already must fail in its turn");
         // The batch is valid under keys with more room, so it must not be saved under these, and fail.
-        let refused = circuit.split(&batch).map(drop).unwrap_err().to_string();
+        let refused = Arc::new(new()).splitter().finish(&batch).map(drop).unwrap_err().to_string();
         assert!(
             refused.contains("payment 1 names account 64, and the keys were made with --accounts-max 64"),
             "{refused}"

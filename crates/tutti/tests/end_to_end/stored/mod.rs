@@ -35,8 +35,12 @@ fn unpack_fixture(name: &str, path: &str, dir: &Path) {
 }
 
 fn unpack(kind: &str) -> Folder {
+    unpack_cluster(&format!("{WRITER}-{kind}"))
+}
+
+fn unpack_cluster(name: &str) -> Folder {
     let folder = Folder::new();
-    unpack_part(kind, ".", folder.path());
+    unpack_fixture(name, ".", folder.path());
     // A fixture has no logs, and `tutti up` tells by this one that a coordinator has run in the folder.
     std::fs::create_dir(folder.path().join("logs")).unwrap();
     std::fs::write(folder.path().join("logs/coordinator-0.log"), "").unwrap();
@@ -185,4 +189,13 @@ fn a_payments_state_goes_back_by_its_stored_undo_records() {
     succeeds(&mut tutti(folder.path(), "payments pack --keys keys --state state payment-1.json --out again"));
     let read = |name| std::fs::read(folder.path().join(name)).unwrap();
     assert_eq!(read("again"), read("batch-3"));
+}
+
+/// `make_beyond.py` made the fixture.
+#[tokio::test]
+async fn a_saved_batch_that_would_now_be_refused_fails_in_its_turn() {
+    let cluster = Cluster::start_in(unpack_cluster("55409c0c-beyond"), "").await;
+    let why = cluster.failure(1).await;
+    assert!(why.contains("--accounts-max 32"), "{why}");
+    cluster.proof(2).await;
 }
