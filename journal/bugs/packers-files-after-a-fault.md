@@ -13,3 +13,17 @@ And a `pack` that found no room for its state left the new `batch.blobs` beside 
 **Cost.** One more sync before the seal, if the batch goes to a file whose name was used before. New openings take the mode of their blobs.
 
 **Test.** End to end, `a_rewind_that_is_run_again_lists_the_same_files_in_the_same_order` and `a_pack_that_fails_leaves_no_openings_beside_another_batchs_blobs`.
+
+## The list stopped at a batch from a file, and openings lost their mode
+
+**Who found it.** An independent test of this fix.
+
+**How it showed.** A repeated `rewind` listed no piped batch that came after a batch from a file. And openings of mode 600 had 644 after the next `pack`.
+
+**Cause.** The list followed only the names of kept payments, and a batch from a file keeps none. The mode was deleted with the old openings.
+
+**Fix.** The list follows the undo records too. `Blobs::save` remembers the mode for the new openings. After a `pack` that failed in between, they still take that of their blobs.
+
+**Cost.** A `rewind` reads the head of every undo record, and stops at one that it cannot read.
+
+**Test.** End to end, `a_rewind_that_is_run_again_looks_past_a_batch_from_a_file` and `openings_keep_the_mode_of_those_that_they_replace`.

@@ -15,3 +15,17 @@ Undo records go to a folder of their own, and join the log only once every check
 **Cost.** A script that rebuilds from bare files must give `--ends-at`. A file that has a point costs one commitment for each blob.
 
 **Test.** End to end, `a_rebuild_refuses_blobs_that_are_repeated_skipped_or_cut_short`.
+
+## The fix refused blobs that were named by their hash
+
+**Who found it.** An independent test of this fix.
+
+**How it showed.** A file named by its versioned hash was refused, even with the right `--ends-at`.
+
+**Cause.** Any name of 32 bytes was taken for a point.
+
+**Fix.** With `--ends-at` no point is read, since the end vouches for every file. Without it, the refusal names that flag.
+
+**Cost.** With `--ends-at`, a refusal no longer says which file is out of place.
+
+**Test.** The same test.

@@ -136,7 +136,7 @@ pub enum FileError {
     DoesNotFollow { path: PathBuf, index: usize, why: Invalid },
     #[error(
         "{} is not the whole batch that starts here, by the point in {named_by}; give every batch's blobs once, in the \
-         order of settlement", .path.display()
+         order of settlement. If that is not its point, give --ends-at", .path.display()
     )]
     OtherPoint { path: PathBuf, named_by: String },
     #[error(

@@ -230,13 +230,21 @@ impl UndoLog {
     /// comes after one that leads to its start.
     fn payments_from(&self, starts: impl Iterator<Item = CheckpointWords>) -> Result<Vec<PathBuf>, FileError> {
         let mut by_start = HashMap::<_, Vec<_>>::new();
-        for (path, [end, start]) in self.all_kept_payments()? {
+        // A batch from a file has only a record, and one that was cut short has only its payments.
+        let mut batches = BTreeMap::new();
+        for path in self.files()? {
+            if path.file_name().and_then(|name| hash_in(name.to_str()?)).is_some() {
+                batches.extend(checkpoints_in(path)?.map(|[[_, start], [_, end]]| ([end, start], None)));
+            }
+        }
+        batches.extend(self.all_kept_payments()?.into_iter().map(|(path, hashes)| (hashes, Some(path))));
+        for ([end, start], path) in batches {
             by_start.entry(start).or_default().push((path, end));
         }
         let mut take = |start: Word| by_start.remove(&start).unwrap_or_default();
         let (mut pending, mut files) = (Vec::from_iter(starts.flat_map(|[_, start]| take(start))), Vec::new());
         while let Some((path, end)) = pending.pop() {
-            files.push(path);
+            files.extend(path);
             pending.extend(take(end));
         }
         Ok(files)
@@ -269,14 +277,7 @@ impl UndoLog {
     }
 
     fn checkpoint_before(&self, end: CheckpointWords) -> Result<Option<CheckpointWords>, FileError> {
-        let path = self.path(end);
-        let mut checkpoints = [CheckpointWords::default(); 2];
-        match File::open(&path).and_then(|mut file| file.read_exact(checkpoints.as_flattened_mut().as_flattened_mut()))
-        {
-            Ok(()) => Ok((checkpoints[1] == end).then_some(checkpoints[0])),
-            Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
-            Err(error) => Err(FileError::Read { path, error }),
-        }
+        Ok(checkpoints_in(self.path(end))?.and_then(|[before, after]| (after == end).then_some(before)))
     }
 
     fn changes(&self, end: CheckpointWords) -> Result<Vec<Change>, FileError> {
@@ -298,10 +299,9 @@ impl UndoLog {
 
     /// Every file of kept payments, whether or not a record leads to it, with the payments hashes at its end and its start.
     fn all_kept_payments(&self) -> Result<BTreeMap<PathBuf, [Word; 2]>, FileError> {
-        let hash = |text: &str| hex::decode(text).ok()?.try_into().ok();
         let with_hashes = |path: PathBuf| {
             let [end, start, "json"] = Vec::from_iter(path.file_name()?.to_str()?.split('.'))[..] else { return None };
-            Some((path.clone(), [hash(end)?, hash(start)?]))
+            Some((path.clone(), [hash_in(end)?, hash_in(start)?]))
         };
         Ok(self.files()?.into_iter().filter_map(with_hashes).collect())
     }
@@ -329,6 +329,20 @@ impl UndoLog {
         clear()?;
         work(&trial).and_then(|()| trial.files()?.into_iter().try_for_each(keep)).and(clear())
     }
+}
+
+/// The checkpoints before and after a record's batch, if there is such a record.
+fn checkpoints_in(path: PathBuf) -> Result<Option<[CheckpointWords; 2]>, FileError> {
+    let mut checkpoints = [CheckpointWords::default(); 2];
+    match File::open(&path).and_then(|mut file| file.read_exact(checkpoints.as_flattened_mut().as_flattened_mut())) {
+        Ok(()) => Ok(Some(checkpoints)),
+        Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
+        Err(error) => Err(FileError::Read { path, error }),
+    }
+}
+
+fn hash_in(name: &str) -> Option<Word> {
+    hex::decode(name).ok()?.try_into().ok()
 }
 
 /// How the name of a file of kept payments ends, if its batch starts here.

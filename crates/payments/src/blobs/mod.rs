@@ -9,7 +9,7 @@ mod rebuild;
 
 use std::fs;
 use std::path::{Path, PathBuf};
-use std::sync::Once;
+use std::sync::{Once, OnceLock};
 
 use ark_bls12_381::Fr;
 use ark_ff::{AdditiveGroup, PrimeField};
@@ -38,6 +38,8 @@ pub struct Blobs {
     words: Vec<Fr>,
     commitments: Vec<PointBytes>,
     point: Word,
+    /// The mode of the openings that [`Blobs::save`] has deleted.
+    openings_mode: OnceLock<fs::Permissions>,
 }
 
 impl Blobs {
@@ -64,7 +66,7 @@ impl Blobs {
             hasher.update(versioned_hash(commitment));
         }
         let point = to_word(Fr::from_be_bytes_mod_order(&hasher.finalize()));
-        Blobs { bytes, words, commitments, point }
+        Blobs { bytes, words, commitments, point, openings_mode: OnceLock::new() }
     }
 
     /// The blobs, one after another. An empty batch has none.
@@ -121,7 +123,8 @@ impl Blobs {
     /// If that name may be used again, [keep](Blobs::keep) them first.
     pub fn save(&self, path: &Path) -> Result<(), FileError> {
         let openings = follow_links(&path.with_added_extension("json"));
-        if openings.is_file() {
+        if let Some(old) = openings.metadata().ok().filter(fs::Metadata::is_file) {
+            self.openings_mode.get_or_init(|| old.permissions());
             let deleted = fs::remove_file(&openings).and_then(|()| sync_folder(folder_of(&openings)));
             deleted.map_err(|error| FileError::Write { path: openings, error })?;
         }
@@ -129,12 +132,14 @@ impl Blobs {
     }
 
     /// Works out the [openings](Blobs::openings), and writes them beside the blobs, to `path` with `.json` added.
-    /// A new file gets the mode of the blobs'.
+    /// They get the mode of those that [`Blobs::save`] deleted. A new file gets that of the blobs.
     pub fn save_openings(&self, path: &Path) -> Result<(), FileError> {
         let file = path.with_added_extension("json");
-        let of_blobs = path.metadata().ok().filter(|blobs| blobs.is_file() && !file.exists());
-        Output::new(&file).write(self.openings().to_string().as_bytes(), Access::Usual)?;
-        let _ = of_blobs.map(|blobs| fs::set_permissions(&file, blobs.permissions())); // Some file systems have no modes.
+        let of_blobs = path.metadata().ok().filter(fs::Metadata::is_file).map(|blobs| blobs.permissions());
+        let mode = self.openings_mode.get().cloned().or(of_blobs).filter(|_| !file.exists());
+        let access = if mode.is_some() { Access::Private } else { Access::Usual };
+        Output::new(&file).write(self.openings().to_string().as_bytes(), access)?;
+        let _ = mode.map(|mode| fs::set_permissions(&file, mode)); // Some file systems have no modes.
         Ok(())
     }
 }
@@ -202,7 +207,7 @@ mod tests {
             assert_eq!(open.commitments.len() as u32, count / RECORDS_PER_BLOB);
             let hashes = [[1; 32], [2; 32]];
             let [in_steps, at_once] = [open.seal(hashes), Blobs::commit(encode_blobs(&records), hashes).unwrap()]
-                .map(|Blobs { bytes, words, commitments, point }| (bytes, words, commitments, point));
+                .map(|Blobs { bytes, words, commitments, point, .. }| (bytes, words, commitments, point));
             assert!(in_steps == at_once, "{count} records");
         }
     }

@@ -31,7 +31,11 @@ pub fn rebuild_files(
         return Err(FileError::BlobsOnBn254);
     };
     UndoLog::of(state).all_or_none(|log| {
-        batches.iter().try_for_each(|path| apply_file(&mut rebuilt, path, log))?;
+        for path in batches {
+            // The end vouches for every file, and a name that looks like a point may be any other hash.
+            let point = if ends_at.is_some() { None } else { named_point(path)? };
+            apply_file(&mut rebuilt, path, point, log)?;
+        }
         match (ends_at, batches.last()) {
             (Some(end), _) if end != rebuilt.checkpoint_words() => Err(FileError::OtherEnd(rebuilt.checkpoint_words())),
             (None, Some(last)) if named_point(last)?.is_none() => Err(FileError::EndUnknown(last.clone())),
@@ -42,13 +46,18 @@ pub fn rebuild_files(
     Ok(rebuilt.checkpoint_words())
 }
 
-fn apply_file(state: &mut State<Fr>, path: &Path, log: &UndoLog) -> Result<(), FileError> {
+fn apply_file(
+    state: &mut State<Fr>,
+    path: &Path,
+    point: Option<(Word, String)>,
+    log: &UndoLog,
+) -> Result<(), FileError> {
     let no_blobs = |error| FileError::Blobs { path: path.into(), error };
     let (bytes, before, [_, start]) = (read(path)?, state.snapshot(), state.checkpoint_words());
     if let Err((index, why)) = state.apply_records(&decode_blobs(&bytes).map_err(no_blobs)?) {
         return Err(FileError::DoesNotFollow { path: path.into(), index, why });
     }
-    if let Some((point, named_by)) = named_point(path)?
+    if let Some((point, named_by)) = point
         && Blobs::commit(bytes, [start, state.checkpoint_words()[1]]).map_err(no_blobs)?.point() != point
     {
         return Err(FileError::OtherPoint { path: path.into(), named_by });

@@ -1,6 +1,7 @@
 //! The files that a packer leaves lead only to states that its batches reached, and none of them is passed over.
 
-use std::fs::{self, File};
+use std::fs::{self, File, Permissions};
+use std::os::unix::fs::PermissionsExt;
 
 use serde_json::Value;
 
@@ -44,7 +45,10 @@ fn a_rebuild_refuses_blobs_that_are_repeated_skipped_or_cut_short() {
         fails_saying(&mut rebuild(args), words);
         assert!(contents(dir.path()) == before, "`{args}` has changed a file");
     }
-    assert!(succeeds(&mut rebuild(&format!("{end} bare-0 bare-1"))).contains(&inputs[1][2]));
+    let by_hash = format!("0x{}.blobs", "01".repeat(32));
+    fs::rename(dir.path().join("bare-1"), dir.path().join(&by_hash)).unwrap();
+    fails_saying(&mut rebuild(&format!("bare-0 {by_hash}")), "give --ends-at");
+    assert!(succeeds(&mut rebuild(&format!("{end} bare-0 {by_hash}"))).contains(&inputs[1][2]));
     assert!(succeeds(&mut run("rewind --state rebuilt --back 1")).contains(&inputs[0][2]));
 }
 
@@ -63,18 +67,41 @@ fn a_pack_that_fails_leaves_no_openings_beside_another_batchs_blobs() {
 
 #[test]
 fn a_rewind_that_is_run_again_lists_the_same_files_in_the_same_order() {
+    rewind_twice(&[], &["p1", "p2"]);
+}
+
+#[test]
+fn a_rewind_that_is_run_again_looks_past_a_batch_from_a_file() {
+    rewind_twice(&["p1"], &["p2"]);
+}
+
+fn rewind_twice(from_files: &[&str], piped: &[&str]) {
     let dir = folder_with_a_state();
     let run = |args: &str| tutti(dir.path(), &format!("payments {args} --state state"));
     fs::write(dir.path().join("none"), "[]").unwrap();
     let mut receipt: Value = serde_json::from_str(&succeeds(&mut run("pack none --out batch"))).unwrap();
     (receipt["batch_id"], receipt["proof"]) = (1.into(), "0x".into());
     fs::write(dir.path().join("receipt"), receipt.to_string()).unwrap();
-    let kept = ["p1", "p2"].map(|name| {
+    for name in from_files {
+        succeeds(&mut run(&format!("pack {name} --out batch")));
+    }
+    let kept = Vec::from_iter(piped.iter().map(|name| {
         let packed = succeeds(run("pack - --out batch").stdin(File::open(dir.path().join(name)).unwrap()));
         serde_json::from_str::<Value>(&packed).unwrap()["kept"].as_str().unwrap().to_owned()
-    });
+    }));
     for _ in 0..2 {
         let said = String::from_utf8(run("rewind --receipt receipt").output().unwrap().stderr).unwrap();
         assert_eq!(Vec::from_iter(said.lines().filter_map(|line| line.strip_prefix("  "))), kept, "{said}");
     }
+}
+
+#[test]
+fn openings_keep_the_mode_of_those_that_they_replace() {
+    let dir = folder_with_payments("bls12-381");
+    let run = |args: &str| tutti(dir.path(), &format!("payments pack --blobs --state state --out batch {args}"));
+    let openings = dir.path().join("batch.blobs.json");
+    succeeds(&mut run("--genesis accounts p0"));
+    fs::set_permissions(&openings, Permissions::from_mode(0o604)).unwrap();
+    succeeds(&mut run("p1"));
+    assert_eq!(openings.metadata().unwrap().permissions().mode() & 0o777, 0o604);
 }
