@@ -18,3 +18,17 @@ since refusing would stop the rollup, and no forger. A bare file of verifying ke
 **Cost.** For earlier circom keys on BLS12-381, those four commands read all the stored constraints once.
 
 **Test.** `a_gadget_is_known_whatever_constants_the_compiler_has_folded_into_it`, and end to end `stored/circom.rs`, on keys of `0ae5b47`.
+
+## A fixed point hid Baby Jubjub
+
+**Who found it.** An independent test of this fix.
+
+**How it showed.** `BabyAdd` of a point and the base point got keys at `--O2`. So does `MontgomeryAdd` with a fixed point, and `MiMC7(2)`.
+
+**Cause.** The compiler folds the point into a, and into Montgomery's A.
+
+**Fix.** `BabyAdd` is known by its two divisors, 1 + d·x and 1 − d·x. A lone `MontgomeryAdd` with a fixed point stays a known issue. `MiMC7(2)` still passes: it has one round constant, and so no difference.
+
+**Cost.** None.
+
+**Test.** The same test, and the expected failure `a_montgomery_sum_with_a_fixed_point_is_refused_on_bls12_381`.

@@ -12,7 +12,7 @@ use rustc_hash::FxHashSet;
 
 use crate::SetupError;
 use crate::run::{Constraint, Run};
-use crate::sum::Term;
+use crate::sum::{Sum, Term};
 
 /// The lowest 64 bits of the order of BN254's field.
 const BN254_ORDER: u64 = 0x43e1_f593_f000_0001;
@@ -86,6 +86,10 @@ pub(crate) enum Clue {
     Near(u64),
     /// One constraint has a and d, and no other such coefficient.
     EdwardsEquation,
+    /// A factor is 1 + d·x, or 1 − d·x. Every sum of two points has both, even where a fixed point has hidden a.
+    EdwardsDivisor {
+        is_sum: bool,
+    },
     /// A is a constant term, as in every sum of two points.
     MontgomeryTerm,
     Mimc,
@@ -125,7 +129,15 @@ fn curve_clues<F: PrimeField>(Constraint { a, b, c }: Constraint<F>) -> impl Ite
     let near = Vec::from_iter(terms.filter_map(|(term, value)| Some((term, near_the_curves(value)?))));
     let is_edwards = BTreeSet::from_iter(near.iter().map(|&(_, value)| value)) == EDWARDS.into();
     let is_montgomery = near.contains(&(Term::One, MONTGOMERY));
-    [is_edwards.then_some(Clue::EdwardsEquation), is_montgomery.then_some(Clue::MontgomeryTerm)].into_iter().flatten()
+    let clues = [is_edwards.then_some(Clue::EdwardsEquation), is_montgomery.then_some(Clue::MontgomeryTerm)];
+    clues.into_iter().chain([&a, &b].map(edwards_divisor)).flatten()
+}
+
+fn edwards_divisor<F: PrimeField>(factor: &Sum<F>) -> Option<Clue> {
+    let (constants, others): (Vec<_>, Vec<_>) = factor.iter().partition(|&(term, _)| term == Term::One);
+    let (&[(_, constant)], &[(_, coefficient)]) = (&constants[..], &others[..]) else { return None };
+    let d = constant * F::from(EDWARDS[1]);
+    [d, -d].contains(&coefficient).then_some(Clue::EdwardsDivisor { is_sum: coefficient == d })
 }
 
 /// A circuit that emulates BN254's field has the constants in pieces, and is sound.
@@ -140,7 +152,8 @@ pub(crate) fn check(clues: &BTreeSet<Clue>) -> Result<(), SetupError> {
     let has = |clue| clues.contains(&clue);
     let others =
         AROUND_THE_CURVES.filter(|&near| has(Clue::Near(near)) && !EDWARDS.contains(&near) && near != MONTGOMERY);
-    let has_constants = EDWARDS.map(Clue::Near).into_iter().all(has) || has(Clue::MontgomeryTerm);
+    let has_divisors = [true, false].into_iter().all(|is_sum| has(Clue::EdwardsDivisor { is_sum }));
+    let has_constants = EDWARDS.map(Clue::Near).into_iter().all(has) || has_divisors || has(Clue::MontgomeryTerm);
     let gadgets = [
         (
             "Baby Jubjub (EdDSA, Pedersen)",
@@ -159,7 +172,6 @@ mod tests {
 
     use super::*;
     use crate::run::RunBuilder;
-    use crate::sum::Sum;
 
     /// Each pair is the coefficient of a wire and the constant term, in one constraint.
     fn is_refused(pairs: impl IntoIterator<Item = [u64; 2]>) -> bool {

@@ -67,6 +67,7 @@ fn a_gadget_is_known_whatever_constants_the_compiler_has_folded_into_it() {
         ("poseidon_old", "out <== Poseidon(2)([1, a]);", "Poseidon"),
         ("poseidon_old", "out <== Poseidon(2)([a + 1, b]);", "Poseidon"),
         ("babyjub", "BabyCheck()(a, b); out <== a * b * 168701;", "Baby Jubjub"),
+        ("babyjub", "signal x; (x, out) <== BabyAdd()(a, b, 3 ** 99, 5 ** 99);", "Baby Jubjub"),
         ("montgomery", "signal sum[2] <== MontgomeryAdd()([a, b], [b, a]); out <== sum[1];", "Baby Jubjub"),
         ("bitify", "out <== a * b * 168698;", "no gadget"),
     ] {
@@ -77,6 +78,14 @@ fn a_gadget_is_known_whatever_constants_the_compiler_has_folded_into_it() {
         }
     }
     assert!(missed.is_empty(), "{missed:?}");
+}
+
+#[test]
+#[should_panic(expected = "known issue: a fixed point hides the curve")]
+fn a_montgomery_sum_with_a_fixed_point_is_refused_on_bls12_381() {
+    let body = "signal sum[2] <== MontgomeryAdd()([a, b], [3 ** 99, 5 ** 99]); out <== sum[1];";
+    let lowered = lower_on_bls12_381("montgomery", body, "--O1");
+    assert!(lowered.is_err(), "known issue: a fixed point hides the curve");
 }
 
 #[test]
