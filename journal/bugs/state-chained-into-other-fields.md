@@ -20,3 +20,19 @@ cluster must run for its keys to be changed. So a batch that was packed earlier 
 **Cost.** New keys have one more small file, `vetted-1`, which spares them the second check. With older keys, `pack` reads one more file, of at most 8 MiB.
 
 **Test.** `circom/tests/circom/layouts.rs`, and end to end `stored/circom.rs`, on keys of `55409c0c`.
+
+## A change of keys crossed the fields too, and the audit failed sound keys
+
+**Who found it.** An independent test of this fix.
+
+**How it showed.** A step's second release declared `{count, balance}` for `{balance, count}`. The change needed no force, and a chain at balance 9 went on from balance 1001.
+And no audit could pass for earlier keys whose fields only have other names at the two ends.
+
+**Cause.** `keys add` compared only the states' lengths. The audit built its circuit with setup's strict check.
+
+**Fix.** `keys add` compares the path of each value under the two sets, and needs force if one differs. A flat array has no names to compare, and a set that an earlier
+release added is not compared again. The audit makes the check for keys that exist already.
+
+**Cost.** `keys add` reads each set's first file of names. A field that is only renamed needs force too.
+
+**Test.** End to end, `keys_that_declare_the_states_fields_in_another_order_need_force` and `keys_whose_fields_come_out_with_other_names_still_pass_their_audit`.

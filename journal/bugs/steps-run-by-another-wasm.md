@@ -19,3 +19,18 @@ It is proven under its own keys until those are removed.
 
 **Test.** `a_batch_does_not_fit_keys_that_have_its_constraints_and_another_wasm`, and end to end
 `doubtful_keys_enter_service_only_by_force_and_each_batch_is_run_by_its_own_wasm`.
+
+## Two such sets were in service before the upgrade
+
+**Who found it.** An independent test of this fix.
+
+**How it showed.** They went on running each other's batches. The switch needed no force, and the status found nothing wrong.
+
+**Cause.** Only `keys add` compared them.
+
+**Fix.** `keys switch` compares them too, and the status names them until one is removed. Until then a batch that is packed for the other set is still run by the current one's wasm.
+Nothing in its header says which set it was packed for, so the only other choice was to refuse every batch of the queue.
+
+**Cost.** Going back to the previous one of two such sets needs force too.
+
+**Test.** The same end-to-end test.

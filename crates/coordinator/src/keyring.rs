@@ -194,6 +194,16 @@ impl Keyring {
         tokio::task::spawn_blocking(move || catalog.vet(set.manifest.curve, &set.recipe)).await?
     }
 
+    /// As [`Catalog::state_fields`].
+    pub async fn state_fields(&self, set: &KeySetRecord) -> anyhow::Result<Option<Vec<String>>> {
+        let keys = match self.get(set) {
+            Some(Ok(keys)) => KeySet::new(keys.manifest.clone(), keys.store.clone()),
+            _ => KeySet::open_named(&self.first.store, &set.name, Hash(set.manifest)).await?,
+        };
+        let catalog = self.catalog.clone();
+        tokio::task::spawn_blocking(move || catalog.state_fields(&keys.recipe)).await?
+    }
+
     /// The verifying key of a set's size that has so many slices.
     pub async fn verifying_key_at(&self, set: &KeySetRecord, slices: usize) -> Result<Vec<u8>, tutti_keys::Error> {
         let smaller =

@@ -22,6 +22,13 @@ pub trait Catalog: Send + Sync {
         let _ = (curve, recipe);
         Ok(())
     }
+
+    /// The name of each value of the circuit's state, if it has names. Keys with other names go on with a queue's chain
+    /// only by force. This may wait for the key store.
+    fn state_fields(&self, recipe: &Recipe) -> anyhow::Result<Option<Vec<String>>> {
+        let _ = recipe;
+        Ok(None)
+    }
 }
 
 /// A curve, as manifests and flags name it.

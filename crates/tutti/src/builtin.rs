@@ -103,6 +103,12 @@ impl Catalog for Builtin {
             CurveName::Bls12_381 => Ok(Circom::<ark_bls12_381::Fr>::new(recipe)?.vet()?),
         }
     }
+
+    #[cfg(feature = "circom")]
+    fn state_fields(&self, recipe: &Recipe) -> Result<Option<Vec<String>>> {
+        let steps = if recipe.kind == tutti_circom::KIND { tutti_circom::Params::of(recipe)?.steps } else { None };
+        steps.map_or(Ok(None), |steps| Ok(steps.state_fields(&recipe.assets)?))
+    }
 }
 
 impl Circuits for Builtin {

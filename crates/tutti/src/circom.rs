@@ -61,7 +61,8 @@ fn estimator_over<F: PrimeField>(files: &Files, request: Request) -> Result<Esti
 
 fn lower<F: PrimeField>(files: &Files, request: &Request) -> Result<Lowered<F>> {
     ensure!(request.sizes() == 1 || request.steps.is_some(), "a circom circuit has several sizes only with --steps");
-    let lowered = Lowered::<F>::new(files, request.steps)?.with_sizes(request.sizes());
+    let lower = if request.is_for_audit { Lowered::<F>::for_audit } else { Lowered::new };
+    let lowered = lower(files, request.steps)?.with_sizes(request.sizes());
     check_public_inputs(lowered.public_inputs())?;
     Ok(lowered)
 }

@@ -139,6 +139,10 @@ pub struct Request {
     #[arg(skip)]
     #[serde(skip)]
     pub ceremony_header: Option<Header>,
+    /// Whether the recipe is only compared with keys that exist already.
+    #[arg(skip)]
+    #[serde(skip)]
+    pub is_for_audit: bool,
 }
 
 fn count(text: &str) -> Result<u64, &'static str> {
@@ -228,6 +232,7 @@ impl Request {
             steps: self.steps.or(earlier.steps),
             fleet: self.fleet.or(earlier.fleet),
             ceremony_header: self.ceremony_header.or(earlier.ceremony_header),
+            is_for_audit: self.is_for_audit || earlier.is_for_audit,
         }
     }
 }

@@ -29,8 +29,8 @@ use crate::lower::{Lowering, Rows};
 use crate::run::{self, Run, RunBuilder};
 use crate::slice::plan::Plan;
 use crate::slice::{LinksBySize, Slice};
-use crate::steps;
 use crate::steps::cluster::{Kit, SIGNALS_ASSET};
+use crate::steps::{self, Renaming};
 use crate::sum::Wire;
 use crate::vetting::VETTED_ASSET;
 use crate::{Files, HintCounts, InCluster, KIND, Params, SetupError, Steps, bn254_gadgets, pack};
@@ -83,10 +83,19 @@ impl<F: PrimeField> Lowered<F> {
     /// Lowers a circuit. With `steps`, it is a step, and a batch has room for that many.
     /// A circuit with gadgets of circomlib's that are valid only for BN254 is refused in any other field.
     pub fn new(files: &Files, steps: Option<u32>) -> Result<Self, SetupError> {
+        Self::read(files, steps, Renaming::Refused)
+    }
+
+    /// The same, to compare with keys that exist already. Their state's fields may come out with other names.
+    pub fn for_audit(files: &Files, steps: Option<u32>) -> Result<Self, SetupError> {
+        Self::read(files, steps, Renaming::Allowed)
+    }
+
+    fn read(files: &Files, steps: Option<u32>, renaming: Renaming) -> Result<Self, SetupError> {
         let mut source = source_hasher();
         let r1cs = R1cs::open::<F>(&files.r1cs)?.into_copy::<F>(&mut source)?;
         let scratch = Scratch::new()?;
-        let step = steps.map(|capacity| CheckedStep::new(files, &r1cs, capacity)).transpose()?;
+        let step = steps.map(|capacity| CheckedStep::new(files, &r1cs, capacity, renaming)).transpose()?;
         if let Some(step) = &step {
             source.update(&step.wasm);
             scratch.keep(steps::WASM_ASSET.to_owned(), &step.wasm)?;

@@ -8,6 +8,7 @@ use super::Lowered;
 use crate::files::r1cs::R1cs;
 use crate::files::{sym, unreadable};
 use crate::run::{self, Run};
+use crate::steps::Renaming;
 use crate::steps::Step;
 use crate::steps::cluster::{Kit, STEP_ROWS_MAX};
 use crate::{Files, InCluster, Limits, SetupError, Steps};
@@ -20,11 +21,11 @@ pub(super) struct CheckedStep<F> {
 }
 
 impl<F: PrimeField> CheckedStep<F> {
-    pub fn new(files: &Files, r1cs: &R1cs, capacity: u32) -> Result<Self, SetupError> {
+    pub fn new(files: &Files, r1cs: &R1cs, capacity: u32, renaming: Renaming) -> Result<Self, SetupError> {
         let wasm = std::fs::read(&files.wasm).map_err(unreadable(&files.wasm))?;
         let step = Step::<F>::new(&wasm, Limits::default())?;
         let steps = step.repeated(r1cs, capacity)?;
-        steps.check_order(&files.sym)?;
+        steps.check_order(&files.sym, renaming)?;
         Ok(CheckedStep { wasm: wasm.into(), steps, step })
     }
 }

@@ -34,6 +34,7 @@ use ark_ff::PrimeField;
 use serde::{Deserialize, Serialize};
 
 pub use self::cluster::InCluster;
+pub(crate) use self::order::Renaming;
 pub use self::pack::{BatchStart, RunBy, StepPacker};
 pub(crate) use self::step::Step;
 use crate::run::{Constraint, Run};

@@ -18,24 +18,42 @@ pub(super) async fn vet(node: &Node, keys: &OpenKeys) -> Answer<()> {
     })
 }
 
-/// Refuses keys whose batches cannot be told from those of the current keys, though the two may judge a batch differently.
-/// An earlier release made such keys for circom's steps that differ only in their wasm, which is in the common file.
-pub(super) async fn check_batches_differ(node: &Node, sets: &KeySets, next: &OpenKeys) -> Answer<()> {
-    let record = &sets[sets.current];
-    let Some(current) = manifest_of(node, record).await? else { return Ok(()) };
-    let files = |manifest: &Manifest| {
-        let mut of_slices = manifest.assets.clone();
-        of_slices.retain(|name, _| is_node_asset(name));
-        of_slices.remove(COMMON_ASSET).filter(|_| manifest.circuit == "circom").map(|common| (of_slices, common))
-    };
-    if files(&current).zip(files(&next.manifest)).is_some_and(|(old, new)| old.0 == new.0 && old.1 != new.1) {
-        return Err(Problem::conflict(format!(
-            "`{}` has the slices of `{}` and another wasm, so a batch for one would be run by the other's; make the new \
-             keys again with this release, or give --force",
-            next.record.name, record.name
-        )));
+/// Refuses keys whose batches cannot be told from those of the current keys.
+pub(super) async fn check_batches_differ(node: &Node, sets: &KeySets, next: &KeySetRecord) -> Answer<()> {
+    let current = &sets[sets.current];
+    let (old, new) = (manifest_of(node, current).await?, manifest_of(node, next).await?);
+    match old.zip(new).and_then(|(old, new)| why_batches_mix([(current, &old), (next, &new)])) {
+        Some(why) => {
+            Err(Problem::conflict(format!("{why}; make the new keys again with this release, or give --force")))
+        }
+        None => Ok(()),
     }
-    Ok(())
+}
+
+/// For the status, if a queue has two such sets in service already.
+pub(super) fn mixing_problem(node: &Node, sets: &KeySets) -> Option<String> {
+    let mut open = sets.in_service().filter_map(|index| node.keyring.get(&sets[index])?.ok());
+    let both = [open.next()?, open.next()?];
+    let why = why_batches_mix(both.each_ref().map(|keys| (&keys.record, &keys.manifest)))?;
+    Some(format!("{why}; pack only for the current keys, and run `tutti keys remove {}`", both[1].record.name))
+}
+
+/// Says so if two sets take the same batches, and may judge one differently. An earlier release made such keys for
+/// circom's steps that differ only in their wasm, which is in the common file.
+fn why_batches_mix([(current, old), (other, new)]: [(&KeySetRecord, &Manifest); 2]) -> Option<String> {
+    let files = |manifest: &Manifest| {
+        let common = *manifest.assets.get(COMMON_ASSET).filter(|_| manifest.circuit == "circom")?;
+        let mut of_slices = manifest.assets.clone();
+        of_slices.retain(|name, _| is_node_asset(name) && name != COMMON_ASSET);
+        Some((of_slices, common))
+    };
+    let (old, new) = (files(old)?, files(new)?);
+    (old.0 == new.0 && old.1 != new.1).then(|| {
+        format!(
+            "`{}` has the slices of `{}` and another wasm, so a batch for one would be run by the other's",
+            other.name, current.name
+        )
+    })
 }
 
 /// Refuses keys that anyone could forge for in place of real ones, keys that none of a rollup's batches would fit,
@@ -73,13 +91,34 @@ async fn check_keeps_terms(node: &Node, current: &KeySetRecord, next: &OpenKeys)
 
 async fn check_keeps_chain(node: &Node, current: &KeySetRecord, next: &KeySetRecord) -> Answer<()> {
     let has_no_state = |keys: Arc<OpenKeys>| keys.proof_system.state_length() == 0;
-    if current.chain == next.chain || node.keyring.open_soon(current).await.is_ok_and(has_no_state) {
+    if current.chain == next.chain {
+        return check_keeps_fields(node, current, next).await;
+    }
+    if node.keyring.open_soon(current).await.is_ok_and(has_no_state) {
         return Ok(());
     }
     Err(Problem::conflict(format!(
         "`{}` has another kind of circuit or length of state than `{}`, so it would begin a new chain, from any state; \
          give --force if you mean that",
         next.name, current.name
+    )))
+}
+
+/// A chain compares states value by value, so each place must mean the same under both sets.
+async fn check_keeps_fields(node: &Node, current: &KeySetRecord, next: &KeySetRecord) -> Answer<()> {
+    let unread = |error: anyhow::Error| {
+        Problem::conflict(format!(
+            "cannot compare the states of `{}` and `{}`: {error:#}; mend the key store, or give --force",
+            current.name, next.name
+        ))
+    };
+    let Some(new) = node.keyring.state_fields(next).await.map_err(unread)? else { return Ok(()) };
+    let Some(old) = node.keyring.state_fields(current).await.map_err(unread)? else { return Ok(()) };
+    let Some((old, new)) = old.iter().zip(&new).find(|(old, new)| old != new) else { return Ok(()) };
+    Err(Problem::conflict(format!(
+        "batches are chained value by value, so the state's `{old}` under `{}` would become its `{new}` under `{}`; \
+         declare the state as before, or give --force if you mean that",
+        current.name, next.name
     )))
 }
 

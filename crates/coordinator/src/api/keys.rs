@@ -142,7 +142,7 @@ pub(super) async fn add(call: Call, leader: Leading) -> Answer<StatusCode> {
     if !force && sets.alternate.is_none() {
         vet(&call.node, &keys).await?;
         check_may_follow(&call.node, &sets, &keys).await?;
-        check_batches_differ(&call.node, &sets, &keys).await?;
+        check_batches_differ(&call.node, &sets, &keys.record).await?;
     }
     change(&call, &leader, QueueChange::Keys(KeyChange::Add(keys.record.clone()))).await
 }
@@ -151,8 +151,11 @@ pub(super) async fn switch(call: Call, leader: Leading) -> Answer<StatusCode> {
     let (Force { force }, Call { queue, item: name, .. }) = (call.query()?, &call);
     if !force {
         let sets = call.node.ledger.queue(queue).await?.sets;
-        let mut named = sets.in_service().map(|index| &sets[index]).filter(|set| set.name == *name);
-        named.try_for_each(|set| check_stays_real(&sets, set))?;
+        let alternate = sets.in_service().nth(1).map(|index| &sets[index]);
+        if let Some(next) = alternate.filter(|set| set.name == *name) {
+            check_stays_real(&sets, next)?;
+            check_batches_differ(&call.node, &sets, next).await?;
+        }
     }
     let fetching = leader.view(|scheduler, _| scheduler.fetch_progress(queue));
     if let Some(fetching) = fetching.filter(|fetching| !force && fetching.name == *name && !fetching.ready) {

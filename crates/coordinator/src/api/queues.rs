@@ -13,7 +13,7 @@ use tutti_keys::FIRST_KEYS;
 use tutti_ledger::{DEFAULT_QUEUE, Digest, Error, KeyChange, KeySets, QueueChange, QueueRecord, QueueSettings};
 
 use super::call::{Answer, Call, Leading};
-use super::key_change::{check_may_follow, vet};
+use super::key_change::{check_batches_differ, check_may_follow, vet};
 use super::ticket;
 use crate::keyring::OpenKeys;
 use crate::leader::{Leader, Overview};
@@ -94,6 +94,7 @@ pub(super) async fn add(call: Call, leader: Leading) -> Answer<Json<Fit>> {
     check_no_tokens_are_left(node, queue, earlier.as_ref(), &keys)?;
     if let Some(removed) = earlier.as_ref().filter(|earlier| earlier.is_removed && !wanted.force) {
         check_may_follow(node, &removed.sets, &keys).await?;
+        check_batches_differ(node, &removed.sets, &keys.record).await?;
     }
     if !wanted.force && leader.queue(queue).is_err() {
         vet(node, &keys).await?;

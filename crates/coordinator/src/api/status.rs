@@ -156,6 +156,7 @@ fn daemon_problems(node: &Node, leader: &Leader, record: &QueueRecord, last_publ
     if !leader.term.has_room(&record.name) {
         problems.push(Error::Full.to_string());
     }
+    problems.extend(super::key_change::mixing_problem(node, &record.sets));
     for index in record.sets.in_service() {
         match node.keyring.get(&record.sets[index]) {
             Some(Ok(keys)) => {

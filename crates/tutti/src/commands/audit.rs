@@ -149,6 +149,7 @@ impl Options {
             slices: Some(shape.slices),
             rows_log2: Some(shape.rows_log2),
             sizes: Some(set.manifest.sizes().count() as u32).filter(|&count| count > 1),
+            is_for_audit: true,
             ..Request::default()
         };
         let request = self.circuit.clone().or(of_key);

@@ -68,6 +68,7 @@ mod shortage;
 mod sizes;
 mod splitting;
 mod stalls;
+mod state_fields;
 mod stored;
 mod strangers;
 mod streaming;

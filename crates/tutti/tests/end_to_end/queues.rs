@@ -180,6 +180,10 @@ async fn a_queue_is_added_if_it_fits_and_removed_if_it_is_empty_and_its_ids_carr
     assert_eq!(succeeds(&mut side.tutti("outcomes")).lines().count(), 2);
     eventually("its keys are off the disk", async || key_folders(&cluster, "worker-0").len() == 1).await;
 
+    // Without force, it must fit to come back.
+    succeeds(&mut cluster.tutti("queue add side"));
+    succeeds(&mut cluster.tutti("queue remove side"));
+
     // It comes back with other keys, in a folder of another name, and is then the only queue.
     make_keys(&cluster, "side-2", &format!("{TINY} --curve bls12-381"));
     succeeds(&mut cluster.tutti("queue add side --keys-folder side-2 --force"));

@@ -3,6 +3,7 @@
 //! ```text
 //! crossed        steps whose state comes out with its two fields in the other order
 //! renamed        steps whose state comes out with another name for a field
+//! audited        the same, from a ceremony, with its contributor's fingerprint
 //! lax, strict    steps with the same constraints, of which `strict` asserts that `a` is not 8
 //! gadget         circomlib's Poseidon on BLS12-381
 //! ```
@@ -62,7 +63,13 @@ async fn doubtful_keys_enter_service_only_by_force_and_each_batch_is_run_by_its_
     fails_saying(&mut run("keys add crossed"), "`step_out.count` the next one's");
     fails_saying(&mut run("keys add strict"), "another wasm");
     succeeds(&mut run("keys add strict --force"));
+    fails_saying(&mut run("keys switch strict"), "another wasm");
+    let status = String::from_utf8(run("status").output().unwrap().stdout).unwrap();
+    assert!(status.contains("wasm"), "{status}");
     succeeds(&mut run("keys remove strict"));
+    succeeds(&mut run("queue remove default"));
+    fails_saying(&mut run("queue add default --keys-folder strict"), "another wasm");
+    succeeds(&mut run("queue add default --keys-folder first"));
 
     compiler::compile_changed("ratio", &[("input a, b;", "input a, b; assert(a != 8);")], cluster.dir());
     succeeds(&mut run("setup --keys keys/v2 --circuit ratio.r1cs --steps 2 --insecure-test-keys"));
@@ -75,4 +82,19 @@ async fn doubtful_keys_enter_service_only_by_force_and_each_batch_is_run_by_its_
     succeeds(&mut run("keys switch v2"));
     fails_saying(&mut run("submit strict --wait"), "an assertion failed");
     succeeds(&mut run("submit lax --wait"));
+}
+
+#[test]
+fn keys_whose_fields_come_out_with_other_names_still_pass_their_audit() {
+    let dir = Folder::new();
+    unpack_fixture("55409c0c-ceremony", ".", dir.path());
+    let trust = fs::read_to_string(dir.path().join("audited/fingerprint")).unwrap();
+    let audit = |fields: &str| {
+        let after = format!("After() {{ {fields} }}");
+        let changes = [("After() { signal balance; signal count; }", &*after), ("out.balance", "out.left")];
+        compiler::compile_changed("ledger", &changes, dir.path());
+        tutti(dir.path(), &format!("audit --keys audited --circuit ledger.r1cs --steps 2 --trust {trust}"))
+    };
+    succeeds(&mut audit("signal left; signal count;"));
+    fails_saying(&mut audit("signal count; signal left;"), "`step_out.count` would become");
 }

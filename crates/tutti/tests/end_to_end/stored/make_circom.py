@@ -19,6 +19,7 @@ SETS = {
     "strict": ("ratio", "bn128", {"input a, b;": "input a, b; assert(a != 8);"}),
     "gadget": ("poseidon", "bls12381", {}),
 }
+SETS["audited"] = SETS["renamed"]
 
 tutti, out = (Path(name).resolve() for name in sys.argv[1:3])
 with tempfile.TemporaryDirectory() as scratch, tarfile.open(out, "w:gz") as archive:
@@ -35,6 +36,14 @@ with tempfile.TemporaryDirectory() as scratch, tarfile.open(out, "w:gz") as arch
         if name == "gadget":  # Its wasm is large, and a plain circuit needs none.
             Path(scratch, "gadget_js/gadget.wasm").unlink()
             steps = []
-        setup = ["setup", "--dir", name, "--circuit", f"{name}.r1cs", *steps, "--insecure-test-keys"]
+        origin = ["--insecure-test-keys"]
+        if name == "audited":
+            new = ["ceremony", "new", "c", "--curve", "bn254", "--slices", "2", "--rows-log2", "8"]
+            subprocess.run([tutti, *new], cwd=scratch, check=True)
+            said = subprocess.check_output([tutti, "ceremony", "contribute", "c", "--name", "Ada"], cwd=scratch)
+            Path(scratch, "fingerprint").write_bytes(said.split()[-1])
+            archive.add(Path(scratch, "fingerprint"), f"./{name}/fingerprint")
+            origin = ["--ceremony", "c", "--slices", "2"]
+        setup = ["setup", "--dir", name, "--circuit", f"{name}.r1cs", *steps, *origin]
         subprocess.run([tutti, *setup], cwd=scratch, check=True)
         archive.add(Path(scratch, name, "keys"), f"./{name}")
