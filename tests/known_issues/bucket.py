@@ -21,6 +21,7 @@ class Bucket(http.server.ThreadingHTTPServer):
     def __init__(self):
         super().__init__(("127.0.0.1", 0), Handler)
         self.objects, self.lock, self.fault = {}, threading.Lock(), lambda verb, key: False
+        self.refusal = error(403, "AccessDenied")
         self.env = {
             "AWS_ENDPOINT": f"http://127.0.0.1:{self.server_port}",
             "AWS_REGION": "us-east-1",
@@ -41,7 +42,7 @@ class Bucket(http.server.ThreadingHTTPServer):
         elif "delete" in query:
             verb, key = "DELETE", re.search("<Key>(.*?)</Key>", body.decode())[1]
         if self.fault(verb, key):
-            return error(403, "AccessDenied")
+            return self.refusal
         with self.lock:
             if verb == "GET":
                 return (200, self.objects[key]) if key in self.objects else error(404, "NoSuchKey")

@@ -1,11 +1,13 @@
-"""Clients that are killed or meet a dead coordinator, and files as people really save them."""
+"""Commands that are killed, mistyped or meet a dead coordinator, and files as people really save them."""
 
 import json
+import os
 import re
 import sys
 from pathlib import Path
 
-from rig import ROOT, Cluster, Process, attempt, case, circom, copy_payments, free_port, need, run, wait_for
+from bucket import Bucket, error
+from rig import PAYMENTS, ROOT, Cluster, Process, attempt, case, circom, copy_payments, free_port, need, run, wait_for
 
 PACK = "tutti payments pack --state state --genesis accounts.json"
 DEEP_CIRCUIT = """
@@ -98,3 +100,29 @@ def its_notes_make_no_batch_too_large(control):
     answer = cluster.submit(cluster.generate("default" if control else "cut", f"--fill 1 --accounts {accounts}"))
     need(answer.code in (202, 413), answer)
     return answer.code == 202, f"keys with room for one payment answer {answer}"
+
+
+@case
+def a_rewind_that_asks_the_wrong_queue_undoes_no_proven_batch(control):
+    """It lacks --queue, except in the control, and `default` has no proof and another chain id."""
+    cluster = Cluster(f"{PAYMENTS} --payments 1").start()
+    cluster.add_queue("other", f"{PAYMENTS} --payments 1 --chain-id 8")
+    proven = cluster.prove(queue="other")["public_inputs"][3]
+    [state] = [file for file in Path().rglob("*state") if file.is_file()]
+    rewind = attempt(f"tutti payments rewind --state {state} {cluster.api}" + " --queue other" * control)
+    return rewind.code or json.loads(rewind.out)["payments_hash"] == proven, f"the rewind says: {rewind.said}"
+
+
+@case
+def a_mistyped_bucket_deletes_no_finished_contribution(control):
+    """The bucket does not exist. In the control it refuses the listing."""
+    bucket = Bucket()
+    bucket.fault = lambda verb, _: verb == "LIST"
+    if not control:
+        bucket.refusal = error(404, "NoSuchBucket")
+    os.environ.update(bucket.env, AWS_ALLOW_HTTP="true", XDG_CACHE_HOME=os.path.abspath("cache"))
+    run("tutti ceremony new ceremony --curve bn254 --slices 2 --rows-log2 8")
+    contribute = attempt("tutti ceremony contribute ceremony --name Ada --allow-swap --out s3://uploads/ada")
+    need(contribute.code, "the contribution was uploaded")
+    is_kept = any(Path("cache").rglob("record"))
+    return is_kept, f"the finished table is kept: {is_kept}. {contribute.said[-300:]}"
