@@ -33,4 +33,4 @@ Nothing in its header says which set it was packed for, so the only other choice
 
 **Cost.** Going back to the previous one of two such sets needs force too.
 
-**Test.** The same end-to-end test.
+**Test.** The same end-to-end test, and the expected failure `two_earlier_sets_that_differ_only_in_their_wasm_share_no_batch`.

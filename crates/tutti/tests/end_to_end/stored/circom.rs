@@ -98,3 +98,15 @@ fn keys_whose_fields_come_out_with_other_names_still_pass_their_audit() {
     succeeds(&mut audit("signal left; signal count;"));
     fails_saying(&mut audit("signal count; signal left;"), "`step_out.count` would become");
 }
+
+#[tokio::test]
+#[should_panic(expected = "known issue: the other set's wasm ran the batch")]
+async fn two_earlier_sets_that_differ_only_in_their_wasm_share_no_batch() {
+    let cluster = Cluster::start_in(folder(), "--workers 1").await;
+    let steps = r#"{"step_in": [1], "steps": [{"a": 8, "b": 2, "step_out": [5]}]}"#;
+    fs::write(cluster.dir().join("steps.json"), steps).unwrap();
+    succeeds(&mut cluster.tutti("keys add strict --force")); // As the earlier program did unasked.
+    succeeds(&mut cluster.tutti("circom pack steps.json --keys keys/strict --out batch"));
+    let submitted = cluster.tutti("submit batch --wait").output().unwrap();
+    assert!(!submitted.status.success(), "known issue: the other set's wasm ran the batch");
+}
