@@ -4,9 +4,9 @@
 //! which cannot be undone. The list is kept since an id alone does not show whose batch it is.
 
 use std::path::PathBuf;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
 use tracing::{info, warn};
 use tutti_client::{Client, Error};
@@ -14,8 +14,9 @@ use tutti_client::{Client, Error};
 use crate::cluster::Cluster;
 use crate::folder::{read_json, write_json};
 
-/// How long `rewind` waits for the answer to each cancel.
+/// How long `rewind` waits for the answer to each cancel, and for a batch that is being saved.
 const REWIND_PATIENCE: Duration = Duration::from_secs(15);
+const CANCEL_PERIOD: Duration = Duration::from_millis(100);
 
 /// A file with the list, the oldest batch first.
 pub struct SealedBatches(pub PathBuf);
@@ -55,13 +56,20 @@ impl SealedBatches {
         self.change(|list| list.iter_mut().for_each(|sealed| sealed.is_abandoned = true))
     }
 
-    /// Cancels each abandoned batch where it was sent. One that is not there stays on the list: its seal may be on its way.
+    /// Cancels each abandoned batch where it was sent. One that is not there may be on its way, so this waits for it.
     pub async fn cancel_where_sent(&self) -> Result<()> {
         let mut outcome = Ok(());
         for Sealed { batch_id, cluster, .. } in self.abandoned()? {
             let attempt = async {
-                let is_there = cancel(&cluster.client()?.with_patience(REWIND_PATIENCE), batch_id).await?;
-                self.remove(&cluster, |id| is_there && id == batch_id)
+                let (client, start) = (cluster.client()?.with_patience(REWIND_PATIENCE), Instant::now());
+                if !cancel(&client, batch_id).await? {
+                    info!(batch_id, "waiting, since the cluster may still be saving it");
+                    while !cancel(&client, batch_id).await? {
+                        ensure!(start.elapsed() < REWIND_PATIENCE, "the cluster has not saved it so far");
+                        tokio::time::sleep(CANCEL_PERIOD).await;
+                    }
+                }
+                self.remove(&cluster, |id| id == batch_id)
             };
             outcome = outcome.and(attempt.await.with_context(|| format!("cannot cancel batch {batch_id}")));
         }

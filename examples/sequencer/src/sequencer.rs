@@ -189,7 +189,7 @@ impl<F: PaymentField> Sequencer<F> {
         }
         self.folder.sealed().abandon_all()?;
         if let Err(error) = self.folder.sealed().cancel_where_sent().await {
-            warn!("{error:#}. It may still be proven, and settled, until the next `run` cancels it");
+            warn!("{error:#}. It may still be proven, so a settler must be held back with --hold-after");
         }
         self.begin_attempt(block, checkpoint, next)
     }

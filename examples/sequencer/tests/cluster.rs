@@ -112,7 +112,12 @@ fn main() -> ExitCode {
         reorgs::an_old_folder_undoes_only_a_proof_that_it_has_sealed();
         Ok(())
     });
+    let saved_late = Trial::test("a_rewind_waits_for_a_batch_that_is_being_saved", || {
+        reorgs::a_rewind_waits_for_a_batch_that_is_being_saved();
+        Ok(())
+    });
     let trials = vec![
+        saved_late,
         old_folder,
         rewound,
         rewound_alone,
