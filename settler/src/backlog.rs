@@ -29,13 +29,29 @@ pub struct Backlog {
     unusable: Option<String>,
     /// Whether the last page that was read was the queue's end. If not, the next may have a rewind.
     is_whole: bool,
+    /// Whether the latest read got that far.
+    is_current: bool,
+    /// The last proof that was read before the ledger went back. It may have rewound, so the queue is not whole without it.
+    awaited: u64,
 }
 
 impl Backlog {
     pub fn new(client: Client, receipts: Vec<Proof>) -> Backlog {
         let (follower, proofs, lost) = (client.follow(0), BTreeMap::new(), BTreeSet::new());
         let receipts = receipts.into_iter().map(|receipt| (receipt.batch_id, receipt)).collect();
-        Backlog { client, follower, read_to: 0, after: 0, proofs, lost, receipts, unusable: None, is_whole: false }
+        Backlog {
+            client,
+            follower,
+            read_to: 0,
+            after: 0,
+            proofs,
+            lost,
+            receipts,
+            unusable: None,
+            is_whole: false,
+            is_current: false,
+            awaited: 0,
+        }
     }
 
     pub fn set_client(&mut self, client: Client) {
@@ -63,6 +79,7 @@ impl Backlog {
                  and --queue, and whether the ledger has lost ids"
             )
         };
+        self.is_current = false;
         loop {
             match self.follower.next_page().await {
                 Ok(page) if page.is_empty() => break,
@@ -71,6 +88,7 @@ impl Backlog {
                     page.into_iter().for_each(|batch| self.keep(batch));
                 }
                 Err(error @ Error::WentBack { .. }) => {
+                    self.awaited = self.proofs.keys().copied().fold(self.awaited, u64::max);
                     self.receipts.extend(self.proofs.iter().map(|(&id, (proof, _))| (id, proof.clone())));
                     self.read_again();
                     return Err(error).with_context(is_behind);
@@ -83,8 +101,14 @@ impl Backlog {
                 Err(error) => return Err(error.into()),
             }
         }
-        self.is_whole = true;
+        self.is_whole = self.read_to >= self.awaited;
+        self.is_current = self.is_whole;
         ensure!(self.read_to >= settled, is_behind());
+        ensure!(
+            self.is_whole,
+            "batch {} had a proof, and has no outcome since the ledger went back. If it will get none, restart the settler",
+            self.awaited
+        );
         self.unusable.as_ref().map_or(Ok(()), |why| bail!("{why}"))
     }
 
@@ -118,6 +142,9 @@ impl Backlog {
     }
 
     fn keep_proof(&mut self, proof: Proof) {
+        if self.receipts.get(&proof.batch_id).is_some_and(|earlier| earlier.end != proof.end) {
+            self.awaited = 0; // The ids are being given to other batches.
+        }
         self.unusable = None;
         self.proofs.insert(proof.batch_id, (proof, Instant::now()));
     }
@@ -127,7 +154,8 @@ impl Backlog {
         let later = (Excluded(last_batch), Unbounded);
         let proofs = Vec::from_iter(self.proofs.range(later).map(|(_, (proof, _))| proof));
         let lost = Vec::from_iter(self.lost.range(later).copied());
-        self.is_whole.then(|| Route::new(state, &proofs, &lost, hold_after.unwrap_or(u64::MAX)))
+        let route = self.is_whole.then(|| Route::new(state, &proofs, &lost, hold_after.unwrap_or(u64::MAX)))?;
+        Some(Route { is_current: self.is_current, ..route })
     }
 
     pub fn last_proven(&self) -> u64 {

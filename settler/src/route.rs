@@ -20,6 +20,10 @@ pub struct Route<'a> {
     pub blobs_max: usize,
     /// Why nothing can be settled.
     pub obstacle: Option<Error>,
+    /// Whether this turn has read the queue to its end. If not, another settler may know a later route.
+    pub is_current: bool,
+    /// The operator holds back every batch after this one.
+    pub last: u64,
 }
 
 impl<'a> Route<'a> {
@@ -36,13 +40,33 @@ impl<'a> Route<'a> {
             _ => proof.blob_count().min(BLOBS_MAX), // Another circuit's inputs may read as any count.
         };
         let blobs_max = proofs.iter().map(blobs).max().unwrap_or(0);
-        let route = Route { proofs: chosen, off: BTreeSet::new(), blobs_max, obstacle };
+        let route = Route { proofs: chosen, off: BTreeSet::new(), blobs_max, obstacle, is_current: true, last };
         let left_out = proofs.iter().filter(|proof| !route.has(proof.batch_id, proof.end));
         Route { off: left_out.map(|proof| proof.batch_id).chain(lost.iter().copied()).collect(), ..route }
     }
 
+    /// The route while the queue's end is unknown. Only what the operator holds back is known to be off it.
+    pub fn unknown(hold_after: Option<u64>, has_blobs: bool) -> Route<'a> {
+        Route {
+            proofs: Vec::new(),
+            off: hold_after.and_then(|last| last.checked_add(1)).into_iter().collect(),
+            blobs_max: if has_blobs { BLOBS_MAX } else { 0 },
+            obstacle: None,
+            is_current: false,
+            last: hold_after.unwrap_or(u64::MAX),
+        }
+    }
+
+    /// Whether this batch is known to be off the route.
+    pub fn forbids(&self, batch_id: u64, end: Checkpoint) -> bool {
+        match self.is_current {
+            true => !self.has(batch_id, end),
+            false => batch_id > self.last || self.off.contains(&batch_id),
+        }
+    }
+
     /// The end counts too, since a ledger that has gone back may give an id to another batch.
-    pub fn has(&self, batch_id: u64, end: Checkpoint) -> bool {
+    fn has(&self, batch_id: u64, end: Checkpoint) -> bool {
         let place = self.proofs.binary_search_by_key(&batch_id, |proof| proof.batch_id);
         place.is_ok_and(|place| self.proofs[place].end == end)
     }

@@ -13,6 +13,7 @@ use crate::metrics::Figures;
 use crate::options::Options;
 use crate::pool::Pool;
 use crate::proof::Proof;
+use crate::route::Route;
 use crate::sender::{Pooled, Sender};
 use crate::step::Step;
 use crate::verifiers::Verifiers;
@@ -73,7 +74,8 @@ impl Settler {
             self.backlog.set_client(cluster);
         }
         chain?;
-        let Some(route) = self.backlog.route(at.last_batch, at.state, self.hold_after) else { return queue };
+        let route = self.backlog.route(at.last_batch, at.state, self.hold_after);
+        let route = route.unwrap_or_else(|| Route::unknown(self.hold_after, options.blobs.is_some()));
         self.withdrawals.tend(&route, &mut self.sender.offers, &at).await?;
         queue?;
         route.obstacle.map_or(Ok(()), Err)?;

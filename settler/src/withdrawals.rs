@@ -80,7 +80,8 @@ impl Withdrawals {
         let next_free = self.pool.next_free_nonce().await?;
         let end = offers.keys().chain(self.waiting.keys()).map(|nonce| nonce + 1).fold(next_free, u64::max);
         let mut outcome = Ok(());
-        for nonce in at.nonce..end {
+        // A step that filled a gap would release what waits behind it.
+        for nonce in at.nonce..end.max(self.doubt.below_nonce) {
             outcome = outcome.and(self.tend_nonce(nonce, nonce < next_free, route, offers, at).await);
         }
         outcome
@@ -120,7 +121,10 @@ impl Withdrawals {
             }
             (Some(shown), _) => {
                 self.waiting.remove(&nonce);
-                step::settled_by(shown.input()).is_some_and(|(batch_id, end)| !route.has(batch_id, end))
+                // A settler that is cut off from the cluster must not keep undoing the work of one that is not.
+                let may_judge = route.is_current || nonce < self.doubt.below_nonce;
+                step::settled_by(shown.input())
+                    .is_some_and(|(batch_id, end)| batch_id > route.last || may_judge && route.forbids(batch_id, end))
             }
             (None, _) if is_own_astray || self.has(nonce) => true,
             (None, Some(own)) if self.pool.has(own.hash).await? => false,
@@ -179,5 +183,5 @@ impl Withdrawals {
 }
 
 fn strays(offer: &Offer, route: &Route) -> bool {
-    matches!(&offer.step, Step::Settle { proof, .. } if !route.has(proof.batch_id, proof.end))
+    matches!(&offer.step, Step::Settle { proof, .. } if route.forbids(proof.batch_id, proof.end))
 }

@@ -13,7 +13,7 @@ use crate::support::*;
 /// With these, a step's first bid is its last.
 const LOW_CAPS: &str = "--fee-max 3 --blob-fee-max 1";
 
-async fn are_replaced(stage: &Stage<'_>, abandoned: &[TxEnvelope]) {
+pub async fn are_replaced(stage: &Stage<'_>, abandoned: &[TxEnvelope]) {
     let is_gone = |old: &TxEnvelope| stage.held().iter().all(|held| held.input() != old.input());
     eventually("no abandoned batch waits", async || abandoned.iter().all(is_gone)).await;
 }

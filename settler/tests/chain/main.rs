@@ -12,6 +12,7 @@ mod rollup;
 mod stalls;
 mod stand_in;
 mod support;
+mod unseen;
 
 use std::thread::{self, Scope};
 
@@ -46,6 +47,10 @@ async fn each_batch_settles_once_whatever_happens() {
         start(scope, rollup, abandoned::cut_off_from_the_cluster);
         start(scope, rollup, abandoned::behind_a_lost_batch);
         start(scope, rollup, abandoned::behind_a_batch_that_is_lost_once_read);
+        start(scope, rollup, unseen::cut_off_beside_another_settler);
+        start(scope, rollup, unseen::held_back_while_the_cluster_is_down);
+        start(scope, rollup, unseen::held_back_behind_a_gap);
+        start(scope, rollup, unseen::behind_a_batch_that_waits_again);
         start(scope, rollup, stalls::queue_behind_the_contract);
         start(scope, rollup, stalls::old_outcomes_out_of_reach);
         start(scope, rollup, stalls::too_little_ether_for_a_raise);

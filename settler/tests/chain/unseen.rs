@@ -1,0 +1,80 @@
+//! What a settler withdraws, and what it leaves alone, while it sees only a part of the queue or of the pool.
+
+use serde_json::json;
+
+use crate::abandoned::are_replaced;
+use crate::nodes::Node;
+use crate::rollup::*;
+use crate::stand_in::Stage;
+
+/// The queue is rewound once before the first settler is cut off, and once after.
+pub async fn cut_off_beside_another_settler(rollup: &Rollup) {
+    let stage = Stage::new(rollup).await;
+    stage.crowd(Node::Reth);
+    stage.publish([0, 1], 0);
+    stage.publish([0, 2], 0);
+    let cut_off = stage.settler("");
+    stage.holds(1).await;
+    stage.queue().token = Some("other");
+    cut_off.says("cannot read the queue").await;
+    stage.publish([0, 3], 0);
+    stage.crowd(Node::Reth);
+    let token = stage.folder.path().join("token");
+    std::fs::write(&token, "other").unwrap();
+    let sound = stage.settler(&format!("--token-file {}", token.display()));
+    sound.says("sent: settle batch 3").await;
+    drop(sound);
+    stage.turn().await;
+    stage.release().await;
+    assert_eq!(stage.chain.settled().await, [3]);
+}
+
+pub async fn held_back_while_the_cluster_is_down(rollup: &Rollup) {
+    for (node, blobs) in [(Node::Reth, 0), (Node::Geth, 1)] {
+        let stage = Stage::new(rollup).await;
+        stage.crowd(node);
+        stage.publish([0, 1], blobs);
+        let mut settler = stage.settler("");
+        let waiting = stage.holds(1).await;
+        settler.child.kill().await.unwrap();
+        stage.queue().readable_from = usize::MAX;
+        let settler = stage.settler("--hold-after 0");
+        settler.says("cannot read the queue").await;
+        assert!(settler.log().contains("sent a withdrawal"), "on {node:?}");
+        are_replaced(&stage, &waiting).await;
+    }
+}
+
+/// The node has lost the first transaction. A block could take the second as soon as the first was sent again.
+pub async fn held_back_behind_a_gap(rollup: &Rollup) {
+    let stage = Stage::new(rollup).await;
+    stage.publish([0, 1], 0);
+    stage.publish([1, 2], 0);
+    let mut settler = stage.settler("");
+    settler.says("sent: settle batch 2").await;
+    settler.child.kill().await.unwrap();
+    let second = *stage.gateway.record().sent[1].tx_hash();
+    let raw = stage.chain.ask("eth_getRawTransactionByHash", json!([second])).await;
+    stage.chain.ask("anvil_dropAllTransactions", json!([])).await;
+    stage.chain.ask("eth_sendRawTransaction", json!([raw])).await;
+    let settler = stage.settler("--hold-after 1");
+    settler.says("sent: settle batch 1").await;
+    assert!(settler.log().split_once("sent: settle batch 1").unwrap().0.contains("sent a withdrawal"));
+}
+
+/// Batch 3 has rewound behind batch 2, and a restore takes it back to before its proof.
+pub async fn behind_a_batch_that_waits_again(rollup: &Rollup) {
+    let stage = Stage::new(rollup).await;
+    for states in [[0, 1], [1, 2], [1, 3]] {
+        stage.publish(states, 0);
+    }
+    let settler = stage.settler("");
+    settler.says("sent: settle batch 3").await;
+    stage.queue().outcomes.pop();
+    settler.says("its ledger has gone back").await;
+    stage.turn().await;
+    stage.chain.mine().await;
+    assert_eq!(stage.chain.settled().await, [1, 3]);
+    stage.publish([1, 3], 0);
+    stage.chain.mine_until(stage.publish([3, 4], 0)).await;
+}
