@@ -208,7 +208,7 @@ fn a_long_wait_in_which_keys_move_takes_no_worker_past_its_byte_budget() {
 #[test]
 #[should_panic(expected = "bytes for 0 slices")]
 fn a_worker_that_joins_and_fetches_many_keys_stays_in_its_byte_budget() {
-    assert_eq!(run(&Scenario::churn(90_101_778)).err(), None);
+    assert_eq!(first_violation(Scenario::churn(90_101_778), 90_101_778..90_101_978), None);
 }
 
 /// A slice's reply is in, and the leader still moves that task from a slow worker to another.
