@@ -90,6 +90,10 @@ impl Problem {
         self.status.is_client_error() && self.retry_after.is_none()
     }
 
+    pub fn is_unavailable(&self) -> bool {
+        self.status == StatusCode::SERVICE_UNAVAILABLE
+    }
+
     pub fn upload_broke_off() -> Self {
         Problem::bad_request(tutti_api::UPLOAD_BROKE_OFF)
     }

@@ -284,7 +284,11 @@ async fn save(node: &Node, leader: &Arc<Leader>, upload: &Upload) -> Result<Resp
         }
     }
     // Another copy of the upload may have been saved while this one was open, and may even be what fills the backlog.
-    Ok(answer_if_saved(node, leader, upload).await.and_then(|saved| saved.ok_or(refusal)).into_response())
+    Ok(match answer_if_saved(node, leader, upload).await {
+        // Neither 503 says whether such a copy was saved, and the refusal names what stopped this one.
+        Err(_) if refusal.is_unavailable() => refusal.into_response(),
+        saved => saved.and_then(|saved| saved.ok_or(refusal)).into_response(),
+    })
 }
 
 /// The refusal of a batch for another circuit, if its queue's keys were replaced in the key store. Packing the batch
