@@ -94,6 +94,11 @@ Tutti cuts one Plonk circuit into *slices*, which *workers* prove and a *leader*
 |---|---|---|
 | [Bodies are checked files on the members, and not values in etcd](bodies.md) | large bodies shared etcd's log and quota with small, urgent writes | the guards must copy, check and delete bodies themselves |
 | [A standby takes over after 1.2 s without a heartbeat, or sooner if the leader is plainly dead](failover.md) | a wrong takeover costs only time, but a crowded host must not cause them | a paused leader costs the full 1.2 s |
+| [One planner joins every source of a recovery, and writes only the store](recovery.md) | five paths each let one source replace another whole | a catch-up reads the archive's last state |
+| [No client hears of a change that the archive lacks](archive-outages.md) | after an outage and old disks, one id had two receipts | an outage of the archive stops the rollup |
+| [Each coordinator keeps a second copy of pruned outcomes](second-copies.md) | one bad bit in the archive lost 64 proofs | 4 kB of disk for each batch |
+| [A leader that cannot save is replaced by a standby that can](leader-that-cannot-save.md) | a heartbeat needs far less than a save does | probes twice a second |
+| [The settler replaces an abandoned transaction with a call that changes nothing](withdrawals.md) | a settled batch cannot be undone | a batch may bid only half of each cap |
 | [A slow leader gives way to a far quicker one](slow-leader.md) | a slow zone kept its heartbeats going, and every save and round crossed its path | constant probes, and a leader whose zone only loses packets stays |
 | [A ledger that goes back further than its archive can mend is halted](rollback.md) | an id must never be given out twice | a sync for each change, and a restore by hand |
 | [Each member checks its own copy](damaged-copies.md) | one flipped bit could spread to every disk | slower restarts |
@@ -140,6 +145,8 @@ its time. [The known issues](../docs/known-issues.md) are what is open today. Ea
 | [Each command wrote its files in its own way](causes/writing-files.md) | Write every file through one piece of code, which tells a file from a stream once. |
 | [Nothing outside the ledger knew how far the ledger had got](causes/ledger-went-back.md) | Only a memory outside the lost disks can show that a ledger has gone back. |
 | [A restored ledger answered as if it knew what it had lost](causes/restores.md) | A backup is always behind, and every answer after a restore must allow for that. |
+| [A read that failed was taken for an answer](causes/absent-or-unknown.md) | Absent, damaged and unknown are three values, and nothing may be decided on unknown. |
+| [The settler was tested alone, against a lax node](causes/settling.md) | Test a connector against each real peer's rules, and together with the programs on either side of it. |
 | [The guard judged etcd's disks from outside](causes/guarding-etcd.md) | Keep an old copy until the new copy is known to hold all of it. |
 | [The ledger's whole history was kept in etcd](causes/history-in-etcd.md) | etcd suits a small, bounded set of keys, and history belongs elsewhere. |
 | [Large bodies shared one store with the ledger's small, urgent writes](causes/full-or-slow-ledger.md) | Keep room and time for the writes that end a batch or elect a leader. |

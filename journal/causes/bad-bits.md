@@ -23,6 +23,11 @@ Lost data:
 - [One bad bit in the leader could lose idempotency keys as it packed them](../bugs/bad-bit-in-a-pack.md)
 - [One bad bit in the leader, in a write that was on its way, lost an acknowledged batch](../bugs/bad-bit-on-the-way-to-the-ledger.md)
 - [One bad bit in a key, on its way to etcd, overwrote or deleted another entry](../bugs/bad-bit-in-a-key-on-its-way.md)
+- [One bad bit in the archive lost 64 published proofs](../bugs/pruned-outcomes-had-one-copy.md)
+- [A record that every member had lost stayed lost, though the archive had it](../bugs/lost-record-needed-an-operator.md)
+- [A bad bit in a deletion erased another outcome from every disk](../bugs/bad-bit-in-a-deletion.md)
+- [Damage that a guard had found reached every member](../bugs/known-damage-reached-every-member.md)
+- [A bad bit emptied a page, and an idempotency key was lost](../bugs/emptied-page-lost-an-idempotency-key.md)
 
 Wrong answers:
 
@@ -35,6 +40,8 @@ Wrong answers:
 - [One bad bit in `--batch-max` refused every batch](../bugs/uploads-refused-by-a-bad-bit.md)
 - [A bad bit in a revoked name revoked a sound worker, or left the cluster with no leader](../bugs/bad-bit-in-a-revoked-name.md)
 - [A member that had skipped a write was believed](../bugs/a-member-that-skipped-a-write-was-believed.md)
+- [One member could confirm a deposed leader's write](../bugs/one-member-confirmed-a-deposed-leaders-write.md)
+- [A bit that flipped before a body was hashed was saved as the client's](../bugs/bad-bit-before-the-hash-was-saved.md)
 
 Crashes and hangs:
 
@@ -43,3 +50,5 @@ Crashes and hangs:
 - [One bad bit in the first verifying key made a coordinator disown its ledger](../bugs/ledger-disowned-by-a-bad-bit.md)
 - [One bad bit changed the scheduler's settings until the next restart](../bugs/settings-changed-by-a-bad-bit.md)
 - [One bad bit in a bid stopped elections and backups for good](../bugs/bad-bit-in-a-bid.md)
+- [One record that was damaged on every member ended every term](../bugs/one-damaged-record-ended-every-term.md)
+- [One bad bit in a log, a revision or the seat stopped the ledger](../bugs/one-bad-bit-stopped-the-ledger.md)

@@ -29,7 +29,10 @@ Crashes and hangs:
 - [Uploads that came at once overfilled etcd, and nobody could lead again](../bugs/uploads-at-once-overfilled-etcd.md)
 - [A ledger that was slow, and over its quota, lost its leader](../bugs/slow-and-full-ledger-lost-its-leader.md)
 - [A member that had moved got no bodies](../bugs/a-moved-member-got-no-bodies.md)
+- [One member's full disk shut the other members out](../bugs/full-disk-shut-other-members-out.md)
+- [Saved batches got no outcome once another program had filled a lone coordinator's disk](../bugs/another-program-filled-the-ledgers-disk.md)
 
 Other broken promises:
 
 - [On a disk that another program had filled, the status said only to wait](../bugs/full-disk-said-to-wait.md)
+- [A member that the leader could not reach kept every body](../bugs/unreached-member-kept-every-body.md)

@@ -28,6 +28,8 @@ Lost data:
 - [A guard could delete a copy whose database had just come from the leader](../bugs/leaders-database-did-not-count.md)
 - [A copy that a restore had erased stood for a whole one, which was deleted](../bugs/erased-copy-stood-for-a-whole-one.md)
 - [A bad bit in etcd's applied index could skip an acknowledged write](../bugs/applied-index-skipped-a-write.md)
+- [Half a log, or one with a hole, passed for a whole one](../bugs/half-a-log-passed-for-a-whole-one.md)
+- [A bad bit in etcd's note of a compaction had both sound members replaced](../bugs/bad-bit-in-a-compactions-note.md)
 
 Who gets in, and what they can do:
 

@@ -35,6 +35,8 @@ Wrong answers:
 - [`keys remove` succeeded with a mistyped name, and removed nothing](../bugs/mistyped-keys-were-removed.md)
 - [A queue came back with keys that had left their folder](../bugs/queue-came-back-with-keys-that-had-moved.md)
 - [Commands took retired keys for a queue that had been removed](../bugs/removed-queue-meant-retired-keys.md)
+- [During a change of keys, steps were run by the other circuit's wasm](../bugs/steps-run-by-another-wasm.md)
+- [A change to keys with fewer accounts failed a valid batch](../bugs/change-to-fewer-accounts.md)
 
 Who gets in, and what they can do:
 

@@ -18,6 +18,8 @@ Wrong answers:
 
 - [An empty child of a failed first batch freed the chain](../bugs/empty-child-freed-the-chain.md)
 - [Lists of queues said that they admitted batches, while all were refused](../bugs/lists-of-queues-said-admitting.md)
+- [A resumed leader confirmed a change from its memory](../bugs/resumed-leader-answered-from-memory.md)
+- [The list of queues was older than a receipt](../bugs/queues-older-than-a-receipt.md)
 
 Who gets in, and what they can do:
 
@@ -40,6 +42,8 @@ Crashes and hangs:
 - [Two workers with one certificate took the link from each other](../bugs/twin-workers-fought-for-a-link.md)
 - [A dead process kept a worker's name from the live one](../bugs/dead-process-kept-its-successors-name.md)
 - [Refused seals starved the scheduler's ticks](../bugs/refused-seals-starved-the-ticks.md)
+- [A leader that could not save kept its seat](../bugs/leader-that-could-not-save-kept-its-seat.md)
+- [A fleet that had shrunk never got some of its keys](../bugs/shrunk-fleet-never-got-its-keys.md)
 
 Other broken promises:
 
@@ -54,3 +58,4 @@ Other broken promises:
 - [Costs and paces drifted apart within a batch](../bugs/costs-drifted-within-a-batch.md)
 - [The worst wait came after a zone had returned](../bugs/zone-return.md)
 - [One late batch put off all of its queue's due times](../bugs/late-batch-shifted-the-reservation.md)
+- [The status hid a standby's fault of the archive, and the gauge kept one that was over](../bugs/archive-faults-hidden-or-stale.md)

@@ -20,6 +20,7 @@ The cure is [an archive outside the cluster](../archive.md), which holds the cha
 Lost data:
 
 - [A lone coordinator's batches are lost with its disk](../bugs/lone-disk-is-the-only-copy.md)
+- [A standby acknowledged a batch that the archive lacked](../bugs/standby-acknowledged-an-unarchived-batch.md)
 
 Wrong answers:
 
@@ -38,6 +39,9 @@ Wrong answers:
 - [A coordinator could name a ledger that never existed](../bugs/identity-from-two-ledgers.md)
 - [A `--mark-file` that could not be written was only a line in the log](../bugs/mark-file-was-never-written.md)
 - [The status did not say that the mark could not be saved](../bugs/status-hid-an-unsaved-mark.md)
+- [An id got two receipts after an outage of the archive](../bugs/id-reused-after-an-outage.md)
+- [Old evidence let a ledger that had gone back serve without its archive](../bugs/old-evidence-of-an-outage.md)
+- [Epochs fell with an old disk, and an old ticket undid a later change](../bugs/epochs-fell-with-an-old-disk.md)
 
 Who gets in, and what they can do:
 

@@ -21,6 +21,14 @@ Lost data:
 - [A backup replaced a later one, and two at once spoilt the file](../bugs/backup-replaces-a-later-one.md)
 - [Restoring the wrong file erased a halted ledger](../bugs/restore-erases-the-ledger.md)
 - [The way off a ledger without queues lost its revocations and its chain](../bugs/upgrade-loses-revocations.md)
+- [A trial restore rewrote the ledger that was in service](../bugs/trial-restore-rewrote-the-live-ledger.md)
+- [A restore past a damaged entry called sound proofs lost](../bugs/restore-called-archived-proofs-lost.md)
+- [A backup of a restored ledger erased the archive's later changes](../bugs/backup-of-a-restored-ledger-erased-proofs.md)
+- [Every change had a sound copy, yet the advised commands lost proofs](../bugs/sound-copies-were-not-joined.md)
+- [A catch-up dropped a record that only the archive had](../bugs/catch-up-dropped-a-record.md)
+- [Disks that turned up after a restore were erased](../bugs/disks-that-turned-up-were-erased.md)
+- [A routine backup replaced the only file that had some lost proofs](../bugs/backup-replaced-the-only-lost-proofs.md)
+- [A log grew into a checkpoint from before it went back](../bugs/log-grew-into-a-stale-checkpoint.md)
 
 Wrong answers:
 
@@ -33,6 +41,9 @@ Wrong answers:
 - [After a restore, a rival whose proof was published read as plainly failed](../bugs/rival-after-a-restore.md)
 - [After a restore, lists of queues showed too low a last id](../bugs/restored-queue-showed-a-low-last-id.md)
 - [After a restore, the status listed a revocation that the ledger had lost](../bugs/status-listed-a-lost-revocation.md)
+- [A restore let an id be given out twice](../bugs/restore-let-an-id-be-given-twice.md)
+- [A restore with the exact last id recorded no restore](../bugs/exact-restore-left-no-trace.md)
+- [Two ledgers from one archive gave different answers](../bugs/two-ledgers-on-one-archive.md)
 
 Crashes and hangs:
 
@@ -43,3 +54,4 @@ Other broken promises:
 - [The repeat of a restore that had ended advised a new ledger](../bugs/repeated-restore-advised-a-new-ledger.md)
 - [After a restore from a backup, `last_pruned` counted outcomes that the archive still served](../bugs/restore-called-archived-outcomes-gone.md)
 - [An entry that was damaged just after it was written to the archive needed an operator](../bugs/fresh-state-could-not-be-vouched-for.md)
+- [`last_pruned` counted outcomes that the archive still served](../bugs/served-outcomes-were-counted-as-gone.md)

@@ -31,6 +31,9 @@ Wrong answers:
 - [A late copy of a cancel failed a batch that was sent after it](../bugs/late-cancel-failed-a-later-batch.md)
 - [`tutti drain` succeeded for a worker that never heard of it](../bugs/drain-of-a-silent-worker-succeeded.md)
 - [An upload of no stated length was overtaken at its own coordinator](../bugs/chunked-upload-was-overtaken.md)
+- [A named id hid the idempotency key](../bugs/named-id-hid-the-idempotency-key.md)
+- [A key whose own text had quotes shadowed another key](../bugs/escaped-key-shadowed-a-quoted-key.md)
+- [A batch that `submit` called refused was saved by another copy](../bugs/refused-batch-was-saved-by-another-copy.md)
 
 Crashes and hangs:
 

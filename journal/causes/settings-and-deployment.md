@@ -20,10 +20,14 @@ Lost data:
 - [The settings' file beat `--dir`](../bugs/settings-beat-the-command-line.md)
 - [`tutti queue set` pruned a queue's proofs by the coordinators' setting](../bugs/settings-pruned-another-queue.md)
 - [`site.yml` deleted parts of the operator's own credentials](../bugs/playbook-deleted-the-operators-credentials.md)
+- [A coordinator with a stale archive, or with none, led in silence](../bugs/leader-with-a-stale-archive.md)
+- [`no-archive = false` turned the archive off](../bugs/a-switch-set-to-false-cancelled-a-setting.md)
+- [Adding a removed queue again deleted its proofs](../bugs/adding-a-removed-queue-deleted-proofs.md)
 
 Wrong answers:
 
 - [`helm rollback` could make a second ledger](../bugs/rollback-made-a-second-ledger.md)
+- [The documented step back proved a cancelled batch](../bugs/step-back-proved-a-cancelled-batch.md)
 
 Who gets in, and what they can do:
 
@@ -37,6 +41,7 @@ Crashes and hangs:
 - [The playbooks waited for a worker that had left the inventory](../bugs/playbooks-waited-for-a-removed-worker.md)
 - [The playbooks could not apply the cure for a full ledger](../bugs/playbooks-could-not-cure-a-full-ledger.md)
 - [The ledger's guide left the guards' port closed to coordinators](../bugs/guards-port-was-closed.md)
+- [`tutti up --detach` waited in silence after a loss](../bugs/up-waited-in-silence-after-a-loss.md)
 
 Other broken promises:
 
@@ -49,3 +54,5 @@ Other broken promises:
 - [With no time to wait, the playbooks did not check the workers](../bugs/playbooks-skipped-the-wait-for-workers.md)
 - [`restart.yml` restarted workers while coordinators were down](../bugs/playbook-restarted-workers-with-coordinators-down.md)
 - [`site.yml` could not add a queue to a cluster that had none](../bugs/playbook-could-not-add-the-only-queue.md)
+- [A coordinator that could take no batch was ready](../bugs/useless-coordinator-was-ready.md)
+- [A circom rollup changed its curve with no force, and BN254 got a contract unasked](../bugs/bn254-without-asking.md)

@@ -19,6 +19,7 @@ Lost data:
 
 - [Two accepts at once deleted a ceremony's only table](../bugs/accepts-delete-the-table.md)
 - [A contributor who was killed just after her upload never got her fingerprint](../bugs/contributor-lost-her-fingerprint.md)
+- [A repeat got 202 while no copy of its body existed](../bugs/repeat-of-a-lost-body.md)
 
 Forgeries:
 
@@ -31,6 +32,9 @@ Forgeries:
 - [`ceremony check` passed a destroyed table](../bugs/ceremony-check-on-old-notes.md)
 - [A single-party setup's time depended on its secrets](../bugs/setup-time.md)
 - [`tutti audit` said that a contract held the key, without asking it](../bugs/audit-vouched-for-an-unasked-contract.md)
+- [The audit passed what it had not compared](../bugs/audit-passed-what-it-had-not-compared.md)
+- [A state of buses was chained into other fields](../bugs/state-chained-into-other-fields.md)
+- [circomlib's gadgets got keys on BLS12-381 once the compiler had changed their constants](../bugs/gadgets-hid-behind-folded-constants.md)
 
 Wrong answers:
 
@@ -43,9 +47,12 @@ Wrong answers:
 - [`ceremony accept` succeeded for a cut upload on a web server](../bugs/cut-upload-on-a-web-server.md)
 - [The example `overdraft` proved an account that opened below zero](../bugs/overdraft-opened-below-zero.md)
 - [A step's inputs were guessed at, and ordinary ones were refused](../bugs/inputs-were-guessed.md)
+- [`payments rebuild` took blobs twice, out of order or in part](../bugs/rebuild-took-blobs-twice.md)
+- [Three ways to a witness that the circuit's own files do not give](../bugs/witness-differed-from-the-circuits.md)
 
 Other broken promises:
 
 - [The guide advised a prime in which circomlib's gadgets are not valid](../bugs/advice-to-change-the-prime.md)
 - [A `step_in` that is a bus was refused as an object](../bugs/bus-state.md)
 - [The guide's commands proved circomlib's gadgets over the wrong field](../bugs/circom-changed-its-default-field.md)
+- [A leader used an archive before testing its conditional writes](../bugs/archive-used-before-its-test.md)

@@ -25,6 +25,7 @@ Wrong answers:
 - [One crash of an executor had a batch saved under the old keys](../bugs/one-crash-chose-the-old-keys.md)
 - [One killed executor made a batch's outcome name a later payment than the first invalid one](../bugs/crash-named-a-later-payment.md)
 - [A slice that crashed the circuit's code hid an earlier invalid payment](../bugs/crash-hid-an-earlier-invalid-slice.md)
+- [A kill from outside confirmed a crash, and a valid batch failed](../bugs/a-kill-from-outside-confirmed-a-crash.md)
 
 Crashes and hangs:
 

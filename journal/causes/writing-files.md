@@ -46,10 +46,12 @@ Lost data:
 - [A result replaced a link that led to no file yet](../bugs/result-replaced-a-link-to-a-new-file.md)
 - [Left-over steps replaced a link that led to no file yet](../bugs/left-over-steps-replaced-a-link.md)
 - [A contributor with a closed standard output got no fingerprint](../bugs/fingerprint-went-to-a-closed-output.md)
+- [A wrong `--out` replaced tokens, a ceremony's table and an archive's files](../bugs/wrong-out-replaced-credentials.md)
 
 Wrong answers:
 
 - [Setups at the same time overwrote each other's keys](../bugs/setups-overwrite-keys.md)
+- [After a fault, `rewind` listed too few files, and old openings stayed beside new blobs](../bugs/packers-files-after-a-fault.md)
 
 Who gets in, and what they can do:
 

@@ -1,0 +1,25 @@
+# The settler was tested alone, against a lax node
+
+**Test a connector against each real peer's rules, and together with the programs on either side of it.**
+
+The settler's tests used anvil, which replaces a transaction more readily than geth, besu, nethermind or reth. And no test ran the sequencer's steps for a reorg
+beside a settler. A settled batch cannot be undone, so the cure is [to withdraw every transaction that is no longer wanted](../withdrawals.md), and to send nothing in doubt.
+
+## The bugs
+
+Wrong answers:
+
+- [The sequencer's steps for a reorg got the old blocks settled](../bugs/reorg-got-the-old-blocks-settled.md)
+- [An abandoned batch's transaction was left in the pool](../bugs/abandoned-transaction-was-left-in-the-pool.md)
+- [The settler took an abandoned branch behind a lost batch](../bugs/settler-took-a-branch-behind-a-lost-batch.md)
+
+Crashes and hangs:
+
+- [Three plain things stopped the settler for good](../bugs/settler-stopped-for-good.md)
+- [An old proof of another circuit stopped the settler](../bugs/another-circuits-proof-stopped-the-settler.md)
+- [The settler waited for old outcomes, and for a hung folder](../bugs/settler-waited-for-old-outcomes-and-hung-blobs.md)
+
+Other broken promises:
+
+- [The settler's metrics hid what had stopped it](../bugs/settler-hid-what-stopped-it.md)
+- [The settler logged its node's key](../bugs/settler-logged-its-nodes-key.md)
