@@ -133,6 +133,7 @@ Tutti cuts one Plonk circuit into *slices*, which *workers* prove and a *leader*
 
 - [Runs on whole fleets](fleet-runs.md), from version 0.1 on, with the targets that each missed. The hosts mattered as much as the code.
 - [Sixteen rollups on separate machines](slot-run.md), with a proof due in every slot.
+- [What the fixes of recovery and of the archive cost in time](cost-of-the-fixes.md): about 6 ms for a replicated ledger's save.
 - [Earlier checks of the promises](promise-checks.md). Cases that were aimed at one weakness found more bugs than runs with random faults did.
 
 ## Bugs, by their cause

@@ -1,7 +1,7 @@
 # Earlier checks of the promises
 
-**Cases that were aimed at one weakness found more bugs than runs with random faults did.** These are seven checks of [the promises](../docs/promises.md),
-oldest first. [Two more](../harness/records/promises.md), from just before the last, have a page of their own. All were internal to the project, and none is an audit.
+**Cases that were aimed at one weakness found more bugs than runs with random faults did.** These are eight checks of [the promises](../docs/promises.md),
+oldest first. [Two more](../harness/records/promises.md), from just before the seventh, have a page of their own. All were internal to the project, and none is an audit.
 *Held* means that nothing broke the promise in the cases named, and not that nothing can.
 
 Every node was a process of its own, on one host of 32 cores that was crowded: its load was between 40 and 350 for the first commit, and
@@ -403,3 +403,30 @@ Seed 9711 repeated the whole check on `64489687`, with 1, 3 and 5 coordinators: 
 
 The suite then met an older race. A coordinator that no worker serves must give no id, but counted a worker that had linked and not yet spoken as serving. For those milliseconds the coordinator accepted a batch.
 A link now counts as serving only once its worker has named a leader, which a worker does after telling of any conflict.
+
+## On 55409c0c
+
+An independent test recorded clients on tiny circuits. Its checker caught 24 of 24 planted faults. No batch was lost, no id was given twice, and all 4,091 proofs verified.
+
+| Ledger | Faults | Requests | Batches | Violations |
+|---|---|---|---|---|
+| three members, no archive | 33: power cuts; full, frozen and dead disks; clocks | 19,284 | 815 | [a stale list of queues](bugs/queues-older-than-a-receipt.md); a panic of etcd's |
+| embedded, no archive | 19 of the same | 10,267 | 1,016 | none |
+| three members, S3 | 17 ordinary ones | 8,621 | 708 | none |
+| embedded, a folder | 31 ordinary ones | 11,984 | 832 | none |
+| embedded, no archive | 31: slow or failing syncs and writes; power cuts | 7,294 | 586 | four repeats got 503 while the disk said that it was full |
+| three members, a folder | 43 of those, and full and frozen disks | 10,323 | 650 | the stale list |
+| five members, no archive | 16 power cuts and faults of disks | 14,891 | 306 | a panic of etcd's |
+
+Cases that were aimed at one weakness found 28 more bugs in that commit. Tests of the fixes that followed found 31, about a third of which the fixes had brought in.
+
+### Leads that nobody has settled
+
+- A stray ledger that was made with a slow clock may take all the workers. A restore's epoch from a wrong clock may erase cancels.
+- `submit -` may keep no file if it is refused just before its pipe ends.
+- A restore past a queue's only, damaged record prints that queue's next id, and its uploads then get 404.
+- A batch whose body is lost had not failed 640 s after the loss was named, on a crowded machine. A new leader begins that count again, and the failure may then read as a cancel.
+- `tutti audit` passes over files that a manifest leaves out, and compares no `hints-*` or `slice-*`.
+- A change of curve may strand the old contract's last batches. The settler may be unable to withdraw a lost batch's transaction with blobs.
+- A pack that is cut again, or made with `--unchecked`, may replace undo records.
+- A queue's name that returns to its first keys may keep the second tenant's tokens.

@@ -29,6 +29,9 @@ Lost data:
 - [Disks that turned up after a restore were erased](../bugs/disks-that-turned-up-were-erased.md)
 - [A routine backup replaced the only file that had some lost proofs](../bugs/backup-replaced-the-only-lost-proofs.md)
 - [A log grew into a checkpoint from before it went back](../bugs/log-grew-into-a-stale-checkpoint.md)
+- [A backup replaced the last copy of pruned outcomes](../bugs/backup-replaced-the-last-copy-of-pruned-outcomes.md)
+- [A restore ignored the coordinators' second copies](../bugs/restore-ignored-the-second-copies.md)
+- [A step back deleted proofs that a restore had recovered](../bugs/step-back-deleted-recovered-proofs.md)
 
 Wrong answers:
 
@@ -44,10 +47,12 @@ Wrong answers:
 - [A restore let an id be given out twice](../bugs/restore-let-an-id-be-given-twice.md)
 - [A restore with the exact last id recorded no restore](../bugs/exact-restore-left-no-trace.md)
 - [Two ledgers from one archive gave different answers](../bugs/two-ledgers-on-one-archive.md)
+- [A restore past a damaged entry misled its clients and its operator](../bugs/restore-past-damage-misled-its-clients.md)
 
 Crashes and hangs:
 
 - [A restore that has overfilled etcd cannot be run again](../bugs/overfull-restore-cannot-be-run-again.md)
+- [An unreadable file of outcomes stopped a replay](../bugs/unreadable-outcomes-stopped-a-replay.md)
 
 Other broken promises:
 
@@ -55,3 +60,4 @@ Other broken promises:
 - [After a restore from a backup, `last_pruned` counted outcomes that the archive still served](../bugs/restore-called-archived-outcomes-gone.md)
 - [An entry that was damaged just after it was written to the archive needed an operator](../bugs/fresh-state-could-not-be-vouched-for.md)
 - [`last_pruned` counted outcomes that the archive still served](../bugs/served-outcomes-were-counted-as-gone.md)
+- [A trial restore called a busy archive damaged](../bugs/trial-restore-called-a-busy-archive-damaged.md)

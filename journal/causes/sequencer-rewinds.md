@@ -29,6 +29,8 @@ Wrong answers:
 - [The sequencer's `rewind N`, run twice, let it take another rollup's chain over](../bugs/repeated-rewind-took-over-a-chain.md)
 - [After a restore, the sequencer took another rollup's chain over](../bugs/skipped-ids-took-over-a-chain.md)
 - [A refusal on one queue let the sequencer take any other over](../bugs/refusal-gave-leave-for-any-queue.md)
+- [A sequencer with an old folder undid a settled proof](../bugs/old-sequencer-folder-undid-a-settled-proof.md)
+- [The sequencer's `rewind` missed a batch that was being saved](../bugs/rewind-missed-a-batch-being-saved.md)
 
 Crashes and hangs:
 

@@ -12,12 +12,15 @@ Wrong answers:
 - [The sequencer's steps for a reorg got the old blocks settled](../bugs/reorg-got-the-old-blocks-settled.md)
 - [An abandoned batch's transaction was left in the pool](../bugs/abandoned-transaction-was-left-in-the-pool.md)
 - [The settler took an abandoned branch behind a lost batch](../bugs/settler-took-a-branch-behind-a-lost-batch.md)
+- [The settler judged by a partial view of the queue or the pool](../bugs/settler-judged-by-a-partial-view.md)
+- [The settler routed by a part of its backlog](../bugs/settler-routed-by-part-of-its-backlog.md)
 
 Crashes and hangs:
 
 - [Three plain things stopped the settler for good](../bugs/settler-stopped-for-good.md)
 - [An old proof of another circuit stopped the settler](../bugs/another-circuits-proof-stopped-the-settler.md)
 - [The settler waited for old outcomes, and for a hung folder](../bugs/settler-waited-for-old-outcomes-and-hung-blobs.md)
+- [The settler kept a token that had been replaced](../bugs/settler-kept-a-replaced-token.md)
 
 Other broken promises:
 

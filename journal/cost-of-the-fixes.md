@@ -1,0 +1,23 @@
+# What the fixes of recovery and of the archive cost in time
+
+2027-01-09. **A replicated ledger's save takes about 6 ms longer.** The fixes add two probes of the archive to a `POST`, and a SHA-256 of the body
+at each hop. They were timed together, so the share of each is not known. Each bug's page has its cost in disk and availability.
+
+`55409c0c`, from before the fixes, and `ded78088` ran in turns, three times each, on a quiet virtual AMD EPYC of 32 cores:
+
+    tutti bench --workers 8 --threads 3 --slices 32 --rows-log2 16 --batches 15 --coordinators 1
+
+The same command then ran with `--coordinators 3`. The archive was a local folder. Every proof verified. Each figure is of one run's 15 batches.
+
+| | Before | After |
+|---|---|---|
+| A lone coordinator: median save, ms | 28, 32, 27 | 30, 27, 27 |
+| median wait, s | 3.47, 3.47, 3.49 | 3.50, 3.63, 3.63 |
+| worst wait, s | 4.12, 3.71, 3.80 | 3.84, 4.11, 3.78 |
+| Three coordinators: median save, ms | 77, 79, 77 | 79, 86, 83 |
+| median wait, s | 3.42, 3.76, 3.62 | 3.71, 3.76, 3.50 |
+| worst wait, s | 3.89, 4.22, 3.96 | 3.85, 4.15, 3.68 |
+| Processor time of both, s | 3,012, 3,095, 3,017 | 3,051, 3,177, 3,007 |
+
+The lone coordinator's median wait is 1 to 5% longer in all three turns. That is less than the spread between one program's runs with three coordinators, so three turns do not decide it.
+With a remote archive, each probe costs a round trip more. Reads, restores and circom's solver were not timed.
