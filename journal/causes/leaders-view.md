@@ -20,6 +20,7 @@ Wrong answers:
 - [Lists of queues said that they admitted batches, while all were refused](../bugs/lists-of-queues-said-admitting.md)
 - [A resumed leader confirmed a change from its memory](../bugs/resumed-leader-answered-from-memory.md)
 - [The list of queues was older than a receipt](../bugs/queues-older-than-a-receipt.md)
+- [A slow archive took the status away](../bugs/slow-archive-took-the-status-away.md)
 
 Who gets in, and what they can do:
 
@@ -30,6 +31,7 @@ Crashes and hangs:
 
 - [A busy queue hid a leader that got nowhere with another](../bugs/stuck-queue-hidden-by-a-busy-one.md)
 - [A leader whose log blocked kept its seat, and said that it was healthy](../bugs/leader-with-a-blocked-log.md)
+- [A leader that could not archive bodies kept its seat](../bugs/leader-that-could-not-archive-bodies-kept-its-seat.md)
 - [A paused old leader hid a successor that no worker could reach](../bugs/a-paused-leader-hid-a-cut-off-one.md)
 - [Workers that linked late made a live leader look dead](../bugs/late-workers-deposed-a-live-leader.md)
 - [While all holders of a slice were wrong, its batch was tried for ever](../bugs/all-holders-of-a-slice-were-wrong.md)

@@ -164,7 +164,7 @@ impl Ledger {
         let beat = watch.beat.clone().unwrap_or_default();
         let is_wanted = should_replace(leader, decode(BEAT, &beat).unwrap_or_default());
         let leader_can_save = !matches!(decode::<(Beat, bool)>(BEAT, &beat), Ok((_, true)));
-        let can_save = self.obstacle().is_none();
+        let can_save = self.obstacle().is_none() && (leader_can_save || !self.has_led_in_vain());
         if leader_can_save || !can_save {
             watch.abler_since = None;
             return is_wanted && can_save == leader_can_save;

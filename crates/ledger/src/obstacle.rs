@@ -37,11 +37,17 @@ struct Findings {
     stall: Weak<()>,
     /// The revision at which the last stall came, and how many have come there.
     stalls: (Revision, u32),
+    /// The revision at which the archive last refused this process a body.
+    body_refused_at: Option<Revision>,
 }
 
 impl Ledger {
     /// Why this coordinator could not save a batch now, if anything is known to keep it from that.
     pub fn obstacle(&self) -> Option<String> {
+        let needed_archive = self.archive.as_ref().filter(|archive| !archive.is_dispensable);
+        if needed_archive.is_some_and(|archive| archive.watch.known().write_fault.is_some()) {
+            return Some("it cannot write to the archive (see docs/archive.md)".into());
+        }
         let findings = self.findings();
         let failures = Vec::from_iter(findings.holders.iter().flatten().cloned());
         if let Some(why) = &findings.reads {
@@ -52,6 +58,18 @@ impl Ledger {
         } else {
             findings.stall.upgrade().map(|_| "one of its calls hangs; check its archive and its disk".into())
         }
+    }
+
+    pub(crate) fn note_refused_body(&self) {
+        let revision = self.high_water.mark().revision;
+        self.findings().body_refused_at = Some(revision);
+    }
+
+    /// Whether the archive has refused this process a body, and the ledger has not changed since. If the archive is nearly
+    /// full, only an outcome makes room, and a seat that kept going round would let no proof end.
+    pub(crate) fn has_led_in_vain(&self) -> bool {
+        let revision = self.high_water.mark().revision;
+        self.findings().body_refused_at == Some(revision)
     }
 
     /// Tries the paths that a save takes to the members, for [`Ledger::obstacle`]. A coordinator runs this whether or not

@@ -7,7 +7,7 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from bucket import Bucket
-from rig import PATIENCE, Cluster, attempt, case, run, until, wait_for
+from rig import PATIENCE, Cluster, attempt, case, need, run, until, wait_for
 
 
 @case
@@ -90,3 +90,25 @@ def an_archive_that_stalls_while_it_catches_up_is_served_without(control):
         bucket.fault = lambda *_: time.sleep(PATIENCE)
         send_a_batch()
     return not refusals, f"with the archive stalled, batches met these refusals: {refusals}"
+
+
+@case
+def a_repeat_brings_back_a_lost_body_while_a_member_is_down(control):
+    """Every copy of the body is damaged. In the control all members are up."""
+    cluster = Cluster(members=3).start("--workers-needed 0", workers=0)
+    upload = ("POST", "/v1/batches", cluster.generate())
+    need(cluster.insist(*upload, key="first").code == 202, "the batch is not saved")
+    wait_for("each member's copy", lambda: all(list(Path(f"m{k}").glob("bodies/body.*")) for k in range(3)))
+    cluster.nodes["c0"].kill()
+    if not control:
+        cluster.nodes["m2"].kill()
+    for file in filter(Path.is_file, [*Path().glob("m?/bodies/body.*"), *Path().glob("archive/*/bodies/**/*")]):
+        damaged = bytearray(file.read_bytes())
+        damaged[len(damaged) // 2] ^= 1
+        file.write_bytes(damaged)
+    cluster.nodes["c0"].start()
+    cluster.start_worker("w0")
+    cluster.save()
+    answer = cluster.insist(*upload, key="first", seconds=20)
+    outcome = cluster.outcome(1, seconds=20 if answer.code == 202 else 0)
+    return outcome.get("state") == "published", f"the repeat gets {answer}, and the outcome is {outcome.get('state')}"

@@ -39,6 +39,10 @@ pub(super) enum Unanswered {
     InDoubt,
 }
 
+/// Marks an answer whose handler has itself compared the ledger with the archive. A slow archive leaves no time to do so twice.
+#[derive(Clone)]
+pub(super) struct Compared;
+
 pub(super) async fn route(node: &Node) -> Result<Option<Route>, tutti_ledger::Error> {
     Ok(node.ledger.leader().await?.and_then(|record| match node.leader() {
         Some(leader) if leader.term.epoch() == record.epoch => Some(Route::Here(leader)),
@@ -74,7 +78,11 @@ pub(super) async fn to_leader(call: Call, _: Request, next: Next) -> Answer<Resp
                         return Ok(response);
                     }
                     // A leader that was paused may have shown its successor's work as its own, or missed it.
+                    let is_compared = response.extensions().get::<Compared>().is_some();
                     let confirm = async {
+                        if is_compared {
+                            return Ok(matches!(route(node).await?, Some(Route::Here(_))));
+                        }
                         match leader.term.confirm().await {
                             Err(tutti_ledger::Error::Deposed) => Ok(false),
                             confirmed => confirmed.map(|()| true),

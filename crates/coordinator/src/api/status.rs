@@ -2,13 +2,14 @@
 
 use std::time::{Duration, Instant};
 
-use axum::Json;
+use axum::{Extension, Json};
 use tutti_api::{Circuit, Coordinator, LedgerMember, Shape, Snapshot, Status, Timeline, Workers};
 use tutti_guard::MemberStatus;
 use tutti_keys::Manifest;
 use tutti_ledger::{BatchId, CoordinatorRecord, Error, QueueRecord};
 
 use super::call::{Answer, Call, Leading};
+use super::forward::Compared;
 use super::queues::{complete, was_restored};
 use crate::leader::{Leader, Overview, QueueOverview};
 use crate::node::{Node, OtherCoordinator};
@@ -20,7 +21,10 @@ const FILL_RATIO_TO_NAME: f64 = 0.7;
 const MEMBER_WAIT_MAX: Duration = Duration::from_millis(250);
 
 /// One queue, and the fleet as it affects that queue. Only a token for the whole fleet is told of any other problems.
-pub(super) async fn status(Call { node, caller, queue: name, .. }: Call, leader: Leading) -> Answer<Json<Status>> {
+pub(super) async fn status(
+    Call { node, caller, queue: name, .. }: Call,
+    leader: Leading,
+) -> Answer<(Extension<Compared>, Json<Status>)> {
     let in_ledger = async { Ok::<_, Error>((node.ledger.last_gone(&name).await?, node.ledger.progress(&name).await?)) };
     let (in_ledger, mut members) = tokio::join!(in_ledger, members_now(&node));
     let overview = leader.overview().await;
@@ -45,7 +49,7 @@ pub(super) async fn status(Call { node, caller, queue: name, .. }: Call, leader:
     let open_ids = progress.last_accepted - progress.last_published;
     let current = &record.sets[record.sets.current];
     let manifest = node.keyring.get(current).and_then(Result::ok).map(|keys| keys.manifest.clone());
-    Ok(Json(Status {
+    let status = Status {
         name: caller.via.unwrap_or_else(|| node.name.clone()),
         leader: node.name.clone(),
         epoch: leader.term.epoch(),
@@ -77,7 +81,8 @@ pub(super) async fn status(Call { node, caller, queue: name, .. }: Call, leader:
         queues,
         coordinators: coordinators(&node),
         ledger: members.iter().map(ledger_member).collect(),
-    }))
+    };
+    Ok((Extension(Compared), Json(status))) // Reading the progress has compared them.
 }
 
 /// What is wrong with the queues other than `shown`, with the credentials, the marks, the archive, and the ledger's room.

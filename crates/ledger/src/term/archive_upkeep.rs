@@ -59,6 +59,7 @@ impl Writer {
 
     /// After a body could not be archived, gives the seat to a coordinator that may do better. But while batches wait and
     /// small writes succeed, the term goes on: the archive may be nearly full, and only their outcomes make room.
+    /// The fault is then an [obstacle](crate::obstacle), so a standby that has not met it takes over.
     async fn give_way_after_a_failed_write(&self, archive: &Shelf) -> Result<(), Error> {
         let Some(fault) = archive.watch.known().write_fault.clone() else { return Ok(()) };
         if self.ledger.is_embedded {

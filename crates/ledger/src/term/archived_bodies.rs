@@ -53,6 +53,7 @@ impl Writer {
         match parts.finish(batch, body.clone(), offered).await {
             Err(fault) if !archive.is_dispensable => {
                 archive.note_write_fault(&fault);
+                self.ledger.note_refused_body();
                 Err(archive.error(fault))
             }
             written => Ok(BodyCopy { _parts: Some(parts), written: Some(written) }),

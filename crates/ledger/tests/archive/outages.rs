@@ -105,6 +105,61 @@ async fn a_leader_that_alone_cannot_use_the_archive_gives_way_and_its_fault_ends
     }
 }
 
+/// Offers `term` a batch each second, which it must refuse. Gives the standby's term, if that takes over.
+async fn take_over_from(term: &Term, standby: &Ledger, name: &str) -> Option<Term> {
+    let offer = async {
+        for _ in 0..RECOVERY_MAX.as_secs() {
+            assert!(term.accept(numbered(2)).await.is_err());
+            standby.all_progress().await.unwrap();
+            let _ = standby.recheck_archive().await;
+            sleep(Duration::from_secs(1)).await;
+        }
+    };
+    tokio::select! {
+        () = offer => None,
+        term = standby.campaign(name, "") => Some(term),
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_leader_that_alone_cannot_archive_bodies_is_replaced_while_a_batch_waits() {
+    let site = Site::new(Kind::Replicated);
+    let cut_off = apart(&site);
+    let (_, term) = cut_off.start().await;
+    save(&term, 1).await;
+    let (second, _) = site.process();
+    second.bind(KEY).await.unwrap();
+    cut_off.set(Health::RefusesBodies);
+    save(&take_over_from(&term, &second, "b").await.expect("it keeps the seat"), 2).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_seat_does_not_go_round_while_the_archive_takes_nobodys_bodies() {
+    let site = Site::new(Kind::Replicated);
+    let (first, term) = site.start().await;
+    save(&term, 1).await;
+    let (second, _) = site.process();
+    second.bind(KEY).await.unwrap();
+    site.set(Health::RefusesBodies);
+    let term = take_over_from(&term, &second, "b").await.expect("it keeps the seat");
+    assert!(take_over_from(&term, &first, "a").await.is_none(), "the seat goes round");
+    prove(&term, 1, proof(1)).await.unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_full_archive_is_an_obstacle_while_it_lasts_unless_the_coordinator_serves_on() {
+    for kind in [Kind::Lone, Kind::ServingOn] {
+        let site = Site::new(kind);
+        let (ledger, term) = site.start().await;
+        site.set(Health::Full);
+        assert_eq!(term.accept(numbered(1)).await.is_err(), kind == Kind::Lone);
+        sleep(RECOVERY_MAX).await;
+        assert_eq!(ledger.obstacle().is_some(), kind == Kind::Lone);
+        site.set(Health::Sound);
+        until("the obstacle has gone", async || ledger.obstacle().is_none()).await;
+    }
+}
+
 #[tokio::test(start_paused = true)]
 async fn a_lone_coordinator_stops_naming_a_full_archive_without_waiting_for_a_batch() {
     let site = Site::new(Kind::Lone);

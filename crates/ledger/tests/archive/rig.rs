@@ -35,6 +35,8 @@ pub enum Health {
     Down,
     Hung,
     Full,
+    /// Only the writes of bodies fail.
+    RefusesBodies,
     /// Every conditional write wins.
     Lax,
     /// The conditional writes of a test each take five seconds, and all else is quick.
@@ -299,6 +301,9 @@ impl Objects for Process {
     }
 
     async fn put(&self, path: &str, object: Bytes) -> io::Result<()> {
+        if *self.site.health.lock().unwrap() == Health::RefusesBodies && path.contains("/bodies/") {
+            return Err(io::ErrorKind::StorageFull.into());
+        }
         self.reach(Some(&object)).await?.put(path, object).await
     }
 

@@ -1,7 +1,12 @@
 //! What real coordinators answer when they lack the archive, or a body.
 
 use std::fs;
+use std::io::Write;
 use std::os::unix::fs::symlink;
+use std::path::{Path, PathBuf};
+use std::process::Command;
+use std::thread;
+use std::time::Duration;
 
 use rustix::process::Signal;
 
@@ -78,4 +83,36 @@ async fn the_status_names_a_fault_that_only_a_standby_has_met() {
         cluster.client.outcome(id).await.unwrap();
     }
     eventually("it is named", async || cluster.has_problem(&format!("on {standby}, the archive")).await).await;
+}
+
+/// Makes each read of `file` take `delay`, by giving each reader a named pipe of its own. `spare` is a free path.
+fn slow_down(file: PathBuf, spare: PathBuf, delay: Duration) {
+    let bytes = fs::read(&file).unwrap();
+    let lay_pipe =
+        move |file: &Path| Command::new("mkfifo").arg(&spare).status().and_then(|_| fs::rename(&spare, file));
+    lay_pipe(&file).unwrap();
+    thread::spawn(move || {
+        while let Ok(mut pipe) = fs::File::options().write(true).open(&file)
+            && lay_pipe(&file).is_ok()
+        {
+            let bytes = bytes.clone();
+            thread::spawn(move || {
+                thread::sleep(delay);
+                pipe.write_all(&bytes)
+            });
+        }
+    });
+}
+
+#[tokio::test]
+async fn a_slow_archive_does_not_take_the_status_away() {
+    let cluster = Cluster::start(&format!("{TINY} --workers 1 --coordinators 1")).await;
+    cluster.prove(1).await;
+    let tops = fs::read_dir(cluster.dir().join("archive")).unwrap();
+    let log = tops.flat_map(|top| fs::read_dir(top.unwrap().path().join("log"))).flatten();
+    let last_entry = log.map(|entry| entry.unwrap().path()).max().unwrap();
+    slow_down(last_entry, cluster.dir().join("pipe"), Duration::from_millis(1500));
+    for _ in 0..4 {
+        assert_eq!(cluster.request("coordinator-0", "GET", "/v1/status").send().await.unwrap().status(), 200);
+    }
 }
