@@ -25,6 +25,11 @@ With no key, `rewind` is still not compared for a circuit that has no state. It 
 
 A repeat with a new key needs a leader, room, and one write. Any other repeat needs none of those, as before. No format changes.
 
+So a standby that is cut off from the leader answers 503 to such a repeat, as an independent test found. Promises 6 and 113 conflict here. A 202 tells the client that its key has this id,
+so a later `POST` with that key, to any coordinator, must get the same id. That `POST` names no id, and equal bytes may rightly be two batches, so only a saved key can tell.
+While the key cannot be saved, a 202 therefore risks a second batch, and a 503 costs only a retry. A standby cannot save the key itself, since only the leader writes the archive's log.
+Nor would that help while the ledger takes no writes.
+
 ## Test
 
 `a_key_holds_though_its_upload_names_an_id`, in `end_to_end/named_ids.rs`.

@@ -22,6 +22,7 @@ Wrong answers:
 Crashes and hangs:
 
 - [One unreadable last entry stopped a coordinator for good](../bugs/unreadable-last-entry-stopped-the-ledger.md)
+- [A ledger that came back from its archive needed two coordinators](../bugs/restored-ledger-needed-two-coordinators.md)
 
 Other broken promises:
 

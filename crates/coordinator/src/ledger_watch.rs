@@ -177,7 +177,7 @@ async fn check_in(node: &Node) -> Result<(), Error> {
     let (own, is_up) = (node.own_record(), node.has_started() && node.contact.is_working());
     if !node.options.ledger.is_empty() && (is_up || own.why_out_of_service.is_some()) {
         let others = node.ledger.check_in(own.clone()).await?;
-        let keepers = others.len() as u32 + 1;
+        let keepers = if node.ledger.has_lost_roster().await? { u32::MAX } else { others.len() as u32 + 1 };
         node.ledger_keepers.send_if_modified(|known| std::mem::replace(known, keepers) != keepers);
         let mut known = node.other_coordinators.lock();
         *known = others.into_iter().map(|other| hear_of(other, &known, own.at_ms)).collect();

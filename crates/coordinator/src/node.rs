@@ -59,7 +59,7 @@ pub(crate) struct Node {
     pub contact: LedgerContact,
     /// Which ledger this coordinator keeps, once it has been able to use one.
     pub ledger_identity: watch::Sender<Option<LedgerIdentity>>,
-    /// How many coordinators that ledger's roster names, with this one.
+    /// How many coordinators that ledger's roster names, with this one, or `u32::MAX` if the roster was lost.
     pub ledger_keepers: watch::Sender<u32>,
     /// An embedded ledger has no members.
     pub ledger_members: Mutex<Vec<MemberStatus>>,

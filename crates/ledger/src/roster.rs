@@ -1,6 +1,6 @@
-//! Which coordinators there are, and when each was last up. The status shows this, and no promise rests on it. So a
-//! coordinator writes its own record without leading, the write does not raise the ledger's revision, and backups leave
-//! the records out.
+//! Which coordinators there are, and when each was last up. The status shows this, and workers are told how many. A
+//! coordinator writes its own record without leading, the write does not raise the ledger's revision, and backups and the
+//! archive leave the records out. So a store that is filled from the archive notes that its roster was lost.
 
 use std::cmp::Reverse;
 
@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use tutti_protocol::KeySetId;
 
 use crate::schema::{self, decode, encode};
-use crate::store::{Transaction, only};
+use crate::store::{Key, Transaction, only};
 use crate::{Error, Ledger};
 
 /// A coordinator that has been silent for this long is taken to have been removed.
@@ -55,7 +55,21 @@ impl CoordinatorRecord {
     }
 }
 
+/// The note is under a name that no coordinator has, and does not decode as a record.
+fn loss_key() -> Key {
+    schema::coordinator("")
+}
+
+pub(crate) fn note_loss(write: Transaction) -> Transaction {
+    write.put(loss_key(), encode(&true))
+}
+
 impl Ledger {
+    /// Whether coordinators that [`Ledger::check_in`] does not name may have kept this ledger before it lost its disks.
+    pub async fn has_lost_roster(&self) -> Result<bool, Error> {
+        Ok(self.get(&loss_key()).await?.is_some())
+    }
+
     /// Writes a coordinator's record, and returns those of the others.
     pub async fn check_in(&self, own: CoordinatorRecord) -> Result<Vec<CoordinatorRecord>, Error> {
         let entries = self.read_all(schema::coordinators()).await?;
@@ -66,7 +80,7 @@ impl Ledger {
         others.truncate(OTHERS_MAX);
 
         let mut write = Transaction::default().put(schema::coordinator(&own.name), encode(&(&own, &own.archive)));
-        for (key, _) in &entries {
+        for (key, _) in entries.iter().filter(|(key, _)| *key != loss_key()) {
             if others.iter().chain([&own]).all(|kept| schema::coordinator(&kept.name) != *key) {
                 write = write.delete(only(key));
             }

@@ -46,6 +46,7 @@ pub enum Down {
     /// Some [`Order::Assign`]s in fewer bytes.
     Bundle(Bundle),
     /// This many coordinators are known to keep the ledger that was just named. It is sent only if there are several.
+    /// It is `u32::MAX` for a ledger that has come back from its archive, which does not say how many there were.
     Keepers(u32),
 }
 

@@ -20,7 +20,7 @@ use crate::schema::{
     SEAT, Seat, Upload, decode, encode,
 };
 use crate::store::{Key, Transaction, only};
-use crate::{BatchId, Error, Halt, Ledger, Seed};
+use crate::{BatchId, Error, Halt, Ledger, Seed, roster};
 
 /// One try at writing a [`Target`].
 pub struct Install<'a> {
@@ -74,6 +74,9 @@ impl Install<'_> {
         let mut open = Transaction { puts: singles, ..writes.finish().await? };
         open.deletes.extend(SINGLE_KEYS.into_iter().filter(|key| !records.has(key)).map(only));
         open.deletes.extend([IMPORTING, ARCHIVE_BEHIND].map(only));
+        if !self.ledger.is_embedded && !self.sources.keys.has(REVISION) {
+            open = roster::note_loss(open);
+        }
         // A coordinator whose mark is beyond these ids too halts the ledger again.
         let halt = self.ledger.record::<Halt>(HALT).await?;
         if halt.is_none_or(|halt| halt.last_ids.first_beyond(&target.last_ids).is_none()) {

@@ -127,6 +127,32 @@ async fn a_new_worker_serves_a_replicated_ledger_only_if_most_of_its_coordinator
     cluster.prove(1).await;
 }
 
+#[tokio::test]
+async fn one_coordinator_of_a_ledger_that_came_back_from_its_archive_is_enough() {
+    let mut cluster = Cluster::start(&format!("{TINY} --workers 1 --coordinators 3")).await;
+    cluster.prove(1).await;
+    let members = cluster.names("ledger");
+    for node in [cluster.names("worker"), cluster.names("coordinator"), members.clone()].concat() {
+        cluster.end(&node, Signal::KILL).await;
+    }
+    members.iter().for_each(|member| cluster.wipe(member));
+    members.iter().for_each(|member| cluster.restart(member, &[]));
+    let restore = format!("restore --archive {}", cluster.flag(FIRST, "--archive"));
+    eventually("the ledger is restored", async || cluster.ledger(&restore).output().unwrap().status.success()).await;
+
+    // The second time, the coordinator finds a roster that names only itself.
+    for id in [2, 3] {
+        let before = cluster.log(WORKERS[0]).len();
+        [FIRST, WORKERS[0]].iter().for_each(|node| cluster.restart(node, &[]));
+        eventually("the worker serves", async || cluster.log(WORKERS[0])[before..].contains("following a leader"))
+            .await;
+        assert_eq!(cluster.prove(id).await.batch_id, id);
+        for node in [WORKERS[0], FIRST] {
+            cluster.end(node, Signal::KILL).await;
+        }
+    }
+}
+
 async fn prove_and_end(cluster: &Cluster, seed: u64) -> u64 {
     let id = cluster.prove(seed).await.batch_id;
     cluster.end(FIRST, Signal::KILL).await;
