@@ -30,6 +30,7 @@ Lost data:
 - [A bad bit in etcd's applied index could skip an acknowledged write](../bugs/applied-index-skipped-a-write.md)
 - [Half a log, or one with a hole, passed for a whole one](../bugs/half-a-log-passed-for-a-whole-one.md)
 - [A bad bit in etcd's note of a compaction had both sound members replaced](../bugs/bad-bit-in-a-compactions-note.md)
+- [A joining member deleted its whole old copy, and kept a database with no log](../bugs/joining-member-deleted-its-whole-copy.md)
 
 Who gets in, and what they can do:
 
@@ -49,6 +50,7 @@ Crashes and hangs:
 - [A running member's damaged file passed its scrubs, and ended each member that copied it](../bugs/misfiled-record-was-copied.md)
 - [`tutti ledger recover` gave up on one slow guard](../bugs/recover-gave-up-on-a-slow-guard.md)
 - [One failed read makes a guard take its disk for damaged until it is restarted](../bugs/one-read-error-kept-the-ledger-down.md)
+- [A member that was killed while it joined never found room again](../bugs/half-made-copy-left-no-room.md)
 
 Other broken promises:
 

@@ -15,6 +15,7 @@
 //! so a copy may also go if an earlier one that is kept has all its changes. Otherwise each restart would leave another.
 //! And a ledger that has had every change may since have lost a record, so every id is accounted for first.
 
+use std::collections::BTreeSet;
 use std::io;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
@@ -31,9 +32,12 @@ use crate::{Error, keys};
 /// The flaw of a copy that has not applied the same writes as the others.
 pub const OTHER_WRITES: &str = "its writes differ from the other members'";
 const FLAW: &str = "flaw";
+const LOG: &str = "member/wal";
 const PINNED: &str = "pinned";
 const PREVIOUS: &str = "previous";
 const SET_ASIDE: &str = "set-aside";
+/// The unit of [`MetadataExt::blocks`].
+const BLOCK_BYTES: u64 = 512;
 
 pub struct Copies {
     data_dir: PathBuf,
@@ -162,12 +166,11 @@ impl Copies {
 
     async fn retire(&self) -> io::Result<()> {
         let copy = self.in_use();
-        if fs::try_exists(copy.join("member/wal")).await?
+        if fs::try_exists(copy.join(LOG)).await?
             || disk::milestones(&copy, None).await.is_none_or(|all| !all.is_empty())
         {
-            // etcd keeps an empty segment of 64 MB ready for its log, under one of these names.
-            for name in ["0.tmp", "1.tmp"] {
-                fs::remove_file(copy.join("member/wal").join(name)).await.ok();
+            for segment in self.spare_segments() {
+                fs::remove_file(segment).await.ok();
             }
             self.move_into(PREVIOUS, &copy).await
         } else {
@@ -192,7 +195,7 @@ impl Copies {
         Ok(unless_missing(fs::remove_dir_all(self.discarded()).await)?)
     }
 
-    /// Deletes the previous copies that are covered, but for the first, so that failed rejoins do not fill the disk.
+    /// Deletes the previous copies that are surplus, so that failed rejoins do not fill the disk.
     /// The other members must have passed their checks, or all have `shared_flaw`.
     pub async fn thin_previous(
         &self,
@@ -200,18 +203,59 @@ impl Copies {
         member: &Client,
         shared_flaw: Option<&str>,
     ) -> Result<(), Error> {
-        let mut kept = self.list(SET_ASIDE).await?;
-        for (position, (number, copy)) in self.list(PREVIOUS).await?.into_iter().enumerate() {
+        for copy in self.surplus(self.list(PREVIOUS).await?, ledger, member, shared_flaw).await? {
+            self.discard(&copy).await?;
+        }
+        Ok(())
+    }
+
+    /// The space that [`Self::keep_as_previous`] and then [`Self::thin_previous`] would free. Nothing is deleted yet,
+    /// since a round may need the copy in use until its member has left.
+    pub async fn freeable_bytes(
+        &self,
+        ledger: &Ledger,
+        member: &Client,
+        shared_flaw: Option<&str>,
+    ) -> Result<u64, Error> {
+        let copies = [self.list(PREVIOUS).await?, vec![(u64::MAX, self.in_use())]].concat();
+        let mut files = BTreeSet::from(self.spare_segments());
+        for copy in self.surplus(copies, ledger, member, shared_flaw).await? {
+            // A copy's other files are small, or second names.
+            for folder in entries(&copy.join("member")).await? {
+                files.extend(entries(&folder).await?);
+            }
+        }
+        let mut bytes = 0;
+        for file in files {
+            bytes += fs::metadata(file).await.map_or(0, |file| file.blocks() * BLOCK_BYTES);
+        }
+        Ok(bytes)
+    }
+
+    /// Those of `copies` that are covered. The first is spared, and so is the first that has a log, since the ledger
+    /// cannot go on from a database alone.
+    async fn surplus(
+        &self,
+        copies: Vec<(u64, PathBuf)>,
+        ledger: &Ledger,
+        member: &Client,
+        shared_flaw: Option<&str>,
+    ) -> Result<Vec<PathBuf>, Error> {
+        let (mut kept, mut surplus, mut keeps_log) = (self.list(SET_ASIDE).await?, Vec::new(), false);
+        for (position, (number, copy)) in copies.into_iter().enumerate() {
+            let has_first_log = !keeps_log && fs::try_exists(copy.join(LOG)).await?;
+            keeps_log |= has_first_log;
             if position > 0
+                && !has_first_log
                 && !may_be_sounder(&copy, shared_flaw).await
                 && is_covered(&copy, ledger, member, &kept, shared_flaw).await?
             {
-                self.discard(&copy).await?;
+                surplus.push(copy);
             } else {
                 kept.push((number, copy));
             }
         }
-        Ok(())
+        Ok(surplus)
     }
 
     /// The previous copies, and those that are set aside.
@@ -230,13 +274,9 @@ impl Copies {
     /// The copies in a folder, with their numbers, in order.
     async fn list(&self, folder: &str) -> io::Result<Vec<(u64, PathBuf)>> {
         let mut copies = Vec::new();
-        let mut entries = match fs::read_dir(self.data_dir.join(folder)).await {
-            Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(copies),
-            entries => entries?,
-        };
-        while let Some(entry) = entries.next_entry().await? {
-            let number = entry.file_name().to_str().and_then(|name| name.parse().ok());
-            copies.extend(number.map(|number| (number, entry.path())));
+        for path in entries(&self.data_dir.join(folder)).await? {
+            let number = path.file_name().and_then(|name| name.to_str()?.parse().ok());
+            copies.extend(number.map(|number| (number, path)));
         }
         copies.sort();
         Ok(copies)
@@ -257,6 +297,11 @@ impl Copies {
         unless_missing(fs::remove_dir_all(self.discarded()).await)?;
         fs::rename(copy, self.discarded()).await?;
         fs::remove_dir_all(self.discarded()).await
+    }
+
+    /// etcd keeps an empty segment of 64 MB ready for its log, under one of these names.
+    fn spare_segments(&self) -> [PathBuf; 2] {
+        ["0.tmp", "1.tmp"].map(|name| self.in_use().join(LOG).join(name))
     }
 
     fn discarded(&self) -> PathBuf {
@@ -298,6 +343,19 @@ async fn may_be_sounder(copy: &Path, shared_flaw: Option<&str>) -> bool {
     let Some(shared_flaw) = shared_flaw else { return false };
     disk::check(copy).await != Verdict::Flawed(shared_flaw.into())
         && disk::milestones(copy, None).await.is_none_or(|all| !all.is_empty())
+}
+
+/// What is in a folder, if there is one.
+async fn entries(folder: &Path) -> io::Result<Vec<PathBuf>> {
+    let mut paths = Vec::new();
+    let mut entries = match fs::read_dir(folder).await {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(paths),
+        entries => entries?,
+    };
+    while let Some(entry) = entries.next_entry().await? {
+        paths.push(entry.path());
+    }
+    Ok(paths)
 }
 
 async fn sync(path: &Path) -> io::Result<()> {

@@ -252,7 +252,8 @@ impl Guard {
             return Err(Error::StartOver("the others' copies have just been mended"));
         }
         // Once this member has left, its disk counts for nothing in a round, and no other member can join until it has.
-        rejoin::check_room(etcd, &self.options.data_dir).await?;
+        let freeable_bytes = self.copies.freeable_bytes(&self.ledger, etcd, source.shared_flaw.as_deref());
+        rejoin::check_room(etcd, &self.options.data_dir, freeable_bytes).await?;
         rejoin::clear(&self.peers, self.me, source).await
     }
 

@@ -105,22 +105,26 @@ pub async fn check_source(peers: &Peers, me: usize) -> Result<Source, Error> {
     Ok(Source { place: leader, shared_flaw: flaw, recovery })
 }
 
-/// Checks that the disk under `dir` can be written, and has room for a copy of `source`.
-pub async fn check_room(source: &Client, dir: &Path) -> Result<(), Error> {
+/// Checks that the disk under `dir` can be written, and has room for a copy of `source` once the join has freed
+/// `freeable_bytes`. Counting those reads whole copies, so it is done only if it matters.
+pub async fn check_room(
+    source: &Client,
+    dir: &Path,
+    freeable_bytes: impl Future<Output = Result<u64, Error>>,
+) -> Result<(), Error> {
     let needed_bytes = source.call(Status {}, CALL_TIME_MAX).await?.db_size + LOG_BYTES;
     let dir = dir.to_owned();
-    let check = move || {
+    let measure = move || {
         std::fs::DirBuilder::new().recursive(true).mode(0o700).create(&dir)?;
         let disk = rustix::fs::fstatvfs(tempfile::tempfile_in(&dir)?)?;
-        if disk.f_bavail.saturating_mul(disk.f_frsize) < needed_bytes {
-            return Err(io::Error::other(format!(
-                "a new copy needs {} MiB of free space",
-                needed_bytes.div_ceil(1 << 20)
-            )));
-        }
-        Ok(())
+        io::Result::Ok(disk.f_bavail.saturating_mul(disk.f_frsize))
     };
-    Ok(tokio::task::spawn_blocking(check).await.map_err(io::Error::from)??)
+    let free_bytes = tokio::task::spawn_blocking(measure).await.map_err(io::Error::from)??;
+    if free_bytes < needed_bytes && freeable_bytes.await? < needed_bytes - free_bytes {
+        let needed_mib = needed_bytes.div_ceil(1 << 20);
+        return Err(io::Error::other(format!("a new copy needs {needed_mib} MiB of free space")).into());
+    }
+    Ok(())
 }
 
 /// The place of etcd's leader, as the member at `asked` knows it.

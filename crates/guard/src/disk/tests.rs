@@ -225,3 +225,16 @@ fn no_bytes_make_the_reader_panic() {
         disk(&bytes, &snapshot);
     }
 }
+
+/// Whether the log loads is all that a running member's guard asks of it.
+#[tokio::test]
+#[should_panic(expected = "known issue: a hole in the last segment passes for a torn end")]
+async fn a_zeroed_block_amid_a_running_members_log_is_found() {
+    let long = Entry { kind: 0, term: 2, index: 4, data: vec![1; 5000].into() };
+    let start = Segment::founded().with(Record::ENTRY, long);
+    let mut bytes = (5..1000).fold(start, |segment, index| segment.write(2, index).commit(index)).bytes();
+    check(&bytes, (2, 999), &[1, 2, 3], &[1, 2, 3]);
+    bytes[4096..8192].fill(0);
+    let found = load(folder(&bytes, &snapshot()).path()).await;
+    assert!(matches!(found, Disk::Damaged(_)), "known issue: a hole in the last segment passes for a torn end");
+}

@@ -1,6 +1,7 @@
 //! A guard deletes no copy that holds more than the ledger.
 
 use std::fs;
+use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 use std::time::Duration;
 
@@ -250,4 +251,31 @@ async fn restarts_under_damage_that_every_member_has_do_not_fill_the_disk() {
     }
     let count = folders.iter().flat_map(fs::read_dir).flatten().count();
     assert!(count <= COPIES_MAX, "restarts have left {count} copies");
+}
+
+/// A tool such as `cp -r` makes two files of the database's two names, and the second then becomes a previous copy too.
+#[tokio::test]
+async fn a_database_with_no_log_is_not_kept_in_the_place_of_the_whole_old_copy() {
+    let mut rig = Rig::running().await;
+    save(&rig, 1).await;
+    let copy = rig.data_dir(1).join("etcd");
+    let pin = copy.join("pinned/member/snap/db");
+    until("the database has a second name", async || pin.exists()).await;
+    rig.kill(1);
+    fs::remove_file(&pin).unwrap();
+    fs::copy(database(&rig, 1), pin).unwrap();
+    let mark = fs::File::create(copy.join("mark")).unwrap();
+    rig.start(1);
+    let watch = async {
+        loop {
+            let is_kept = mark.metadata().unwrap().nlink() > 0;
+            if !copy.join("mark").exists() && copy.join("member/wal").exists() {
+                break;
+            }
+            assert!(is_kept, "the old copy is gone before the new one has a log");
+            tokio::time::sleep(Duration::from_millis(1)).await;
+        }
+    };
+    tokio::time::timeout(PATIENCE, watch).await.expect("a new copy gets a log");
+    assert_saved(&rig, 1).await;
 }

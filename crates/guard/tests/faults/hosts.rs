@@ -213,3 +213,27 @@ async fn an_embedded_ledger_publishes_its_saved_batches_on_a_disk_that_another_p
     assert_eq!(term.accept(sized_batch(0, 10)).await, Err(Error::Full));
     run(&format!("umount --lazy {}", rig.dir.path().display()));
 }
+
+#[tokio::test]
+async fn the_copy_of_a_join_that_was_cut_short_leaves_room_for_the_next() {
+    const FREE_BYTES: u64 = 40 << 20;
+    let Some(rig) = hosts() else { return };
+    let disk = rig.data_dir(1);
+    fs::create_dir_all(&disk).unwrap();
+    run(&format!("mount -t tmpfs -o size=400m,mode=700 disk {}", disk.display()));
+    let mut rig = rig.found().await;
+    rig.healed().await;
+    rig.kill(1);
+    // A member that is killed as its join ends has two copies, and here no room for a third.
+    fs::create_dir_all(disk.join("previous")).unwrap();
+    run(&format!("cp -a {0}/etcd {0}/previous/1", disk.display()));
+    let mut filler = fs::File::create(disk.join("filler")).unwrap();
+    std::io::copy(&mut std::io::repeat(0), &mut filler).unwrap_err();
+    filler.set_len(filler.metadata().unwrap().len() - FREE_BYTES).unwrap();
+    rig.start(1);
+    until("it has joined, and settled its previous copies", async || !disk.join("previous").exists()).await;
+    // Bodies need more free space than a join does.
+    filler.set_len(0).unwrap();
+    rig.healed().await;
+    run(&format!("umount --lazy {}", disk.display()));
+}
