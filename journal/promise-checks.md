@@ -418,7 +418,7 @@ An independent test recorded clients on tiny circuits. Its checker caught 24 of 
 | three members, a folder | 43 of those, and full and frozen disks | 10,323 | 650 | the stale list |
 | five members, no archive | 16 power cuts and faults of disks | 14,891 | 306 | a panic of etcd's |
 
-Cases that were aimed at one weakness found 28 more bugs in that commit. Tests of the fixes that followed found 31, about a third of which the fixes had brought in.
+Cases that were aimed at one weakness found 28 more bugs in that commit. Tests of the fixes that followed found 31, nearly half of which the fixes had brought in.
 
 ### Leads that nobody has settled
 
