@@ -127,7 +127,7 @@ async function newKeys() {
   const tutti = (args) => execFileSync(argument, args.split(" "));
   await page.goto(`${url}/#token=${token}`);
   await shows("#key-sets tr", /first.*current/);
-  tutti("keys add v2");
+  tutti("keys add v2 --force");
   await shows("#key-sets tr", /v2.*next: ready to switch/);
   tutti("keys switch v2");
   tutti("generate --dir . --keys keys/v2 --seed 2 --out batch");

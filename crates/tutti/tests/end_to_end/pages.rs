@@ -19,7 +19,7 @@ fn preparation(page: &str) -> &'static str {
             echo '{"a": 6, "b": 7}' > input.json"#
         }
         "docs/credentials.md" => "tutti up --dir . --circuit random --slices 2 --rows-log2 8 --detach",
-        "docs/on-chain.md" => "tutti setup --dir quillmark --curve bn254 --circuit random --slices 2 --rows-log2 8",
+        "docs/on-chain.md" => "tutti setup --dir quillmark --circuit random --slices 2 --rows-log2 8",
         _ => "",
     }
 }
