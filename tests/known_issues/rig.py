@@ -21,7 +21,7 @@ TINY = "--insecure-test-keys --curve bn254 --circuit random-plain --slices 2 --r
 PAYMENTS = "--insecure-test-keys --curve bn254 --accounts-max 1000 --rows-log2 15"
 PATIENCE = 300  # The seconds that any step of setting up may take.
 
-CASES, NEED_ROOT = {}, set()
+CASES, FIXED, NEED_ROOT = {}, set(), set()
 processes, ports = [], set()
 
 
@@ -32,6 +32,12 @@ def case(function):
     """
     CASES[function.__name__] = function
     return function
+
+
+def fixed(function):
+    """Marks a case whose bug is fixed, and which must therefore hold."""
+    FIXED.add(function.__name__)
+    return case(function)
 
 
 def needs_root(function):

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Runs the expected failures in cases/ on the real programs. Passes only if every case shows its bug.
+"""Runs cases/ on the real programs. Passes only if every open bug shows, and no fixed one does.
 
 Each case runs in a process of its own, and as root in namespaces of its own.
 """
@@ -42,7 +42,7 @@ def ends_as_expected(name, options, wrapper):
     except subprocess.TimeoutExpired:
         code, said = None, f"no end in {SECONDS_MAX} s"
     verdict = {HOLDS: "holds", SHOWS: "shows its bug"}.get(code, "could not be set up")
-    is_expected = code == (HOLDS if options.control else SHOWS)
+    is_expected = code == (HOLDS if options.control or name in rig.FIXED else SHOWS)
     print(f"test {name} {verdict} ({time.monotonic() - began:.0f} s) ... {'ok' if is_expected else 'FAILED'}\n  {said}")
     return is_expected
 
@@ -68,7 +68,7 @@ def main():
     with ThreadPoolExecutor(options.jobs) as pool:
         results = list(pool.map(lambda name: ends_as_expected(name, options, ALONE * can_isolate), names))
     print(f"{sum(results)} of {len(results)} cases ended as expected")
-    return 0 if all(results) else "If a bug is fixed, make its case an ordinary test, and delete its known issue."
+    return 0 if all(results) else "If a bug is fixed, mark its case `@fixed`, and delete its known issue."
 
 
 if __name__ == "__main__":
