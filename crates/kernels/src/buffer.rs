@@ -5,13 +5,16 @@
 use std::alloc::{Layout, handle_alloc_error};
 use std::marker::PhantomData;
 use std::ops::{Deref, DerefMut};
+use std::sync::atomic::{AtomicUsize, Ordering};
 
 use bytemuck::{Pod, Zeroable};
 use memmap2::MmapMut;
 
 const HUGE_PAGE_BYTES: usize = 2 << 20;
 /// The allocator would keep a buffer this large after it is freed, in an arena that only one thread reuses.
-const MAPPED_BYTES_MIN: usize = 1 << 20;
+pub(crate) const MAPPED_BYTES_MIN: usize = 1 << 20;
+/// The most that [`note_freed_for_good`] leaves with the allocator.
+const FREED_BYTES_MAX: usize = 4 << 20;
 
 /// A fixed-length array that starts as zeros, on a cache line. It never holds more memory than its length needs.
 pub(crate) struct Buffer<T> {
@@ -88,6 +91,16 @@ pub fn release_free_heap() {
     // SAFETY: `malloc_trim` takes an integer, and holds each arena's lock while it releases pages that are not in use.
     unsafe {
         libc::malloc_trim(0);
+    }
+}
+
+/// Says that so many bytes were freed to make room for something else, and [releases the heap](release_free_heap) every few
+/// MiB. The allocator keeps the pages of small blocks, and a large block is mapped afresh, so it could not reuse them.
+pub fn note_freed_for_good(bytes: usize) {
+    static FREED_BYTES: AtomicUsize = AtomicUsize::new(0);
+    if FREED_BYTES.fetch_add(bytes, Ordering::Relaxed) + bytes >= FREED_BYTES_MAX {
+        FREED_BYTES.store(0, Ordering::Relaxed);
+        release_free_heap();
     }
 }
 

@@ -14,7 +14,7 @@ use std::{fmt, mem, slice};
 use rayon::prelude::*;
 
 use crate::Scalar;
-use crate::buffer::{Buffer, Line};
+use crate::buffer::{Buffer, Line, MAPPED_BYTES_MIN, note_freed_for_good};
 use crate::interface::ROWS_PER_TASK;
 
 /// Shorter columns are left to the allocator. So are those whose length is no power of two, and may never recur.
@@ -139,6 +139,9 @@ fn release<'a>(pools: impl Iterator<Item = (&'a usize, &'a mut Pool)>, mut bytes
     for (len, pool) in pools {
         let count = bytes.div_ceil(len * SCALAR_BYTES).min(pool.spares.len());
         pool.spares.truncate(pool.spares.len() - count);
+        if len * SCALAR_BYTES < MAPPED_BYTES_MIN {
+            note_freed_for_good(count * len * SCALAR_BYTES);
+        }
         bytes = bytes.saturating_sub(count * len * SCALAR_BYTES);
     }
 }

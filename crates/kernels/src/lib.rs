@@ -57,7 +57,10 @@ mod solver;
 mod threads;
 
 pub use backend::{Backend, BackendError, Group, Scalar};
-pub use buffer::{advise_huge_pages, release_free_heap, share_one_heap_between_threads, unmap_large_blocks_when_freed};
+pub use buffer::{
+    advise_huge_pages, note_freed_for_good, release_free_heap, share_one_heap_between_threads,
+    unmap_large_blocks_when_freed,
+};
 pub use column::{Column, release_spare_columns, trim_columns};
 pub use domain::Domain;
 pub use element::branchless::Branchless;

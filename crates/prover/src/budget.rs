@@ -321,6 +321,10 @@ impl State {
         }
         self.forecasts.remove(&id);
         self.provers.remove(&id);
+        drop(item);
+        if is_lasting && !is_pooled {
+            tutti_kernels::note_freed_for_good(bytes);
+        }
     }
 
     fn forecast_bytes(&self) -> usize {

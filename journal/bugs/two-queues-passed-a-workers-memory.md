@@ -1,0 +1,28 @@
+# Two queues took a worker far past `--memory`
+
+## Who found it
+
+An independent test of the fleet.
+
+## How it showed
+
+With `--memory 300`, a queue with slices of 2^14 rows beside one with 2^16 took a worker to 403 MiB.
+
+## Cause
+
+Blocks under 1 MiB come from glibc's heap, which keeps their pages when they are freed. The budget counted that memory as free, but the larger slices' blocks are mapped afresh, and cannot reuse it.
+That held for spare columns, for keys, and for their precomputed copies.
+
+## Fix
+
+Whatever frees one of those to make room says so, and after every 4 MiB the heap's free pages go back to the system.
+
+Releasing the heap only between batches would be too late, since the peak comes while one set's caches give way to the other's runs. Mapping every column could pass Linux's limit of 65,530 mappings.
+
+## Cost
+
+One `malloc_trim` for each 4 MiB that is given up, and fresh pages for what is allocated next. A worker whose caches all fit gives nothing up. The time was not measured.
+
+## Test
+
+`two_queues_keep_a_worker_within_its_memory`, in `tests/known_issues/cases/fleet.py`.
