@@ -1049,7 +1049,7 @@ components:
           description: The workers that hold their whole share of it.
           type: integer
         workers_wanted:
-          description: 'How many must: all that are alive, and no fewer than are needed.'
+          description: 'How many must: all live ones that are not stuck, at least half, and no fewer than are needed.'
           type: integer
       required:
       - name

@@ -89,7 +89,7 @@ pub struct FetchProgress {
     pub ready: bool,
     /// The workers that hold their whole share of it.
     pub workers_ready: u32,
-    /// How many must: all that are alive, and no fewer than are needed.
+    /// How many must: all live ones that are not stuck, at least half, and no fewer than are needed.
     pub workers_wanted: u32,
     /// The slices whose keys none of the ready workers holds. Null until the leader has opened the set.
     pub slices_missing: Option<u32>,

@@ -93,7 +93,6 @@ impl KeySets {
         records.sort_by_key(|&(importance, _)| importance);
 
         let mut before = std::mem::take(&mut self.list);
-        let mut slices_by_srs = BTreeMap::<SrsId, u32>::new();
         for (_, record) in &records {
             let others =
                 records.iter().filter(|(_, other)| other.manifest == record.manifest && other.name != record.name);
@@ -104,8 +103,6 @@ impl KeySets {
                 manifest: record.manifest,
                 srs: SrsId(record.srs),
             };
-            let most = slices_by_srs.entry(keys.srs).or_default();
-            *most = record.slices.max(*most);
             if let Some(index) = before.iter().position(|known| known.keys.id() == keys.id()) {
                 self.list.push(KeySet { keys, ..before.remove(index) });
             } else if self.get(keys.id()).is_none() {
@@ -113,9 +110,11 @@ impl KeySets {
                 self.list.push(KeySet { keys, slices: record.slices, costs: None, awaited_since: None });
             }
         }
-        self.placements.retain(|srs, _| slices_by_srs.contains_key(srs));
-        for (srs, slices) in slices_by_srs {
-            self.placements.entry(srs).or_insert_with(|| Placement::new(srs, workers)).resize(slices);
+        let in_use = BTreeSet::from_iter(self.list.iter().map(|set| set.keys.srs));
+        self.placements.retain(|srs, _| in_use.contains(srs));
+        for srs in in_use {
+            let sets = self.list.iter().filter(|set| set.keys.srs == srs).map(|set| (set.keys.id(), set.slices));
+            self.placements.entry(srs).or_insert_with(|| Placement::new(srs, workers)).follow_sets(sets);
         }
         self.tell_placements_the_costs();
     }

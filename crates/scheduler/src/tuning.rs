@@ -79,8 +79,8 @@ pub struct Tuning {
     /// A proof is taken to last this many times as long as perfect balance would give, in the number of workers that
     /// the status advises, and when a queue is added. No batch is refused by it.
     pub cadence_margin: f32,
-    /// How long an autoscaler may take to bring more workers. For this long, a queue is not refused because its batches
-    /// have grown, and a fleet that has lost a zone admits what it can prove in time.
+    /// How long an autoscaler may take to bring more workers. For this long, a fleet that has lost a zone, or whose
+    /// batches have grown, admits what it can prove in time.
     pub growth_time: Duration,
     /// Only a proof measures the workers. So an idle cluster that has refused batches as too slow for this many cadences
     /// admits one, in case its workers have got faster.

@@ -453,3 +453,20 @@ fn a_late_report_of_a_witness_does_not_hide_a_run_that_a_crash_dropped() {
     fleet.run(SECOND, |_, work| right(work));
     assert!(fleet.is_proven());
 }
+
+/// Every worker has refused a slice of the first batch, and its check never ends.
+#[test]
+fn a_batch_that_waits_for_its_check_keeps_no_worker_from_the_next() {
+    const SLICES: u32 = 6;
+    const REFUSED: SliceId = 1;
+    let (mut fleet, next, mut tasks_of_next) = (Fleet::new(SLICES, 2, JobId(1)), JobId(2), 0);
+    let mut compute = |_, work: &Work<()>| {
+        tasks_of_next += usize::from(work.run.job == next);
+        if work.run.job != next && work.run.slice == REFUSED { TaskResult::Refused } else { right(work) }
+    };
+    fleet.run(5 * SECOND, &mut compute);
+    common::upload(next, vec![Default::default(); SLICES as usize]).into_iter().for_each(|event| fleet.handle(event));
+    fleet.handle(common::saved(2, common::record(next)));
+    fleet.run(10 * SECOND, &mut compute);
+    assert!(tasks_of_next >= SLICES as usize * common::table().tasks().len(), "{tasks_of_next} tasks");
+}

@@ -6,6 +6,7 @@ mod chain;
 mod checks;
 mod churn;
 mod common;
+mod crashers;
 mod disputes;
 mod draining;
 mod flapping;

@@ -1,6 +1,7 @@
 //! Fleets that are uneven, that shrink and grow, or that are partly broken.
 
 mod common;
+mod neighbours;
 mod shrinking;
 mod zones;
 

@@ -8,7 +8,7 @@ import socket
 import time
 from pathlib import Path
 
-from rig import PAYMENTS, Cluster, Process, case, meanwhile, need, run, until, wait_for
+from rig import PAYMENTS, Cluster, Process, case, fixed, meanwhile, need, run, until, wait_for
 
 RANDOM = "--insecure-test-keys --curve bn254 --circuit random"
 
@@ -22,7 +22,7 @@ def has_paused(cluster):
     return not until(lambda: work_done(cluster) > so_far, 6)
 
 
-@case
+@fixed
 def an_open_upload_holds_no_saved_batch_of_another_queue(control):
     """The workers have memory for their share of one batch, and no more. The control opens no upload."""
     cluster = Cluster(f"{PAYMENTS} --payments 8").start("--workers-needed 1", workers=2, worker_flags="--memory 82")
@@ -36,7 +36,7 @@ def an_open_upload_holds_no_saved_batch_of_another_queue(control):
         return outcome, f"the batch is {outcome.get('state', 'waiting')}; the workers are {cluster.worker_states()}"
 
 
-@case
+@fixed
 def an_open_upload_gets_no_sound_worker_called_hung(control):
     """Two workers share 36 slices, and each has memory for 14. In the control each has memory for all."""
     cluster = Cluster(f"{PAYMENTS} --payments 36")
@@ -46,7 +46,7 @@ def an_open_upload_gets_no_sound_worker_called_hung(control):
         return not is_hung, f"the workers are {cluster.worker_states()}: {cluster.status()['problems']}"
 
 
-@case
+@fixed
 def keys_that_queues_share_reach_the_workers_that_can_use_them(control):
     """Sixteen workers read a mirror that lacks the second queue's folder, and two do not. The control has only two."""
     shape = "--slices 32 --rows-log2 6"
@@ -71,7 +71,7 @@ def keys_that_queues_share_reach_the_workers_that_can_use_them(control):
     return is_proven, f"with two able workers, of one that is needed, a batch gets {answer}"
 
 
-@case
+@fixed
 def two_queues_keep_a_worker_within_its_memory(control):
     """One queue has slices of 2^13 rows, and the other of 2^16. In the control both have the larger."""
     budget = 200
@@ -111,7 +111,7 @@ def memory_kib(pid, field):
     return int(re.search(rf"{field}:\s*(\d+)", Path(f"/proc/{pid}/status").read_text())[1])
 
 
-@case
+@fixed
 def a_worker_whose_executors_keep_dying_is_named(control):
     """Its executors have the memory to start, but not for a witness. The control leaves them alone."""
     cluster = Cluster(f"{RANDOM} --slices 2 --rows-log2 17").start("--workers-needed 0", workers=2)

@@ -1,5 +1,5 @@
 //! Which runs a worker holds in memory. Runs of different sets of keys differ in size, so each counts as a share of the
-//! whole memory. A run never pushes out one that a more urgent batch still needs.
+//! whole memory. A run pushes out one that a more urgent batch still needs only while that batch waits for its first challenge.
 
 use super::Agenda;
 use super::run::Run;

@@ -9,24 +9,26 @@
 mod cores;
 mod keys;
 mod memory;
+mod next;
 mod ready;
 mod run;
+mod sets;
 mod sums;
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
 use tutti_protocol::{
     Ability, Assignment, HeldKeys, Inventory, JobId, KeyId, KeySetId, NamedKeys, Order, Report, RunId, SrsId, Tag,
-    TaskId, TaskSet, TaskTable, Usage,
+    TaskId, TaskSet, Usage,
 };
 
 pub use self::keys::KeyAction;
 use self::keys::{Keys, Prepared};
-use self::memory::{Room, RunSize};
+use self::memory::RunSize;
 use self::run::Run;
+use self::sets::{OpenSet, able};
 use crate::Tuning;
 use crate::next_task::NextTask;
 
@@ -39,14 +41,6 @@ pub struct Machine {
     pub disk_bytes: u64,
     /// See [`Inventory::point_ns`].
     pub point_ns: u32,
-}
-
-/// A set of keys that the worker has opened.
-#[derive(Debug)]
-struct OpenSet {
-    srs: SrsId,
-    tasks: Arc<TaskTable>,
-    runs_max: usize,
 }
 
 /// A task that a compute thread is running.
@@ -302,46 +296,6 @@ impl<S> Agenda<S> {
         self.send_sums(reports);
     }
 
-    /// The sets of keys that are in service, once a leader has named them. The daemon must open each that is not
-    /// [open](Agenda::is_open), and may delete all that it has of any other.
-    pub fn key_sets(&self) -> Option<&[NamedKeys]> {
-        self.key_sets.as_deref()
-    }
-
-    /// Whether the worker can prove with this set.
-    pub fn is_open(&self, set: KeySetId) -> bool {
-        self.open_sets.contains_key(&set)
-    }
-
-    /// The worker can now prove with this set, and hold `runs_max` of its runs in memory.
-    pub fn on_opened(&mut self, set: KeySetId, tasks: Arc<TaskTable>, runs_max: usize, reports: &mut Vec<Report>) {
-        let Some(srs) = self.srs_of(set) else { return };
-        self.troubled_sets.remove(&set);
-        self.open_sets.insert(set, OpenSet { srs, tasks, runs_max });
-        // A set that is opened again has a new prover, which is not warm.
-        self.prepared.take_if(|prepared| prepared.has(set));
-        reports.push(Report::Ability(set, able(runs_max)));
-    }
-
-    /// An open set has room for this many runs now, since others have been opened or closed.
-    pub fn set_runs_max(&mut self, set: KeySetId, runs_max: usize, reports: &mut Vec<Report>) {
-        if let Some(open) = self.open_sets.get_mut(&set).filter(|open| open.runs_max != runs_max) {
-            open.runs_max = runs_max;
-            self.prepared.take_if(|prepared| prepared.has(set));
-            reports.push(Report::Ability(set, able(runs_max)));
-        }
-    }
-
-    /// The worker cannot prove with this set, until it is opened again. The leader will give its slices to others.
-    pub fn on_unable(&mut self, set: KeySetId, reason: String, reports: &mut Vec<Report>) {
-        if self.srs_of(set).is_some() && self.troubled_sets.get(&set) != Some(&reason) {
-            self.open_sets.remove(&set);
-            self.runs.retain(|run| run.set != set);
-            self.troubled_sets.insert(set, reason.clone());
-            reports.push(Report::Ability(set, Ability::Unable(reason)));
-        }
-    }
-
     /// Whether the result of this running task would still be used. It is not once its run has been dropped.
     pub fn is_wanted(&self, work: &Work<S>) -> bool {
         self.runs.iter().any(|run| run.is_running_as(work.serial))
@@ -405,20 +359,6 @@ impl<S> Agenda<S> {
         self.must_restart && !self.is_draining
     }
 
-    fn follow_key_sets(&mut self, sets: Vec<NamedKeys>) {
-        let is_in_service = |set: KeySetId| sets.iter().any(|keys| keys.id() == set);
-        self.open_sets.retain(|&set, _| is_in_service(set));
-        self.troubled_sets.retain(|&set, _| is_in_service(set));
-        self.runs.retain(|run| is_in_service(run.set));
-        // The daemon deletes the files of an SRS that no set uses.
-        self.keys.retain(|&srs, _| sets.iter().any(|keys| keys.srs == srs));
-        self.key_sets = Some(sets);
-    }
-
-    fn srs_of(&self, set: KeySetId) -> Option<SrsId> {
-        self.key_sets.iter().flatten().find(|keys| keys.id() == set).map(|keys| keys.srs)
-    }
-
     fn assign(&mut self, assignment: Assignment, reports: &mut Vec<Report>) {
         let mut known = self.runs.iter().position(|run| run.id == assignment.run);
         if let (None, Some(earlier)) = (known, assignment.resumes) {
@@ -450,54 +390,4 @@ impl<S> Agenda<S> {
             self.on_key_lost(key, reports);
         }
     }
-
-    /// The task to start now, with its run's index and its share of the cores.
-    fn next_start(&self) -> Option<(usize, NextTask, u32)> {
-        let runnable = self.has_free_core().then(|| self.runnable())?;
-        let &(index, next) = runnable.first()?;
-        let cores = self.cores_left_for((self.place(&self.runs[index]), !next.is_due));
-        let even_share = self.machine.cores / (self.running.len() + runnable.len()) as u32;
-        (cores > 0).then(|| (index, next, even_share.clamp(1, cores)))
-    }
-
-    /// The tasks that could start now for the most urgent batch that has any, each with its run's index. Those that a
-    /// round is waiting for come first, then those that need evict no other run.
-    fn runnable(&self) -> Vec<(usize, NextTask)> {
-        let mut is_most_urgent = true;
-        for (place, &job) in self.batches.iter().enumerate() {
-            let wanted = self.runs.iter().enumerate().filter(|(_, run)| run.id.job == job && run.is_wanted());
-            let Some((_, first)) = wanted.clone().next() else { continue };
-            let room = self.room(place, self.size_of(first));
-            let mut runnable = Vec::new();
-            for (index, run) in wanted.filter(|(_, run)| self.is_on_disk(run.key)) {
-                let Some(next) = run.next_task() else { continue };
-                let room = if run.is_in_memory() { Room::Free } else { room };
-                // A run pushes out another that is still needed only if the most urgent round is waiting for it.
-                if room == Room::Free || (room == Room::ByEviction && next.is_due && is_most_urgent) {
-                    runnable.push((room, index, next));
-                }
-            }
-            if !runnable.is_empty() || self.expected == Some(job) {
-                runnable.sort_unstable_by_key(|&(room, index, next)| {
-                    (!next.is_due, room, next.rank(self.is_crowded), index)
-                });
-                return runnable.into_iter().map(|(_, index, next)| (index, next)).collect();
-            }
-            is_most_urgent = false;
-        }
-        Vec::new()
-    }
-
-    /// The place of a run's batch in the order.
-    fn place(&self, run: &Run<S>) -> usize {
-        self.place_of(run.id.job)
-    }
-
-    fn place_of(&self, job: JobId) -> usize {
-        self.batches.iter().position(|&other| other == job).unwrap_or(usize::MAX)
-    }
-}
-
-fn able(runs_max: usize) -> Ability {
-    Ability::Able { runs_max: u32::try_from(runs_max).unwrap_or(u32::MAX) }
 }

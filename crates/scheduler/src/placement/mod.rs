@@ -9,25 +9,29 @@ mod homes;
 mod newcomers;
 mod replication;
 mod room;
+mod sets;
 mod surplus;
 #[cfg(test)]
 mod tests;
 mod zones;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use tutti_protocol::{HeldKeys, Order, SliceId, SrsId};
+use tutti_protocol::{HeldKeys, KeySetId, Order, SliceId, SrsId};
 
 use self::absence::Presumed;
 use self::homes::DueHome;
+use self::sets::SharingSet;
 use self::zones::Confined;
+use crate::Config;
 use crate::event::Outbox;
 use crate::workers::{Health, WorkerId, Workers};
 
 #[derive(Debug, Default)]
 pub(crate) struct Placement {
     pub srs: SrsId,
+    sets: BTreeMap<KeySetId, SharingSet>,
     /// By worker.
     disks: Vec<Disk>,
     /// By slice: the workers that hold its key, whether or not they are alive. This is an index of `disks`.
@@ -83,7 +87,7 @@ impl Placement {
 
     /// Places this many slices from now on. Circuits of one shape may differ in how many are active, and a worker can
     /// fetch only the keys that a set in service uses.
-    pub fn resize(&mut self, slices: u32) {
+    fn resize(&mut self, slices: u32) {
         if slices == self.slices() {
             return;
         }
@@ -127,6 +131,11 @@ impl Placement {
     /// How many keys a worker has still to fetch.
     pub fn keys_missing(&self, worker: WorkerId) -> u32 {
         self.disks[worker.index()].to_fetch.len() as u32
+    }
+
+    /// Whether a worker has long failed to get any key, as it does with a full disk or no route to the key store.
+    pub fn is_stuck(&self, worker: WorkerId, config: &Config, now: Duration) -> bool {
+        self.disks[worker.index()].waiting_since.is_some_and(|since| now >= since + config.tuning.absence_max)
     }
 
     /// A new worker has this place in the list. Whoever had it before is forgotten.

@@ -11,6 +11,7 @@ use std::time::Duration;
 use tutti_protocol::{KeyId, Order, SliceId};
 
 use super::Placement;
+use super::sets::PartlyServed;
 use super::zones::{Need, Zone, Zones};
 use crate::Config;
 use crate::event::Outbox;
@@ -34,20 +35,23 @@ impl Placement {
         out: &mut Outbox,
     ) {
         self.promise_homes(workers);
-        let mut replicator = Replicator::new(self, workers, config, now);
+        let partly_served = self.find_partly_served_sets(workers, now);
+        let mut replicator = Replicator::new(self, workers, &partly_served, config, now);
         replicator.trim_to_limits(out);
         for copies in 1..=replicator.copies {
             for slice in 0..replicator.placement.slices() {
-                if replicator.is_short(slice, copies) && !replicator.add_copy(slice, copies == 1, out) && copies == 1 {
-                    replicator.fall_back_on_draining(slice, &[]);
+                if copies == 1 && replicator.is_short(slice, 1) {
+                    replicator.add_vital_copy(slice, &[], out);
+                } else if replicator.is_short(slice, copies) {
+                    replicator.add_copy(slice, false, &[], out);
                 }
             }
         }
-        for (slice, holders) in distrusted {
-            std::mem::take(&mut replicator.without_room).into_iter().for_each(|id| replicator.enqueue(id));
-            let has_only_those = replicator.staying_planned_holders(*slice).all(|holder| holders.contains(&holder));
-            if has_only_those && !replicator.add_copy(*slice, true, out) {
-                replicator.fall_back_on_draining(*slice, holders);
+        partly_served.iter().for_each(|set| replicator.copy_to_able_workers(set, out));
+        for (slice, unfit) in distrusted {
+            replicator.recall_those_without_room();
+            if replicator.staying_planned_holders(*slice).all(|holder| unfit.contains(&holder)) {
+                replicator.add_vital_copy(*slice, unfit, out);
             }
         }
         replicator.fill_zones(out);
@@ -75,10 +79,21 @@ struct Replicator<'a> {
     emptiest: Vec<BinaryHeap<Reverse<(usize, u32, WorkerId)>>>,
     /// The workers that have left `emptiest`, since they had no room for a vital key, and so have none for a later slice's.
     without_room: Vec<WorkerId>,
+    /// The workers that are kept out of `emptiest`, since the key that is being placed is of no use on them.
+    left_out: BTreeSet<WorkerId>,
+    /// See [`Placement::reaches`].
+    reaches: BTreeMap<WorkerId, u32>,
+    partly_served: &'a [PartlyServed],
 }
 
 impl<'a> Replicator<'a> {
-    fn new(placement: &'a mut Placement, workers: &'a Workers, config: &'a Config, now: Duration) -> Replicator<'a> {
+    fn new(
+        placement: &'a mut Placement,
+        workers: &'a Workers,
+        partly_served: &'a [PartlyServed],
+        config: &'a Config,
+        now: Duration,
+    ) -> Replicator<'a> {
         let planned_holders = vec![Vec::new(); placement.slices() as usize];
         let expected_back = placement.expected_back(workers, config, now);
         let copies = config.key_copies(placement.slices());
@@ -87,6 +102,7 @@ impl<'a> Replicator<'a> {
         let zones = Zones::new(workers, is_expected, copies);
         let (emptiest, presumed) = (vec![BinaryHeap::new(); zones.all().len()], Vec::new());
         let mut replicator = Replicator {
+            reaches: placement.reaches(workers),
             placement,
             workers,
             config,
@@ -98,9 +114,15 @@ impl<'a> Replicator<'a> {
             planned_holders,
             emptiest,
             without_room: Vec::new(),
+            left_out: BTreeSet::new(),
+            partly_served,
         };
         for id in workers.ids() {
             let disk = &mut replicator.placement.disks[id.index()];
+            if let Some(&reach) = replicator.reaches.get(&id) {
+                disk.to_fetch.retain(|&slice| slice < reach);
+                disk.urgent.retain(|&slice| slice < reach);
+            }
             disk.waiting_since = (!disk.to_fetch.is_empty()).then(|| disk.waiting_since.unwrap_or(now));
             if replicator.is_expected(id) {
                 let disk = &replicator.placement.disks[id.index()];
@@ -124,9 +146,57 @@ impl<'a> Replicator<'a> {
         }
     }
 
+    /// Gives each slice of a set a worker and a stand-in among those that can prove with it.
+    fn copy_to_able_workers(&mut self, set: &PartlyServed, out: &mut Outbox) {
+        self.recall_those_without_room();
+        for slice in 0..set.slices {
+            if self.copies_for(set, slice) == 0 {
+                self.add_vital_copy(slice, &set.unable, out);
+            }
+        }
+        for slice in 0..set.slices {
+            if self.copies_for(set, slice) < LIVE_COPIES_MIN.min(self.copies) {
+                self.add_copy(slice, false, &set.unable, out);
+            }
+        }
+    }
+
+    fn copies_for(&self, set: &PartlyServed, slice: SliceId) -> usize {
+        self.staying_planned_holders(slice).filter(|holder| set.unable.binary_search(holder).is_err()).count()
+    }
+
+    /// Finds a key that a proof cannot go on without some holder other than the `unfit`.
+    fn add_vital_copy(&mut self, slice: SliceId, unfit: &[WorkerId], out: &mut Outbox) {
+        if !self.add_copy(slice, true, unfit, out) {
+            self.fall_back_on_stuck(slice, out);
+            self.fall_back_on_draining(slice, unfit);
+        }
+    }
+
+    /// Keeps the `unfit` workers out of `emptiest`, and those that cannot fetch this key.
+    fn leave_out(&mut self, slice: SliceId, unfit: &[WorkerId]) {
+        let unfit = unfit.iter().filter(|id| !self.planned_holders[slice as usize].contains(id));
+        let left_out = self.reaches.keys().filter(|&&id| !self.can_fetch(id, slice)).chain(unfit).copied().collect();
+        if self.left_out != left_out {
+            self.left_out = left_out;
+            self.emptiest.iter_mut().for_each(BinaryHeap::clear);
+            self.without_room = self.candidates().filter(|&id| !self.is_stuck(id)).collect();
+            self.recall_those_without_room();
+        }
+    }
+
+    fn candidates(&self) -> impl Iterator<Item = WorkerId> {
+        self.workers.ids().filter(|id| self.is_staying(*id) && !self.left_out.contains(id))
+    }
+
+    fn recall_those_without_room(&mut self) {
+        std::mem::take(&mut self.without_room).into_iter().for_each(|id| self.enqueue(id));
+    }
+
     /// Adds a copy in the zone that needs it most, or else that has the emptiest worker. A vital copy goes by that worker
     /// alone, so that a new fleet's workers fetch equal parts of the first copies.
-    fn add_copy(&mut self, slice: SliceId, is_vital: bool, out: &mut Outbox) -> bool {
+    fn add_copy(&mut self, slice: SliceId, is_vital: bool, unfit: &[WorkerId], out: &mut Outbox) -> bool {
+        self.leave_out(slice, unfit);
         let rank = |zone: Zone| {
             let need = (!is_vital).then(|| self.zones.need(zone, &self.planned_holders[slice as usize]));
             Some((need, self.emptiest[zone].peek()?.0, zone))
@@ -142,6 +212,7 @@ impl<'a> Replicator<'a> {
             for slice in 0..self.placement.slices() {
                 let need = self.zones.need(zone, &self.planned_holders[slice as usize]);
                 if need == Need::Lacking && self.presumed[slice as usize] == 0 {
+                    self.leave_out(slice, &[]);
                     self.add_copy_in(zone, slice, false, out);
                 }
             }
@@ -158,7 +229,7 @@ impl<'a> Replicator<'a> {
         while seen.len() < HOSTS_TRIED_MAX + planned_holders.len()
             && let Some(Reverse((.., id))) = self.emptiest[zone].pop()
         {
-            if is_vital && self.is_full(id) && self.key_to_give_up(id, slice).is_none() {
+            if is_vital && !self.can_make_room(id, slice) {
                 self.without_room.push(id);
                 continue;
             }
@@ -173,16 +244,25 @@ impl<'a> Replicator<'a> {
             chosen = chosen.or(Some(id));
         }
         if let Some(id) = chosen {
-            if self.is_full(id) {
-                let other = self.key_to_give_up(id, slice).expect("a full worker is chosen only if it can make room");
-                self.give_up(id, other, out);
-            }
+            self.make_room(id, slice, out);
             self.planned_holders[slice as usize].push(id);
             let disk = &mut self.placement.disks[id.index()];
             if is_vital { disk.fetch_first(slice) } else { disk.to_fetch.push(slice) }
         }
         seen.into_iter().for_each(|id| self.enqueue(id));
         chosen.is_some()
+    }
+
+    /// Asks one more stuck worker for a vital key. What it has failed to get may be only some other keys.
+    fn fall_back_on_stuck(&mut self, slice: SliceId, out: &mut Outbox) {
+        let disk = |id: WorkerId| &self.placement.disks[id.index()];
+        let is_unasked = |id| !disk(id).held.contains(&slice) && !disk(id).to_fetch.contains(&slice);
+        let mut stuck = Vec::from_iter(self.candidates().filter(|&id| self.is_stuck(id)));
+        stuck.sort_by_key(|&id| disk(id).len());
+        if let Some(id) = stuck.into_iter().find(|&id| is_unasked(id) && self.can_make_room(id, slice)) {
+            self.make_room(id, slice, out);
+            self.placement.disks[id.index()].fetch_first(slice);
+        }
     }
 
     /// Has a draining worker fetch a vital key for which no staying worker was found, unless one of them has it
@@ -197,24 +277,40 @@ impl<'a> Replicator<'a> {
             let disk = &disks[id.index()];
             disk.held.contains(&slice) || (disk.to_fetch.contains(&slice) && !self.is_stuck(id))
         };
-        let able = draining().filter(|&id| !self.is_full(id) && !self.is_stuck(id));
+        let able = draining().filter(|&id| !self.is_full(id) && !self.is_stuck(id) && self.can_fetch(id, slice));
         if let Some(id) = able.min_by_key(|id| disks[id.index()].len()).filter(|_| !draining().any(has_key)) {
             self.placement.disks[id.index()].fetch_first(slice);
+        }
+    }
+
+    fn can_make_room(&self, id: WorkerId, vital: SliceId) -> bool {
+        !self.is_full(id) || self.key_to_give_up(id, vital).is_some()
+    }
+
+    fn make_room(&mut self, id: WorkerId, vital: SliceId, out: &mut Outbox) {
+        if self.is_full(id) {
+            let other = self.key_to_give_up(id, vital).expect("a full worker is chosen only if it can make room");
+            self.give_up(id, other, out);
         }
     }
 
     /// The key that a full worker would give up for the `vital` one: a spare copy, or else one that is expendable.
     fn key_to_give_up(&self, id: WorkerId, vital: SliceId) -> Option<SliceId> {
         let disk = &self.placement.disks[id.index()];
-        self.most_copied(&disk.held).or_else(|| self.most_copied(&disk.to_fetch)).or_else(|| {
+        self.most_copied(id, &disk.held).or_else(|| self.most_copied(id, &disk.to_fetch)).or_else(|| {
             let expendable_from = self.placement.expendable_from.filter(|&first| vital < first)?;
             disk.held.iter().chain(&disk.to_fetch).copied().max().filter(|&last| last >= expendable_from)
         })
     }
 
-    /// The one of a worker's keys that has the most other copies, unless each is the last one.
-    fn most_copied<'s>(&self, slices: impl IntoIterator<Item = &'s SliceId>) -> Option<SliceId> {
-        let with_copies = slices.into_iter().map(|&slice| (self.staying_planned_holders(slice).count(), slice));
+    /// The one of a worker's keys that has the most other copies, unless each is the last one for some set.
+    fn most_copied<'s>(&self, id: WorkerId, slices: impl IntoIterator<Item = &'s SliceId>) -> Option<SliceId> {
+        let copies = |slice| {
+            let served =
+                self.partly_served.iter().filter(|it| slice < it.slices && it.unable.binary_search(&id).is_err());
+            served.map(|set| self.copies_for(set, slice)).fold(self.staying_planned_holders(slice).count(), usize::min)
+        };
+        let with_copies = slices.into_iter().map(|&slice| (copies(slice), slice));
         with_copies.max().filter(|&(copies, _)| copies > 1).map(|(_, slice)| slice)
     }
 
@@ -237,7 +333,7 @@ impl<'a> Replicator<'a> {
             let away_from_home = disk.held.iter().filter(|&&slice| self.placement.homes[slice as usize] != Some(id));
             if is_past_limit
                 && self.is_staying(id)
-                && let Some(slice) = self.most_copied(away_from_home)
+                && let Some(slice) = self.most_copied(id, away_from_home)
             {
                 self.give_up(id, slice, out);
             }
@@ -253,6 +349,7 @@ impl<'a> Replicator<'a> {
         let mut parts = BTreeMap::<Zone, Vec<_>>::new();
         for id in self.workers.ids().filter(|&id| self.is_staying(id) && !self.is_stuck(id)) {
             let part = (copies * self.workers[id].cores as usize / cores).clamp(1, slices);
+            let part = self.reaches.get(&id).map_or(part, |&reach| part.min(reach as usize));
             if self.placement.disks[id.index()].len() < part {
                 parts.entry(self.zones.of(id)).or_default().push((id, part));
             }
@@ -270,7 +367,7 @@ impl<'a> Replicator<'a> {
                 && let Some(Reverse((.., slice))) = rarest.pop()
             {
                 seen.push(slice);
-                if !self.planned_holders[slice as usize].contains(&id) {
+                if self.can_fetch(id, slice) && !self.planned_holders[slice as usize].contains(&id) {
                     self.planned_holders[slice as usize].push(id);
                     self.placement.disks[id.index()].to_fetch.push(slice);
                 }
@@ -298,10 +395,12 @@ impl<'a> Replicator<'a> {
         self.placement.is_staying(id, self.workers)
     }
 
-    /// Whether a worker has long failed to get any key, as it does with a full disk or no route to the key store.
     fn is_stuck(&self, id: WorkerId) -> bool {
-        let waiting_since = self.placement.disks[id.index()].waiting_since;
-        waiting_since.is_some_and(|since| self.now >= since + self.config.tuning.absence_max)
+        self.placement.is_stuck(id, self.config, self.now)
+    }
+
+    fn can_fetch(&self, id: WorkerId, slice: SliceId) -> bool {
+        self.reaches.get(&id).is_none_or(|&reach| slice < reach)
     }
 
     fn is_full(&self, id: WorkerId) -> bool {

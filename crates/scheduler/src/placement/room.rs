@@ -10,9 +10,15 @@ impl Placement {
         config.keys_per_core_max(self.slices()) * workers[id].cores as usize
     }
 
-    /// Whether the staying workers can hold the keys of this many slices between them.
-    pub fn has_room_for(&self, slices: u32, workers: &Workers, config: &Config) -> bool {
-        let staying = workers.ids().filter(|&id| self.is_staying(id, workers));
+    /// Whether the staying workers `among` these can hold the keys of this many slices between them.
+    pub fn has_room_for(
+        &self,
+        slices: u32,
+        among: impl Iterator<Item = WorkerId>,
+        workers: &Workers,
+        config: &Config,
+    ) -> bool {
+        let staying = among.filter(|&id| self.is_staying(id, workers));
         staying.map(|id| self.keys_max(id, workers, config)).sum::<usize>() >= slices as usize
     }
 
@@ -27,6 +33,7 @@ impl Placement {
     ) {
         let served = self.holders.iter().take_while(|holders| holders.iter().any(|&id| workers[id].is_alive())).count();
         let provable = sealed.filter(|&size| size as usize <= served);
-        self.expendable_from = sizes.filter(|&size| self.has_room_for(size, workers, config)).chain(provable).max();
+        self.expendable_from =
+            sizes.filter(|&size| self.has_room_for(size, workers.ids(), workers, config)).chain(provable).max();
     }
 }

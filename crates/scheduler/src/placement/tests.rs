@@ -114,3 +114,23 @@ fn every_size_stays_evenly_spread_while_machines_are_replaced() {
         assert!(is_even && busiest(SIZES[0]) == 1, "after machine {number}: {:?}", SIZES.map(busiest));
     }
 }
+
+/// The store lacks the last slice's key, so in the end every worker waits for that one.
+#[test]
+fn a_key_that_never_comes_keeps_no_worker_from_fetching_a_lost_one() {
+    let (mut placement, mut workers) = cluster(&mut ChaCha8Rng::seed_from_u64(0));
+    placement.resize(SLICES + 1);
+    let (config, mut now) = (Config::new(WORKERS), Duration::ZERO);
+    let mut pass = |placement: &mut Placement, workers: &Workers| {
+        now += config.tuning.absence_max;
+        placement.replicate_keys(workers, &[], &config, now, &mut Outbox::default());
+        for id in workers.live_ids() {
+            let to_fetch = placement.disks[id.index()].to_fetch.clone();
+            to_fetch.into_iter().filter(|&slice| slice < SLICES).for_each(|slice| placement.on_key_held(id, slice));
+        }
+    };
+    (0..20).for_each(|_| pass(&mut placement, &workers));
+    placement.holders[0].iter().for_each(|&id| workers.disconnect(id, Duration::ZERO));
+    pass(&mut placement, &workers);
+    assert!(placement.holders[0].iter().any(|&id| workers[id].is_alive()));
+}

@@ -114,7 +114,7 @@ impl ProvingBatch {
 
 /// What the findings mean for the batch, and for its workers.
 impl ProvingBatch {
-    fn finding(&self, slice: SliceId) -> Finding {
+    pub(super) fn finding(&self, slice: SliceId) -> Finding {
         self.inquiry.finding(slice, self.slices.get(slice as usize).is_some_and(SliceState::has_witness))
     }
 
@@ -204,17 +204,6 @@ impl ProvingBatch {
         let first_invalid = self.first_invalid_slice();
         let barred = self.barred_workers().map(|(slice, _)| slice);
         self.disputed.iter().copied().chain(barred.filter(move |&slice| slice < first_invalid))
-    }
-
-    /// The workers on which a slice has crashed that nobody has built, though it has passed its check.
-    pub fn workers_that_cannot_build(&self) -> BTreeSet<WorkerId> {
-        let is_stuck = |slice: SliceId| {
-            self.finding(slice) == Finding::Valid
-                && self.inquiry.is_confirmed(slice)
-                && !self.slices[slice as usize].has_witness()
-        };
-        let crashes = self.inquiry.complaints.iter().filter(|it| it.is_crash && is_stuck(it.slice));
-        crashes.map(|it| it.author.worker).collect()
     }
 
     pub fn has_invalid_slice(&self) -> bool {

@@ -14,6 +14,7 @@
 //!
 //! This module does not choose which worker runs a task: `balancing` does.
 
+mod crashers;
 mod cross_check;
 mod disputes;
 mod findings;

@@ -37,6 +37,8 @@ pub(crate) struct Tries {
     is_next_try_shared: bool,
     /// The slices that workers were given after the limit had grown.
     long_tries: BTreeSet<(SliceId, WorkerId)>,
+    /// The slices of which such a try has crashed, or has been interrupted.
+    pub failed_with_time: BTreeSet<SliceId>,
     /// The longest that a worker has reported for one of the batch's witnesses.
     pub longest_witness: Duration,
 }
@@ -58,6 +60,7 @@ impl Tries {
     /// Takes a worker's report, and returns the slice to check. That is one at a time, however many workers report.
     pub fn on_report(&mut self, slice: SliceId, worker: WorkerId, now: Duration) -> SliceId {
         let suspect = self.choose_suspect(slice, now);
+        self.failed_with_time.extend(self.is_long(slice, worker).then_some(slice));
         if slice == suspect && self.is_long(slice, worker) {
             self.long_tries_crashed = self.long_tries_crashed.saturating_add(1);
         }
@@ -110,12 +113,18 @@ impl Tries {
     }
 
     /// A hold allows for the whole limit of the suspect's last try, up to an hour. This shortens it if that try has ended
-    /// sooner. The gap doubles with each try, to keep within the byte budget.
-    pub fn shorten_hold(&mut self, is_being_tried: impl Fn(SliceId) -> bool, now: Duration) {
+    /// sooner. The gap doubles with each try, to keep within the byte budget, unless the suspect is known to be valid.
+    pub fn shorten_hold(
+        &mut self,
+        is_being_tried: impl Fn(SliceId) -> bool,
+        is_valid: impl Fn(SliceId) -> bool,
+        now: Duration,
+    ) {
         if let State::Holding { suspect, retry_at } = &mut self.state
             && !is_being_tried(*suspect)
         {
-            let gap = RETRY_GAP.saturating_mul(2_u32.saturating_pow(self.raises.saturating_sub(2)));
+            let doublings = if is_valid(*suspect) { 0 } else { self.raises.saturating_sub(2) };
+            let gap = RETRY_GAP.saturating_mul(2_u32.saturating_pow(doublings));
             *retry_at = (now + gap).min(*retry_at);
         }
     }

@@ -107,7 +107,9 @@ impl Scheduler {
     }
 
     fn has_room_for_keys(&self, set: KeySetId, size: u32) -> bool {
-        self.key_sets.placement_of(set).has_room_for(self.key_sets[set].slices.min(size), &self.workers, &self.config)
+        let able = self.workers.ids().filter(|&id| !self.workers[id].is_unable(set));
+        let slices = self.key_sets[set].slices.min(size);
+        self.key_sets.placement_of(set).has_room_for(slices, able, &self.workers, &self.config)
     }
 
     /// Whether a batch would be admitted only by counting on workers that may have died unnoticed, since probes grow rare
@@ -179,7 +181,7 @@ impl Scheduler {
     /// cadence, to two at most, since a refusal would cost the batch about as much.
     ///
     /// The batch waits for all that is sealed in its own queue, and for one batch of each other queue that has a deadline.
-    fn could_prove_in_time(&self, queue: &Queue, size: u32) -> bool {
+    pub(super) fn could_prove_in_time(&self, queue: &Queue, size: u32) -> bool {
         let core_seconds = |set: KeySetId, slices: u32, work_done: f32| {
             let costs = self.key_sets.costs(set)?;
             let left = costs.batch(slices.min(costs.slices()) as usize) - work_done;

@@ -9,6 +9,7 @@
 //! queue takes every queue at its largest.
 
 use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
 
 use tutti_api::Fit;
 use tutti_ledger::{KeySetRecord, QueueSettings};
@@ -69,7 +70,7 @@ impl Scheduler {
     pub fn fit(&self, name: &str, settings: &QueueSettings, keys: &KeySetRecord, workload: &Workload) -> Fit {
         let others = self.queues.iter().filter(|queue| **queue.name() != *name);
         let mut demands =
-            Vec::from_iter(others.filter_map(|queue| self.demand_of(queue, Estimate::EnoughWhenFull, ANY_SIZE)));
+            Vec::from_iter(others.filter_map(|queue| self.demand_of(queue, Estimate::EnoughWhenFull, 0..=ANY_SIZE)));
         let keys = NamedKeys {
             name: keys.name.clone(),
             other_folders: Vec::new(),
@@ -108,23 +109,24 @@ impl Scheduler {
 
     /// What a queue asks of the fleet, if it has a deadline and its keys' pace has been measured.
     pub(super) fn measured_demand(&self, queue: &Queue, estimate: Estimate) -> Option<Demand> {
-        self.measured_demand_up_to(queue, estimate, ANY_SIZE)
+        self.measured_demand_within(queue, estimate, 0..=ANY_SIZE)
     }
 
-    fn measured_demand_up_to(&self, queue: &Queue, estimate: Estimate, slices_max: u32) -> Option<Demand> {
+    fn measured_demand_within(&self, queue: &Queue, estimate: Estimate, sizes: RangeInclusive<u32>) -> Option<Demand> {
         self.workers.typical_pace(self.key_sets[queue.current_set()].keys.srs)?;
-        self.demand_of(queue, estimate, slices_max)
+        self.demand_of(queue, estimate, sizes)
     }
 
     /// A queue counts the older ones and not the newer, so when workers are lost, the newest queues are refused first.
     pub(super) fn workers_up_to(&self, queue: &Queue, estimate: Estimate, slices_max: u32) -> Option<u32> {
-        let own = self.measured_demand_up_to(queue, estimate, slices_max)?;
+        let slices_min = if estimate == Estimate::Least { self.overdue_slices(queue, slices_max) } else { 0 };
+        let own = self.measured_demand_within(queue, estimate, slices_min..=slices_max)?;
         let older = self.queues.iter().filter(|other| other.record.rank < queue.record.rank);
         let demands = Vec::from_iter(older.filter_map(|other| self.measured_demand(other, estimate)).chain([own]));
         Some(if estimate == Estimate::Least { workers_for_cadences(&demands) } else { workers_for(&demands) })
     }
 
-    fn demand_of(&self, queue: &Queue, estimate: Estimate, slices_max: u32) -> Option<Demand> {
+    fn demand_of(&self, queue: &Queue, estimate: Estimate, sizes: RangeInclusive<u32>) -> Option<Demand> {
         let set = &self.key_sets[queue.current_set()];
         let costs = set.costs.as_ref()?;
         let recent = match estimate {
@@ -132,7 +134,7 @@ impl Scheduler {
             Estimate::EnoughWhenFull => None,
             Estimate::Least => self.settled_slices(queue),
         };
-        let slices = recent.unwrap_or(ANY_SIZE).min(slices_max).min(costs.slices());
+        let slices = recent.unwrap_or(ANY_SIZE).max(*sizes.start()).min(*sizes.end()).min(costs.slices());
         let demand = self.demand(&queue.settings, &set.keys, costs, slices, estimate)?;
         Some(Demand { early_share: queue.history.early_share, ..demand })
     }
@@ -142,6 +144,14 @@ impl Scheduler {
         let lowest = queue.history.sizes.lowest_mean(queue.current_set(), self.config.tuning.growth_time, self.now);
         let of_proven = mean(queue.history.sizes.with(queue.current_set()));
         [mean(sealed_and_proven_sizes(queue)), of_proven, lowest].into_iter().flatten().min()
+    }
+
+    /// The size of the largest batch that is being proven, if one more of `size` slices would be late behind it. A rise
+    /// then counts at once, or the backlog would grow for as long as the fleet has to grow.
+    fn overdue_slices(&self, queue: &Queue, size: u32) -> u32 {
+        let sealed = queue.proving_sealed().filter(|batch| batch.set == queue.current_set());
+        let largest = sealed.map(|batch| batch.slices.len() as u32).max();
+        largest.filter(|_| !self.could_prove_in_time(queue, size)).unwrap_or(0)
     }
 
     /// The pace that proofs have shown, or the typical worker's if that is quicker: the proofs may have been held back by

@@ -1,9 +1,8 @@
 //! Workers that join, drain and leave.
 
-use tutti_protocol::{Hello, Order, SliceId};
+use tutti_protocol::{Hello, Order};
 
 use super::Scheduler;
-use crate::placement::Placement;
 use crate::queue::Queue;
 use crate::workers::{Health, WorkerId};
 use crate::{Action, LinkId, Note};
@@ -60,7 +59,8 @@ impl Scheduler {
     }
 
     /// Dismisses each draining worker once no reply is wanted from it, and each of its keys has another holder that is
-    /// staying. It must first have said that it knows, or its leaving could not be told from a link that broke.
+    /// staying, and can use it for the same queues. It must first have said that it knows, or its leaving could not be
+    /// told from a link that broke.
     pub(super) fn dismiss_drained(&mut self) {
         for id in self.workers.ids() {
             let worker = &self.workers[id];
@@ -68,12 +68,7 @@ impl Scheduler {
             if !worker.knows_of_drain || worker.health == Health::Gone || is_needed() {
                 continue;
             }
-            let is_staying = |other: &WorkerId| self.workers[*other].is_staying();
-            let is_replaced = |placement: &Placement| {
-                let is_held_elsewhere = |slice: &SliceId| placement.holders[*slice as usize].iter().any(is_staying);
-                placement.held_by(id).iter().all(is_held_elsewhere)
-            };
-            if self.key_sets.placements.values().all(is_replaced) || !self.workers.ids().any(|id| is_staying(&id)) {
+            if !self.key_sets.placements.values().any(|placement| placement.depends_on(id, &self.workers)) {
                 self.out.send(worker, Order::Dismiss);
                 self.workers[id].health = Health::Gone;
                 self.assignments.remove(id, |_| true);

@@ -302,6 +302,8 @@ impl Scheduler {
         if dropped.contains(&crashed) {
             let (author, now) = (self.workers.author(id), self.now);
             self.with_batch(crashed.job, |batch| tell(batch, crashed.slice, author, now));
+            // The placement may have to copy this worker's keys.
+            self.workers.has_changed = true;
         }
         self.on_idle(id);
         self.tick_soon();
@@ -311,8 +313,11 @@ impl Scheduler {
     /// waiting for that very task, its timer keeps running, so that a worker cannot escape the hard limit by saying
     /// that it is idle.
     fn on_idle(&mut self, id: WorkerId) {
-        let wanted =
-            |batch: &ProvingBatch| TaskSet::from_iter(self.assignments.of_job(id, batch.job).map(|run| run.wanted));
+        // An open batch's sums wait for its seal.
+        let wanted = |batch: &ProvingBatch| {
+            let runs = self.assignments.of_job(id, batch.job);
+            TaskSet::from_iter(runs.map(|run| if batch.is_open { run.undeferred() } else { run.wanted }))
+        };
         // The worker may have no memory for any batch but the most urgent that wants something of it.
         let most_urgent = self.queues.proving().find(|batch| !wanted(batch).is_empty());
         let is_awaited = most_urgent.is_some_and(|batch| !(wanted(batch) & batch.due()).is_empty());

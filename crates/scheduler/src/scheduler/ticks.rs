@@ -3,12 +3,13 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use tutti_protocol::RunId;
+use tutti_protocol::{RunId, SliceId};
 
 use super::{Scheduler, Startup};
 use crate::Action;
+use crate::placement::Placement;
 use crate::queue::Queue;
-use crate::workers::Activity;
+use crate::workers::{Activity, WorkerId};
 
 /// A *tick* is a timer event, on which the scheduler looks at every worker. These lower bounds on the gap between ticks
 /// keep that a small part of the leader's core, however many workers there are and however short their tasks.
@@ -116,7 +117,7 @@ impl Scheduler {
                 let mut runs = self.workers.ids().filter_map(|id| self.assignments.get(id, RunId { job, slice }));
                 runs.any(|run| !run.wanted.is_empty())
             };
-            batch.tries.shorten_hold(is_being_tried, self.now);
+            batch.shorten_hold(is_being_tried, self.now);
         }
     }
 
@@ -185,6 +186,24 @@ impl Scheduler {
         self.placed_at = self.now;
         self.are_homes_stale &= !may_even_out;
         self.workers.has_changed = false;
+    }
+
+    /// For each slice of a placement that is in doubt, the workers that cannot be counted on for it.
+    fn distrusted_holders(&self, placement: &Placement) -> Vec<(SliceId, Vec<WorkerId>)> {
+        let mut distrusted = Vec::new();
+        for batch in self.queues.proving().filter(|batch| batch.srs == placement.srs) {
+            let holders = |slice: SliceId| placement.holders[slice as usize].iter().copied();
+            let unable = Vec::from_iter(self.workers.ids().filter(|&id| self.workers[id].is_unable(batch.set)));
+            let mut add = |slice, unfit: &[WorkerId]| distrusted.push((slice, [unfit, &unable].concat()));
+            for slice in batch.doubted_slices() {
+                add(slice, &Vec::from_iter(holders(slice).filter(|&holder| batch.doubts_of(holder) > 0)));
+            }
+            self.unconfirmable_replies(batch).into_iter().for_each(|((slice, _), unfit)| add(slice, &unfit));
+            for (slice, unfit) in batch.slices_beyond(&placement.holders) {
+                add(slice, &unfit);
+            }
+        }
+        distrusted
     }
 
     /// A plan has been made. It does only part of a tick's work, so no run of plans may put the tick off for long.

@@ -1,5 +1,6 @@
 //! What the leader knows of its workers, apart from any one batch: who is there, how they are, and how fast.
 
+mod crashing;
 mod departures;
 mod detector;
 mod flapping;
@@ -149,6 +150,7 @@ impl Workers {
             // The worker has restarted.
             worker.quarantine.take_if(|quarantine| quarantine.offence != Offence::Flapping);
             worker.suspensions = 0;
+            worker.crash_streaks.clear();
             worker.is_draining = false;
             worker.incarnation += 1;
         }

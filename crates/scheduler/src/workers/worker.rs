@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use tutti_protocol::{Ability, KeySetId, NamedKeys, RunId, SrsId, Tag, TaskId, Usage};
 
+use super::crashing::CrashStreak;
 use super::detector::Contact;
 use super::slow_zones::AnswerTimes;
 use super::speed::Pace;
@@ -108,6 +109,7 @@ pub(crate) struct Worker {
     pub flappings: u32,
     /// How often it has abandoned each run since a batch last ended. New links and restarts do not clear this.
     pub abandoned: BTreeMap<RunId, u32>,
+    pub crash_streaks: BTreeMap<KeySetId, CrashStreak>,
 
     pub cores: u32,
     /// See [`tutti_protocol::Inventory`] for these two.
@@ -148,6 +150,7 @@ impl Worker {
         for keys in sets {
             self.abilities.insert(keys.id(), known.remove(&keys.id()).unwrap_or((keys.srs, None)));
         }
+        self.crash_streaks.retain(|set, _| self.abilities.contains_key(set));
         self.paces.retain(|&srs, _| sets.iter().any(|keys| keys.srs == srs));
     }
 
@@ -175,10 +178,14 @@ impl Worker {
         matches!(self.ability(set), Some(Ability::Able { .. }))
     }
 
+    pub fn is_unable(&self, set: KeySetId) -> bool {
+        matches!(self.ability(set), Some(Ability::Unable(_)))
+    }
+
     /// Whether it can prove with each set of this SRS, unless `other` is known to be unable to.
     pub fn is_as_able_as(&self, other: &Worker, srs: SrsId) -> bool {
         let mut sets = self.abilities.iter().filter(|(_, (used, _))| *used == srs);
-        sets.all(|(&set, _)| self.is_able(set) || matches!(other.ability(set), Some(Ability::Unable(_))))
+        sets.all(|(&set, _)| self.is_able(set) || other.is_unable(set))
     }
 
     /// Whether it has just started, and has not yet opened any of the sets of keys in service.

@@ -104,6 +104,22 @@ fn the_first_full_batch_calls_the_fleet_back_and_none_is_refused_until_it_could_
     assert!(rollup.wanted() <= 17, "{}", rollup.wanted());
 }
 
+/// A full batch takes the two workers over three cadences.
+#[test]
+fn a_fleet_that_has_yet_to_grow_refuses_the_batches_that_would_be_late() {
+    let mut rollup = Rollup::at_night();
+    rollup.config.defaults.deadline = Some(8 * CADENCE);
+    rollup.replace_leader(2);
+    rollup.wait(8);
+    assert_eq!(rollup.send(2, SMALL) + rollup.send(2, FULL), 0);
+    for _ in 0..8 {
+        rollup.send(1, FULL);
+        let backlog = rollup.fleet.summary().backlog;
+        assert!(backlog <= 3, "{backlog} batches wait");
+    }
+    assert!(rollup.wanted() >= WORKERS && rollup.seal(SMALL));
+}
+
 #[test]
 fn the_number_outlasts_the_workers_and_the_leader() {
     for workers in [0, 2] {

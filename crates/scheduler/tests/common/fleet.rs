@@ -113,6 +113,15 @@ impl Fleet {
         }
     }
 
+    /// Each worker gets all the keys that it has been told to fetch.
+    pub fn fetch_keys(&mut self) {
+        for worker in 0..self.agendas.len() {
+            let mut reports = Vec::new();
+            (0..self.slices).for_each(|_| super::tend_keys(&mut self.agendas[worker], self.slices, &mut reports));
+            self.report(worker, reports);
+        }
+    }
+
     /// Lets this much time pass. `compute` is given each task with its worker's number. No check is answered.
     pub fn run(&mut self, time: Duration, mut compute: impl FnMut(usize, &Work<()>) -> TaskResult) {
         let end = self.now + time;

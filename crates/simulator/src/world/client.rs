@@ -1,5 +1,6 @@
 //! The client: it submits each batch until it is acknowledged, follows the outcomes, and says when the run is over.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -9,12 +10,13 @@ use tutti_ledger::Error;
 use tutti_protocol::JobId;
 use tutti_scheduler::{Refused, Summary};
 
+use super::progress::Stall;
 use super::worker::Worker;
 use super::{Step, World};
 use crate::model::{self, Statement};
 use crate::{Fault, Target};
 
-const WATCH_GAP: Duration = Duration::from_millis(250);
+pub(super) const WATCH_GAP: Duration = Duration::from_millis(250);
 const RETRY_PAUSE: Duration = Duration::from_millis(300);
 pub(super) const ANSWER_DEADLINE: Duration = Duration::from_secs(3);
 
@@ -32,8 +34,8 @@ pub(super) struct Client {
     pub calm_at: Duration,
     /// When the last fault will have ended, leaving out the absences of workers.
     pub disturbed_until: Duration,
-    /// When no saved batch was last seen to stand still without a reason.
-    pub moved_at: Duration,
+    /// By their places in the scenario: the saved batches that the live workers could prove.
+    pub stalls: BTreeMap<usize, Stall>,
     /// When the latest quarantine began.
     pub quarantined_at: Duration,
     /// When a leader last gave out the id of a batch that the client did not know yet.
@@ -50,7 +52,7 @@ impl Client {
             is_finished: false,
             calm_at: Duration::ZERO,
             disturbed_until: Duration::ZERO,
-            moved_at: Duration::ZERO,
+            stalls: BTreeMap::new(),
             quarantined_at: Duration::ZERO,
             answered_at: Duration::ZERO,
             attempts: vec![0; batches],

@@ -87,14 +87,14 @@ impl World<'_> {
                 raise(&mut self.storage.troubled_until, self.now + length);
             }
             Fault::Unable { target, keys, length, is_quiet } => {
-                let (index, until) = (self.find(target), self.last(length));
+                let (index, until) = (self.find(target), self.last_for_some(length));
                 raise(self.workers[index as usize].unable_until.entry(keys).or_default(), until);
                 if !is_quiet && self.workers[index as usize].process.is_some() {
                     self.close_keys(index, keys);
                 }
             }
             Fault::HideKeys { keys, length } => {
-                let until = self.last(length);
+                let until = self.last_for_some(length);
                 raise(&mut self.hidden_until[keys], until);
             }
             Fault::HideKeysFromStandbys { keys } => {
@@ -155,14 +155,18 @@ impl World<'_> {
 
     /// Notes how long a fault lasts, and returns its end.
     pub(super) fn last(&mut self, length: Duration) -> Duration {
-        raise(&mut self.client.calm_at, self.now + length);
         raise(&mut self.client.disturbed_until, self.now + length);
+        self.last_for_some(length)
+    }
+
+    /// The same for a fault of some workers or some keys, which is no excuse for a stall of the others.
+    fn last_for_some(&mut self, length: Duration) -> Duration {
+        raise(&mut self.client.calm_at, self.now + length);
         self.now + length
     }
 
     pub(super) fn note_absence(&mut self, index: u32, length: Duration) -> Duration {
-        let end = self.now + length;
-        raise(&mut self.client.calm_at, end);
+        let end = self.last_for_some(length);
         let (since, until) = &mut self.workers[index as usize].absence;
         if *until <= self.now {
             *since = self.now;

@@ -6,23 +6,35 @@ use std::time::Duration;
 use tutti_protocol::KeyId;
 
 use super::World;
+use super::client::WATCH_GAP;
 use super::worker::{Process, Worker};
 use crate::model::{self, Statement};
 
 /// How long a leader may take to notice that workers have gone in silence, and to give their keys and slices to others.
 const STALL_MAX: Duration = Duration::from_secs(60);
 
+/// For how long the whole fleet has been idle since the last task of a waiting batch began.
+pub(super) struct Stall {
+    /// All the work that has been begun on the batch.
+    work: f64,
+    idle_for: Duration,
+}
+
 impl World<'_> {
     pub(super) fn check_progress(&mut self) {
-        // Work on any batch counts, since another queue's may be more urgent.
-        let is_excused = self.computing > 0 || self.now < self.client.disturbed_until;
-        let mut waiting = (0..self.scenario.queues.len()).filter_map(|queue| self.referee.first_waiting(queue));
-        let stalled = if is_excused { None } else { waiting.find(|batch| self.is_neglected(batch)) };
-        match stalled.map(|batch| batch.index) {
-            None => self.client.moved_at = self.now,
-            Some(batch) => self.referee.require(self.now < self.client.moved_at + STALL_MAX, "progress", || {
+        let waiting = (0..self.scenario.queues.len()).filter_map(|queue| self.referee.first_waiting(queue));
+        let neglected = waiting.filter(|batch| self.now >= self.client.disturbed_until && self.is_neglected(batch));
+        let neglected = Vec::from_iter(neglected.map(|batch| batch.index));
+        let mut before = std::mem::take(&mut self.client.stalls);
+        for batch in neglected {
+            let work = self.referee.record.batches[batch].work;
+            let idle_for = before.remove(&batch).filter(|it| it.work == work).map_or(Duration::ZERO, |it| it.idle_for);
+            // Another batch may be more urgent. But an open upload's trickle of work excuses only the time that it takes.
+            let idle_for = idle_for + if self.computing == 0 { WATCH_GAP } else { Duration::ZERO };
+            self.client.stalls.insert(batch, Stall { work, idle_for });
+            self.referee.require(idle_for < STALL_MAX, "progress", || {
                 format!("batch {batch} is saved and enough able workers are alive, but none works or fetches for it")
-            }),
+            });
         }
     }
 
@@ -41,7 +53,11 @@ impl World<'_> {
         let needed = (0..batch.slices).map(|slice| KeyId { srs: model::srs_id(keys), slice });
         let lacking =
             BTreeSet::from_iter(needed.filter(|key| able.iter().all(|(worker, _)| !worker.disk.contains_key(key))));
-        room >= batch.slices as usize && able.iter().all(|(_, process)| process.fetching.is_disjoint(&lacking))
+        // A download from a hidden set's folder hangs, and the other keys of its SRS wait behind it.
+        let mut hidden = self.scenario.keys.iter().zip(&self.hidden_until).filter(|&(_, &until)| self.now < until);
+        let can_fetch = lacking.is_empty() || hidden.all(|(other, _)| other.srs != keys.srs);
+        let is_fetching = able.iter().any(|(_, process)| !process.fetching.is_disjoint(&lacking));
+        room >= batch.slices as usize && can_fetch && !is_fetching
     }
 
     fn able_workers(&self, keys: usize) -> impl Iterator<Item = (&Worker, &Process)> {
