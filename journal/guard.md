@@ -174,6 +174,6 @@ needs only `init`. Each fault has a test that holds etcd back at the critical mo
 
 ### The price
 
-- A machine that dies while it rejoins keeps its turn. The ledger works, but other members cannot rejoin until it is replaced.
+- A machine that dies while it rejoins keeps the next member out for 30 s, until it is [relieved](bugs/stuck-joiner-shut-the-others-out.md).
 - With three down, all five guards must answer before any member starts.
 - Three members cannot become five without a backup, a restore and a stop.

@@ -53,10 +53,9 @@ With a backlog of 2 GiB on that busy host, a restarted member was promoted after
 ## What is left
 
 - A death in the fraction of a second that the second start takes can swallow the new announcement too. Reads then stop for 6 s, as the third row shows.
-- The plan still waits if it finds a learner with its uncommitted promotion and the longest log. A disk from an earlier release can be so, and so can one whose last write was torn,
-  or that got a message which the network had held through the restart. In the last case the write may have been acknowledged, so going on would be wrong.
+- A learner can still have its uncommitted promotion and the longest log: if its disk is from an earlier release, its last write was torn,
+  or it got a message which the network had held through the restart. The round then [goes on from that learner](bugs/write-was-left-on-a-learner.md).
 
 ## Tests
 
-`crates/guard/tests/faults/promotions.rs`. `plan::model` now runs twice. With learners stopped, one bad disk of three or two of five never makes the guards wait.
-With learners running, no write is lost, as before.
+`crates/guard/tests/faults/promotions.rs`. `plan::model` now runs twice. With learners stopped or running, one bad disk of three or two of five loses no write, and never makes the guards wait.

@@ -7,7 +7,7 @@
 **Cause.** The guard swapped its voter for a learner before it had tried its disk. The learner could not start, and only one member may be out at a time.
 
 **Fix.** The guard first checks that its disk can be written, and has room for the leader's database and a log (`guard/src/rejoin.rs`). The status no longer says that a member which waits to join is about to start.
-A learner that is stuck for another reason, such as a blocked peer port, still holds the one place. Letting a second member out would change the quorum.
+A learner that is stuck for another reason, such as a blocked peer port, is [relieved](stuck-joiner-shut-the-others-out.md).
 
 **Cost.** A member needs 128 MB free, besides the size of the database, before it joins.
 

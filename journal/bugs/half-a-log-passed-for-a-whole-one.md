@@ -12,7 +12,7 @@ The reader also adopted each segment's opening checksum unchecked, passed over g
 (`guard/src/disk/segment.rs`, `disk/mod.rs`). A disk whose database is ahead of its log counts as lost, so its log vouches for nobody. A running member's log is read every 30 s.
 
 A short last segment is no sign by itself, since etcd cuts the file after a torn write. A synced note of the log's end was not needed, since the database's index is such a note.
-That index is up to 100 ms old, so a log that loses just its last 100 ms counts as an old disk, as before.
+That index is up to 100 ms old, so a log that loses just its last 100 ms [needs another sign](log-lost-its-last-writes.md).
 
 **Cost.** A bad bit that raises the database's index, beside a lost disk, now needs `tutti ledger recover`: nothing tells it from a log that is cut short. Each reading of a running log takes up to 128 MB of memory for a moment.
 

@@ -273,6 +273,7 @@ fn activity(report: &Report, commits: bool, objection: Option<String>, advice: &
         State::Voting => "runs, but has no quorum".into(),
         State::Learning => "is catching up".into(),
         State::Looking => "is starting; if that lasts, see its log".into(),
+        State::Stopped(Disk::Blank) if report.earlier_copies > 0 => format!("has no copy in use, and {advice}"),
         State::Stopped(Disk::Blank) => format!("has an empty disk, and {advice}"),
         State::Stopped(Disk::Damaged(why)) => format!("has a damaged disk ({why}), and {advice}"),
         State::Stopped(Disk::Holds(log)) => {
@@ -324,7 +325,17 @@ fn can_recover(reports: &[Report]) -> bool {
 }
 
 fn advise(reports: &[Report]) -> &'static str {
-    if reports.iter().all(Report::is_unused) {
+    // A member that was stopped while it joined has its last whole copy among the earlier ones.
+    let may_have_better_copy = |report: &Report| report.earlier_copies > 0 && !report.can_lead();
+    if needs_operator(reports) && !reports.iter().all(Report::fits_list) {
+        "waits, since a disk is of a ledger with another number of members. Give every guard that ledger's --members, or \
+         move that data folder aside. Only a restore changes the number"
+    } else if needs_operator(reports) && reports.iter().any(may_have_better_copy) {
+        "waits, since no disk that can lead is sure to hold the last writes. To lose nothing, put each member's own latest \
+         disk back, and then restart its guard. Failing that, a member that was joining has its last whole copy in previous/: \
+         stop its guard, move its etcd/ aside, take that copy and rename it to etcd/, and start the guard. Then run \
+         `tutti ledger recover`, which looks only at etcd/. If no copy is of use, restore the archive or a backup"
+    } else if reports.iter().all(Report::is_unused) {
         "waits for `tutti ledger init` if the cluster is new, and otherwise for `tutti ledger restore`"
     } else if needs_operator(reports) && !can_recover(reports) {
         "waits, since the disks show no one ledger to go on from. Put each member's own latest disk back, and move aside \

@@ -45,7 +45,7 @@ impl Bodies {
         Self { files, with_copy, is_open: false.into(), ledger, report }
     }
 
-    /// Call it once, before the guard answers anyone.
+    /// Call it once, before any chunk is put.
     pub async fn tidy(&self) {
         if let Err(error) = self.files.delete_partial().await {
             tracing::warn!(%error, "cannot delete the chunks that were left half written");

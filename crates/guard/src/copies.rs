@@ -3,6 +3,7 @@
 //! ```text
 //! etcd/                   the copy in use
 //! etcd/flaw               why the guard stopped using it, if it has
+//! etcd/full-length        says that its log's last file was not short when etcd last worked
 //! etcd/pinned/            a second name for its database
 //! etcd/recovery           the recovery that it follows, if there has been one
 //! previous/N/             the copies that were in use before, from 1, until the new one has been checked

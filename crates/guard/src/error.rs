@@ -39,6 +39,10 @@ pub enum Error {
     Disk(#[from] io::Error),
     #[error("etcd ended ({0})")]
     Exited(ExitStatus),
+    #[error("etcd hangs")]
+    Hung,
+    #[error("member {0} has forgotten what it had, as a machine does that is resumed from a snapshot")]
+    Resumed(usize),
     #[error("the process that holds etcd's ports ended")]
     NoLobby,
     #[error("an earlier etcd still runs on this --data-dir; stop it, and if --etcd is a script, have it `exec` etcd")]

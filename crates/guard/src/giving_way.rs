@@ -3,21 +3,21 @@
 //! Behind a slow network, asking the others who can take over takes seconds. So the leader's guard always has an heir in mind.
 
 use std::convert::Infallible;
-use std::future::ready;
 use std::io::Write;
 use std::path::Path;
 
-use futures::StreamExt;
-use futures::future::join3;
+use futures::future::join;
 use futures::stream::FuturesUnordered;
+use futures::{FutureExt, StreamExt};
 use tokio::sync::watch;
 use tokio::time::{Duration, Instant, sleep};
 use tutti_ledger::Ledger;
 use tutti_ledger::delay::{DelaySamples, is_far_slower};
-use tutti_ledger::etcd::messages::{MoveLeader, Status};
+use tutti_ledger::etcd::messages::{MoveLeader, Status, StatusAnswer};
 
 use crate::peers::Peers;
 use crate::process::Pausable;
+use crate::quorum;
 use crate::report::Report;
 use crate::upkeep::{Heir, find_heir};
 
@@ -29,8 +29,9 @@ const SEARCH_PERIOD: Duration = Duration::from_secs(1);
 const HEIR_AGE_MAX: Duration = Duration::from_secs(5);
 /// etcd gives a handover up after its election timeout, 500 ms, and does not tell the caller.
 const HANDOVER_TIME_MAX: Duration = Duration::from_millis(600);
-/// The others elect a leader within a second of the last heartbeat, which may itself be a second on its way.
-const PAUSE: Duration = Duration::from_secs(2);
+/// The others elect a leader within a second of the last heartbeat, which may itself be seconds on its way.
+const PAUSE_MAX: Duration = Duration::from_secs(6);
+const ELECTION_POLL_PERIOD: Duration = Duration::from_millis(100);
 /// etcd takes no write while it hands over, so a member begins no more often than this.
 const HANDOVER_GAP_MIN: Duration = Duration::from_secs(5);
 
@@ -45,29 +46,12 @@ pub struct GivingWay<'a> {
 
 /// The last heir that was found, and when.
 type LastHeir = watch::Sender<Option<(Heir, Instant)>>;
-/// When enough of the other members last answered to elect a leader without this one.
-type LastMajority = watch::Sender<Option<Instant>>;
 
 impl GivingWay<'_> {
     /// Keeps the report's delay up to date, and hands etcd's lead to a member that is far quicker.
     pub async fn run(&self) -> Infallible {
-        let (heir, majority) = (LastHeir::default(), LastMajority::default());
-        join3(self.keep_measuring(&heir, &majority), self.keep_finding_heirs(&heir), self.keep_counting(&majority))
-            .await
-            .0
-    }
-
-    async fn keep_counting(&self, last_majority: &LastMajority) -> Infallible {
-        let votes = async |place: usize| {
-            let status = self.peers.etcd[place].call_to_its_end(Status {}, STEP_TIME_MAX).await;
-            status.is_ok_and(|status| !status.is_learner)
-        };
-        loop {
-            sleep(SEARCH_PERIOD).await;
-            if can_elect(self.peers.others(self.me).map(votes).collect()).await {
-                last_majority.send_replace(Some(Instant::now()));
-            }
-        }
+        let heir = LastHeir::default();
+        join(self.keep_measuring(&heir), self.keep_finding_heirs(&heir)).await.0
     }
 
     async fn keep_finding_heirs(&self, last_heir: &LastHeir) -> Infallible {
@@ -79,7 +63,7 @@ impl GivingWay<'_> {
         }
     }
 
-    async fn keep_measuring(&self, last_heir: &LastHeir, last_majority: &LastMajority) -> Infallible {
+    async fn keep_measuring(&self, last_heir: &LastHeir) -> Infallible {
         let (mut samples, mut next_handover) = (DelaySamples::default(), Instant::now());
         loop {
             let mut leads = None;
@@ -107,8 +91,7 @@ impl GivingWay<'_> {
             };
             if let Some(heir) = heir {
                 tracing::warn!(?delay, "this member's network, disk or processor is slow, so another is asked to lead");
-                let others_can_elect = last_majority.borrow().is_some_and(|at| at.elapsed() < HEIR_AGE_MAX);
-                self.hand_over(heir, is_network_slow && others_can_elect).await;
+                self.hand_over(heir, is_network_slow).await;
                 next_handover = Instant::now() + HANDOVER_GAP_MIN;
             }
         }
@@ -118,12 +101,27 @@ impl GivingWay<'_> {
     /// no other call that makes a leader step down.
     async fn hand_over(&self, heir: Heir, may_pause: bool) {
         self.peers.etcd[self.me].call(MoveLeader { target_id: heir.id }, HANDOVER_TIME_MAX).await.ok();
-        if may_pause && self.leads().await == Some(true) {
-            tracing::warn!(
-                "the network is too slow for a handover, so this member pauses while the others elect a leader"
-            );
-            self.etcd.pause(PAUSE).await;
+        let votes = |place| self.status_of(place).map(|status| status.is_some_and(|status| !status.is_learner));
+        if !may_pause || !can_elect(self.peers.others(self.me).map(votes).collect()).await {
+            return;
         }
+        let Some(own) = self.status_of(self.me).await.filter(StatusAnswer::is_leader) else { return };
+        tracing::warn!("the network is too slow for a handover, so this member pauses while the others elect a leader");
+        // A member that fails ends the pause too, if the others needed it.
+        let has_moved_on = async |place| loop {
+            match self.status_of(place).await {
+                Some(status) if status.raft_term <= own.raft_term => sleep(ELECTION_POLL_PERIOD).await,
+                status => return status.is_some(),
+            }
+        };
+        tokio::select! {
+            () = self.etcd.pause(PAUSE_MAX) => {}
+            _ = can_elect(self.peers.others(self.me).map(has_moved_on).collect()) => {}
+        }
+    }
+
+    async fn status_of(&self, place: usize) -> Option<StatusAnswer> {
+        self.peers.etcd[place].own_status(STEP_TIME_MAX).await.ok()
     }
 
     /// `None` if this member's etcd does not answer.
@@ -134,10 +132,12 @@ impl GivingWay<'_> {
 
 /// Whether the other members, each of which says if it votes, are a majority without this one. A pause would otherwise
 /// stop the ledger: journal/bugs/a-needed-member-paused-itself.md.
-async fn can_elect(others: FuturesUnordered<impl Future<Output = bool>>) -> bool {
-    let members = others.len() + 1;
-    let most = members / 2 + 1;
-    others.filter(|&votes| ready(votes)).take(most).count().await == most
+async fn can_elect(mut others: FuturesUnordered<impl Future<Output = bool>>) -> bool {
+    let mut lacking = quorum(others.len() + 1);
+    while (1..=others.len()).contains(&lacking) {
+        lacking -= usize::from(others.next().await == Some(true));
+    }
+    lacking == 0
 }
 
 /// The file has no name, so the folder does not change.
@@ -149,6 +149,8 @@ async fn sync_a_byte(dir: &Path) -> bool {
 
 #[cfg(test)]
 mod tests {
+    use std::future::ready;
+
     use super::*;
 
     #[tokio::test]

@@ -56,12 +56,23 @@ pub struct Inspection<'a> {
     pub scrub_wanted: &'a Notify,
 }
 
+/// Work on this member's disk that a comparison calls for. The next comparison does not wait for it, since a disk can hang.
+#[derive(Clone, Copy)]
+enum Chore {
+    /// Each of the others begins with this too.
+    Pin,
+    Mend,
+    Settle,
+}
+
 impl Inspection<'_> {
     /// Returns the flaw, once etcd must stop for it.
     pub async fn run(&self) -> String {
+        let (chores, next_chore) = watch::channel(Chore::Pin);
         tokio::select! {
             never = self.keep_scrubbing() => match never {},
-            flaw = self.keep_comparing() => flaw,
+            never = self.keep_doing_chores(next_chore) => match never {},
+            flaw = self.keep_comparing(&chores) => flaw,
         }
     }
 
@@ -122,12 +133,11 @@ impl Inspection<'_> {
         disk::check_in_use(&self.copies.in_use()).await
     }
 
-    async fn keep_comparing(&self) -> String {
+    async fn keep_comparing(&self, chores: &watch::Sender<Chore>) -> String {
         // The last scrub since which this member was seen to have as many entries as the others.
         let mut counted = 0;
         // When this member was last seen to have the same keys as each other one.
         let mut same_keys_at = BTreeMap::new();
-        let mut mending_due = Instant::now();
         loop {
             sleep(COMPARE_PERIOD).await;
             let scrubbed = self.report.borrow().scrubs.ended;
@@ -145,25 +155,14 @@ impl Inspection<'_> {
             }
             let differs = comparisons.iter().any(|&order| order != Some(Ordering::Equal));
             let damage = self.report.borrow().flaw.clone();
-            if let Err(error) = self.copies.pin_database().await {
-                tracing::debug!(%error, "cannot give the database a second name now");
-            }
-            match damage {
+            let chore = match damage {
                 // Other keys alone show no other writes, since a damaged entry's key may be anything.
                 Some(damage)
                     if comparisons.iter().flatten().any(|order| order.is_ne()) || self.can_be_replaced().await =>
                 {
                     return damage;
                 }
-                Some(_) if Instant::now() >= mending_due => {
-                    let mending = async { mend(&self.peers.etcd[self.me], &self.copies.earlier().await?).await };
-                    match mending.await {
-                        Ok(_) => mending_due = Instant::now() + MENDING_PERIOD,
-                        Err(error) => tracing::debug!(%error, "cannot mend this member's copy now"),
-                    }
-                    self.scrub_wanted.notify_one();
-                }
-                Some(_) => {}
+                Some(_) => Chore::Mend,
                 None if differs => {
                     self.scrub_wanted.notify_one();
                     if (is_outvoted(&comparisons) && self.is_outvoted_by_sound_members().await)
@@ -172,12 +171,37 @@ impl Inspection<'_> {
                         let damage = self.report.borrow().flaw.clone();
                         return damage.unwrap_or_else(|| OTHER_WRITES.into());
                     }
+                    Chore::Pin
                 }
                 None if has_passed_scrub && depth == Depth::Counts && !comparisons.is_empty() => {
                     counted = scrubbed;
-                    self.settle_previous_copies().await;
+                    Chore::Settle
                 }
-                None => {}
+                None => Chore::Pin,
+            };
+            chores.send_replace(chore);
+        }
+    }
+
+    async fn keep_doing_chores(&self, mut chores: watch::Receiver<Chore>) -> Infallible {
+        let mut mending_due = Instant::now();
+        loop {
+            chores.changed().await.expect("the sender outlives this");
+            if let Err(error) = self.copies.pin_database().await {
+                tracing::debug!(%error, "cannot give the database a second name now");
+            }
+            let chore = *chores.borrow_and_update();
+            match chore {
+                Chore::Mend if Instant::now() >= mending_due => {
+                    let mending = async { mend(&self.peers.etcd[self.me], &self.copies.earlier().await?).await };
+                    match mending.await {
+                        Ok(_) => mending_due = Instant::now() + MENDING_PERIOD,
+                        Err(error) => tracing::debug!(%error, "cannot mend this member's copy now"),
+                    }
+                    self.scrub_wanted.notify_one();
+                }
+                Chore::Settle => self.settle_previous_copies().await,
+                Chore::Mend | Chore::Pin => {}
             }
         }
     }

@@ -4,7 +4,7 @@
 //! acknowledged write is lost. A disk cannot tell that it is old, so the guard distrusts its own at every start:
 //!
 //! 1. If a quorum of the others works, it leaves the cluster, and joins again as a new member with nothing (`rejoin`,
-//!    `promotion`).
+//!    `promotion`). Of five, one leaves at a time (`turn`, `relief`).
 //! 2. If not, it waits until all the members have stopped. They agree on the best log, and start just a quorum that
 //!    includes it (`plan`). The rest then follow rule 1.
 //!
@@ -13,10 +13,11 @@
 //! one that has just been checked, and keeps its previous copy until the new one has been checked too, and is known to
 //! lack none of its changes (`copies`). Damage that every running member has is mended from such a copy (`mending`).
 //!
-//! So is a disk of another ledger, of another member, or from before a [`recover`] (`recovery`).
+//! So is a disk of another ledger, of another member, or from before a [`recover`] (`recovery`). A machine that is
+//! resumed with its memory has no start, so only the other guards can notice that (`witness`).
 //!
-//! With at most one bad disk of three at a time, or two of five, no acknowledged write is lost. etcd's
-//! files are read but never edited. A cluster is made only by [`init`], never inferred from empty disks.
+//! With at most one bad disk of three at a time, or two of five, no acknowledged write is lost. No entry in
+//! etcd's files is ever edited. A cluster is made only by [`init`], never inferred from empty disks.
 //!
 //! The bodies of waiting batches are files beside etcd's copy. A member copies those that it lacks before it joins the
 //! others, and does not count as working until it has them all (`bodies`).
@@ -68,11 +69,13 @@ mod process;
 mod promotion;
 mod recovery;
 mod rejoin;
+mod relief;
 mod report;
 mod reread;
 mod scrub;
 mod turn;
 mod upkeep;
+mod witness;
 
 pub use admin::{MemberStatus, init, limiting_members, outage, recover, spare_members, status, watch};
 pub use error::Error;

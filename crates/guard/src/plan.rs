@@ -47,7 +47,14 @@ impl Report {
         Self { state: State::Stopped(Disk::Damaged(why)), ..self.clone() }
     }
 
-    fn can_lead(&self) -> bool {
+    /// Whether its disk's voters have the quorum of its `--members`. If not, a round would start more than just a quorum
+    /// of them, or too few.
+    pub fn fits_list(&self) -> bool {
+        let voters = |log: &Log| log.members.values().filter(|member| member.votes).count();
+        self.log().is_none_or(|log| !log.can_lead() || quorum(voters(log)) == quorum(self.members.len()))
+    }
+
+    pub fn can_lead(&self) -> bool {
         self.log().is_some_and(Log::can_lead)
     }
 
@@ -61,7 +68,7 @@ impl Report {
         (Reverse(blame), is_sure, self.lot(), self.log().map(|log| log.end), self.place)
     }
 
-    /// Breaks a tie between members that have failed, at random. An etcd that hangs has no trouble to report, and in a
+    /// Breaks a tie between members that have failed, at random. An etcd that hangs may have no trouble to report, and in a
     /// fixed order each round of five might have one of two that hang.
     fn lot(&self) -> u64 {
         if self.failures > 0 { self.session } else { 0 }
@@ -90,8 +97,16 @@ impl Round {
         } else if history.is_disowned(reports) {
             None
         } else {
-            resume(&sound).or_else(|| resume_beside_flaws(&usable))
+            resume(&sound).or_else(|| resume_beside_flaws(&usable)).or_else(|| resume_from_learner(&sound))
         }
+    }
+
+    /// The place of the learner that this round goes on from, if it does. That one must first be told of its promotion.
+    /// `reports` are those from which the round was planned.
+    pub fn learner_to_lead(&self, reports: &[Report]) -> Option<usize> {
+        let started = reports.iter().filter(|report| self.starts[report.place] == Start::FromDisk);
+        let first = started.max_by_key(|report| (report.log().map(|log| log.end), report.can_lead()))?;
+        (!first.can_lead()).then_some(first.place)
     }
 }
 
@@ -138,6 +153,24 @@ fn resume(reports: &[Report]) -> Option<Round> {
     candidates.into_iter().find_map(|first| resume_from(reports, first))
 }
 
+/// Goes on from a learner that has the best log, with a promotion that it does not know to be committed. A voter must have
+/// that promotion too, or it was not, and the learner has counted towards no write.
+///
+/// Raft lets a change of members count as soon as it is in a log, since the quorums before and after it overlap. And
+/// whoever leads will have the best log, so the promotion is never taken back.
+fn resume_from_learner(reports: &[Report]) -> Option<Round> {
+    let learner = best(reports.iter())?;
+    let mut log = learner.log().filter(|log| !log.can_lead())?.clone();
+    log.members.get_mut(&log.member_id)?.votes = true;
+    let has_promotion = |voter: &Log| voter.can_lead() && voter.members_at_end == log.members;
+    if log.members != log.members_at_end || !reports.iter().filter_map(Report::log).any(has_promotion) {
+        return None;
+    }
+    let mut reports = reports.to_vec();
+    reports[learner.place].state = State::Stopped(Disk::Holds(log));
+    resume_from(&reports, &reports[learner.place])
+}
+
 fn resume_from(reports: &[Report], first: &Report) -> Option<Round> {
     let (log, quorum) = (first.log()?, quorum(reports.len()));
     // A change at the end of the log may have taken effect, so whoever votes on either side of it may hold a write.
@@ -172,7 +205,7 @@ fn start_quorum(
     partners: &[&Report],
     may_be_replaced: impl Fn(&Report, u64) -> bool,
 ) -> Option<Round> {
-    let log = first.log()?;
+    let log = first.log().filter(|_| first.fits_list())?;
     let mut starts = vec![Start::No; reports.len()];
     for report in partners.iter().chain([&first]) {
         starts[report.place] = Start::FromDisk;

@@ -12,9 +12,11 @@ use std::process::{Output, Stdio};
 use std::time::Duration;
 
 use rustix::process::{Pid, Signal, kill_process};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::UnixStream;
 use tokio::process::{Child, Command};
-use tokio::time::timeout;
+use tokio::sync::Mutex;
+use tokio::time::{Instant, timeout};
 use tutti_ledger::Address;
 use tutti_ledger::credentials::Identity;
 
@@ -53,6 +55,9 @@ const FIXED_FLAGS: [&str; 14] = [
 const KNOWN_SERIES: [(&str, u32); 2] = [("3.4.", 21), ("3.5.", 7)];
 /// The folder with etcd's sockets, in the data folder.
 const SOCKETS: &str = "sockets";
+/// An etcd that is younger than this may be silent because it is still starting.
+const START_TIME: Duration = Duration::from_secs(10);
+const VERSION_TIME_MAX: Duration = Duration::from_secs(2);
 const VERSION_TRIES_MAX: usize = 5;
 /// How long after its lobby an etcd that is ending may take to be gone.
 const EXIT_TIME_MAX: Duration = Duration::from_secs(3);
@@ -114,7 +119,10 @@ impl Birth {
 
 /// A running etcd, and its [lobby](crate::lobby). Both are killed when this is dropped, or when the thread that started
 /// them ends.
-pub struct Etcd(Child);
+pub struct Etcd {
+    process: Child,
+    started_at: Instant,
+}
 
 /// Pauses an [`Etcd`] while that is being waited for.
 #[derive(Clone, Copy)]
@@ -138,35 +146,50 @@ impl Drop for Paused {
 }
 
 impl Etcd {
+    fn new(process: Child) -> Self {
+        Self { process, started_at: Instant::now() }
+    }
+
+    /// Whether it has had time to start, and does not even tell its version. It does that for its peers with no quorum.
+    pub async fn hangs(&self, options: &Options) -> bool {
+        let ask = async {
+            let mut etcd = call_as_peer(options).await?;
+            etcd.write_all(b"GET /version HTTP/1.0\r\n\r\n").await?;
+            etcd.read_u8().await
+        };
+        self.started_at.elapsed() > START_TIME && !matches!(timeout(VERSION_TIME_MAX, ask).await, Ok(Ok(_)))
+    }
+
     pub fn pausable(&self) -> Pausable {
-        Pausable(self.0.id().and_then(|id| Pid::from_raw(id.try_into().ok()?)))
+        Pausable(self.process.id().and_then(|id| Pid::from_raw(id.try_into().ok()?)))
     }
 
     /// Waits until etcd or its lobby has ended.
     pub async fn ended(&mut self) -> Error {
         // Only the lobby holds the other end of this pipe.
-        let lobby = self.0.stdout.as_mut().expect("it is piped");
+        let lobby = self.process.stdout.as_mut().expect("it is piped");
         tokio::io::copy(lobby, &mut tokio::io::sink()).await.ok();
-        match timeout(EXIT_TIME_MAX, self.0.wait()).await {
+        match timeout(EXIT_TIME_MAX, self.process.wait()).await {
             Ok(status) => status.map_or_else(Error::Disk, Error::Exited),
             Err(_) => Error::NoLobby,
         }
     }
 
     pub async fn kill(mut self) {
-        self.0.kill().await.ok();
+        self.process.kill().await.ok();
         tutti_net::host::reap_orphans();
     }
 }
 
-pub fn spawn(options: &Options, identity: &Identity, birth: &Birth, detour: &Detour) -> Result<Etcd, Error> {
+pub async fn spawn(options: &Options, identity: &Identity, birth: &Birth, detour: &Detour) -> Result<Etcd, Error> {
     find_etcd(&options.etcd)?; // The package may have been upgraded while the guard waited.
     let data_dir = absolute(&options.data_dir)?;
     let tls = data_dir.join("tls");
-    match detour.old_host() {
-        Some(old) => Identity::for_member(&options.cluster.credentials, &[&options.address().host, old])?.save(&tls)?,
-        None => identity.save(&tls)?,
-    }
+    let identity = match detour.old_host() {
+        Some(old) => Identity::for_member(&options.cluster.credentials, &[&options.address().host, old])?,
+        None => identity.clone(),
+    };
+    prepare_folders(identity, tls.clone(), data_dir.join(SOCKETS)).await?;
     // The shell's input is this very program, even if its file has since been replaced. Its output is the pipe.
     let start_lobby = format!(
         "exec 3<&0 </dev/null; {PARENT_VARIABLE}=$$ setpriv --pdeathsig KILL /proc/self/fd/3 ledger_lobby & exec 3<&- >&2;"
@@ -174,7 +197,7 @@ pub fn spawn(options: &Options, identity: &Identity, birth: &Birth, detour: &Det
     let is_on_path = options.etcd.parent() == Some("".as_ref());
     let program = if is_on_path { options.etcd.clone() } else { absolute(&options.etcd)? };
     let mut command = Command::from(tied_to_us(&program, &start_lobby));
-    command.stdin(File::open("/proc/self/exe")?).stdout(Stdio::piped()).current_dir(empty_socket_folder(&data_dir)?);
+    command.stdin(File::open("/proc/self/exe")?).stdout(Stdio::piped()).current_dir(data_dir.join(SOCKETS));
     command.args(FIXED_FLAGS).args(flags(options, birth, detour));
     command.arg("--data-dir").arg(Copies::new(&data_dir).in_use());
     for (flag, file) in [("trusted-ca-file", "ca.pem"), ("cert-file", "cert.pem"), ("key-file", "key.pem")] {
@@ -191,7 +214,7 @@ pub fn spawn(options: &Options, identity: &Identity, birth: &Birth, detour: &Det
     }
     let [clients, peers] = ports(options);
     let settings = serde_json::to_string(&Settings { clients, peers, tls }).map_err(io::Error::from)?;
-    Ok(Etcd(command.env(SETTINGS_VARIABLE, settings).kill_on_drop(true).spawn()?))
+    Ok(Etcd::new(command.env(SETTINGS_VARIABLE, settings).kill_on_drop(true).spawn()?))
 }
 
 /// Our PATH, for a process with another working folder.
@@ -201,11 +224,18 @@ fn search_path() -> io::Result<Option<OsString>> {
     env::join_paths(folders).map(Some).map_err(io::Error::other)
 }
 
-fn empty_socket_folder(data_dir: &Path) -> io::Result<PathBuf> {
-    let folder = data_dir.join(SOCKETS);
-    fs::remove_dir_all(&folder).ok();
-    DirBuilder::new().mode(0o700).create(&folder)?;
-    Ok(folder)
+/// Saves etcd's certificate, and empties the folder for its sockets. The guard must go on answering if the disk hangs.
+async fn prepare_folders(identity: Identity, tls: PathBuf, sockets: PathBuf) -> Result<(), Error> {
+    // An attempt that was given up must not wake beside a later etcd.
+    static PREPARING: Mutex<()> = Mutex::const_new(());
+    let turn = PREPARING.lock().await;
+    let prepare = move || {
+        let _turn = turn;
+        identity.save(&tls)?;
+        fs::remove_dir_all(&sockets).ok();
+        Ok(DirBuilder::new().mode(0o700).create(sockets)?)
+    };
+    tokio::task::spawn_blocking(prepare).await.map_err(io::Error::from)?
 }
 
 /// Where the lobby listens for etcd's clients, and for its peers.
@@ -244,12 +274,17 @@ pub async fn check_stopped(options: &Options) -> Result<(), Error> {
         TcpListener::bind(address).map_err(|source| Error::Listen { address: address.to_string(), source })?;
     }
     // An etcd that has lost its lobby still calls the other members, and votes.
-    let Ok(folder) = File::open(options.data_dir.join(SOCKETS)) else { return Ok(()) };
-    // The folder's own path may be too long for a socket's.
-    match UnixStream::connect(format!("/proc/self/fd/{}/{PEER_SOCKET}", folder.as_raw_fd())).await {
+    match call_as_peer(options).await {
         Err(error) if error.kind() != io::ErrorKind::WouldBlock => Ok(()),
         _ => Err(Error::StillRuns),
     }
+}
+
+/// Connects to this member's etcd, past its lobby.
+async fn call_as_peer(options: &Options) -> io::Result<UnixStream> {
+    let folder = tokio::fs::File::open(options.data_dir.join(SOCKETS)).await?;
+    // The folder's own path may be too long for a socket's.
+    UnixStream::connect(format!("/proc/self/fd/{}/{PEER_SOCKET}", folder.as_raw_fd())).await
 }
 
 #[cfg(test)]
@@ -258,8 +293,8 @@ mod tests {
 
     #[tokio::test]
     async fn a_process_goes_on_though_its_pause_is_cancelled() {
-        let process = Etcd(Command::new("sleep").arg("600").kill_on_drop(true).spawn().unwrap());
-        let status = format!("/proc/{}/status", process.0.id().unwrap());
+        let process = Etcd::new(Command::new("sleep").arg("600").kill_on_drop(true).spawn().unwrap());
+        let status = format!("/proc/{}/status", process.process.id().unwrap());
         let until_stopped_is = async |wanted: bool| {
             while fs::read_to_string(&status).unwrap().contains("(stopped)") != wanted {
                 tokio::time::sleep(Duration::from_millis(10)).await;

@@ -22,15 +22,17 @@ use crate::peers::Peers;
 const CALL_TIME_MAX: Duration = Duration::from_secs(3);
 const POLL_PERIOD: Duration = Duration::from_millis(100);
 
-/// Whether the disk in `dir` is that of the member `id`, and holds its enrolment. It then holds every write from before.
+/// The member whose disk is in `dir`, if that holds its enrolment. It then holds every write from before.
 ///
 /// etcd 3.4.23 cannot be left to judge: it would promote a learner that has not even started.
-pub async fn is_enrolled(dir: &Path, id: u64) -> bool {
-    matches!(disk::load(dir).await, Disk::Holds(log) if log.member_id == id && log.members.contains_key(&id))
+pub async fn enrolled_id(dir: &Path) -> Option<u64> {
+    let Disk::Holds(log) = disk::load(dir).await else { return None };
+    log.members.contains_key(&log.member_id).then_some(log.member_id)
 }
 
-pub async fn wait_until_enrolled(dir: &Path, id: u64) {
-    while !is_enrolled(dir, id).await {
+/// Any id ends the wait, since a learner that has been [relieved](crate::relief) may take up its placeholder's.
+pub async fn wait_until_enrolled(dir: &Path) {
+    while enrolled_id(dir).await.is_none() {
         sleep(POLL_PERIOD).await;
     }
 }

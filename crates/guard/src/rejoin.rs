@@ -56,8 +56,7 @@ pub async fn clear(peers: &Peers, me: usize, source: Source) -> Result<Clearance
     let others_may_be_leaving = working.len() < peers.members.len() - 1;
     let turn = if others_may_be_leaving { Some(Turn::read(peers, etcd).await?) } else { None };
 
-    etcd.call(barrier(), CALL_TIME_MAX).await?; // The list is that member's own, so it must be up to date.
-    let members = etcd.call(MemberList {}, CALL_TIME_MAX).await?.members;
+    let members = current_members(etcd).await?;
     // Ours is whichever is not theirs, so that a replacement machine may have a new address.
     let is_theirs = |member: &Member| peers.place_of(member).is_some_and(|place| place != me);
     let (theirs, ours): (Vec<_>, Vec<_>) = members.into_iter().partition(is_theirs);
@@ -76,6 +75,11 @@ pub async fn clear(peers: &Peers, me: usize, source: Source) -> Result<Clearance
         turn.take(etcd, &theirs, voter.id).await?;
     }
     Ok(Clearance { working, ours, source })
+}
+
+pub async fn current_members(etcd: &Client) -> Result<Vec<Member>, Error> {
+    etcd.call(barrier(), CALL_TIME_MAX).await?; // The list is that member's own, so it must be up to date.
+    Ok(etcd.call(MemberList {}, CALL_TIME_MAX).await?.members)
 }
 
 /// Has etcd's leader and a quorum of the members other than `me` scrubbed, and compares them.

@@ -43,9 +43,14 @@ impl Turn {
         Ok(Turn { stored, leaving })
     }
 
+    /// Whether `member` may yet be removed under this turn.
+    pub fn is_held_by(&self, member: &Member) -> bool {
+        self.leaving == Some(member.id)
+    }
+
     /// Takes the next turn, to remove the member `id`. `others` must have been listed after this turn was read.
     pub async fn take(self, etcd: &Client, others: &[Member], id: u64) -> Result<(), Error> {
-        if others.iter().any(|member| Some(member.id) == self.leaving) {
+        if others.iter().any(|member| self.is_held_by(member)) {
             return Err(Error::StartOver("another member is about to rejoin"));
         }
         let mut write = barrier();

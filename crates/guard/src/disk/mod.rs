@@ -1,11 +1,13 @@
 //! What a member's disk holds, read as etcd would read it at its next start.
 //!
 //! The newest snapshot that the log vouches for gives the members at some index; the log's entries after it give the
-//! rest. Nothing here writes.
+//! rest. Only [`confirm_promotion`] changes a file of etcd's.
 
 mod database;
 mod deletions;
 mod format;
+pub mod length;
+mod pulse;
 pub mod roster;
 mod segment;
 #[cfg(test)]
@@ -21,6 +23,7 @@ use bytes::Bytes;
 use database::{Expected, Progress};
 use format::{ConfChange, Entry, HardState, Metadata, Record, Request, SnapshotFile, SnapshotMark};
 use prost::Message;
+pub use pulse::hangs;
 use roster::{Members, Roster};
 use serde::{Deserialize, Serialize};
 use tutti_ledger::etcd::barrier;
@@ -198,14 +201,27 @@ fn supersedes(dir: &Path, applied: &[Progress], other: &Replay, shared_flaw: Opt
     Ok(!may_be_erased || latest.is_some_and(|progress| progress.is_erased))
 }
 
-fn read(dir: &Path) -> Disk {
+/// Notes in a stopped learner's log that its promotion, which that log must hold, is committed. No entry changes.
+pub async fn confirm_promotion(dir: &Path) -> io::Result<()> {
     let dir = dir.join("member");
+    let confirm = move || {
+        let log = replay(&dir)?;
+        // A torn write may have taken the state that began the last entry's term.
+        let (term, vote) = if log.term < log.end.0 { (log.end.0, 0) } else { (log.term, log.vote) };
+        let state = HardState { term, vote, commit: log.promotion()?.max(log.commit) };
+        log.tail.append(Record::STATE, state.encode_to_vec().into())
+    };
+    tokio::task::spawn_blocking(confirm).await?
+}
+
+fn read(copy: &Path) -> Disk {
+    let dir = copy.join("member");
     match dir.join("wal").try_exists() {
         Ok(false) => Disk::Blank,
         // Its log must not count: if that were the best, every round would pick an etcd that cannot start.
         _ if database::is_ruined(&dir.join("snap/db")) => Disk::Damaged("etcd's database has no header".into()),
         _ => replay(&dir)
-            .and_then(|log| log.summary())
+            .and_then(|log| length::check(copy).and(log.summary()))
             .map_or_else(|error| Disk::Damaged(error.to_string()), Disk::Holds),
     }
 }
@@ -217,7 +233,7 @@ fn replay(dir: &Path) -> io::Result<Replay> {
     for base in snapshots.chain([Base::default()]) {
         let Some(first) = segments.iter().rposition(|&(first_index, _)| first_index <= base.index) else { continue };
         let mut replay = Replay::new(base);
-        segment::read_all(segments[first..].iter().map(|(_, path)| path), |record| replay.add(record))?;
+        replay.tail = segment::read_all(segments[first..].iter().map(|(_, path)| path), |record| replay.add(record))?;
         if replay.is_base_marked && replay.commit >= replay.base.index {
             return Ok(replay);
         }
@@ -262,7 +278,9 @@ struct Replay {
     is_base_marked: bool,
     metadata: Option<Metadata>,
     term: u64,
+    vote: u64,
     commit: u64,
+    tail: segment::Tail,
     end: (u64, u64),
     /// The changes of membership after the base, by index.
     changes: BTreeMap<u64, ConfChange>,
@@ -287,7 +305,9 @@ impl Replay {
             is_base_marked: false,
             metadata: None,
             term: 1,
+            vote: 0,
             commit: 0,
+            tail: segment::Tail::default(),
             end,
             changes: BTreeMap::new(),
             milestones: BTreeMap::new(),
@@ -310,9 +330,9 @@ impl Replay {
             }
             _ if self.metadata.is_none() => require(false)?,
             Record::STATE => {
-                let HardState { term, commit, .. } = HardState::decode(record.data)?;
+                let HardState { term, vote, commit } = HardState::decode(record.data)?;
                 require((self.term..TERM_MAX).contains(&term))?;
-                (self.term, self.commit) = (term, commit);
+                (self.term, self.vote, self.commit) = (term, vote, commit);
             }
             Record::SNAPSHOT => {
                 let mark = SnapshotMark::decode(record.data)?;
@@ -370,6 +390,18 @@ impl Replay {
     /// Where the database that came with the leader's snapshot lies, until etcd puts it in the place of its own.
     fn leaders_database(&self, dir: &Path) -> PathBuf {
         dir.join(format!("snap/{:016x}.snap.db", self.base.index))
+    }
+
+    /// The index of the entry that makes this log's member a voter.
+    fn promotion(&self) -> io::Result<u64> {
+        let (id, mut roster) = (self.summary()?.member_id, self.base.roster.clone());
+        for (&index, change) in &self.changes {
+            roster.apply(change)?;
+            if roster.members.get(&id).is_some_and(|member| member.votes) {
+                return Ok(index);
+            }
+        }
+        Err(invalid("the log holds no promotion"))
     }
 
     fn summary(&self) -> io::Result<Log> {

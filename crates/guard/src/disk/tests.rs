@@ -138,6 +138,15 @@ fn a_torn_entry_is_not_in_the_log() {
     }
 }
 
+/// etcd syncs neither a state that only moves the commit, nor between the entries and the state that it saves together.
+#[test]
+fn a_hole_in_what_was_never_synced_is_a_torn_end() {
+    let states = (0..100).fold(Segment::founded().write(2, 4), |segment, _| segment.commit(4));
+    let mut bytes = (5..100).fold(states, |segment, index| segment.write(2, index)).commit(5).bytes();
+    bytes[512..1024].fill(0);
+    check(&bytes, (2, 4), &[1, 2, 3], &[1, 2, 3]);
+}
+
 /// No checksum covers a record's length or its kind.
 #[test]
 fn no_bad_bit_makes_a_log_pass_for_another() {
@@ -228,7 +237,6 @@ fn no_bytes_make_the_reader_panic() {
 
 /// Whether the log loads is all that a running member's guard asks of it.
 #[tokio::test]
-#[should_panic(expected = "known issue: a hole in the last segment passes for a torn end")]
 async fn a_zeroed_block_amid_a_running_members_log_is_found() {
     let long = Entry { kind: 0, term: 2, index: 4, data: vec![1; 5000].into() };
     let start = Segment::founded().with(Record::ENTRY, long);
@@ -236,5 +244,5 @@ async fn a_zeroed_block_amid_a_running_members_log_is_found() {
     check(&bytes, (2, 999), &[1, 2, 3], &[1, 2, 3]);
     bytes[4096..8192].fill(0);
     let found = load(folder(&bytes, &snapshot()).path()).await;
-    assert!(matches!(found, Disk::Damaged(_)), "known issue: a hole in the last segment passes for a torn end");
+    assert!(matches!(found, Disk::Damaged(_)), "a hole in the last segment passes for a torn end");
 }

@@ -159,6 +159,7 @@ impl Trees {
         }
         let mut bytes = vec![0; length as usize];
         self.file.read_exact_at(&mut bytes, start)?;
+        super::pulse::beat();
         if let Some(before) = self.headers_before
             && self.headers()? != before
         {

@@ -236,6 +236,9 @@ fn judge(reports: &[Report], disks: &[Option<Node>], acknowledged: &[Entry]) -> 
     let parts = || round.starts.iter().zip(disks).enumerate();
     let from_disk = parts().filter(|(_, (start, _))| **start == Start::FromDisk);
     let mut started: Vec<_> = from_disk.map(|(_, (_, node))| node.clone().expect("a bad disk is started")).collect();
+    if let Some(learner) = started.iter_mut().find(|node| round.learner_to_lead(reports) == Some(place_of(node.id))) {
+        learner.commit = 1 + learner.log.iter().position(|(_, step)| *step == Step::Promote(learner.id)).unwrap();
+    }
     let first = started.iter().max_by_key(|node| (node.can_lead(size), node.end(), node.commit)).unwrap();
     let electorate = voters(size, &first.log[..first.commit]);
     for (place, _) in parts().filter(|(_, (start, _))| matches!(start, Start::Blank(_))) {
@@ -245,19 +248,14 @@ fn judge(reports: &[Report], disks: &[Option<Node>], acknowledged: &[Entry]) -> 
     let winners: Vec<_> = started.iter().filter(|node| node.can_win(size, &started)).collect();
     assert!(!winners.is_empty(), "nobody can lead: {round:?} for {disks:?}");
     assert!(winners.iter().all(|node| node.log.starts_with(acknowledged)), "a write is lost: {round:?} for {disks:?}");
+    let keeps_commits = |winner: &&&Node| started.iter().all(|node| winner.log.starts_with(&node.log[..node.commit]));
+    assert!(winners.iter().all(keeps_commits), "a commit is taken back: {round:?} for {disks:?}");
     true
 }
 
-/// With no more bad disks than are allowed, the guards may wait only for a learner that ran while it was promoted, and
-/// has a better log than any that can lead.
+/// With no more bad disks than are allowed, the guards never wait.
 fn judge_within_allowance(reports: &[Report], disks: &[Option<Node>], world: &World) {
-    if !judge(reports, disks, world.acknowledged()) {
-        assert!(!world.stops_learners, "the guards wait: {disks:?}");
-        let (size, nodes) = (disks.len(), || disks.iter().flatten());
-        let best = nodes().filter(|node| node.can_lead(size)).map(Node::end).max();
-        let is_ahead = |node: &Node| voters(size, &node.log).contains(&node.id) && Some(node.end()) > best;
-        assert!(nodes().any(is_ahead), "the guards wait for no reason: {disks:?}");
-    }
+    assert!(judge(reports, disks, world.acknowledged()), "the guards wait: {disks:?}");
 }
 
 #[test]

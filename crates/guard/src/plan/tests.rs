@@ -151,7 +151,7 @@ fn of_five_any_two_that_cannot_start_are_passed_over() {
     }
 }
 
-/// An etcd that hangs has no trouble to report, so its round counts the same against all who started in it.
+/// An etcd that hangs may have no trouble to report. Its round then counts the same against all who started in it.
 #[test]
 fn of_five_any_two_that_hang_are_passed_over() {
     let mut rng = ChaCha8Rng::seed_from_u64(1);
@@ -179,10 +179,9 @@ fn of_five_any_two_that_hang_are_passed_over() {
 /// The first member is lost. It and the third may have stored entry 10, but the third does not know that it votes.
 /// Only a torn write or a late message leaves that state, since a learner is stopped while it is promoted.
 #[test]
-#[should_panic(expected = "known issue: the guards wait for a member that is being promoted")]
 fn one_lost_disk_needs_no_operator_beside_a_torn_promotion() {
     let round = Round::plan(&reports(["", "9 VVL VVV", "10 VVL VVV"], None));
-    let round = round.expect("known issue: the guards wait for a member that is being promoted");
+    let round = round.expect("the guards wait for a member that is being promoted");
     assert_eq!(round.starts[2], Start::FromDisk, "entry 10 is lost");
 }
 
@@ -215,11 +214,12 @@ fn a_disk_with_a_flaw_starts_only_if_none_is_better() {
 fn a_voters_disk_goes_bad_while_a_learner_is_being_promoted() {
     let [promoting, learning] = ["9 VVL VVV", "8 VVL VVL"];
     check(["", promoting, promoting], None, "BD-");
-    check(["", promoting, "10 VVL VVV"], None, "none"); // Entry 10 may be a write that the first and the third stored.
+    check(["", promoting, "10 VVL VVV"], None, "-DD"); // Entry 10 may be a write that the first and the third stored.
     check_with_flaws([learning, promoting, promoting], ["a", "", ""], None, "BD-");
     check_with_flaws([promoting, learning, promoting], ["a", "", ""], None, "BD-");
     // The promotion may have been committed, and then a write on the first and the third alone.
-    check_with_flaws(["10 VVL VVV", promoting, "10 VVL VVV"], ["a", "", ""], None, "none");
+    check_with_flaws(["10 VVL VVV", promoting, "10 VVL VVV"], ["a", "", ""], None, "-DD");
+    check(["", "", "10 VVL VVV"], None, "none");
 }
 
 #[test]
@@ -282,6 +282,16 @@ fn of_five_just_three_start_and_two_bad_disks_need_no_operator() {
     check([newest, "", "", "", old], None, "none");
     check([newest, "", "", "", old], Some(Order::Recover), "DBB--");
     check([""; 5], Some(Order::Create), "FFFFF");
+}
+
+/// Two empty members of the three could elect one of their own.
+#[test]
+fn a_list_of_five_starts_no_ledger_of_three() {
+    for order in [None, Some(Order::Recover)] {
+        check(["9 VVV VVV", "", "", "", ""], order, "none");
+        check(["9 VVV VVV", "3 VVV VVV", "3 VVV VVV", "", ""], order, "none");
+        check(["9 VVVVL VVVVL"; 3], order, "none");
+    }
 }
 
 #[test]

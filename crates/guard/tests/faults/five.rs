@@ -15,6 +15,8 @@ use crate::disks::{assert_saved, save, save_everywhere};
 use crate::load::Load;
 use crate::rig::{Rig, signal, until};
 
+const TURN: &str = "GUARD/leaving";
+
 #[tokio::test]
 async fn with_one_machine_dead_each_of_the_others_restarts_under_load() {
     let mut rig = Rig::five_running().await;
@@ -80,10 +82,8 @@ async fn two_that_restart_together_take_turns() {
     load.check(&rig).await;
 }
 
-#[tokio::test]
-async fn a_member_does_not_leave_while_a_silent_one_has_the_turn() {
-    const TURN: &str = "GUARD/leaving";
-    let mut rig = Rig::five_running().await;
+/// As if member 4's guard had taken the turn, and was paused just before it removed its member. Returns that member's id too.
+async fn die_with_the_turn(rig: &mut Rig) -> (EtcdStore, [u8; 8]) {
     let identity = Identity::load(rig.dir.path()).unwrap();
     let etcd = Client::new(&rig.cluster.members[0], &identity).unwrap();
     let store = EtcdStore::new(&rig.cluster.members, &identity).unwrap();
@@ -96,10 +96,16 @@ async fn a_member_does_not_leave_while_a_silent_one_has_the_turn() {
     let url = rig.cluster.members[4].peer_url();
     let id = members.iter().find(|member| member.peer_urls.contains(&url)).unwrap().id.to_be_bytes();
 
-    // As if member 4's guard had taken the turn, and was paused just before it removed its member.
     rig.kill(4);
     let take = Transaction::default().put(TURN, id.to_vec().into());
     until("the turn is taken", async || store.commit(take.clone()).await == Ok(true)).await;
+    (store, id)
+}
+
+#[tokio::test]
+async fn a_member_does_not_leave_while_a_silent_one_has_the_turn() {
+    let mut rig = Rig::five_running().await;
+    let (store, id) = die_with_the_turn(&mut rig).await;
     rig.kill(3);
     rig.start(3);
     until("it waits", async || std::fs::read_to_string(rig.log(3)).unwrap().contains("about to rejoin")).await;
@@ -236,4 +242,57 @@ async fn a_member_whose_disk_takes_nothing_shuts_no_other_out() {
     until("the restarted member works", async || rig.working().await[0]).await;
     std::fs::remove_file(rig.data_dir(4)).unwrap();
     rig.healed().await;
+}
+
+/// Restarts member 3, which must get in though member 4 stays out.
+async fn assert_another_joins(rig: &mut Rig) {
+    rig.kill(3);
+    rig.start(3);
+    until("the restarted member works", async || {
+        assert!(voters(rig, 0).await >= 4, "two members are out at once");
+        rig.working().await == [true, true, true, true, false]
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn a_member_that_is_stuck_while_it_joins_shuts_no_other_out() {
+    let mut rig = Rig::five_running().await;
+    let load = Load::start(&rig);
+    rig.kill(4);
+    let (stuck, freed) = (rig.dir.path().join("stuck"), rig.dir.path().join("freed"));
+    let wait = format!("touch {}; until [ -e {} ]; do sleep 0.1; done", stuck.display(), freed.display());
+    rig.intercept("etcd", &format!("case $* in */data-4/*) {wait};; esac"));
+    rig.start(4);
+    until("it has enrolled", async || stuck.exists()).await;
+    assert_another_joins(&mut rig).await;
+    std::fs::write(freed, "").unwrap();
+    load.check(&rig).await;
+}
+
+#[tokio::test]
+async fn a_member_that_dies_with_the_turn_shuts_no_other_out() {
+    let mut rig = Rig::five_running().await;
+    let load = Load::start(&rig);
+    die_with_the_turn(&mut rig).await;
+    assert_another_joins(&mut rig).await;
+    // A round must do with a voter that has never run.
+    rig.kill_all();
+    rig.start_all();
+    load.check(&rig).await;
+}
+
+#[tokio::test]
+async fn two_members_that_hang_are_named_and_passed_over() {
+    let mut rig = Rig::five_running().await;
+    rig.healed().await;
+    // The members with the longest logs are tried first.
+    [3, 4].into_iter().for_each(|member| rig.kill(member));
+    until("the others go on", async || rig.committing().await == [true, true, true, false, false]).await;
+    rig.kill_all();
+    rig.intercept("etcd", "case $* in */data-[01]/*) exec sleep 1000;; esac");
+    rig.start_all();
+    until("the other three work", async || rig.working().await == [false, false, true, true, true]).await;
+    let hangs = |member| std::fs::read_to_string(rig.log(member)).unwrap().matches("etcd hangs\n").count();
+    assert_eq!([0, 1, 2].map(hangs), [1, 1, 0]);
 }

@@ -6,10 +6,10 @@ use std::path::PathBuf;
 
 use crate::bits::{database, verdict};
 use crate::disks::{assert_saved, save};
-use crate::rig::Rig;
+use crate::rig::{Rig, run, signal, until};
 
 /// A young member's only segment, its bytes, and where each of its frames begins.
-fn segment(rig: &Rig, member: usize) -> (PathBuf, Vec<u8>, Vec<usize>) {
+pub fn segment(rig: &Rig, member: usize) -> (PathBuf, Vec<u8>, Vec<usize>) {
     let path = rig.data_dir(member).join("etcd/member/wal/0000000000000000-0000000000000000.wal");
     let (bytes, mut frames, mut at) = (fs::read(&path).unwrap(), Vec::new(), 0);
     while let header @ 1.. = u64::from_le_bytes(*bytes[at..].first_chunk().unwrap()) {
@@ -90,5 +90,53 @@ async fn a_bad_bit_in_a_running_members_log_is_found_and_the_copy_replaced() {
     let at = frames[5] + 12;
     fs::File::options().write(true).open(path).unwrap().write_all_at(&[bytes[at] ^ 1], at as u64).unwrap();
     rig.says(0, "replaced a damaged copy (the log is damaged").await;
+    assert_saved(&rig, 1).await;
+}
+
+/// The database is up to 100 ms behind the log, so it does not show that the log's last writes are gone.
+#[tokio::test]
+async fn a_log_that_has_lost_only_its_last_writes_does_not_vouch_for_a_member_that_lags() {
+    let mut rig = Rig::running().await;
+    until("its guard has seen the log", async || rig.data_dir(1).join("etcd/full-length").exists()).await;
+    rig.kill(2);
+    signal("STOP", rig.etcd_pid(1));
+    let (path, _, frames) = segment(&rig, 1);
+    let old_database = fs::read(database(&rig, 1)).unwrap();
+    signal("CONT", rig.etcd_pid(1));
+    until("the log is past that database", async || segment(&rig, 1).2.len() > frames.len() + 20).await;
+    let before_the_batch = *segment(&rig, 1).2.last().unwrap();
+    save(&rig, 1).await;
+    rig.kill_all();
+    rig.wipe(0);
+    fs::write(database(&rig, 1), old_database).unwrap();
+    let whole = fs::read(&path).unwrap();
+    fs::write(&path, &whole[..before_the_batch]).unwrap();
+    let detail = verdict(&mut rig, 1).await;
+    assert!(detail.contains("has a damaged disk (the log's last file is cut short"), "{detail}");
+    rig.start_all();
+    rig.says(2, "no disk that can lead is sure to hold the last writes").await;
+
+    rig.kill(1);
+    fs::write(path, whole).unwrap();
+    rig.start(1);
+    assert_saved(&rig, 1).await;
+}
+
+#[tokio::test]
+async fn a_disk_that_hangs_counts_as_lost_until_it_answers() {
+    let mut rig = Rig::running().await;
+    save(&rig, 1).await;
+    rig.kill_all();
+    // Opening a pipe waits for its other end.
+    let pipe = rig.data_dir(0).join("etcd/recovery");
+    run(&format!("mkfifo {}", pipe.display()));
+    rig.start_all();
+    rig.says(0, "has a damaged disk (it does not answer").await;
+    until("the others go on", async || rig.working().await == [false, true, true]).await;
+
+    let other_end = fs::File::options().write(true).open(&pipe).unwrap();
+    fs::remove_file(pipe).unwrap();
+    drop(other_end);
+    rig.healed().await;
     assert_saved(&rig, 1).await;
 }

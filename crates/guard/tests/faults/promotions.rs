@@ -3,9 +3,12 @@
 use std::fs;
 use std::time::Duration;
 
+use prost::Message;
 use tutti_ledger::etcd::messages::{MemberList, Status};
 
+use crate::disks::{assert_saved, save};
 use crate::load::Load;
+use crate::logs::segment;
 use crate::rig::{Rig, signal, until};
 
 const CALL_TIME_MAX: Duration = Duration::from_secs(3);
@@ -21,18 +24,103 @@ async fn voters(rig: &Rig) -> Vec<u64> {
     list.unwrap().members.iter().filter(|member| !member.is_learner).map(|member| member.id).collect()
 }
 
-#[tokio::test]
-async fn one_lost_disk_needs_no_operator_while_a_member_is_being_promoted() {
-    let mut rig = Rig::running().await;
-    let mut load = Load::start(&rig);
-    let founders = voters(&rig).await;
+/// Has member 2 join again. It can learn, but cannot start once it is a voter.
+async fn promote_unawares(rig: &mut Rig) {
+    let founders = voters(rig).await;
     rig.kill(2);
-    // Member 2 can learn, but cannot start once it is a voter.
     let hang =
         format!("case $* in */data-2/*) grep -q 'and voting' {} && exec sleep 1000;; esac", rig.log(2).display());
     rig.intercept("etcd", &hang);
     rig.start(2);
-    until("it is promoted", async || voters(&rig).await.iter().any(|id| !founders.contains(id))).await;
+    until("it is promoted", async || voters(rig).await.iter().any(|id| !founders.contains(id))).await;
+}
+
+/// A record of etcd's log.
+#[derive(Message)]
+struct Record {
+    #[prost(int64, tag = 1)]
+    kind: i64,
+    #[prost(uint32, tag = 2)]
+    crc: u32,
+    #[prost(bytes, tag = 3)]
+    data: Vec<u8>,
+}
+
+#[derive(Message)]
+struct Entry {
+    #[prost(uint64, tag = 3)]
+    index: u64,
+}
+
+impl Record {
+    fn index(&self) -> Option<u64> {
+        (self.kind == 2).then(|| Entry::decode(&self.data[..]).unwrap().index)
+    }
+}
+
+/// Gives member 2 the entries that it lacks of member 0's, with no word of their commit, as a late message would.
+fn deliver_late_entries(rig: &Rig) {
+    let length = |bytes: &[u8], at: usize| u32::from_le_bytes(*bytes[at..].first_chunk().unwrap()) as usize;
+    let records = |member| {
+        let (_, bytes, frames) = segment(rig, member);
+        Vec::from_iter(frames.iter().map(|&at| Record::decode(&bytes[at + 8..][..length(&bytes, at)]).unwrap()))
+    };
+    let ((path, mut bytes, frames), own) = (segment(rig, 2), records(2));
+    let (last, end, mut crc) =
+        (frames[own.len() - 1], own.iter().filter_map(Record::index).max(), own[own.len() - 1].crc);
+    let mut at = (last + 8 + length(&bytes, last)).next_multiple_of(8);
+    for record in records(0).into_iter().filter(|record| record.index() > end) {
+        crc = crc32c::crc32c_append(crc, &record.data);
+        let record = Record { crc, ..record }.encode_to_vec();
+        let padding = record.len().next_multiple_of(8) - record.len();
+        let header = (record.len() | (0x80 | padding) << 56).to_le_bytes();
+        bytes[at..][..8 + record.len()].copy_from_slice(&[&header, &record[..]].concat());
+        at += 8 + record.len() + padding;
+    }
+    fs::write(path, bytes).unwrap();
+}
+
+#[tokio::test]
+async fn a_write_that_is_left_only_on_a_member_that_does_not_know_of_its_promotion_is_kept() {
+    let mut rig = Rig::running().await;
+    promote_unawares(&mut rig).await;
+    save(&rig, 1).await;
+    signal("STOP", rig.etcd_pid(1));
+    rig.keep_copy(1);
+    signal("CONT", rig.etcd_pid(1));
+    save(&rig, 2).await;
+    rig.kill_all();
+    deliver_late_entries(&rig);
+    // Member 1's log lags, though its guard has taken the body.
+    let [disk, old] = [rig.data_dir(1), rig.data_dir(1).with_extension("old")].map(|dir| dir.join("etcd"));
+    fs::remove_dir_all(&disk).and_then(|()| fs::rename(old, disk)).unwrap();
+    rig.wipe(0);
+    fs::remove_file(rig.dir.path().join("etcd")).unwrap();
+    rig.start_all();
+    assert_saved(&rig, 2).await;
+}
+
+#[tokio::test]
+async fn a_member_that_has_left_to_join_again_is_not_called_empty() {
+    let mut rig = Rig::running().await;
+    rig.kill(2);
+    rig.hold_empty_members();
+    rig.start(2);
+    until("the learner is about to start", async || rig.held_members() > 0).await;
+    rig.kill_all();
+    [0, 1].into_iter().for_each(|member| rig.wipe(member));
+    rig.start_all();
+    rig.says(2, "`tutti ledger re").await;
+    let detail = &tutti_guard::status(&rig.cluster).await.unwrap()[2].detail;
+    assert!(detail.contains("has no copy in use") && detail.contains("rename it to etcd/"), "{detail}");
+    assert!(!detail.contains("tutti ledger init"), "{detail}");
+}
+
+#[tokio::test]
+async fn one_lost_disk_needs_no_operator_while_a_member_is_being_promoted() {
+    let mut rig = Rig::running().await;
+    let mut load = Load::start(&rig);
+    promote_unawares(&mut rig).await;
     load.advances().await;
     rig.kill_all();
     let segments = fs::read_dir(rig.data_dir(2).join("etcd/member/wal"))

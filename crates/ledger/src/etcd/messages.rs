@@ -292,6 +292,9 @@ pub struct StatusAnswer {
     pub db_size: u64,
     #[prost(uint64, tag = 4)]
     pub leader: u64,
+    /// `raftIndex`: how far the member knows the log to be committed.
+    #[prost(uint64, tag = 5)]
+    pub commit: u64,
     #[prost(uint64, tag = 6)]
     pub raft_term: u64,
     #[prost(string, repeated, tag = 8)]

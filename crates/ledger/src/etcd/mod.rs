@@ -10,7 +10,7 @@ use std::time::Duration;
 
 pub use address::Address;
 pub use checksum::with_checksum;
-use messages::{Call, DeleteRange, Operation, Txn};
+use messages::{Call, DeleteRange, Operation, Status, StatusAnswer, Txn};
 pub use tonic::Status as CallError;
 use tonic::client::Grpc;
 use tonic::metadata::MetadataValue;
@@ -56,6 +56,15 @@ impl Client {
     pub async fn call<C: Call>(&self, call: C, deadline: Duration) -> Result<C::Answer, CallError> {
         let mut request = tonic::Request::new(call);
         request.metadata_mut().insert("hasleader", MetadataValue::from_static("true"));
+        self.send(request, deadline).await
+    }
+
+    /// The member's status, even if it knows no leader.
+    pub async fn own_status(&self, deadline: Duration) -> Result<StatusAnswer, CallError> {
+        self.send(tonic::Request::new(Status {}), deadline).await
+    }
+
+    async fn send<C: Call>(&self, request: tonic::Request<C>, deadline: Duration) -> Result<C::Answer, CallError> {
         let mut grpc = Grpc::new(self.0.clone()).max_decoding_message_size(ANSWER_BYTES_MAX);
         let path = C::PATH.try_into().expect("a method's name is a path");
         let answer = tokio::time::timeout(deadline, async {
