@@ -622,11 +622,15 @@ paths:
       operationId: revokeWorker
       summary: Cut a worker off, and refuse its name for good
       description: >-
-        The name need not be in use. It is safe to repeat, and cannot be undone. After 503 or no answer the worker may or
+        The leader must know the name, unless you give `force`. It is safe to repeat, and cannot be undone. After 503 or no answer the worker may or
         may not be revoked, so ask again. With a join token's id as the name, it withdraws that token, and cuts off every
         worker that joined by it.
       parameters:
         - { name: name, in: path, required: true, schema: { type: string } }
+        - name: force
+          in: query
+          description: Revoke even a name that the leader does not know. What looks like a token is still refused.
+          schema: { type: boolean, default: false }
       responses:
         "200":
           description: The revocation is on disk, and the leader has cut the worker off. The standbys do so within a second.
@@ -636,6 +640,7 @@ paths:
         "400": { $ref: "#/components/responses/Problem" }
         "401": { $ref: "#/components/responses/Problem" }
         "403": { $ref: "#/components/responses/Forbidden" }
+        "404": { $ref: "#/components/responses/Problem", description: The leader knows no such worker or join token. }
         "409": { $ref: "#/components/responses/Problem", description: "4,096 names are revoked already." }
         "503": { $ref: "#/components/responses/Retry" }
   /metrics:

@@ -154,7 +154,7 @@ def exercise(cluster, numbers, chunk_share):
 
 def write_rare_records(dealer):
     """Has the ledger hold what batches alone would not put there: a revocation, and a second set of keys."""
-    operations.ask_until(dealer, "revocation", "/v1/workers/a-stranger/revoke", 200)
+    operations.ask_until(dealer, "revocation", "/v1/workers/a-stranger/revoke?force=true", 200)
     operations.make_key_sets(dealer.cluster, dealer.clients.status()["circuit"]["params"])
     operations.ask_until(dealer, "keys", "/v1/keys/smaller/add", 204)
 

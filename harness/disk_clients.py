@@ -83,7 +83,8 @@ class Load:
 
     def revoke(self, random: Random) -> None:
         name = f"stolen-{next(self.serial)}"
-        if self.api.exchange(self.any_coordinator(random), "POST", f"/v1/workers/{name}/revoke").status == 200:
+        path = f"/v1/workers/{name}/revoke?force=true"
+        if self.api.exchange(self.any_coordinator(random), "POST", path).status == 200:
             self.record.write("revoked", node=name)
             self.revocations += 1
 

@@ -20,3 +20,17 @@ them. With keys that it has had, it is the same queue coming back, with its ids,
 ## Cost
 
 A tenant who comes back with new keys needs new tokens, which are made after the queue is added.
+
+## A name that went back to its first keys kept the second tenant's tokens
+
+**Who found it.** An independent test of the clients, by reading.
+
+**How it showed.** A name went from one tenant to a second, and back to the first one's keys. The second tenant's tokens went on working.
+
+**Cause.** Any keys that the name had ever had counted as the same tenant's.
+
+**Fix.** Only the keys that were in service at the removal count.
+
+**Cost.** A tenant who comes back with its older keys needs new tokens too.
+
+**Test.** The same test.

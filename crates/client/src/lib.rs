@@ -340,10 +340,19 @@ impl Client {
         if answer == confirmation { Ok(()) } else { Err(Error::confirms_another_request()) }
     }
 
-    /// Cuts a worker off, and has every coordinator refuse its name for good.
+    /// Cuts a worker off, and has every coordinator refuse its name for good. It fails if the leader knows no such worker.
     pub async fn revoke(&self, worker: &str) -> Result<tutti_api::Revoked, Error> {
+        self.revoke_with(worker, "").await
+    }
+
+    /// As [`Client::revoke`], even for a name that the leader does not know.
+    pub async fn revoke_by_force(&self, worker: &str) -> Result<tutti_api::Revoked, Error> {
+        self.revoke_with(worker, "?force=true").await
+    }
+
+    async fn revoke_with(&self, worker: &str, query: &str) -> Result<tutti_api::Revoked, Error> {
         let worker = utf8_percent_encode(worker, NON_ALPHANUMERIC);
-        let request = Request::post(&format!("v1/workers/{worker}/revoke"), Bytes::new());
+        let request = Request::post(&format!("v1/workers/{worker}/revoke{query}"), Bytes::new());
         Ok(serde_json::from_slice(&self.send_hedged(&request).await?.body)?)
     }
 

@@ -116,7 +116,7 @@ pub async fn run(options: Options, catalog: Arc<dyn Catalog>) -> anyhow::Result<
     let keys = KeySet::open(KeyStore::open(&options.keys)?.with_own_copy(&options.data_dir)?).await?;
     let key = tutti_ledger::digest(&keys.manifest.verifying_key);
     if keys.manifest.kind() != tutti_api::KeyKind::Test {
-        archive::require_choice(&options, "these keys are real")?;
+        options.check_suit_real_keys("these keys are real")?;
     }
     options.archive.as_ref().map(|archive| check_archive_apart(archive, &options.data_dir)).transpose()?;
     let ledger =

@@ -18,7 +18,7 @@ pub struct Options {
     /// This coordinator's name, unique in the cluster [default: the host's name]
     #[arg(long)]
     pub name: Option<String>,
-    /// Where to serve clients
+    /// Where to serve clients. With real keys, any but a loopback address needs --api-tls
     #[arg(long, value_name = "ADDRESS", default_value = "0.0.0.0:7700")]
     pub api: SocketAddr,
     /// Serve clients over TLS. They trust api-ca.pem from the credentials
@@ -27,6 +27,11 @@ pub struct Options {
     // for 64 KiB for a connection in its handshake: journal/credentials.md.
     #[arg(long)]
     pub api_tls: bool,
+    /// Serve clients in plain HTTP beyond this machine, even with real keys. The network can then read tokens and batches
+    // Lets a proxy or a service mesh end the TLS. Off, since nothing shows that there is one. Turn it on only behind one:
+    // journal/bugs/real-keys-in-plain-http.md.
+    #[arg(long, conflicts_with = "api_tls")]
+    pub api_plain_http: bool,
     /// More host names or addresses for the API's certificate, besides this host's name and localhost
     #[arg(long, value_name = "NAME", value_delimiter = ',')]
     pub api_name: Vec<String>,
@@ -117,6 +122,22 @@ pub struct Options {
 impl Options {
     pub(crate) fn name(&self) -> String {
         self.name.clone().unwrap_or_else(host::name)
+    }
+
+    /// Fails if a default is left to take a risk that only test keys can bear. `why` says which keys are real.
+    pub(crate) fn check_suit_real_keys(&self, why: &str) -> anyhow::Result<()> {
+        crate::archive::require_choice(self, why)?;
+        anyhow::ensure!(
+            !self.exposes_plain_http() || self.api_plain_http,
+            "{why}, and the network could read their tokens and batches at {}. Give every coordinator --api-tls, or an \
+             --api on 127.0.0.1. Behind a proxy that adds TLS, give --api-plain-http",
+            self.api
+        );
+        Ok(())
+    }
+
+    pub(crate) fn exposes_plain_http(&self) -> bool {
+        !self.api_tls && !self.api.ip().to_canonical().is_loopback()
     }
 
     pub(crate) fn outcomes_kept(&self) -> Option<u64> {

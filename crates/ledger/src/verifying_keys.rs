@@ -6,9 +6,44 @@
 use bytes::Bytes;
 
 use crate::schema::{self, verify_checksum};
-use crate::{Error, Ledger};
+use crate::{Error, Ledger, Term};
+
+/// A kept key, as one queue sees it.
+#[derive(Debug, PartialEq, Eq)]
+pub enum KeptKey {
+    /// One of this queue's outcomes names it.
+    Own(Bytes),
+    /// An earlier release kept it, and did not say for which queue.
+    OfSomeQueue(Bytes),
+}
+
+impl Term {
+    /// Durably keeps a key for [`Ledger::verifying_key_of`], unless the ledger has it for that queue already.
+    pub async fn keep_verifying_key_of(&self, queue: &str, digest: &str, key: &[u8]) -> Result<(), Error> {
+        self.keep_verifying_key(&name_in_queue(digest, queue), key).await?;
+        // The release before looks a key up by its digest alone.
+        self.keep_verifying_key(digest, key).await
+    }
+}
+
+fn name_in_queue(digest: &str, queue: &str) -> String {
+    format!("{digest}.{queue}")
+}
 
 impl Ledger {
+    /// The key with this digest, unless it was kept only for other queues.
+    pub async fn verifying_key_of(&self, queue: &str, digest: &str) -> Result<Option<KeptKey>, Error> {
+        if let Some(key) = self.verifying_key(&name_in_queue(digest, queue)).await? {
+            return Ok(Some(KeptKey::Own(key)));
+        }
+        let bare = schema::verifying_key(digest);
+        // A slash sorts just after a dot.
+        match &self.read_all(bare.clone()..format!("{bare}/")).await?[..] {
+            [(name, key)] if *name == bare => Ok(Some(KeptKey::OfSomeQueue(verify_checksum(name, key)?))),
+            _ => Ok(None),
+        }
+    }
+
     /// The key that [`crate::Term::keep_verifying_key`] was given with this digest.
     pub async fn verifying_key(&self, digest: &str) -> Result<Option<Bytes>, Error> {
         let key = schema::verifying_key(digest);

@@ -94,6 +94,18 @@ impl Admissions {
         self.holders.lock().values().flat_map(|holder| &holder.joined).any(|joined| joined.token_id == token_id)
     }
 
+    /// Whether the list, as it is now, has a token with this id.
+    pub async fn lists_join_token(self: &Arc<Self>, id: &str) -> bool {
+        self.is_true_of_list(|list| list.has_id(id)).await
+    }
+
+    async fn is_true_of_list(self: &Arc<Self>, holds: impl Fn(&JoinTokens) -> bool) -> bool {
+        if !holds(&self.join_tokens.borrow()) {
+            self.reload_join_tokens().await; // A token may have been made a moment ago.
+        }
+        holds(&self.join_tokens.borrow())
+    }
+
     /// Whether the holder of `token` may have a certificate. The name is not taken until a link shows that certificate.
     pub(crate) async fn check_join(
         self: &Arc<Self>,
@@ -101,11 +113,7 @@ impl Admissions {
         token: &JoinToken,
         public_key: &[u8],
     ) -> Result<(), Refusal> {
-        let is_listed = || self.join_tokens.borrow().contains(token);
-        if !is_listed() {
-            self.reload_join_tokens().await; // The token may have been made a moment ago.
-        }
-        if !is_listed() {
+        if !self.is_true_of_list(|list| list.contains(token)).await {
             return Err(Refusal::UnknownToken(token.id()));
         }
         let joined = Joined { token_id: token.id(), public_key: public_key.into() };

@@ -1,13 +1,18 @@
 //! Mutual TLS: each end shows a certificate, and trusts one authority, or two while it is being replaced.
 
 use std::sync::Arc;
+use std::time::{Duration, SystemTime};
 
 use rustls::client::verify_server_cert_signed_by_trust_anchor;
 use rustls::crypto::CryptoProvider;
 use rustls::pki_types::pem::{self, PemObject};
 use rustls::pki_types::{CertificateDer, PrivateKeyDer, UnixTime};
 use rustls::server::{ParsedCertificate, WebPkiClientVerifier};
+use rustls::time_provider::TimeProvider;
 use rustls::{ClientConfig, RootCertStore, ServerConfig};
+
+/// Every certificate is valid from 1 January 1975, which is this long after the Unix epoch.
+const VALID_FROM: Duration = Duration::from_hours((5 * 365 + 1) * 24);
 
 /// A node's certificate and key, and the authorities that it trusts.
 pub struct Identity {
@@ -24,7 +29,7 @@ impl Identity {
 
     /// The settings for the end that dials.
     pub fn client_config(&self) -> Result<ClientConfig, rustls::Error> {
-        ClientConfig::builder_with_provider(provider())
+        ClientConfig::builder_with_details(provider(), Arc::new(Clock))
             .with_safe_default_protocol_versions()?
             .with_root_certificates(self.roots.clone())
             .with_client_auth_cert(vec![self.certificate.clone()], self.key.clone_key())
@@ -74,7 +79,7 @@ fn server_config_for_anyone(
 /// The settings for a caller that has no certificate yet, and trusts only those that one of `authorities` has signed.
 pub(crate) fn anonymous_client_config(authorities: &str) -> Result<ClientConfig, rustls::Error> {
     decode::<CertificateDer>(authorities)?; // A file with none is damaged.
-    Ok(ClientConfig::builder_with_provider(provider())
+    Ok(ClientConfig::builder_with_details(provider(), Arc::new(Clock))
         .with_safe_default_protocol_versions()?
         .with_root_certificates(roots(authorities)?)
         .with_no_client_auth())
@@ -90,6 +95,20 @@ pub(crate) fn is_signed_by(
     let (roots, certificate) = (roots(authorities)?, ParsedCertificate::try_from(certificate)?);
     let algorithms = provider().signature_verification_algorithms.all;
     Ok(verify_server_cert_signed_by_trust_anchor(&certificate, &roots, &[], at, algorithms).is_ok())
+}
+
+/// The time by which a certificate is judged when the clock says `now`. A clock that was never set says 1970.
+pub(crate) fn judged_at(now: SystemTime) -> UnixTime {
+    UnixTime::since_unix_epoch(now.duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default().max(VALID_FROM))
+}
+
+#[derive(Debug)]
+struct Clock;
+
+impl TimeProvider for Clock {
+    fn current_time(&self) -> Option<UnixTime> {
+        Some(judged_at(SystemTime::now()))
+    }
 }
 
 fn roots(authorities: &str) -> Result<RootCertStore, rustls::Error> {

@@ -2,7 +2,7 @@
 
 from pathlib import Path
 
-from rig import Cluster, case, need, until, wait_for
+from rig import Cluster, case, fixed, need, until, wait_for
 
 
 def restart_with_clock(node, clock, control):
@@ -45,7 +45,7 @@ def a_new_leaders_clock_makes_no_batch_miss_its_deadline(control):
     return took < 1200 and not missed, f"the outcome says {took} s, and the status {missed} missed deadlines"
 
 
-@case
+@fixed
 def a_worker_whose_clock_is_unset_joins(control):
     cluster = Cluster().start()
     worker = cluster.nodes["w0"]

@@ -8,7 +8,21 @@ import stat
 from pathlib import Path
 
 from bucket import Bucket
-from rig import PAYMENTS, TINY, Cluster, attempt, case, circom, copy_payments, need, needs_root, run, until, wait_for
+from rig import (
+    PAYMENTS,
+    TINY,
+    Cluster,
+    attempt,
+    case,
+    circom,
+    copy_payments,
+    fixed,
+    need,
+    needs_root,
+    run,
+    until,
+    wait_for,
+)
 
 BLS12_381_ORDER = 0x73EDA753299D7D483339D80809A1D80553BDA402FFFE5BFEFFFFFFFF00000001
 
@@ -19,7 +33,7 @@ def add_token(cluster, flags):
     return token
 
 
-@case
+@fixed
 @needs_root  # It listens on the default address, so it must have a network of its own.
 def real_keys_are_not_served_in_plain_http_on_every_address(control):
     """The control gives --api."""
@@ -35,7 +49,7 @@ def real_keys_are_not_served_in_plain_http_on_every_address(control):
     return not answer.code, f"a token that is sent in plain HTTP to another of its addresses gets {answer.code}"
 
 
-@case
+@fixed
 def a_revocation_that_succeeds_shuts_somebody_out(control):
     """The worker's name has one letter wrong, except in the control."""
     cluster = Cluster().start()
@@ -45,7 +59,7 @@ def a_revocation_that_succeeds_shuts_somebody_out(control):
     return revoke.code or is_out, f"revoke ends with {revoke.code}, and the worker is out: {is_out}. {revoke.said}"
 
 
-@case
+@fixed
 def a_token_that_is_given_to_revoke_stays_secret(control):
     """The coordinator gets the list with that token only afterwards. In the control it has the list already."""
     cluster = Cluster().start()
@@ -63,7 +77,7 @@ def a_token_that_is_given_to_revoke_stays_secret(control):
     return not is_shown, f"revoke ends with {revoke.code}; a reader's status has a working admin token: {is_shown}"
 
 
-@case
+@fixed
 def one_queues_token_reads_no_key_of_another(control):
     """It asks for the key of the other queue's smaller size. In the control it asks for the larger."""
     cluster = Cluster().start()
@@ -75,7 +89,7 @@ def one_queues_token_reads_no_key_of_another(control):
     return answer.code != 200, f"a token of `default` asks for a key of `other`, and gets {answer.code}"
 
 
-@case
+@fixed
 def an_archives_errors_log_no_digest_of_a_batch(control):
     """The bucket refuses a body, whose name has its digest. In the control it refuses nothing."""
     bucket, digests = Bucket(), set()
@@ -90,6 +104,25 @@ def an_archives_errors_log_no_digest_of_a_batch(control):
     wait_for("a write", lambda: cluster.submit(body, seconds=0).code == 202 or "AccessDenied" in leader.said())
     logged = [digest for digest in need(list(digests), "no body is named by a digest") if digest in leader.said()]
     return not logged, f"the log has these digests of bodies: {logged}"
+
+
+@fixed
+def bodies_that_a_refused_delete_leaves_are_named_and_deleted_later(control):
+    """The bucket refuses deletes until the leader has stopped. In the control it refuses nothing."""
+    bucket = Bucket()
+    cluster = Cluster(bucket=bucket).start()
+
+    def bodies():
+        return [key for key in list(bucket.objects) if "/bodies/" in key]
+
+    bucket.fault = lambda verb, key: verb in ("DELETE", "POST") and not control
+    cluster.prove(cluster.generate())
+    is_named = until(lambda: control or "does not delete the bodies" in str(cluster.status()["problems"]), 60)
+    need(control or bodies(), "the bodies were deleted all the same")
+    cluster.nodes["c0"].stop()
+    bucket.fault = lambda verb, key: False
+    cluster.nodes["c0"].start()
+    return is_named and until(lambda: not bodies(), 60), f"the status named them: {is_named}; left: {len(bodies())}"
 
 
 @case

@@ -18,6 +18,13 @@ pub(super) type Answer<T> = Result<T, Problem>;
 /// This coordinator's term, for the routes behind [`super::forward::to_leader`].
 pub(super) type Leading = Extension<Arc<Leader>>;
 
+/// The parameter that overrides a route's refusals.
+#[derive(serde::Deserialize)]
+pub(super) struct Force {
+    #[serde(default)]
+    pub force: bool,
+}
+
 /// A request that the caller is allowed to make.
 pub(super) struct Call {
     pub node: Arc<Node>,

@@ -62,7 +62,7 @@ pub(crate) async fn serve(node: Arc<Node>, routes: Router) -> anyhow::Result<Inf
     tokio::spawn(access::watch_tokens(node.clone()));
     let tls = options.api_tls.then(|| credentials::api_tls(&options.credentials, options.api_names()));
     let tls = tls.transpose()?.map(TlsAcceptor::from);
-    if tls.is_none() && !options.api.ip().is_loopback() {
+    if options.exposes_plain_http() {
         warn!("the API is plain HTTP, so the token can be read on the network; give --api-tls");
     }
     let _ = timeout(SILENT_START_MAX, node.started.subscribe().wait_for(|&has_started| has_started)).await;

@@ -8,9 +8,9 @@ use axum::response::IntoResponse;
 use serde::Deserialize;
 use tutti_api::{KeyRole, KeySet, KeySets};
 use tutti_keys::{INSECURE_WARNING, is_test_key, key_lines};
-use tutti_ledger::{Alternate, DEFAULT_QUEUE, KeyChange, KeySetRecord, QueueChange};
+use tutti_ledger::{Alternate, DEFAULT_QUEUE, KeptKey, KeyChange, KeySetRecord, QueueChange};
 
-use super::call::{Answer, Call, Leading};
+use super::call::{Answer, Call, Force, Leading};
 use super::gate::check_started;
 use super::key_change::{check_batches_differ, check_may_follow, check_stays_real, vet};
 use super::queues::{change, open_folder};
@@ -20,12 +20,6 @@ use crate::problem::Problem;
 #[derive(Deserialize)]
 struct Which {
     digest: Option<String>,
-}
-
-#[derive(Deserialize)]
-struct Force {
-    #[serde(default)]
-    force: bool,
 }
 
 /// The current set's largest verifying key, or the key with a digest that an outcome gives.
@@ -95,15 +89,29 @@ async fn find_set(call @ Call { node, queue, .. }: &Call, digest: Option<&str>) 
     Err(Problem::not_found("no key has this digest; /v1/keys lists the sets"))
 }
 
-/// A smaller size's key that an outcome names. The ledger has such a key, whatever has become of its set.
+/// A smaller size's key that one of the queue's outcomes names. The ledger has such a key, whatever has become of its set.
 async fn kept_for_outcomes(call: &Call, digest: &str) -> Answer<Option<SetKeys>> {
     check_started(&call.node)?;
     call.read(call.node.ledger.progress(&call.queue)).await?;
     if digest.len() != key_digest(&[]).len() || !digest.bytes().all(|byte| byte.is_ascii_alphanumeric()) {
         return Ok(None);
     }
-    let key = call.read(call.node.ledger.verifying_key(digest)).await?;
+    let key = match call.read(call.node.ledger.verifying_key_of(&call.queue, digest)).await? {
+        Some(KeptKey::Own(key)) => Some(key),
+        Some(KeptKey::OfSomeQueue(key)) if call.caller.scope.is_none() || has_unreadable_set(call).await? => Some(key),
+        _ => None,
+    };
     Ok(key.map(|key| SetKeys { is_insecure: is_test_key(&key), keys: vec![key.into()], unread: None }))
+}
+
+/// Whether the queue may have had a key that none of its manifests shows.
+async fn has_unreadable_set(call: &Call) -> Answer<bool> {
+    for set in &call.read(call.node.ledger.queue(&call.queue)).await?.sets.all {
+        if !matches!(keys_in_manifest(call, set).await, Ok(Some(_))) {
+            return Ok(true);
+        }
+    }
+    Ok(false)
 }
 
 /// `None` if the set has left both the service and the key store.

@@ -33,7 +33,7 @@ fn known(method: &Method, route: &[&str]) -> Vec<&'static str> {
         ["outcomes"] => vec!["after", "limit"],
         ["outcomes", "stream"] => vec!["after"],
         ["key" | "verifying-keys"] => vec!["digest"],
-        ["keys", _, "add" | "switch"] => vec!["force"],
+        ["keys", _, "add" | "switch"] | ["workers", _, "revoke"] => vec!["force"],
         [] if method == Method::PUT => [&["keys", "new"][..], &OF_A_QUEUE].concat(),
         [] if method == Method::PATCH => OF_A_QUEUE.into(),
         _ => Vec::new(),

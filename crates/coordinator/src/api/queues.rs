@@ -214,10 +214,12 @@ pub(super) async fn remove(call: Call, leader: Leading) -> Answer<StatusCode> {
     change(&call, &leader, QueueChange::Remove).await
 }
 
-/// A removed queue's name with keys that it never had may be another tenant's, whom the old tokens must not reach.
+/// A removed queue's name with other keys than it last had in service may be another tenant's, whom the old tokens must not reach.
 fn check_no_tokens_are_left(node: &Node, queue: &str, earlier: Option<&QueueRecord>, keys: &OpenKeys) -> Answer<()> {
     let earlier = earlier.filter(|record| record.is_removed);
-    if earlier.is_none_or(|earlier| earlier.sets.all.iter().any(|set| set.manifest == keys.record.manifest)) {
+    if earlier
+        .is_none_or(|earlier| earlier.sets.in_service().any(|set| earlier.sets[set].manifest == keys.record.manifest))
+    {
         return Ok(());
     }
     let tokens = node.tokens.borrow();
@@ -259,7 +261,7 @@ pub(super) async fn change(call: &Call, leader: &Arc<Leader>, change: QueueChang
     if let QueueChange::Add { keys, .. } | QueueChange::Keys(KeyChange::Add(keys)) = &change
         && !keys.is_insecure
     {
-        crate::archive::require_choice(&call.node.options, "these keys are real").map_err(Problem::conflict)?;
+        call.node.options.check_suit_real_keys("these keys are real").map_err(Problem::conflict)?;
     }
     ticket::redeem(call, leader, "", write(leader, &call.queue, change)).await
 }

@@ -34,6 +34,7 @@ mod log;
 pub mod objects;
 mod outcomes;
 mod places;
+mod redaction;
 mod scrub;
 mod second_copies;
 mod segment;
@@ -100,9 +101,9 @@ pub struct Archive {
 /// Why the archive cannot be used now. It reads on from the archive's location.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub(crate) enum Fault {
-    #[error("fails: {0}")]
+    #[error("fails: {}", redaction::without_digests(.0))]
     Failing(String),
-    #[error("is damaged: {0}")]
+    #[error("is damaged: {}", redaction::without_digests(.0))]
     Damaged(String),
     #[error(
         "is empty or missing, and this ledger has had an archive. If its disk is not mounted, mount it. Only if the \

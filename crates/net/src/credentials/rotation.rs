@@ -118,8 +118,18 @@ fn trust_next(dir: &Path, days: u16) -> Result<(), Error> {
 
 /// Whether [`begin`] has run to its end, and [`finish`] has not run since.
 pub fn has_begun(dir: &Path) -> bool {
-    let trusts_both = |file: &&str| read(&dir.join(file), Certificate::parse_all).is_ok_and(|all| all.len() > 1);
-    Authority::ALL.into_iter().all(|authority| authority.trust_files().iter().all(trusts_both))
+    trust_in_both(dir).all(|trusts_both| trusts_both)
+}
+
+/// Whether [`finish`] has an old authority left to drop.
+pub fn is_unfinished(dir: &Path) -> bool {
+    trust_in_both(dir).any(|trusts_both| trusts_both)
+}
+
+/// For each file of trusted authorities, whether it has an old one and a new one.
+fn trust_in_both(dir: &Path) -> impl Iterator<Item = bool> {
+    let files = Authority::ALL.into_iter().flat_map(Authority::trust_files);
+    files.map(|file| read(&dir.join(file), Certificate::parse_all).is_ok_and(|all| all.len() > 1))
 }
 
 /// Signs with the new authorities from now on, and replaces every certificate in `dir`.

@@ -18,6 +18,8 @@ const ALL_QUEUES: &str = "*";
 /// The queue that carries on the batches of a cluster from before there were queues.
 const FIRST_QUEUE: &str = "default";
 const TOKEN_CHARACTERS_MIN: usize = 16;
+/// Whoever has this many of a token's 64 hex digits must still guess 96 bits.
+const HARMLESS_DIGITS_MAX: usize = 40;
 
 /// What a token's holder may do. Each role includes those before it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -113,6 +115,11 @@ impl Tokens {
     pub fn find(&self, token: &str) -> Option<Grant> {
         let hash = blake3::hash(token.as_bytes()); // Hashes compare in constant time.
         self.0.iter().map(|(_, grant)| grant).find(|grant| grant.hash == hash).cloned()
+    }
+
+    /// Whether `text` may hold a token of any list, or most of one.
+    pub fn may_be_in(text: &str) -> bool {
+        text.split(|it: char| !it.is_ascii_hexdigit()).any(|digits| digits.len() > HARMLESS_DIGITS_MAX)
     }
 
     /// Whether a token that was found earlier is still listed, and grants the same.

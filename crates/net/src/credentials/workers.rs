@@ -5,7 +5,6 @@ use std::time::SystemTime;
 use std::{fs, io};
 
 use rustls::ClientConfig;
-use rustls::pki_types::UnixTime;
 
 use super::authority::Authority;
 use super::certificate::Certificate;
@@ -102,7 +101,7 @@ pub(crate) fn check_worker_name(name: &str) -> Result<(), Error> {
 /// Whether the authorities in `dir` no longer include that of a coordinator whose certificate was accepted at this time.
 /// A file that cannot be read shows nothing.
 pub fn has_stopped_trusting(dir: &Path, coordinator: &Certificate, accepted_at: SystemTime) -> bool {
-    let at = UnixTime::since_unix_epoch(accepted_at.duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default());
+    let at = tls::judged_at(accepted_at);
     read_text(&dir.join(AUTHORITIES_FILE))
         .is_ok_and(|trusted| tls::is_signed_by(&trusted, &coordinator.der, at) == Ok(false))
 }

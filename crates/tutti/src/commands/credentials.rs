@@ -133,7 +133,7 @@ impl Options {
                 let mut tokens = JoinTokens::load(dir)?;
                 tokens.remove(&id)?;
                 tokens.save(dir)?;
-                eprintln!("{COPY_JOIN_TOKENS}\nRun `tutti revoke {id}` too, so that no old copy lets the token in.");
+                eprintln!("{COPY_JOIN_TOKENS}\nRun `tutti revoke {id} --force` too, so that no old copy lets it in.");
             }
             Command::Rotate(step) => step.run(dir)?,
         }
@@ -161,7 +161,13 @@ impl Step {
                 "When `tutti status` names no worker on the old authority, run `tutti credentials rotate finish`."
             }
             Step::Finish => {
+                let was_unfinished = rotation::is_unfinished(dir);
                 rotation::finish(dir)?;
+                anyhow::ensure!(
+                    was_unfinished,
+                    "no rotation is under way, so nothing has changed, and this folder's certificates go on working. To \
+                     replace them, run `tutti credentials rotate begin`"
+                );
                 "Give clients the new api-ca.pem too. The old certificates then open nothing."
             }
         };

@@ -137,6 +137,9 @@ pub enum Command {
     Revoke {
         /// The worker's name. Or a join token's id, to withdraw the token and cut off all who joined by it
         worker: String,
+        /// Revoke it even if the leader knows no such worker or join token, as with a worker that has long been away
+        #[arg(long)]
+        force: bool,
         #[command(flatten)]
         connection: Connection,
     },
@@ -193,8 +196,9 @@ impl Cli {
                 connection.client(BRIEFLY)?.drain(&worker).await?;
                 eprintln!("{worker} is handing its slices over, and will then exit. Start it again to bring it back.");
             }
-            Command::Revoke { worker, connection } => {
-                let revoked = connection.client(BRIEFLY)?.revoke(&worker).await?;
+            Command::Revoke { worker, force, connection } => {
+                let client = connection.client(BRIEFLY)?;
+                let revoked = if force { client.revoke_by_force(&worker).await } else { client.revoke(&worker).await }?;
                 let doubt = match revoked.was_connected {
                     true => "",
                     false if tutti_net::credentials::JoinToken::is_id(&worker) => {

@@ -57,7 +57,7 @@ async fn use_fully(cluster: &Cluster) -> Batch {
     cluster.pause_workers();
     assert_eq!((cluster.submit(2).await, cluster.submit(3).await), (2, 3));
     succeeds(&mut cluster.tutti("cancel --dir . 2"));
-    succeeds(&mut cluster.tutti("revoke --dir . thief"));
+    succeeds(&mut cluster.tutti("revoke --dir . thief --force"));
     first
 }
 

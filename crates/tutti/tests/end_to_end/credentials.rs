@@ -56,7 +56,7 @@ async fn a_new_leader_knows_every_revocation_from_its_first_moment() {
         cluster.names("coordinator").iter().for_each(|name| cluster.answers(name));
         let leader = cluster.client.status().await.unwrap().leader;
         let standby = cluster.names("coordinator").into_iter().find(|name| *name != leader).unwrap();
-        cluster.client.revoke(worker).await.unwrap();
+        cluster.client.revoke_by_force(worker).await.unwrap();
         cluster.end(&leader, Signal::TERM).await;
         eventually("another coordinator leads", async || {
             let answer = cluster.request(&standby, "GET", "/v1/status").send().await.unwrap();
@@ -289,4 +289,11 @@ fn a_rotation_that_has_begun_is_not_passed_off_as_a_new_one() {
             assert!(!leaked.iter().any(is_trusted), "after `{step}`, {file} has an authority of the earlier `begin`");
         }
     }
+}
+
+#[test]
+fn a_rotation_that_has_not_begun_cannot_be_finished() {
+    let dir = Folder::new();
+    succeeds(&mut tutti(dir.path(), &format!("setup {TINY}")));
+    fails_saying(&mut tutti(dir.path(), "credentials rotate finish"), "no rotation is under way");
 }

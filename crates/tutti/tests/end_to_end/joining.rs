@@ -73,6 +73,22 @@ async fn a_revoked_token_is_refused_even_by_a_coordinator_that_was_down() {
 }
 
 #[tokio::test]
+async fn a_name_that_the_leader_does_not_know_is_revoked_only_by_force_and_a_token_never() {
+    let cluster = Cluster::start(&format!("{TINY} --workers 1")).await;
+    let revoke = |args: &str| cluster.tutti(&format!("revoke {args}"));
+    for (slip, advice) in [("Worker-0", "--force"), ("join-token-0123456789ab", "--force"), ("admin", "remove-token")] {
+        fails_saying(&mut revoke(slip), advice);
+    }
+    let unlisted = "5e".repeat(32);
+    for secret in [&unlisted, &unlisted[1..], &format!("Bearer-{unlisted}")] {
+        fails_saying(&mut revoke(&format!("{secret} --force")), "looks like a token");
+    }
+    succeeds_once_answered(&mut revoke("away --force"));
+    succeeds_once_answered(&mut revoke("away"));
+    assert_eq!(cluster.client.status().await.unwrap().credentials.unwrap().revoked, ["away"]);
+}
+
+#[tokio::test]
 async fn a_secret_or_a_mistyped_id_is_not_taken_for_a_name_to_revoke() {
     let cluster = Cluster::start(&format!("{TINY} --workers 1")).await;
     let Token { secret, id, .. } = Token::add(&cluster, "spot");

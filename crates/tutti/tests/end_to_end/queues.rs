@@ -433,6 +433,11 @@ async fn a_removed_queues_tokens_do_not_reach_a_later_queue_with_other_keys() {
     succeeds(&mut cluster.tutti("credentials remove-token tenant"));
     until_every_coordinator_says(&cluster, token, 401).await;
     assert_eq!(add("/v1/queues/inkwell?force=true&keys=other").await, 200);
+
+    let second = succeeds(&mut cluster.tutti("credentials add-token second --role submit --queue inkwell"));
+    until_every_coordinator_says(&cluster, second.trim(), 403).await;
+    succeeds(&mut cluster.tutti("queue remove inkwell --dir ."));
+    assert_eq!(add("/v1/queues/inkwell?force=true&keys=inkwell").await, 409, "the second tenant's token is left");
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

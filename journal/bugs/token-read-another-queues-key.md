@@ -1,0 +1,14 @@
+# One queue's token read another queue's key
+
+**Who found it.** An independent test of the clients.
+
+**How it showed.** `GET /v1/key?digest=` gave any queue the key of another's smaller size.
+
+**Cause.** The ledger kept those keys by their digests alone.
+
+**Fix.** Each is also kept under its queue's name, and is served only to the queues that have it so. The entry under the bare digest stays, for the release before.
+A key that an earlier release kept names no queue. A token for one queue gets it only if one of that queue's manifests cannot be read, since the key may then be its own, and its receipts must stay checkable.
+
+**Cost.** One more small entry for each size that a queue has used. The format is the same.
+
+**Test.** `one_queues_token_reads_no_key_of_another`.
