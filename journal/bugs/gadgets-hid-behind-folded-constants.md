@@ -27,8 +27,9 @@ since refusing would stop the rollup, and no forger. A bare file of verifying ke
 
 **Cause.** The compiler folds the point into a, and into Montgomery's A.
 
-**Fix.** `BabyAdd` is known by its two divisors, 1 + d·x and 1 − d·x. A lone `MontgomeryAdd` with a fixed point stays a known issue. `MiMC7(2)` still passes: it has one round constant, and so no difference.
+**Fix.** `BabyAdd` is known by its two divisors, 1 + d·x and 1 − d·x. A Montgomery sum is known by its slope, which is squared once and multiplied twice. The fixed coordinate shows in those two
+products, so it can be taken out of the square's constant term, which leaves A. `MiMC7(2)` is known by the difference between its one constant and the zero of its first round.
 
-**Cost.** None.
+**Cost.** Setup reads each run of constraints once or twice more on BLS12-381.
 
-**Test.** The same test, and the expected failure `a_montgomery_sum_with_a_fixed_point_is_refused_on_bls12_381`.
+**Test.** The same test, and `a_montgomery_sum_with_a_fixed_point_is_refused_on_bls12_381`.

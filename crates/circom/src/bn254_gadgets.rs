@@ -8,11 +8,11 @@ use std::collections::BTreeSet;
 use std::ops::RangeInclusive;
 
 use ark_ff::{BigInteger, PrimeField};
-use rustc_hash::FxHashSet;
+use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::SetupError;
 use crate::run::{Constraint, Run};
-use crate::sum::{Sum, Term};
+use crate::sum::{Sum, Term, Wire};
 
 /// The lowest 64 bits of the order of BN254's field.
 const BN254_ORDER: u64 = 0x43e1_f593_f000_0001;
@@ -65,7 +65,8 @@ const POSEIDON_ROUNDS: [u64; 16] = [
 /// The same of a coefficient that `--O2` leaves in each partial round of `poseidon_old`, whatever the inputs are. With the
 /// widths from 2 to 4, it can fold both of the above away.
 const POSEIDON_FOLDED: [u64; 3] = [0x7b4e_1f0f_1480_1c70, 0x451d_6ee8_5b4c_be9e, 0x73ba_9cfa_2c79_a72a];
-/// The first round constants of MiMC7 and of MiMCSponge. The compiler adds a constant key to each, so only their differences show.
+/// The first round constants of MiMC7 and of MiMCSponge, after one of zero. The compiler adds a constant key to each, so
+/// only their differences show.
 const MIMC: [[&str; 3]; 2] = [
     [
         "20888961410941983456478427210666206549300505294776164667214940546594746570981",
@@ -90,7 +91,7 @@ pub(crate) enum Clue {
     EdwardsDivisor {
         is_sum: bool,
     },
-    /// A is a constant term, as in every sum of two points.
+    /// A is a constant term, as in every sum of two points, or is folded into one.
     MontgomeryTerm,
     Mimc,
     Poseidon,
@@ -105,15 +106,16 @@ pub(crate) fn clues<F: PrimeField>(run: &Run<F>) -> BTreeSet<Clue> {
     if are_valid_in::<F>() || F::MODULUS_BIT_SIZE <= u64::BITS {
         return BTreeSet::new();
     }
-    let values: FxHashSet<F> = run.coefficients().flat_map(|value| [value, -value]).collect();
+    let values: FxHashSet<F> = run.coefficients().flat_map(|value| [value, -value]).chain([F::ZERO]).collect();
     let mut clues: BTreeSet<_> = values.iter().filter_map(|&value| near_the_curves(value)).map(Clue::Near).collect();
     if !clues.is_empty() {
         clues.extend(run.constraints().flat_map(curve_clues));
     }
+    clues.extend(has_folded_montgomery_sum(run).then_some(Clue::MontgomeryTerm));
     clues.extend(values.iter().any(is_poseidons).then_some(Clue::Poseidon));
     let mut gaps = MIMC.iter().flat_map(|constants| {
         let [first, second, third] = constants.map(|digits| F::from_str(digits).ok().expect("it is a number"));
-        [second - first, third - second]
+        [first, second - first, third - second]
     });
     clues.extend(gaps.any(|gap| values.iter().any(|&value| values.contains(&(value + gap)))).then_some(Clue::Mimc));
     clues
@@ -138,6 +140,49 @@ fn edwards_divisor<F: PrimeField>(factor: &Sum<F>) -> Option<Clue> {
     let (&[(_, constant)], &[(_, coefficient)]) = (&constants[..], &others[..]) else { return None };
     let d = constant * F::from(EDWARDS[1]);
     [d, -d].contains(&coefficient).then_some(Clue::EdwardsDivisor { is_sum: coefficient == d })
+}
+
+/// A sum of two points has three constraints on its slope s:
+///
+/// ```text
+/// s·(x2 − x1) = y2 − y1        s·s = A + x1 + x2 + x3        s·(x1 − x3) = y1 + y3
+/// ```
+///
+/// A constant coordinate hides A in the second, but shows in a factor of the others, and so can be taken out again.
+fn has_folded_montgomery_sum<F: PrimeField>(run: &Run<F>) -> bool {
+    // For each wire that is squared: that constraint's constant term, and those of the wire's other factors.
+    let mut slopes = FxHashMap::<Wire, (F, Vec<F>)>::default();
+    for Constraint { a, b, c } in run.constraints() {
+        if let Some(slope) = lone_wire(&a).filter(|&wire| lone_wire(&b) == Some(wire) && !constant_in(&c).is_zero()) {
+            slopes.insert(slope, (constant_in(&c), Vec::new()));
+        }
+    }
+    if slopes.is_empty() {
+        return false;
+    }
+    for Constraint { a, b, .. } in run.constraints().filter(|it| lone_wire(&it.a) != lone_wire(&it.b)) {
+        for (one, other) in [(&a, &b), (&b, &a)] {
+            if let Some((_, factors)) = lone_wire(one).and_then(|wire| slopes.get_mut(&wire)) {
+                factors.push(constant_in(other));
+            }
+        }
+    }
+    let multiples = |k: F| [F::ZERO, k, -k, k.double(), -k.double()];
+    let curves = [F::from(MONTGOMERY), -F::from(MONTGOMERY)];
+    slopes.values().any(|(constant, factors)| {
+        let &[first, second] = &factors[..] else { return false };
+        multiples(first).iter().any(|x| multiples(second).iter().any(|y| curves.contains(&(*constant + x + y))))
+    })
+}
+
+fn lone_wire<F: PrimeField>(sum: &Sum<F>) -> Option<Wire> {
+    let mut terms = sum.iter();
+    let (Some((Term::Linear(wire), _)), None) = (terms.next(), terms.next()) else { return None };
+    Some(wire)
+}
+
+fn constant_in<F: PrimeField>(sum: &Sum<F>) -> F {
+    sum.iter().find(|&(term, _)| term == Term::One).map_or(F::ZERO, |(_, constant)| constant)
 }
 
 /// A circuit that emulates BN254's field has the constants in pieces, and is sound.

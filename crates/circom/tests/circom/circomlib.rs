@@ -62,6 +62,10 @@ fn a_gadget_is_known_whatever_constants_the_compiler_has_folded_into_it() {
     let mut missed = Vec::new();
     for (library, body, gadget) in [
         ("mimc", "out <== MiMC7(91)(a, 1);", "MiMC"),
+        ("mimc", "out <== MiMC7(2)(a, b);", "MiMC"),
+        ("mimc", "out <== MiMC7(2)(a, 3 ** 99);", "MiMC"),
+        ("mimc", "out <== MiMC7(2)(a + 5, 7);", "MiMC"),
+        ("mimcsponge", "signal outs[1] <== MiMCSponge(1, 3, 1)([a], b); out <== outs[0];", "MiMC"),
         ("mimc", "out <== MultiMiMC7(1, 91)([a], 7);", "MiMC"),
         ("mimcsponge", "signal outs[1] <== MiMCSponge(2, 220, 1)([a, b], -3 ** 99); out <== outs[0];", "MiMC"),
         ("poseidon_old", "out <== Poseidon(2)([1, a]);", "Poseidon"),
@@ -69,6 +73,10 @@ fn a_gadget_is_known_whatever_constants_the_compiler_has_folded_into_it() {
         ("babyjub", "BabyCheck()(a, b); out <== a * b * 168701;", "Baby Jubjub"),
         ("babyjub", "signal x; (x, out) <== BabyAdd()(a, b, 3 ** 99, 5 ** 99);", "Baby Jubjub"),
         ("montgomery", "signal sum[2] <== MontgomeryAdd()([a, b], [b, a]); out <== sum[1];", "Baby Jubjub"),
+        ("montgomery", "signal sum[2] <== MontgomeryAdd()([a, b], [3 ** 99, 7]); out <== sum[1];", "Baby Jubjub"),
+        ("montgomery", "signal sum[2] <== MontgomeryAdd()([3 ** 99, 7], [a, b]); out <== sum[0] + 99;", "Baby Jubjub"),
+        ("montgomery", "signal sum[2] <== MontgomeryDouble()([a + 3 ** 99, b]); out <== sum[1];", "Baby Jubjub"),
+        ("bitify", "signal x <== a * a - 99; signal y <== a * (b + 5); out <== a * (x + y + 7);", "no gadget"),
         ("bitify", "out <== a * b * 168698;", "no gadget"),
     ] {
         for optimisation in ["--O1", "--O2"] {
@@ -81,11 +89,10 @@ fn a_gadget_is_known_whatever_constants_the_compiler_has_folded_into_it() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: a fixed point hides the curve")]
 fn a_montgomery_sum_with_a_fixed_point_is_refused_on_bls12_381() {
     let body = "signal sum[2] <== MontgomeryAdd()([a, b], [3 ** 99, 5 ** 99]); out <== sum[1];";
     let lowered = lower_on_bls12_381("montgomery", body, "--O1");
-    assert!(lowered.is_err(), "known issue: a fixed point hides the curve");
+    assert!(lowered.is_err(), "a fixed point hides the curve");
 }
 
 #[test]
