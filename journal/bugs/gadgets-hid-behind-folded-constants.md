@@ -12,8 +12,8 @@ And keys that an earlier release had made for Poseidon got new contracts and new
 kinds of input each. Only the old version's widths 2 to 4 lost every known constant. Those are now known by a coefficient that each partial round keeps.
 A constraint with just Baby Jubjub's a and d counts whatever else the circuit has, and Montgomery's A counts only as a constant term.
 
-`prove`, `export-verifier`, `keys add` and `queue add` make the same check on the constraints that earlier keys hold. A queue that has such keys goes on with them,
-since refusing would stop the rollup, and no forger. A bare file of verifying keys holds no constraints, so it cannot be checked.
+`prove`, `export-verifier`, `keys add` and `queue add` make the same check on the constraints that earlier keys hold. Such keys [prove nothing](unsound-keys-still-served.md).
+A bare file of verifying keys holds no constraints, so it cannot be checked.
 
 **Cost.** For earlier circom keys on BLS12-381, those four commands read all the stored constraints once.
 

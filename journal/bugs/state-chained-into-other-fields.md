@@ -15,7 +15,7 @@ state would no longer compare word for word with the next one's first.
 Keys that exist already hold their signals' names, so `Circom::vet` can check them too. It refuses them only if a field of the output
 goes in at another place. Fields that merely have other names may be chained as their author meant, and such a rollup must not be stopped.
 `pack`, `prove` and `export-verifier` refuse crossed keys, and `keys add` and `queue add` need force. Nodes still open them, since a
-cluster must run for its keys to be changed. So a batch that was packed earlier is still proven, as its key reads it.
+cluster must run for its keys to be changed. But they [prove nothing](unsound-keys-still-served.md).
 
 **Cost.** New keys have one more small file, `vetted-1`, which spares them the second check. With older keys, `pack` reads one more file, of at most 8 MiB.
 

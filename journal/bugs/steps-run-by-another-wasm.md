@@ -28,9 +28,10 @@ It is proven under its own keys until those are removed.
 
 **Cause.** Only `keys add` compared them.
 
-**Fix.** `keys switch` compares them too, and the status names them until one is removed. Until then a batch that is packed for the other set is still run by the current one's wasm.
-Nothing in its header says which set it was packed for, so the only other choice was to refuse every batch of the queue.
+**Fix.** `keys switch` compares them too, and the status names them until one is removed. At first the queue went on, and ran the other set's batches by the current one's wasm.
+Now it takes no batch until then. Nothing in a batch says which set it was packed for, so no choice between the two can be right. For that reason too, a batch that the earlier release
+has saved is proven under the set that it was saved with.
 
-**Cost.** Going back to the previous one of two such sets needs force too.
+**Cost.** A queue that is upgraded amid such a change stops until one set is removed. Going back to the previous one needs force.
 
-**Test.** The same end-to-end test, and the expected failure `two_earlier_sets_that_differ_only_in_their_wasm_share_no_batch`.
+**Test.** The same end-to-end test, and `two_earlier_sets_that_differ_only_in_their_wasm_share_no_batch`.

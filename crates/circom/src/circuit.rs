@@ -1,6 +1,7 @@
 //! A circuit that setup has stored, as the nodes see it.
 
 use std::collections::BTreeSet;
+use std::sync::atomic::AtomicBool;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
@@ -100,6 +101,8 @@ pub struct Circom<F> {
     pub(crate) header: Header,
     /// Made when it is first needed.
     pub(crate) runner: Mutex<Option<Arc<Runner<F>>>>,
+    /// Whether the keys have passed [`Circom::vet`], or need not.
+    pub(crate) may_pack: AtomicBool,
 }
 
 impl<F: PrimeField> Circom<F> {
@@ -112,7 +115,7 @@ impl<F: PrimeField> Circom<F> {
         // An older program would write inputs that do not name their form, so its batches must not fit.
         let forms: &[u8] = if params.in_cluster.is_some() { &[HINTS_FOLLOW, STEPS_FOLLOW] } else { &[] };
         let header = Header::new::<F>(KIND, &[hashes.as_flattened(), forms].concat());
-        Ok(Circom { params, assets: recipe.assets.clone(), header, runner: Mutex::default() })
+        Ok(Circom { params, assets: recipe.assets.clone(), header, runner: Mutex::default(), may_pack: false.into() })
     }
 
     /// Its size, and what it was made from.

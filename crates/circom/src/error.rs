@@ -152,6 +152,8 @@ pub enum PackError {
     Input(StepError),
     #[error("these keys have no witness calculator; give --wasm, with the file that `circom --wasm` wrote, or a .wtns")]
     NoWasm,
+    #[error("{0}. To pack for these keys all the same, give --allow-unsound-keys")]
+    UnsoundKeys(SetupError),
     #[error(transparent)]
     Setup(#[from] SetupError),
     #[error(transparent)]

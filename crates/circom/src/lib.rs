@@ -17,7 +17,7 @@
 //! | `step.wasm` or `circuit.wasm` | the witness calculator | `pack` |
 //! | `signals` | the names of a step's inputs | `pack` |
 //! | `common` | a step's wasm, constraints and names, and the plan that solves it | every worker and coordinator |
-//! | `vetted-1` | nothing: its name says which checks setup made | nobody |
+//! | `vetted-2` | nothing: its name says which checks setup made | nobody |
 //!
 //! A step circuit is the same with one small R1CS repeated: see [`Steps`]. If the steps' states are given, a batch holds
 //! the steps' inputs, and each worker works its own hints out: see [`InCluster`].

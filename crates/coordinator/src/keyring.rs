@@ -20,6 +20,7 @@ use crate::check::Checker;
 use crate::options::Options;
 use crate::proof_system::{self, ProofSystem};
 use crate::splitters::Splitters;
+use crate::vetting::Vetting;
 
 /// How long a request waits for keys to be opened. They take a second or so at full size.
 const REQUEST_WAIT_MAX: Duration = Duration::from_secs(20);
@@ -72,6 +73,7 @@ pub(crate) struct OpenKeys {
     pub proof_system: Arc<dyn ProofSystem>,
     pub splitters: Splitters,
     pub checker: Checker,
+    pub vetting: Vetting,
     _store_watch: AbortOnDropHandle<()>,
     _slice_copying: AbortOnDropHandle<()>,
 }
@@ -278,6 +280,7 @@ impl Keyring {
         };
         Ok(Arc::new(OpenKeys {
             checksum: checksum(&record),
+            vetting: Vetting::start(&self.options, &record.name, &keys, self.catalog.clone())?,
             record,
             splitters: Splitters::new(&self.options, &keys),
             checker: Checker::new(&self.options, &keys),

@@ -72,7 +72,9 @@ mod proof_system;
 mod restart;
 mod splitters;
 mod takeover;
+mod twin_keys;
 mod upload;
+mod vetting;
 mod watchdog;
 
 use std::fs;

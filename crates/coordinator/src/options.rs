@@ -76,6 +76,12 @@ pub struct Options {
     // verify. Turn it on where a stop costs more than that risk: journal/archive-outages.md.
     #[arg(long)]
     pub serve_without_archive: bool,
+    /// Prove batches even under an earlier release's keys that setup would now refuse, whose proofs need not say what
+    /// their circuit means. Give every coordinator the same choice
+    // Keeps a rollup going until it has new keys. Off, since such proofs can be wrong. Turn it on only after judging the
+    // flaw that the status names: journal/bugs/unsound-keys-still-served.md.
+    #[arg(long)]
+    pub allow_unsound_keys: bool,
     /// Keep only this many of each queue's latest outcomes in the ledger. With an archive, older ones are served from
     /// there. With none, they are deleted. Give every coordinator the same number [default: 256 with an archive, or else all]
     // Bounds the ledger, whose default memory holds 240,000 outcomes. Off with no archive, since deleting what was

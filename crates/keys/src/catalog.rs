@@ -17,7 +17,8 @@ pub trait Catalog: Send + Sync {
     fn bls12_381(&self, recipe: &Recipe) -> anyhow::Result<Arc<dyn Circuit<ark_bls12_381::Fr>>>;
 
     /// Fails if an earlier release made keys for this recipe that this one would refuse to make. Such keys still open,
-    /// but get no new contract, and enter service only by force. This may wait for the key store.
+    /// but get no contract and no proof. This may wait for the key store. An error that is a
+    /// [`tutti_circuit::Unavailable`] says nothing about the keys.
     fn vet(&self, curve: CurveName, recipe: &Recipe) -> anyhow::Result<()> {
         let _ = (curve, recipe);
         Ok(())

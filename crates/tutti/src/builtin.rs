@@ -97,11 +97,15 @@ impl Catalog for Builtin {
 
     #[cfg(feature = "circom")]
     fn vet(&self, curve: CurveName, recipe: &Recipe) -> Result<()> {
-        match curve {
+        let verdict = match curve {
             _ if recipe.kind != tutti_circom::KIND => Ok(()),
-            CurveName::Bn254 => Ok(Circom::<ark_bn254::Fr>::new(recipe)?.vet()?),
-            CurveName::Bls12_381 => Ok(Circom::<ark_bls12_381::Fr>::new(recipe)?.vet()?),
-        }
+            CurveName::Bn254 => Circom::<ark_bn254::Fr>::new(recipe)?.vet(),
+            CurveName::Bls12_381 => Circom::<ark_bls12_381::Fr>::new(recipe)?.vet(),
+        };
+        verdict.map_err(|error| match error {
+            tutti_circom::SetupError::Unavailable(unread) => unread.into(),
+            flaw => flaw.into(),
+        })
     }
 
     #[cfg(feature = "circom")]

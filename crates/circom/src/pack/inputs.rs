@@ -18,6 +18,7 @@ impl<F: PrimeField> Circom<F> {
         if self.params.steps.is_some() {
             return Err(PackError::Steps);
         }
+        self.check_may_pack()?;
         let Object::<Exact>(signals) = serde_json::from_slice(json::text(json)).map_err(PackError::InputJson)?;
         let mut named = Named::new();
         for (name, Exact(value)) in &signals {

@@ -28,6 +28,7 @@ impl<F: PrimeField> Circom<F> {
         if self.params.steps.is_some() {
             return Err(PackError::Steps);
         }
+        self.check_may_pack()?;
         let witness = Wtns::open::<F>(path)?;
         self.check(&witness)?;
         self.pack_wires(|wires| witness.wires.gather(wires.into_iter()))

@@ -186,7 +186,6 @@ fn stored_recipe(stored: &Value) -> Recipe {
 
 /// These assets are circomlib's `BabyCheck`, from a build whose setup did not yet refuse that on BLS12-381.
 #[test]
-#[should_panic(expected = "known issue: the keys serve, though their gadget is not valid")]
 fn earlier_keys_for_a_gadget_of_bn254s_do_not_serve_on_bls12_381() {
     let stored: Value = serde_json::from_str(include_str!("../baby-check-on-bls12-381.json")).unwrap();
     let Ok(circuit) = Circom::<ark_bls12_381::Fr>::new(&stored_recipe(&stored)) else { return };
@@ -194,7 +193,7 @@ fn earlier_keys_for_a_gadget_of_bn254s_do_not_serve_on_bls12_381() {
     std::fs::write(&witness, hex::decode(stored["witness"].as_str().unwrap()).unwrap()).unwrap();
     let Ok(batch) = circuit.pack_witness(witness.path()) else { return };
     let verdict = check(&circuit, &circuit.split(&batch).unwrap());
-    assert!(verdict.is_err(), "known issue: the keys serve, though their gadget is not valid");
+    assert!(verdict.is_err(), "the keys serve, though their gadget is not valid");
 }
 
 /// Keys outlive releases: these assets were written by the first release that stored any, and must not be made anew.

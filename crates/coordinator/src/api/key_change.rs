@@ -2,7 +2,6 @@
 
 use std::sync::Arc;
 
-use tutti_circuit::{COMMON_ASSET, is_node_asset};
 use tutti_keys::Manifest;
 use tutti_ledger::{KeySetRecord, KeySets};
 
@@ -10,6 +9,7 @@ use super::call::Answer;
 use crate::keyring::OpenKeys;
 use crate::node::Node;
 use crate::problem::Problem;
+use crate::twin_keys::why_batches_mix;
 
 /// Refuses keys of an earlier release's that this one would not make.
 pub(super) async fn vet(node: &Node, keys: &OpenKeys) -> Answer<()> {
@@ -23,37 +23,11 @@ pub(super) async fn check_batches_differ(node: &Node, sets: &KeySets, next: &Key
     let current = &sets[sets.current];
     let (old, new) = (manifest_of(node, current).await?, manifest_of(node, next).await?);
     match old.zip(new).and_then(|(old, new)| why_batches_mix([(current, &old), (next, &new)])) {
-        Some(why) => {
-            Err(Problem::conflict(format!("{why}; make the new keys again with this release, or give --force")))
-        }
+        Some(why) => Err(Problem::conflict(format!(
+            "{why}; make the new keys again with this release. With --force, the queue takes no batch until one is removed"
+        ))),
         None => Ok(()),
     }
-}
-
-/// For the status, if a queue has two such sets in service already.
-pub(super) fn mixing_problem(node: &Node, sets: &KeySets) -> Option<String> {
-    let mut open = sets.in_service().filter_map(|index| node.keyring.get(&sets[index])?.ok());
-    let both = [open.next()?, open.next()?];
-    let why = why_batches_mix(both.each_ref().map(|keys| (&keys.record, &keys.manifest)))?;
-    Some(format!("{why}; pack only for the current keys, and run `tutti keys remove {}`", both[1].record.name))
-}
-
-/// Says so if two sets take the same batches, and may judge one differently. An earlier release made such keys for
-/// circom's steps that differ only in their wasm, which is in the common file.
-fn why_batches_mix([(current, old), (other, new)]: [(&KeySetRecord, &Manifest); 2]) -> Option<String> {
-    let files = |manifest: &Manifest| {
-        let common = *manifest.assets.get(COMMON_ASSET).filter(|_| manifest.circuit == "circom")?;
-        let mut of_slices = manifest.assets.clone();
-        of_slices.retain(|name, _| is_node_asset(name) && name != COMMON_ASSET);
-        Some((of_slices, common))
-    };
-    let (old, new) = (files(old)?, files(new)?);
-    (old.0 == new.0 && old.1 != new.1).then(|| {
-        format!(
-            "`{}` has the slices of `{}` and another wasm, so a batch for one would be run by the other's",
-            other.name, current.name
-        )
-    })
 }
 
 /// Refuses keys that anyone could forge for in place of real ones, keys that none of a rollup's batches would fit,

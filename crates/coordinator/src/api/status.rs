@@ -161,11 +161,11 @@ fn daemon_problems(node: &Node, leader: &Leader, record: &QueueRecord, last_publ
     if !leader.term.has_room(&record.name) {
         problems.push(Error::Full.to_string());
     }
-    problems.extend(super::key_change::mixing_problem(node, &record.sets));
+    problems.extend(crate::twin_keys::problem(&node.keyring, &record.sets));
     for index in record.sets.in_service() {
         match node.keyring.get(&record.sets[index]) {
             Some(Ok(keys)) => {
-                problems.extend(keys.splitters.problem());
+                problems.extend(keys.vetting.problem().into_iter().chain(keys.splitters.problem()));
                 problems.extend(keys.checker.problem().into_iter().chain(keys.store.problems()));
             }
             Some(Err(unopened)) => problems.push(unopened.to_string()),

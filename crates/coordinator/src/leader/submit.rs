@@ -4,6 +4,7 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use axum::http::StatusCode;
 use tokio::sync::oneshot;
 use tracing::{info, warn};
 use tutti_api::Intake;
@@ -121,6 +122,7 @@ impl Attempt<'_> {
             split = self.split_as_it_comes(&keys, &mut arriving) => split?,
             () = leader.term.lost() => return Err(NotSaved::Ledger(Error::Deposed)),
         };
+        self.check_keys_may_prove(&keys).await.map_err(NotSaved::Refused)?;
         let (upload_ms, split_ms) = (Some(ms(seal.at - upload.began)), Some(ms(seal.at.elapsed())));
         let link = link(batch.states(), upload.terms.rewinds());
         let loaded = Loaded::new(keys, batch, seal.body.clone(), seal.digest, Seed::random());
@@ -155,6 +157,14 @@ impl Attempt<'_> {
             leader.catch_up();
         }
         Ok(accepted)
+    }
+
+    /// This comes after the split, since a batch that does not fit these keys may fit the queue's other set.
+    async fn check_keys_may_prove(&self, keys: &OpenKeys) -> Result<(), Problem> {
+        if let Some(flaw) = keys.vetting.flaw().await.map_err(Problem::unavailable)? {
+            return Err(Problem::new(StatusCode::UNPROCESSABLE_ENTITY, flaw));
+        }
+        crate::twin_keys::check(&self.leader.context.keyring, self.sets, keys).await
     }
 
     /// Suggests another leader, if the upload is refused only because this one cannot open its keys.

@@ -70,6 +70,11 @@ pub struct Calculating {
     /// The witness calculator for a plain circuit's INPUT.json [default: the one that was beside the .r1cs at setup]
     #[arg(long, value_name = "FILE")]
     pub wasm: Option<PathBuf>,
+    /// Pack even for an earlier release's keys that setup would now refuse, whose proofs need not say what the circuit means
+    // Keeps a rollup going until it has new keys. Off, since such proofs can be wrong. Turn it on only together with the
+    // coordinators' flag of this name: journal/bugs/unsound-keys-still-served.md.
+    #[arg(long)]
+    pub allow_unsound_keys: bool,
 }
 
 impl Calculating {
@@ -139,6 +144,7 @@ fn pack_over<F: PrimeField>(
     calculating: &Calculating,
 ) -> Result<Bytes> {
     let circuit = Circom::<F>::new(recipe)?;
+    let circuit = if calculating.allow_unsound_keys { circuit.allowing_unsound_keys() } else { circuit };
     let has_steps = circuit.params().steps.is_some();
     ensure!(!has_steps || calculating.wasm.is_none(), "keys for steps have their own wasm; drop --wasm");
     let batch = match inputs {

@@ -72,6 +72,7 @@ impl Options {
             step_fuel: self.step_fuel,
             step_memory: None,
             wasm: needs_wasm.then_some(wasm),
+            allow_unsound_keys: false,
         };
         let dir = self.dir.clone().unwrap_or_else(|| r1cs.with_extension("tutti"));
         let receipt = Vec::from_iter(self.out.iter().map(|out| (Output::new(out), Kind::Receipt)));

@@ -15,7 +15,7 @@ impl<F: PrimeField> Circom<F> {
     /// Packs the steps' `.wtns` files, if every constraint holds, and each step starts where the one before it ended.
     pub fn pack_step_witnesses(&self, paths: &[impl AsRef<Path> + Sync]) -> Result<Bytes, PackError> {
         let steps = self.params.steps.ok_or(PackError::NotSteps)?;
-        self.vet_chaining()?;
+        self.check_may_pack()?;
         if !(1..=steps.capacity as usize).contains(&paths.len()) {
             return Err(PackError::StepCount { steps: paths.len(), capacity: steps.capacity });
         }

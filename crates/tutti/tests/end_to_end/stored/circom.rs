@@ -10,6 +10,8 @@
 
 use std::fs;
 
+use rustix::process::Signal;
+
 use super::unpack_fixture;
 use crate::circom::compiler;
 use crate::support::*;
@@ -100,7 +102,6 @@ fn keys_whose_fields_come_out_with_other_names_still_pass_their_audit() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "known issue: the other set's wasm ran the batch")]
 async fn two_earlier_sets_that_differ_only_in_their_wasm_share_no_batch() {
     let cluster = Cluster::start_in(folder(), "--workers 1").await;
     let steps = r#"{"step_in": [1], "steps": [{"a": 8, "b": 2, "step_out": [5]}]}"#;
@@ -108,5 +109,54 @@ async fn two_earlier_sets_that_differ_only_in_their_wasm_share_no_batch() {
     succeeds(&mut cluster.tutti("keys add strict --force")); // As the earlier program did unasked.
     succeeds(&mut cluster.tutti("circom pack steps.json --keys keys/strict --out batch"));
     let submitted = cluster.tutti("submit batch --wait").output().unwrap();
-    assert!(!submitted.status.success(), "known issue: the other set's wasm ran the batch");
+    assert!(!submitted.status.success(), "the other set's wasm ran the batch");
+}
+
+#[tokio::test]
+async fn a_batch_for_crossed_keys_gets_no_proof_even_if_it_was_packed_or_saved_earlier() {
+    const FLAW: &str = "`step_out.count` the next one's";
+    let dir = Folder::new();
+    unpack_fixture("55409c0c-circom", ".", dir.path());
+    fs::rename(dir.path().join("crossed"), dir.path().join("keys")).unwrap();
+    fs::write(dir.path().join("steps.json"), r#"{"step_in": [10, 1000], "steps": [{"fee": 1}]}"#).unwrap();
+    let mut cluster = Cluster::start_in(dir, &format!("--workers 1 {ALWAYS_ADMIT}")).await;
+    succeeds(&mut cluster.tutti("circom pack steps.json --out batch --allow-unsound-keys"));
+    fails_saying(&mut cluster.tutti("submit batch"), FLAW);
+    let status = cluster.client.status().await.unwrap();
+    assert!(status.last_accepted == 0 && status.problems.concat().contains("--allow-unsound-keys"), "{status:?}");
+
+    // With the flag, the coordinator does as the earlier program did.
+    cluster.end("coordinator-0", Signal::TERM).await;
+    cluster.restart("coordinator-0", &["--allow-unsound-keys".into()]);
+    succeeds(&mut cluster.tutti("submit batch --wait"));
+    cluster.end("worker-0", Signal::KILL).await;
+    succeeds(&mut cluster.tutti("submit batch --rewind"));
+
+    cluster.end("coordinator-0", Signal::TERM).await;
+    cluster.restart("coordinator-0", &[]);
+    cluster.restart("worker-0", &[]);
+    fails_saying(&mut cluster.tutti("receipt 2"), "has failed");
+    assert!(format!("{:?}", cluster.client.outcome(2).await.unwrap()).contains("--allow-unsound-keys"));
+    succeeds(&mut cluster.tutti("receipt 1"));
+}
+
+#[tokio::test]
+async fn earlier_keys_wait_for_the_key_store_only_until_they_are_vetted_once() {
+    let dir = folder();
+    fs::write(dir.path().join("steps.json"), r#"{"step_in": [1], "steps": [{"a": 8, "b": 2}]}"#).unwrap();
+    succeeds(&mut tutti(dir.path(), "circom pack steps.json --keys keys --out batch"));
+    let manifest: serde_json::Value =
+        serde_json::from_slice(&fs::read(dir.path().join("keys/manifest.json")).unwrap()).unwrap();
+    let names = dir.path().join("keys/objects").join(manifest["assets"]["names-0"].as_str().unwrap());
+    let aside = dir.path().join("names");
+    fs::rename(&names, &aside).unwrap();
+    let mut cluster = Cluster::start_in(dir, "--workers 1").await;
+    fails_saying(&mut cluster.tutti("submit batch --timeout 3"), "until they are vetted");
+    fs::rename(&aside, &names).unwrap();
+    succeeds(&mut cluster.tutti("submit batch --wait"));
+
+    cluster.end("coordinator-0", Signal::TERM).await;
+    fs::remove_file(names).unwrap();
+    cluster.restart("coordinator-0", &[]);
+    succeeds(&mut cluster.tutti("submit batch --rewind --wait"));
 }
