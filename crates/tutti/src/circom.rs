@@ -16,6 +16,8 @@ use crate::{CurveName, Fleet, Request, Size};
 pub const PRIVACY_NOTE: &str = "A receipt hides the private inputs, by an argument that nobody has audited. Batches, \
     workers and coordinators have them in the clear";
 
+const STEP_WASM_NOTE: &str = "The keys hold the step's wasm, so its constants are as public as they are.";
+
 /// With no flag for the shape or the fleet, slices are as small as they can be if there are at most this many.
 const SLICES_DEFAULT_MAX: u32 = 8;
 /// But they are no larger than this, which one machine with 4 GiB can prove.
@@ -32,6 +34,7 @@ pub fn recipe(files: &Files, request: &Request) -> Result<Recipe> {
 
 fn cut<F: PrimeField>(files: &Files, request: &Request) -> Result<Recipe> {
     let lowered = lower::<F>(files, request)?;
+    let lowered = if request.keeps_wasm && files.wasm.is_file() { lowered.with_wasm(files)? } else { lowered };
     let rows_log2 = rows_log2(&lowered, request);
     Ok(lowered.cut(rows_log2, request.slices)?)
 }
@@ -121,7 +124,7 @@ pub fn advice(recipe: &Recipe) -> Option<String> {
     // A batch of steps can pass the usual size: two Poseidon steps in room for 1,000 come near the bound.
     let most = if steps.is_some() { params.inputs_bytes_max() } else { hints.bytes_usual_max() }.div_ceil(1000);
     let least = if in_cluster.is_some() { 1 } else { hints.bytes_min().div_ceil(1000) };
-    let who = steps.map_or(String::new(), |_| format!("{}\n", who_runs_steps(in_cluster)));
+    let who = steps.map_or(String::new(), |_| format!("{STEP_WASM_NOTE} {}\n", who_runs_steps(in_cluster)));
     Some(format!(
         "The circuit takes {rows} rows. A batch will be {least} to {most} KB, by how large its values are.\n\
          {who}{PRIVACY_NOTE}."

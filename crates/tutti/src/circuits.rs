@@ -143,6 +143,10 @@ pub struct Request {
     #[arg(skip)]
     #[serde(skip)]
     pub is_for_audit: bool,
+    /// Whether a plain circom circuit's keys are to hold its wasm, if it has one.
+    #[arg(skip)]
+    #[serde(skip)]
+    pub keeps_wasm: bool,
 }
 
 fn count(text: &str) -> Result<u64, &'static str> {
@@ -233,6 +237,7 @@ impl Request {
             fleet: self.fleet.or(earlier.fleet),
             ceremony_header: self.ceremony_header.or(earlier.ceremony_header),
             is_for_audit: self.is_for_audit || earlier.is_for_audit,
+            keeps_wasm: self.keeps_wasm || earlier.keeps_wasm,
         }
     }
 }

@@ -82,7 +82,7 @@ def a_circuit_that_recurses_deeply_is_packed(control):
     circom("deep", DEEP_CIRCUIT)
     Path("input.json").write_text(json.dumps({"n": 100 if control else 7000}))
     run("node deep_js/generate_witness.js deep_js/deep.wasm input.json reference.wtns")
-    run("tutti setup --dir . --circuit deep.r1cs --insecure-test-keys")
+    run("tutti setup --dir . --circuit deep.r1cs --insecure-test-keys --publish-wasm")
     pack = attempt("tutti circom pack --keys keys input.json --out batch")
     need(pack.code == 0 or "call stack exhausted" in pack.said, pack.said)
     return pack.code == 0, f"circom's own calculator gives a witness, and pack ends with {pack.code}: {pack.said}"

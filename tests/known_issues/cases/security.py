@@ -135,7 +135,7 @@ def only_their_owner_can_read_packed_payments(control):
     return not mode & stat.S_IROTH, f"the batch, with its signatures, has the mode {stat.filemode(mode)}"
 
 
-@case
+@fixed
 def setup_publishes_no_wasm_that_it_was_not_given(control):
     """A wasm with a private constant lies near the .r1cs, except in the control."""
     salt = 0x5EC2E75EC2E75EC2E75EC2E75EC2E75EC2E7

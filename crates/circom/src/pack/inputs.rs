@@ -8,7 +8,7 @@ use crate::calculator::{Calculation, Calculator};
 use crate::signals::{Named, check_length, flatten, shown};
 use crate::{Circom, Limits, PackError, SetupError, StepError};
 
-/// The asset with a plain circuit's witness calculator, if setup found one.
+/// The asset with a plain circuit's witness calculator, if setup was asked to keep it.
 pub(crate) const WASM_ASSET: &str = "circuit.wasm";
 
 impl<F: PrimeField> Circom<F> {

@@ -99,13 +99,20 @@ impl<F: PrimeField> Lowered<F> {
         if let Some(step) = &step {
             source.update(&step.wasm);
             scratch.keep(steps::WASM_ASSET.to_owned(), &step.wasm)?;
-        } else if files.wasm.is_file() {
-            let wasm = std::fs::read(&files.wasm).map_err(unreadable(&files.wasm))?;
-            scratch.keep(pack::inputs::WASM_ASSET.to_owned(), &wasm)?;
         }
         let lowered = Self::lower(files, r1cs, step.as_ref().map(|step| step.steps), scratch, RUN_CONSTRAINTS_MAX)?;
         let kit = step.map(|step| lowered.make_kit(files, step)).transpose()?.flatten();
         Ok(Lowered { source: source.finalize().to_string(), kit, ..lowered })
+    }
+
+    /// The same plain circuit, whose keys are to hold its wasm, for packing inputs. Keys are public, and a wasm can have
+    /// private constants that are in no constraint. The keys of steps hold their wasm in any case.
+    pub fn with_wasm(self, files: &Files) -> Result<Self, SetupError> {
+        if self.steps.is_none() {
+            let wasm = std::fs::read(&files.wasm).map_err(unreadable(&files.wasm))?;
+            self.scratch.keep(pack::inputs::WASM_ASSET.to_owned(), &wasm)?;
+        }
+        Ok(self)
     }
 
     /// The same circuit of steps, to be cut with `count` sizes.

@@ -16,7 +16,10 @@ use tutti_circom::{Circom, Files, Limits, Lowered, RunBy, SetupError};
 use tutti_circuit::{Broken, Circuit, Split, check};
 
 fn setup<F: PrimeField>(r1cs: &Path, steps: Option<u32>, rows_log2: u32) -> Result<Circom<F>, SetupError> {
-    Circom::new(&Lowered::<F>::new(&Files::find(r1cs), steps)?.cut(rows_log2, None)?)
+    let files = Files::find(r1cs);
+    let lowered = Lowered::<F>::new(&files, steps)?;
+    let lowered = if files.wasm.is_file() { lowered.with_wasm(&files)? } else { lowered };
+    Circom::new(&lowered.cut(rows_log2, None)?)
 }
 
 /// Puts each slice of one valid batch into another in turn. Every gate still holds then, so only a copy can object.

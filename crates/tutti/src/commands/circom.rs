@@ -67,7 +67,8 @@ pub struct Calculating {
     /// The most memory that the wasm may have. Implies --run-steps [default: 4096]
     #[arg(long, value_name = "MIB")]
     pub step_memory: Option<u32>,
-    /// The witness calculator for a plain circuit's INPUT.json [default: the one that was beside the .r1cs at setup]
+    /// The witness calculator for a plain circuit's INPUT.json [default: the one in the keys, if `tutti up` or `tutti
+    /// setup --publish-wasm` made them]
     #[arg(long, value_name = "FILE")]
     pub wasm: Option<PathBuf>,
     /// Pack even for an earlier release's keys that setup would now refuse, whose proofs need not say what the circuit means

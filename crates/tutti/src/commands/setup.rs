@@ -36,6 +36,11 @@ pub struct Options {
     /// Make the keys from this ceremony's table, with no secret here. If it is killed, run it again to carry on
     #[arg(long, value_name = "CEREMONY", conflicts_with = "insecure_test_keys")]
     ceremony: Option<String>,
+    /// Put a plain circom circuit's .wasm in the public key store, so that `circom pack` needs no --wasm
+    // Spares each packer its own copy. Off, since a wasm can have private constants that are in no constraint. Turn it on
+    // if the circuit's source is public: journal/bugs/setup-published-a-wasm.md.
+    #[arg(long)]
+    publish_wasm: bool,
     #[command(flatten)]
     secrecy: secrecy::Options,
     #[command(flatten, next_help_heading = "The fleet")]
@@ -70,6 +75,13 @@ impl Options {
             ensure!(*self.circuit.curve.get_or_insert(curve) == curve, "the ceremony is on {curve}; drop --curve");
             self.circuit.ceremony_header = Some(header);
         }
+        #[cfg(feature = "circom")]
+        ensure!(
+            !self.publish_wasm
+                || self.circuit.circom_path().is_some_and(|it| tutti_circom::Files::find(it).wasm.is_file()),
+            "--publish-wasm needs a circom --circuit that was compiled with --wasm"
+        );
+        self.circuit.keeps_wasm = self.publish_wasm;
         self.circuit.fleet = self.fleet.fleet();
         let fleet = self.circuit.fleet;
         let speed = self.fleet.speed();

@@ -86,7 +86,9 @@ impl Launch {
     pub async fn keys(&self, store: &Path, circuits: &Arc<dyn Circuits>) -> Result<Keys> {
         let location = store.to_str().context("the folder's name is not UTF-8")?;
         if !store.join("manifest.json").exists() {
-            return Keys::make(location, &self.circuit, Secrecy::TestSeed, circuits).await;
+            // These test keys stay in the trial's own folder.
+            let request = Request { keeps_wasm: true, ..self.circuit.clone() };
+            return Keys::make(location, &request, Secrecy::TestSeed, circuits).await;
         }
         let keys = Keys::open(location, circuits).await?;
         ensure!(

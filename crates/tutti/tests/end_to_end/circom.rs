@@ -240,7 +240,7 @@ fn an_audit_does_not_take_the_stores_word_for_a_circuits_source() {
 fn up_does_not_resume_with_another_wasm_than_it_is_given() {
     let dir = Folder::new();
     compiler::compile_changed("ratio", &[], dir.path());
-    succeeds(&mut tutti(dir.path(), "setup --circuit ratio.r1cs --insecure-test-keys"));
+    succeeds(&mut tutti(dir.path(), "setup --circuit ratio.r1cs --insecure-test-keys --publish-wasm"));
     compiler::compile_changed("ratio", &[(": 7 ", ": 9 ")], dir.path());
     let up = tutti(dir.path(), "up --dir . --circuit ratio.r1cs --workers 1 --detach").output().unwrap();
     tutti(dir.path(), "down --dir .").output().unwrap();
@@ -468,11 +468,14 @@ fn a_plain_circuits_input_needs_no_snarkjs() {
     assert_eq!(receipt["public_inputs"], json!([0, 35].map(|value| format!("0x{value:064x}"))));
     fails_saying(&mut run("prove factors.r1cs input.json --step-fuel 100"), "more than 100 wasm instructions");
 
-    // The keys have the wasm, if it was there at setup.
-    std::fs::rename(wasm, dir.path().join("moved.wasm")).unwrap();
-    succeeds(&mut run("circom pack --dir factors.tutti input.json --out batch"));
-    fails_saying(&mut run("prove factors.r1cs input.json"), "factors_js/factors.wasm; compile with --wasm");
+    // The keys have the wasm only if setup was told to publish it.
     succeeds(&mut run("setup --dir bare --circuit factors.r1cs --insecure-test-keys"));
+    succeeds(&mut run("setup --dir public --circuit factors.r1cs --insecure-test-keys --publish-wasm"));
+    std::fs::rename(wasm, dir.path().join("moved.wasm")).unwrap();
+    fails_saying(&mut run("setup --dir late --circuit factors.r1cs --publish-wasm"), "compiled with --wasm");
+    succeeds(&mut run("circom pack --dir public input.json --out batch"));
+    fails_saying(&mut run("circom pack --dir factors.tutti input.json --out batch"), "give --wasm");
+    fails_saying(&mut run("prove factors.r1cs input.json"), "factors_js/factors.wasm; compile with --wasm");
     fails_saying(&mut run("circom pack --dir bare input.json --out batch"), "give --wasm");
     succeeds(&mut run("circom pack --dir bare input.json --wasm moved.wasm --out batch"));
 }
