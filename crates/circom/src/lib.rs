@@ -44,6 +44,7 @@
 //! # Ok::<(), Box<dyn std::error::Error>>(())
 //! ```
 
+mod audit;
 mod bn254_gadgets;
 mod calculator;
 mod circuit;
@@ -63,6 +64,7 @@ mod sum;
 mod tiny;
 mod vetting;
 
+pub use audit::excused_assets;
 pub use calculator::Limits;
 pub use circuit::{Circom, KIND, Params};
 pub use error::{PackError, SetupError, StepError};

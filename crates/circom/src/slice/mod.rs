@@ -24,6 +24,16 @@ pub(crate) fn links_by_size(asset: &[u8]) -> Option<LinksBySize> {
     postcard::from_bytes(rest.get(u64::from_le_bytes(*start) as usize..)?).ok()
 }
 
+/// What [`Slice::to_asset`] would have made in place of `asset`, had its `hints` been shorter by so many bytes.
+pub(crate) fn without_end_of_hints(asset: &[u8], bytes: usize, has_other_links: bool) -> Vec<u8> {
+    let Some((rest, start)) = asset.split_last_chunk().filter(|_| has_other_links) else {
+        return asset[..asset.len() - bytes].to_vec();
+    };
+    let (before, links) = rest.split_at(u64::from_le_bytes(*start) as usize);
+    let start = before.len() - bytes;
+    [&before[..start], links, &(start as u64).to_le_bytes()].concat()
+}
+
 /// The asset `slice-N`. In slice 0, variable `k + 1` is public input `k`.
 #[derive(Serialize, Deserialize)]
 #[serde(bound = "F: PrimeField")]

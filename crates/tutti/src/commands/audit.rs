@@ -1,5 +1,6 @@
 //! `tutti audit`: whether a verifying key is a circuit's, under a ceremony's secrets.
 
+use std::collections::BTreeSet;
 use std::path::PathBuf;
 use std::sync::Arc;
 
@@ -150,6 +151,7 @@ impl Options {
             rows_log2: Some(shape.rows_log2),
             sizes: Some(set.manifest.sizes().count() as u32).filter(|&count| count > 1),
             is_for_audit: true,
+            keeps_wasm: true,
             ..Request::default()
         };
         let request = self.circuit.clone().or(of_key);
@@ -192,13 +194,16 @@ fn has_params(stored: &Recipe, own: &Recipe) -> bool {
 /// Returns if each file that nodes and packers take from the store is the one that the auditor's source gives. The key
 /// vouches only for the gates, and a circom circuit's wasm decides which steps are refused, and what open outputs are.
 fn check_files(stored: &Recipe, own: &Recipe) -> Result<()> {
-    // These depend on the release that made the keys. Wrong ones only keep proofs from verifying, or garble a reason.
-    let varies = |name: &str| {
-        own.kind == "circom" && ["slice-", "hints-", "names-", "vetted-"].iter().any(|it| name.starts_with(it))
+    let excused = match own.kind.as_str() {
+        #[cfg(feature = "circom")]
+        tutti_circom::KIND => tutti_circom::excused_assets(stored, own)?,
+        _ => BTreeSet::<String>::new(),
     };
-    for (name, hash) in stored.assets.hashes().iter().filter(|(name, _)| !varies(name)) {
+    let (stored, own) = (stored.assets.hashes(), own.assets.hashes());
+    for name in stored.keys().chain(own.keys()).filter(|name| !excused.contains(*name)) {
+        ensure!(stored.contains_key(name), "the audit failed: the key store's manifest leaves out the file `{name}`");
         ensure!(
-            own.assets.hashes().get(name) == Some(hash),
+            own.get(name) == stored.get(name),
             "the audit failed: the key store's file `{}` is not what your circuit gives. For a circom circuit, --circuit \
              needs the .wasm and the .sym of the same compilation beside it",
             name.escape_debug()

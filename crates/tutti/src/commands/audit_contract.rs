@@ -88,9 +88,11 @@ impl Node<'_> {
         let request = json!({ "jsonrpc": "2.0", "id": 1, "method": method, "params": params }).to_string();
         tutti_keys::install_tls();
         let request = reqwest::Client::new().post(self.rpc).header("content-type", "application/json").body(request);
-        let mut answer = request.timeout(RPC_TIME_MAX).send().await?.error_for_status()?;
+        // A hosted node's URL holds its key.
+        let answer = request.timeout(RPC_TIME_MAX).send().await.and_then(reqwest::Response::error_for_status);
+        let mut answer = answer.map_err(reqwest::Error::without_url).context("check --rpc")?;
         let mut body = Vec::new();
-        while let Some(chunk) = answer.chunk().await? {
+        while let Some(chunk) = answer.chunk().await.map_err(reqwest::Error::without_url)? {
             body.extend(chunk);
             ensure!(body.len() <= RPC_ANSWER_BYTES_MAX, "the answer is too long; check --rpc");
         }

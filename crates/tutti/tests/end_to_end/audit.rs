@@ -28,7 +28,8 @@ fn keys_for(circuit: &str) -> (Folder, String) {
     compiler::compile("ratio", "bn128", "--O1", dir.path());
     succeeds(&mut run("ceremony new c --curve bn254 --slices 16 --rows-log2 8"));
     let audit = format!("audit --trust {} {circuit}", fingerprint(&mut run("ceremony contribute c --name Ada")));
-    succeeds(&mut run(&format!("setup --ceremony c {circuit}")));
+    let publishing = if circuit.contains(".r1cs") { "--publish-wasm" } else { "" };
+    succeeds(&mut run(&format!("setup --ceremony c {circuit} {publishing}")));
     succeeds(&mut run(&audit));
     (dir, audit)
 }
@@ -74,6 +75,29 @@ fn an_audit_compares_the_wasm_that_workers_and_packers_run() {
             fails_with_manifest(dir.path(), &audit, "was made for", starve);
         }
     }
+}
+
+#[test]
+fn an_audit_fails_a_manifest_that_leaves_a_file_out_or_has_other_slices_or_hints() {
+    let (dir, audit) = keys_for(STEPS);
+    for file in ["step.wasm", "common", "signals", "constraints-0", "hints-1", "names-0"] {
+        let leave_out = |manifest: &mut Value| _ = manifest["assets"].as_object_mut().unwrap().remove(file).unwrap();
+        fails_with_manifest(dir.path(), &audit, &format!("leaves out the file `{file}`"), leave_out);
+    }
+    for file in ["slice-0", "slice-1", "hints-0", "names-0"] {
+        let swap = |manifest: &mut Value| manifest["assets"][file] = manifest["assets"]["common"].clone();
+        fails_with_manifest(dir.path(), &audit, &format!("`{file}` is not what your circuit gives"), swap);
+    }
+}
+
+#[test]
+fn an_audits_errors_do_not_show_the_nodes_url() {
+    let (dir, audit) = keys_for(TINY);
+    let node = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    let flags = format!("--contract 0x00 --compiled . --rpc http://{}/v3/the-secret", node.local_addr().unwrap());
+    std::thread::spawn(move || drop(node.accept()));
+    let said = String::from_utf8(tutti(dir.path(), &format!("{audit} {flags}")).output().unwrap().stderr).unwrap();
+    assert!(said.contains("cannot ask 0x00") && !said.contains("the-secret"), "{said}");
 }
 
 #[test]
