@@ -41,9 +41,8 @@ A coordinator keeps a name only while a link has it. A joined worker is known by
 the same process may dial again and another may not. An ordinary certificate evicts a joined worker, or a token could squat on a fleet's names while the fleet restarts.
 
 Each coordinator decides alone, and one that has just started knows no names. A worker that has found its name in use therefore
-waits 2 s between getting a certificate and showing it, so that the holder comes first. A hostile program need not wait, and could win
-a joined worker's name at a coordinator that has just restarted. Closing that gap takes a record for each name in the ledger. It would
-gain little, since a thief with the token gets as much work under any other name.
+waits 2 s between getting a certificate and showing it, so that the holder comes first. A hostile program need not wait, so the holder
+also has [a claim](bugs/join-token-raced-for-a-name.md), with which it takes the name back.
 
 ## Figures
 

@@ -133,7 +133,7 @@ pub async fn run(options: Options, catalog: Arc<dyn Catalog>) -> anyhow::Result<
     }
 
     let interruption = tutti_net::host::interruption()?;
-    let acceptor = Acceptor::new(&identity, node.credentials.admissions.clone())?;
+    let acceptor = Acceptor::new(&identity, node.credentials.admissions.clone())?.of_coordinator(&node.name);
     let _links = links::start(node.clone(), acceptor)?;
     start_watchdog(node.clone())?;
     let mut campaign = tokio::spawn(node.clone().campaign());

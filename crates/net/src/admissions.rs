@@ -6,7 +6,8 @@
 //! ```text
 //! the name is held by       a joined worker calls            a worker with an ordinary certificate calls
 //! nobody                    let in                           let in
-//! a joined worker           let in only with the same key    let in, and the joined worker is shut out
+//! a joined worker           let in only with the same key,   let in, and the joined worker is shut out
+//!                           or a claim of a higher rank
 //! an ordinary certificate   refused                          let in; the scheduler chooses between the two
 //! ```
 
@@ -20,7 +21,8 @@ use tokio::sync::watch;
 use tokio_util::sync::CancellationToken;
 use tracing::{info, warn};
 
-use crate::credentials::{JoinToken, JoinTokens};
+use crate::claims::Rank;
+use crate::credentials::{Certificate, JoinToken, JoinTokens};
 use crate::join::Refusal;
 
 /// One coordinator's rules for workers, and the names that its links hold.
@@ -39,6 +41,25 @@ pub struct Admissions {
 pub(crate) struct Joined {
     pub token_id: String,
     pub public_key: Vec<u8>,
+    /// That of its claim from before this coordinator's start, while such claims count.
+    pub rank: Option<Rank>,
+}
+
+impl Joined {
+    pub fn of(certificate: &Certificate) -> Self {
+        let unit = certificate.unit.as_deref().unwrap_or_default();
+        let (token_id, rank) = unit.split_once(' ').unwrap_or((unit, ""));
+        Joined { token_id: token_id.into(), public_key: certificate.public_key.clone(), rank: rank.parse().ok() }
+    }
+
+    /// The certificate's organizational unit, which [`Joined::of`] reads.
+    pub fn unit(&self) -> String {
+        self.rank.map_or_else(|| self.token_id.clone(), |rank| format!("{} {rank}", self.token_id))
+    }
+
+    fn may_follow(&self, holder: &Joined) -> bool {
+        self.public_key == holder.public_key || self.rank > holder.rank
+    }
 }
 
 #[derive(Default)]
@@ -111,13 +132,12 @@ impl Admissions {
         self: &Arc<Self>,
         name: &str,
         token: &JoinToken,
-        public_key: &[u8],
+        joined: &Joined,
     ) -> Result<(), Refusal> {
         if !self.is_true_of_list(|list| list.contains(token)).await {
             return Err(Refusal::UnknownToken(token.id()));
         }
-        let joined = Joined { token_id: token.id(), public_key: public_key.into() };
-        self.check(name, Some(&joined), self.holders.lock().get(name))
+        self.check(name, Some(joined), self.holders.lock().get(name))
     }
 
     /// Gives `name` to a link whose certificate has that name.
@@ -125,7 +145,8 @@ impl Admissions {
         let mut holders = self.holders.lock();
         self.check(name, joined.as_ref(), holders.get(name))?;
         let holder = holders.entry(name.into()).or_default();
-        if joined.is_none() && holder.joined.is_some() {
+        if holder.joined.as_ref().is_some_and(|held| joined.as_ref().is_none_or(|it| it.public_key != held.public_key))
+        {
             std::mem::take(holder).evicted.cancel();
         }
         let token_id = joined.as_ref().map(|joined| joined.token_id.clone());
@@ -139,12 +160,12 @@ impl Admissions {
         if is_revoked(name) {
             return Err(Refusal::Revoked(name.into()));
         }
-        let Some(Joined { token_id, public_key }) = joined else { return Ok(()) };
+        let Some(joined @ Joined { token_id, .. }) = joined else { return Ok(()) };
         if is_revoked(token_id) {
             Err(Refusal::WithdrawnToken(token_id.clone()))
         } else if !self.join_tokens.borrow().has_id(token_id) {
             Err(Refusal::UnknownToken(token_id.clone()))
-        } else if holder.is_some_and(|holder| holder.joined.as_ref().is_none_or(|it| it.public_key != *public_key)) {
+        } else if holder.is_some_and(|holder| holder.joined.as_ref().is_none_or(|held| !joined.may_follow(held))) {
             Err(Refusal::NameInUse(name.into()))
         } else {
             Ok(())
@@ -166,7 +187,7 @@ impl Admission {
         tokio::select! {
             () = until(revoked.clone(), |revoked| revoked.contains(&self.name)) => "it is revoked",
             () = withdrawal => "its join token is withdrawn",
-            () = self.evicted.cancelled() => "a worker with a certificate for its name has connected",
+            () = self.evicted.cancelled() => "a worker with a certificate for its name, or with a better claim to it, has connected",
         }
     }
 }
@@ -201,10 +222,10 @@ mod tests {
         let mut list = JoinTokens::default();
         let token = list.add("").unwrap();
         admissions.join_tokens.send_replace(list);
-        let joined = Joined { token_id: token.id(), public_key: vec![1] };
+        let joined = Joined { token_id: token.id(), public_key: vec![1], rank: None };
         for number in 0..10_000 {
             let name = format!("spot-{number}");
-            admissions.check_join(&name, &token, &joined.public_key).await.unwrap();
+            admissions.check_join(&name, &token, &joined).await.unwrap();
             let _links = [(); 2].map(|()| admissions.admit(&name, Some(joined.clone())).unwrap());
             let _owner = (number % 2 == 0).then(|| admissions.admit(&name, None).unwrap());
             assert_eq!(admissions.holders.lock().len(), 1);

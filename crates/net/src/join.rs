@@ -6,12 +6,16 @@
 //! ```
 //!
 //! The first connection agrees on no protocol version, so a change to its messages needs another name in ALPN.
+//! The worker offers `tutti-join/2` in second place. If the coordinator takes that, the request is followed by the worker's
+//! last [claim](crate::claims), if any, and a certificate by its new one.
 
 use serde::{Deserialize, Serialize};
 
 use crate::credentials::{JoinToken, PublicKey};
+use crate::link::Stream;
 
 pub(crate) const ALPN_JOIN: &[u8] = b"tutti-join/1";
+pub(crate) const ALPN_JOIN_WITH_CLAIMS: &[u8] = b"tutti-join/2";
 pub(crate) const ALPN_JOINED: &[u8] = b"tutti-joined/1";
 /// The largest frame before a worker is accepted. The worker may be revoked, and may have a whole lobby of connections,
 /// so it must cost no more than a stranger.
@@ -22,6 +26,11 @@ pub(crate) struct JoinRequest {
     pub token: JoinToken,
     pub name: String,
     pub public_key: PublicKey,
+}
+
+/// Whether both ends of a first connection know claims.
+pub(crate) fn has_claims(stream: &Stream) -> bool {
+    stream.get_ref().1.alpn_protocol() == Some(ALPN_JOIN_WITH_CLAIMS)
 }
 
 /// A certificate, as PEM.

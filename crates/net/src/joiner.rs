@@ -13,8 +13,11 @@ use tracing::{info, warn};
 use tutti_protocol::Hello;
 
 use crate::Error;
+use crate::claims::Claim;
 use crate::credentials::{self, JOINED_LIFETIME, JoinToken, PublicKey, workers};
-use crate::join::{ALPN_JOIN, ALPN_JOINED, GREETING_BYTES_MAX, JoinAnswer, JoinRequest, Refusal};
+use crate::join::{
+    ALPN_JOIN, ALPN_JOIN_WITH_CLAIMS, ALPN_JOINED, GREETING_BYTES_MAX, JoinAnswer, JoinRequest, Refusal, has_claims,
+};
 use crate::link::{Connector, HANDSHAKE_TIME_MAX, Link, dial, in_time};
 
 /// A coordinator that has restarted knows no names. So a worker that has found its name in use gives the name's holder
@@ -34,6 +37,8 @@ pub struct Joiner {
     anonymous: Connector,
     /// By the address of the coordinator that signed it.
     certificates: Mutex<HashMap<String, Held>>,
+    /// By the address of the coordinator that made it.
+    claims: Mutex<HashMap<String, Claim>>,
     has_found_name_in_use: AtomicBool,
 }
 
@@ -49,13 +54,19 @@ impl Joiner {
         workers::check_worker_name(name)?;
         let (public_key, private_key) = PublicKey::generate()?;
         let dir = credentials.to_owned();
+        let anonymous = move || {
+            let mut config = workers::anonymous_config(&dir)?;
+            config.alpn_protocols.push(ALPN_JOIN_WITH_CLAIMS.into());
+            Ok(config)
+        };
         Ok(Joiner {
             credentials: credentials.into(),
             token_file: token_file.into(),
             token: Mutex::new(JoinToken::read(token_file)?),
             public_key,
             private_key,
-            anonymous: Connector::offering(Some(ALPN_JOIN), move || workers::anonymous_config(&dir))?,
+            anonymous: Connector::offering(Some(ALPN_JOIN), anonymous)?,
+            claims: Mutex::default(),
             certificates: Mutex::default(),
             has_found_name_in_use: AtomicBool::new(false),
         })
@@ -89,13 +100,22 @@ impl Joiner {
     }
 
     async fn join(&self, address: &str, name: &str) -> Result<Held, Error> {
-        let mut link = Link::new(self.anonymous.connect(address).await?, GREETING_BYTES_MAX)?;
+        let stream = self.anonymous.connect(address).await?;
+        let (has_claims, mut link) = (has_claims(&stream), Link::new(stream, GREETING_BYTES_MAX)?);
         let request =
             JoinRequest { token: self.newest_token(), name: name.into(), public_key: self.public_key.clone() };
-        link.sender.send(&request).await?;
+        link.sender.queue(&request)?;
+        if has_claims {
+            link.sender.queue(&self.claims.lock().get(address))?;
+        }
+        link.sender.flush().await?;
         let answer: JoinAnswer = in_time(HANDSHAKE_TIME_MAX, link.receiver.receive()).await?;
         self.has_found_name_in_use.fetch_or(matches!(answer, Err(Refusal::NameInUse(_))), Relaxed);
         let pem = answer.map_err(|refusal| Error::Refused(refusal.to_string()))?;
+        if has_claims {
+            let claim = in_time(HANDSHAKE_TIME_MAX, link.receiver.receive()).await?;
+            self.claims.lock().insert(address.into(), claim);
+        }
         info!(coordinator = address, by = request.token.id(), "got a certificate");
         Ok(Held { pem, renew_at: Instant::now() + JOINED_LIFETIME / 2 })
     }

@@ -34,6 +34,7 @@
 
 mod acceptor;
 mod admissions;
+mod claims;
 mod client_socket;
 pub mod credentials;
 mod frame;

@@ -78,7 +78,7 @@ impl Connector {
         Self::offering(None, move || Ok(load()?.client_config()?))
     }
 
-    /// As [`Connector::reloading`], for any TLS settings, and with a name to offer in ALPN.
+    /// As [`Connector::reloading`], for any TLS settings, and with a name to offer first in ALPN.
     pub(crate) fn offering(
         protocol: Option<&'static [u8]>,
         load: impl Fn() -> Result<ClientConfig, credentials::Error> + Send + Sync + 'static,
@@ -97,7 +97,7 @@ impl Connector {
 
 fn tls_connector(mut config: ClientConfig, protocol: Option<&[u8]>) -> TlsConnector {
     config.resumption = rustls::client::Resumption::disabled();
-    config.alpn_protocols.extend(protocol.map(Vec::from));
+    config.alpn_protocols.splice(..0, protocol.map(Vec::from));
     Arc::new(config).into()
 }
 

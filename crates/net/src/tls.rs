@@ -51,6 +51,11 @@ impl Identity {
         server_config_for_anyone(self.certificate.clone(), self.key.clone_key())
     }
 
+    /// A secret that lasts as long as this identity's key, and says nothing of that key.
+    pub(crate) fn derive_key(&self, purpose: &str) -> [u8; 32] {
+        blake3::derive_key(purpose, self.key.secret_der())
+    }
+
     /// The same certificate and key, with other authorities to trust.
     pub(crate) fn trusting_only(&self, authorities: &str) -> Result<Self, rustls::Error> {
         Ok(Identity {

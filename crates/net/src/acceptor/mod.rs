@@ -14,8 +14,11 @@ use tutti_protocol::{Hello, PROTOCOL_VERSION, common_version};
 
 use crate::Error;
 use crate::admissions::{Admission, Admissions, Joined};
+use crate::claims::Claims;
 use crate::credentials::{self, Identity, JoinAuthority, workers};
-use crate::join::{ALPN_JOIN, ALPN_JOINED, GREETING_BYTES_MAX, JoinAnswer, JoinRequest, Refusal};
+use crate::join::{
+    ALPN_JOIN, ALPN_JOIN_WITH_CLAIMS, ALPN_JOINED, GREETING_BYTES_MAX, JoinAnswer, JoinRequest, Refusal, has_claims,
+};
 use crate::link::{HANDSHAKE_TIME_MAX, Link, Stream, in_time, is_coordinator, too_far_apart};
 use crate::socket::Socket;
 use crate::{Receiver, Sender};
@@ -49,25 +52,33 @@ pub struct Acceptor {
     for_joining: Arc<ServerConfig>,
     for_joined: Arc<ServerConfig>,
     join_authority: Arc<JoinAuthority>,
+    claims: Claims,
     admissions: Arc<Admissions>,
 }
 
 impl Acceptor {
     /// An acceptor for the nodes of `identity`'s cluster, which lets in the workers that `admissions` allows.
     pub fn new(identity: &Identity, admissions: Arc<Admissions>) -> Result<Self, credentials::Error> {
-        let offering = |protocol: Option<&[u8]>, mut config: ServerConfig| {
+        let offering = |protocols: &[&[u8]], mut config: ServerConfig| {
             config.send_tls13_tickets = 0;
-            config.alpn_protocols.extend(protocol.map(Vec::from));
+            config.alpn_protocols.extend(protocols.iter().copied().map(Vec::from));
             Arc::new(config)
         };
         let join_authority = JoinAuthority::generate()?;
         Ok(Acceptor {
-            for_nodes: offering(None, identity.server_config()?),
-            for_joining: offering(Some(ALPN_JOIN), identity.server_config_for_anyone()?),
-            for_joined: offering(Some(ALPN_JOINED), identity.trusting_only(&join_authority.pem())?.server_config()?),
+            for_nodes: offering(&[], identity.server_config()?),
+            for_joining: offering(&[ALPN_JOIN_WITH_CLAIMS, ALPN_JOIN], identity.server_config_for_anyone()?),
+            for_joined: offering(&[ALPN_JOINED], identity.trusting_only(&join_authority.pem())?.server_config()?),
             join_authority: join_authority.into(),
+            claims: Claims::new(identity),
             admissions,
         })
+    }
+
+    /// The same acceptor, for the coordinator with this name, which stays the same across restarts.
+    #[must_use]
+    pub fn of_coordinator(self, name: &str) -> Self {
+        Acceptor { claims: self.claims.of_coordinator(name), ..self }
     }
 
     /// Learns who is calling. A stranger gets no further than the TLS handshake, or the refusal of its join token.
@@ -98,15 +109,25 @@ impl Acceptor {
     }
 
     async fn certify(&self, mut stream: Stream) -> Result<Caller, Error> {
-        let JoinRequest { token, name, public_key } = Receiver::new(&mut stream, GREETING_BYTES_MAX).receive().await?;
+        let has_claims = has_claims(&stream);
+        let mut receiver = Receiver::new(&mut stream, GREETING_BYTES_MAX);
+        let JoinRequest { token, name, public_key } = receiver.receive().await?;
+        let shown = if has_claims { receiver.receive().await? } else { None };
+        let (claim, rank) = self.claims.renew(shown, &name, public_key.der_bytes());
+        let joined = Joined { token_id: token.id(), public_key: public_key.der_bytes().into(), rank };
         // The token comes first, so that a stranger learns nothing of names, and gets no text of its own into the log.
-        let verdict = self.admissions.check_join(&name, &token, public_key.der_bytes()).await;
+        let verdict = self.admissions.check_join(&name, &token, &joined).await;
         let check_name = |()| workers::check_worker_name(&name).map_err(|error| Refusal::BadName(error.to_string()));
         let answer: JoinAnswer = match verdict.and_then(check_name) {
-            Ok(()) => Ok(self.join_authority.certify(&name, &token.id(), &public_key, OffsetDateTime::now_utc())?),
+            Ok(()) => Ok(self.join_authority.certify(&name, &joined.unit(), &public_key, OffsetDateTime::now_utc())?),
             Err(refusal) => Err(refusal),
         };
-        Sender::new(&mut stream).send(&answer).await?;
+        let mut sender = Sender::new(&mut stream);
+        sender.queue(&answer)?;
+        if has_claims && answer.is_ok() {
+            sender.queue(&claim)?;
+        }
+        sender.flush().await?;
         match answer {
             Ok(_) => Ok(Caller::Certified),
             // Anyone can cause this, so it counts as a stranger's failed handshake, which floods no log.
@@ -128,10 +149,8 @@ impl Acceptor {
         } else if certified != hello.name {
             Err(format!("worker {} has the certificate of {certified:?}; drop --name, or give it its own", hello.name))
         } else {
-            let joined = has_joined.then(|| Joined {
-                token_id: link.peer.unit.clone().unwrap_or_default(),
-                public_key: link.peer.public_key.clone(),
-            });
+            let joined = has_joined.then(|| Joined::of(&link.peer));
+            let joined = joined.map(|it| Joined { rank: it.rank.filter(|_| self.claims.are_contested()), ..it });
             match self.admissions.admit(&hello.name, joined) {
                 Ok(admission) => Ok((hello, admission)),
                 Err(refusal) => Err(refusal.to_string()),

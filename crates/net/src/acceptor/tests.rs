@@ -154,7 +154,6 @@ async fn a_token_takes_no_name_that_is_in_use_revoked_or_malformed() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "known issue: another machine took the name")]
 async fn a_joined_worker_keeps_its_name_at_a_coordinator_that_restarts() {
     let (mut rig, _) = Rig::new();
     let (owner, other) = (rig.joiner(), rig.joiner());
@@ -163,8 +162,57 @@ async fn a_joined_worker_keeps_its_name_at_a_coordinator_that_restarts() {
     let _earlier = rig.join(&other, "spot").await;
     if let Err(error) = rig.join(&owner, "spot").await {
         assert!(error.to_string().contains("in use"), "{error}");
-        panic!("known issue: another machine took the name");
+        panic!("another machine took the name");
     }
+}
+
+async fn end_the_contest() {
+    tokio::time::pause();
+    tokio::time::advance(crate::claims::CONTEST_TIME).await;
+    tokio::time::resume();
+}
+
+#[tokio::test]
+async fn a_racer_gains_nothing_by_coming_first_at_every_restart() {
+    let (mut rig, _) = Rig::new();
+    let (owner, racer) = (rig.joiner(), rig.joiner());
+    drop(rig.join(&owner, "spot").await.unwrap());
+    for _ in 0..2 {
+        rig.restart();
+        let early = rig.join(&racer, "spot").await.unwrap();
+        let _link = rig.join(&owner, "spot").await.unwrap();
+        assert!(soon(early.admission.until_shut_out()).await.contains("better claim"));
+        assert_fails(rig.join(&racer, "spot").await, "in use");
+    }
+}
+
+#[tokio::test]
+async fn a_claim_takes_no_name_from_a_successor_or_at_another_coordinator_or_late() {
+    let (mut rig, _) = Rig::new();
+    let (first, successor) = (rig.joiner(), rig.joiner());
+    drop(rig.join(&first, "spot").await.unwrap());
+    end_the_contest().await;
+    drop(rig.join(&successor, "spot").await.unwrap());
+    rig.restart();
+    let _link = rig.join(&successor, "spot").await.unwrap();
+    assert_fails(rig.join(&first, "spot").await, "in use");
+
+    rig.restart();
+    rig.acceptor = rig.acceptor.clone().of_coordinator("another");
+    let _link = rig.join(&rig.joiner(), "spot").await.unwrap();
+    assert_fails(rig.join(&successor, "spot").await, "in use");
+
+    rig.restart();
+    let _link = rig.join(&rig.joiner(), "spot").await.unwrap();
+    end_the_contest().await;
+    assert_fails(rig.join(&successor, "spot").await, "in use");
+}
+
+#[tokio::test]
+async fn a_worker_joins_a_coordinator_that_knows_no_claims() {
+    let (mut rig, _) = Rig::new();
+    Arc::make_mut(&mut rig.acceptor.for_joining).alpn_protocols = vec![ALPN_JOIN.into()];
+    assert!(rig.join(&rig.joiner(), "spot").await.unwrap().hello.is_transient);
 }
 
 #[tokio::test]

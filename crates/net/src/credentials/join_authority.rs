@@ -28,10 +28,10 @@ impl JoinAuthority {
         self.0.pem()
     }
 
-    /// A certificate, as PEM, that names a worker and the token by which it joined.
-    pub fn certify(&self, name: &str, token_id: &str, key: &PublicKey, now: OffsetDateTime) -> Result<String, Error> {
+    /// A certificate, as PEM, that names a worker. Its `unit` says how it joined.
+    pub fn certify(&self, name: &str, unit: &str, key: &PublicKey, now: OffsetDateTime) -> Result<String, Error> {
         let mut params = worker_params(name);
-        params.distinguished_name.push(DnType::OrganizationalUnitName, token_id);
+        params.distinguished_name.push(DnType::OrganizationalUnitName, unit);
         params.not_after = now + JOINED_LIFETIME;
         Ok(params.signed_by(key, &self.0)?.pem())
     }
