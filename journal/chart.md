@@ -57,7 +57,7 @@ Autoscaling is off by default, since it saves nothing on a fixed set of nodes. T
 A plain default of 5 would give five addresses to a ledger of three, whenever the user's values do not name the number. So the default is `auto`: the list in the running StatefulSet, or else the claims that
 outlast it, or else five. Where nothing can be looked up, the chart refuses to guess. The upgrade from chart 0.2 kept three members and every proof, and the next batch was proven 15, 13, 13 and 15 s after the stop began.
 
-No chart can refuse a rollback, since Helm applies the stored manifest. After a rollback to chart 0.2 no worker could connect. After a stop as well, etcd 3.4 refused each disk. Rolling forward lost nothing.
+No chart can refuse a rollback, since Helm applies the stored manifest. After a rollback to chart 0.2 no worker could connect. After a stop as well, etcd 3.4 refused each disk. Rolling forward lost nothing. The upgrade now [drops those revisions](bugs/rollback-to-an-old-chart-stopped-proving.md).
 
 ## Zones
 

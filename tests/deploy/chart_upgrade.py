@@ -4,7 +4,7 @@ import re
 import shlex
 import time
 
-from lab import eventually, run, say
+from lab import eventually, run, say, works
 from release import CHART, EARLIER_IMAGE, IMAGE
 
 
@@ -61,25 +61,14 @@ def install_earlier(release, chart):
 
 
 def roll_back_too_far(release):
-    """No chart can refuse a rollback. One to the earlier chart stops the proving, and must lose nothing."""
+    """The earlier program cannot read the upgraded ledger, so the upgrade must have dropped that chart's revision."""
     revision = release.revision()
-    # An expected failure: these three lines fail once Helm refuses this rollback, or once proving survives it.
-    release.helm("rollback", "proofs", "1")
-    release.kubectl("rollout", "status", "statefulset/proofs-worker")
-    eventually("the leader has none of the earlier workers", lambda: release.status()["workers"]["alive"] == 0)
-
-    # That rollback stalls at its first member. This one starts the earlier program on every disk.
-    stop(release)
-    release.helm("rollback", "proofs", "1")
-    logs = ["logs", "--selector=app.kubernetes.io/component=ledger", "--tail=-1", "--ignore-errors"]
-    eventually("the earlier etcd has refused the disks", lambda: release.kubectl(*logs).count("invalid downgrade") >= 6)
-
-    stop(release)
-    release.helm("rollback", "proofs", revision)
+    assert not works("helm", "rollback", "proofs", "1", f"--namespace={release.namespace}")
+    assert release.revision() == revision, "the rollback was applied in part"
     release.settle(workers=6)
     release.rollup.prove(release.urls)
     release.rollup.check_outcomes(release.urls)
-    say("a rollback to the earlier chart does not work, and rolling forward again loses nothing")
+    say("a rollback to the earlier chart is refused, and the proving goes on")
 
 
 def stop(release):

@@ -28,6 +28,17 @@ annotations:
   tutti/chart: {{ (index . 0).Chart.Version | quote }}
   # Kubernetes respells a claim's size, as 1024Mi to 1Gi, and a template cannot compare the two.
   tutti/disk-size: {{ (index . 2).disk.size | quote }}
+  # For earlier-revisions.yaml, if the upgrade from chart 0.2 fails before its hooks have run.
+  tutti/earlier-revisions: {{ include "tutti.earlierRevisions" (index . 0) | quote }}
+{{- end }}
+
+{{/* The release's last revision of chart 0.2, or 0. Only that chart has its workers in a StatefulSet. */}}
+{{- define "tutti.earlierRevisions" -}}
+{{- if lookup "apps/v1" "StatefulSet" .Release.Namespace (printf "%s-worker" .Release.Name) }}{{ sub .Release.Revision 1 }}
+{{- else }}
+{{- $ledger := lookup "apps/v1" "StatefulSet" .Release.Namespace (printf "%s-ledger" .Release.Name) }}
+{{- dig "metadata" "annotations" "tutti/earlier-revisions" "0" $ledger }}
+{{- end }}
 {{- end }}
 
 {{/* The domain in which each of a component's pods has its own name. */}}
