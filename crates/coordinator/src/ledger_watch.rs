@@ -59,7 +59,7 @@ pub(crate) async fn start(node: &Arc<Node>) -> anyhow::Result<()> {
     // No term begins on a ledger whose list of queues is damaged.
     if let Ok(queues) = until_answered(|| node.ledger.queues()).await {
         if queues.iter().any(|queue| queue.sets.in_service().any(|set| !queue.sets[set].is_insecure)) {
-            node.options.check_suit_real_keys("a queue has real keys")?;
+            crate::real_keys::check(&node.options, "a queue has real keys")?;
         }
         if queues.is_empty() {
             let was_restored = node.ledger_identity.borrow().is_some_and(|identity| identity.restore_epoch > 0);

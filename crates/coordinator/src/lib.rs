@@ -69,6 +69,7 @@ mod options;
 mod outcome;
 mod problem;
 mod proof_system;
+mod real_keys;
 mod restart;
 mod splitters;
 mod takeover;
@@ -118,7 +119,7 @@ pub async fn run(options: Options, catalog: Arc<dyn Catalog>) -> anyhow::Result<
     let keys = KeySet::open(KeyStore::open(&options.keys)?.with_own_copy(&options.data_dir)?).await?;
     let key = tutti_ledger::digest(&keys.manifest.verifying_key);
     if keys.manifest.kind() != tutti_api::KeyKind::Test {
-        options.check_suit_real_keys("these keys are real")?;
+        real_keys::check(&options, "these keys are real")?;
     }
     options.archive.as_ref().map(|archive| check_archive_apart(archive, &options.data_dir)).transpose()?;
     let ledger =

@@ -130,18 +130,6 @@ impl Options {
         self.name.clone().unwrap_or_else(host::name)
     }
 
-    /// Fails if a default is left to take a risk that only test keys can bear. `why` says which keys are real.
-    pub(crate) fn check_suit_real_keys(&self, why: &str) -> anyhow::Result<()> {
-        crate::archive::require_choice(self, why)?;
-        anyhow::ensure!(
-            !self.exposes_plain_http() || self.api_plain_http,
-            "{why}, and the network could read their tokens and batches at {}. Give every coordinator --api-tls, or an \
-             --api on 127.0.0.1. Behind a proxy that adds TLS, give --api-plain-http",
-            self.api
-        );
-        Ok(())
-    }
-
     pub(crate) fn exposes_plain_http(&self) -> bool {
         !self.api_tls && !self.api.ip().to_canonical().is_loopback()
     }
