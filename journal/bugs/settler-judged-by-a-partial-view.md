@@ -15,6 +15,6 @@
 The settler looks behind a gap before it fills one.
 
 **Cost.** Up to `--in-flight-max` more looks at the pool in each turn, while a batch is off the route. If a restore has lost ids, the settler waits until they are given out again, or until it is restarted.
-Two gaps remain. A settler that starts after such a restore does not know of the waiting rewind. A node that shows nothing of its pool hides what is behind a gap until the next turn.
+That left two gaps, with fixes of their own: [a settler that starts after such a restore](settler-did-not-see-a-waiting-rewind.md), and [a node that hides its pool](settler-filled-a-hidden-gap.md).
 
 **Test.** The four cases of `settler/tests/chain/unseen.rs`.

@@ -10,7 +10,7 @@ use tutti_client::{Batch, Client, Error, Follower, State};
 
 use crate::abi::Checkpoint;
 use crate::proof::Proof;
-use crate::route::Route;
+use crate::route::{Route, Rules};
 
 /// It holds them all, at about 2.5 KB each, since the last may have rewound behind the first.
 pub struct Backlog {
@@ -33,6 +33,8 @@ pub struct Backlog {
     is_current: bool,
     /// The last proof that was read before the ledger went back. It may have rewound, so the queue is not whole without it.
     awaited: u64,
+    /// The first batch with no outcome that may rewind the queue.
+    rewinding: Option<u64>,
 }
 
 impl Backlog {
@@ -51,6 +53,7 @@ impl Backlog {
             is_whole: false,
             is_current: false,
             awaited: 0,
+            rewinding: None,
         }
     }
 
@@ -82,7 +85,11 @@ impl Backlog {
         self.is_current = false;
         loop {
             match self.follower.next_page().await {
-                Ok(page) if page.is_empty() => break,
+                Ok(page) if page.is_empty() => {
+                    if self.read_waiting().await? {
+                        break;
+                    }
+                }
                 Ok(page) => {
                     self.is_whole = false;
                     page.into_iter().for_each(|batch| self.keep(batch));
@@ -110,6 +117,22 @@ impl Backlog {
             self.awaited
         );
         self.unusable.as_ref().map_or(Ok(()), |why| bail!("{why}"))
+    }
+
+    /// Looks for a rewind among the batches that have no outcome. Returns false if one has got its outcome meanwhile.
+    async fn read_waiting(&mut self) -> Result<bool> {
+        let mut batch_id = self.read_to;
+        self.rewinding = loop {
+            batch_id += 1;
+            match self.client.batch(batch_id).await {
+                Ok(batch) if batch.state.is_final() => return Ok(false),
+                Ok(batch) if batch.rewinds => break Some(batch_id),
+                Ok(_) => {}
+                Err(Error::Rejected { status: 404, .. }) => break None,
+                Err(error) => return Err(error.into()),
+            }
+        };
+        Ok(true)
     }
 
     fn read_again(&mut self) {
@@ -150,11 +173,11 @@ impl Backlog {
     }
 
     /// The route for a contract with this last batch and this state. It is not known until the queue's end has been read.
-    pub fn route(&self, last_batch: u64, state: Checkpoint, hold_after: Option<u64>) -> Option<Route<'_>> {
+    pub fn route(&self, last_batch: u64, state: Checkpoint, rules: Rules) -> Option<Route<'_>> {
         let later = (Excluded(last_batch), Unbounded);
         let proofs = Vec::from_iter(self.proofs.range(later).map(|(_, (proof, _))| proof));
         let lost = Vec::from_iter(self.lost.range(later).copied());
-        let route = self.is_whole.then(|| Route::new(state, &proofs, &lost, hold_after.unwrap_or(u64::MAX)))?;
+        let route = self.is_whole.then(|| Route::new(state, &proofs, &lost, self.rewinding, rules))?;
         Some(Route { is_current: self.is_current, ..route })
     }
 

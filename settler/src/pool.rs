@@ -7,7 +7,7 @@ use alloy_eips::Encodable2718;
 use alloy_primitives::{B256, U64, U256};
 use alloy_provider::Provider;
 use alloy_rpc_types_eth::{Transaction, TransactionRequest};
-use alloy_transport::RpcError;
+use alloy_transport::{RpcError, TransportError};
 use anyhow::{Error, Result};
 
 use crate::contract::{self, Contract, Position};
@@ -77,14 +77,23 @@ impl Pool {
     /// The transaction that has this nonce, if the node shows it. `None` does not mean that there is none: no standard
     /// request asks this, most providers offer neither of these two, and geth's answer leaves out those with blobs.
     pub async fn shown_at(&self, nonce: u64) -> Option<Transaction> {
+        self.ask_for(nonce).await.ok()?
+    }
+
+    /// Whether the node offers neither request.
+    pub async fn is_hidden_at(&self, nonce: u64) -> bool {
+        self.ask_for(nonce).await.is_err()
+    }
+
+    async fn ask_for(&self, nonce: u64) -> Result<Option<Transaction>, TransportError> {
         let Contract { node, operator, .. } = &self.contract;
         let by_nonce = node.raw_request("eth_getTransactionBySenderAndNonce".into(), (operator, U64::from(nonce)));
         if let Ok(shown) = by_nonce.await {
-            return shown;
+            return Ok(shown);
         }
         let content = node.raw_request("txpool_contentFrom".into(), (operator,)).await;
-        let parts: BTreeMap<String, BTreeMap<u64, Transaction>> = content.ok()?;
-        parts.into_values().find_map(|mut part| part.remove(&nonce))
+        let parts: BTreeMap<String, BTreeMap<u64, Transaction>> = content?;
+        Ok(parts.into_values().find_map(|mut part| part.remove(&nonce)))
     }
 
     /// The first nonce that no block has used. The chain may have moved on since the turn read its position.

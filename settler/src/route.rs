@@ -5,7 +5,7 @@
 
 use std::collections::BTreeSet;
 
-use anyhow::{Error, Result, bail};
+use anyhow::{Error, Result, anyhow, bail};
 
 use crate::abi::Checkpoint;
 use crate::blobs::BLOBS_MAX;
@@ -26,27 +26,47 @@ pub struct Route<'a> {
     pub last: u64,
 }
 
+/// What the operator's flags say of every route.
+#[derive(Clone, Copy)]
+pub struct Rules {
+    pub hold_after: Option<u64>,
+    pub has_blobs: bool,
+}
+
 impl<'a> Route<'a> {
     /// `proofs` are all those after the contract's last batch, in order. `lost` are the batches after it that a restore of
-    /// the ledger has lost, in order too. The route stops after the batch `last`.
-    pub fn new(state: Checkpoint, proofs: &[&'a Proof], lost: &[u64], last: u64) -> Route<'a> {
-        let (mut chosen, obstacle) = match choose(state, proofs, lost) {
-            Ok(chosen) => (chosen, None),
-            Err(obstacle) => (Vec::new(), Some(obstacle)),
-        };
-        chosen.retain(|proof| proof.batch_id <= last);
-        let blobs = |proof: &&Proof| match proof.binding {
-            Some(_) if !lost.is_empty() => BLOBS_MAX,
-            _ => proof.blob_count().min(BLOBS_MAX), // Another circuit's inputs may read as any count.
-        };
-        let blobs_max = proofs.iter().map(blobs).max().unwrap_or(0);
-        let route = Route { proofs: chosen, off: BTreeSet::new(), blobs_max, obstacle, is_current: true, last };
-        let left_out = proofs.iter().filter(|proof| !route.has(proof.batch_id, proof.end));
-        Route { off: left_out.map(|proof| proof.batch_id).chain(lost.iter().copied()).collect(), ..route }
+    /// the ledger has lost, in order too. `rewinding` is a batch that may rewind, and has no outcome yet.
+    pub fn new(
+        state: Checkpoint,
+        proofs: &[&'a Proof],
+        lost: &[u64],
+        rewinding: Option<u64>,
+        rules: Rules,
+    ) -> Route<'a> {
+        let mut route = Route { is_current: true, ..Route::unknown(rules) };
+        // A change of keys may have begun a new chain of states. The operator's word then says where the old one ends.
+        let standing = &proofs[..proofs.partition_point(|proof| proof.batch_id <= route.last)];
+        match choose(state, proofs, lost).or_else(|obstacle| choose(state, standing, lost).or(Err(obstacle))) {
+            Ok(chosen) => route.proofs = chosen.into_iter().filter(|proof| proof.batch_id <= route.last).collect(),
+            Err(obstacle) => route.obstacle = Some(obstacle),
+        }
+        if let Some(id) = rewinding.filter(|_| !route.proofs.is_empty()) {
+            route.proofs.clear();
+            route.obstacle =
+                Some(anyhow!("batch {id} may rewind the queue, so nothing is settled until it has an outcome"));
+        }
+        let left_out = Vec::from_iter(proofs.iter().filter(|proof| !route.has(proof.batch_id, proof.end)));
+        route.off.extend(left_out.into_iter().map(|proof| proof.batch_id).chain(lost.iter().copied()));
+        // A restore may have taken away the proof of a batch that is lost, or held back.
+        let are_all_known = lost.is_empty() && rules.hold_after.is_none();
+        // Another circuit's inputs may read as any count.
+        let known_max = proofs.iter().map(|proof| proof.blob_count().min(BLOBS_MAX)).max().unwrap_or(0);
+        route.blobs_max = if are_all_known { known_max } else { known_max.max(route.blobs_max) };
+        route
     }
 
     /// The route while the queue's end is unknown. Only what the operator holds back is known to be off it.
-    pub fn unknown(hold_after: Option<u64>, has_blobs: bool) -> Route<'a> {
+    pub fn unknown(Rules { hold_after, has_blobs }: Rules) -> Route<'a> {
         Route {
             proofs: Vec::new(),
             off: hold_after.and_then(|last| last.checked_add(1)).into_iter().collect(),
@@ -82,7 +102,8 @@ fn choose<'a>(state: Checkpoint, proofs: &[&'a Proof], lost: &[u64]) -> Result<V
             ),
             None => bail!(
                 "no proofs lead from the contract's state, with the root {:#066x}, to the queue's last proof. Check --queue \
-                 and --contract. If the queue was rewound behind a settled batch, rewind it to the contract's state",
+                 and --contract. If the queue was rewound behind a settled batch, rewind it to the contract's state. If its keys \
+                 have begun a new chain, give the old chain's last batch as --hold-after",
                 state.root
             ),
         }
@@ -98,7 +119,9 @@ fn choose<'a>(state: Checkpoint, proofs: &[&'a Proof], lost: &[u64]) -> Result<V
 
 fn trace<'a>(state: Checkpoint, proofs: &[&'a Proof]) -> Option<Vec<&'a Proof>> {
     let mut line: Vec<&Proof> = Vec::new();
-    for proof in proofs.iter().rev() {
+    // A proof of another length is on another curve, and so for another contract.
+    let own = proofs.iter().rfind(|proof| proof.start == state);
+    for proof in proofs.iter().rev().filter(|proof| own.is_none_or(|own| own.bytes.len() == proof.bytes.len())) {
         if line.last().is_none_or(|later| later.start == proof.end) {
             line.push(proof);
         }

@@ -1,5 +1,6 @@
 //! JSON-RPC over HTTP, to a node or a signer. A URL may hold a secret, so no error from here quotes one.
 
+use std::collections::BTreeSet;
 use std::sync::Mutex;
 use std::time::Duration;
 
@@ -14,7 +15,7 @@ const ANSWER_TIME_MAX: Duration = Duration::from_secs(60);
 const SECRET_BYTES_MIN: usize = 6;
 
 /// The tokens, and each part of the URLs that may be a key. A server's own words may repeat one.
-static SECRETS: Mutex<Vec<String>> = Mutex::new(Vec::new());
+static SECRETS: Mutex<BTreeSet<String>> = Mutex::new(BTreeSet::new());
 
 pub fn connect(url: &str, token: Option<&str>) -> Result<RpcClient> {
     let url: Url = url.parse().context("the URL is malformed")?;
@@ -52,5 +53,5 @@ pub fn without_url(error: TransportError) -> Error {
         error => error.into(),
     };
     let secrets = SECRETS.lock().expect("no holder panics");
-    Error::msg(secrets.iter().fold(format!("{error:#}"), |text, secret| text.replace(secret, "…")))
+    Error::msg(secrets.iter().rfold(format!("{error:#}"), |text, secret| text.replace(secret, "…")))
 }

@@ -38,6 +38,14 @@ pub struct Offer {
     was_taken: bool,
 }
 
+impl Offer {
+    /// The batch that it settles, if the pool took it.
+    pub fn pooled_batch(&self) -> Option<u64> {
+        let Step::Settle { proof, .. } = &self.step else { return None };
+        self.was_taken.then_some(proof.batch_id)
+    }
+}
+
 /// Whose transaction the node's pool has for a nonce.
 #[derive(PartialEq)]
 pub enum Pooled {

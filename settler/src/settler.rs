@@ -13,7 +13,7 @@ use crate::metrics::Figures;
 use crate::options::Options;
 use crate::pool::Pool;
 use crate::proof::Proof;
-use crate::route::Route;
+use crate::route::{Route, Rules};
 use crate::sender::{Pooled, Sender};
 use crate::step::Step;
 use crate::verifiers::Verifiers;
@@ -25,7 +25,7 @@ pub struct Settler {
     verifiers: Verifiers,
     sender: Sender,
     withdrawals: Withdrawals,
-    hold_after: Option<u64>,
+    rules: Rules,
     confirmations: u64,
     in_flight_max: usize,
     position: Position,
@@ -46,7 +46,7 @@ impl Settler {
             verifiers: Verifiers::new(contract.clone(), &options.verifier),
             sender: Sender::new(pool.clone(), options),
             withdrawals: Withdrawals::new(pool, options),
-            hold_after: options.hold_after,
+            rules: Rules { hold_after: options.hold_after, has_blobs: options.blobs.is_some() },
             confirmations: options.confirmations,
             in_flight_max: options.in_flight_max.into(),
             position: contract.position(None).await?,
@@ -74,8 +74,8 @@ impl Settler {
             self.backlog.set_client(cluster);
         }
         chain?;
-        let route = self.backlog.route(at.last_batch, at.state, self.hold_after);
-        let route = route.unwrap_or_else(|| Route::unknown(self.hold_after, options.blobs.is_some()));
+        let route = self.backlog.route(at.last_batch, at.state, self.rules);
+        let route = route.unwrap_or_else(|| Route::unknown(self.rules));
         self.withdrawals.tend(&route, &mut self.sender.offers, &at).await?;
         queue?;
         route.obstacle.map_or(Ok(()), Err)?;
@@ -83,7 +83,7 @@ impl Settler {
         if seen != done_for {
             let mut steps = Vec::new();
             let planned = plan(&route.proofs, &mut self.verifiers, &at, self.in_flight_max, &mut steps).await;
-            self.offer(&steps).await?;
+            self.offer(&steps, route.blobs_max).await?;
             planned?;
         }
         self.done_for = seen;
@@ -113,12 +113,12 @@ impl Settler {
         Ok(())
     }
 
-    async fn offer(&mut self, steps: &[Step]) -> Result<()> {
+    async fn offer(&mut self, steps: &[Step], blobs_max: usize) -> Result<()> {
         // A node's pool takes an account's transactions with blobs, or those without, but not both at once.
         let alike = steps.iter().take_while(|step| step.has_blobs() == steps[0].has_blobs());
         for (nonce, step) in (self.position.nonce..).zip(alike.take(self.in_flight_max)) {
             // The steps after a withdrawal, or after a transaction that may do something else, would revert.
-            if self.withdrawals.has(nonce) {
+            if !self.withdrawals.make_way(nonce, blobs_max, &self.position).await? {
                 break;
             }
             match self.sender.offer(step, nonce, &self.position).await.with_context(|| format!("cannot {step}"))? {

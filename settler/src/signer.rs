@@ -4,7 +4,7 @@
 
 use std::fs;
 use std::os::unix::fs::PermissionsExt;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use alloy_consensus::{SignableTransaction, TxEnvelope};
 use alloy_eips::Decodable2718;
@@ -21,7 +21,11 @@ use crate::rpc;
 
 pub enum Signer {
     Key(PrivateKeySigner),
-    Remote(RpcClient),
+    /// The token is read for each request, so that it can be replaced.
+    Remote {
+        url: String,
+        token_file: Option<PathBuf>,
+    },
 }
 
 /// The two forms in which signers answer `eth_signTransaction`.
@@ -35,9 +39,8 @@ enum Signed {
 impl Signer {
     pub fn new(options: &Options, operator: Address) -> Result<Signer> {
         if let Some(url) = &options.signer_url {
-            let token = options.signer_token_file.as_ref().map(fs::read_to_string).transpose();
-            let token = token.context("cannot read --signer-token-file")?;
-            return Ok(Signer::Remote(rpc::connect(url, token.as_deref()).context("cannot use --signer-url")?));
+            connect(url, options.signer_token_file.as_deref())?;
+            return Ok(Signer::Remote { url: url.clone(), token_file: options.signer_token_file.clone() });
         }
         let path = options.key_file.as_ref().expect("clap demands one of the two");
         let key = read_key(path).context("cannot use --key-file")?;
@@ -55,7 +58,8 @@ impl Signer {
         let hash = transaction.signature_hash();
         let signature = match self {
             Signer::Key(key) => key.sign_hash_sync(&hash)?,
-            Signer::Remote(signer) => {
+            Signer::Remote { url, token_file } => {
+                let signer = connect(url, token_file.as_deref())?;
                 let answer = signer.request("eth_signTransaction", [&request]).await.map_err(rpc::without_url);
                 let (Signed::Bare(raw) | Signed::Described { raw }) =
                     answer.context("the remote signer did not sign")?;
@@ -70,6 +74,11 @@ impl Signer {
         );
         Ok(transaction.into_envelope(signature))
     }
+}
+
+fn connect(url: &str, token_file: Option<&Path>) -> Result<RpcClient> {
+    let token = token_file.map(fs::read_to_string).transpose().context("cannot read --signer-token-file")?;
+    rpc::connect(url, token.as_deref()).context("cannot use --signer-url")
 }
 
 fn read_key(path: &Path) -> Result<PrivateKeySigner> {

@@ -22,6 +22,7 @@ use crate::step::{self, Payload, Step};
 
 /// A withdrawal uses about 21,300 on Ethereum. Other chains charge more.
 const GAS_LIMIT: u64 = 100_000;
+const TOO_LATE: &str = "an abandoned batch may be settled, which cannot be undone";
 
 pub struct Withdrawals {
     pool: Rc<Pool>,
@@ -31,6 +32,8 @@ pub struct Withdrawals {
     /// By nonce, until a block has used it.
     waiting: BTreeMap<u64, Withdrawal>,
     doubt: Doubt,
+    /// The batches whose transactions this settler has sent itself.
+    sent: BTreeSet<u64>,
 }
 
 #[derive(Clone, Copy)]
@@ -62,10 +65,11 @@ impl Withdrawals {
             in_flight_max: options.in_flight_max.into(),
             waiting: BTreeMap::new(),
             doubt: Doubt::default(),
+            sent: BTreeSet::new(),
         }
     }
 
-    pub fn has(&self, nonce: u64) -> bool {
+    fn has(&self, nonce: u64) -> bool {
         self.waiting.contains_key(&nonce)
     }
 
@@ -74,6 +78,8 @@ impl Withdrawals {
     pub async fn tend(&mut self, route: &Route<'_>, offers: &mut BTreeMap<u64, Offer>, at: &Position) -> Result<()> {
         self.waiting = self.waiting.split_off(&at.nonce);
         self.update_doubt(route, at).await?;
+        self.sent = self.sent.split_off(&at.last_batch);
+        self.sent.extend(offers.values().filter_map(Offer::pooled_batch));
         if route.off.is_empty() && self.waiting.is_empty() && !offers.values().any(|offer| strays(offer, route)) {
             return Ok(());
         }
@@ -85,6 +91,28 @@ impl Withdrawals {
             outcome = outcome.and(self.tend_nonce(nonce, nonce < next_free, route, offers, at).await);
         }
         outcome
+    }
+
+    /// Whether a step may take this nonce. If it is free, it may be a gap, behind which a node that hides its pool has an
+    /// earlier settler's transaction for an abandoned batch. Then each nonce in doubt is used up first, the last one first.
+    pub async fn make_way(&mut self, nonce: u64, blobs_max: usize, at: &Position) -> Result<bool> {
+        let may_release = nonce + 1 < self.doubt.below_nonce && !self.doubt.off_route.is_subset(&self.sent);
+        if self.has(nonce)
+            || !may_release
+            || nonce < self.pool.next_free_nonce().await?
+            || !self.pool.is_hidden_at(nonce).await
+        {
+            return Ok(!self.has(nonce));
+        }
+        // A pool that has the operator's blobs would take no withdrawal behind a gap.
+        if nonce == at.nonce {
+            let mut outcome = Ok(());
+            for nonce in (nonce..self.doubt.below_nonce).rev() {
+                outcome = outcome.and(self.withdraw(nonce, blobs_max, at).await);
+            }
+            outcome.context(TOO_LATE)?;
+        }
+        Ok(false)
     }
 
     /// The doubt begins anew when a batch leaves the route, and when a reorg puts transactions back in the pool.
@@ -132,9 +160,7 @@ impl Withdrawals {
         };
         if is_to_withdraw {
             let blobs = own.map_or(0, |own| own.step.blob_count()).max(shown_blobs).max(route.blobs_max);
-            self.withdraw(nonce, blobs, at)
-                .await
-                .context("an abandoned batch may be settled, which cannot be undone")?;
+            self.withdraw(nonce, blobs, at).await.context(TOO_LATE)?;
         }
         if is_to_withdraw || is_own_astray {
             offers.remove(&nonce);

@@ -25,6 +25,10 @@ pub struct Batch {
     /// have been proven, and a receipt that was published for it is still valid. Otherwise this is absent.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub lost: bool,
+    /// True while a batch that may rewind the chain has no outcome. Its proof can leave earlier proofs on an abandoned
+    /// branch, so settle none until then. Otherwise this is absent.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub rewinds: bool,
     /// The verifying key that its outcome is for, as 0x and the hex of keccak256("tutti/v1/key" ‖ key). It is absent
     /// until there is an outcome, and for a batch that a restore has lost.
     #[serde(default, skip_serializing_if = "Option::is_none")]

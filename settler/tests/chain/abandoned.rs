@@ -74,7 +74,7 @@ pub async fn two_settlers_that_see_no_pool(rollup: &Rollup) {
     are_replaced(&stage, &abandoned).await;
     while stage.chain.settled().await.is_empty() {
         assert!(stage.chain.paid_for().await < 10, "the settlers keep withdrawing each other's transactions");
-        stage.holds(1).await;
+        eventually("a transaction waits", async || !stage.held().is_empty()).await;
         stage.mine_held().await;
     }
     assert_eq!(stage.chain.settled().await, [2]);

@@ -50,6 +50,8 @@ pub struct Record {
     pub complains: bool,
     /// The next question about a nonce gets this answer, as if from a later block than it names.
     pub later_nonce: Option<&'static str>,
+    /// Offers no request that shows the pool, as most providers do not.
+    pub hides_pool: bool,
     /// Signs with another nonce than it is given.
     pub tampers: bool,
 }
@@ -74,6 +76,9 @@ impl Gateway {
         let is_too_long = |blocks_max| block("toBlock") - block("fromBlock") >= blocks_max;
         match method {
             _ if record.complains => Some(Err(format!("the key {SECRET} is over its quota"))),
+            "eth_getTransactionBySenderAndNonce" | "txpool_contentFrom" if record.hides_pool => {
+                Some(Err("no such method".into()))
+            }
             "eth_getLogs" if record.page_blocks_max.is_some_and(is_too_long) => Some(Err("too many blocks".into())),
             _ => record.pool.as_mut()?.answer(method, params),
         }

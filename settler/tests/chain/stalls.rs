@@ -142,3 +142,30 @@ pub async fn replaced_token(rollup: &Rollup) {
     stage.chain.mine_until(stage.publish([1, 2], 0)).await;
     reports(&settler, &[("included_batch", 2), ("failing", 0)]).await;
 }
+
+pub async fn a_signers_token_that_is_replaced(rollup: &Rollup) {
+    let stage = Stage::new(rollup).await;
+    let (token, url) = (stage.folder.path().join("signer.token"), &stage.gateway.url);
+    fs::write(&token, "expired").unwrap();
+    stage.publish([0, 1], 0);
+    let settler = stage.settler(&format!("--signer-url {url} --signer-token-file {}", token.display()));
+    settler.says("the remote signer did not sign").await;
+    fs::write(&token, crate::gateway::SECRET).unwrap();
+    stage.turn().await;
+    assert!(settler.log().contains("sent: settle batch 1"));
+}
+
+/// The queue's keys change, and begin a new chain of states. Only a proof on another curve shows that.
+pub async fn old_contract_after_a_new_chain(rollup: &Rollup) {
+    for (proof, flags) in [("0x00", ""), ("0x", "--hold-after 1")] {
+        let stage = Stage::new(rollup).await;
+        stage.publish([0, 1], 0);
+        stage.publish([8, 9], 0);
+        stage.queue().outcomes[1]["proof"] = json!(proof);
+        let settler = stage.settler(flags);
+        settler.says("following").await;
+        stage.turn().await;
+        stage.chain.mine().await;
+        assert_eq!(stage.chain.settled().await, [1]);
+    }
+}

@@ -72,6 +72,8 @@ pub struct Stage<'a> {
 pub struct Queue {
     /// From the id 1 on.
     pub outcomes: Vec<Value>,
+    /// The batches after those, which have no outcome yet.
+    pub waiting: Vec<Value>,
     /// A request that starts before this id is refused.
     pub readable_from: usize,
     /// The only token that is taken. With none, any is.
@@ -90,7 +92,8 @@ impl Queue {
         } else if uri.path().ends_with("outcomes") {
             (StatusCode::OK, Json(self.outcomes.iter().skip(id).take(PAGE_OUTCOMES).cloned().collect()))
         } else {
-            self.outcomes.get(id - 1).map_or(problem(StatusCode::NOT_FOUND), |it| (StatusCode::OK, Json(it.clone())))
+            let batch = self.outcomes.iter().chain(&self.waiting).nth(id - 1);
+            batch.map_or(problem(StatusCode::NOT_FOUND), |it| (StatusCode::OK, Json(it.clone())))
         }
     }
 }
@@ -108,7 +111,8 @@ impl<'a> Stage<'a> {
     }
 
     pub fn settler(&self, flags: &str) -> Running {
-        let flags = format!("--key-file operator.key --blobs {} {flags}", self.folder.path().display());
+        let key = if flags.contains("--signer-url") { "" } else { "--key-file operator.key" };
+        let flags = format!("{key} --blobs {} {flags}", self.folder.path().display());
         settler_of(&self.queue_url, self.rollup.cluster.dir(), &self.chain, &self.gateway.url, &flags)
     }
 
@@ -150,10 +154,10 @@ impl<'a> Stage<'a> {
         self.chain.mine().await; // What was sent meanwhile has been dropped, which a settler notices at the next block.
     }
 
-    /// One block takes all that waits.
+    /// One block takes all that waits, up to a gap in the nonces.
     pub async fn mine_held(&self) {
         let waiting = self.gateway.record().pool.as_ref().unwrap().held.clone();
-        for (_, raw) in waiting.values() {
+        for (_, raw) in (self.chain.paid_for().await..).map_while(|nonce| waiting.get(&nonce)) {
             self.chain.ask("eth_sendRawTransaction", json!([raw])).await;
         }
         self.chain.mine().await;

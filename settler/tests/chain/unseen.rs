@@ -1,11 +1,13 @@
 //! What a settler withdraws, and what it leaves alone, while it sees only a part of the queue or of the pool.
 
+use alloy_consensus::Transaction;
 use serde_json::json;
 
 use crate::abandoned::are_replaced;
 use crate::nodes::Node;
 use crate::rollup::*;
-use crate::stand_in::Stage;
+use crate::stand_in::{Stage, published};
+use crate::support::{Running, eventually};
 
 /// The queue is rewound once before the first settler is cut off, and once after.
 pub async fn cut_off_beside_another_settler(rollup: &Rollup) {
@@ -46,8 +48,7 @@ pub async fn held_back_while_the_cluster_is_down(rollup: &Rollup) {
 }
 
 /// The node has lost the first transaction. A block could take the second as soon as the first was sent again.
-pub async fn held_back_behind_a_gap(rollup: &Rollup) {
-    let stage = Stage::new(rollup).await;
+async fn settler_after_a_gap(stage: &Stage<'_>) -> Running {
     stage.publish([0, 1], 0);
     stage.publish([1, 2], 0);
     let mut settler = stage.settler("");
@@ -57,9 +58,51 @@ pub async fn held_back_behind_a_gap(rollup: &Rollup) {
     let raw = stage.chain.ask("eth_getRawTransactionByHash", json!([second])).await;
     stage.chain.ask("anvil_dropAllTransactions", json!([])).await;
     stage.chain.ask("eth_sendRawTransaction", json!([raw])).await;
-    let settler = stage.settler("--hold-after 1");
+    stage.settler("--hold-after 1")
+}
+
+pub async fn held_back_behind_a_gap(rollup: &Rollup) {
+    let stage = Stage::new(rollup).await;
+    let settler = settler_after_a_gap(&stage).await;
     settler.says("sent: settle batch 1").await;
     assert!(settler.log().split_once("sent: settle batch 1").unwrap().0.contains("sent a withdrawal"));
+}
+
+/// A block comes at the worst moment: just after the gap is filled, and before the settler can do more.
+pub async fn held_back_behind_a_gap_that_the_node_hides(rollup: &Rollup) {
+    let stage = Stage::new(rollup).await;
+    stage.gateway.record().hides_pool = true;
+    let _settler = settler_after_a_gap(&stage).await;
+    let nonces = || Vec::from_iter(stage.gateway.record().sent[2..].iter().map(Transaction::nonce));
+    eventually("the gap is filled", async || nonces().contains(&0)).await;
+    assert!(nonces().iter().take_while(|&&nonce| nonce > 0).any(|&nonce| nonce == 1), "sent {:?}", nonces());
+    stage.chain.mine_until(1).await;
+    assert_eq!(stage.chain.settled().await, [1]);
+}
+
+/// Batch 3 rewinds behind batch 2, and has no proof yet, or has lost it in a restore.
+pub async fn behind_a_rewind_that_waits(rollup: &Rollup) {
+    for starts_after_it in [true, false] {
+        let stage = Stage::new(rollup).await;
+        let save_rewind =
+            || stage.queue().waiting = vec![json!({ "batch_id": 3, "state": "proving", "rewinds": true })];
+        stage.publish([0, 1], 0);
+        stage.publish([1, 2], 0);
+        if starts_after_it {
+            save_rewind();
+        }
+        let settler = stage.settler("");
+        settler.says(if starts_after_it { "following" } else { "sent: settle batch 2" }).await;
+        save_rewind();
+        stage.turn().await;
+        stage.turn().await;
+        stage.chain.mine().await;
+        assert!(stage.chain.settled().await.is_empty());
+        stage.queue().outcomes.push(published(stage.folder.path(), 3, [1, 3], 0));
+        stage.queue().waiting.clear();
+        stage.chain.mine_until(3).await;
+        assert_eq!(stage.chain.settled().await, [1, 3]);
+    }
 }
 
 /// Batch 3 has rewound behind batch 2, and a restore takes it back to before its proof.
@@ -77,4 +120,23 @@ pub async fn behind_a_batch_that_waits_again(rollup: &Rollup) {
     assert_eq!(stage.chain.settled().await, [1, 3]);
     stage.publish([1, 3], 0);
     stage.chain.mine_until(stage.publish([3, 4], 0)).await;
+}
+
+/// A restore has lost the only unsettled batch, or taken it back to before its proof. Geth hides what has blobs.
+pub async fn held_back_after_a_restore(rollup: &Rollup) {
+    for (node, is_lost) in [(Node::Geth, true), (Node::Geth, false), (Node::Reth, false)] {
+        let stage = Stage::new(rollup).await;
+        stage.crowd(node);
+        stage.publish([0, 1], 1);
+        let mut settler = stage.settler("");
+        let waiting = stage.holds(1).await;
+        settler.child.kill().await.unwrap();
+        stage.lose(1);
+        stage.queue().outcomes.truncate(is_lost.into());
+        let settler = stage.settler("--hold-after 0");
+        settler.says("following").await;
+        stage.turn().await;
+        assert!(settler.log().contains("sent a withdrawal"), "on {node:?}");
+        are_replaced(&stage, &waiting).await;
+    }
 }

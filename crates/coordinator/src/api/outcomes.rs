@@ -83,7 +83,9 @@ async fn batch_json(call @ Call { node, queue, .. }: &Call) -> Answer<Bytes> {
         return Ok(outcome);
     }
     let state = if id == progress.last_published + 1 { api::State::Proving } else { api::State::Accepted };
-    Ok(outcome::to_json(&Batch { batch_id: id, state, lost: false, key: None, stats: None }))
+    let link = call.read(node.ledger.batch(queue, id)).await?.and_then(|batch| batch.link);
+    let rewinds = link.is_some_and(|link| link.rewinds);
+    Ok(outcome::to_json(&Batch { batch_id: id, state, lost: false, rewinds, key: None, stats: None }))
 }
 
 pub(super) async fn list(call: Call) -> Answer<Response> {

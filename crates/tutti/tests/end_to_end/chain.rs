@@ -184,3 +184,13 @@ async fn a_restored_ledger_denies_no_proof_that_came_after_its_backup() {
     cluster.signal_workers(Signal::CONT);
     cluster.proof(submit(&cluster, &second).await).await;
 }
+
+#[tokio::test]
+async fn a_batch_that_waits_shows_whether_it_may_rewind() {
+    let cluster = Cluster::start(&format!("{PAYMENTS} {ALWAYS_ADMIT}")).await;
+    let batch = cluster.generate(1);
+    cluster.hold([batch.clone()]).await;
+    cluster.client.submit_rewinding(batch, "key").await.unwrap();
+    assert!(!cluster.client.batch(1).await.unwrap().rewinds);
+    assert!(cluster.client.batch(2).await.unwrap().rewinds);
+}
