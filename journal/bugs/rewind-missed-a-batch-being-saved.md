@@ -6,8 +6,9 @@
 
 **Cause.** A save goes on after its client has gone. The cancel got 404 meanwhile, which `rewind` took for success.
 
-**Fix.** `rewind` asks again for 15 seconds. If the batch has not come by then, it warns that a settler must be held back. So a save that takes longer can still be settled: the API cannot cancel an id that it has not given out.
+**Fix.** `rewind` sends an empty batch under the same id, and cancels whichever of the two is saved. The next `run` does the same if `rewind` could not.
+The first fix asked again for 15 seconds, and so missed a save that took longer.
 
-**Cost.** `rewind` takes 15 seconds, and warns, if a seal never reached the cluster.
+**Cost.** If a seal never reached the cluster, its id goes to a cancelled batch.
 
-**Test.** `a_rewind_waits_for_a_batch_that_is_being_saved` in `examples/sequencer/tests/reorgs/mod.rs`.
+**Test.** `a_rewind_stops_a_batch_however_late_it_comes` in `examples/sequencer/tests/reorgs/mod.rs`.

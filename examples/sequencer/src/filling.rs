@@ -130,7 +130,7 @@ impl Filling {
         }
         // By this record the sequencer knows the proof for its own, even if the answer to the seal never comes.
         UndoLog::of(&self.folder.state()).record(before, after)?;
-        self.folder.sealed().add(&self.cluster, self.batch_id)?;
+        self.folder.sealed().add(&self.cluster, self.batch_id, self.packing.blobs)?;
         writer.write(sealed.bytes);
         writer.seal();
         Ok(sealed.blobs)

@@ -4,19 +4,19 @@
 //! which cannot be undone. The list is kept since an id alone does not show whose batch it is.
 
 use std::path::PathBuf;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result};
 use serde::{Deserialize, Serialize};
 use tracing::{info, warn};
-use tutti_client::{Client, Error};
+use tutti_client::{Client, Error, Rewind};
+use tutti_payments::{Packing, PaymentField, State};
 
 use crate::cluster::Cluster;
 use crate::folder::{read_json, write_json};
 
-/// How long `rewind` waits for the answer to each cancel, and for a batch that is being saved.
+/// How long `rewind` waits for the answer to each request.
 const REWIND_PATIENCE: Duration = Duration::from_secs(15);
-const CANCEL_PERIOD: Duration = Duration::from_millis(100);
 
 /// A file with the list, the oldest batch first.
 pub struct SealedBatches(pub PathBuf);
@@ -25,6 +25,8 @@ pub struct SealedBatches(pub PathBuf);
 struct Sealed {
     batch_id: u64,
     cluster: Cluster,
+    #[serde(default)]
+    blobs: bool,
     is_abandoned: bool,
 }
 
@@ -40,10 +42,10 @@ impl SealedBatches {
     }
 
     /// Call this before the seal, so that no crash leaves a saved batch off the list.
-    pub fn add(&self, cluster: &Cluster, batch_id: u64) -> Result<()> {
+    pub fn add(&self, cluster: &Cluster, batch_id: u64, blobs: bool) -> Result<()> {
         self.change(|list| {
             list.retain(|sealed| !sealed.is(cluster, batch_id));
-            list.push(Sealed { batch_id, cluster: cluster.clone(), is_abandoned: false });
+            list.push(Sealed { batch_id, cluster: cluster.clone(), blobs, is_abandoned: false });
             list.sort_by_key(|sealed| sealed.batch_id);
         })
     }
@@ -56,33 +58,47 @@ impl SealedBatches {
         self.change(|list| list.iter_mut().for_each(|sealed| sealed.is_abandoned = true))
     }
 
-    /// Cancels each abandoned batch where it was sent. One that is not there may be on its way, so this waits for it.
-    pub async fn cancel_where_sent(&self) -> Result<()> {
+    /// Cancels each abandoned batch where it was sent. `state` is the accounts after the last proof.
+    pub async fn cancel_where_sent<F: PaymentField>(&self, state: &mut State<F>) -> Result<()> {
         let mut outcome = Ok(());
-        for Sealed { batch_id, cluster, .. } in self.abandoned()? {
-            let attempt = async {
-                let (client, start) = (cluster.client()?.with_patience(REWIND_PATIENCE), Instant::now());
-                if !cancel(&client, batch_id).await? {
-                    info!(batch_id, "waiting, since the cluster may still be saving it");
-                    while !cancel(&client, batch_id).await? {
-                        ensure!(start.elapsed() < REWIND_PATIENCE, "the cluster has not saved it so far");
-                        tokio::time::sleep(CANCEL_PERIOD).await;
-                    }
-                }
-                self.remove(&cluster, |id| id == batch_id)
-            };
-            outcome = outcome.and(attempt.await.with_context(|| format!("cannot cancel batch {batch_id}")));
+        for sealed in self.abandoned()? {
+            let attempt =
+                async { self.stop(&sealed, &sealed.cluster.client()?.with_patience(REWIND_PATIENCE), state).await };
+            outcome = outcome.and(attempt.await.with_context(|| format!("cannot cancel batch {}", sealed.batch_id)));
         }
         outcome
     }
 
     /// Cancels this queue's abandoned batches. Its coordinators may have moved since those were sent.
-    pub async fn cancel_in(&self, cluster: &Cluster, client: &Client) -> Result<()> {
-        for Sealed { batch_id, .. } in self.abandoned()?.filter(|sealed| sealed.cluster.queue == cluster.queue) {
-            cancel(client, batch_id).await.with_context(|| format!("cannot cancel batch {batch_id}"))?;
-            self.remove(cluster, |id| id == batch_id)?;
+    pub async fn cancel_in<F: PaymentField>(
+        &self,
+        cluster: &Cluster,
+        client: &Client,
+        state: &mut State<F>,
+    ) -> Result<()> {
+        for sealed in self.abandoned()?.filter(|sealed| sealed.cluster.queue == cluster.queue) {
+            self.stop(&sealed, client, state)
+                .await
+                .with_context(|| format!("cannot cancel batch {}", sealed.batch_id))?;
         }
         Ok(())
+    }
+
+    /// A batch that the cluster lacks may still be on its way, for any length of time. So an empty batch races it for its
+    /// id, and the winner is cancelled.
+    async fn stop<F: PaymentField>(&self, sealed: &Sealed, client: &Client, state: &mut State<F>) -> Result<()> {
+        let &Sealed { batch_id, ref cluster, blobs, .. } = sealed;
+        if !cancel(client, batch_id).await? {
+            info!(batch_id, "taking its id, since the cluster may still be saving it");
+            let empty = state.packer(Packing { blobs, ..Packing::default() }).finish();
+            match client.submit_as(batch_id, empty, Rewind::No).await {
+                Ok(_) | Err(Error::IdIsTaken { .. }) => _ = cancel(client, batch_id).await?,
+                // The cluster would refuse the abandoned batch too.
+                Err(Error::IdIsAhead { .. } | Error::Rejected { status: 404 | 410 | 422, .. }) => {}
+                Err(error) => return Err(error.into()),
+            }
+        }
+        self.remove(cluster, |id| id == batch_id)
     }
 
     fn abandoned(&self) -> Result<impl Iterator<Item = Sealed>> {

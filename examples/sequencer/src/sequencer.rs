@@ -114,7 +114,7 @@ impl<F: PaymentField> Sequencer<F> {
     /// Gets every block up to `last_block` proven. After an error, or a kill, open the folder and run again.
     pub async fn run(mut self, cluster: &Cluster, keys: &PinnedKeys, packing: Packing, last_block: u64) -> Result<()> {
         let (client, queue) = (&cluster.client()?, &cluster.queue);
-        self.folder.sealed().cancel_in(cluster, &self.knowing_ids(client)).await?;
+        self.folder.sealed().cancel_in(cluster, &self.knowing_ids(client), self.idle_state()).await?;
         let mut failures = 0;
         let mut filling = None;
         // To go back to, if this turns out to be another rollup's queue.
@@ -188,7 +188,7 @@ impl<F: PaymentField> Sequencer<F> {
             self.progress.taking_over = Some(queue.into());
         }
         self.folder.sealed().abandon_all()?;
-        if let Err(error) = self.folder.sealed().cancel_where_sent().await {
+        if let Err(error) = self.folder.sealed().cancel_where_sent(self.idle_state()).await {
             warn!("{error:#}. It may still be proven, so a settler must be held back with --hold-after");
         }
         self.begin_attempt(block, checkpoint, next)
@@ -244,6 +244,10 @@ impl<F: PaymentField> Sequencer<F> {
             Next::Follows => (self.progress.last_batch_id + 1, self.progress.checkpoint),
         };
         Next::Undecided { chain_end, abandoned_id: Some(batch_id) }
+    }
+
+    fn idle_state(&mut self) -> &mut State<F> {
+        self.state.as_mut().expect("no block is filling")
     }
 
     fn save_next(&mut self, next: Next) -> Result<()> {

@@ -112,8 +112,8 @@ fn main() -> ExitCode {
         reorgs::an_old_folder_undoes_only_a_proof_that_it_has_sealed();
         Ok(())
     });
-    let saved_late = Trial::test("a_rewind_waits_for_a_batch_that_is_being_saved", || {
-        reorgs::a_rewind_waits_for_a_batch_that_is_being_saved();
+    let saved_late = Trial::test("a_rewind_stops_a_batch_however_late_it_comes", || {
+        reorgs::a_rewind_stops_a_batch_however_late_it_comes();
         Ok(())
     });
     let trials = vec![

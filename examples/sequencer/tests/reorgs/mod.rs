@@ -1,8 +1,7 @@
 //! A settler takes the queue's last proof for the rollup's word. So the blocks that a reorg has replaced must get none.
 
 use std::fs;
-use std::io::{BufRead, BufReader};
-use std::process::{Command, Stdio};
+use std::process::Command;
 
 use rustix::process::Signal;
 use serde_json::{Value, json};
@@ -45,18 +44,18 @@ pub fn the_next_run_cancels_what_a_rewind_could_not() {
 }
 
 /// The sealed batch is played by one that this test submits late, to an idle queue.
-pub fn a_rewind_waits_for_a_batch_that_is_being_saved() {
+pub fn a_rewind_stops_a_batch_however_late_it_comes() {
     let rollup = with_two_blocks_in_flight();
     let (dir, path) = (rollup.dir.path(), rollup.dir.path().join("rollup/sealed.json"));
     let mut sealed = crate::read_json(&path)[0].take();
     (sealed["batch_id"], sealed["cluster"]["queue"]) = (json!(1), json!("theirs"));
     fs::write(path, json!([sealed]).to_string()).unwrap();
     succeeds(tutti(dir, "generate --dir . --seed 1 --out late"));
-    let mut rewind = Running(rollup.sequencer("rewind 1").stderr(Stdio::piped()).spawn().unwrap());
-    let mut log = BufReader::new(rewind.0.stderr.take().unwrap()).lines();
-    assert!(log.any(|line| line.unwrap().contains("may still be saving")));
-    succeeds(tutti(dir, &format!("submit late --queue theirs --timeout {}", PATIENCE.as_secs())));
-    assert!(log.any(|line| line.unwrap().contains("cancelled")));
+    succeeds(rollup.sequencer("rewind 1"));
+    let flags = format!("--queue theirs --timeout {}", PATIENCE.as_secs());
+    assert!(!tutti(dir, &format!("submit late --id 1 {flags}")).output().unwrap().status.success());
+    rollup.signal_workers(Signal::CONT);
+    fails_saying(tutti(dir, &format!("receipt 1 {flags}")), "failed");
 }
 
 /// The folder goes back to before block 2, whose proof may be settled.
