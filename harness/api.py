@@ -86,11 +86,11 @@ class Api:
         answers = (self.get(at, path) for at in range(len(self.urls)))
         return next((answer.body for answer in answers if answer.status == 200), None)
 
-    def exchange(self, at, method, path, body=b"", headers=None, token=None, hang_up=None, length=None, **note):
+    def exchange(self, at, method, path, body=b"", headers=None, token=None, hang_up=None, length=None, patience_s=TIMEOUT_S, **note):
         """`hang_up` is "midway" through the upload, or "unanswered": after it, as if the answer were lost."""
         at %= len(self.urls)
         began, answer, error, sent = self.record.now(), Answer(), None, False
-        connection = self.connect(at, TIMEOUT_S + len(body) / UPLOAD_BYTES_PER_S_MIN)
+        connection = self.connect(at, patience_s + len(body) / UPLOAD_BYTES_PER_S_MIN)
         headers = (headers or {}) | self.authorization(token) | {"Content-Length": str(length or len(body))}
         try:
             connection.connect()

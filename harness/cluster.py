@@ -24,6 +24,7 @@ class Cluster:
         self.tutti, self.folder, self.record, self.isolated, self.nodes = tutti, folder, record, isolated, []
         self.credentials, self.token_name = folder / "credentials", "admin"
         self.archive = folder / "archive"
+        self.bucket = None  # The S3 server that has the archive, unless that is a folder.
         self.key_sets = ["first", "second"]  # The current one comes first.
         self.tenants = {}  # The clients of each queue but the first.
         self.strangers = {}  # For each queue with blobs, the one who rebuilds its state.

@@ -19,6 +19,7 @@ import blobs
 import fleet
 import network
 import operations
+import partial_faults
 import queues
 import strangers
 import streams
@@ -755,6 +756,7 @@ OTHER_FAULTS = {
     "spot-token-withdrawn": fleet.withdraw_token,
     **{f"zone-{how}": partial(fleet.lose_zone, how) for how in ("killed", "cut", "faded")},
     "zone-slow": fleet.slow_zone,
+    **partial_faults.FAULTS,
 }
 TENANT_FAULTS = queues.NEIGHBOURS | queues.QUEUE_FAULTS
 # These come first, with no fault beside them, and must refuse no batch.
@@ -768,7 +770,9 @@ OPERATIONS = {
 def can_play(name, cluster):
     if name.startswith(("spot-", "zone-")) and not fleet.spot_workers(cluster):
         return False
-    if name.startswith(("cut-", "zone-cut")) or name.endswith("full-disk"):
+    if name.startswith("bucket-"):
+        return bool(cluster.bucket)
+    if name.startswith(("cut-", "zone-cut", "disk-")) or name.endswith("full-disk"):
         return cluster.isolated
     if name.startswith(("queue-", "neighbour-")):
         return bool(cluster.tenants)

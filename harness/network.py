@@ -59,6 +59,14 @@ def cut(senders, receivers):
             )
 
 
+def block(diallers, dialled, refuses):
+    """As a firewall's rule does: only the connections that `diallers` make to `dialled`. If it `refuses`, they learn at once."""
+    groups = ",".join(str(node.group) for node in diallers)
+    ports = ",".join(str(port) for node in dialled for port in node.ports)
+    verdict = "reject with tcp reset" if refuses else "drop"
+    nft(f"add rule inet faults cut ct mark {{ {groups} }} ct direction original tcp dport {{ {ports} }} counter {verdict}")
+
+
 def heal():
     """Returns how many packets were lost."""
     words = nft("list chain inet faults cut").split()

@@ -21,6 +21,7 @@ import faults
 import meter
 import network
 import operations
+import partial_faults
 import queues
 import streams
 import trials
@@ -77,6 +78,9 @@ def main():
         flags.append(f"--coordinator-flag=--keep-outcomes={options.keep_outcomes}")
     if not options.archive:
         flags.append("--coordinator-flag=--no-archive")
+    if bucket := options.bucket and partial_faults.Bucket():
+        os.environ.update(bucket.env)
+        flags.append("--coordinator-flag=--archive=s3://bucket/tutti")
     tutti = options.tutti.resolve()
     poisons = [*faults.POISONS, *(queues.POISONS if options.queues else [])]
     if any(fnmatch(name, pattern) for name in poisons for pattern in options.faults):
@@ -84,6 +88,7 @@ def main():
         flags.append("--coordinator-flag=--check-time=5")
     cluster = Cluster(tutti, out / "cluster", flags, record, isolated)
     cluster.tutti = options.tutti.resolve()  # Only the nodes need the poisoned program, which writes no blobs.
+    cluster.bucket = bucket
     try:
         cluster.adopt(options.members)
         exercise(cluster, options)
@@ -121,6 +126,7 @@ def parse():
     parser.add_argument(
         "--no-archive", dest="archive", action="store_false", help="so that no replay hides what the ledger itself loses"
     )
+    parser.add_argument("--bucket", action="store_true", help="keep the archive in an S3 server, as 'bucket-*' needs")
     parser.add_argument("--streams", action=argparse.BooleanOptionalAction, help="slow uploads too (see streams.py)")
     parser.add_argument("--spot-percent", type=int, help="of the workers join by token, as 'spot-*' and 'zone-*' need")
     parser.add_argument("--sizes", type=int, default=1, help="of the first keys; with several, batches differ in size")
@@ -130,6 +136,8 @@ def parse():
     options = parser.parse_args()
     if bool(options.slices) != bool(options.rows_log2):
         parser.error("give both --slices and --rows-log2, or neither")
+    if options.bucket and (options.members != 3 or not options.archive):
+        parser.error("--bucket needs an archive, and three members")
     return options
 
 

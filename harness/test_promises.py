@@ -6,6 +6,8 @@ import unittest
 import fleet_promises
 import operation_promises
 import promises
+import readiness
+from api import Answer
 from history import History, digest_of
 
 TIME_S_MAX = 180
@@ -65,6 +67,18 @@ class Fleet(unittest.TestCase):
         check = fleet_promises.the_signal_asks_for_enough_workers_to_admit
         statuses = (answer("/v1/status", workers={"wanted": wanted}) for wanted in (3, 2))
         self.assertEqual(broken(check, *statuses, workers_needed=3), ["signal"])
+
+
+class Readiness(unittest.TestCase):
+    def test_only_claims_that_fit_the_upload_are_true(self):
+        def true_claims(status, detail=""):
+            claims = (readiness.Claim(ready, admitting) for ready in (False, True) for admitting in (False, True))
+            return [claim for claim in claims if readiness.is_true(claim, Answer(status, {"detail": detail}))]
+
+        self.assertEqual(true_claims(202), [(True, True)])
+        self.assertEqual(true_claims(None), [(False, False)])
+        self.assertEqual(true_claims(503, "the archive fails"), [(False, False)])
+        self.assertEqual(true_claims(503, "too few workers"), [(False, False), (True, False)])
 
 
 class Sizes(unittest.TestCase):
