@@ -119,14 +119,21 @@ impl<C: Curve> Ceremony<C> {
                 saved => saved.map(|()| next),
             }
         });
-        if !matches!(result, Ok(_) | Err(Error::Store { .. } | Error::Occupied(_))) {
-            work.discard();
-        }
-        match result {
+        let result = match result {
             // The next contribution deletes the table that this one was reading.
             Err(Error::Missing(_)) if self.has_moved_on() => Err(Error::Overtaken(self.store.to_string())),
             result => result,
+        };
+        let is_work_good = match &result {
+            Ok(_) | Err(Error::Store { .. } | Error::Occupied(_)) => true,
+            // A mistyped bucket, or a folder that is not mounted, says nothing against the work.
+            Err(Error::Missing(place)) => !place.starts_with(&work.describe("")),
+            Err(_) => false,
+        };
+        if !is_work_good {
+            work.discard();
         }
+        result
     }
 
     fn has_moved_on(&self) -> bool {

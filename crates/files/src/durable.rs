@@ -59,7 +59,7 @@ fn persist(file: NamedTempFile, path: &Path) -> io::Result<()> {
     sync_folder(folder_of(path))
 }
 
-/// A file that belongs to the program, and is written in parts before its name is known. Dropping it deletes it.
+/// A private file that is written in parts before its name is known. Dropping it deletes it.
 pub struct Draft {
     file: NamedTempFile,
     unsynced_bytes: usize,
@@ -69,10 +69,10 @@ impl Draft {
     /// Starts one at `path`, in place of any that a crash has left there. Nobody else may use that name meanwhile.
     pub fn create(path: &Path) -> io::Result<Self> {
         create_folder(folder_of(path))?;
-        let (usual, name) = (Permissions::from_mode(READ_AND_WRITE), path.file_name().unwrap_or_default());
+        let (private, name) = (Permissions::from_mode(OWNER_ONLY), path.file_name().unwrap_or_default());
         let _ = fs::remove_file(path); // If it stays, the next step fails.
         let file =
-            tempfile::Builder::new().permissions(usual).prefix(name).rand_bytes(0).tempfile_in(folder_of(path))?;
+            tempfile::Builder::new().permissions(private).prefix(name).rand_bytes(0).tempfile_in(folder_of(path))?;
         Ok(Draft { file, unsynced_bytes: 0 })
     }
 

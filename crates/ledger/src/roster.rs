@@ -2,7 +2,7 @@
 //! coordinator writes its own record without leading, the write does not raise the ledger's revision, and backups and the
 //! archive leave the records out. So a store that is filled from the archive notes that its roster was lost.
 
-use std::cmp::Reverse;
+use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 use tutti_protocol::KeySetId;
@@ -55,6 +55,34 @@ impl CoordinatorRecord {
     }
 }
 
+/// The last record that this process has seen of each coordinator, even of one that it then forgot.
+#[derive(Default)]
+pub(crate) struct Sightings(BTreeMap<String, Sighting>);
+
+struct Sighting {
+    at_ms: u64,
+    /// When it was written, by this process's clock if the record was seen to change. The writer's may be wrong.
+    written_ms: u64,
+}
+
+impl Sightings {
+    fn keep_recent(&mut self, records: Vec<CoordinatorRecord>, now_ms: u64) -> Vec<CoordinatorRecord> {
+        let mut aged = Vec::from_iter(records.into_iter().map(|record| (self.age_ms(&record, now_ms), record)));
+        aged.retain(|(age, _)| *age < SILENCE_MS_MAX);
+        aged.sort_by_key(|(age, _)| *age);
+        aged.into_iter().take(OTHERS_MAX).map(|(_, record)| record).collect()
+    }
+
+    fn age_ms(&mut self, &CoordinatorRecord { ref name, at_ms, .. }: &CoordinatorRecord, now_ms: u64) -> u64 {
+        let last = self.0.entry(name.clone()).or_insert(Sighting { at_ms, written_ms: at_ms });
+        if last.at_ms != at_ms {
+            *last = Sighting { at_ms, written_ms: now_ms };
+        }
+        last.written_ms = last.written_ms.min(now_ms);
+        now_ms - last.written_ms
+    }
+}
+
 /// The note is under a name that no coordinator has, and does not decode as a record.
 fn loss_key() -> Key {
     schema::coordinator("")
@@ -65,7 +93,8 @@ pub(crate) fn note_loss(write: Transaction) -> Transaction {
 }
 
 impl Ledger {
-    /// Whether coordinators that [`Ledger::check_in`] does not name may have kept this ledger before it lost its disks.
+    /// Whether coordinators that [`Ledger::check_in`] does not name may have kept this ledger: it has lost its disks, or
+    /// forgotten some.
     pub async fn has_lost_roster(&self) -> Result<bool, Error> {
         Ok(self.get(&loss_key()).await?.is_some())
     }
@@ -75,14 +104,13 @@ impl Ledger {
         let entries = self.read_all(schema::coordinators()).await?;
         let mut others: Vec<CoordinatorRecord> =
             entries.iter().filter_map(|(key, value)| CoordinatorRecord::decode(key, value).ok()).collect();
-        others.retain(|other| other.name != own.name && own.at_ms.saturating_sub(other.at_ms) < SILENCE_MS_MAX);
-        others.sort_by_key(|other| Reverse(other.at_ms));
-        others.truncate(OTHERS_MAX);
+        others.retain(|other| other.name != own.name);
+        let others = self.sightings.lock().expect("no holder of the lock panics").keep_recent(others, own.at_ms);
 
         let mut write = Transaction::default().put(schema::coordinator(&own.name), encode(&(&own, &own.archive)));
         for (key, _) in entries.iter().filter(|(key, _)| *key != loss_key()) {
             if others.iter().chain([&own]).all(|kept| schema::coordinator(&kept.name) != *key) {
-                write = write.delete(only(key));
+                write = note_loss(write.delete(only(key)));
             }
         }
         // A ledger that is full still has the others' records to tell.
@@ -110,7 +138,20 @@ mod tests {
         check_in(&ledger, "a", 0).await;
         assert_eq!(check_in(&ledger, "b", SILENCE_MS_MAX - 1).await, ["a"]);
         assert_eq!(check_in(&ledger, "c", SILENCE_MS_MAX).await, ["b"]);
-        assert_eq!(ledger.read_all(schema::coordinators()).await.unwrap().len(), 2);
+        assert_eq!(ledger.get(&schema::coordinator("a")).await, Ok(None));
+        assert_eq!(ledger.has_lost_roster().await, Ok(true));
+    }
+
+    #[tokio::test]
+    async fn a_coordinator_whose_clock_is_days_behind_is_known_while_it_checks_in() {
+        let store = Arc::new(MemoryStore::default());
+        let [slow, right] = [(); 2].map(|()| Ledger::new(store.clone(), Options::default()));
+        check_in(&slow, "slow", 0).await;
+        check_in(&right, "right", 9 * SILENCE_MS_MAX).await;
+        check_in(&slow, "slow", 1).await;
+        assert_eq!(check_in(&right, "right", 9 * SILENCE_MS_MAX + 1).await, ["slow"]);
+        assert_eq!(check_in(&right, "right", 10 * SILENCE_MS_MAX).await, ["slow"]);
+        assert!(check_in(&right, "right", 10 * SILENCE_MS_MAX + 1).await.is_empty());
     }
 
     #[test]

@@ -369,8 +369,7 @@ impl<F: PaymentField> Circuit<F> for Payments<F> {
     }
 
     fn batch_bytes_max(&self) -> usize {
-        batch::bytes_max(self.capacity(), self.has_blobs())
-            + self.cut().map_or(0, |_| batch::notes_bytes_max(self.capacity()))
+        batch::bytes_max(self.capacity(), self.has_blobs()) + batch::notes_bytes_max(self.capacity())
     }
 
     fn split(&self, batch: &Bytes) -> Result<Split<F>, BatchError> {

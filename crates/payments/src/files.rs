@@ -237,11 +237,23 @@ impl StateFile {
 
     /// As [`rewind_file`].
     pub fn rewind(&self, target: Target) -> Result<Rewound, FileError> {
-        let genesis = UndoLog::of(self.path()).genesis().filter(|_| !self.path().exists());
-        match AnyState::load(genesis.as_deref().unwrap_or(self.path()))? {
+        match self.state_or_genesis()? {
             AnyState::Bn254(state) => rewind(state, self.path(), target),
             AnyState::Bls12_381(state) => rewind(state, self.path(), target),
         }
+    }
+
+    /// The name of the state's curve, and its chain id.
+    pub fn chain(&self) -> Result<(&'static str, u64), FileError> {
+        Ok(match self.state_or_genesis()? {
+            AnyState::Bn254(state) => (Bn254::NAME, state.chain_id()),
+            AnyState::Bls12_381(state) => (Bls12_381::NAME, state.chain_id()),
+        })
+    }
+
+    fn state_or_genesis(&self) -> Result<AnyState, FileError> {
+        let genesis = UndoLog::of(self.path()).genesis().filter(|_| !self.path().exists());
+        AnyState::load(genesis.as_deref().unwrap_or(self.path()))
     }
 }
 
@@ -285,7 +297,7 @@ fn pack<F: PaymentField>(
     let inputs = files.kept();
     let PackFiles { payments, out, .. } = files;
     let batch_file = if let Sink::File(path) = out { Some(path) } else { None };
-    let mut out = Transaction::begin(out, &inputs, Access::Usual)?;
+    let mut out = Transaction::begin(out, &inputs, Access::Private)?;
     let keeps_payments = matches!(payments, Source::Pipe(_)) && !packing.unchecked;
     let (arrivals, packing): (Box<dyn Iterator<Item = _>>, _) = match payments {
         Source::File(path) => {

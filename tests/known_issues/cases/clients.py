@@ -7,9 +7,30 @@ import sys
 from pathlib import Path
 
 from bucket import Bucket, error
-from rig import PAYMENTS, ROOT, Cluster, Process, attempt, case, circom, copy_payments, free_port, need, run, wait_for
+from rig import (
+    PAYMENTS,
+    ROOT,
+    Cluster,
+    Process,
+    attempt,
+    case,
+    circom,
+    copy_payments,
+    fixed,
+    free_port,
+    need,
+    run,
+    wait_for,
+)
 
 PACK = "tutti payments pack --state state --genesis accounts.json"
+CLOSING_FETCH = """
+const send = fetch;
+const untilAborted = (signal) =>
+    new Promise((_, reject) => signal.addEventListener("abort", () => reject(signal.reason)));
+globalThis.fetch = (request, init) =>
+    (request.url.includes("closed") ? untilAborted(init.signal) : send(request, init));
+"""
 DEEP_CIRCUIT = """
 function depth(n) {
     var padding[3]; // With other sizes of frame, circom's own calculator runs off the end of its memory.
@@ -21,7 +42,7 @@ component main = T();
 """
 
 
-@case
+@fixed
 def the_python_client_stays_with_a_coordinator_that_answers(control):
     """A dead coordinator is listed first, or in the control last. Each try at a paused one would cost 30 s."""
     cluster, dead = Cluster().start(), f"http://127.0.0.1:{free_port()}"
@@ -35,6 +56,21 @@ def the_python_client_stays_with_a_coordinator_that_answers(control):
     client = run(f"TUTTI_URL={urls} TUTTI_TOKEN={cluster.token} '{sys.executable}' submit.py batch 1")
     tries = client.said.count(dead)
     return tries <= 1, f"for one batch, the client tried the dead coordinator {tries} times"
+
+
+@fixed
+def a_closed_connection_does_not_end_the_typescript_client(control):
+    """Whether Node's `fetch` then stays pending is a race, so this one always does, until its timeout."""
+    cluster = Cluster().start()
+    page = (ROOT / "docs/clients.md").read_text()
+    Path("submit.mts").write_text(re.search("```typescript\n(.*?)```", page, re.DOTALL)[1])
+    Path("node_modules").symlink_to(ROOT / "tests/js/node_modules")
+    run("node_modules/.bin/tsc --noCheck --module nodenext submit.mts")
+    Path("closing.cjs").write_text(CLOSING_FETCH)
+    cluster.generate()
+    urls = cluster.url if control else f"http://closed,{cluster.url}"
+    client = attempt(f"TUTTI_URL={urls} TUTTI_TOKEN={cluster.token} node -r ./closing.cjs submit.mjs batch 1")
+    return client.code == 0, f"the client ends with {client.code}: {client.said}"
 
 
 @case
@@ -88,7 +124,7 @@ def a_circuit_that_recurses_deeply_is_packed(control):
     return pack.code == 0, f"circom's own calculator gives a witness, and pack ends with {pack.code}: {pack.said}"
 
 
-@case
+@fixed
 def its_notes_make_no_batch_too_large(control):
     """One payment between far accounts is made for keys with a cut, and goes to keys with none.
 
@@ -102,7 +138,7 @@ def its_notes_make_no_batch_too_large(control):
     return answer.code == 202, f"keys with room for one payment answer {answer}"
 
 
-@case
+@fixed
 def a_rewind_that_asks_the_wrong_queue_undoes_no_proven_batch(control):
     """It lacks --queue, except in the control, and `default` has no proof and another chain id."""
     cluster = Cluster(f"{PAYMENTS} --payments 1").start()
@@ -113,7 +149,7 @@ def a_rewind_that_asks_the_wrong_queue_undoes_no_proven_batch(control):
     return rewind.code or json.loads(rewind.out)["payments_hash"] == proven, f"the rewind says: {rewind.said}"
 
 
-@case
+@fixed
 def a_mistyped_bucket_deletes_no_finished_contribution(control):
     """The bucket does not exist. In the control it refuses the listing."""
     bucket = Bucket()

@@ -18,7 +18,7 @@ def restart_with_clock(node, clock, control):
     node.start()
 
 
-@case
+@fixed
 def the_status_lists_a_standby_whose_clock_is_a_day_behind(control):
     cluster = Cluster(coordinators=2, members=3).start()
     k = 1 - int(cluster.status()["leader"].removeprefix("c"))

@@ -125,7 +125,7 @@ def bodies_that_a_refused_delete_leaves_are_named_and_deleted_later(control):
     return is_named and until(lambda: not bodies(), 60), f"the status named them: {is_named}; left: {len(bodies())}"
 
 
-@case
+@fixed
 def only_their_owner_can_read_packed_payments(control):
     """The umask is the usual 022. In the control it is 077."""
     os.umask(0o077 if control else 0o022)

@@ -167,7 +167,7 @@ impl Rewind {
                 let receipt = Receipt::read(path).with_context(|| format!("cannot use {}", path.display()))?;
                 Target::Checkpoint(end_in(&receipt.public_inputs)?)
             }
-            (None, None, None) => self.last_proof_once_idle().await?.map_or(Target::Oldest, Target::Checkpoint),
+            (None, None, None) => self.last_proof_once_idle(&state).await?,
         };
         let Rewound { checkpoint, kept, abandoned } = state.rewind(target)?;
         if !kept.is_empty() {
@@ -185,7 +185,7 @@ impl Rewind {
     }
 
     /// A batch that is still in the queue may yet become the last proof.
-    async fn last_proof_once_idle(&self) -> Result<Option<CheckpointWords>> {
+    async fn last_proof_once_idle(&self, state: &StateFile) -> Result<Target> {
         let client = self.connection.client(PATIENTLY)?;
         let last = client.status().await?.last_accepted;
         if last > 0 {
@@ -194,8 +194,24 @@ impl Rewind {
         }
         let proof = client.last_proof().await?;
         ensure_nothing_lost_after(&client, proof.as_ref().map_or(0, |proof| proof.batch_id)).await?;
-        proof.as_ref().map(end_of).transpose()
+        match proof {
+            Some(proof) => Ok(Target::Checkpoint(end_of(&proof)?)),
+            None => ensure_queue_is_for(state, &client).await.map(|()| Target::Oldest),
+        }
     }
+}
+
+/// A proof shows by its end whether it is this state's. A queue with none can show that only by its keys.
+async fn ensure_queue_is_for(state: &StateFile, client: &Client) -> Result<()> {
+    let (curve, chain_id) = state.chain()?;
+    let circuit = client.status().await?.circuit;
+    ensure!(
+        circuit.is_some_and(|it| it.kind == KIND && it.curve == curve && it.params["chain_id"] == chain_id),
+        "this queue has no proof, and is not for this state's payments, which are on {curve} with the chain id {chain_id}. \
+         So the state was not changed. Check --queue and --url, or give --back"
+    );
+    eprintln!("The queue has no proof, so the state goes back to its genesis.");
+    Ok(())
 }
 
 /// Fails unless the cluster knows every outcome after its last proof. One that it has lost may have been a proof.
