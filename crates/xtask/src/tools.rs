@@ -66,7 +66,9 @@ impl Tool {
             Self::Browser => &[(&["chromium", "--version"], "chromium")],
             Self::Valgrind => &[(&["valgrind", "--version"], "valgrind")],
             Self::FakeTime => &[(&["faketime", "--version"], "faketime")],
-            Self::Network => &[(&["nft", "--version"], "nftables"), (&["ip", "-V"], "iproute2"), (&["strace", "-V"], "strace")],
+            Self::Network => {
+                &[(&["nft", "--version"], "nftables"), (&["ip", "-V"], "iproute2"), (&["strace", "-V"], "strace")]
+            }
             Self::Emulator => &[
                 (&["qemu-aarch64", "--version"], "qemu-user"),
                 (&["aarch64-linux-gnu-gcc", "--version"], "gcc-aarch64-linux-gnu"),
