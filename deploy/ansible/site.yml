@@ -50,6 +50,23 @@
         deb: /var/cache/tutti.deb
         allow_downgrade: true
 
+    # apt goes by the version alone, which two builds may share. A machine may be set to leave /usr/share out.
+    - name: Compare the installed files with the package's
+      ansible.builtin.shell: >-
+        dpkg-deb --fsys-tarfile /var/cache/tutti.deb
+        | tar --extract --exclude=./etc --exclude=./usr/share --to-command='cmp --silent - "/$TAR_FILENAME"'
+      changed_when: false
+      failed_when: false
+      check_mode: false
+      register: comparison
+
+    - name: Install the package over another build of its version
+      when: comparison.rc != 0
+      ansible.builtin.command: >-
+        apt-get install --reinstall --yes --allow-downgrades -o DPkg::Lock::Timeout=60 /var/cache/tutti.deb
+      environment: { DEBIAN_FRONTEND: noninteractive }
+      changed_when: true
+
     - name: Make the folder for credentials
       ansible.builtin.file:
         path: /etc/tutti/credentials

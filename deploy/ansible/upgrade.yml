@@ -47,3 +47,22 @@
       until: status is succeeded
       retries: 10
       delay: 2
+
+# Two builds may share a release's number.
+- name: Check that every node runs the package's very program
+  hosts: coordinators:workers
+  become: true
+  gather_facts: false
+  tasks:
+    - name: Compare each service's program with the package's
+      ansible.builtin.shell: >-
+        dpkg-deb --fsys-tarfile /var/cache/tutti.deb | tar --extract --to-stdout ./usr/bin/tutti
+        | cmp - "/proc/$(systemctl show --property=MainPID --value {{ item }})/exe"
+      loop: >-
+        {{ (['tutti-ledger', 'tutti-coordinator'] if inventory_hostname in groups.coordinators else [])
+           + (['tutti-worker'] if inventory_hostname in groups.workers else []) }}
+      changed_when: false
+      register: program
+      until: program is succeeded
+      retries: 3
+      delay: 2

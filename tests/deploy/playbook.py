@@ -54,6 +54,7 @@ def main(tutti, package, next_package):
         gives_no_worker_anothers_key(ansible, machines, rollup)
         moves_to_release(ansible, machines, rollup, next_package)
         moves_to_release(ansible, machines, rollup, package)
+        moves_to_another_build(ansible, machines, rollup, package)
         keeps_a_rack_that_cannot_be_spared(ansible, machines)
         stops_nothing_while_a_member_is_down(ansible, machines, rollup)
         stops_nothing_while_another_role_is_down(ansible, machines)
@@ -141,6 +142,21 @@ def moves_to_release(ansible, machines, rollup, package):
     releases = json.loads(machines["coordinator-1"].run("tutti status --json --config /etc/tutti/tutti.toml"))["releases"]
     assert list(releases) == [release] and len(releases[release]) == len(SERVICES), releases
     say(f"every service was restarted, each in its turn, and runs {release}")
+
+
+def moves_to_another_build(ansible, machines, rollup, package):
+    """The other build has the same version, and a program that differs in its last bytes."""
+    files, other = ansible.work / "other-build", ansible.work / "other-build.deb"
+    run("dpkg-deb", "--raw-extract", package, files)
+    with (files / "usr/bin/tutti").open("a") as program:
+        program.write("another build")
+    run("dpkg-deb", "--build", "--root-owner-group", "-Znone", files, other)
+    for wanted in [other, package]:
+        moves_to_release(ansible, machines, rollup, wanted)
+        for host, machine in machines.items():
+            is_other = machine.run("tail -c 13 /usr/bin/tutti | grep -c 'another build' || true").strip() == "1"
+            assert is_other == (wanted == other), f"{host} has kept its build"
+    say("another build of the same version is installed, and the first one again")
 
 
 def keeps_a_rack_that_cannot_be_spared(ansible, machines):
