@@ -194,11 +194,9 @@ fn has_params(stored: &Recipe, own: &Recipe) -> bool {
 /// Returns if each file that nodes and packers take from the store is the one that the auditor's source gives. The key
 /// vouches only for the gates, and a circom circuit's wasm decides which steps are refused, and what open outputs are.
 fn check_files(stored: &Recipe, own: &Recipe) -> Result<()> {
-    let excused = match own.kind.as_str() {
-        #[cfg(feature = "circom")]
-        tutti_circom::KIND => tutti_circom::excused_assets(stored, own)?,
-        _ => BTreeSet::<String>::new(),
-    };
+    let excused = BTreeSet::<String>::new();
+    #[cfg(feature = "circom")]
+    let excused = if own.kind == tutti_circom::KIND { tutti_circom::excused_assets(stored, own)? } else { excused };
     let (stored, own) = (stored.assets.hashes(), own.assets.hashes());
     for name in stored.keys().chain(own.keys()).filter(|name| !excused.contains(*name)) {
         ensure!(stored.contains_key(name), "the audit failed: the key store's manifest leaves out the file `{name}`");
