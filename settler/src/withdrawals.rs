@@ -54,6 +54,8 @@ struct Doubt {
     /// What was off the route, and the operator's nonce, at the last look.
     off_route: BTreeSet<u64>,
     nonce: u64,
+    /// The nonces at which the pool has had a sound transaction of this settler's since the doubt began.
+    cleared: BTreeSet<u64>,
 }
 
 impl Withdrawals {
@@ -122,6 +124,7 @@ impl Withdrawals {
             // The node's count leaves out what waits behind a gap, or has not reached it yet.
             let in_flight_end = at.nonce.max(doubt.nonce) + self.in_flight_max;
             doubt.below_nonce = self.pool.next_free_nonce().await?.max(in_flight_end).max(doubt.below_nonce);
+            doubt.cleared.clear();
         }
         (doubt.off_route, doubt.nonce) = (route.off.clone(), at.nonce);
         Ok(())
@@ -155,7 +158,11 @@ impl Withdrawals {
                     .is_some_and(|(batch_id, end)| batch_id > route.last || may_judge && route.forbids(batch_id, end))
             }
             (None, _) if is_own_astray || self.has(nonce) => true,
-            (None, Some(own)) if self.pool.has(own.hash).await? => false,
+            (None, Some(own)) if self.pool.has(own.hash).await? => {
+                self.doubt.cleared.insert(nonce);
+                false
+            }
+            (None, _) if self.doubt.cleared.contains(&nonce) => false,
             (None, _) => is_taken && !route.off.is_empty() && nonce < self.doubt.below_nonce,
         };
         if is_to_withdraw {

@@ -7,11 +7,12 @@
 //! ```
 //!
 //! If the batch's payments came from a pipe, they lie beside its record, in `NAME.START.json`. `START` is the payments hash
-//! before the batch: after a rewind, the same payments may be cut into other batches, with the same end.
+//! before the batch: after a rewind, the same payments may be cut into other batches, with the same end. The record then has
+//! the latest start, and an empty file `NAME.START.cut` notes each earlier one.
 //!
 //! Rewinding deletes no record, and a record can be applied in either direction. So a rewind can itself be undone.
 
-use std::collections::{BTreeMap, HashMap, HashSet};
+use std::collections::{BTreeMap, HashMap, HashSet, VecDeque};
 use std::fs::{self, File};
 use std::io::{ErrorKind, Read};
 use std::path::{Path, PathBuf};
@@ -32,6 +33,8 @@ const GENESIS: &str = "genesis";
 const DRAFT: &str = "unsealed";
 /// The folder there for the records of a rebuild that has not passed its checks yet.
 const TRIAL: &str = "unchecked";
+/// The extension of the note that a batch with the same end had another start.
+const CUT: &str = "cut";
 
 /// A root and a payments hash, as a receipt's public inputs have them.
 pub type CheckpointWords = [Word; 2];
@@ -76,14 +79,37 @@ impl UndoLog {
     /// [`StateFile::prune`](crate::StateFile::prune).
     pub fn prune(&self, proven: CheckpointWords, keep: usize) -> Result<usize, FileError> {
         let lineage = self.lineage(proven)?;
-        let unwanted = lineage[..lineage.len() - 1].get(keep..).unwrap_or_default();
+        let cuts = self.files_ending(CUT)?;
+        let unwanted = lineage[..lineage.len() - 1].get(self.reach(&lineage, &cuts, keep)?..).unwrap_or_default();
         // Oldest first, so that whatever a crash leaves is found the next time.
         for &end in unwanted.iter().rev() {
-            for path in self.kept_payments(end)?.into_iter().chain([self.path(end)]) {
+            let cuts = cuts.iter().filter(|(_, [of, _])| *of == end[1]).map(|(path, _)| path.clone());
+            for path in self.kept_payments(end)?.into_iter().chain(cuts).chain([self.path(end)]) {
                 fs::remove_file(&path).map_err(|error| FileError::Write { path, error })?;
             }
         }
         Ok(unwanted.len())
+    }
+
+    /// How far along a lineage `count` batches may go back. The log does not know which cut of the payments was proven.
+    fn reach(
+        &self,
+        lineage: &[CheckpointWords],
+        cuts: &BTreeMap<PathBuf, [Word; 2]>,
+        count: usize,
+    ) -> Result<usize, FileError> {
+        let places: HashMap<_, _> = lineage.iter().enumerate().map(|(place, &[_, hash])| (hash, place)).collect();
+        let (mut pending, mut seen, mut reach) = (VecDeque::from([(lineage[0][1], 0)]), HashSet::new(), 0);
+        while let Some((end, batches)) = pending.pop_front() {
+            reach = places.get(&end).map_or(reach, |&place| reach.max(place));
+            // A checkpoint that is off the lineage needs the way back to it too.
+            if seen.insert(end) && (batches < count || !places.contains_key(&end)) {
+                let recorded = checkpoints_in(self.folder.join(hex::encode(end)))?.map(|[[_, start], _]| start);
+                let earlier = cuts.values().filter(|[of, _]| *of == end).map(|&[_, start]| start);
+                pending.extend(recorded.into_iter().chain(earlier).map(|start| (start, batches + 1)));
+            }
+        }
+        Ok(reach)
     }
 
     /// Deletes each file of an abandoned batch whose payments were all spent by the oldest checkpoint that `state` can
@@ -151,6 +177,12 @@ impl UndoLog {
         }
         bytes.extend(*blake3::hash(&bytes).as_bytes());
         create_folder(&self.folder)?;
+        // A record that cannot be read is mended by this one.
+        if let Ok(Some([_, earlier])) = self.checkpoint_before(after)
+            && earlier != before.checkpoint[1]
+        {
+            replace(&self.path(after).with_added_extension(format!("{}.{CUT}", hex::encode(earlier))), &[])?;
+        }
         replace(&self.path(after), &bytes)
     }
 
@@ -299,9 +331,14 @@ impl UndoLog {
 
     /// Every file of kept payments, whether or not a record leads to it, with the payments hashes at its end and its start.
     fn all_kept_payments(&self) -> Result<BTreeMap<PathBuf, [Word; 2]>, FileError> {
+        self.files_ending("json")
+    }
+
+    /// Each file `END.START.EXTENSION`, with those two hashes.
+    fn files_ending(&self, extension: &str) -> Result<BTreeMap<PathBuf, [Word; 2]>, FileError> {
         let with_hashes = |path: PathBuf| {
-            let [end, start, "json"] = Vec::from_iter(path.file_name()?.to_str()?.split('.'))[..] else { return None };
-            Some((path.clone(), [hash_in(end)?, hash_in(start)?]))
+            let [end, start, last] = Vec::from_iter(path.file_name()?.to_str()?.split('.'))[..] else { return None };
+            (last == extension).then_some((path.clone(), [hash_in(end)?, hash_in(start)?]))
         };
         Ok(self.files()?.into_iter().filter_map(with_hashes).collect())
     }

@@ -160,6 +160,8 @@ impl<F: PaymentField> Sequencer<F> {
                     }
                     published => {
                         self.keep_receipt(&published?, keys)?;
+                        // Only now, or a reorg would hear of that proof from neither the list nor a receipt.
+                        self.folder.sealed().remove(cluster, |id| id <= self.progress.last_batch_id)?;
                         (failures, resumed) = (0, self.progress.next);
                         continue;
                     }
@@ -273,7 +275,10 @@ impl<F: PaymentField> Sequencer<F> {
     async fn oldest_outcome(&self, cluster: &Cluster, client: &Client) -> Result<Batch> {
         let batch_id = self.in_flight[0].batch_id;
         let outcome = self.knowing_ids(client).outcome(batch_id).await;
-        if matches!(outcome, Ok(_) | Err(Error::OutcomeLost { .. })) {
+        if matches!(
+            outcome,
+            Ok(Batch { state: tutti_client::State::Failed { .. }, .. }) | Err(Error::OutcomeLost { .. })
+        ) {
             self.folder.sealed().remove(cluster, |id| id <= batch_id)?;
         }
         match outcome {

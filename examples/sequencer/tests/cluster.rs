@@ -116,7 +116,12 @@ fn main() -> ExitCode {
         reorgs::a_rewind_stops_a_batch_however_late_it_comes();
         Ok(())
     });
+    let unkept = Trial::test("a_rewind_warns_of_a_proof_whose_receipt_was_not_kept", || {
+        reorgs::a_rewind_warns_of_a_proof_whose_receipt_was_not_kept();
+        Ok(())
+    });
     let trials = vec![
+        unkept,
         saved_late,
         old_folder,
         rewound,

@@ -1,6 +1,6 @@
 //! What a settler withdraws, and what it leaves alone, while it sees only a part of the queue or of the pool.
 
-use alloy_consensus::Transaction;
+use alloy_consensus::{SignableTransaction, Transaction};
 use serde_json::json;
 
 use crate::abandoned::are_replaced;
@@ -139,4 +139,25 @@ pub async fn held_back_after_a_restore(rollup: &Rollup) {
         assert!(settler.log().contains("sent a withdrawal"), "on {node:?}");
         are_replaced(&stage, &waiting).await;
     }
+}
+
+/// The queue has an abandoned batch, and the other settler raises the fees of a sound one.
+pub async fn outbid_by_another_settler(rollup: &Rollup) {
+    let stage = Stage::new(rollup).await;
+    stage.crowd(Node::Reth);
+    stage.publish([0, 1], 0);
+    stage.publish([0, 2], 0);
+    let settler = stage.settler("");
+    stage.holds(1).await;
+    stage.gateway.record().pool.as_mut().unwrap().node = Node::Besu;
+    stage.turn().await;
+    {
+        let mut record = stage.gateway.record();
+        let (held, _) = record.pool.as_mut().unwrap().held.get_mut(&0).unwrap();
+        let (mut raised, signature, _) = held.as_eip1559().unwrap().clone().into_parts();
+        raised.max_fee_per_gas += 1;
+        *held = raised.into_signed(signature).into();
+    }
+    stage.turn().await;
+    assert!(!settler.log().contains("sent a withdrawal"));
 }

@@ -150,6 +150,28 @@ def a_rewind_that_asks_the_wrong_queue_undoes_no_proven_batch(control):
 
 
 @fixed
+def payments_that_are_cut_again_get_no_proven_batch_pruned(control):
+    """The second proven batch's payments are packed again as two batches, which are never sent."""
+    first, *rest = copy_payments()
+    cluster = Cluster("--insecure-test-keys --accounts-max 1000 --rows-log2 15 --payments 2").start()
+
+    def pack(payments, flags=""):
+        Path("payments.json").write_text(json.dumps(payments))
+        run(f"tutti payments pack --state state payments.json --out batch {flags}")
+        return Path("batch").read_bytes()
+
+    cluster.prove(pack([first], "--genesis accounts.json"))
+    cluster.prove(pack(rest))
+    if not control:
+        run("tutti payments rewind --state state --back 1")
+        for payment in rest:
+            pack([payment])
+    prune = run(f"tutti payments prune --state state --keep 1 {cluster.api}")
+    rewind = attempt(f"tutti payments rewind --state state --to 1 {cluster.api}")
+    return rewind.code == 0 and json.loads(prune.out)["deleted"] == 1, f"prune says {prune.out}; rewind: {rewind.said}"
+
+
+@fixed
 def a_mistyped_bucket_deletes_no_finished_contribution(control):
     """The bucket does not exist. In the control it refuses the listing."""
     bucket = Bucket()

@@ -58,6 +58,16 @@ pub fn a_rewind_stops_a_batch_however_late_it_comes() {
     fails_saying(tutti(dir, &format!("receipt 1 {flags}")), "failed");
 }
 
+pub fn a_rewind_warns_of_a_proof_whose_receipt_was_not_kept() {
+    let rollup = Rollup::start("");
+    succeeds(rollup.sequencer("make-up --blocks 1 --payments 2"));
+    let setup = "setup --keys other --insecure-test-keys --curve bn254 --circuit random-plain --slices 2 --rows-log2 6";
+    succeeds(tutti(rollup.dir.path(), setup));
+    fails_saying(rollup.run_until(1, "other/verifying-key.hex"), "no trusted key");
+    let rewound = rollup.sequencer("rewind 0").output().unwrap();
+    assert!(String::from_utf8_lossy(&rewound.stderr).contains("too late to cancel"));
+}
+
 /// The folder goes back to before block 2, whose proof may be settled.
 pub fn an_old_folder_undoes_only_a_proof_that_it_has_sealed() {
     let rollup = Rollup::start("");
