@@ -25,7 +25,7 @@ Most took two faults. One took none: a trial restore into a scratch folder wrote
 3. **Install** erases the store only if the archive has all that the store does. Otherwise it rewrites the store in place, and moves the revision last. A union can be taken again, so a crash costs only a second run.
 
 A restored store notes the archive's slot that it has joined. Its first leader gives the archive a state, after the same planner has checked that the state lacks nothing of the archive's.
-If the archive has moved on meanwhile, the store is joined with it again.
+If the archive has moved on meanwhile, another ledger lives, and [the restored one stays out](bugs/trial-took-a-leaderless-archive.md).
 
 That leader first leaves a *claim* in the archive, and waits four seconds. Any other ledger's leader looks for a claim each second, and refuses it (`archive/claim.rs`).
 A heartbeat in the archive would show the same, but it would cost every idle cluster a write each second, and the claim costs a read.
@@ -42,7 +42,6 @@ A heartbeat in the archive would show the same, but it would cost every idle clu
 
 ## What it leaves
 - A restore with no archive has one source, so it still streams the backup into the store, after `backup/cover.rs` has checked that nothing is lost. Such a ledger can be larger than memory.
-- A replicated ledger's second copies of outcomes are on other machines than the command. Its first leader adds its own.
-- A batch whose outcome is lost is not proven again if a later id has an outcome, even if a backup has its body.
+- A replicated ledger's second copies of outcomes are on other machines than the command. [Each coordinator adds its own](bugs/second-copies-were-joined-by-one-leader.md).
 - A waiting batch is lost if the only copy of its record is damaged, even if its body is sound: the body does not say which id or keys it had. So it is if the only record of its queue's keys is damaged.
 - A ledger that has no leader for the whole of a claim cannot refuse it. It then follows the restore, or is halted if it has more.

@@ -4,10 +4,13 @@
 
 **How it showed.** A file in `outcomes/` was damaged, and its second copy was lost. The next backup replaced the file that still had 20 of those proofs.
 
-**Cause.** A backup reads no archive, and took every pruned outcome to be safe there.
+**Cause.** A backup read no archive, and took every pruned outcome to be safe there. It did so after `init --new-archive` too.
 
-**Fix.** A coordinator that finds no sound copy of a segment notes that in the store, until the segment is whole again. A backup excuses no id of such a segment.
+**Fix.** The backup looks up each outcome that it would drop (`backup/replace.rs`). If the archive has lost one, the backup fails. If the archive cannot be read, the earlier file is kept under another name:
+to fail then would stop the backups just while the archive is down. The command finds a folder by the store's list of places, so an existing job needs no new flag.
 
-**Cost.** One key for each such segment. A loss that no read and no scrub has met yet is not noted.
+At first the coordinators noted each loss in the store. That left the time until a read or the scrub met the loss, which can be days, so those notes are gone.
 
-**Test.** `a_backup_never_replaces_the_file_that_has_outcomes_which_the_archive_has_lost`.
+**Cost.** One read of the archive for each 64 outcomes that are dropped. With a bucket and no `--archive`, the kept files pile up until that flag is given.
+
+**Test.** `a_backup_never_replaces_the_file_that_has_outcomes_which_the_archive_has_lost` and the test after it.

@@ -8,8 +8,8 @@ If the entry had held an idempotency key or a cancel, the command said nothing a
 **Cause.** The union kept the key of a batch that it gave up. The command reported only placeholders.
 
 **Fix.** A lost id's key is forgotten, as the documents say. The command names the damaged entry, and what it may have held.
-**Still open:** that batch is not proven again from the backup. It would wait before ids that have outcomes, on a chain whose tip has passed it, and neither a term nor the scheduler allows that.
+If some source has the body, [the batch is proven again](lost-outcome-was-not-proven-again.md) instead.
 
 **Cost.** None.
 
-**Test.** `a_batch_that_shows_as_lost_is_saved_when_it_is_sent_again`, and the expected failure `a_lost_outcome_before_later_ones_is_made_again_from_a_backup`.
+**Test.** `a_batch_that_shows_as_lost_is_saved_when_it_is_sent_again`.

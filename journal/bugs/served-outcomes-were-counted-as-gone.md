@@ -11,10 +11,12 @@ A backup does not say which pruned outcomes the archive has. The leader learned 
 
 ## Fix
 The leader's sweep reads the file of the last id that is called gone, and lowers that id past every outcome that the archive really has. That also covers the outcomes that
-the second copies give to a new archive.
+the second copies give to a new archive, and those of an archive that `init --new-archive` gave up by mistake.
+
+A spell of `--no-archive` deleted outcomes above those in the archive, which one number cannot describe. Such a queue is now not pruned until the archive is back, or is given up.
 
 ## Cost
 One read of the archive every 30 s, for each queue that has outcomes which are gone.
 
 ## Test
-`the_second_copies_fill_a_new_archive_and_their_outcomes_are_not_called_gone`, in `crates/ledger/tests/archive/rot.rs`.
+`the_second_copies_fill_a_new_archive_and_their_outcomes_are_not_called_gone`, in `crates/ledger/tests/archive/rot.rs`, and `pruning_without_the_archive_counts_none_of_its_outcomes_as_gone`.

@@ -109,7 +109,11 @@ impl Ledger {
     pub(crate) async fn pruning_step(&self, queue: &str, last: BatchId) -> Result<Transaction, Error> {
         let pruned = self.last_pruned(queue).await?;
         let mut step = Transaction::default();
-        if pruned < last {
+        if pruned < last && self.archive.is_none() && self.last_gone(queue).await? < pruned {
+            // Outcomes go for good only from the oldest on.
+            let advice = "Give --archive again, or give that archive up as docs/ledger.md says";
+            tracing::warn!(queue, "no outcome is pruned, since the archive has the older ones. {advice}");
+        } else if pruned < last {
             let next = last.min(pruned.saturating_add(STEP_IDS_MAX));
             step = step.put(schema::pruned(queue), encode(&next));
             step = match self.archive {

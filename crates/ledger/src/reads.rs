@@ -140,6 +140,9 @@ impl Ledger {
         id: BatchId,
         record: Record,
     ) -> Result<Option<Vec<Bytes>>, Error> {
+        if record.is_concluded() {
+            return Ok(None);
+        }
         let (chunks, silence) = match self.held_chunks(queue, record).await {
             Ok(Some(chunks)) => (Some(chunks), None),
             lack => (self.chunks_in_store(queue, record).await?, lack.err()),
@@ -182,7 +185,7 @@ impl Ledger {
             let missing = || Error::Damaged(format!("an outcome of `{queue}` between {id} and {last} is missing"));
             outcomes.push((next, schema::verify_checksum(&key, &entries.remove(&key).ok_or_else(missing)?)?));
         }
-        Ok(outcomes)
+        self.behind_placeholders(queue, outcomes).await
     }
 
     /// The id and the [`crate::request_digest`] of the batch that was saved with this key. A ledger that has gone
@@ -248,7 +251,8 @@ impl Ledger {
         let first = schema::batch(queue, progress.last_published + 1);
         let entries = self.read_all(first..only(&schema::batch(queue, progress.last_accepted)).end).await?;
         let records = entries.iter().map(|(key, value)| Ok((schema::id_in(key)?, decode(key, value)?)));
-        let backlog: BTreeMap<BatchId, Record> = records.collect::<Result<_, Error>>()?;
+        let mut backlog: BTreeMap<BatchId, Record> = records.collect::<Result<_, Error>>()?;
+        backlog.retain(|_, record| !record.is_concluded());
         let mut gap_start = progress.last_published + 1;
         for gap_end in backlog.keys().copied().chain([progress.last_accepted.saturating_add(1)]) {
             self.account_for(queue, gap_start..gap_end).await?;

@@ -47,10 +47,22 @@ impl Tip {
         }
     }
 
+    /// The tip to judge batch `id` by. A tip has passed a waiting batch only if that batch's outcome was lost, and the
+    /// restore has judged it already.
+    #[must_use]
+    pub fn before(self, id: BatchId) -> Tip {
+        if self.has_passed(id) { Tip::Free } else { self }
+    }
+
+    fn has_passed(self, id: BatchId) -> bool {
+        matches!(self, Tip::Proof { id: last, .. } | Tip::Failure { id: last, .. } if last >= id)
+    }
+
     /// The tip once batch `id` has its outcome.
     #[must_use]
     pub fn after(self, id: BatchId, link: Option<StateTransition>, is_proof: bool) -> Tip {
         match (self, link) {
+            _ if self.has_passed(id) => self,
             (_, Some(link)) if is_proof => Tip::Proof { id, end: link.end },
             (_, None) if is_proof => Tip::Free,
             (Tip::Proof { .. }, _) => self,

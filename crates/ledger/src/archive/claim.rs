@@ -2,6 +2,8 @@
 //!
 //! Before its first entry, the restored ledger leaves a *claim*, and waits. Every leader looks for one each second, and
 //! refuses it. So a trial restore whose coordinator is given the live archive makes the live ledger skip no id.
+//!
+//! A restored ledger makes no claim if the log has grown since its restore, or if it has run with another archive.
 
 use std::time::Duration;
 
@@ -11,35 +13,49 @@ use tokio::time::sleep;
 use super::{Fault, Shelf};
 
 const PATH: &str = "claims/latest";
-const REFUSAL: Bytes = Bytes::from_static(b"refused");
+const ANSWERED: Bytes = Bytes::from_static(b"answered");
 pub const CLAIM_POLL_PERIOD: Duration = Duration::from_secs(1);
 /// Long enough for a leader's poll, even after a change of leader.
 const CLAIM_TIME: Duration = Duration::from_secs(4);
 
 impl Shelf {
-    /// Succeeds if no leader refuses. A refusal holds until this process ends, or it would win during that leader's next restart.
+    /// Succeeds if no leader refuses. A refusal stays in the archive, or the claim would win during that leader's next restart.
     pub(crate) async fn claim(&self, restore_epoch: u64) -> Result<(), Fault> {
-        if self.watch.known().is_claim_refused {
+        if self.is_refused(restore_epoch).await? {
             return Err(Fault::InUse);
         }
-        let claim = Bytes::from(format!("claimed by the restore {restore_epoch}"));
-        self.put(PATH, claim.clone()).await?;
+        self.put(PATH, claim_of(restore_epoch)).await?;
         sleep(CLAIM_TIME).await;
-        match self.get_small(PATH).await? {
-            Some(found) if found == claim => Ok(()),
-            Some(found) if found == REFUSAL => {
-                self.watch.known().is_claim_refused = true;
-                Err(Fault::InUse)
-            }
-            _ => Err(Fault::Failing(format!("{PATH} does not read back"))),
+        let stands = self.get_small(PATH).await? == Some(claim_of(restore_epoch));
+        if self.is_refused(restore_epoch).await? {
+            return Err(Fault::InUse);
         }
+        stands.then_some(()).ok_or_else(|| Fault::Failing(format!("{PATH} does not read back")))
     }
 
-    /// Refuses the claim, if there is one and the caller `still_leads`.
-    pub(crate) async fn refuse_claim(&self, still_leads: impl Future<Output = bool>) -> Result<(), Fault> {
-        match self.get_small(PATH).await? {
-            Some(found) if found != REFUSAL && still_leads.await => self.put(PATH, REFUSAL).await,
-            _ => Ok(()),
-        }
+    pub(crate) async fn is_refused(&self, restore_epoch: u64) -> Result<bool, Fault> {
+        Ok(self.get_small(&refusal_path(&claim_of(restore_epoch))).await?.is_some())
     }
+
+    /// Refuses another ledger's claim, if there is one. `own_restore` gives the epoch of the caller's restore, if the caller
+    /// still leads.
+    pub(crate) async fn refuse_claim(&self, own_restore: impl Future<Output = Option<u64>>) -> Result<(), Fault> {
+        if let Some(claim) = self.get_small(PATH).await?.filter(|found| *found != ANSWERED)
+            && let Some(own) = own_restore.await
+        {
+            if claim != claim_of(own) {
+                self.put(&refusal_path(&claim), claim).await?;
+            }
+            self.put(PATH, ANSWERED).await?;
+        }
+        Ok(())
+    }
+}
+
+fn claim_of(restore_epoch: u64) -> Bytes {
+    format!("claimed by the restore {restore_epoch}").into()
+}
+
+fn refusal_path(claim: &[u8]) -> String {
+    format!("claims/refused.{}", hex::encode(&crate::digest(claim)[..8]))
 }

@@ -109,6 +109,7 @@ impl Ledger {
                 None => archive.probe().await,
             };
             let keys = self.progress_keys().await?;
+            self.note_ownership(archive, &keys);
             if was_sure
                 && is_fresh
                 && let Ok(Some(tail)) = &probed

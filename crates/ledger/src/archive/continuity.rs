@@ -18,7 +18,7 @@ use tokio::time::{Instant, sleep};
 
 use super::{Archive, WithoutArchive};
 use crate::rollback::ProgressKeys;
-use crate::schema::ARCHIVE_BEHIND;
+use crate::schema::{ARCHIVE_BEHIND, REPLAYED};
 use crate::{Error, Ledger, Options};
 
 const TICK_PERIOD: Duration = Duration::from_millis(250);
@@ -54,6 +54,8 @@ pub struct Continuity {
     doubted_at_ms: u64,
     /// When it last read the store while it was sure, and the epoch of that store's last restore.
     sure: Option<(Instant, u64)>,
+    /// Whether the store, when it was last read, had [yet to become the archive's owner](ProgressKeys::changes_until_owner).
+    is_follower: bool,
 }
 
 impl Continuity {
@@ -76,11 +78,22 @@ impl Continuity {
     }
 }
 
+impl ProgressKeys {
+    /// How many more changes make this store the archive's *owner*: the one that wrote its last entry. Every other store has
+    /// to replay that entry, so there is one owner at most. A second change shows that the first has reached the archive.
+    pub fn changes_until_owner(&self) -> Result<u64, Error> {
+        let owner_from = self.record::<u64>(REPLAYED)?.map_or(0, |replayed| replayed + 2);
+        Ok(owner_from.saturating_sub(self.mark()?.revision.number))
+    }
+}
+
 impl Ledger {
     /// Whether the operator has chosen to serve without the archive, and the store is not in doubt.
     pub(crate) fn may_go_without_archive(&self) -> bool {
         // Only the archive keeps two ledgers that share it from giving out one id twice.
-        let is_safe = |archive: &Arc<Archive>| self.is_sure_of_store(archive) && !archive.has_rival();
+        let is_safe = |archive: &Arc<Archive>| {
+            self.is_sure_of_store(archive) && !archive.has_rival() && !archive.watch.known().continuity.is_follower
+        };
         self.without_archive == WithoutArchive::Serve && self.archive.as_ref().is_none_or(is_safe)
     }
 
@@ -112,6 +125,10 @@ impl Ledger {
                 continuity.sure = Some((Instant::now(), restore_epoch));
             }
         });
+    }
+
+    pub(crate) fn note_ownership(&self, archive: &Archive, keys: &ProgressKeys) {
+        archive.watch.known().continuity.is_follower = keys.changes_until_owner() != Ok(0);
     }
 
     /// Notes that the store may lack something that the archive has.

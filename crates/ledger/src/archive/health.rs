@@ -72,6 +72,9 @@ impl Ledger {
     /// Finds out whether a fault in writing is over. It also makes the tests that a bid for the seat would wait for. Call
     /// it every second or so.
     pub async fn recheck_archive(&self) -> Result<(), Error> {
+        if !self.is_embedded && self.last_sight().coverage == Coverage::Partial {
+            self.ask_about_lag(self.archive()?).await?;
+        }
         let Some(archive) = self.archive.as_ref().filter(|_| self.last_sight().coverage == Coverage::Whole) else {
             return Ok(());
         };
@@ -88,6 +91,9 @@ impl Ledger {
             return Err(archive.error(fault));
         }
         let (verdict, keys) = self.compare(archive, Freshness::Answer).await?;
+        if let Some(fault) = archive.watch.known().standstill.as_ref().and_then(|log| log.fault(&verdict)) {
+            return Err(archive.error(fault));
+        }
         // The archive that the last leader had lacks at most one entry, unless it has gone back.
         if let Verdict::ArchiveBehind { tail: Some(tail) } = &verdict
             && keys.record::<u64>(ARCHIVE_SLOT)? > Some(tail.slot.saturating_add(1))
@@ -129,15 +135,15 @@ impl Ledger {
             known.lag.take_if(|lag| lag.position <= position(&entry.mark));
         }
         if is_covered {
-            known.is_claim_refused = false;
             known.lag = None;
             known.moved_to = None;
+            known.standstill = None;
         } else {
             known.lag.get_or_insert(Lag { since: Instant::now(), position: stored });
         }
         known.compare_fault = match verdict {
             Verdict::Unusable(fault) => Some(fault.clone()),
-            _ => known.moved_to.clone().map(Fault::Moved),
+            _ => known.moved_to.clone().map(Fault::Moved).or_else(|| known.standstill.as_ref()?.fault(verdict)),
         };
         Ok(())
     }

@@ -89,7 +89,7 @@ impl Shelf {
         Ok(Some(Tail { top: self.top.clone(), slot, entry: open(slot, &object) }))
     }
 
-    pub(super) async fn entry(&self, slot: u64) -> Result<Entry, Fault> {
+    pub(crate) async fn entry(&self, slot: u64) -> Result<Entry, Fault> {
         open(slot, &self.get_bytes(&path(slot)).await?.ok_or_else(|| missing(&path(slot)))?)
     }
 

@@ -32,6 +32,7 @@ mod health;
 mod history;
 mod log;
 pub mod objects;
+mod old_copy;
 mod outcomes;
 mod places;
 mod redaction;
@@ -40,7 +41,6 @@ mod second_copies;
 mod segment;
 mod shelf;
 mod state;
-mod unfiled;
 mod upkeep;
 mod verdict;
 mod watch;
@@ -61,7 +61,7 @@ pub(crate) use found::Found;
 pub(crate) use history::{History, Unreadable};
 pub(crate) use log::{Content, Entry, Tail};
 pub(crate) use places::PLACES_MAX;
-pub(crate) use segment::{SEGMENT_IDS, SegmentName};
+pub(crate) use segment::{SEGMENT_IDS, Segment, SegmentName};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 pub(crate) use shelf::Shelf;
@@ -124,8 +124,9 @@ pub(crate) enum Fault {
     )]
     Disagrees(String),
     #[error(
-        "is in use by another ledger, so this restored one adds nothing to it. For a trial, give a copy of the archive. To \
-         replace that ledger, stop its coordinators, and then restart this one"
+        "is in use by another ledger, or has been since this one was restored, so this one adds nothing to it. For a trial, \
+         give a copy of the archive. To replace that ledger, stop the coordinators of both, and restore again with this \
+         --archive and each queue's --last-id"
     )]
     InUse,
     #[error("holds several ledgers; move every `ledger-` folder but this ledger's out of it")]
@@ -144,6 +145,11 @@ pub(crate) enum Fault {
     Lagging,
     #[error("is an old copy: the ledger's archive has moved to {0}; give that as --archive")]
     Moved(String),
+    #[error(
+        "is an old copy: a leader has had another archive under this name, with later changes. Correct the mount. Only if \
+         that other archive is lost or is the wrong one, restart this coordinator, which then fills this one"
+    )]
+    OldCopy,
     #[error("is unknown to this coordinator, and this ledger has had an archive; give it as --archive")]
     NotGiven,
 }

@@ -77,7 +77,7 @@ impl Ledger {
             return Ok(segment);
         }
         let reconciled = archive.reconcile(&name, &Segment::new()).await;
-        self.note_segment(&archive, &name, reconciled.fault(&name, gone)).await;
+        archive.note(Chore::Segment(name.clone()), reconciled.fault(&name, gone));
         let Reconciled { mut merged, unread, .. } = reconciled;
         if unread.is_some() {
             // The copy that is unknown may have a better outcome than these.
@@ -91,6 +91,28 @@ impl Ledger {
             unread => Err(archive.error(unread.unwrap_or_else(|| lost(&name)))),
         }
     }
+
+    /// Replaces each placeholder among these outcomes with the real one, if a file has that after all.
+    pub(crate) async fn behind_placeholders(
+        &self,
+        queue: &str,
+        mut outcomes: Vec<(BatchId, Bytes)>,
+    ) -> Result<Vec<(BatchId, Bytes)>, Error> {
+        let Some(archive) = &self.archive else { return Ok(outcomes) };
+        let mut placeholders =
+            Vec::from_iter(outcomes.iter_mut().filter(|(id, it)| *it == (archive.lost_outcome)(*id)));
+        let is_one_segment = |one: BatchId, next: BatchId| SegmentName::of(queue, one).ids().contains(&next);
+        for run in Vec::from_iter(placeholders.chunk_by_mut(|one, next| is_one_segment(one.0, next.0))) {
+            let shelf = archive.shelf(self.id_and_restore().await?.0);
+            let segment = shelf.shared_segment(&SegmentName::of(queue, run[0].0)).await?;
+            for (id, outcome) in run {
+                if let Some((key, filed)) = segment.get_key_value(&schema::outcome(queue, *id)) {
+                    *outcome = schema::verify_checksum(key, filed)?;
+                }
+            }
+        }
+        Ok(outcomes)
+    }
 }
 
 impl Reconciled {
@@ -103,6 +125,13 @@ impl Reconciled {
 }
 
 impl Shelf {
+    /// The best of a segment's two copies, which the archive is given too.
+    pub(crate) async fn shared_segment(&self, name: &SegmentName) -> Result<Segment, Error> {
+        let Reconciled { merged, unread, .. } = self.reconcile(name, &Segment::new()).await;
+        // An archive that no leader has begun has no files.
+        unread.filter(|fault| *fault != Fault::Empty).map_or(Ok(merged), |fault| Err(self.error(fault)))
+    }
+
     /// Gives both copies of a segment the best of what they have, and of what the store has, which is `stored`.
     pub(super) async fn reconcile(&self, name: &SegmentName, stored: &Segment) -> Reconciled {
         let (path, second) = (name.path(), self.second_copies());
@@ -165,7 +194,7 @@ impl Shelf {
 
     /// Fails unless this ledger's log is here. A disk that is not mounted has every file absent, and a bucket takes a
     /// write to any path.
-    pub(super) async fn check_is_own(&self) -> Result<(), Fault> {
+    pub(crate) async fn check_is_own(&self) -> Result<(), Fault> {
         self.check_not_down()?;
         match self.archive.probe().await? {
             Some(tail) if tail.top == self.top => Ok(()),

@@ -10,7 +10,7 @@ pub const PLACES_MAX: usize = 16;
 
 impl Ledger {
     /// Each `--archive` that a leader has had, the latest first.
-    pub(crate) async fn archive_places(&self) -> Result<Vec<String>, Error> {
+    pub async fn archive_places(&self) -> Result<Vec<String>, Error> {
         match self.record(ARCHIVE_PLACES).await {
             // The next leader writes the list again. No change depends on it.
             Ok(None) | Err(Error::Damaged(_)) => Ok(Vec::new()),

@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use rand::seq::{IteratorRandom, SliceRandom};
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, timeout};
 
 use super::segment::{SEGMENT_IDS, Segment, SegmentName};
 use super::{Chore, Fault, Shelf};
@@ -16,7 +16,7 @@ use crate::{BatchId, Error, Ledger, QueueName, schema};
 
 /// How often a coordinator looks for a new pruning and for a disk that is short, and scrubs one segment.
 const STEP_PERIOD: Duration = Duration::from_secs(5);
-/// How often there is a survey, besides after each pruning. The scrub begins again no more often either.
+/// How often there is a survey, besides after a pruning or a loss in the log. The scrub begins again no more often either.
 const SURVEY_PERIOD: Duration = Duration::from_secs(600);
 /// How many of the segments that have a fault are tried again in one step.
 const RETRIES_MAX: usize = 64;
@@ -47,7 +47,9 @@ impl Ledger {
             if let Err(error) = step.await {
                 tracing::debug!(%error, "cannot check the pruned outcomes yet"); // The store's faults show elsewhere.
             }
-            sleep(STEP_PERIOD).await;
+            if timeout(STEP_PERIOD, archive.watch.survey_wanted.notified()).await.is_ok() {
+                scrub.surveyed = None;
+            }
         }
     }
 }
@@ -92,7 +94,11 @@ impl Scrub {
             Err(fault) => return Ok(Err(fault)),
         };
         let mut all = &archived | &copied;
-        all.retain(|name| pruned.get(&name.queue) >= Some(name.ids().end()));
+        // A restore may have found no outcome for ids that a second copy has.
+        let restored = ledger.id_and_restore().await?.1.last_ids;
+        let is_from_before =
+            |name: &SegmentName| !archived.contains(name) && *name.ids().start() <= restored.of(&name.queue);
+        all.retain(|name| pruned.get(&name.queue) >= Some(name.ids().end()) || is_from_before(name));
         for (queue, &last) in pruned {
             let indexes = ledger.last_gone(queue).await? / SEGMENT_IDS..last / SEGMENT_IDS;
             all.extend(indexes.map(|index| SegmentName { queue: queue.clone(), index }));
@@ -125,7 +131,7 @@ fn has_room_to_spare(spare_bytes: &Result<Option<u64>, Fault>) -> bool {
 async fn check(ledger: &Ledger, archive: &Shelf, name: SegmentName) -> Result<(), Error> {
     let gone = ledger.last_gone(&name.queue).await?;
     let fault = archive.reconcile(&name, &Segment::new()).await.fault(&name, gone);
-    ledger.note_segment(archive, &name, fault).await;
+    archive.note(Chore::Segment(name), fault);
     Ok(())
 }
 

@@ -1,6 +1,6 @@
 //! A *segment*: the outcomes of 64 ids in a row, as one object. Its copies are merged by a pure function.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 
 use bytes::Bytes;
@@ -69,6 +69,36 @@ impl Shelf {
     pub(crate) async fn segment(&self, queue: &str, id: BatchId) -> Result<Found<Segment>, Fault> {
         let path = SegmentName::of(queue, id).path();
         Ok(Found::open(&path, self.get_small(&path).await?))
+    }
+
+    /// The same. Damage counts only at a second reading.
+    pub(crate) async fn confirmed_segment(&self, name: &SegmentName) -> Result<Found<Segment>, Fault> {
+        let read = || self.segment(&name.queue, *name.ids().start());
+        match read().await? {
+            Found::Absent | Found::Damaged(_) => read().await,
+            sound => Ok(sound),
+        }
+    }
+
+    /// What the segment and its second copy have together. Nothing is written.
+    pub(crate) async fn best_segment(&self, name: &SegmentName) -> Result<Found<Segment>, Fault> {
+        let copy = match self.second_copies() {
+            Some(copies) => copies.confirmed_segment(name).await?,
+            None => Found::Absent,
+        };
+        Ok(match (self.confirmed_segment(name).await?, copy) {
+            (Found::Sound(one), Found::Sound(other)) => Found::Sound(self.merger(name).merge(&[&one, &other])),
+            (_, found @ Found::Sound(_)) | (found, _) => found,
+        })
+    }
+
+    /// Every segment that is here or has a second copy.
+    pub(crate) async fn segments_of_both(&self) -> Result<BTreeSet<SegmentName>, Fault> {
+        let mut all = self.segments().await?;
+        if let Some(copies) = self.second_copies() {
+            all.extend(copies.segments().await?);
+        }
+        Ok(all.iter().map(|(queue, id)| SegmentName::of(queue, *id)).collect())
     }
 
     /// Every segment that is here, sound or not, as its queue and its first id.

@@ -116,6 +116,8 @@ impl Ledger {
             match (keys.was_restored_past(archived)?, store.revision.number > 0) {
                 (true, has_changed) if has_changed || store_slot >= Some(slot) => return archive_behind(Some(tail)),
                 (false, true) => return unusable(Fault::Abandoned),
+                // The restore joined this archive, so the ledger that it was to replace has outlived it.
+                (false, false) if store_slot > Some(SLOT_UNKNOWN) => return unusable(Fault::InUse),
                 _ => {}
             }
         } else if store.restore == archived.restore

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use tokio::time::Instant;
 
-use super::{Archive, Fault, Tail};
+use super::{Archive, Content, Entry, Fault, Tail};
 
 /// A caller that can do with an older probe starts a new one once the last is this old.
 const REFRESH_PERIOD: Duration = Duration::from_secs(1);
@@ -21,6 +21,8 @@ pub struct Watch {
     pub importing: tokio::sync::Mutex<()>,
     /// Set once the archive has passed [`super::Shelf::test_conditional_writes`].
     pub has_conditional_writes: tokio::sync::OnceCell<()>,
+    /// Told when the archive may have lost files, so that the pruned outcomes are surveyed at once.
+    pub survey_wanted: tokio::sync::Notify,
     known: Mutex<Known>,
 }
 
@@ -50,8 +52,7 @@ pub struct Known {
     pub rival_seen_at: Option<Instant>,
     /// Whether the log cannot be replayed, though its end is sound. A new state mends that.
     pub is_broken: bool,
-    /// Whether another ledger's leader has refused this process's [claim](super::claim).
-    pub is_claim_refused: bool,
+    pub(super) standstill: Option<super::old_copy::Standstill>,
 }
 
 struct Probe {
@@ -107,7 +108,12 @@ impl Archive {
         let found = self.find_tail(end).await;
         let mut known = self.watch.known();
         if let Ok(Some(tail)) = &found {
-            known.end = Some((tail.top.clone(), tail.slot));
+            let before = known.end.replace((tail.top.clone(), tail.slot));
+            let is_new_state =
+                |slot| tail.slot > slot && matches!(tail.entry, Ok(Entry { content: Content::State(_), .. }));
+            if before.is_some_and(|(_, slot)| tail.slot < slot.saturating_sub(1) || is_new_state(slot)) {
+                self.watch.survey_wanted.notify_one();
+            }
         }
         known.last = Some(Probe { number, ended_at: Instant::now(), found: found.clone() });
         found

@@ -3,14 +3,13 @@
 //! It must hold every batch, outcome, cancel, idempotency key and revocation of the other, unless its own ledger has
 //! had them and pruned them. The two are compared item by item, since counts say nothing once a ledger has gone back or been restored.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use super::BackupError;
 use super::checked::Backup;
 use super::file::{Head, Item, Place, SavedQueue};
-use crate::archive::SegmentName;
 use crate::pruning::Skipped;
-use crate::schema::{self, Binding};
+use crate::schema::Binding;
 use crate::{BatchId, QueueName};
 
 /// What a backup's ledger knows of its losses. The file does not hold that.
@@ -19,8 +18,6 @@ pub struct Origin {
     /// The age of what the last restore went on from.
     pub restored_from: Option<(u64, u64)>,
     pub skipped: BTreeMap<QueueName, Skipped>,
-    /// The keys that name the segments with no sound copy.
-    pub unfiled: BTreeSet<String>,
 }
 
 /// Looks up the other's items in a backup. They must come in the order of a file.
@@ -124,14 +121,13 @@ impl<'a> Cover<'a> {
         (!has_keys || (self.is_earlier && own != other)).then(|| format!("a change of `{name}` or of its keys"))
     }
 
-    fn has_pruned(&self, queue: &str, id: BatchId) -> bool {
+    pub fn has_pruned(&self, queue: &str, id: BatchId) -> bool {
         self.is_same_ledger && self.backup.queues.get(queue).is_some_and(|queue| id <= queue.last_pruned)
     }
 
-    /// Whether a restore may have lost this id, so that what was pruned was only a placeholder, or the archive has.
+    /// Whether a restore may have lost this id, so that what was pruned was only a placeholder.
     fn may_have_lost(&self, queue: &str, id: BatchId) -> bool {
-        let is_unfiled = self.origin.unfiled.contains(&schema::unfiled(&SegmentName::of(queue, id).file()));
-        is_unfiled || !self.is_continuous || self.origin.skipped.get(queue).is_some_and(|skipped| skipped.contains(id))
+        !self.is_continuous || self.origin.skipped.get(queue).is_some_and(|skipped| skipped.contains(id))
     }
 
     fn find(&mut self, place: Place) -> Result<Option<&Item>, BackupError> {

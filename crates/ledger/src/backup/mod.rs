@@ -6,6 +6,7 @@ mod checked;
 mod cover;
 mod file;
 mod last_ids;
+mod replace;
 mod restore;
 mod take;
 

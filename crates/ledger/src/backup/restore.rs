@@ -16,8 +16,8 @@ use crate::archive::SLOT_UNKNOWN;
 use crate::pruning::Skipped;
 use crate::requests::{Pack, hash_in};
 use crate::schema::{
-    self, ARCHIVE_BEHIND, ARCHIVE_SLOT, BINDING, Binding, FORMAT, HALT, IMPORTING, LastRestore, RESTORE, RESTORED_FROM,
-    RESTORING, REVISION, Record, SEAT, Seat, Upload, decode, encode,
+    self, ARCHIVE_BEHIND, ARCHIVE_SLOT, BINDING, Binding, FORMAT, HALT, IMPORTING, LastRestore, REPLAYED, RESTORE,
+    RESTORED_FROM, RESTORING, REVISION, Record, SEAT, Seat, Upload, decode, encode,
 };
 use crate::store::{Key, Transaction, only};
 use crate::{BatchId, Cancel, Error, Halt, LastIds, Ledger, Progress, QueueName};
@@ -187,7 +187,7 @@ impl<'a> Restore<'a> {
             let mine = encode(&Seat::Vacant { epoch });
             let mut claim = Transaction::default().check(BINDING, binding).check(SEAT, seat).delete(only(FORMAT));
             claim.deletes.extend(schema::contents().into_iter().chain([schema::restore_steps()]));
-            claim.deletes.extend([ARCHIVE_BEHIND, IMPORTING].map(only));
+            claim.deletes.extend([ARCHIVE_BEHIND, IMPORTING, REPLAYED].map(only));
             let claim = match backup.head.has_had_archive || ledger.has_had_archive().await? {
                 true => claim.put(ARCHIVE_SLOT, encode(&SLOT_UNKNOWN)),
                 false => claim.delete(only(ARCHIVE_SLOT)),
@@ -216,7 +216,8 @@ impl<'a> Restore<'a> {
             Item::Batch { queue, id, record, outcome } => {
                 if let Some(record) = record {
                     let chunks = self.chunks.remove(&(queue.clone(), id)).unwrap_or(0);
-                    let record = Record { upload: self.upload(id), chunks, ..record };
+                    let upload = if record.is_concluded() { record.upload } else { self.upload(id) };
+                    let record = Record { upload, chunks, ..record };
                     self.put_record(schema::batch(&queue, id), &record).await?;
                 } else {
                     self.skipped.entry(queue.clone()).or_default().push(id);

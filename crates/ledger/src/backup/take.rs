@@ -6,7 +6,6 @@
 //! Outcomes are copied from the newest, a page at a time. So pruning, which takes the oldest, only ends the copy sooner.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::io::ErrorKind;
 use std::ops::RangeInclusive;
 use std::path::Path;
 
@@ -14,8 +13,8 @@ use bytes::Bytes;
 
 use super::BackupError;
 use super::checked::Backup;
-use super::cover::{Cover, Origin};
-use super::file::{Draft, Head, Item, Reader, SavedQueue};
+use super::cover::Origin;
+use super::file::{Draft, Head, Item, SavedQueue};
 use crate::ledger::PAGE_ENTRIES_MAX;
 use crate::pages::Pages;
 use crate::requests::hash_in;
@@ -24,7 +23,7 @@ use crate::schema::{
     self, BINDING, Binding, FORMAT, HALT, LastRestore, RESTORE, RESTORED_FROM, REVISION, Record, SEAT, Seat, decode,
 };
 use crate::store::{Key, only};
-use crate::{BatchId, Digest, Error, FORMAT_WRITTEN, LastIds, Ledger, QueueName, census, format};
+use crate::{Archive, BatchId, Digest, Error, FORMAT_WRITTEN, LastIds, Ledger, QueueName, census, format};
 
 /// How often a queue's state is read, if pruning or an operator keeps spoiling the copy.
 const ATTEMPTS_MAX: u32 = 20;
@@ -53,10 +52,22 @@ struct Snapshot {
 
 impl Ledger {
     /// Writes a backup to `path`, and returns the last ids that it holds. A file that is there is replaced only by a whole
-    /// backup that holds all that it does.
+    /// backup that holds all that it does, but for the pruned outcomes that this handle sees in the archive. If it cannot look
+    /// there, the earlier file stays beside the new one.
     ///
     /// It blocks its thread on the file, so it is for a command, not a daemon.
     pub async fn backup(&self, path: &Path) -> Result<LastIds, BackupError> {
+        self.write_backup(path, self).await
+    }
+
+    /// As [`Ledger::backup`], for a handle on the store alone. It only looks up pruned outcomes in `archive`, so the
+    /// archive neither holds the backup up nor is replayed.
+    pub async fn backup_beside(&self, path: &Path, archive: Option<Archive>) -> Result<LastIds, BackupError> {
+        let archived = archive.map(|archive| self.clone().with_archive(archive));
+        self.write_backup(path, archived.as_ref().unwrap_or(self)).await
+    }
+
+    async fn write_backup(&self, path: &Path, archived: &Ledger) -> Result<LastIds, BackupError> {
         self.check_format().await?;
         let (restore, head) = (self.get(RESTORE).await?, self.head().await?);
         let format = self.record(FORMAT).await?.unwrap_or(FORMAT_WRITTEN);
@@ -75,8 +86,7 @@ impl Ledger {
         for queue in backup.queues.keys() {
             origin.skipped.insert(queue.clone(), self.record(&schema::skipped(queue)).await?.unwrap_or_default());
         }
-        origin.unfiled.extend(self.read_all(schema::all_unfiled()).await?.into_iter().map(|(key, _)| key));
-        check_replaceable(path, &mut backup, origin)?;
+        archived.make_way(path, &mut backup, origin).await?;
         draft.install()?;
         Ok(backup.last_ids())
     }
@@ -241,25 +251,4 @@ fn hash_after(mut hash: Digest) -> Option<Digest> {
 
 fn too_busy(queue: &str) -> Error {
     Error::Unavailable(format!("the queue `{queue}` changes faster than it can be read"))
-}
-
-/// Checks that nothing is lost if `backup` takes the place of the file at `path`.
-fn check_replaceable(path: &Path, backup: &mut Backup, origin: Origin) -> Result<(), BackupError> {
-    match path.metadata() {
-        Err(error) if error.kind() == ErrorKind::NotFound => return Ok(()),
-        Ok(file) if file.is_file() && file.len() == 0 => return Ok(()),
-        file => file?,
-    };
-    let mut earlier = match Reader::open(path) {
-        Ok(file) if format::check(file.format).is_ok() => file,
-        Err(error @ BackupError::File(_)) => return Err(error),
-        _ => return Err(BackupError::FileHoldsMore("a damaged backup, one of another format, or other data".into())),
-    };
-    let mut cover = Cover::new(backup, origin)?;
-    while let Some(item) = earlier.item()? {
-        if let Some(lack) = cover.lack(&item)? {
-            return Err(BackupError::FileHoldsMore(lack));
-        }
-    }
-    Ok(())
 }

@@ -6,6 +6,7 @@
 use std::collections::BTreeSet;
 
 use super::records::{Kind, Records, requests_in};
+use crate::schema::Record;
 use crate::store::Key;
 use crate::{BatchId, Error, census, schema};
 
@@ -22,17 +23,21 @@ pub fn carry_over(later: &mut Records, earlier: &Records, is_unfiled: impl Fn(&s
         let is_only_copy = id > later.last_gone(queue)? && earlier.has(&outcome) && is_unfiled(&outcome);
         Ok::<_, Error>(id <= later.progress(queue)?.last_accepted && (id > later.last_pruned(queue)? || is_only_copy))
     };
+    let waited = |queue: &str, id: BatchId| {
+        Ok::<_, Error>(earlier.get::<Record>(&schema::batch(queue, id))?.is_some_and(|record| !record.is_concluded()))
+    };
     let mut lost = Records::default();
     for (key, value) in earlier.0.iter().filter(|(key, _)| !later.has(key)) {
         let is_lost = match Kind::of(key)? {
             Kind::Batch(queue, id) => {
                 is_kept(queue, id)?
-                    && (id <= later.progress(queue)?.last_published || !later.has(&schema::outcome(queue, id)))
+                    && (id <= later.progress(queue)?.last_published
+                        || !later.has(&schema::outcome(queue, id))
+                        || !waited(queue, id)?)
             }
-            // Only a placeholder comes before its turn.
+            // Only a restore writes an outcome before its turn.
             Kind::Outcome(queue, id) => {
-                is_kept(queue, id)?
-                    && (id <= later.progress(queue)?.last_published || !earlier.has(&schema::batch(queue, id)))
+                is_kept(queue, id)? && (id <= later.progress(queue)?.last_published || !waited(queue, id)?)
             }
             Kind::Requests(queue) => {
                 for (hash, request @ (id, _)) in requests_in(key, value)? {

@@ -1,11 +1,11 @@
 //! Reading every source before anything is decided. A read that fails ends the recovery, with nothing written.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 
 use bytes::Bytes;
 use futures::{StreamExt, stream};
 
-use super::plan::{Filed, Order, Sources, Stored};
+use super::plan::{Filed, Order, Sources, Stored, Traces};
 use super::records::{Kind, Records};
 use crate::archive::{
     CALLS_IN_FLIGHT, Content, Fault, Found, History, SINGLE_KEYS, SegmentName, Shelf, Tail, Unreadable,
@@ -36,8 +36,11 @@ impl Ledger {
             }
         }
         sources.filed = read_filed(archive, &sources).await?;
-        if sources.is_restore()? && !archive.has_reached(tail.slot).await? {
-            return Err(archive.error(Fault::Failing("it went back while it was read".into())));
+        if sources.is_restore()? {
+            sources.traces = self.gather_traces(archive, &sources).await?;
+            if !archive.has_reached(tail.slot).await? {
+                return Err(archive.error(Fault::Failing("it went back while it was read".into())));
+            }
         }
         Ok(sources)
     }
@@ -60,6 +63,8 @@ impl Ledger {
             is_tail_sound: true,
             history,
             filed,
+            traces: Traces::default(),
+            seen: self.high_water.mark(),
             key,
             order: None,
             lost_outcome,
@@ -136,13 +141,9 @@ async fn read_filed(archive: &Shelf, sources: &Sources) -> Result<Filed, Error> 
             wanted.insert(SegmentName::of(queue, id));
         }
     }
-    let second_copies = &second_copies;
     let read = |name: SegmentName| async move {
-        let copy = if let Some(copies) = second_copies { read_segment(copies, &name).await? } else { Found::Absent };
-        let found = match (read_segment(archive, &name).await?, copy) {
-            (Found::Sound(one), Found::Sound(other)) => Found::Sound(archive.merger(&name).merge(&[&one, &other])),
-            (_, found @ Found::Sound(_)) | (found, _) => found,
-        };
+        let found =
+            if is_restore { archive.best_segment(&name).await? } else { archive.confirmed_segment(&name).await? };
         Ok((name, found))
     };
     let (mut segments, mut filed) = (stream::iter(wanted).map(read).buffered(CALLS_IN_FLIGHT), Filed::default());
@@ -161,13 +162,4 @@ async fn read_filed(archive: &Shelf, sources: &Sources) -> Result<Filed, Error> 
         }
     }
     Ok(filed)
-}
-
-/// Damage counts only at a second reading.
-async fn read_segment(shelf: &Shelf, name: &SegmentName) -> Result<Found<BTreeMap<Key, Bytes>>, Fault> {
-    let read = || shelf.segment(&name.queue, *name.ids().start());
-    match read().await? {
-        Found::Absent | Found::Damaged(_) => read().await,
-        sound => Ok(sound),
-    }
 }

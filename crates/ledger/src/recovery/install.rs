@@ -14,10 +14,11 @@ use super::plan::{Sources, Target};
 use super::records::Records;
 use crate::archive::{Fault, SINGLE_KEYS, Shelf};
 use crate::backup::{BulkWrites, restore_fence};
+use crate::revision::Revision;
 use crate::rollback::ProgressKeys;
 use crate::schema::{
-    self, ARCHIVE_BEHIND, ARCHIVE_SLOT, BINDING, Binding, EPOCH, HALT, IMPORTING, RESTORE, RESTORING, REVISION, Record,
-    SEAT, Seat, Upload, decode, encode,
+    self, ARCHIVE_BEHIND, ARCHIVE_SLOT, BINDING, Binding, EPOCH, HALT, IMPORTING, REPLAYED, RESTORE, RESTORING,
+    REVISION, Record, SEAT, Seat, Upload, decode, encode,
 };
 use crate::store::{Key, Transaction, only};
 use crate::{BatchId, Error, Halt, Ledger, Seed, roster};
@@ -74,6 +75,7 @@ impl Install<'_> {
         let mut open = Transaction { puts: singles, ..writes.finish().await? };
         open.deletes.extend(SINGLE_KEYS.into_iter().filter(|key| !records.has(key)).map(only));
         open.deletes.extend([IMPORTING, ARCHIVE_BEHIND].map(only));
+        open = open.put(REPLAYED, encode(&records.or_default::<Revision>(REVISION)?.number));
         if !self.ledger.is_embedded && !self.sources.keys.has(REVISION) {
             open = roster::note_loss(open);
         }
@@ -89,7 +91,7 @@ impl Install<'_> {
     async fn store_has_only_copy_of_a_body(&self, records: &Records) -> Result<bool, Error> {
         for (queue, id, record) in records.waiting()? {
             if self.sources.store.records.record_of(&queue, id, &record)?.is_some()
-                && !matches!(self.archived_body(&queue, &record).await?, Some((Some(_), _)))
+                && !matches!(self.archive.sound_body(&queue, &record, self.sources.slot).await?, Some((Some(_), _)))
             {
                 return Ok(true);
             }
@@ -147,7 +149,7 @@ impl Install<'_> {
         own: Option<Record>,
     ) -> Result<Record, Error> {
         record.batch.seed = record.batch.seed.or(own.and_then(|own| own.batch.seed));
-        let body = match (self.archived_body(queue, &record).await?, self.backup) {
+        let body = match (self.archive.sound_body(queue, &record, self.sources.slot).await?, self.backup) {
             (Some((seed, body)), _) => {
                 record.batch.seed = seed.or(record.batch.seed);
                 Some(body)
@@ -166,21 +168,28 @@ impl Install<'_> {
             (None, None) => Record { chunks: 0, ..record },
         })
     }
+}
 
-    /// `None` if two reads find it damaged or missing. A ledger that still runs may have published the batch meanwhile.
-    async fn archived_body(&self, queue: &str, record: &Record) -> Result<Option<(Option<Seed>, Bytes)>, Error> {
-        let archive = self.archive;
-        let found = match archive.body(queue, &record.batch).await {
-            Err(Fault::Damaged(_)) => archive.body(queue, &record.batch).await,
+impl Shelf {
+    /// `None` if two reads find it damaged or missing, in an archive that has reached `slot`. A ledger that still runs may
+    /// have published the batch meanwhile.
+    pub(super) async fn sound_body(
+        &self,
+        queue: &str,
+        record: &Record,
+        slot: u64,
+    ) -> Result<Option<(Option<Seed>, Bytes)>, Error> {
+        let found = match self.body(queue, &record.batch).await {
+            Err(Fault::Damaged(_)) => self.body(queue, &record.batch).await,
             found => found,
         };
         match found {
             Ok(found) => Ok(Some(found)),
-            Err(Fault::Damaged(_)) if archive.has_reached(self.sources.slot).await? => {
+            Err(Fault::Damaged(_)) if self.has_reached(slot).await? => {
                 tracing::warn!(queue, "the archive no longer has a sound body for a batch that waited");
                 Ok(None)
             }
-            Err(fault) => Err(archive.error(fault)),
+            Err(fault) => Err(self.error(fault)),
         }
     }
 }

@@ -14,9 +14,11 @@
 
 mod carry;
 mod gather;
+mod holes;
 mod install;
 mod plan;
 mod records;
+mod traces;
 mod union;
 
 use std::collections::BTreeMap;
@@ -41,12 +43,6 @@ use crate::{BackupError, BatchId, Error, Halt, LastIds, Ledger, Options, QueueNa
 /// How often a restore is planned, if the store keeps changing before the plan is written.
 const PLANS_MAX: u32 = 4;
 
-#[derive(Clone, Copy, PartialEq)]
-enum Asker {
-    Operator,
-    Leader,
-}
-
 impl Ledger {
     /// Goes on after `last_ids`, from all that the store, the archive and the backup hold together. Returns the ids that
     /// none of them has, which show as lost, as in [`Ledger::restore`].
@@ -65,19 +61,7 @@ impl Ledger {
             in_memory.restore(backup, last_ids, archive.lost_outcome).await?;
             records = Some(in_memory.read_records().await?.records);
         }
-        self.carry_out(Order { last_ids: last_ids.clone(), backup: records }, opened.as_ref(), Asker::Operator)
-            .await
-            .map_err(Into::into)
-    }
-
-    /// Repeats the store's last restore, with this coordinator's second copies as one more source: no command can read
-    /// those. A leader calls it before the first change. If they add anything, the restore takes its seat.
-    pub(crate) async fn join_second_copies(&self) -> Result<(), Error> {
-        let restore: LastRestore = self.record(RESTORE).await?.unwrap_or_default();
-        if restore.epoch > 0 {
-            self.carry_out(Order { last_ids: restore.last_ids, backup: None }, None, Asker::Leader).await?;
-        }
-        Ok(())
+        self.carry_out(Order { last_ids: last_ids.clone(), backup: records }, opened.as_ref()).await.map_err(Into::into)
     }
 
     /// Returns the ids that are lost. `backup` has the bodies of the order's backup.
@@ -85,7 +69,6 @@ impl Ledger {
         &self,
         order: Order,
         backup: Option<&Ledger>,
-        asker: Asker,
     ) -> Result<BTreeMap<QueueName, Vec<BatchId>>, Error> {
         let archive = self.archive()?;
         for _ in 0..PLANS_MAX {
@@ -93,9 +76,6 @@ impl Ledger {
             let tail = tail.ok_or_else(|| archive.holds_no_ledger())?;
             let (archive, keys) = (&archive.shelf_in(tail.top.clone()), self.progress_keys().await?);
             keys.check_readable()?;
-            if asker == Asker::Leader && (keys.has(HALT) || keys.has(IMPORTING) || keys.has(REVISION)) {
-                return Err(Error::Deposed);
-            }
             let sources = &self.gather_sources(archive, &keys, &tail, Some(order.clone())).await?;
             let epoch = self.epoch_above(sources).await?;
             let target = match sources.plan_for_store(epoch)? {
@@ -104,7 +84,7 @@ impl Ledger {
                 Plan::Halt { why, last_ids } => return Err(Error::WentBack(Halt { why, last_ids })),
                 Plan::Refuse(fault) => return Err(archive.error(fault)),
             };
-            if asker == Asker::Operator && self.has_live_leader().await? {
+            if self.has_live_leader().await? {
                 break;
             }
             if let Some(damage) = &sources.history.damage {
@@ -198,7 +178,8 @@ impl Ledger {
         keys: &ProgressKeys,
         last: u64,
     ) -> Result<Result<State, Fault>, Error> {
-        let restore = keys.mark()?.restore;
+        let (restore, places) = (keys.mark()?.restore, self.archive_places().await?);
+        let has_run_elsewhere = keys.has(REVISION) && places.first().is_some_and(|last| *last != archive.location);
         let history = async {
             if last == 0 {
                 return Ok(History::default());
@@ -206,6 +187,9 @@ impl Ledger {
             // A new state is also what mends a log with an unreadable entry.
             let history = archive.history(last, Unreadable::PassOver).await?;
             if restore.epoch > 0 && history.last.as_ref().is_none_or(|entry| entry.mark.restore != restore) {
+                if has_run_elsewhere {
+                    return Err(Fault::InUse);
+                }
                 archive.claim(restore.epoch).await?;
             }
             Ok(history)

@@ -14,7 +14,7 @@ use crate::schema::{
     self, ARCHIVE_BEHIND, ARCHIVE_SLOT, BINDING, Binding, FORMAT, HALT, IMPORTING, LastRestore, RESTORE, RESTORED_FROM,
 };
 use crate::store::Key;
-use crate::{BatchId, Digest, Error, FORMAT_WRITTEN, Halt, LastIds, QueueName, format};
+use crate::{BatchId, Digest, Error, FORMAT_WRITTEN, Halt, LastIds, QueueName, Seed, format};
 
 /// Each id that is skipped gets an outcome, and a plan is made in memory.
 const SKIPPED_IDS_MAX: u64 = 200_000;
@@ -28,6 +28,9 @@ pub struct Sources {
     pub is_tail_sound: bool,
     pub history: History,
     pub filed: Filed,
+    pub traces: Traces,
+    /// The high-water mark of whoever asks.
+    pub seen: Mark,
     /// The digest of the first keys, if a coordinator asks.
     pub key: Option<Digest>,
     /// What an operator has asked for. A coordinator has none.
@@ -51,6 +54,17 @@ pub struct Stored {
 pub struct Filed {
     pub records: Records,
     pub damaged: BTreeSet<SegmentName>,
+}
+
+/// What only a restore looks for.
+#[derive(Default)]
+pub struct Traces {
+    /// The seed of each [hole](super::holes) whose body is in some source.
+    pub seeds: BTreeMap<QueueName, BTreeMap<BatchId, Seed>>,
+    /// The last ids that the damaged end of the log may have given out, to judge by the bodies that belong to no known batch.
+    pub unlogged_ids: LastIds,
+    /// Whether another ledger has refused the store's last restore the archive.
+    pub is_refused: bool,
 }
 
 #[derive(Clone)]
@@ -102,9 +116,8 @@ impl Sources {
         let (archived, is_whole) = Records::of_history(&self.history)?;
         format::check_entries(&archived.0)?;
         let binding = self.binding(&archived)?;
-        let replayed = self.replay(&archived, is_whole)?;
-        let mut plan = match replayed {
-            _ if self.is_restore()? => self.restore(&archived, replayed.ok(), epoch)?,
+        let mut plan = match self.replay(&archived, is_whole)? {
+            _ if self.is_restore()? => self.restore(&archived, epoch)?,
             Ok(records) => {
                 let is_archived = is_whole && records == archived;
                 Plan::Write(Target { records, last_ids: self.archived().last_ids, is_archived, lost: BTreeMap::new() })
@@ -200,16 +213,21 @@ impl Sources {
             let known = self.known_in(self.whole_store()?)?;
             let gone = known.queues.keys().map(|queue| Ok((queue.clone(), state.last_gone(queue)?)));
             let gone = LastIds(gone.collect::<Result<_, Error>>()?);
-            if let Some(what) = known.first_beyond(&self.known_to_archive()?, &gone) {
+            let in_archive = self.known_to_archive()?;
+            if let Some(what) = known.first_beyond(&in_archive, &gone).or_else(|| known.first_later_record(&in_archive))
+            {
                 return Ok(Err(Obstacle::StoreHasMore(format!(
                     "it has {what}, which a restore of its archive lacked"
                 ))));
             }
         } else if !is_archived(store.revision)? {
             // Only the last change can have been kept from clients, and only if the store was waiting for the archive.
+            // A mark passes no such change, and a halt may be all that is left of another coordinator's mark.
             let before_last = kept.or_default(&schema::revision(store.revision.number.saturating_sub(1)))?;
             let is_known = before_last != Revision::default() || store.revision.number == 1;
-            if self.keys.has(ARCHIVE_BEHIND) || !is_known || !is_archived(before_last)? {
+            let may_be_told =
+                self.keys.has(ARCHIVE_BEHIND) || self.keys.has(HALT) || self.seen.revision == store.revision;
+            if may_be_told || !is_known || !is_archived(before_last)? {
                 return Ok(Err(Obstacle::StoreHasMore("it has other changes than its archive".into())));
             }
             kept = before_last_outcomes(&kept)?;
@@ -238,25 +256,26 @@ impl Sources {
         Ok(Some(state))
     }
 
-    /// Goes on from the union of the sources, after the highest id that any knows. `replayed` stands for the store.
-    fn restore(&self, archived: &Records, replayed: Option<Records>, epoch: u64) -> Result<Plan, Error> {
-        let store = self.whole_store()?;
-        let Mark { restore, revision, last_ids: archived_ids } = self.archived();
-        let (mut union, mut age): (_, Age) = (self.known_to_archive()?, (restore.epoch, revision.number));
+    /// Goes on from the union of the sources, after the highest id that any knows.
+    fn restore(&self, archived: &Records, epoch: u64) -> Result<Plan, Error> {
+        let (mut union, age) = match self.union()? {
+            Ok(joined) => joined,
+            Err(what) => return Ok(Plan::Refuse(Fault::Disagrees(what))),
+        };
         let mut format = archived.get(FORMAT)?.unwrap_or(FORMAT_WRITTEN);
-        for source in [replayed.as_ref().unwrap_or(store)].into_iter().chain(self.backup()) {
-            if let Err(what) = union.join(self.known_in(source)?, source.age()? > age) {
-                return Ok(Plan::Refuse(Fault::Disagrees(what)));
-            }
-            (age, format) = (age.max(source.age()?), format.max(source.or_default(FORMAT)?));
+        for source in [&self.store.records].into_iter().chain(self.backup()) {
+            format = format.max(source.or_default(FORMAT)?);
         }
-        let last_ids = self.last_ids(&union, archived_ids)?;
+        let last_ids = self.last_ids(&union, self.archived().last_ids.raised_to(&self.traces.unlogged_ids))?;
 
         let (mut records, mut lost) = (Records(std::mem::take(&mut union.permanent)), BTreeMap::new());
         let mut filed = self.known_in(&self.filed.records)?;
         for (name, &last_id) in &last_ids.0 {
             let (mut queue, filed) = (std::mem::take(union.queue(name)), &filed.queue(name).outcomes);
             queue.follow_chains(self.is_proof)?;
+            if let Some(seeds) = self.traces.seeds.get(name) {
+                queue.reopen(seeds, |id| archived.has(&schema::outcome(name, id)), self.is_proof)?;
+            }
             let is_gone = |&id: &BatchId| {
                 let segment = SegmentName::of(name, id);
                 let is_filed =
@@ -266,7 +285,9 @@ impl Sources {
             let gone_before = archived.last_gone(name)?;
             let gone = (archived.last_pruned(name)? + 1..=queue.last_pruned).rfind(is_gone);
             records.put(schema::gone(name), &gone.unwrap_or(gone_before));
-            let is_needed = |id| id > gone_before && !filed.contains_key(&id);
+            let unfiled = queue.outcomes.iter().filter(|&(id, outcome)| filed.get(id) != Some(outcome));
+            let unfiled = BTreeSet::from_iter(unfiled.map(|(&id, _)| id));
+            let is_needed = |id| id > gone_before && unfiled.contains(&id);
             let mut ids = queue.write((name, last_id), is_needed, self.lost_outcome, &mut records);
             ids.retain(|&id| !archived.has(&schema::outcome(name, id)));
             lost.extend((!ids.is_empty()).then(|| (name.clone(), ids)));
@@ -310,7 +331,7 @@ impl Sources {
         };
         let has_passed_archive = match store.restore == archived.restore {
             true => store.revision.number >= archived.revision.number,
-            false => self.keys.was_restored_past(&archived)?,
+            false => self.keys.was_restored_past(&archived)? && store.revision.number == 0 && !self.traces.is_refused,
         };
         let held = self.known_in(&self.store.records)?;
         Ok(store.restore.epoch > 0
@@ -318,23 +339,58 @@ impl Sources {
             && !self.keys.has(HALT)
             && !self.keys.has(IMPORTING)
             && self.store.damaged.is_empty()
+            && planned.0.range(schema::queues()).eq(self.store.records.0.range(schema::queues()))
             && self.keys.record(ARCHIVE_SLOT)? >= Some(self.slot)
             && order.last_ids.first_beyond(&store.restore.last_ids).is_none()
             && self.known_in(planned)?.first_beyond(&held, &LastIds::default()).is_none())
     }
 
     pub fn known_in(&self, records: &Records) -> Result<Known, Error> {
-        Known::of(&records.0, self.lost_outcome)
+        let (mut known, date) = (Known::of(&records.0, self.lost_outcome)?, records.date()?);
+        known.queues.values_mut().for_each(|queue| queue.record_date = date);
+        Ok(known)
+    }
+
+    /// What all the sources know together, and the age of the newest. The inner error names what they disagree on.
+    pub fn union(&self) -> Result<Result<(Known, Age), String>, Error> {
+        let joined = self.union_with(self.whole_store()?)?;
+        if joined.is_ok() {
+            return Ok(joined);
+        }
+        // The store's last change is taken back only if it contradicts another source, and no client can have heard of it.
+        let (archived, is_whole) = Records::of_history(&self.history)?;
+        self.replay(&archived, is_whole)?.map_or(Ok(joined), |replayed| self.union_with(&replayed))
+    }
+
+    fn union_with(&self, store: &Records) -> Result<Result<(Known, Age), String>, Error> {
+        let Mark { restore, revision, .. } = self.archived();
+        let (mut union, mut age) = (self.known_to_archive()?, (restore.epoch, revision.number));
+        for source in [store].into_iter().chain(self.backup()) {
+            if let Err(what) = union.join(self.known_in(source)?, source.age()? > age) {
+                return Ok(Err(what));
+            }
+            age = age.max(source.age()?);
+        }
+        Ok(Ok((union, age)))
     }
 
     /// What the files of outcomes, the last whole state and each sound change since have held.
     fn known_to_archive(&self) -> Result<Known, Error> {
-        let changes = self.history.entries.iter().flat_map(|entry| match &entry.content {
-            Content::Change { puts, .. } => &puts[..],
-            Content::State(_) => &[],
+        let changes = self.history.entries.iter().filter_map(|entry| match &entry.content {
+            Content::Change { puts, .. } => Some((&entry.mark, puts)),
+            Content::State(_) => None,
         });
-        let logged = self.history.base.iter().flatten().chain(changes).map(|(key, value)| (key, value));
-        Known::of(self.filed.records.0.iter().chain(logged), self.lost_outcome)
+        let base = self.history.base.iter().flatten();
+        let logged = base.clone().chain(changes.clone().flat_map(|(_, puts)| puts)).map(|(key, value)| (key, value));
+        let mut known = Known::of(self.filed.records.0.iter().chain(logged), self.lost_outcome)?;
+        let date = Records(base.cloned().collect()).date()?;
+        known.queues.values_mut().for_each(|queue| queue.record_date = date);
+        for (mark, puts) in changes {
+            for (key, _) in puts.iter().filter(|(key, _)| schema::queues().contains(key)) {
+                known.queue(schema::last_part(key)).record_date = ((mark.restore.epoch, mark.revision.number), true);
+            }
+        }
+        Ok(known)
     }
 }
 

@@ -123,6 +123,10 @@ impl Records {
         Ok(if age.1 == 0 { Age::default() } else { age })
     }
 
+    pub fn date(&self) -> Result<super::union::Date, Error> {
+        Ok((self.age()?, self.has(REVISION)))
+    }
+
     /// The batches that wait for an outcome.
     pub fn waiting(&self) -> Result<Vec<(QueueName, BatchId, Record)>, Error> {
         let mut waiting = Vec::new();
@@ -133,6 +137,7 @@ impl Records {
                 waiting.push((queue.into(), id, decode(key, value)?));
             }
         }
+        waiting.retain(|(.., record)| !Record::is_concluded(record));
         Ok(waiting)
     }
 

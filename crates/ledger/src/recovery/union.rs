@@ -2,11 +2,11 @@
 //!
 //! A placeholder, which is the outcome that a restore gives to a lost id, is no knowledge. So it replaces nothing.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 
-use super::records::{Kind, Records, requests_in};
+use super::records::{Age, Kind, Records, requests_in};
 use crate::pruning::Skipped;
 use crate::requests::{Pack, Request};
 use crate::schema::{self, Record, Standing, decode};
@@ -15,6 +15,10 @@ use crate::{BatchId, Cancel, Digest, Error, LastIds, Progress, QueueName, QueueR
 
 /// Makes the placeholder for an id.
 pub type LostOutcome = fn(BatchId) -> Bytes;
+
+/// The latest age at which a queue's record was seen, and whether the ledger of that age surely had it. A restore's copy
+/// may lack a change from before its age, if that change's entry was damaged.
+pub type Date = (Age, bool);
 
 #[derive(Clone, Default)]
 pub struct Known {
@@ -25,11 +29,14 @@ pub struct Known {
 #[derive(Clone, Default)]
 pub struct KnownQueue {
     pub record: Option<QueueRecord>,
+    pub record_date: Date,
     pub last_pruned: BatchId,
     pub outcomes: BTreeMap<BatchId, Bytes>,
-    standing: Standing,
-    batches: BTreeMap<BatchId, Record>,
+    pub standing: Standing,
+    pub batches: BTreeMap<BatchId, Record>,
     requests: BTreeMap<Digest, Request>,
+    /// The [holes](super::holes) that are to be proven again.
+    pub reopened: BTreeSet<BatchId>,
 }
 
 impl Known {
@@ -85,6 +92,15 @@ impl Known {
         self.queues.iter().find_map(of_queue).or_else(permanent)
     }
 
+    /// A queue whose record here is a later one than in `other`, in words.
+    pub fn first_later_record(&self, other: &Known) -> Option<String> {
+        let is_later = |(name, own): &(&QueueName, &KnownQueue)| {
+            let theirs = other.queues.get(*name);
+            own.record.is_some() && theirs.is_some_and(|it| own.record != it.record && own.record_date > it.record_date)
+        };
+        self.queues.iter().find(is_later).map(|(name, _)| format!("a change of `{name}` or of its keys"))
+    }
+
     pub fn last_pruned(&self) -> LastIds {
         LastIds(self.queues.iter().map(|(name, queue)| (name.clone(), queue.last_pruned)).collect())
     }
@@ -98,8 +114,15 @@ impl KnownQueue {
 
     /// The last id that is known to have had an outcome of its own, or to be pruned.
     fn last_concluded(&self) -> BatchId {
-        let published = self.batches.range(..=self.standing.progress.last_published).next_back().map(|(id, _)| id);
+        let last_published = self.standing.progress.last_published;
+        let published = self.batches.iter().rfind(|&(&id, record)| id <= last_published || record.is_concluded());
+        let published = published.map(|(id, _)| id);
         published.max(self.outcomes.keys().next_back()).copied().unwrap_or(0).max(self.last_pruned)
+    }
+
+    /// The last id of which clients may have read an outcome or a placeholder.
+    pub fn last_shown(&self) -> BatchId {
+        self.standing.progress.last_published.max(self.last_concluded())
     }
 
     /// A set that has been current is never forgotten, so the record with more of those is the later.
@@ -110,8 +133,11 @@ impl KnownQueue {
     /// The error is an id that the two disagree on.
     fn join(&mut self, other: KnownQueue, is_newer: bool) -> Result<(), BatchId> {
         self.join_standing(&other);
-        if (other.used_sets(), is_newer) > (self.used_sets(), false) {
-            self.record = other.record;
+        let tells_more = other.record.is_some() && (other.record_date.1 || other.record != self.record);
+        if tells_more
+            && (self.record.is_none() || (other.used_sets(), other.record_date) > (self.used_sets(), self.record_date))
+        {
+            (self.record, self.record_date) = (other.record, other.record_date);
         }
         self.last_pruned = self.last_pruned.max(other.last_pruned);
         for (id, theirs) in other.batches {
@@ -188,20 +214,19 @@ impl KnownQueue {
             let set = self.record.as_ref().and_then(|queue| queue.sets.all.get(batch.key_set as usize));
             let Some((set, outcome)) = set.zip(self.outcomes.get(&id)) else { continue };
             let tip = self.standing.tips.entry(set.chain).or_default();
-            if !matches!(*tip, Tip::Proof { id: last, .. } | Tip::Failure { id: last, .. } if last >= id) {
-                *tip = tip.after(id, batch.link, is_proof(&schema::verify_checksum("an outcome", outcome)?));
-            }
+            *tip = tip.after(id, batch.link, is_proof(&schema::verify_checksum("an outcome", outcome)?));
         }
         Ok(())
     }
 
-    /// Drops each record that can be of no use: its outcome was published and is lost, or its keys are not known.
+    /// Drops each record that can be of no use: its outcome is lost for good, or its keys are not known.
     pub fn drop_lost_batches(&mut self) {
-        let last_published = self.standing.progress.last_published.max(self.last_concluded());
+        let last_published = self.last_shown();
         self.standing.progress = Progress { last_accepted: self.last_id(), last_published };
         let sets = self.record.as_ref().map_or(0, |record| record.sets.all.len());
         self.batches.retain(|id, record| {
-            (*id > last_published || self.outcomes.contains_key(id)) && (record.batch.key_set as usize) < sets
+            (*id > last_published || self.outcomes.contains_key(id) || self.reopened.contains(id))
+                && (record.batch.key_set as usize) < sets
         });
         // A placeholder tells its client to send the batch again, and that must save it.
         self.requests.retain(|_, (id, _)| {
@@ -226,6 +251,12 @@ impl KnownQueue {
                 _ if self.outcomes.contains_key(&id) => {}
                 Some(Record { batch, .. }) => {
                     first_waiting.get_or_insert(id);
+                    // Only a queue in service has a batch that waits, so the change that added it again is lost.
+                    if let Some(queue) = self.record.as_mut().filter(|queue| queue.is_removed)
+                        && let Ok(sets) = queue.sets.clone().resumed_with(queue.sets[batch.key_set].clone(), id)
+                    {
+                        (queue.sets, queue.is_removed) = (sets, false);
+                    }
                     // The lost batch may have been proven, and this one after it.
                     if lost.last() == Some(&(id - 1)) && !batch.is_cancelled() {
                         batch.cancel = Cancel::BehindDoubt;
@@ -245,7 +276,8 @@ impl KnownQueue {
             records.0.insert(schema::outcome(name, id), outcome);
         }
         for (id, record) in self.batches.into_iter().filter(|&(id, _)| is_kept(id)) {
-            records.put(schema::batch(name, id), &record);
+            let is_early = first_waiting.is_some_and(|first| first < id) && records.has(&schema::outcome(name, id));
+            records.put(schema::batch(name, id), &if is_early { record.concluded() } else { record });
         }
         let last_published = first_waiting.map_or(last_id, |id| id - 1);
         let progress = Progress { last_accepted: last_id, last_published };

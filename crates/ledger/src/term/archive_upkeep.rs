@@ -4,12 +4,10 @@ use std::time::Duration;
 
 use tokio::time::{Instant, sleep, timeout};
 
-use super::head::Head;
 use super::writer::Writer;
-use crate::archive::{Chore, Fault, Freshness, PLACES_MAX, Shelf, Verdict};
-use crate::schema::{ARCHIVE_BEHIND, ARCHIVE_PLACES, encode};
-use crate::store::{StoreError, Transaction};
-use crate::{Error, LastIds};
+use crate::Error;
+use crate::archive::{Chore, Fault, Freshness, Shelf, Verdict};
+use crate::schema::ARCHIVE_BEHIND;
 
 const COMPARE_PERIOD: Duration = Duration::from_secs(1);
 /// Writing a state holds up every change. So an archive that keeps failing is tried ever more rarely, down to this.
@@ -22,39 +20,15 @@ impl Writer {
         let mut head = self.head.lock().await;
         let begin = async {
             self.level_archive(&mut head).await?;
-            if head.revision.is_none() && head.archived.is_some() && archive.second_copies().is_some() {
-                self.ledger.join_second_copies().await?;
-                self.confirm_seat().await?;
-            }
-            self.record_place(&mut head, archive).await
+            self.take_ownership(&mut head, archive).await?;
+            drop(head);
+            self.adopt_filed_outcomes(archive).await
         };
         let begun = begin.await;
         if begun.is_err() && self.ledger.is_embedded {
             sleep(COMPARE_PERIOD).await; // A lone coordinator's next term begins at once.
         }
         begun
-    }
-
-    /// Records that the ledger's archive is at this term's `--archive`, once that has every change.
-    async fn record_place(&self, head: &mut Head, archive: &Shelf) -> Result<(), Error> {
-        let mut places = self.ledger.archive_places().await?;
-        if head.archived.is_none() || places.first() == Some(&archive.location) {
-            return Ok(());
-        }
-        // Two entries put the copy at the former place further behind than a leader's crash can leave an archive.
-        for _ in 0..if places.is_empty() { 0 } else { 2 } {
-            match self.advance(head, Transaction::default(), LastIds::default()).await {
-                Err(Error::Full) => return Ok(()), // A full store needs its leader all the same.
-                advanced => advanced?,
-            }
-        }
-        places.retain(|place| *place != archive.location);
-        places.insert(0, archive.location.clone());
-        places.truncate(PLACES_MAX);
-        match self.ledger.commit(&self.fenced().put(ARCHIVE_PLACES, encode(&places))).await {
-            Ok(_) | Err(StoreError::Full) => Ok(()),
-            Err(error) => Err(error.into()),
-        }
     }
 
     /// After a body could not be archived, gives the seat to a coordinator that may do better. But while batches wait and

@@ -11,13 +11,21 @@ use crate::schema::{ARCHIVE_SLOT, REVISION, encode};
 use crate::store::{StoreError, Transaction};
 
 impl Writer {
-    /// Keeps a ledger that was restored elsewhere from giving its state to this ledger's archive.
+    /// Keeps a ledger that was restored elsewhere from giving its state to this ledger's archive, and a standby with an
+    /// old copy of that archive from leading.
     pub(super) async fn keep_refusing_claims(&self, archive: Shelf) -> Result<(), Error> {
         loop {
             tokio::time::sleep(CLAIM_POLL_PERIOD).await;
-            // Otherwise the claim may be this term's own, or its successor's.
-            let still_leads = async { self.is_archiving.load(Relaxed) && self.confirm_seat().await.is_ok() };
-            if let Err(fault) = archive.refuse_claim(still_leads).await {
+            if !self.ledger.is_embedded
+                && let Err(error) = self.ledger.answer_about_lag(&archive.archive, self.fenced()).await
+            {
+                tracing::debug!(%error, "cannot answer a standby's question about the archive");
+            }
+            let own_restore = async {
+                let (_, restore) = self.ledger.id_and_restore().await.ok()?;
+                (self.is_archiving.load(Relaxed) && self.confirm_seat().await.is_ok()).then_some(restore.epoch)
+            };
+            if let Err(fault) = archive.refuse_claim(own_restore).await {
                 tracing::debug!("cannot look for a claim: {}", archive.describe(&fault));
             }
         }
@@ -70,6 +78,7 @@ impl Writer {
             let entry = Entry { ledger, epoch: self.epoch, mark, content };
             archive.append(slot, entry.checksummed(slot)).await?;
             archive.watch.known().is_broken = false;
+            archive.watch.survey_wanted.notify_one();
             Ok(Level::at(slot, &entry))
         };
         Ok(append.await)

@@ -13,9 +13,11 @@ mod arriving;
 mod audit;
 mod conditions;
 mod export;
+mod filed_outcomes;
 mod head;
 mod lost_bodies;
 mod outcomes;
+mod ownership;
 mod queues;
 mod seeds;
 mod sweep;
@@ -86,7 +88,8 @@ impl Term {
         });
         term.spawn_vital(|writer| async move { writer.keep_sweeping().await });
         if let Some(archive) = &term.writer.shelf {
-            let claimed = archive.clone();
+            let [claimed, filed] = [archive; 2].map(Clone::clone);
+            term.spawn_vital(|writer| async move { writer.keep_following_filed_proofs(filed).await });
             term.spawn_vital(|writer| async move { writer.keep_refusing_claims(claimed).await });
             let [first, second, third] = [archive; 3].map(Clone::clone);
             term.spawn_vital(|writer| async move { writer.keep_archive_level(first).await });

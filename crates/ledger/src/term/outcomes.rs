@@ -61,7 +61,7 @@ impl Writer {
         queue.standing.progress.last_published = last_published;
         queue.standing.deadlines_missed += u64::from(is_late);
         let tip = queue.standing.tips.entry(queue.record.sets[batch.key_set].chain).or_default();
-        if is_proof && batch.link.is_some_and(|link| !tip.admits(link)) {
+        if is_proof && batch.link.is_some_and(|link| !tip.before(id).admits(link)) {
             return Err(self.distrust_memory("a proof that was to be published breaks its chain"));
         }
         let tip_if_cancelled = tip.after(id, batch.link, false);

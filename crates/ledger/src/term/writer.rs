@@ -53,7 +53,7 @@ pub struct Writer {
     pub own_bodies: Mutex<OwnBodies>,
     /// By queue, the last id whose outcome this term has copied to the archive.
     pub copied_outcomes: Mutex<BTreeMap<QueueName, BatchId>>,
-    restore: LastRestore,
+    pub restore: LastRestore,
     uploads: Mutex<Uploads>,
     /// By queue, the last id that a pruning which has failed was to delete.
     failed_prunings: Mutex<BTreeMap<QueueName, BatchId>>,

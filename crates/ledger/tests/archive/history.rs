@@ -148,6 +148,9 @@ async fn after_a_restore_from_a_backup_only_the_outcomes_that_the_archive_lacks_
         let (site, backup) = (Site::new(Kind::Lone), tempfile::NamedTempFile::new().unwrap());
         run(&begin(&site.without_archive()).await, 1..=before).await;
         run(&site.start().await.1, before + 1..=70).await;
+        if after > 0 {
+            site.without_archive().forget_archive().await.unwrap();
+        }
         run(&begin(&site.without_archive()).await, 71..=70 + after).await;
         let last_ids = site.without_archive().backup(backup.path()).await.unwrap();
         site.put_disks_back(Vec::new());

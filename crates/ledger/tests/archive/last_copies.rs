@@ -19,8 +19,34 @@ async fn a_backup_never_replaces_the_file_that_has_outcomes_which_the_archive_ha
     save_and_prove(&term, 21..=70).await;
     prune(&ledger, &term).await;
     damage(&site, &site.paths_in("outcomes/")[0]);
-    assert!(ledger.outcome(QUEUE, 1).await.is_err());
     assert!(matches!(ledger.backup(nightly.path()).await, Err(BackupError::FileHoldsMore(_))));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_backup_keeps_the_earlier_file_beside_it_unless_it_sees_the_pruned_outcomes() {
+    for case in ["seen", "not given", "down", "unmounted", "given up"] {
+        let (site, folder) = (Site::new(Kind::Lone), tempfile::tempdir().unwrap());
+        let (nightly, (ledger, term)) = (folder.path().join("nightly"), site.start().await);
+        save_and_prove(&term, 1..=20).await;
+        ledger.backup(&nightly).await.unwrap();
+        let earlier = std::fs::read(&nightly).unwrap();
+        save_and_prove(&term, 21..=70).await;
+        prune(&ledger, &term).await;
+        drop(term);
+        match case {
+            "down" => site.set(Health::Down),
+            "unmounted" | "given up" => site.objects.all().clear(),
+            _ => {}
+        }
+        if case == "given up" {
+            ledger.forget_archive().await.unwrap();
+            drop(site.start().await);
+        }
+        let command = if case == "not given" { site.without_archive() } else { site.process().0 };
+        assert_eq!(command.backup(&nightly).await.unwrap(), last_id(70));
+        let mut files = folder.path().read_dir().unwrap().map(|file| std::fs::read(file.unwrap().path()).unwrap());
+        assert_eq!(files.any(|file| file == earlier), case != "seen", "{case}");
+    }
 }
 
 #[tokio::test(start_paused = true)]
@@ -46,8 +72,8 @@ async fn the_first_leader_after_a_restore_adds_the_outcomes_of_its_second_copies
     assert_eq!(site.restored().await.outcomes, proofs(1..=64));
 }
 
-/// A ledger that has lost the outcome of batch 1, after a restore with a backup in which that batch waits.
-async fn lose_the_first_outcome() -> (Ledger, Term) {
+/// A ledger that has lost the outcome of batch 1, after a restore. That batch waits in the backup, if there is one.
+async fn lose_the_first_outcome(has_backup: bool) -> (Ledger, Term) {
     let site = Site::new(Kind::Lone);
     let (_, term) = site.start().await;
     save(&term, 1).await;
@@ -55,25 +81,25 @@ async fn lose_the_first_outcome() -> (Ledger, Term) {
     prove(&term, 1, proof(1)).await.unwrap();
     let first_outcome = site.paths_in("log/").pop().unwrap();
     save_and_prove(&term, [2]).await;
+    until("the bodies have left", async || site.paths_in("bodies/").is_empty()).await;
     drop(term);
     site.put_disks_back(Vec::new());
     damage(&site, &first_outcome);
-    restore(&site, Some(backup.path()), last_id(2)).await.unwrap();
+    restore(&site, has_backup.then(|| backup.path()), last_id(2)).await.unwrap();
     site.start().await
 }
 
 #[tokio::test(start_paused = true)]
 async fn a_batch_that_shows_as_lost_is_saved_when_it_is_sent_again() {
-    let (_, term) = lose_the_first_outcome().await;
+    let (_, term) = lose_the_first_outcome(false).await;
     assert_eq!(term.accept(numbered(1)).await, Ok(Accepted::New(3)));
     assert_eq!(term.accept(numbered(2)).await, Ok(Accepted::Repeat(2)));
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "known issue: it is not proven again")]
 async fn a_lost_outcome_before_later_ones_is_made_again_from_a_backup() {
-    let (ledger, _term) = lose_the_first_outcome().await;
-    assert_ne!(ledger.outcome(QUEUE, 1).await.unwrap(), Some(lost(1)), "known issue: it is not proven again");
+    let (ledger, _term) = lose_the_first_outcome(true).await;
+    assert_ne!(ledger.outcome(QUEUE, 1).await.unwrap(), Some(lost(1)), "it is not proven again");
 }
 
 #[tokio::test(start_paused = true)]
@@ -105,4 +131,109 @@ async fn an_old_disk_is_replayed_beside_an_unreadable_file_of_outcomes_and_its_l
     let _term = begin(&ledger).await;
     until("the file is mended", async || site.archived()[&file] != "damaged").await;
     assert_eq!(site.restored().await.outcomes, proofs(1..=70));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_change_of_a_queue_whose_entry_is_damaged_is_taken_from_any_source_that_has_it() {
+    for source in ["a backup", "a late backup", "the disks", "late disks"] {
+        let site = Site::new(Kind::Lone);
+        let (_, term) = site.start().await;
+        let settings = QueueSettings { backlog_max: Some(3), ..QueueSettings::default() };
+        let changed = term.change_queue(QUEUE, QueueChange::Set(settings)).await.unwrap();
+        let entry = site.paths_in("log/").pop().unwrap();
+        save_and_prove(&term, [1]).await;
+        drop(term);
+        let (backup, disks) = (back_up(&site).await, site.disks());
+        damage(&site, &entry);
+        if source != "the disks" {
+            site.put_disks_back(Vec::new());
+        }
+        if source.contains("late") {
+            restore(&site, None, last_id(1)).await.unwrap();
+        }
+        if source == "late disks" {
+            drop(site.start().await);
+            site.put_disks_back(disks);
+            assert!(matches!(site.process().0.bind(KEY).await, Err(Error::WentBack(_))));
+        }
+        restore(&site, source.contains("backup").then(|| backup.path()), last_id(1)).await.unwrap();
+        assert_eq!(site.without_archive().queue(QUEUE).await, Ok(changed), "{source}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_waiting_batch_shows_a_restore_that_its_queue_was_added_again() {
+    let site = Site::new(Kind::Lone);
+    let (_, term) = site.start().await;
+    term.change_queue(QUEUE, QueueChange::Remove).await.unwrap();
+    term.change_queue(QUEUE, add(keys("first"))).await.unwrap();
+    let entry = site.paths_in("log/").pop().unwrap();
+    save(&term, 1).await;
+    drop(term);
+    site.put_disks_back(Vec::new());
+    damage(&site, &entry);
+    restore(&site, None, last_id(1)).await.unwrap();
+    assert!(!site.without_archive().queue(QUEUE).await.unwrap().is_removed);
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_archive_that_has_gone_back_gets_its_pruned_outcomes_again_at_once() {
+    for is_leaders in [true, false] {
+        let (site, second) = (Site::new(Kind::Replicated), Arc::<MemoryObjects>::default());
+        let archive = Archive::new(site.objects.clone(), "ARCHIVE", lost, is_proof);
+        let keeper = site.without_archive().with_archive(archive.with_second_copies(second, "OWN"));
+        let term = begin(&if is_leaders { keeper.clone() } else { site.process().0 }).await;
+        tokio::spawn(keeper.clone().keep_pruned_outcomes());
+        let old = site.archived();
+        save_and_prove(&term, 1..=70).await;
+        prune(&keeper, &term).await;
+        tokio::time::sleep(LONG / 10).await;
+        keeper.confirm().await.unwrap();
+        *site.objects.all() = old;
+        let began = tokio::time::Instant::now();
+        keeper.confirm().await.unwrap();
+        until("the outcomes are back", async || !site.paths_in("outcomes/").is_empty()).await;
+        assert!(began.elapsed().as_secs() < 2, "{:?}", began.elapsed());
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_proof_that_turns_up_replaces_a_pruned_outcome_that_was_in_doubt() {
+    let site = Site::new(Kind::Lone);
+    let (_, term) = site.start().await;
+    save_and_prove(&term, [1]).await;
+    drop(term);
+    let missing = site.disks();
+    site.put_disks_back(Vec::new());
+    damage(&site, &site.paths_in("log/").pop().unwrap());
+    restore(&site, None, last_id(1)).await.unwrap();
+    let (ledger, term) = site.start().await;
+    term.cancel(QUEUE, 1).await.unwrap();
+    term.publish(QUEUE, 1, "in doubt".into(), false, false).await.unwrap();
+    save_and_prove(&term, 2..=70).await;
+    prune(&ledger, &term).await;
+    drop(term);
+    site.put_disks_back(missing);
+    restore(&site, None, last_id(70)).await.unwrap();
+    assert_eq!(view(&site.start().await.0).await.outcomes, proofs(1..=70));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_restore_keeps_the_one_change_that_only_the_disks_have() {
+    for is_cancel in [false, true] {
+        let site = Site::new(Kind::Lone);
+        let (ledger, term) = site.start().await;
+        save(&term, 1).await;
+        let old = site.archived();
+        if is_cancel {
+            drop(term.cancel(QUEUE, 1).await)
+        } else {
+            save(&term, 2).await
+        }
+        let told = view(&ledger).await;
+        drop(term);
+        *site.objects.all() = old;
+        restore(&site, None, last_id(told.progress.last_accepted)).await.unwrap();
+        assert_eq!(view(&site.start().await.0).await, told);
+    }
 }

@@ -335,7 +335,6 @@ async fn a_log_that_grows_into_a_checkpoint_from_before_it_went_back_loses_nothi
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "known issue: `last_pruned` counts outcomes that are served")]
 async fn pruning_without_the_archive_counts_none_of_its_outcomes_as_gone() {
     let site = Site::new(Kind::Lone);
     let (ledger, term) = site.start().await;
@@ -345,7 +344,7 @@ async fn pruning_without_the_archive_counts_none_of_its_outcomes_as_gone() {
     begin(&site.without_archive()).await.prune(QUEUE, 69).await.unwrap();
     let (ledger, _term) = site.start().await;
     assert_eq!(ledger.outcome(QUEUE, 1).await, Ok(Some(proof(1))));
-    assert_eq!(ledger.last_gone(QUEUE).await, Ok(0), "known issue: `last_pruned` counts outcomes that are served");
+    assert_eq!(ledger.last_gone(QUEUE).await, Ok(0), "`last_pruned` counts outcomes that are served");
 }
 
 #[tokio::test(start_paused = true)]

@@ -307,7 +307,7 @@ impl Queue {
             if is_cancelled {
                 batch.reject(Failure::Cancelled, out);
             } else if let (Some(tip), Some(link)) = (&tip, link)
-                && let Some(why) = why_chain_is_broken(**tip, link)
+                && let Some(why) = why_chain_is_broken(tip.before(id), link)
             {
                 batch.reject(Failure::BreaksChain(why), out);
             }

@@ -68,6 +68,8 @@ enum Command {
         out: PathBuf,
         #[command(flatten)]
         ledger: Location,
+        #[command(flatten)]
+        archive: ArchiveFlag,
     },
     /// Make a ledger from its archive or a backup, on empty disks, or fill one that has gone back. It writes nothing to the archive
     Restore {
@@ -164,10 +166,13 @@ impl Command {
                     ),
                 }
             }
-            Command::Backup { out, ledger } => {
+            Command::Backup { out, ledger: location, archive } => {
                 ensure!(!files::is_stream(&out), "a backup is read back to check it, so --out must name a file");
-                let ledger = ledger.open()?;
-                let last_ids = ledger.backup(&out).await?;
+                let ledger = location.open()?;
+                // A bucket takes credentials that this machine may lack, so only a folder is tried unasked.
+                let folder = ledger.archive_places().await?.into_iter().next().filter(|place| !place.contains("://"));
+                let archive = archive.archive.or(folder).as_deref().map(open_archive).transpose()?;
+                let last_ids = ledger.backup_beside(&out, location.with_second_copies(archive)).await?;
                 if last_ids.0.is_empty() {
                     println!("{} holds the ledger, which has no queue yet.", out.display());
                 }
@@ -232,10 +237,7 @@ async fn restore(
     );
     location.start_empty_members().await?;
     let ledger = location.open()?;
-    let archive = match &location.data_dir {
-        Some(data_dir) => archive.map(|archive| with_second_copies(archive, data_dir)),
-        None => archive,
-    };
+    let archive = location.with_second_copies(archive);
     if let Some(archived) = archive.map(|archive| ledger.clone().with_archive(archive)) {
         if last_ids.0.is_empty() {
             return replay(&archived, &ledger).await;
@@ -314,6 +316,12 @@ async fn print_recovered(ledger: &Ledger) -> Result<()> {
     println!("The ledger has all that its archive holds.");
     for (queue, progress) in queues {
         println!("The next id{} is {}.", of_queue(&queue), progress.last_accepted + 1);
+        if let Err(tutti_ledger::Error::NoSuchQueue(_)) = ledger.queue(&queue).await {
+            println!(
+                "No record of the queue `{queue}` was found, so it takes no batch until it is added again, with its keys \
+                 and settings: `tutti queue add {queue} --keys-folder NAME`."
+            );
+        }
     }
     for (queue, id) in ledger.batches_without_bodies().await? {
         println!(
@@ -368,6 +376,14 @@ impl Location {
             tutti_guard::init(&cluster).await?;
         }
         Ok(())
+    }
+
+    /// Adds a lone coordinator's second copies of pruned outcomes.
+    fn with_second_copies(&self, archive: Option<Archive>) -> Option<Archive> {
+        match &self.data_dir {
+            Some(data_dir) => archive.map(|archive| with_second_copies(archive, data_dir)),
+            None => archive,
+        }
     }
 
     /// `None` for an embedded ledger.

@@ -1,0 +1,98 @@
+//! A batch whose outcome is lost before later ones is proven again, if that gives the proof that it had.
+
+use tempfile::NamedTempFile;
+use tutti_ledger::*;
+
+use crate::common::*;
+use crate::restores::{back_up, damage, proofs, restore};
+use crate::rig::*;
+
+/// A batch's states, and what became of it.
+#[derive(Clone, Copy)]
+enum Step {
+    Proven(u8, u8),
+    Rewound(u8, u8),
+    Failed(u8, u8),
+}
+
+use Step::*;
+
+/// Every batch waits in the backup. The disks are lost afterwards, and so are the outcomes of `lost_ids`.
+async fn lose(steps: &[Step], lost_ids: &[BatchId]) -> (Site, NamedTempFile) {
+    let site = Site::new(Kind::Replicated);
+    let (_, term) = site.start().await;
+    for (id, step @ &(Proven(start, end) | Rewound(start, end) | Failed(start, end))) in (1..).zip(steps) {
+        let link = StateTransition { start: [start; 32], end: [end; 32], rewinds: matches!(step, Rewound(..)) };
+        term.accept(NewBatch { link: Some(link), ..numbered(id) }).await.unwrap();
+    }
+    let (backup, mut entries) = (back_up(&site).await, Vec::new());
+    for (id, step) in (1..).zip(steps) {
+        let is_proof = !matches!(step, Failed(..));
+        term.publish(QUEUE, id, if is_proof { proof(id) } else { "failure".into() }, is_proof, false).await.unwrap();
+        entries.extend(site.paths_in("log/").pop().filter(|_| lost_ids.contains(&id)));
+    }
+    until("the bodies have left", async || site.paths_in("bodies/").is_empty()).await;
+    drop(term);
+    site.put_disks_back(Vec::new());
+    entries.iter().for_each(|entry| damage(&site, entry));
+    (site, backup)
+}
+
+#[tokio::test(start_paused = true)]
+async fn only_the_lost_batches_wait_again_and_the_chain_keeps_its_end_through_further_recoveries() {
+    let steps = [Proven(0, 1), Proven(1, 2), Proven(2, 3), Proven(3, 4), Proven(4, 5)];
+    for further in ["none", "a repeat", "a replay", "a restore", "a backup"] {
+        let (site, backup) = lose(&steps, &[2, 4]).await;
+        assert_eq!(restore(&site, Some(backup.path()), last_id(5)).await.unwrap(), [0; 0]);
+        drop(site.start().await);
+        let second = back_up(&site).await;
+        if !["none", "a repeat"].contains(&further) {
+            site.put_disks_back(Vec::new());
+        }
+        match further {
+            "a repeat" | "a restore" => assert_eq!(restore(&site, None, last_id(5)).await.unwrap(), [0; 0]),
+            "a backup" => drop(site.without_archive().restore(Some(second.path()), &last_id(5), lost).await.unwrap()),
+            _ => {}
+        }
+        let (ledger, term) = site.start().await;
+        assert_eq!(Vec::from_iter(saved(&term).into_iter().map(|(_, id, _)| id)), [2, 4], "{further}");
+        for id in [2, 4] {
+            assert_eq!(view(&ledger).await.outcomes, proofs(1..id), "a list has no gaps");
+            assert_eq!(ledger.batch(QUEUE, id).await.unwrap().unwrap().seed, Some(numbered(id).seed));
+            assert_eq!(ledger.body(QUEUE, id).await, Ok(Some(numbered(id).body)));
+            assert_eq!(term.cancel(QUEUE, id + 1).await, Ok(Cancellation::HasOutcome));
+            prove(&term, id, proof(id)).await.unwrap();
+        }
+        let told = view(&ledger).await;
+        assert!(told.outcomes == proofs(1..=5) && told.keys.iter().all(Option::is_some));
+        assert_eq!(ledger.tips(QUEUE).await, Ok([(keys("").chain, Tip::Proof { id: 5, end: [5; 32] })].into()));
+        assert_eq!(site.restored().await, told);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn no_batch_waits_again_that_the_chain_shows_to_have_failed() {
+    let cases: [(&[Step], &[BatchId], &[BatchId]); 5] = [
+        // A rival came after it, or before it.
+        (&[Proven(0, 1), Failed(1, 7), Proven(1, 2)], &[2], &[2]),
+        (&[Proven(0, 1), Failed(0, 1), Proven(1, 2)], &[1, 2], &[2]),
+        (&[Proven(0, 1), Failed(1, 2), Failed(2, 3)], &[2], &[2]),
+        // A rewind confirms nothing, so the second batch's verdict rests on the first one's.
+        (&[Proven(0, 1), Proven(1, 2), Rewound(0, 5)], &[1, 2], &[2]),
+        (&[Proven(0, 1), Proven(1, 2), Failed(9, 9)], &[1, 2], &[]),
+    ];
+    for (steps, damaged, lost_ids) in cases {
+        let (site, backup) = lose(steps, damaged).await;
+        assert_eq!(restore(&site, Some(backup.path()), last_id(3)).await.unwrap(), lost_ids);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_batch_that_shows_as_lost_is_proven_once_its_body_turns_up() {
+    let (site, backup) = lose(&[Proven(0, 1), Proven(1, 2)], &[1]).await;
+    assert_eq!(restore(&site, None, last_id(2)).await.unwrap(), [1]);
+    drop(site.start().await);
+    restore(&site, Some(backup.path()), last_id(2)).await.unwrap();
+    prove(&site.start().await.1, 1, proof(1)).await.unwrap();
+    assert_eq!(site.restored().await.outcomes, proofs(1..=2));
+}

@@ -1,0 +1,13 @@
+# A restore undid a change of a queue that the backup held
+
+**Who found it.** An independent test of the operator's tools.
+
+**How it showed.** The entry of `keys remove` was damaged. After a restore with a backup that held the change, a batch was proven under the removed keys. If the entry had added a queue again, the coordinator panicked at its start.
+
+**Cause.** The archive's record of a queue counted as being as new as the log's last entry, though the log had a gap after that record.
+
+**Fix.** Each queue's record has the age of the entry or the state that it came from, and the latest wins. Disks with a later record than a restore had are halted, and not replayed over. A queue with a waiting batch is in service, whatever its record says.
+
+**Cost.** None.
+
+**Test.** `a_change_of_a_queue_whose_entry_is_damaged_is_taken_from_any_source_that_has_it` and the test after it.

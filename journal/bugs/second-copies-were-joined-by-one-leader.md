@@ -1,0 +1,16 @@
+# A leader's join of its second copies stopped the ledger, or left proofs lost
+
+**Who found it.** An independent test of the operator's tools.
+
+**How it showed.** After a restore, every coordinator said that a restore had not finished. If the first leader had no second copies, proofs that the standbys had showed as lost. Otherwise they did so for a moment.
+
+**Cause.** [The first leader repeated the restore](restore-ignored-the-second-copies.md), with its own copies as a source. That took its own seat, so its heartbeat ended the work half way. It happened once, and after the placeholders had been shown.
+
+**Fix.** No leader restores any more. Every coordinator gives the archive the copies that it lacks, and a read looks in both places before it shows a placeholder. The leader only publishes a filed outcome whose batch waits, and moves the chain's tip to the last filed proof.
+Those are ordinary changes, so a crash leaves nothing unfinished (`term/filed_outcomes.rs`).
+
+**Still open.** A restore with neither an archive nor a backup makes a ledger with a new id. Nothing says whether copies under another id are its own, or those of a ledger that was given up, and the wrong ones would be wrong answers. The operator must rename their folder.
+
+**Cost.** A read of lost ids makes one more probe and one more read of the archive for each 64, and gets 503 while that is down. The tip follows a late standby's copies within ten minutes.
+
+**Test.** `crates/ledger/tests/archive/second_copies.rs`.
