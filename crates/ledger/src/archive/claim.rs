@@ -30,7 +30,10 @@ impl Shelf {
         if self.is_refused(restore_epoch).await? {
             return Err(Fault::InUse);
         }
-        stands.then_some(()).ok_or_else(|| Fault::Failing(format!("{PATH} does not read back")))
+        if !stands {
+            return Err(Fault::Failing(format!("{PATH} does not read back")));
+        }
+        self.put(PATH, ANSWERED).await
     }
 
     pub(crate) async fn is_refused(&self, restore_epoch: u64) -> Result<bool, Fault> {
@@ -41,11 +44,9 @@ impl Shelf {
     /// still leads.
     pub(crate) async fn refuse_claim(&self, own_restore: impl Future<Output = Option<u64>>) -> Result<(), Fault> {
         if let Some(claim) = self.get_small(PATH).await?.filter(|found| *found != ANSWERED)
-            && let Some(own) = own_restore.await
+            && own_restore.await.is_some_and(|own| claim != claim_of(own))
         {
-            if claim != claim_of(own) {
-                self.put(&refusal_path(&claim), claim).await?;
-            }
+            self.put(&refusal_path(&claim), claim).await?;
             self.put(PATH, ANSWERED).await?;
         }
         Ok(())

@@ -11,6 +11,7 @@ use tokio::time::{Instant, timeout};
 
 use super::segment::{SEGMENT_IDS, Segment, SegmentName};
 use super::{Chore, Fault, Shelf};
+use crate::pruning::Skipped;
 use crate::reads::by_queue;
 use crate::{BatchId, Error, Ledger, QueueName, schema};
 
@@ -34,6 +35,8 @@ struct Scrub {
     lacks_room: bool,
     /// The segments that this pass has yet to read, in random order, so that restarts starve none.
     unread: Vec<SegmentName>,
+    /// The epoch of the last restore after which the second copies were [shared](Scrub::share_copies).
+    shared_after: u64,
 }
 
 impl Ledger {
@@ -82,6 +85,35 @@ impl Scrub {
         Ok(())
     }
 
+    /// Gives the archive the second copies of outcomes that a restore did not find. The outer error is the store's.
+    async fn share_copies(
+        &mut self,
+        ledger: &Ledger,
+        archive: &Shelf,
+        (archived, copied): (&BTreeSet<SegmentName>, &BTreeSet<SegmentName>),
+    ) -> Result<Result<(), Fault>, Error> {
+        let (_, restore) = ledger.id_and_restore().await?;
+        for (queue, &last_id) in &restore.last_ids.0 {
+            let skipped: Skipped = ledger.record(&schema::skipped(queue)).await?.unwrap_or_default();
+            for name in copied {
+                // The leader may have filed the placeholders already.
+                let may_add = || {
+                    !archived.contains(name)
+                        || (self.shared_after != restore.epoch && name.ids().any(|id| skipped.contains(id)))
+                };
+                if name.queue == *queue
+                    && *name.ids().start() <= last_id
+                    && may_add()
+                    && let Err(fault) = archive.reconcile(name, &Segment::new()).await.archived
+                {
+                    return Ok(Err(fault));
+                }
+            }
+        }
+        self.shared_after = restore.epoch;
+        Ok(Ok(()))
+    }
+
     /// Returns the last segment for whose second copy there is no room. The outer error is the store's.
     async fn survey(
         &mut self,
@@ -94,11 +126,8 @@ impl Scrub {
             Err(fault) => return Ok(Err(fault)),
         };
         let mut all = &archived | &copied;
-        // A restore may have found no outcome for ids that a second copy has.
-        let restored = ledger.id_and_restore().await?.1.last_ids;
-        let is_from_before =
-            |name: &SegmentName| !archived.contains(name) && *name.ids().start() <= restored.of(&name.queue);
-        all.retain(|name| pruned.get(&name.queue) >= Some(name.ids().end()) || is_from_before(name));
+        all.retain(|name| pruned.get(&name.queue) >= Some(name.ids().end()));
+        let shared = self.share_copies(ledger, archive, (&archived, &copied)).await?;
         for (queue, &last) in pruned {
             let indexes = ledger.last_gone(queue).await? / SEGMENT_IDS..last / SEGMENT_IDS;
             all.extend(indexes.map(|index| SegmentName { queue: queue.clone(), index }));
@@ -114,12 +143,12 @@ impl Scrub {
             }
         }
         let is_short = !has_room_to_spare(&spare_bytes(archive).await);
-        Ok(list_both(archive).await.map(|(archived, copied)| {
+        Ok(list_both(archive).await.and_then(|(archived, copied)| {
             if self.unread.is_empty() {
                 self.unread = Vec::from_iter(all.iter().cloned());
                 self.unread.shuffle(&mut rand::rng());
             }
-            all.into_iter().rfind(|name| is_short && archived.contains(name) && !copied.contains(name))
+            shared.map(|()| all.into_iter().rfind(|name| is_short && archived.contains(name) && !copied.contains(name)))
         }))
     }
 }

@@ -20,7 +20,7 @@ pub fn carry_over(later: &mut Records, earlier: &Records, is_unfiled: impl Fn(&s
     }
     let is_kept = |queue: &str, id: BatchId| {
         let outcome = schema::outcome(queue, id);
-        let is_only_copy = id > later.last_gone(queue)? && earlier.has(&outcome) && is_unfiled(&outcome);
+        let is_only_copy = earlier.has(&outcome) && is_unfiled(&outcome);
         Ok::<_, Error>(id <= later.progress(queue)?.last_accepted && (id > later.last_pruned(queue)? || is_only_copy))
     };
     let waited = |queue: &str, id: BatchId| {

@@ -20,6 +20,7 @@ mod plan;
 mod records;
 mod traces;
 mod union;
+mod waiting;
 
 use std::collections::BTreeMap;
 use std::path::Path;

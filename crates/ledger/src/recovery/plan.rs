@@ -287,12 +287,13 @@ impl Sources {
             records.put(schema::gone(name), &gone.unwrap_or(gone_before));
             let unfiled = queue.outcomes.iter().filter(|&(id, outcome)| filed.get(id) != Some(outcome));
             let unfiled = BTreeSet::from_iter(unfiled.map(|(&id, _)| id));
-            let is_needed = |id| id > gone_before && unfiled.contains(&id);
+            let is_needed = |id| unfiled.contains(&id);
             let mut ids = queue.write((name, last_id), is_needed, self.lost_outcome, &mut records);
             ids.retain(|&id| !archived.has(&schema::outcome(name, id)));
             lost.extend((!ids.is_empty()).then(|| (name.clone(), ids)));
         }
-        if self.is_repeat(&records)? {
+        self.check_keys_in_service(archived, &records)?;
+        if self.is_repeat(&records)? && !self.backup_adds_a_body()? {
             return Ok(Plan::Keep);
         }
         records.put(FORMAT, &format);

@@ -237,3 +237,59 @@ async fn a_restore_keeps_the_one_change_that_only_the_disks_have() {
         assert_eq!(view(&site.start().await.0).await, told);
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_repeated_restore_takes_a_missing_body_from_the_backup() {
+    let site = Site::new(Kind::Lone);
+    save(&site.start().await.1, 1).await;
+    let backup = back_up(&site).await;
+    site.put_disks_back(Vec::new());
+    site.paths_in("bodies/").iter().for_each(|path| damage(&site, path));
+    for from in [None, Some(backup.path())] {
+        restore(&site, from, last_id(1)).await.unwrap();
+    }
+    let (batch, body) = view(&site.start().await.0).await.waiting.remove(0);
+    assert_eq!((batch.seed, body), (Some(numbered(1).seed), Some(numbered(1).body)));
+}
+
+#[tokio::test(start_paused = true)]
+async fn no_restore_takes_the_keys_of_a_waiting_batch_out_of_service() {
+    let site = Site::new(Kind::Lone);
+    let (_, term) = site.start().await;
+    let old = site.archived();
+    for change in [KeyChange::Add(keys("v2")), KeyChange::Switch("v2".into()), KeyChange::Remove("first".into())] {
+        term.change_queue(QUEUE, QueueChange::Keys(change)).await.unwrap();
+    }
+    drop(term);
+    let backup = back_up(&site).await;
+    site.put_disks_back(Vec::new());
+    *site.objects.all() = old;
+    restore(&site, None, last_id(0)).await.unwrap();
+    save(&site.start().await.1, 1).await;
+    let refusal = restore(&site, Some(backup.path()), last_id(1)).await.unwrap_err();
+    assert!(refusal.to_string().contains("batch 1 of `default` waits"), "{refusal}");
+    prove(&site.start().await.1, 1, proof(1)).await.unwrap();
+    restore(&site, Some(backup.path()), last_id(1)).await.unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_proof_that_was_lost_with_an_archive_comes_back_from_an_old_disk_or_backup() {
+    for is_disk in [true, false] {
+        let site = Site::new(Kind::Lone);
+        let (ledger, term) = site.start().await;
+        save_and_prove(&term, [1]).await;
+        let (disks, backup) = (site.disks(), back_up(&site).await);
+        save_and_prove(&term, 2..=70).await;
+        prune(&ledger, &term).await;
+        drop(term);
+        site.objects.all().clear();
+        ledger.forget_archive().await.unwrap();
+        drop(site.start().await);
+        if is_disk {
+            site.put_disks_back(disks);
+        } else {
+            restore(&site, Some(backup.path()), last_id(70)).await.unwrap();
+        }
+        assert_eq!(site.start().await.0.outcome(QUEUE, 1).await, Ok(Some(proof(1))));
+    }
+}

@@ -60,6 +60,7 @@ async fn a_standby_calls_no_outcome_lost_that_it_has_a_copy_of_and_gives_its_cop
     let (site, standby) = restored(Some(0)).await;
     let (leader, term) = site.start().await;
     save(&term, 71).await;
+    term.prune(QUEUE, 1).await.unwrap(); // This files the placeholders.
     standby.bind(KEY).await.unwrap();
     let without_copies = site.archived();
     assert_eq!(standby.outcomes_after(QUEUE, 63, 2).await, Ok(vec![(64, proof(64)), (65, lost(65))]));

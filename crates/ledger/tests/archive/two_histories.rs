@@ -212,3 +212,14 @@ async fn a_restore_by_a_wrong_clock_erases_no_cancel_and_no_revocation() {
         assert!(told.waiting[0].0.is_cancelled() && told.revoked == ["thief"]);
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_leader_does_not_refuse_its_own_claim() {
+    let site = Site::new(Kind::Lone);
+    drop(site.start().await);
+    let old = site.archived();
+    restore(&site, None, last_id(1)).await.unwrap();
+    let (_, term) = site.start().await;
+    *site.objects.all() = old;
+    save(&term, 2).await;
+}
