@@ -2,7 +2,7 @@
 
 use ark_ff::{BigInteger, PrimeField};
 
-use crate::{Circuit, Layout, Link, RecentTemplates, Shape, Unavailable};
+use crate::{Circuit, Layout, Link, RecentTemplates, Shape, Unavailable, catch_panic};
 
 /// A hash of the field, the verifying key's header, the count of slices in use, and each of those slices' gates, copies
 /// and links. Two circuits with the same digest have the same fixed columns, at each of their sizes.
@@ -16,14 +16,14 @@ pub fn digest<F: PrimeField>(circuit: &dyn Circuit<F>) -> Result<[u8; 32], Unava
 
     let mut digests = RecentTemplates::new(circuit);
     for slice in 0..active {
-        let Layout { template, links } = circuit.layout(slice)?;
+        let Layout { template, links } = catch_panic(slice, || circuit.layout(slice))?;
         hasher.update(digests.get_or_insert_with(&template, || template.digest()));
         hash_links(&mut hasher, links);
     }
     for size in circuit.sizes().smaller() {
         hasher.update(&size.active.to_le_bytes());
         for slice in 0..size.active {
-            let links = circuit.links_at(size.active, slice)?;
+            let links = catch_panic(slice, || circuit.links_at(size.active, slice))?;
             hasher.update(&[links.is_some().into()]);
             hash_links(&mut hasher, links.unwrap_or_default());
         }

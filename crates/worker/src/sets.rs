@@ -5,10 +5,11 @@
 
 use std::collections::BTreeMap;
 use std::convert::Infallible;
+use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::Result;
+use anyhow::{Result, anyhow};
 use parking_lot::Mutex;
 use tokio::task::JoinSet;
 use tracing::{error, info, warn};
@@ -178,7 +179,8 @@ async fn open_and_serve(worker: &Arc<Worker>, named: &NamedKeys, folders: &Folde
     // The set's first executors end with these threads, which start them.
     let pool = new_pool("keys", worker.threads, worker.options.nice)?;
     let (for_pool, named, folders) = (worker.clone(), named.clone(), folders.clone());
-    let set = Arc::new(run_on(&pool, move || open(&for_pool, named, keys, folders)).await?);
+    let opened = run_on(&pool, move || catch_unwind(AssertUnwindSafe(|| open(&for_pool, named, keys, folders)))).await;
+    let set = Arc::new(opened.map_err(|_| anyhow!("the circuit's code panicked; see the log"))??);
     let (id, runs_max) = (set.named.id(), set.prover.runs_max(worker));
     info!(keys = set.named.name, runs_max, "ready to prove");
     worker.open_sets.lock().insert(id, set.clone());

@@ -188,7 +188,7 @@ impl<C: Curve> Prover<C> {
         }
         let layouts_max = self.runs_max();
         self.slices().make_room(layouts_max);
-        let layout = self.circuit.layout(slice)?;
+        let layout = tutti_circuit::catch_panic(slice, || self.circuit.layout(slice))?;
         let new = Arc::new(LoadedSlice::new(self.load_template(&layout.template), slice, &layout));
         let mut state = self.slices();
         let loaded = state.get(slice).unwrap_or(new);
