@@ -348,8 +348,8 @@ impl<'a> Replicator<'a> {
         let copies = self.copies * slices - self.presumed.iter().sum::<usize>();
         let mut parts = BTreeMap::<Zone, Vec<_>>::new();
         for id in self.workers.ids().filter(|&id| self.is_staying(id) && !self.is_stuck(id)) {
-            let part = (copies * self.workers[id].cores as usize / cores).clamp(1, slices);
-            let part = self.reaches.get(&id).map_or(part, |&reach| part.min(reach as usize));
+            let reach = self.reaches.get(&id).map_or(slices, |&reach| reach as usize);
+            let part = (copies * reach / slices * self.workers[id].cores as usize / cores).clamp(1, reach);
             if self.placement.disks[id.index()].len() < part {
                 parts.entry(self.zones.of(id)).or_default().push((id, part));
             }
