@@ -662,7 +662,7 @@ paths:
     get:
       operationId: getReadiness
       summary: Whether this coordinator can use the ledger, for a load balancer
-      description: It turns to 503 within 3 s of losing the ledger, if its workers all refuse to serve that ledger, or if it leads and cannot save a batch. A shortage of workers does not change it.
+      description: It turns to 503 within 3 s of losing the ledger, if its workers all refuse to serve that ledger, or if it leads and cannot save a batch. A shortage of workers does not change it, but a lone coordinator that needs workers waits for its first.
       security: []
       responses:
         "200": { description: It can. }

@@ -22,9 +22,7 @@ A worker serves a replicated ledger once it knows the ledgers of most of its coo
 So each coordinator says how many its ledger's roster names, in `Down::Keepers`. A restored ledger has no roster, and is served at once.
 A coordinator of another authority counts as known, or a worker could not be moved between two clusters by its credentials.
 
-Three cases are left. With `--workers-needed 0` a new cluster must take a batch with no worker, and a stray looks just the same. So does a stray that has ids of
-its own, beside a lone coordinator whose workers are down, unless its high-water mark or its archive tells. And if most of a worker's list keep the newer
-ledger, it serves that until it reaches the older: waiting for all would let one coordinator that never started stop the fleet.
+[A later fix](stray-ledger-took-the-running-fleet.md) covers a stray with `--workers-needed 0` or with ids of its own, and says what is left.
 
 ## Cost
 

@@ -123,6 +123,10 @@ async fn read_progress(node: &Node, had_trouble: bool) -> Result<(), Error> {
     if had_trouble || was_restored || !node.contact.is_working() {
         node.ledger.bind(node.keyring.first_key_digest()).await?;
         let identity = Some(node.ledger.identity().await?);
+        // This comes first, so that no worker takes a new ledger for a used one.
+        let has_ids = node.ledger.all_progress().await?.iter().any(|(_, progress)| progress.last_accepted > 0);
+        let unused = identity.filter(|identity| !has_ids && identity.restore_epoch == 0);
+        node.unused_ledger.send_if_modified(|known| std::mem::replace(known, unused) != unused);
         node.ledger_identity.send_if_modified(|known| std::mem::replace(known, identity) != identity);
     }
     let known = node.published.borrow().clone();
@@ -135,6 +139,7 @@ async fn read_progress(node: &Node, had_trouble: bool) -> Result<(), Error> {
         }
         node.note_published(&queue, progress.last_published);
         if progress.last_accepted > 0 {
+            node.unused_ledger.send_if_modified(|known| known.take().is_some());
             node.workers.note_ledger_in_use();
         }
     }

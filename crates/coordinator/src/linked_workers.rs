@@ -6,11 +6,13 @@
 //! Coordinators that do not share one ledger know nothing of each other, so only workers can tell. They serve one of
 //! the ledgers, and a coordinator whose ledger none of them serves must not answer for the cluster. Nor must one whose
 //! embedded ledger is unused, until a worker serves it: it may lack its `--ledger`, and be in no worker's list.
+//! An embedded ledger that has been used may have been left behind since. Until a worker serves it again, it shows the
+//! batches that it has, and denies no other.
 
 use std::collections::BTreeMap;
 use std::path::PathBuf;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU32, AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64, Ordering::Relaxed};
 
 use parking_lot::Mutex;
 use time::OffsetDateTime;
@@ -25,6 +27,8 @@ const CONFLICTS_SHOWN_MAX: usize = 3;
 /// More than one, since a worker may know this coordinator by two addresses. A further link replaces the oldest, which
 /// may be a dead process's.
 const LINKS_PER_WORKER_MAX: usize = 3;
+const MAY_BE_STRAY: &str = "no worker has served this coordinator's own ledger since it started, so that may not be the \
+                            cluster's; start the workers, or give this coordinator the cluster's --ledger";
 
 #[derive(Default)]
 pub(crate) struct LinkedWorkers {
@@ -35,6 +39,8 @@ pub(crate) struct LinkedWorkers {
     pub count: Arc<AtomicU32>,
     /// While nothing shows that this coordinator's ledger is the cluster's, the file that will show it after a restart.
     unwritten_note: Mutex<Option<PathBuf>>,
+    /// Whether the ledger is embedded, needs workers, and has had none since this process started.
+    awaits_worker: AtomicBool,
 }
 
 /// What is known of one link.
@@ -67,8 +73,21 @@ pub(crate) struct Counts {
 impl LinkedWorkers {
     pub fn new(options: &Options) -> Self {
         let note = options.data_dir.join("ledger-in-use");
-        let awaits_first_worker = options.ledger.is_empty() && options.workers_needed > 0 && !note.exists();
-        LinkedWorkers { unwritten_note: awaits_first_worker.then_some(note).into(), ..Self::default() }
+        let is_embedded = options.ledger.is_empty();
+        LinkedWorkers {
+            unwritten_note: (is_embedded && !note.exists()).then_some(note).into(),
+            awaits_worker: (is_embedded && options.workers_needed > 0).into(),
+            ..Self::default()
+        }
+    }
+
+    pub fn awaits_worker(&self) -> bool {
+        self.awaits_worker.load(Relaxed)
+    }
+
+    /// Why a batch that this coordinator's ledger lacks may have been saved all the same.
+    pub fn why_in_doubt(&self) -> Option<&'static str> {
+        (self.awaits_worker() || self.unwritten_note.lock().is_some()).then_some(MAY_BE_STRAY)
     }
 
     /// The ledger has given out an id, or a worker serves it.
@@ -136,10 +155,8 @@ impl LinkedWorkers {
         if self.by_name.lock().values().flat_map(BTreeMap::values).any(Link::serves) {
             return None;
         }
-        let unused = "no worker has served this coordinator's own ledger yet, so it may not be the cluster's; start the \
-                      workers, or give this coordinator the cluster's --ledger";
-        let is_unused = self.unwritten_note.lock().is_some();
-        self.ledger_conflicts().into_iter().next().or(is_unused.then(|| unused.into()))
+        let is_unused = self.awaits_worker() && self.unwritten_note.lock().is_some();
+        self.ledger_conflicts().into_iter().next().or(is_unused.then(|| MAY_BE_STRAY.into()))
     }
 }
 
@@ -159,6 +176,7 @@ impl Entry<'_> {
         change(link);
         if link.serves() {
             drop(by_name);
+            self.table.awaits_worker.store(false, Relaxed);
             self.table.note_ledger_in_use();
         }
     }

@@ -100,10 +100,13 @@ async fn serve_worker(node: &Node, hello: &Hello, link: Link, admission: &Admiss
         let mut leadership = node.leadership.subscribe();
         let mut ledger_identity = node.ledger_identity.subscribe();
         let mut keepers = node.ledger_keepers.subscribe();
+        let mut unused_ledger = node.unused_ledger.subscribe();
         loop {
             let (ledger, count) = (*ledger_identity.borrow_and_update(), *keepers.borrow_and_update());
+            let unused = unused_ledger.borrow_and_update().filter(|&it| Some(it) == ledger).map(Down::UnusedLedger);
             if let Some(ledger) = ledger {
-                let _ = follower.outbox.send(vec![Down::Ledger(ledger)]).await;
+                let named = unused.filter(|it| it.is_in_version(version)).unwrap_or(Down::Ledger(ledger));
+                let _ = follower.outbox.send(vec![named]).await;
                 if count > 1 && Down::Keepers(count).is_in_version(version) {
                     let _ = follower.outbox.send(vec![Down::Keepers(count)]).await;
                 }
@@ -114,6 +117,7 @@ async fn serve_worker(node: &Node, hello: &Hello, link: Link, admission: &Admiss
                 _ = leadership.changed() => {}
                 _ = ledger_identity.changed() => {}
                 _ = keepers.changed() => {}
+                _ = unused_ledger.changed() => {}
             }
         }
     };

@@ -61,6 +61,8 @@ pub(crate) struct Node {
     pub ledger_identity: watch::Sender<Option<LedgerIdentity>>,
     /// How many coordinators that ledger's roster names, with this one, or `u32::MAX` if the roster was lost.
     pub ledger_keepers: watch::Sender<u32>,
+    /// That ledger again, while it is known to have given out no id.
+    pub unused_ledger: watch::Sender<Option<LedgerIdentity>>,
     /// An embedded ledger has no members.
     pub ledger_members: Mutex<Vec<MemberStatus>>,
     /// Every queue, and the removed ones too.
@@ -126,6 +128,7 @@ impl Node {
             leader_contact: LeaderContact::default(),
             contact: LedgerContact::new(!options.ledger.is_empty()),
             ledger_identity: watch::Sender::default(),
+            unused_ledger: watch::Sender::default(),
             ledger_keepers: watch::Sender::new(1),
             ledger_members: Mutex::default(),
             queues: watch::Sender::default(),

@@ -48,12 +48,14 @@ pub enum Down {
     /// This many coordinators are known to keep the ledger that was just named. It is sent only if there are several.
     /// It is `u32::MAX` for a ledger that has come back from its archive, which does not say how many there were.
     Keepers(u32),
+    /// Takes the place of [`Down::Ledger`] while that ledger has given out no id, and was never restored.
+    UnusedLedger(LedgerIdentity),
 }
 
 impl Down {
     /// Whether a link of this version of the protocol can carry the message.
     pub fn is_in_version(&self, version: u32) -> bool {
-        version >= 7 || !matches!(self, Down::Keepers(_))
+        version >= 7 || !matches!(self, Down::Keepers(_) | Down::UnusedLedger(_))
     }
 }
 

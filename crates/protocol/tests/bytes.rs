@@ -87,6 +87,7 @@ fn from_a_coordinator() {
         (Down::Leads(Some(4)), "010104"),
         (Down::Ledger(ledger), "0201020301"),
         (Down::Keepers(3), "0403"),
+        (Down::UnusedLedger(ledger), "0501020301"),
     ]);
 }
 

@@ -3,18 +3,20 @@
 //! Every ledger gives out the ids 1, 2, 3 and so on. If workers served two, at once or in turn, two batches would get
 //! one id. So all workers make the same choice, whatever the order in which they list or reach the coordinators:
 //!
-//! 1. A replicated ledger comes before an embedded one, then an older one before a newer, and then a later restore of
-//!    one ledger before an earlier.
+//! 1. A ledger that has given out ids comes before an unused one. Then a replicated one comes before an embedded one, one
+//!    that most coordinators name before another, an older one before a newer, and a later restore of one before an earlier.
 //! 2. A coordinator that is down still counts with the ledger that it last named, so no other takes that one's place.
 //! 3. An embedded ledger is served only once every coordinator has named its own. A replicated one waits only until the
 //!    ledgers of most coordinators are known. Each coordinator says how many keep its own, so one of three is enough. A
 //!    restored ledger does not wait, since it has forgotten its coordinators, and the disaster may have taken most of them.
 //!
-//! A ledger that was replaced must not hold the workers for ever. So once any coordinator has gone over from one ledger
-//! to another, rule 2 no longer holds for the first. Nor does it hold for a coordinator whose authority is no longer trusted.
+//! A ledger that was replaced must not hold the workers for ever. So rule 2 no longer holds for one that a coordinator has
+//! left for a later restore, or for the ledger that most name. Any other move may be a mistake. Nor does the rule hold for a
+//! coordinator whose authority is no longer trusted.
 //!
 //! A restore with no backup makes a newer ledger, and a paused coordinator seems to keep the old one. So a replicated ledger
 //! that most of the coordinators name also comes before any whose last restore, if it has had one, was earlier.
+//! With fewer than most, a coordinator that still names the old ledger must answer a new call, or it counts as down.
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
@@ -28,6 +30,8 @@ pub(crate) struct Ledgers(BTreeMap<String, Coordinator>);
 struct Coordinator {
     /// The ledger that it named last.
     ledger: Option<LedgerIdentity>,
+    /// Whether it has said that this ledger has given out no id.
+    is_unused: bool,
     /// The most coordinators that it has said keep that ledger.
     keepers: usize,
     /// The one that it named before that.
@@ -53,6 +57,18 @@ impl Ledgers {
             coordinator.keepers = 1;
         }
         coordinator.is_linked = true;
+        coordinator.is_unused = false;
+    }
+
+    /// The same, for a ledger that has given out no id.
+    pub fn note_unused_ledger(&mut self, address: &str, ledger: LedgerIdentity) {
+        self.note_ledger(address, ledger);
+        self.coordinator(address).is_unused = true;
+    }
+
+    /// Whether another coordinator has gone over from this one's ledger to one that was restored since.
+    pub fn is_left_behind(&self, address: &str) -> bool {
+        self.0[address].ledger.is_some_and(|from| self.moves_from(from).any(|to| to.restore_epoch > from.restore_epoch))
     }
 
     pub fn note_keepers(&mut self, address: &str, count: u32) {
@@ -91,7 +107,11 @@ impl Ledgers {
         if !self.0[address].is_linked {
             return None;
         }
-        let rank = |ledger: LedgerIdentity| (ledger.is_embedded, ledger.id, Reverse(ledger.restore_epoch));
+        let is_unused = |ledger| self.0.values().filter(|it| it.ledger == Some(ledger)).all(|it| it.is_unused);
+        let rank = |ledger: LedgerIdentity| {
+            let is_of_few = !self.do_most_name(|named| named.id == ledger.id);
+            (is_unused(ledger), ledger.is_embedded, is_of_few, ledger.id, Reverse(ledger.restore_epoch))
+        };
         let (chosen_address, chosen) = self.candidates().min_by_key(|&(_, ledger)| rank(ledger))?;
         let unheard = self.0.iter().find(|(_, coordinator)| coordinator.ledger.is_none());
         if let Some((unheard, _)) = unheard
@@ -120,10 +140,8 @@ impl Ledgers {
 
     /// The ledgers to choose from, each with the address of a coordinator that keeps it.
     fn candidates(&self) -> impl Iterator<Item = (&str, LedgerIdentity)> {
-        let is_named_by_most = |ledger| {
-            2 * self.0.values().filter(|coordinator| coordinator.ledger == Some(ledger)).count() > self.0.len()
-        };
-        let of_most = self.in_use().find(|&(_, ledger)| !ledger.is_embedded && is_named_by_most(ledger));
+        let of_most =
+            self.in_use().find(|&(_, ledger)| !ledger.is_embedded && self.do_most_name(|named| named == ledger));
         let restore_epoch_min = of_most.map_or(0, |(_, ledger)| ledger.restore_epoch);
         self.in_use().filter(move |(_, ledger)| ledger.restore_epoch >= restore_epoch_min)
     }
@@ -132,9 +150,20 @@ impl Ledgers {
     fn in_use(&self) -> impl Iterator<Item = (&str, LedgerIdentity)> {
         self.0.iter().filter_map(|(address, coordinator)| {
             let ledger = coordinator.ledger?;
-            let is_replaced = self.0.values().any(|any| any.replaced == Some(ledger));
+            let is_meant =
+                |to: LedgerIdentity| to.restore_epoch > ledger.restore_epoch || self.do_most_name(|it| it == to);
+            let is_replaced = self.moves_from(ledger).any(is_meant);
             (coordinator.is_linked || !is_replaced).then_some((address.as_str(), ledger))
         })
+    }
+
+    /// The ledgers that coordinators have gone over to from this one.
+    fn moves_from(&self, ledger: LedgerIdentity) -> impl Iterator<Item = LedgerIdentity> {
+        self.0.values().filter(move |it| it.replaced == Some(ledger)).filter_map(|it| it.ledger)
+    }
+
+    fn do_most_name(&self, is_it: impl Fn(LedgerIdentity) -> bool) -> bool {
+        2 * self.0.values().filter(|coordinator| coordinator.ledger.is_some_and(&is_it)).count() > self.0.len()
     }
 
     fn coordinator(&mut self, address: &str) -> &mut Coordinator {
@@ -226,10 +255,30 @@ mod tests {
     fn a_dead_coordinator_does_not_hold_workers_to_a_ledger_that_was_replaced() {
         let mut ledgers = linked_to([replicated(1); 3]);
         ledgers.note_closed_link("a");
-        ledgers.note_ledger("b", replicated(2));
+        ledgers.note_ledger("b", LedgerIdentity { restore_epoch: 9, ..replicated(2) });
         assert_eq!(served(&ledgers), "c");
         ledgers.note_closed_link("c");
         assert_eq!(served(&ledgers), "b");
+    }
+
+    #[test]
+    fn a_ledger_that_was_not_restored_replaces_another_only_once_most_have_gone_over() {
+        let mut ledgers = linked_to([replicated(1); 3]);
+        ["a", "b"].into_iter().for_each(|address| ledgers.note_closed_link(address));
+        ledgers.note_unused_ledger("c", replicated(2));
+        assert_eq!(served(&ledgers), "");
+        ledgers.note_unused_ledger("b", replicated(2));
+        assert_eq!(served(&ledgers), "bc");
+    }
+
+    #[test]
+    fn a_stray_ledger_takes_no_worker_by_its_age() {
+        for made_ms in [1, 3] {
+            let mut ledgers = linked_to([replicated(2), replicated(2), replicated(made_ms)]);
+            assert_eq!(served(&ledgers), "ab", "few name it");
+            ["b", "c"].into_iter().for_each(|address| ledgers.note_unused_ledger(address, replicated(made_ms)));
+            assert_eq!(served(&ledgers), "a", "it has no ids");
+        }
     }
 
     /// A restore with no backup gives the ledger a new id. "c" is paused, so it says nothing, and its link stays open.
@@ -242,7 +291,8 @@ mod tests {
         ledgers.note_ledger("b", restored);
         assert_eq!(served(&ledgers), "ab");
         assert_eq!(served(&linked_to([restored, restored, replicated(1)])), "ab", "a new worker chooses the same");
-        assert_eq!(served(&linked_to([replicated(2), replicated(2), replicated(1)])), "c", "that one is no restore");
+        ["a", "b"].into_iter().for_each(|address| ledgers.note_unused_ledger(address, replicated(3)));
+        assert_eq!(served(&ledgers), "c", "that one is no restore");
     }
 
     #[test]

@@ -137,6 +137,16 @@ impl SharedAgenda {
         self.lock().ledgers.note_ledger(address, ledger);
     }
 
+    /// The same, for a ledger that has given out no id.
+    pub fn set_unused_ledger(&self, address: &str, ledger: LedgerIdentity) {
+        self.lock().ledgers.note_unused_ledger(address, ledger);
+    }
+
+    /// See [`Ledgers::is_left_behind`].
+    pub(crate) fn is_left_behind(&self, address: &str) -> bool {
+        self.lock().ledgers.is_left_behind(address)
+    }
+
     /// Records how many coordinators keep that ledger, by the same one's word. It takes effect in the same way.
     pub fn set_keepers(&self, address: &str, count: u32) {
         self.lock().ledgers.note_keepers(address, count);

@@ -21,6 +21,8 @@ const REDIAL_PAUSE: Duration = Duration::from_millis(400);
 const REFUSED_PAUSE: Duration = Duration::from_secs(5);
 /// How often a link's coordinator is compared with the authorities on disk.
 pub(crate) const TRUST_POLL_PERIOD: Duration = Duration::from_secs(2);
+/// How often a coordinator is called anew while it names a ledger that another has left for a restored one.
+const LEFT_BEHIND_POLL_PERIOD: Duration = Duration::from_secs(10);
 /// A message holds at most one large input. A link outlives the sets of keys, so this allows for any circuit's: no
 /// ledger takes a batch so large. A frame takes memory only as its bytes arrive.
 const FRAME_BYTES_MAX: usize = 4 << 30;
@@ -107,6 +109,7 @@ impl Uplink {
                             shared.set_keepers(&self.address, u32::MAX);
                         }
                     }
+                    Down::UnusedLedger(ledger) => shared.set_unused_ledger(&self.address, ledger),
                     Down::Keepers(count) => shared.set_keepers(&self.address, count),
                     Down::Leads(epoch) => {
                         shared.set_link(&self.address, Some(CoordinatorLink { epoch, outbox: outbox.clone() }));
@@ -159,6 +162,20 @@ impl Uplink {
             ended = read => ended,
             ended = write => ended,
             () = self.until_distrusted(&peer) => Err(std::io::Error::other("its authority is no longer trusted").into()),
+            error = self.until_left_behind_and_silent(shared) => Err(error),
+        }
+    }
+
+    /// A paused coordinator's kernel keeps its links open, so only a new call shows whether it still keeps a ledger that
+    /// others have left.
+    async fn until_left_behind_and_silent(&self, shared: &SharedAgenda) -> Error {
+        loop {
+            tokio::time::sleep(LEFT_BEHIND_POLL_PERIOD).await;
+            if shared.is_left_behind(&self.address)
+                && let Err(error @ Error::Timeout) = self.dialler.dial(&self.address, &self.hello).await
+            {
+                return error;
+            }
         }
     }
 

@@ -2,11 +2,10 @@
 
 import signal
 
-from rig import Cluster, case, need, run, wait_for
+from rig import Cluster, case, fixed, need, run, wait_for
 
 
-@case
-def a_stray_ledger_that_needs_no_workers_denies_no_batch(control):
+def start_stray_ledger(control):
     """A second coordinator has an embedded ledger of its own. In the control it lacks --workers-needed 0."""
     cluster = Cluster(coordinators=2)
     cluster.start_ledger()
@@ -16,8 +15,19 @@ def a_stray_ledger_that_needs_no_workers_denies_no_batch(control):
     cluster.archive = None
     cluster.start_coordinator(1, "--workers 1" + " --workers-needed 0" * (not control))
     wait_for("the stray to lead", lambda: "leading" in cluster.nodes["c1"].said())
-    answer = cluster.insist("GET", "/v1/batches/1", k=1, seconds=60)
+    return cluster
+
+
+@fixed
+def a_stray_ledger_that_needs_no_workers_denies_no_batch(control):
+    answer = start_stray_ledger(control).insist("GET", "/v1/batches/1", k=1, seconds=60)
     return answer.code != 404, f"the stray answers {answer}"
+
+
+@case
+def a_stray_ledger_that_needs_no_workers_gives_out_no_id(control):
+    answer = start_stray_ledger(control).submit(k=1, seconds=30)
+    return answer.code != 202, f"the stray answers {answer}"
 
 
 @case

@@ -20,11 +20,17 @@ pub(super) async fn pass(State(node): State<Arc<Node>>, request: Request, next: 
     let is_operator = request.extensions().get::<Caller>().is_some_and(|caller| caller.scope.is_none());
     // Only a read can be refused once it has been carried out. The other answers are small.
     let reader = request.extensions().get::<Caller>().filter(|_| request.method() == Method::GET).cloned();
+    let is_of_batch =
+        split_path(request.uri().path()).is_some_and(|(_, route)| matches!(route[..], ["batches", _, ..]));
+    let why_in_doubt = node.workers.why_in_doubt().filter(|_| is_of_batch && request.method() != Method::PUT);
     let mut response = match (admit(&node, &request), reader) {
         (Ok(()), Some(reader)) => count_memory(next.run(request).await, &reader.share).await.into_response(),
         (Ok(()), None) => next.run(request).await,
         (Err(problem), _) => problem.into_response(),
     };
+    if let Some(why) = why_in_doubt.filter(|_| response.status() == StatusCode::NOT_FOUND) {
+        response = Problem::unavailable(why).into_response();
+    }
     let Some(problem) = response.extensions_mut().remove::<Problem>().filter(|_| is_operator) else { return response };
     let fullness = || node.ledger.is_full().then(|| tutti_ledger::Error::Full.to_string());
     match node.ledger_outage().or_else(fullness) {
@@ -83,6 +89,9 @@ pub(super) async fn readyz(State(node): State<Arc<Node>>) -> Answer<&'static str
         return Err(Problem::unavailable("this coordinator is stuck, and will restart; ask another").public());
     }
     let detail = "this coordinator cannot use the ledger; ask another, and run `tutti status`";
-    let is_ready = node.has_started() && node.can_read_ledger() && node.workers.why_unserved().is_none();
+    let is_ready = node.has_started()
+        && node.can_read_ledger()
+        && node.workers.why_unserved().is_none()
+        && !node.workers.awaits_worker();
     if is_ready && node.can_take_batches() { Ok("ok\n") } else { Err(Problem::unavailable(detail).public()) }
 }

@@ -338,6 +338,15 @@ async fn coordinators_that_miss_a_restore_wait_again_for_an_outcome_that_it_took
 
 #[tokio::test]
 async fn workers_go_over_to_a_ledger_that_was_restored_with_no_backup_while_a_coordinator_is_paused() {
+    restore_beside_a_paused_coordinator(&[]).await;
+}
+
+#[tokio::test]
+async fn workers_go_over_to_a_restored_ledger_while_one_coordinator_is_paused_and_another_is_down() {
+    restore_beside_a_paused_coordinator(&["coordinator-1"]).await;
+}
+
+async fn restore_beside_a_paused_coordinator(down: &[&str]) {
     let mut cluster = Cluster::start(&format!("{TINY} --coordinators 3 --workers 1 {NO_ARCHIVE}")).await;
     cluster.prove(1).await;
     // Each coordinator names its ledger as soon as it has a link.
@@ -346,6 +355,9 @@ async fn workers_go_over_to_a_ledger_that_was_restored_with_no_backup_while_a_co
         coordinators.iter().filter(|coordinator| coordinator.workers_linked == 1).count() == 3
     })
     .await;
+    for name in down {
+        cluster.end(name, Signal::KILL).await;
+    }
     signal(cluster.pid("coordinator-2"), Signal::STOP);
     lose_the_disks(&mut cluster, &MEMBERS.map(String::from)).await;
     succeeds(&mut cluster.ledger("restore --last-id 1"));

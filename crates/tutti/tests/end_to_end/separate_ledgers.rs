@@ -100,6 +100,43 @@ async fn a_stray_ledger_that_no_worker_reaches_denies_no_batch() {
     cluster.proof(1).await;
 }
 
+/// As if the cluster had moved to another ledger, and its old coordinator were started again, in no worker's list.
+#[tokio::test]
+async fn a_stray_ledger_with_ids_of_its_own_denies_no_batch() {
+    let mut cluster = Cluster::start(&format!("{TINY} --workers 1")).await;
+    prove_and_end(&cluster, 1).await;
+    cluster.end(WORKERS[0], Signal::KILL).await;
+    cluster.restart(FIRST, &[]);
+    cluster.proof(1).await;
+    let status_of = async |cluster: &Cluster, path| cluster.request(FIRST, "GET", path).send().await.unwrap().status();
+    for path in ["/v1/batches/2", "/v1/queues/newer/batches/1", "/readyz"] {
+        assert_eq!(status_of(&cluster, path).await, 503, "{path}");
+    }
+
+    cluster.restart(WORKERS[0], &[]);
+    eventually("a worker serves it", async || status_of(&cluster, "/v1/batches/2").await == 404).await;
+}
+
+/// The first ledger is the stray one here. It looks just as if it had been made later, with a slow clock.
+#[tokio::test]
+async fn an_older_ledger_that_was_never_used_takes_no_worker() {
+    let mut cluster = Cluster::start(&format!("{TINY} --workers 1")).await;
+    cluster.end(WORKERS[0], Signal::KILL).await;
+    let second = Second::start(&cluster, 0);
+    let is_saved = async || matches!(second.ask(&cluster, "POST", "/v1/batches").await, Some((202, _)));
+    eventually("the second coordinator saves a batch", is_saved).await;
+    let knows_of_it = async || matches!(second.ask(&cluster, "GET", "/v1/batches/9").await, Some((404, _)));
+    eventually("it takes its ledger to be in use", knows_of_it).await;
+
+    cluster.restart(WORKERS[0], &[format!("--coordinators={},{}", cluster.flag(FIRST, "--listen"), second.listen)]);
+    eventually("that batch is proven", async || {
+        let (_, answer) = second.ask(&cluster, "GET", "/v1/batches/1").await.unwrap();
+        assert!(!answer.contains("serve the ledger at"), "{answer}");
+        answer.contains("published")
+    })
+    .await;
+}
+
 #[tokio::test]
 async fn a_new_worker_serves_a_replicated_ledger_only_if_most_of_its_coordinators_keep_it() {
     let mut cluster = Cluster::start(&format!("{TINY} --workers 1 --coordinators 3")).await;

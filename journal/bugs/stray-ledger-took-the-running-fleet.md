@@ -1,0 +1,42 @@
+# A stray ledger took the running fleet, or denied a saved batch
+
+## Who found it
+
+Independent tests of the core and of earlier fixes.
+
+## How it showed
+
+One coordinator of three was given an older, empty ledger. The workers left the right one, and id 1 was given out again. A ledger that was made with a slow clock would do the same.
+A newer one did so once the other two coordinators were down. And an embedded ledger that no worker reached said 404 for a saved batch, if it had ids of its own or `--workers-needed 0`.
+
+## Cause
+
+Workers ranked ledgers by the time of their making alone, and took any one coordinator's move for the replacement of its ledger. A coordinator took any embedded ledger that was ever used for the cluster's.
+
+## Fix
+
+A coordinator says if its ledger has given out no id, in `Down::UnusedLedger`, and such a ledger ranks last. Among used ones, that which most coordinators name comes first.
+A ledger counts as replaced only by a later restore, or by the one that most name.
+
+A lone coordinator is not ready, and says 503 in place of 404 for a batch, until a worker has served it since it started. It still shows the batches that it has.
+With `--workers-needed 0` it must be ready with no worker, so it only denies no id before its first batch or worker. Holding its 404 back after every start would stop the clients that follow an idle cluster.
+
+In each case that is left, the stray ledger and its workers see just what a sound cluster sees:
+
+| The stray | The sound cluster that looks the same |
+|---|---|
+| has `--workers-needed 0`, and gives out an id while no worker reaches it | one that has scaled to zero, and must save a batch to call its workers |
+| has ids of its own, and lists only those while no worker reaches it | a lone coordinator whose workers are down, and whose proofs must stay readable |
+| is kept by most of a new worker's list, or was restored, and the right ledger's coordinators are all down | one that has lost a coordinator, or most of them in a disaster |
+
+The same holds the other way round for [a new cluster of two](restored-ledger-needed-two-coordinators.md). One unused ledger and one silent address are all that a worker sees of it, and of a stray beside a coordinator that is down.
+There the worker waits, since an id cannot be taken back.
+
+## Cost
+
+A lone coordinator that restarts is not ready until a worker has redialled, which takes under a second. If its workers are down too, a settler waits for them. Workers of the release before still go by age, and its coordinators' ledgers all count as used.
+
+## Test
+
+`an_older_ledger_that_was_never_used_takes_no_worker` and `a_stray_ledger_with_ids_of_its_own_denies_no_batch`, in `end_to_end/separate_ledgers.rs`, the unit tests of `worker/src/ledgers.rs`,
+and `a_stray_ledger_that_needs_no_workers_denies_no_batch`. `a_stray_ledger_that_needs_no_workers_gives_out_no_id` is expected to fail.
