@@ -24,8 +24,7 @@ that a poisoned batch shows, so no rule could fail the one and spare the other. 
 
 ## Cost
 
-The protocol's version is 7. To a leader that speaks 6, a worker still says `Crashed`. A batch that eats memory waits for a cancel if the workers have less than that quarter to spare:
-528 MiB for slices of 2^16 rows.
+The protocol's version is 7. To a leader that speaks 6, a worker still says `Crashed`. A batch that ate memory then waited for a cancel on workers with less than that quarter to spare, until [a later fix](refused-memory-confirmed-a-crash.md).
 
 ## Test
 

@@ -14,7 +14,8 @@ a real kernel with cgroup v2.**
 
 **Cost.** In such a container, a very large witness cannot use the last 512 MiB.
 
-**Limit.** The meter looks every 50 ms, in which a core fills about 100 MiB. Many cores at once can still win the race, and a container with no limit is
+**Limit.** At first the meter looked every 50 ms, in which eight cores fill 800 MiB. It now waits 1 ms for each 64 MiB that is left (`eight_fast_witnesses_cannot_get_their_container_killed`).
+A wider margin would have stopped valid witnesses in a container that is nearly full of the worker's own memory. The executors can still win if the meter's thread gets no processor, and a container with no limit is
 still killed whole if its node runs out. The kubelet's `singleProcessOOMKill` covers both. `RLIMIT_DATA` has no race for one executor, but counts pages that are never touched,
 and cannot share what is left between several.
 

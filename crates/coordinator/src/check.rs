@@ -85,12 +85,12 @@ impl Checker {
     /// invalid. Machine trouble never fails a batch, so this tries until it has an answer or is dropped.
     ///
     /// A crash is no answer. But `on_crash` hears of one that a control does not share, with the reason to give if the
-    /// batch fails for it.
+    /// batch fails for it, and whether it took [too much memory](tutti_executor::excess_memory_mib) for any sound witness.
     pub async fn check(
         &self,
         batch: &SplitBatch,
         slice: Option<SliceId>,
-        on_crash: impl Fn(SliceId, String),
+        on_crash: impl Fn(SliceId, String, bool),
     ) -> Result<(), String> {
         let mut pause = RETRY_PAUSE_MIN;
         let mut trouble;
@@ -134,7 +134,7 @@ impl Checker {
         &self,
         batch: &SplitBatch,
         slice: Option<SliceId>,
-        on_crash: &impl Fn(SliceId, String),
+        on_crash: &impl Fn(SliceId, String, bool),
     ) -> Result<Result<(), String>, String> {
         let _child = self.children.acquire().await.expect("the semaphore is never closed");
         let Some(first) = self.failure_of(batch, slice).await? else { return Ok(Ok(())) };
@@ -150,10 +150,12 @@ impl Checker {
             }
             // A whole batch is checked only once workers have built every slice of it.
             (.., None) => Err(format!("on a batch that workers have built, {crash}")),
-            (first, _, Some(slice)) => {
+            (first, second, Some(slice)) => {
+                let eats_memory = matches!((&first, second), (Failure::OutOfMemory(_), Failure::OutOfMemory(_)))
+                    && self.memory_mib >= tutti_executor::excess_memory_mib(&self.keys.manifest.shape);
                 let message =
                     if let Failure::Panicked(message) = first { format!(": {message}") } else { String::new() };
-                on_crash(slice, format!("slice {slice}: on this input, {crash}{message}"));
+                on_crash(slice, format!("slice {slice}: on this input, {crash}{message}"), eats_memory);
                 Err(format!(
                     "on slice {slice}, {crash}, and workers have not confirmed that yet; \
                      that takes two unless --workers is 1, so if only one is alive, start another or cancel the batch"

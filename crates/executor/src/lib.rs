@@ -153,3 +153,9 @@ impl From<NoWitness> for Failure {
 pub fn default_memory_mib(shape: &Shape) -> u64 {
     2048 + shape.rows() as u64 / 1024
 }
+
+/// A worker's machine or container often runs out of memory before a witness reaches its limit. That counts against the input
+/// once the witness has taken this much, there or in the leader's check: 1 GiB for 2^21 rows, whose three wires hold 192 MiB.
+pub fn excess_memory_mib(shape: &Shape) -> u64 {
+    default_memory_mib(shape) / 4
+}

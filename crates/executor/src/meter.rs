@@ -12,7 +12,9 @@ use crate::{Failure, Limits};
 
 /// A core can fill about 100 MiB in this time, which is how far an executor may pass its limit on memory.
 pub(crate) const POLL_PERIOD: Duration = Duration::from_millis(50);
-/// What an executor must leave free in a [`Container`]: several times what it can fill between two polls.
+/// What all of a container's executors may fill in a millisecond. Polls come so often that they cannot fill what is left.
+const CONTAINER_MIB_PER_MS: u64 = 64;
+/// What an executor must leave free in a [`Container`].
 const CONTAINER_MARGIN_MIB: u64 = 512;
 /// An executor that is stopped for this long while its parent runs is given up.
 pub(crate) const STOPPED_MAX: Duration = Duration::from_secs(1);
@@ -24,6 +26,8 @@ pub(crate) struct Meter<'a> {
     pub limits: Limits<'a>,
     /// The most memory that the request had taken at any poll.
     pub taken_mib: u64,
+    /// How long to wait before the next poll.
+    pub period: Duration,
     memory_mib_before: u64,
     container: Option<&'a Container>,
     /// The process's processor time at the first poll and at the last. A short request is never polled.
@@ -40,6 +44,7 @@ impl<'a> Meter<'a> {
         Meter {
             limits,
             taken_mib: 0,
+            period: period_for(container.and_then(Container::free_mib)),
             memory_mib_before,
             container,
             processor: None,
@@ -63,13 +68,17 @@ impl<'a> Meter<'a> {
 
         let taken_mib = memory_mib(process)?.saturating_sub(self.memory_mib_before);
         self.taken_mib = self.taken_mib.max(taken_mib);
+        let free_mib = self.container.and_then(Container::free_mib);
+        self.period = period_for(free_mib);
+        // A container may be nearly full with its parent's work, so an executor may always take as much as it leaves.
+        let is_filling_container = free_mib.is_some_and(|free| free < CONTAINER_MARGIN_MIB.min(taken_mib));
         if !(self.limits.is_wanted)() {
             Err(Failure::Trouble("its answer is no longer wanted".into()))
         } else if used.saturating_sub(first) + self.asleep > self.limits.time {
             Err(Failure::OutOfTime(self.limits.time))
         } else if taken_mib > self.limits.memory_mib {
             Err(Failure::OutOfMemory(self.limits.memory_mib))
-        } else if self.is_filling_container(taken_mib) {
+        } else if is_filling_container {
             Err(Failure::Trouble("its container was about to run out of memory; raise the container's limit".into()))
         } else if self.stopped > STOPPED_MAX || self.waited > wall_time_max(self.limits.time) {
             Err(Failure::Trouble("its process was stopped or got no processor time; check what else runs there".into()))
@@ -77,11 +86,11 @@ impl<'a> Meter<'a> {
             Ok(())
         }
     }
+}
 
-    /// A container may be nearly full with its parent's work, so an executor may always take as much as it leaves.
-    fn is_filling_container(&self, taken_mib: u64) -> bool {
-        self.container.and_then(Container::free_mib).is_some_and(|free| free < CONTAINER_MARGIN_MIB.min(taken_mib))
-    }
+fn period_for(container_free_mib: Option<u64>) -> Duration {
+    let to_fill = |free: u64| Duration::from_millis((free / CONTAINER_MIB_PER_MS).max(1));
+    container_free_mib.map_or(POLL_PERIOD, to_fill).min(POLL_PERIOD)
 }
 
 /// How long by the clock a request with this limit on time is waited for.
@@ -108,6 +117,11 @@ mod tests {
 
     /// Polls this process, which has taken some hundred MiB, in a control group that has these files.
     fn poll_in(oom_group: u8, limit: &str, own_mib: u64, files_mib: u64) -> Result<(), Failure> {
+        period_in(oom_group, limit, own_mib, files_mib).map(drop)
+    }
+
+    /// The same, and gives the wait before the next poll.
+    fn period_in(oom_group: u8, limit: &str, own_mib: u64, files_mib: u64) -> Result<Duration, Failure> {
         let root = tempfile::tempdir().unwrap();
         let half_of_files = files_mib << 19;
         for (name, text) in [
@@ -128,7 +142,7 @@ mod tests {
         let limits = Limits { threads: 1, time: Duration::MAX, memory_mib: 4096, is_wanted: &|| true };
         let _taken = std::hint::black_box(vec![1_u8; 100 << 20]);
         let mut meter = Meter { container: container.as_ref(), ..Meter::new(limits, 0) };
-        meter.poll(&Process::myself().unwrap(), Duration::ZERO)
+        meter.poll(&Process::myself().unwrap(), Duration::ZERO).map(|()| meter.period)
     }
 
     #[test]
@@ -141,15 +155,14 @@ mod tests {
         assert_eq!(poll_in(0, limit, 4050, 0), Ok(()), "the kernel would kill only the executor");
     }
 
-    /// Nothing but the next poll stops an executor, and by then eight of them can have filled 800 MiB.
+    /// Nothing but the next poll stops an executor, and each fills 100 MiB in 50 ms.
     #[test]
-    #[should_panic(expected = "known issue: the executors can fill the container between two polls")]
     fn eight_fast_witnesses_cannot_get_their_container_killed() {
         const LIMIT_MIB: u64 = 4096;
         let mut used_mib = 2700;
-        while poll_in(1, &(LIMIT_MIB << 20).to_string(), used_mib, 0).is_ok() {
-            used_mib += 8 * 100;
-            assert!(used_mib <= LIMIT_MIB, "known issue: the executors can fill the container between two polls");
+        while let Ok(period) = period_in(1, &(LIMIT_MIB << 20).to_string(), used_mib, 0) {
+            used_mib += 8 * 100 * period.as_millis() as u64 / 50;
+            assert!(used_mib <= LIMIT_MIB, "the executors can fill the container between two polls");
         }
     }
 }

@@ -1,6 +1,6 @@
 //! Starting an executor, asking it, and telling how it ended.
 
-use std::io::{self, ErrorKind, Read, Write};
+use std::io::{self, BufRead, BufReader, ErrorKind, Read, Write};
 use std::os::fd::OwnedFd;
 use std::os::unix::net::UnixStream;
 use std::os::unix::process::{CommandExt, ExitStatusExt};
@@ -40,7 +40,7 @@ pub(crate) struct Executor {
     /// What opening the circuit took.
     memory_mib: u64,
     pub allowances: Allowances,
-    /// In a coordinator: the thread that keeps the end of what the child writes to stderr.
+    /// The thread that keeps the end of what the child writes to stderr.
     stderr_tail: Option<JoinHandle<String>>,
 }
 
@@ -132,15 +132,19 @@ impl Executor {
         if keys.manifest.shape.rows_log2 >= HUGE_PAGES_ROWS_LOG2_MIN {
             command.env("GLIBC_TUNABLES", "glibc.malloc.hugetlb=1");
         }
-        if purpose != Purpose::Witnesses {
-            command.stdout(Stdio::null()).stderr(Stdio::piped());
+        let is_logged = purpose == Purpose::Witnesses;
+        if !is_logged {
+            command.stdout(Stdio::null());
         }
-        Executor::of(command.spawn()?, socket, keys.recipe.assets.clone())
+        let mut executor = Executor::of(command.stderr(Stdio::piped()).spawn()?, socket, keys.recipe.assets.clone())?;
+        let stderr = executor.child.stderr.take().expect("it is piped");
+        executor.stderr_tail = Some(std::thread::Builder::new().spawn(move || tail_of(stderr, is_logged))?);
+        Ok(executor)
     }
 
     fn of(child: Child, socket: UnixStream, assets: Assets) -> anyhow::Result<Executor> {
         let process = Process::new(child.id() as i32)?;
-        let mut executor = Executor {
+        Ok(Executor {
             child,
             process,
             socket,
@@ -148,11 +152,7 @@ impl Executor {
             memory_mib: 0,
             allowances: Allowances::default(),
             stderr_tail: None,
-        };
-        if let Some(stderr) = executor.child.stderr.take() {
-            executor.stderr_tail = Some(std::thread::Builder::new().spawn(|| tail_of(stderr))?);
-        }
-        Ok(executor)
+        })
     }
 
     /// Sends a message, and serves the circuit's files until the reply comes.
@@ -184,7 +184,9 @@ impl Executor {
 
     fn receive_values<F: Scalar>(&mut self, count: usize, meter: &mut Meter) -> Result<Vec<F>, Failure> {
         let mut values = Vec::new();
-        values.try_reserve_exact(count).map_err(|_| Failure::OutOfMemory(meter.limits.memory_mib))?;
+        values
+            .try_reserve_exact(count)
+            .map_err(|_| judge_refusal(count.saturating_mul(VALUE_BYTES) as u64, meter.limits.memory_mib))?;
         tutti_kernels::advise_huge_pages(&mut values);
         let mut buffer = vec![0; PIECE_VALUES.min(count) * VALUE_BYTES];
         while values.len() < count {
@@ -201,9 +203,10 @@ impl Executor {
     /// Reads until `buffer` is full, and polls the meter while nothing comes.
     pub fn fill(&mut self, mut buffer: &mut [u8], meter: &mut Meter) -> Result<(), Failure> {
         while !buffer.is_empty() {
+            self.socket.set_read_timeout(Some(meter.period)).map_err(deaf)?;
             match self.socket.read(buffer) {
                 Ok(count @ 1..) => buffer = &mut buffer[count..],
-                Err(error) if error.kind() == ErrorKind::WouldBlock => meter.poll(&self.process, POLL_PERIOD)?,
+                Err(error) if error.kind() == ErrorKind::WouldBlock => meter.poll(&self.process, meter.period)?,
                 Err(error) if error.kind() == ErrorKind::Interrupted => {}
                 Ok(0) | Err(_) => return Err(self.cause_of_death(meter.limits.memory_mib)),
             }
@@ -253,7 +256,6 @@ impl Drop for Executor {
 /// The parent's end, and the executor's.
 fn socket_pair() -> io::Result<(UnixStream, OwnedFd)> {
     let (socket, theirs) = UnixStream::pair()?;
-    socket.set_read_timeout(Some(POLL_PERIOD))?;
     socket.set_write_timeout(Some(POLL_PERIOD))?;
     Ok((socket, theirs.into()))
 }
@@ -266,10 +268,13 @@ pub(crate) fn garbled() -> Failure {
     Failure::Trouble("its process gave a garbled answer; test the machine's memory".into())
 }
 
-fn tail_of(mut stderr: ChildStderr) -> String {
-    let (mut kept, mut buffer) = (Vec::new(), [0; STDERR_BYTES_KEPT]);
-    while let Ok(count @ 1..) = stderr.read(&mut buffer) {
-        kept.extend_from_slice(&buffer[..count]);
+fn tail_of(stderr: ChildStderr, is_logged: bool) -> String {
+    let (mut stderr, mut kept, mut line) = (BufReader::new(stderr), Vec::new(), Vec::new());
+    while let Ok(1..) = stderr.by_ref().take(STDERR_BYTES_KEPT as u64).read_until(b'\n', &mut line) {
+        if is_logged {
+            tracing::warn!("an executor says: {}", String::from_utf8_lossy(&line).trim_end());
+        }
+        kept.append(&mut line);
         kept.drain(..kept.len().saturating_sub(STDERR_BYTES_KEPT));
     }
     String::from_utf8_lossy(&kept).trim().to_owned()
@@ -281,12 +286,19 @@ fn judge_death(status: ExitStatus, stderr_tail: &str, memory_mib_max: u64) -> Fa
         None => status.code() != Some(MACHINE_TROUBLE_EXIT_CODE),
     };
     match failed_allocation_bytes(stderr_tail) {
-        Some(bytes) if bytes >> 20 > memory_mib_max => Failure::OutOfMemory(memory_mib_max),
-        Some(_) => Failure::Trouble("its process ran out of memory before its limit; free some, or lower that".into()),
+        Some(bytes) => judge_refusal(bytes, memory_mib_max),
         None if is_own_doing => Failure::Crashed(status.to_string()),
         None => Failure::Trouble(format!(
             "its process was killed or gave up ({status}); check the machine's memory. {stderr_tail}"
         )),
+    }
+}
+
+/// The system has refused a block of this size.
+fn judge_refusal(bytes: u64, memory_mib_max: u64) -> Failure {
+    match bytes >> 20 > memory_mib_max {
+        true => Failure::OutOfMemory(memory_mib_max),
+        false => Failure::Trouble("the process ran out of memory before its limit; free some, or lower that".into()),
     }
 }
 

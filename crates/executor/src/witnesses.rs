@@ -16,9 +16,6 @@ use crate::{Failure, Limits};
 /// The leader learns only from reports that a circuit's witnesses are slow, and until then its limit would stop them all.
 /// So a witness also gets this many times the extra time that its circuit expects.
 const EXTRA_WITNESS_FACTOR: u32 = 4;
-/// A worker's machine or container often runs out of memory before a witness reaches its limit. That counts against the input
-/// once the witness has taken this part of the default limit: 1 GiB for 2^21 rows, whose three wires hold 192 MiB.
-const EXCESS_DIVISOR: u64 = 4;
 
 /// The executors for one set of keys: one for each witness that is built at once. The memory that each keeps between
 /// witnesses is taken out of the worker's budget.
@@ -60,7 +57,7 @@ impl Witnesses {
         let is_wanted = &|| (limits.is_wanted)() || Instant::now() < patient_until;
         let time = limits.time.saturating_add(extra_witness * EXTRA_WITNESS_FACTOR);
         let mut meter = executor.meter(Limits { time, is_wanted, ..limits });
-        let excess_mib = crate::default_memory_mib(&self.keys.manifest.shape) / EXCESS_DIVISOR;
+        let excess_mib = crate::excess_memory_mib(&self.keys.manifest.shape);
         let built = match executor.witness(slice, input, &mut meter) {
             Err(Failure::Trouble(_)) if meter.taken_mib > excess_mib => Err(Failure::OutOfMemory(excess_mib)),
             built => built,

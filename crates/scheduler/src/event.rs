@@ -48,6 +48,9 @@ pub enum Event {
     /// In the check of a slice, the circuit's code has crashed or passed a limit, as it does not on a control. The check
     /// goes on. The batch fails for this `reason` if a worker confirms the crash, and none builds the slice.
     CheckCrashed { job: JobId, slice: SliceId, reason: String },
+    /// Comes before [`Event::CheckCrashed`], if the check took more memory than any sound witness does. A worker with less
+    /// to spare is only interrupted, and that then confirms the crash.
+    CheckAteMemory { job: JobId, slice: SliceId },
     /// The time that [`next_tick`](crate::Scheduler::next_tick) named has come. The reports that had arrived by then must
     /// be given first, or their workers look late.
     Tick,

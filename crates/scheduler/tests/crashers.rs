@@ -25,13 +25,17 @@ fn step(fleet: &mut Fleet, compute: impl FnMut(usize, &Work<()>) -> TaskResult) 
     }
 }
 
+fn save(fleet: &mut Fleet, id: u64) {
+    let inputs = vec![Default::default(); SLICES as usize];
+    common::upload(JobId(id), inputs).into_iter().for_each(|event| fleet.handle(event));
+    fleet.handle(common::saved(id, common::record(JobId(id))));
+}
+
 /// Has one more batch proven. Returns whether the first worker was given any of it.
 fn prove(fleet: &mut Fleet, compute: impl Fn(usize, &Work<()>) -> TaskResult) -> bool {
     let (id, began_at, mut had_part) = (fleet.outcomes.len() as u64 + 1, fleet.now, false);
     if id > 1 {
-        let inputs = vec![Default::default(); SLICES as usize];
-        common::upload(JobId(id), inputs).into_iter().for_each(|event| fleet.handle(event));
-        fleet.handle(common::saved(id, common::record(JobId(id))));
+        save(fleet, id);
     }
     while fleet.outcomes.len() < id as usize {
         assert!(fleet.now < began_at + 100 * SECOND, "batch {id} has no outcome");
@@ -82,4 +86,25 @@ fn the_keys_that_only_such_a_worker_holds_are_all_copied_at_once() {
         step(&mut fleet, dying_on_first);
         fleet.fetch_keys();
     }
+}
+
+/// The first worker crashes on every input. Then the leader's checks crash too, and so does the second worker, for a while.
+#[test]
+fn a_worker_that_crashes_on_every_batch_confirms_no_crash() {
+    let mut fleet = Fleet::new(SLICES, 2, JobId(1));
+    while !is_first_named(&fleet) {
+        prove(&mut fleet, |worker, work| if worker == 0 { TaskResult::Crashed } else { right(work) });
+    }
+    let id = fleet.outcomes.len() as u64 + 1;
+    save(&mut fleet, id);
+    for _ in 0..200 {
+        fleet.run(SECOND, |_, _| TaskResult::Crashed);
+        for action in std::mem::take(&mut fleet.actions) {
+            if let Action::Check { job, slice: Some(slice) } = action {
+                fleet.handle(Event::CheckCrashed { job, slice, reason: "it crashed".into() });
+            }
+        }
+    }
+    fleet.run(300 * SECOND, |_, work| right(work));
+    assert!(matches!(fleet.outcomes[id as usize - 1..], [Outcome::Proof(_)]), "{:?}", fleet.outcomes);
 }

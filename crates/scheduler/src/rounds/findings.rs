@@ -60,8 +60,10 @@ pub(super) struct Inquiry {
     /// The leader's own checks, by slice. `None` is the whole batch.
     pub checks: BTreeMap<Option<SliceId>, Check>,
     /// The long tries that have crashed. A crash within the usual limit may only show that a witness is slow, and a
-    /// try that its machine has interrupted shows nothing.
+    /// try that its machine has interrupted shows nothing, unless its slice is among the `eaters`.
     pub confirmations: BTreeSet<(SliceId, WorkerId)>,
+    /// The slices that have taken more memory in their checks than any sound witness does.
+    pub eaters: BTreeSet<SliceId>,
     /// The worker that may confirm a crash alone, since there is no second one even when all is well.
     pub lone_worker: Option<WorkerId>,
 }

@@ -13,6 +13,17 @@ use super::{Effect, Phase, ProvingBatch, SliceState};
 use crate::workers::{Author, WorkerId};
 use crate::{Action, Failure, Outcome};
 
+/// How a worker's try of a witness has failed.
+#[derive(Clone, Copy, Debug)]
+pub(crate) enum Ending {
+    /// The circuit's code crashed, or passed a limit.
+    Crash,
+    /// The machine ended it.
+    Interruption,
+    /// This worker fails on valid batches too, so that shows nothing.
+    AsEver,
+}
+
 /// Taking evidence.
 impl ProvingBatch {
     /// A worker says that the slice's input is invalid. Until the coordinator has checked, another worker tries the slice.
@@ -23,18 +34,19 @@ impl ProvingBatch {
         self.act_on_findings();
     }
 
-    /// A worker says that the circuit's code crashed on the slice's input, or passed a limit. That convicts nobody.
-    pub fn on_crash(&mut self, slice: SliceId, author: Author, now: Duration) {
-        self.on_no_witness(slice, author, self.tries.is_long(slice, author.worker), now);
+    pub fn on_check_ate_memory(&mut self, slice: SliceId) {
+        self.inquiry.eaters.insert(slice);
     }
 
-    /// A worker says that its machine ended the witness. The input may yet be the cause, so it is checked and held back as after
-    /// a crash. But this confirms no crash of the check.
-    pub fn on_interruption(&mut self, slice: SliceId, author: Author, now: Duration) {
-        self.on_no_witness(slice, author, false, now);
-    }
-
-    fn on_no_witness(&mut self, slice: SliceId, author: Author, confirms: bool, now: Duration) {
+    /// A worker could not build a slice's witness. That convicts nobody. The input may be the cause however the try ended,
+    /// so it is checked and held back.
+    pub fn on_no_witness(&mut self, slice: SliceId, author: Author, ending: Ending, now: Duration) {
+        let confirms = self.tries.is_long(slice, author.worker)
+            && match ending {
+                Ending::Crash => true,
+                Ending::Interruption => self.inquiry.eaters.contains(&slice),
+                Ending::AsEver => false,
+            };
         self.inquiry.add_complaint(Complaint { slice, author, is_crash: true });
         self.doubt(slice, author.worker);
         if slice >= self.first_invalid_slice() {

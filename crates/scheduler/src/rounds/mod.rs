@@ -37,6 +37,7 @@ use tutti_protocol::{
 
 use self::disputes::{FailedTry, UnusedReply};
 use self::findings::Inquiry;
+pub(crate) use self::inquiry::Ending;
 pub(crate) use self::slice::{Sender, SliceState};
 use self::tries::Tries;
 use crate::workers::{Author, WorkerId};

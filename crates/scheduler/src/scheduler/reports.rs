@@ -2,7 +2,6 @@
 //! range, and reports may come in any order.
 
 use std::collections::BTreeMap;
-use std::time::Duration;
 
 use tutti_protocol::{
     Ability, Done, HeldKeys, Inventory, JobId, KeyId, KeySetId, Order, Report, RunId, SliceId, SrsId, Sum, Tag, TaskId,
@@ -13,8 +12,8 @@ use super::{Scheduler, Startup};
 use crate::Action;
 use crate::assignments::Run;
 use crate::costs::TIME_RATIO_MAX;
-use crate::rounds::{ProvingBatch, Sender};
-use crate::workers::{Author, Health, WorkerId};
+use crate::rounds::{Ending, ProvingBatch, Sender};
+use crate::workers::{Health, WorkerId};
 
 impl Scheduler {
     pub(super) fn on_report(&mut self, id: WorkerId, report: Report) {
@@ -31,8 +30,8 @@ impl Scheduler {
             Report::Echo { is_computing: true, .. } => {}
             Report::Echo { is_computing: false, .. } => self.on_idle(id),
             Report::Refused(tag) => self.on_refused(id, tag),
-            Report::Crashed(run) => self.on_no_witness(id, run, ProvingBatch::on_crash),
-            Report::Interrupted(run) => self.on_no_witness(id, run, ProvingBatch::on_interruption),
+            Report::Crashed(run) => self.on_no_witness(id, run, Ending::Crash),
+            Report::Interrupted(run) => self.on_no_witness(id, run, Ending::Interruption),
             Report::Failed => self.convict(self.workers.author(id), "its prover failed".into()),
             Report::KeysHeld(srs, slices) => {
                 if let Some(placement) = self.key_sets.placements.get_mut(&srs) {
@@ -292,7 +291,7 @@ impl Scheduler {
         self.tick_soon();
     }
 
-    fn on_no_witness(&mut self, id: WorkerId, crashed: RunId, tell: fn(&mut ProvingBatch, SliceId, Author, Duration)) {
+    fn on_no_witness(&mut self, id: WorkerId, crashed: RunId, ending: Ending) {
         // The worker has dropped these runs and their inputs, even if this leader has not started on that batch yet.
         let is_dropped = |run: &&Run| run.id == crashed || (run.id.job == crashed.job && run.done.is_empty());
         let dropped: Vec<_> = self.assignments.of(id).filter(is_dropped).map(|run| run.id).collect();
@@ -301,7 +300,10 @@ impl Scheduler {
         self.assignments.resend_inputs(id, crashed.job);
         if dropped.contains(&crashed) {
             let (author, now) = (self.workers.author(id), self.now);
-            self.with_batch(crashed.job, |batch| tell(batch, crashed.slice, author, now));
+            let keeps_crashing =
+                self.queues.set_of(crashed.job).is_some_and(|set| self.workers[id].keeps_crashing(set));
+            let ending = if keeps_crashing { Ending::AsEver } else { ending };
+            self.with_batch(crashed.job, |batch| batch.on_no_witness(crashed.slice, author, ending, now));
             // The placement may have to copy this worker's keys.
             self.workers.has_changed = true;
         }

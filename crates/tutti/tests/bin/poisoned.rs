@@ -13,7 +13,8 @@
 //! A node can also go wrong by itself. If its variable `POISON_SCRIPT` names a file, each witness that it builds takes a
 //! letter from the end of that file, while there are any. Each split does so from the file `split-script` in the current
 //! folder. With `POISON_NO_EXAMPLE`, its circuits fail to make their example.
-//! With a file `expects-slow` in the working folder, they say that every witness is slow.
+//! With a file `expects-slow` in the working folder, they say that every witness is slow, and with `broken-layout` each layout panics.
+//! With `POISON_SMALL_MACHINE`, a batch that eats memory is killed at once.
 
 use std::fs::File;
 use std::hint::black_box;
@@ -54,8 +55,11 @@ fn suffer(letter: u8, input: &[u8]) {
         b'd' => loop {
             std::thread::park(); // As in a deadlock.
         },
+        // As when the system refuses a small block.
+        b'n' => std::alloc::handle_alloc_error(std::alloc::Layout::new::<[u8; 4096]>()),
         b'm' => {
-            (0..EATEN_MIB_MAX).for_each(|_| _ = black_box(vec![1_u8; 1 << 20].leak()));
+            let mib = if std::env::var_os("POISON_SMALL_MACHINE").is_some() { 1 } else { EATEN_MIB_MAX };
+            (0..mib).for_each(|_| _ = black_box(vec![1_u8; 1 << 20].leak()));
             kill_process(getpid(), Signal::KILL).expect("a process may kill itself");
         }
         // Slow, but sound.
@@ -125,6 +129,7 @@ impl<F: PrimeField> Circuit<F> for Poisoned<F> {
     }
 
     fn layout(&self, slice: SliceId) -> Result<Layout<F>, Unavailable> {
+        assert!(!Path::new("broken-layout").exists(), "the layout is broken");
         self.0.layout(slice)
     }
 

@@ -164,6 +164,24 @@ async fn a_kill_from_outside_on_a_worker_does_not_bear_out_the_leaders_crashes()
     cluster.proof(id).await;
 }
 
+#[tokio::test]
+async fn a_worker_that_is_refused_memory_does_not_bear_out_the_leaders_crashes() {
+    let mut cluster = Cluster::start_poisoned(&format!("{TINY} --workers 1")).await;
+    make_faulty(&mut cluster, "coordinator-0", &[Poison::Abort, Poison::Harmless, Poison::Abort].repeat(1000)).await;
+    make_faulty(&mut cluster, "worker-0", &[Poison::NoMemory; 1000]).await;
+    let id = cluster.submit(1).await;
+    waits_with_problem(&cluster, id, "workers have not confirmed").await;
+    // The third try is a long one.
+    eventually("a long try has ended", async || cluster.log("worker-0").matches("gave up on").count() >= 3).await;
+    assert!(
+        cluster.log("worker-0").contains("memory allocation of 4096 bytes failed"),
+        "an executor's words are logged"
+    );
+    make_faulty(&mut cluster, "worker-0", &[]).await;
+    make_faulty(&mut cluster, "coordinator-0", &[]).await;
+    cluster.proof(id).await;
+}
+
 /// As with a broken release. The circuit's own example crashes too.
 #[tokio::test]
 async fn a_valid_batch_waits_while_every_node_crashes_on_every_input() {

@@ -73,6 +73,34 @@ async fn a_batch_that_eats_all_memory_fails_though_its_executors_are_killed_belo
 }
 
 #[tokio::test]
+async fn a_batch_that_eats_all_memory_fails_though_the_workers_have_none_to_spare() {
+    let mut cluster =
+        Cluster::start_poisoned(&format!("{TINY} --workers 1 --coordinator-flag=--check-memory=600")).await;
+    cluster.prove(1).await;
+    cluster.end("worker-0", Signal::KILL).await;
+    cluster.restart_with_variables("worker-0", &[], &[("POISON_SMALL_MACHINE", "1")]);
+    cluster.ready().await;
+    let id = cluster.submit_poisoned(2, Poison::EatMemory, 0).await;
+    assert!(cluster.failure(id).await.contains("--check-memory"));
+}
+
+#[tokio::test]
+async fn a_layout_that_panics_stops_no_worker() {
+    let mut cluster = Cluster::start_poisoned(&format!("{TINY} --workers 1")).await;
+    cluster.end("worker-0", Signal::KILL).await;
+    let switch = cluster.dir().join("broken-layout");
+    std::fs::write(&switch, "").unwrap();
+    cluster.restart("worker-0", &[]);
+    eventually("the status names the panic", async || {
+        assert!(!has_ended(cluster.pid("worker-0")), "the worker has ended");
+        cluster.has_problem("panicked").await
+    })
+    .await;
+    std::fs::remove_file(switch).unwrap();
+    cluster.prove(1).await;
+}
+
+#[tokio::test]
 async fn a_batch_that_deadlocks_fails() {
     fails_and_the_next_is_proven(Poison::Deadlock, "--check-time").await;
 }

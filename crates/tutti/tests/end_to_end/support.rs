@@ -169,6 +169,8 @@ pub enum Poison {
     Loop = b'l',
     Deadlock = b'd',
     EatMemory = b'm',
+    /// The system refuses a small block.
+    NoMemory = b'n',
     /// Two seconds of processor time, and then a sound witness.
     Slow = b's',
     Harmless = b'h',
