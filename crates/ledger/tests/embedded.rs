@@ -103,7 +103,6 @@ async fn a_file_that_has_gone_back_past_a_deleted_body_can_be_backed_up_and_rest
 }
 
 #[tokio::test]
-#[should_panic(expected = "known issue: the file keeps its size")]
 async fn pruning_gives_the_disk_its_room_back() {
     let dir = tempfile::tempdir().unwrap();
     let term = lead(&Ledger::embedded(dir.path()).unwrap(), "a", "").await;
@@ -114,5 +113,5 @@ async fn pruning_gives_the_disk_its_room_back() {
     let bytes = || fs::metadata(dir.path().join("ledger.redb")).unwrap().len();
     let before = bytes();
     term.prune(QUEUE, 99).await.unwrap();
-    assert!(bytes() < before / 2, "known issue: the file keeps its size");
+    assert!(bytes() < before / 2, "the file keeps its size");
 }

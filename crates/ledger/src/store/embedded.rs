@@ -15,16 +15,13 @@ use tokio::sync::Mutex;
 use tutti_net::private_file;
 
 use super::chunk_files::ChunkFiles;
-use super::overlay::Overlay;
+use super::database::{DatabaseFile, builder, free_bytes_beside, is_full, reopen, view_of};
 use super::reserve::Reserve;
 use super::table::{self, Checked};
 use super::{Key, Store, StoreError, Transaction};
 use crate::schema;
 
 const FILE_NAME: &str = "ledger.redb";
-/// redb does not check a page that it has cached, and a write copies a whole page. So a bit that flipped in its cache
-/// would reach the disk, in a record that the write did not touch. The kernel's cache serves as well.
-const CACHE_BYTES: usize = 0;
 /// How long a killed process may take to let go of the file. It looks dead before its last thread has ended.
 const RELEASE_TIME_MAX: Duration = Duration::from_secs(3);
 const RELEASE_POLL_PERIOD: Duration = Duration::from_millis(20);
@@ -34,8 +31,7 @@ pub struct EmbeddedStore {
     path: PathBuf,
     chunks: ChunkFiles,
     reserve: Reserve,
-    /// `None` after a failure, when memory and disk may differ. The next call recovers from the disk.
-    database: Arc<Mutex<Option<Database>>>,
+    file: Arc<Mutex<DatabaseFile>>,
 }
 
 impl EmbeddedStore {
@@ -49,31 +45,24 @@ impl EmbeddedStore {
         let database = database.map_err(|error| make_room(&reserve, explain(&path, error)))?;
         let chunks = ChunkFiles::open(dir).and_then(|chunks| sync_folders(dir).map(|()| chunks));
         let chunks = chunks.map_err(|error| explain(dir, error.into()))?;
-        Ok(Self { path, chunks, reserve, database: Arc::new(Mutex::new(Some(database))) })
+        let file = Arc::new(Mutex::new(DatabaseFile::new(path.clone(), reserve.clone(), database)));
+        Ok(Self { path, chunks, reserve, file })
     }
 
     /// Reads the store in `dir` without writing to its file, which opening it would do. `None` if that cannot be done:
     /// the file may be missing, in use or damaged.
     pub(crate) fn read_closed(dir: &Path, keys: Range<Key>) -> Option<Vec<(Key, Bytes)>> {
-        // redb's own read-only mode refuses a file that was not closed, which is how a coordinator leaves it.
-        let overlay = Overlay::new(File::open(dir.join(FILE_NAME)).ok()?).ok()?;
-        let read = || table::scan_unchecked(&builder().create_with_backend(overlay)?, keys);
+        let read = || table::scan_unchecked(&view_of(&dir.join(FILE_NAME))?, keys);
         catch_unwind(read).ok()?.ok()
     }
 
     /// Runs `job` off the async threads. Jobs run one at a time in the order of their calls, even if a caller gives up.
     async fn run<T: Send + 'static>(
         &self,
-        job: impl FnOnce(&Database) -> Checked<T> + Send + 'static,
+        job: impl FnOnce(&mut DatabaseFile) -> Checked<T> + Send + 'static,
     ) -> Result<T, StoreError> {
-        let mut slot = self.database.clone().lock_owned().await;
-        let path = self.path.clone();
-        let task = tokio::task::spawn_blocking(move || {
-            let database = slot.take().map_or_else(|| reopen(&path), Ok)?;
-            let answer = job(&database)?;
-            *slot = Some(database);
-            Ok(answer)
-        });
+        let mut file = self.file.clone().lock_owned().await;
+        let task = tokio::task::spawn_blocking(move || job(&mut file));
         let answer = task.await.map_err(|panic| StoreError::Unavailable(panic.to_string()))?;
         answer.map_err(|error| make_room(&self.reserve, explain(&self.path, error)))?
     }
@@ -83,7 +72,7 @@ impl EmbeddedStore {
 impl Store for EmbeddedStore {
     async fn read(&self, keys: Range<Key>, limit: usize) -> Result<Vec<(Key, Bytes)>, StoreError> {
         let chunks = self.chunks.clone();
-        self.run(move |database| read(database, &chunks, &keys, limit)).await
+        self.run(move |file| read(file, &chunks, &keys, limit)).await
     }
 
     async fn has_chunk(&self, key: &str) -> Result<bool, StoreError> {
@@ -92,18 +81,18 @@ impl Store for EmbeddedStore {
 
     /// The disk's free space. Pages that are free inside the file are not counted.
     fn free_bytes(&self) -> u64 {
-        let Ok(disk) = rustix::fs::statvfs(&self.path) else { return u64::MAX };
-        disk.f_bavail.saturating_mul(disk.f_frsize).saturating_sub(self.reserve.lacking_bytes())
+        free_bytes_beside(&self.path).saturating_sub(self.reserve.lacking_bytes())
     }
 
     async fn commit(&self, transaction: Transaction) -> Result<bool, StoreError> {
         let (chunks, reserve) = (self.chunks.clone(), self.reserve.clone());
-        self.run(move |database| commit(database, &chunks, &reserve, transaction)).await
+        self.run(move |file| commit(file, &chunks, &reserve, transaction)).await
     }
 }
 
-fn read(database: &Database, chunks: &ChunkFiles, keys: &Range<Key>, limit: usize) -> Checked<Vec<(Key, Bytes)>> {
-    let records = if are_chunks(keys) { Ok(Vec::new()) } else { table::scan(database, keys, limit)? };
+fn read(file: &mut DatabaseFile, chunks: &ChunkFiles, keys: &Range<Key>, limit: usize) -> Checked<Vec<(Key, Bytes)>> {
+    let records =
+        if are_chunks(keys) { Ok(Vec::new()) } else { file.read(|database| table::scan(database, keys, limit))? };
     Ok(records.and_then(|mut entries| {
         entries.extend(chunks.read(keys, limit).map_err(explain_for_chunk)?);
         entries.sort_by(|(a, _), (b, _)| a.cmp(b));
@@ -113,9 +102,9 @@ fn read(database: &Database, chunks: &ChunkFiles, keys: &Range<Key>, limit: usiz
 }
 
 /// The records change all at once. Chunks are put before that, and deleted after it.
-fn commit(database: &Database, chunks: &ChunkFiles, reserve: &Reserve, transaction: Transaction) -> Checked<bool> {
+fn commit(file: &mut DatabaseFile, chunks: &ChunkFiles, reserve: &Reserve, transaction: Transaction) -> Checked<bool> {
     let Transaction { checks, deletes, puts, .. } = &transaction;
-    let holds = table::holds(database, checks)?;
+    let holds = file.read(|database| table::holds(database, checks))?;
     let holds = transaction.check_keys().and(holds);
     if holds != Ok(true) {
         return Ok(holds);
@@ -128,7 +117,7 @@ fn commit(database: &Database, chunks: &ChunkFiles, reserve: &Reserve, transacti
         return Ok(Err(explain_for_chunk(error)));
     }
     let changes_records = !records.is_empty() || !deletes.iter().all(are_chunks);
-    if changes_records && let Err(damage) = table::write(database, deletes, &records)? {
+    if changes_records && let Err(damage) = file.write(deletes, records)? {
         return Ok(Err(damage));
     }
     // The ranges have waited for the disk.
@@ -194,19 +183,6 @@ fn sync_folders(dir: &Path) -> std::io::Result<()> {
     Ok(())
 }
 
-/// Opens the file as it is on the disk. After a failed sync, the kernel's cache may hold pages that never got there.
-fn reopen(path: &Path) -> Result<Database, redb::Error> {
-    #[cfg(target_os = "linux")]
-    rustix::fs::fadvise(File::open(path)?, 0, None, rustix::fs::Advice::DontNeed).map_err(std::io::Error::from)?;
-    Ok(builder().create(path)?)
-}
-
-fn builder() -> redb::Builder {
-    let mut builder = Database::builder();
-    builder.set_cache_size(CACHE_BYTES).set_check_integrity_on_open(true);
-    builder
-}
-
 /// A call that has found the disk full still fails. Its next attempt has room.
 fn make_room(reserve: &Reserve, error: StoreError) -> StoreError {
     if error == StoreError::Full {
@@ -221,9 +197,7 @@ fn explain_for_chunk(error: std::io::Error) -> StoreError {
 
 fn explain(path: &Path, error: redb::Error) -> StoreError {
     match error {
-        redb::Error::Io(io) if matches!(io.kind(), ErrorKind::StorageFull | ErrorKind::QuotaExceeded) => {
-            StoreError::Full
-        }
+        error if is_full(&error) => StoreError::Full,
         redb::Error::DatabaseAlreadyOpen => {
             StoreError::Unavailable(format!("{} is open in another process; stop that one first", path.display()))
         }

@@ -2,6 +2,7 @@
 
 mod answers;
 mod chunk_files;
+mod database;
 mod embedded;
 mod etcd;
 mod gauge;

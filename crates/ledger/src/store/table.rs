@@ -44,8 +44,10 @@ pub fn holds(database: &Database, checks: &[(Key, Option<Bytes>)]) -> Checked<bo
     Ok(Ok(true))
 }
 
-/// Makes all these writes, durably, or none.
-pub fn write(database: &Database, deletes: &[Range<Key>], puts: &[(Key, Bytes)]) -> Checked<()> {
+/// Makes all these writes, durably, or none. Returns by how many bytes the records have shrunk.
+pub fn write(database: &Database, deletes: &[Range<Key>], puts: &[(Key, Bytes)]) -> Checked<i64> {
+    let bytes_of = |entries: &[(Key, Bytes)]| entries.iter().map(|it| (it.0.len() + it.1.len()) as i64).sum::<i64>();
+    let mut freed_bytes = -bytes_of(puts);
     let mut write = database.begin_write()?;
     // With one sync, redb takes damage to the last commit for a torn write, and silently goes back to the one before.
     write.set_two_phase_commit(true);
@@ -54,7 +56,10 @@ pub fn write(database: &Database, deletes: &[Range<Key>], puts: &[(Key, Bytes)])
     let replaced = puts.iter().map(|(key, _)| only(key));
     for keys in deletes.iter().cloned().chain(replaced) {
         match search(&table, &keys, usize::MAX)? {
-            Ok(doomed) => doomed.iter().try_for_each(|(key, _)| table.remove(key.as_str()).map(drop))?,
+            Ok(doomed) => {
+                doomed.iter().try_for_each(|(key, _)| table.remove(key.as_str()).map(drop))?;
+                freed_bytes += bytes_of(&doomed);
+            }
             Err(damage) => return Ok(Err(damage)),
         }
     }
@@ -63,7 +68,7 @@ pub fn write(database: &Database, deletes: &[Range<Key>], puts: &[(Key, Bytes)])
     }
     drop(table);
     write.commit()?;
-    Ok(Ok(()))
+    Ok(Ok(freed_bytes))
 }
 
 fn search(
