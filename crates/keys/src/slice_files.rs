@@ -69,34 +69,29 @@ impl SliceFiles {
     /// Copies each file that has no copy yet. One that the store lacks does not keep the others from being copied.
     pub async fn fetch_missing(&self) -> Result<(), Error> {
         let slices = self.stored.hashes().iter().filter(|(name, _)| is_node_asset(name));
-        let missing = Vec::from_iter(slices.map(|(_, &hash)| Hash(hash)).filter(|&hash| !self.path(hash).exists()));
-        if missing.is_empty() {
-            return Ok(());
-        }
+        let wanted = Vec::from_iter(slices.map(|(_, &hash)| (Hash(hash), self.path(Hash(hash)))));
         let disk_error = |source| Error::Cache { path: self.dir.clone(), source };
-        fs::create_dir_all(&self.dir).map_err(disk_error)?;
-        let mut kept_bytes = entries(&self.dir).map(|path| path.metadata().map_or(0, |file| file.len())).sum();
+        // The disk may hang, so no async thread touches it.
+        let dir = self.dir.clone();
+        let look = move || {
+            let kept_bytes: u64 = entries(&dir).map(|path| path.metadata().map_or(0, |file| file.len())).sum();
+            Ok((Vec::from_iter(wanted.into_iter().filter(|(_, path)| !path.exists())), kept_bytes))
+        };
+        let (missing, mut kept_bytes) = folder::on_own_thread(look).await.map_err(disk_error)?;
         let mut result = Ok(());
-        for hash in missing {
+        for (hash, path) in missing {
             match self.store.object(hash).await {
                 Ok(bytes) => {
-                    let path = self.path(hash);
                     kept_bytes += bytes.len() as u64;
-                    self.check_room(kept_bytes, bytes.len() as u64).map_err(disk_error)?;
-                    folder::on_own_thread(move || folder::write(&path, &bytes)).await.map_err(disk_error)?;
+                    folder::on_own_thread(move || write_if_room(&path, &bytes, kept_bytes))
+                        .await
+                        .map_err(disk_error)?;
                 }
                 Err(error @ Error::Unreachable { .. }) => return Err(error),
                 Err(error) => result = Err(error),
             }
         }
         result
-    }
-
-    /// Whether the copies may take `total_bytes`, of which `new_bytes` are not written yet.
-    fn check_room(&self, total_bytes: u64, new_bytes: u64) -> io::Result<()> {
-        let disk = rustix::fs::statvfs(&self.dir)?;
-        let has_room = disk.f_bavail * disk.f_frsize >= new_bytes + FREE_BYTES_PER_BYTE_KEPT * total_bytes;
-        has_room.then_some(()).ok_or_else(|| io::ErrorKind::StorageFull.into())
     }
 
     fn path(&self, hash: Hash) -> PathBuf {
@@ -115,4 +110,13 @@ impl AssetSource for SliceFiles {
         }
         self.stored.read(name)
     }
+}
+
+/// Writes a copy, if the set's copies may take `total_bytes` with it.
+fn write_if_room(path: &Path, bytes: &[u8], total_bytes: u64) -> io::Result<()> {
+    let dir = tutti_files::folder_of(path);
+    fs::create_dir_all(dir)?;
+    let disk = rustix::fs::statvfs(dir)?;
+    let has_room = disk.f_bavail * disk.f_frsize >= bytes.len() as u64 + FREE_BYTES_PER_BYTE_KEPT * total_bytes;
+    if has_room { folder::write(path, bytes) } else { Err(io::ErrorKind::StorageFull.into()) }
 }

@@ -1,6 +1,7 @@
 //! Where keys are kept: a folder, an HTTP server or an S3 bucket, or several of them that hold the same files.
 
 use std::path::Path;
+use std::sync::LazyLock;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -20,6 +21,9 @@ const MIRRORS_MAX: usize = 16;
 const WATCH_PAUSE: Duration = Duration::from_secs(10);
 /// The longest wait for a file system to say whether a folder exists.
 const LOOKUP_TIME_MAX: Duration = Duration::from_secs(2);
+/// The longest wait for the write of a node's own copy. Its disk may hang.
+const OWN_COPY_WAIT_MAX: Duration = Duration::from_secs(2);
+static OWN_COPY_THREADS: LazyLock<folder::Readers> = LazyLock::new(folder::Readers::new);
 
 /// The name of the set of keys at the top of a store. Any other set is named by its folder.
 pub const FIRST_KEYS: &str = "first";
@@ -290,11 +294,12 @@ impl KeyStore {
         self.mirrors[0].describe(name)
     }
 
-    /// The copy only helps later, so writing it may fail.
+    /// The copy only helps later, so writing it may fail, or go on behind the caller.
     async fn keep(&self, name: &str, bytes: impl FnOnce() -> Bytes) {
         if let Some(copy) = &self.own_copy {
             let (path, bytes) = (copy.describe(name), bytes());
-            let _ = folder::on_own_thread(move || folder::write(path.as_ref(), &bytes)).await;
+            let write = OWN_COPY_THREADS.run(move || folder::write(path.as_ref(), &bytes));
+            let _ = tokio::time::timeout(OWN_COPY_WAIT_MAX, write).await;
         }
     }
 }
@@ -360,4 +365,26 @@ async fn checked(mut download: Download, hash: Hash, held_bytes_max: usize) -> R
 
 pub(crate) fn object_name(hash: Hash) -> String {
     format!("objects/{hash}")
+}
+
+#[cfg(test)]
+mod tests {
+    use futures::FutureExt;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn a_node_whose_own_disk_hangs_still_gets_an_object() {
+        let (keys, data_dir) = (tempfile::tempdir().unwrap(), tempfile::tempdir().unwrap());
+        let store = KeyStore::open(keys.path().to_str().unwrap()).unwrap().with_own_copy(data_dir.path()).unwrap();
+        let hash = store.put_object("key".into()).await.unwrap();
+        let disk = std::sync::Arc::new(tokio::sync::RwLock::new(0));
+        let _hang = disk.write().await;
+        for disk in std::iter::repeat_n(disk.clone(), folder::THREADS_MAX) {
+            let write = move || Ok(*disk.blocking_read());
+            assert!(OWN_COPY_THREADS.run(write).now_or_never().is_none());
+        }
+        let read = tokio::time::timeout(30 * OWN_COPY_WAIT_MAX, store.shared_object(hash)).await;
+        assert_eq!(read.expect("it waits for its own copy").unwrap(), "key");
+    }
 }
