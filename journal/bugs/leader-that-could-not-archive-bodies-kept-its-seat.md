@@ -10,6 +10,6 @@ A lone coordinator with a full archive said the same.
 **Fix:** a failed write to the archive is an [obstacle](../leader-that-cannot-save.md), except under `--serve-without-archive`. That alone would send the seat round while a shared archive is nearly full, and no long proof would end.
 So a coordinator whose own body was refused takes over for an obstacle only once the ledger has changed.
 
-**Cost:** a nearly full archive can cost a change of leader for each standby, between one outcome and the next. The obstacle ends when a small write succeeds, 2.5 s after the last refusal, so the status can say `admitting` between rare uploads.
+**Cost:** a nearly full archive can cost a change of leader for each standby, between one outcome and the next. At first the obstacle [ended too early](status-admitted-while-the-archive-took-no-bodies.md).
 
 **Test:** `a_leader_that_alone_cannot_archive_bodies_is_replaced_while_a_batch_waits`, `the_seat_does_not_go_round_while_the_archive_takes_nobodys_bodies` and `a_full_archive_is_an_obstacle_while_it_lasts_unless_the_coordinator_serves_on`.

@@ -8,7 +8,9 @@
 
 **Fix.** A catch-up takes an outcome, a batch's record, an idempotency key or a revocation from the archive's last state: see [the planner](../recovery.md). A read of the revocations does too, until the audit has mended the store.
 
-**Cost.** A value that changes, such as a queue's progress, may be newer than the copy in an archive that is behind. That case still ends each term, until an operator runs `tutti ledger restore --archive --last-id`, which now keeps the store's later changes.
+**Cost.** A value that changes, such as a queue's progress, may be newer than the copy in an archive that is behind. A ledger that changed the value since, and one that did not, then look the same, so the old copy could undo a change of keys or give an id out again.
+Under `--serve-without-archive` the leader leaves the archive behind, names the record, and serves the other queues. Without the flag nothing may be served before the archive has it, so that case still ends each term.
+An operator then runs `tutti ledger restore --archive --last-id`, which keeps the store's later changes.
 
-**Test.** `a_catch_up_keeps_each_record_that_only_the_archive_has`, `a_revocation_that_is_damaged_in_the_store_is_read_from_the_archive` and
+**Test.** `a_damaged_queue_stops_no_other_in_a_ledger_that_may_serve_without_its_archive`, `a_catch_up_keeps_each_record_that_only_the_archive_has`, `a_revocation_that_is_damaged_in_the_store_is_read_from_the_archive` and
 `a_restore_mends_a_damaged_record_of_a_store_that_is_ahead_of_its_archive`.

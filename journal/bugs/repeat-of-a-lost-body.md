@@ -12,7 +12,7 @@ A repeat was answered from the batch's record alone. The wait for the members' c
 ## Fix
 A repeat of a waiting batch is acknowledged only once its saved body has been read. If that is lost, the upload goes to the leader, which saves it again. A coordinator that has only hashed the upload answers 503, and keeps the bytes of the next try.
 
-If every holder and the archive say for ten minutes that they have no copy, the leader cancels the batch, and its outcome says why. Any other answer, or a fault of the archive, begins that wait again. So does a change of leader.
+If every holder and the archive say for ten minutes that they have no copy, the leader cancels the batch, and its outcome says why. That time now [adds up over all terms](lost-bodys-ten-minutes-began-again.md).
 The leader's watch for a standstill leaves such a queue out, or it would restart the leader before the ten minutes were over.
 
 ## Cost

@@ -237,9 +237,9 @@ class Cluster:
         run(f"tutti setup --dir . --keys keys/{name} {setup}")
         run(f"tutti queue add {name} --force {flags} {self.api}")
 
-    def call(self, method, path, body=None, k=0, token=None, key=None, host="127.0.0.1"):
+    def call(self, method, path, body=None, k=0, token=None, key=None, host="127.0.0.1", seconds=15):
         headers = {"Authorization": f"Bearer {token or self.token}"} | ({"Idempotency-Key": key} if key else {})
-        with contextlib.closing(http.client.HTTPConnection(host, self.apis[k], timeout=15)) as link:
+        with contextlib.closing(http.client.HTTPConnection(host, self.apis[k], timeout=seconds)) as link:
             try:
                 link.request(method, path, body, headers)
                 answer = link.getresponse()

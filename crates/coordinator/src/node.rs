@@ -169,10 +169,10 @@ impl Node {
             let is_due = |leader: &LeaderRecord, beat: Beat| {
                 self.contact.note_poll();
                 self.leader_contact.stand_by_for(Some(leader));
-                self.epoch_seen.send_replace(leader.epoch);
+                self.note_epoch(leader.epoch);
                 let here = self.workers.counts(leader.epoch);
                 takeover.is_due(leader, beat.workers, here)
-                    || slow_leaders.is_due(leader, beat, self.ledger.delay(), here.linked)
+                    || slow_leaders.is_due(leader, beat, self.ledger.delay_beside(beat), here.linked)
             };
             let term = self.ledger.campaign_against(&self.name, &address, self.workers.count.clone(), is_due).await;
             self.leader_contact.stand_by_for(None);
@@ -189,7 +189,7 @@ impl Node {
             info!(epoch = leader.term.epoch(), "leading");
             self.metrics.terms.inc();
             self.leadership.send_replace(Some(leader.clone()));
-            self.epoch_seen.send_replace(leader.term.epoch());
+            self.note_epoch(leader.term.epoch());
             let mut run = std::pin::pin!(leader.run());
             let gives_way = tokio::select! {
                 biased;
@@ -210,6 +210,14 @@ impl Node {
             if gives_way {
                 tokio::time::sleep(STAND_BY_TIME).await;
             }
+        }
+    }
+
+    fn note_epoch(&self, epoch: u64) {
+        // The last leader may have left for a fault that this coordinator would otherwise meet only at its first upload.
+        if self.epoch_seen.send_replace(epoch) != epoch {
+            let ledger = self.ledger.clone();
+            tokio::spawn(async move { ledger.test_archive_with_a_body().await });
         }
     }
 

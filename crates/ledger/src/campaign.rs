@@ -181,16 +181,16 @@ impl Ledger {
         self.store.delay()
     }
 
-    /// Writes heartbeats for the holder of `seat`, until it is deposed or the store stays silent for a whole deadline.
+    /// Writes heartbeats for the holder of `seat`, until it is deposed or the store stays silent for [too long](crate::patience).
     pub(crate) async fn beat(&self, seat: &Bytes, workers: &AtomicU32) -> Error {
         if self.options.takeover_after.is_none() {
             return std::future::pending().await;
         }
         let fenced = Transaction::default().check(SEAT, Some(seat.clone()));
-        let mut count = 0_u64;
+        let (patient, mut count) = (self.patient(), 0_u64);
         loop {
             count += 1;
-            let beat = Beat { count, workers: workers.load(Relaxed), delay: self.delay() };
+            let beat = Beat { count, workers: workers.load(Relaxed), delay: self.delay_as_leader() };
             let beat = if self.obstacle().is_some() { encode(&(beat, true)) } else { encode(&beat) };
             // Nobody can take the seat of a full store, so there it is enough to check it, even if a beat is in doubt.
             let write_or_check = || async {
@@ -201,7 +201,7 @@ impl Ledger {
                     answer => answer,
                 }
             };
-            match self.retry(write_or_check).await {
+            match self.unless_cut_off(patient.retry(write_or_check)).await {
                 Ok(true) => sleep(BEAT_PERIOD).await,
                 Ok(false) => return Error::Deposed,
                 Err(error) => return error.into(),

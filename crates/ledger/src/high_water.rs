@@ -14,12 +14,11 @@ use tokio::sync::watch;
 use tokio::time::{Instant, timeout_at};
 
 use crate::checksummed::Checksummed;
+use crate::disk_pace::{DiskPace, SAVE_WAIT_MAX};
 use crate::revision::Revision;
 use crate::schema::{LastRestore, decode, encode};
 use crate::{Digest, LastIds};
 
-/// How long an answer waits for the mark to reach the disk. A slower write goes on behind it.
-const SAVE_WAIT_MAX: Duration = Duration::from_millis(500);
 /// A write that has taken this long counts as hung. A sound disk that is very busy can take a few seconds.
 const WRITE_TIME_MAX: Duration = Duration::from_secs(10);
 
@@ -47,8 +46,7 @@ struct State {
     moves_saved: u64,
     /// Until when an answer waits for the last move to be saved.
     wait_until: Option<Instant>,
-    /// When the write that is under way began, or was asked for.
-    writing_since: Option<Instant>,
+    pace: DiskPace,
     /// Why the last write of the file failed, if it did.
     unsaved: Option<String>,
 }
@@ -73,10 +71,15 @@ impl HighWater {
 
     pub fn why_unsaved(&self) -> Option<String> {
         let (state, path) = (self.state.borrow(), self.file.as_ref()?.path.display());
-        if state.writing_since.is_some_and(|since| since.elapsed() >= WRITE_TIME_MAX) {
+        if state.pace.writing_for() >= WRITE_TIME_MAX {
             return Some(format!("{path}: the write has not ended in {WRITE_TIME_MAX:?}"));
         }
-        state.unsaved.as_ref().map(|error| format!("{path}: {error}"))
+        let lateness = || state.pace.is_always_late().then(|| format!("each write takes over {SAVE_WAIT_MAX:?}"));
+        state.unsaved.clone().or_else(lateness).map(|why| format!("{path}: {why}"))
+    }
+
+    pub(crate) fn pace(&self) -> DiskPace {
+        self.state.borrow().pace.clone()
     }
 
     /// Raises the mark to `seen`, and saves it. A queue that `seen` has no id for keeps the one that it has.
@@ -91,7 +94,7 @@ impl HighWater {
                 state.mark = Checksummed::new(&mark);
                 needs_writer = state.moves_saved == state.moves;
                 state.moves += 1;
-                state.writing_since.get_or_insert_with(Instant::now);
+                state.pace.writing_since.get_or_insert_with(Instant::now);
                 state.wait_until = Some(Instant::now() + SAVE_WAIT_MAX);
             }
             has_moved
@@ -171,7 +174,8 @@ impl MarkFile {
                 state.moves_saved = moves;
                 state.unsaved = stored.err().map(|error| error.to_string());
                 is_behind = moves < state.moves;
-                state.writing_since = is_behind.then(Instant::now);
+                state.pace.end_write();
+                state.pace.writing_since = is_behind.then(Instant::now);
             });
         }
     }

@@ -69,9 +69,10 @@ pub fn is_erasure(key: &[u8], value: &Bytes) -> bool {
     key == BINDING.as_bytes() && *value == encode(&Binding::Restoring)
 }
 
-/// Whether the entry under `key` only shows that a coordinator lives, or how busy it is. Nobody is promised such a write.
+/// Whether the entry under `key` only shows that a coordinator lives, or is a hint for the next leader. Nobody is promised such a write.
 pub fn is_heartbeat(key: &str) -> bool {
-    key == BEAT || key == schema::LOAD || schema::coordinators().contains(&key.to_owned())
+    let folders = [schema::coordinators(), schema::absences()];
+    key == BEAT || key == schema::LOAD || folders.iter().any(|keys| keys.contains(&key.to_owned()))
 }
 
 #[cfg(test)]

@@ -13,10 +13,10 @@ use std::time::Duration;
 use futures::future::{join, join_all};
 use tokio::time::{Instant, sleep, timeout};
 
-use crate::Ledger;
 use crate::revision::Revision;
 use crate::schema::SEAT;
 use crate::store::{StoreError, only};
+use crate::{Error, Ledger};
 
 pub(crate) const PROBE_PERIOD: Duration = Duration::from_millis(500);
 /// How long a term may wait with no change made. That doubles with each stall in a row, so that work which is slow on
@@ -33,8 +33,8 @@ struct Findings {
     reads: Option<String>,
     /// The same for each member's holder of bodies.
     holders: Vec<Option<String>>,
-    /// Alive for as long as a wait that has stalled goes on.
-    stall: Weak<()>,
+    /// Alive for as long as a wait that has stalled goes on. It says when that wait is given up.
+    stall: Weak<Instant>,
     /// The revision at which the last stall came, and how many have come there.
     stalls: (Revision, u32),
     /// The revision at which the archive last refused this process a body.
@@ -45,7 +45,8 @@ impl Ledger {
     /// Why this coordinator could not save a batch now, if anything is known to keep it from that.
     pub fn obstacle(&self) -> Option<String> {
         let needed_archive = self.archive.as_ref().filter(|archive| !archive.is_dispensable);
-        if needed_archive.is_some_and(|archive| archive.watch.known().write_fault.is_some()) {
+        let known = needed_archive.map(|archive| archive.watch.known());
+        if known.is_some_and(|known| known.write_fault.is_some() || known.body_fault.is_some()) {
             return Some("it cannot write to the archive (see docs/archive.md)".into());
         }
         let findings = self.findings();
@@ -109,12 +110,13 @@ impl Ledger {
     }
 
     /// Awaits `wait`, which every save must wait for too. It is an obstacle while it lasts long with no change made.
-    pub(crate) async fn noting_stalls<T>(&self, wait: impl Future<Output = T>) -> T {
+    /// After four times as long it is given up, since there may be no standby to take over.
+    pub(crate) async fn noting_stalls<T>(&self, wait: impl Future<Output = T>) -> Result<T, Error> {
         let (mut revision, mut changed_at) = (self.high_water.mark().revision, Instant::now());
         let (mut wait, mut stall) = (pin!(wait), None);
         loop {
             if let Ok(result) = timeout(PROBE_PERIOD, &mut wait).await {
-                return result;
+                return Ok(result);
             }
             let latest = self.high_water.mark().revision;
             if latest != revision {
@@ -122,9 +124,13 @@ impl Ledger {
             }
             let mut findings = self.findings();
             let earlier = if findings.stalls.0 == revision { findings.stalls.1 } else { 0 };
-            if stall.is_none() && changed_at.elapsed() >= STALL_TIME_MIN * (1 << earlier.min(STALL_DOUBLINGS_MAX)) {
-                findings.stall = Arc::downgrade(stall.insert(Arc::new(())));
+            let stall_time = STALL_TIME_MIN * (1 << earlier.min(STALL_DOUBLINGS_MAX));
+            if stall.is_none() && changed_at.elapsed() >= stall_time {
+                findings.stall = Arc::downgrade(stall.insert(Arc::new(Instant::now() + 3 * stall_time)));
                 findings.stalls = (revision, earlier + 1);
+            }
+            if stall.as_deref().is_some_and(|&given_up_at| Instant::now() >= given_up_at) {
+                return Err(Error::Unavailable(format!("a call has hung for {:.0?}", changed_at.elapsed())));
             }
         }
     }

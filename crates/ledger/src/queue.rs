@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{KeyChange, KeySetRecord, KeySets};
+use crate::{Error, KeyChange, KeySetRecord, KeySets};
 
 /// A queue's name: lower-case letters, digits and hyphens.
 pub type QueueName = Arc<str>;
@@ -74,4 +74,17 @@ pub enum QueueChange {
     Remove,
     /// Takes a step in changing the queue's keys.
     Keys(KeyChange),
+}
+
+impl QueueRecord {
+    /// A record's checksum does not show that its writer was sound, and readers index by it.
+    pub(crate) fn checked(self) -> Result<Self, Error> {
+        self.sets.in_service().try_for_each(|set| self.check_has_set(set))?;
+        Ok(self)
+    }
+
+    pub(crate) fn check_has_set(&self, set: crate::KeySetIndex) -> Result<(), Error> {
+        let damage = || Error::Damaged(format!("a record of `{}` names a set of keys that the queue lacks", self.name));
+        self.sets.all.get(set as usize).map(drop).ok_or_else(damage)
+    }
 }

@@ -9,6 +9,7 @@ use bytes::Bytes;
 use serde::de::DeserializeOwned;
 
 use crate::archive::{Fault, Freshness};
+use crate::bodies::Lack;
 use crate::census;
 use crate::ledger::PAGE_ENTRIES_MAX;
 use crate::schema::{self, Record, Standing, decode};
@@ -28,8 +29,8 @@ impl Ledger {
     /// One queue, even if it was removed.
     pub async fn queue(&self, queue: &str) -> Result<QueueRecord, Error> {
         let key = schema::queue(queue);
-        if let Some(record) = self.record(&key).await? {
-            return Ok(record);
+        if let Some(record) = self.record::<QueueRecord>(&key).await? {
+            return record.checked();
         }
         // A ledger that has gone back, or is being restored, may lack any queue. And a restore may have ended just now.
         let standings = self.checked_standings(Freshness::Answer).await?;
@@ -40,7 +41,7 @@ impl Ledger {
             None if self.archive.is_some() && is_added() => {
                 Err(Error::Unavailable("it changed while it was read".into()))
             }
-            record => record.ok_or_else(|| Error::NoSuchQueue(queue.into())),
+            record => record.ok_or_else(|| Error::NoSuchQueue(queue.into())).and_then(QueueRecord::checked),
         }
     }
 
@@ -88,25 +89,12 @@ impl Ledger {
     /// store gives no sound copy, the archive's serves.
     pub async fn body(&self, queue: &str, id: BatchId) -> Result<Option<Bytes>, Error> {
         let found = self.body_from_anywhere(queue, id).await;
-        let mut lost = self.lost_bodies.lock().expect("no holder of the lock panics");
         match &found {
-            Ok(_) => _ = lost.remove(&(queue.into(), id)),
-            Err(Error::BodyLost(..)) => _ = lost.insert((queue.into(), id)),
+            Ok(_) => self.note_lack(queue, id, None),
+            Err(Error::BodyLost(..)) => self.note_lack(queue, id, Some(Lack::Lost)),
             Err(_) => {}
         }
         found
-    }
-
-    /// The queue's batches after `last_published` of which this process, when it last looked, found no sound body.
-    pub fn lost_bodies(&self, queue: &str, last_published: BatchId) -> Vec<BatchId> {
-        let mut lost = self.lost_bodies.lock().expect("no holder of the lock panics");
-        lost.retain(|(of, id)| **of != *queue || *id > last_published);
-        lost.iter().filter(|(of, _)| **of == *queue).map(|&(_, id)| id).collect()
-    }
-
-    /// Whether the batch is among the [`Ledger::lost_bodies`].
-    pub fn is_body_lost(&self, queue: &str, id: BatchId) -> bool {
-        self.lost_bodies(queue, 0).contains(&id)
     }
 
     /// Whether an id that was given out is yet to get its outcome.
@@ -152,7 +140,12 @@ impl Ledger {
         }
         match (if chunks.is_some() { Ok(chunks) } else { self.chunks_from_replicas(queue, id, record).await }, silence)
         {
-            (Err(Error::BodyLost(..)), Some(silence)) => Err(silence),
+            (Err(Error::BodyLost(..)), Some(silence)) | (Err(silence @ Error::Unavailable(_)), _)
+                if self.has_holders() =>
+            {
+                self.note_lack(queue, id, Some(Lack::OutOfReach));
+                Err(silence)
+            }
             (found, _) => found,
         }
     }
@@ -194,7 +187,12 @@ impl Ledger {
         // The comparison may bring keys back, or take back the one change that the archive lacks. So it comes first.
         if self.archive.is_some() {
             let last_accepted = self.progress(queue).await?.last_accepted;
-            return Ok(self.request(queue, idempotency_key).await?.filter(|&(id, _)| id <= last_accepted));
+            let read = || self.request(queue, idempotency_key);
+            return match read().await?.filter(|&(id, _)| id <= last_accepted) {
+                // A key can be saved long after its id, so the archive may lack it still.
+                Some(_) => self.confirmed(read).await,
+                None => Ok(None),
+            };
         }
         match self.request(queue, idempotency_key).await? {
             Some(request) => self.confirm().await.map(|()| Some(request)),
@@ -220,7 +218,8 @@ impl Ledger {
     }
 
     pub(crate) async fn queue_records(&self) -> Result<ByQueue<QueueRecord>, Error> {
-        Ok(by_queue(self.read_all(schema::queues()).await?))
+        let records = by_queue(self.read_all(schema::queues()).await?).into_iter();
+        Ok(records.map(|(name, record)| (name, record.and_then(QueueRecord::checked))).collect())
     }
 
     /// Every queue's standing with no check for a rollback, for work that must go on in a halted ledger.

@@ -64,13 +64,14 @@ impl Holder for Path {
     }
 }
 
-/// One coordinator's ways to the members. Its heartbeats always arrive.
+/// One coordinator's ways to the members.
 #[derive(Default)]
 struct Paths {
     records: Arc<MemoryStore>,
     reads: Path,
     changes: Path,
     sweeps: Path,
+    beats: Path,
     guards: [Arc<Path>; 3],
 }
 
@@ -86,6 +87,8 @@ impl Store for Paths {
             self.changes.pass().await?;
         } else if !transaction.deletes.is_empty() {
             self.sweeps.pass().await?;
+        } else {
+            self.beats.pass().await?;
         }
         self.records.commit(transaction).await
     }
@@ -174,4 +177,22 @@ async fn a_background_task_that_dies_ends_the_term() {
     let term = lead(&ledger, "a", "").await;
     paths.sweeps.has(Fault::Panics);
     timeout(PATIENCE, term.lost()).await.expect("the term goes on with no sweeps");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_term_outlasts_busy_disks_but_not_a_cut_or_a_long_outage() {
+    for (guards, seconds, lasts) in [(Fault::None, 25, true), (Fault::Drops, 7, false), (Fault::None, 35, false)] {
+        let [(ledger, paths), _] = two_coordinators(Options::default());
+        let term = lead(&ledger, "a", "").await;
+        let store_has = |fault| [&paths.reads, &paths.changes, &paths.beats].map(|path| path.has(fault));
+        store_has(Fault::Refuses);
+        let stall = async {
+            sleep(Duration::from_millis(1)).await; // The body has been sent.
+            cut_two_guards(&paths, guards);
+            sleep(Duration::from_secs(seconds)).await;
+            store_has(Fault::None);
+        };
+        let (saved, ()) = tokio::join!(term.accept(batch(1, 10, None)), stall);
+        assert_eq!((saved.is_ok(), timeout(PATIENCE, term.lost()).await.is_err()), (lasts, lasts), "{seconds} s");
+    }
 }

@@ -278,3 +278,15 @@ async fn a_replay_is_not_published_on_the_leaders_word() {
     assert_eq!(ledger.outcome(QUEUE, 2).await, Ok(None));
     ledger.campaign("b", "").await.publish(QUEUE, 2, "failure".into(), false, false).await.unwrap();
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_repeat_saves_its_new_key_in_a_removed_queue_too() {
+    let ledger = Ledger::new(std::sync::Arc::<store::MemoryStore>::default(), Options::default());
+    let (term, saved) = (lead(&ledger, "a", "").await, batch(1, 10, None));
+    let request = (1, request_digest(saved.digest, false));
+    term.accept(saved).await.unwrap();
+    prove(&term, 1, "proof".into()).await.unwrap();
+    term.change_queue(QUEUE, QueueChange::Remove).await.unwrap();
+    assert_eq!(term.save_key(QUEUE, "new", request).await, Ok(()));
+    assert_eq!(ledger.find(QUEUE, "new").await, Ok(Some(request)));
+}

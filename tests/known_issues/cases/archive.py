@@ -6,11 +6,11 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-from bucket import Bucket
-from rig import PATIENCE, Cluster, attempt, case, need, run, until, wait_for
+from bucket import Bucket, error
+from rig import PATIENCE, Cluster, attempt, fixed, need, run, until, wait_for
 
 
-@case
+@fixed
 def a_folder_that_hung_for_long_catches_up_once_it_is_mounted_afresh(control):
     """A named pipe stands for the old mount, on which 64 calls never return. In the control only two do not."""
     cluster = Cluster(members=3).start("--serve-without-archive --workers-needed 0", workers=0)
@@ -34,7 +34,7 @@ def a_folder_that_hung_for_long_catches_up_once_it_is_mounted_afresh(control):
     return has_caught_up, f"with the sound folder back, the status names {cluster.status()['problems']}"
 
 
-@case
+@fixed
 def a_full_ledger_takes_batches_again_once_its_archive_is_mended(control):
     """The control restarts the coordinator too."""
     cluster = Cluster(members=3)
@@ -65,7 +65,7 @@ def a_full_ledger_takes_batches_again_once_its_archive_is_mended(control):
     return answer.code == 202, f"after the archive has caught up, a batch gets {answer}"
 
 
-@case
+@fixed
 def an_archive_that_stalls_while_it_catches_up_is_served_without(control):
     """Each read of a body hangs until a new batch has had its answer. The control stalls only once it has caught up."""
     bucket, refusals = Bucket(), []
@@ -92,7 +92,7 @@ def an_archive_that_stalls_while_it_catches_up_is_served_without(control):
     return not refusals, f"with the archive stalled, batches met these refusals: {refusals}"
 
 
-@case
+@fixed
 def a_repeat_brings_back_a_lost_body_while_a_member_is_down(control):
     """Every copy of the body is damaged. In the control all members are up."""
     cluster = Cluster(members=3).start("--workers-needed 0", workers=0)
@@ -112,3 +112,23 @@ def a_repeat_brings_back_a_lost_body_while_a_member_is_down(control):
     answer = cluster.insist(*upload, key="first", seconds=20)
     outcome = cluster.outcome(1, seconds=20 if answer.code == 202 else 0)
     return outcome.get("state") == "published", f"the repeat gets {answer}, and the outcome is {outcome.get('state')}"
+
+
+@fixed
+def uploads_are_refused_while_the_archive_fails_every_write(control):
+    """The first upload's failure ends the term, while the later ones still wait for the archive."""
+    bucket = Bucket()
+    cluster = Cluster(coordinators=3, members=3, bucket=bucket).start("--workers-needed 0", workers=0)
+    body = cluster.generate()
+    wait_for("every coordinator", lambda: all(cluster.call("GET", "/readyz", k=k).code == 200 for k in range(3)))
+    bucket.refusal, bucket.fault = error(500, "InternalError"), lambda verb, _: verb == "PUT" and not control
+
+    def send(number):
+        time.sleep(number)
+        return cluster.call("POST", "/v1/batches", body, k=number % 3, seconds=PATIENCE).code
+
+    with ThreadPoolExecutor(6) as pool:
+        codes = list(pool.map(send, range(6)))
+    bucket.fault = lambda *_: False
+    cluster.save(body)
+    return set(codes) == {202 if control else 503}, f"six uploads get {codes}"

@@ -9,7 +9,7 @@ use axum::http::{self, StatusCode};
 use axum::middleware::Next;
 use axum::response::Response;
 use hyper_util::rt::TokioIo;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 use tutti_api::TICKET_HEADER;
 use tutti_ledger::LeaderRecord;
 
@@ -23,6 +23,8 @@ pub(super) const LEADER_WAIT_MAX: Duration = Duration::from_secs(4);
 pub(super) const POLL_PERIOD: Duration = Duration::from_millis(100);
 /// If the campaign has seen no leader for this long, it may have stopped polling, as it does after giving way.
 const NEWS_GAP_MAX: Duration = Duration::from_secs(1);
+/// How many calls to the archive, one after another, a request may wait for: those of a change, and of two comparisons.
+const ARCHIVE_CALLS_MAX: u32 = 10;
 const ANSWER_BYTES_MAX: usize = 64 << 20;
 
 /// Who leads, as the ledger has just said.
@@ -107,7 +109,20 @@ pub(super) async fn to_leader(call: Call, _: Request, next: Next) -> Answer<Resp
             sleep(POLL_PERIOD).await;
         }
     };
-    timeout(LEADER_WAIT_MAX, call.caller.share.leader.in_turn(answer)).await.unwrap_or_else(|_| Err(no_leader()))
+    tokio::select! {
+        biased;
+        answer = call.caller.share.leader.in_turn(answer) => answer,
+        () = until_overdue(node) => Err(no_leader()),
+    }
+}
+
+/// A leader that waits for a slow archive is not missing.
+async fn until_overdue(node: &Node) {
+    let began = Instant::now();
+    sleep(LEADER_WAIT_MAX).await;
+    while began.elapsed() < LEADER_WAIT_MAX + ARCHIVE_CALLS_MAX * node.ledger.archive_delay() {
+        sleep(POLL_PERIOD).await;
+    }
 }
 
 /// Sends a request to `leader`, and gives up as soon as the ledger says that it has been replaced.

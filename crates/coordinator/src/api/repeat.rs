@@ -1,10 +1,13 @@
 //! Knowing an upload that was saved before, by its id or by its idempotency key, and the answers to an upload.
 
+use std::time::Duration;
+
 use axum::Json;
 use axum::http::{StatusCode, header};
 use axum::response::{IntoResponse, Response};
 use futures::future::OptionFuture;
 use tokio::sync::Semaphore;
+use tokio::time::sleep;
 use tutti_api::Acknowledgement;
 use tutti_ledger::{Accepted, BatchId, DEFAULT_QUEUE, Digest, Error, GivenId, Ledger, Term, Unmet, request_digest};
 
@@ -15,6 +18,8 @@ use crate::upload::Terms;
 
 /// A repeat has no room in memory, so only this many at once may read the saved body.
 static BODY_CHECKS: Semaphore = Semaphore::const_new(2);
+/// How long a repeat looks for a body that was not found before. A silent member would hold each look up for seconds.
+const SECOND_LOOK_TIME_MAX: Duration = Duration::from_secs(1);
 
 /// The saved batch that has an upload's id or its idempotency key.
 #[derive(Clone, Copy)]
@@ -65,13 +70,38 @@ impl Earlier {
         saved.map(|saved| Earlier::WithKey { saved, other: None }).ok_or_else(gone)
     }
 
-    /// The batch's id, if this coordinator found no copy of its body when it last looked. The leader then needs the bytes.
+    /// The batch's id, if this coordinator could reach no copy of its body when it last looked. The leader then needs the bytes.
     pub fn id_of_lost_body(self, ledger: &Ledger, queue: &str) -> Option<BatchId> {
         let id = match self {
             Earlier::WithId(given) => given.id(),
             Earlier::WithKey { saved: (id, _), .. } => id,
         };
-        ledger.is_body_lost(queue, id).then_some(id)
+        ledger.is_body_wanted(queue, id).then_some(id)
+    }
+
+    /// As [`Earlier::answer`], or else the id of the batch, if the leader should first save the upload's bytes again.
+    pub async fn answer_unless_body_is_wanted(
+        self,
+        ledger: &Ledger,
+        queue: &str,
+        terms: &Terms,
+        digest: Digest,
+    ) -> Result<Answer<Response>, BatchId> {
+        let wanted = async {
+            loop {
+                sleep(SECOND_LOOK_TIME_MAX).await;
+                if let Some(id) = self.id_of_lost_body(ledger, queue) {
+                    return id;
+                }
+            }
+        };
+        let answer = tokio::select! {
+            biased;
+            answer = self.answer(ledger, queue, terms, digest) => answer,
+            id = wanted => return Err(id),
+        };
+        let is_settled = answer.as_ref().map_or_else(Problem::is_final, |response| response.status().is_success());
+        self.id_of_lost_body(ledger, queue).filter(|_| !is_settled).map_or(Ok(answer), Err)
     }
 
     /// The answer to an upload whose body has this digest.

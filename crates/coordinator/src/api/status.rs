@@ -157,6 +157,12 @@ fn member_problems(members: &[MemberStatus]) -> Vec<String> {
 fn daemon_problems(node: &Node, leader: &Leader, record: &QueueRecord, last_published: BatchId) -> Vec<String> {
     let lost = node.ledger.lost_bodies(&record.name, last_published).into_iter();
     let mut problems = Vec::from_iter(lost.map(|id| Error::BodyLost(record.name.clone(), id).to_string()));
+    for id in node.ledger.bodies_out_of_reach(&record.name, last_published) {
+        problems.push(format!(
+            "no ledger member that answers has a sound copy of the body of batch {id}. Start the other members, or send the \
+             same upload again, with its id or idempotency key"
+        ));
+    }
     problems.extend(leader.obstacle());
     if !leader.term.has_room(&record.name) {
         problems.push(Error::Full.to_string());

@@ -126,9 +126,10 @@ async fn receive(call @ Call { node, .. }: &Call, body: Body) -> Answer<Response
                 call.read_patiently(Earlier::find(&node.ledger, &upload.queue, &upload.terms)).await?
             && earlier.new_key(&upload.terms).is_none()
         {
-            let answer =
-                earlier.answer(&node.ledger, &upload.queue, &upload.terms, upload.sealed().await?.digest).await;
-            if answer.is_ok() || earlier.id_of_lost_body(&node.ledger, &upload.queue).is_none() {
+            let digest = upload.sealed().await?.digest;
+            if let Ok(answer) =
+                earlier.answer_unless_body_is_wanted(&node.ledger, &upload.queue, &upload.terms, digest).await
+            {
                 return answer;
             }
         }
@@ -243,7 +244,10 @@ fn ends_doubt(answer: &Response, is_later_epoch: bool) -> bool {
 async fn save_forwarded(Call { node, head, .. }: &Call, upload: &Upload) -> Answer<Response> {
     match forward::route(node).await {
         Ok(Some(Route::Here(leader))) if head.headers.get(EPOCH) == Some(&leader.term.epoch().into()) => {
-            Ok(save(node, &leader, upload).await.unwrap_or_else(|_| HangUp.into_response()))
+            save(node, &leader, upload).await.or_else(|unanswered| match unanswered {
+                Unanswered::InDoubt => Ok(HangUp.into_response()),
+                Unanswered::Undelivered => Err(forward::misdirected()),
+            })
         }
         _ => Err(forward::misdirected()),
     }
@@ -263,7 +267,8 @@ async fn save(node: &Node, leader: &Arc<Leader>, upload: &Upload) -> Result<Resp
         }
         Err(NotSaved::OutOfTurn) => return Ok(answer_out_of_turn(node, leader, upload).await.into_response()),
         Err(NotSaved::Unsealed(problem)) => return Ok(problem.into_response()),
-        Err(NotSaved::Ledger(tutti_ledger::Error::Deposed)) => return Err(Unanswered::InDoubt),
+        Err(NotSaved::InDoubt) => return Err(Unanswered::InDoubt),
+        Err(NotSaved::Ledger(tutti_ledger::Error::Deposed)) => return Err(Unanswered::Undelivered),
         Err(NotSaved::Refused(problem)) => problem,
         Err(NotSaved::Invalid(error @ BatchError::OtherCircuit(_))) => {
             blame_replaced_keys(node, upload).await.unwrap_or(error.into())
@@ -314,11 +319,9 @@ async fn answer_if_saved(
     let Some(earlier) = Earlier::find(&node.ledger, queue, terms).await? else { return Ok(None) };
     let seal = upload.sealed().await?;
     let earlier = earlier.keep_key(&node.ledger, &leader.term, queue, terms, seal.digest).await?;
-    let answer = earlier.answer(&node.ledger, queue, terms, seal.digest).await;
-    let Some(id) =
-        earlier.id_of_lost_body(&node.ledger, queue).filter(|_| answer.as_ref().is_err_and(|it| !it.is_final()))
-    else {
-        return answer.map(Some);
+    let id = match earlier.answer_unless_body_is_wanted(&node.ledger, queue, terms, seal.digest).await {
+        Ok(answer) => return answer.map(Some),
+        Err(id) => id,
     };
     if let Err(error) = leader.term.save_body_again(queue, id, seal.body).await {
         tracing::warn!(%queue, batch = id, %error, "cannot save a lost body again yet");

@@ -31,7 +31,8 @@ pub(crate) enum NotSaved {
     OutOfTurn,
     /// It was not split, and nothing shows that to be its own fault.
     Trouble,
-    /// After [`Error::Deposed`] it may have been saved all the same, if it was sealed.
+    /// The term ended during the write, so it may have been saved all the same.
+    InDoubt,
     Ledger(Error),
 }
 
@@ -59,7 +60,7 @@ impl Leader {
                 }
             }
         });
-        saving.await.unwrap_or(Err(NotSaved::Ledger(Error::Deposed)))
+        saving.await.unwrap_or(Err(NotSaved::InDoubt))
     }
 
     /// Saves an upload under the first of its queue's sets of keys that it fits. If it fits none, the error is that of
@@ -95,8 +96,8 @@ impl Leader {
         loop {
             let (job, afresh) = (JobId(rand::random()), was_invalid || had_trouble);
             let saved = Attempt { leader: self, upload, job, sets, key_set, afresh }.run().await;
-            // After `Deposed` the batch may have been saved after all, and the next term would then prove it.
-            if !matches!(saved, Ok(Accepted::New(_)) | Err(NotSaved::Ledger(Error::Deposed))) {
+            // A batch that is in doubt may have been saved after all, and the next term would then prove it.
+            if !matches!(saved, Ok(Accepted::New(_)) | Err(NotSaved::InDoubt | NotSaved::Ledger(Error::Deposed))) {
                 self.handle(Event::Withdrawn { job });
             }
             match saved {
@@ -147,6 +148,7 @@ impl Attempt<'_> {
         upload.check_head().map_err(NotSaved::Unsealed)?; // It may have waited for seconds since its seal.
         let explain = |error| match error {
             Error::Refused(_) => upload.check_intact().map_or_else(NotSaved::Refused, |()| NotSaved::Ledger(error)),
+            Error::Deposed if leader.term.may_have_saved(job.0) => NotSaved::InDoubt,
             _ => NotSaved::Ledger(error),
         };
         let accepted = leader.term.accept(batch).await.map_err(explain)?;

@@ -11,10 +11,12 @@ use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
 use tokio::sync::RwLock;
 
-use super::{CALLS_IN_FLIGHT, Fault, Found, Shelf, append_checksum, hex, missing};
+use super::{CALLS_IN_FLIGHT, Fault, Found, Shelf, append_checksum, hex, missing, verify_checksum};
 use crate::{Batch, Digest, QueueName, Seed};
 
 const FOLDER: &str = "bodies";
+/// No body has such a name.
+const TEST_PATH: &str = "bodies/test";
 
 /// What all the objects of one upload are filed under.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -164,14 +166,38 @@ impl BodyName {
 impl Shelf {
     /// A waiting batch's seed, and its body, checked against its digest.
     pub(crate) async fn body(&self, queue: &str, batch: &Batch) -> Result<(Option<Seed>, Bytes), Fault> {
+        self.read_body(queue, batch, false).await
+    }
+
+    /// Checks that the archive has a body whole. Each read gets only as long as the write of a part does.
+    pub(crate) async fn check_body(&self, queue: &str, batch: &Batch) -> Result<(), Fault> {
+        self.read_body(queue, batch, true).await.map(drop)
+    }
+
+    /// Checks that the archive would take a body of this size. It writes only one part, so that it fills no archive itself.
+    pub(super) async fn test_body(&self, bytes: u64) -> Result<(), Fault> {
+        // Some file systems tell no size.
+        if self.space().await.is_ok_and(|space| space.total_bytes > 0 && space.free_bytes < bytes) {
+            return Err(Fault::Failing(format!("No space left for a body of {bytes} bytes")));
+        }
+        // A file system may compress zeros away.
+        let mut part = vec![0; bytes.clamp(1, Parts::BYTES as u64) as usize];
+        blake3::Hasher::new().finalize_xof().fill(&mut part);
+        self.put(TEST_PATH, part.into()).await?;
+        let _replaced_by_the_next_test = self.delete(TEST_PATH).await;
+        Ok(())
+    }
+
+    async fn read_body(&self, queue: &str, batch: &Batch, is_timed: bool) -> Result<(Option<Seed>, Bytes), Fault> {
+        let read = |path: String| async move {
+            let found = if is_timed { self.get_timed(&path, Parts::BYTES).await } else { self.get_bytes(&path).await };
+            found?.ok_or_else(|| missing(&path))
+        };
         let name = BodyName::of(queue, batch);
         let path = name.list_path(batch.digest);
-        let List { seed, parts } = self.get(&path).await?.ok_or_else(|| missing(&path))?;
-        let read = |digest| {
-            let path = name.part_path(digest);
-            async move { self.get_bytes(&path).await?.ok_or_else(|| missing(&path)) }
-        };
-        let parts: Vec<Bytes> = stream::iter(parts).map(read).buffered(CALLS_IN_FLIGHT).try_collect().await?;
+        let List { seed, parts } = verify_checksum(&path, &read(path.clone()).await?)?;
+        let paths = stream::iter(parts).map(|digest| name.part_path(digest));
+        let parts: Vec<Bytes> = paths.map(read).buffered(CALLS_IN_FLIGHT).try_collect().await?;
         let body = parts.concat();
         let damaged = || Fault::Damaged(format!("a part of {path} does not match its digest"));
         (crate::digest(&body) == batch.digest).then(|| (seed, body.into())).ok_or_else(damaged)

@@ -31,7 +31,13 @@ impl Ledger {
     /// What is wrong with the archive, as far as is known without asking it.
     pub fn archive_problem(&self) -> Option<String> {
         let upkeep = || Some(self.describe_fault(self.archive.as_ref()?.watch.known().upkeep.first()?));
-        self.archive_outage().or_else(upkeep)
+        let body = || Some(self.describe_fault(&self.archive.as_ref()?.watch.known().body_fault.as_ref()?.0));
+        self.archive_outage().or_else(body).or_else(upkeep)
+    }
+
+    /// How long a probe of the archive takes at present. It is zero if there is no archive, or the last probe has failed.
+    pub fn archive_delay(&self) -> Duration {
+        self.archive.as_ref().map_or(Duration::ZERO, |archive| archive.delay())
     }
 
     /// The [problem](Ledger::archive_problem), if it keeps this process from saving changes in the archive, or finding them there.
@@ -78,10 +84,28 @@ impl Ledger {
         let Some(archive) = self.archive.as_ref().filter(|_| self.last_sight().coverage == Coverage::Whole) else {
             return Ok(());
         };
-        if archive.watch.known().write_fault.is_none() && archive.watch.has_conditional_writes.initialized() {
-            return Ok(());
+        if archive.watch.known().write_fault.is_some() || !archive.watch.has_conditional_writes.initialized() {
+            self.own_shelf(archive).await?.test_writes().await.map_err(|fault| archive.error(fault))?;
         }
-        self.own_shelf(archive).await?.test_writes().await.map_err(|fault| archive.error(fault))
+        if archive.watch.known().body_fault.is_some() {
+            self.test_archive_with_a_body().await?;
+        }
+        Ok(())
+    }
+
+    /// Finds out whether an archive that batches need takes their bodies. If not, that is an [obstacle](Ledger::obstacle).
+    /// It stops no bid, since only a leader's outcomes make room in a full archive.
+    pub async fn test_archive_with_a_body(&self) -> Result<(), Error> {
+        let is_own = self.last_sight().coverage == Coverage::Whole;
+        let Some(archive) = self.archive.as_ref().filter(|it| is_own && !it.is_dispensable) else { return Ok(()) };
+        let bytes = archive.watch.known().body_fault.as_ref().map_or(0, |&(_, bytes)| bytes);
+        let tested = self.own_shelf(archive).await?.test_body(bytes).await;
+        let mut known = archive.watch.known();
+        // A larger body may have been refused meanwhile.
+        if known.body_fault.as_ref().is_none_or(|&(_, refused)| refused <= bytes) {
+            known.body_fault = tested.clone().err().map(|fault| (fault, bytes));
+        }
+        tested.map_err(|fault| archive.error(fault))
     }
 
     /// Call it before a bid for the seat. A coordinator that could not archive its changes leaves the seat to one that can.

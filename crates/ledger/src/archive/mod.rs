@@ -30,6 +30,7 @@ mod epochs;
 mod found;
 mod health;
 mod history;
+mod link;
 mod log;
 pub mod objects;
 mod old_copy;
@@ -143,6 +144,11 @@ pub(crate) enum Fault {
     OnlyCopy { which: String, why: String },
     #[error("lacks the ledger's latest changes. If the leader has no such fault, this is an old copy of its --archive")]
     Lagging,
+    #[error(
+        "cannot catch up, since the ledger is damaged: {0}. Stop the coordinators, and run `tutti ledger restore` with this \
+         --archive and each queue's --last-id, onto the same disks"
+    )]
+    CannotCatchUp(String),
     #[error("is an old copy: the ledger's archive has moved to {0}; give that as --archive")]
     Moved(String),
     #[error(

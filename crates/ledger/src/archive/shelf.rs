@@ -13,17 +13,16 @@ use bytes::Bytes;
 use futures::TryFutureExt;
 use futures::future::try_join_all;
 use serde::de::DeserializeOwned;
-use tokio::time::Instant;
+use tokio::time::{Instant, sleep_until, timeout_at};
 use tutti_protocol::LedgerId;
 
 use super::objects::Space;
 use super::{Archive, Fault, Found, within};
 
 const TOP_PREFIX: &str = "ledger-";
-/// A large write gets more time, at this rate.
-const BYTES_PER_S_MIN: f64 = 1e6;
 /// How long the read of an object of unknown size may take.
 const LARGE_READ_TIME_MAX: Duration = Duration::from_secs(900);
+const READ_AGAIN_PERIOD: Duration = Duration::from_secs(5);
 /// A usual segment of outcomes has a twentieth of this.
 const SMALL_BYTES: usize = 4 << 20;
 /// How many writers race for one name, when the store is tested.
@@ -127,13 +126,33 @@ impl Shelf {
         Ok(Found::open(path, self.get_bytes(path).await?))
     }
 
+    /// An object of any size. A read that is lost in an outage may never end, so short ones are made beside it.
     pub(super) async fn get_bytes(&self, path: &str) -> Result<Option<Bytes>, Fault> {
-        within(LARGE_READ_TIME_MAX, async { Ok(self.read(path).await?) }).await
+        let read_again = async {
+            let mut next = Instant::now() + READ_AGAIN_PERIOD;
+            loop {
+                sleep_until(next).await;
+                next = Instant::now() + READ_AGAIN_PERIOD;
+                if let Ok(Ok(found)) = timeout_at(next, self.read(path)).await {
+                    return found;
+                }
+            }
+        };
+        tokio::select! {
+            biased;
+            found = within(LARGE_READ_TIME_MAX, async { Ok(self.read(path).await?) }) => found,
+            found = read_again => Ok(found),
+        }
     }
 
     /// An object that seldom has more than [`SMALL_BYTES`].
     pub(super) async fn get_small(&self, path: &str) -> Result<Option<Bytes>, Fault> {
         self.timed(SMALL_BYTES, || self.read(path)).await
+    }
+
+    /// An object of at most this size.
+    pub(super) async fn get_timed(&self, path: &str, bytes: usize) -> Result<Option<Bytes>, Fault> {
+        self.sharing_the_link(bytes, || self.read(path)).await
     }
 
     /// A store's error seldom names the object. A body's name stays out, since it has the batch's digest.
@@ -145,7 +164,7 @@ impl Shelf {
 
     pub(super) async fn put(&self, path: &str, object: Bytes) -> Result<(), Fault> {
         let path = self.path(path);
-        self.timed(object.len(), || self.objects.put(&path, object.clone())).await
+        self.sharing_the_link(object.len(), || self.objects.put(&path, object.clone())).await
     }
 
     /// Writes an object under a free name, and says whether that name now has this very object.
@@ -185,8 +204,7 @@ impl Shelf {
         bytes: usize,
         call: impl Fn() -> F,
     ) -> Result<T, Fault> {
-        let time_max = self.patience() + Duration::from_secs_f64(bytes as f64 / BYTES_PER_S_MIN);
-        self.call(time_max, || call().map_err(Fault::from)).await
+        self.call(self.time_for(bytes), || call().map_err(Fault::from)).await
     }
 }
 

@@ -23,12 +23,14 @@ pub struct Watch {
     pub has_conditional_writes: tokio::sync::OnceCell<()>,
     /// Told when the archive may have lost files, so that the pruned outcomes are surveyed at once.
     pub survey_wanted: tokio::sync::Notify,
+    pub(super) link: super::link::Link,
     known: Mutex<Known>,
 }
 
 #[derive(Default)]
 pub struct Known {
     probes_begun: u64,
+    probe_began_at: Option<Instant>,
     /// The last probe that has ended.
     last: Option<Probe>,
     /// The top folder and the slot at which the log was last known to end.
@@ -37,6 +39,8 @@ pub struct Known {
     pub has_compared: bool,
     /// Why this process could not write to the archive, until it has done so.
     pub write_fault: Option<Fault>,
+    /// Why the archive last refused a body, and that body's size, until it takes a body or passes the test for one.
+    pub body_fault: Option<(Fault, u64)>,
     pub(super) write_failed_at: Option<Instant>,
     pub(super) lag: Option<super::health::Lag>,
     /// Where the ledger's archive is now, if this one is a copy that a move has left behind.
@@ -58,6 +62,7 @@ pub struct Known {
 struct Probe {
     number: u64,
     ended_at: Instant,
+    took: Duration,
     found: Probed,
 }
 
@@ -99,10 +104,21 @@ impl Archive {
         Some(found)
     }
 
+    /// See [`crate::Ledger::archive_delay`].
+    pub(super) fn delay(&self) -> Duration {
+        let is_probing = self.watch.probing.try_lock().is_err();
+        let known = self.watch.known();
+        let so_far = known.probe_began_at.filter(|_| is_probing).map_or(Duration::ZERO, |at| at.elapsed());
+        let last = known.last.as_ref().filter(|last| last.found.is_ok());
+        last.map_or(Duration::ZERO, |last| last.took.max(so_far).min(self.patience() / 2))
+    }
+
     async fn probe_alone(self: &Arc<Self>) -> Probed {
+        let began_at = Instant::now();
         let (number, end) = {
             let mut known = self.watch.known();
             known.probes_begun += 1;
+            known.probe_began_at = Some(began_at);
             (known.probes_begun, known.end.clone())
         };
         let found = self.find_tail(end).await;
@@ -115,7 +131,7 @@ impl Archive {
                 self.watch.survey_wanted.notify_one();
             }
         }
-        known.last = Some(Probe { number, ended_at: Instant::now(), found: found.clone() });
+        known.last = Some(Probe { number, ended_at: Instant::now(), took: began_at.elapsed(), found: found.clone() });
         found
     }
 

@@ -6,13 +6,14 @@
 //!
 //! | Side | |
 //! |---|---|
-//! | whoever saves or reads a body | `send`, `fetch`, `presence`, and `remote`, which carries their calls to a member |
+//! | whoever saves or reads a body | `send`, `fetch`, `lacks`, `presence`, and `remote`, which carries their calls to a member |
 //! | a member | [`BodyFiles`], and its [`Keeper`], which copies, checks and deletes them as the ledger's records say |
 
 mod fetch;
 mod files;
 mod in_store;
 mod keeper;
+mod lacks;
 mod presence;
 mod remote;
 mod send;
@@ -23,6 +24,7 @@ use async_trait::async_trait;
 use bytes::Bytes;
 pub use files::BodyFiles;
 pub use keeper::{Findings, Keeper};
+pub(crate) use lacks::Lack;
 pub(crate) use remote::Remote;
 pub use remote::{PROTOCOL, Place, serve, tune};
 pub(crate) use send::{CutBody, Lane, Offers, damaged_in_saving};

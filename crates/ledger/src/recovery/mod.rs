@@ -34,7 +34,7 @@ use plan::{Order, Plan, Sources, Target};
 pub(crate) use records::Records;
 use tokio::time::{Instant, sleep};
 
-use crate::archive::{Archive, Fault, History, Shelf, State, Tail, Unreadable, without_seeds};
+use crate::archive::{Archive, Fault, History, Shelf, State, Tail, without_seeds};
 use crate::high_water::Mark;
 use crate::rollback::ProgressKeys;
 use crate::schema::{BEAT, FORMAT, HALT, IMPORTING, LastRestore, NEW, RESTORE, REVISION, SEAT, Seat, decode};
@@ -178,15 +178,14 @@ impl Ledger {
         archive: &Shelf,
         keys: &ProgressKeys,
         last: u64,
+        history: History,
     ) -> Result<Result<State, Fault>, Error> {
         let (restore, places) = (keys.mark()?.restore, self.archive_places().await?);
         let has_run_elsewhere = keys.has(REVISION) && places.first().is_some_and(|last| *last != archive.location);
         let history = async {
             if last == 0 {
-                return Ok(History::default());
+                return Ok(history);
             }
-            // A new state is also what mends a log with an unreadable entry.
-            let history = archive.history(last, Unreadable::PassOver).await?;
             if restore.epoch > 0 && history.last.as_ref().is_none_or(|entry| entry.mark.restore != restore) {
                 if has_run_elsewhere {
                     return Err(Fault::InUse);

@@ -65,6 +65,24 @@ pub enum Accepted {
 }
 
 impl NewBatch {
+    #[cfg(test)]
+    pub(super) fn of_body(queue: &str, body: Bytes) -> Self {
+        NewBatch {
+            queue: queue.into(),
+            job: 1,
+            idempotency_key: None,
+            digest: crate::digest(&body),
+            rewinds: false,
+            conditions: Conditions::default(),
+            body,
+            accepted_at_ms: 0,
+            sealed_at_ms: 0,
+            link: None,
+            key_set: 0,
+            seed: Seed::random(),
+        }
+    }
+
     fn request_digest(&self) -> Digest {
         crate::request_digest(self.digest, self.rewinds)
     }
@@ -181,7 +199,8 @@ impl Writer {
 
     /// See [`crate::Term::save_key`].
     pub(super) async fn save_key(&self, queue: &QueueName, key: &str, request: Request) -> Result<(), Error> {
-        let throttle = self.throttle(queue).await?;
+        let throttle = self.uploads().throttle_of_any(queue);
+        let throttle = if let Some(throttle) = throttle { throttle } else { self.throttle(queue).await? };
         let _turn = throttle.wait_for_earlier_copies(&name_by_key(key)).await;
         self.save_key_alone(queue, key, request).await.map(drop)
     }
@@ -264,6 +283,7 @@ impl Writer {
         if let Some(key) = &new.idempotency_key {
             writes = writes.put(schema::request(&new.queue, key), encode(&(id, new.request_digest())));
         }
+        self.jobs_in_doubt().insert(new.job);
         self.advance_queue(&mut head, &queue, writes).await?;
         self.report(Change::Saved { queue: new.queue.clone(), id, batch: record.batch });
         Ok(Accepted::New(id))

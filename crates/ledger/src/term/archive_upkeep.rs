@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use tokio::time::{Instant, sleep, timeout};
 
+use super::export::{LogEnd, Prepared};
 use super::writer::Writer;
 use crate::Error;
 use crate::archive::{Chore, Fault, Freshness, Shelf, Verdict};
@@ -19,7 +20,7 @@ impl Writer {
         let Some(archive) = &self.shelf else { return Ok(()) };
         let mut head = self.head.lock().await;
         let begin = async {
-            self.level_archive(&mut head).await?;
+            self.level_archive(&mut head, None).await?;
             self.take_ownership(&mut head, archive).await?;
             drop(head);
             self.adopt_filed_outcomes(archive).await
@@ -61,6 +62,16 @@ impl Writer {
         Ok(())
     }
 
+    /// Returns only once the term is over.
+    async fn keep_vouching(&self) -> Error {
+        loop {
+            sleep(COMPARE_PERIOD).await;
+            if let Err(error) = self.vouch_for_store().await {
+                return error;
+            }
+        }
+    }
+
     /// Notices an archive that fails, has gone back or works again, even while no change is made.
     pub(super) async fn keep_archive_level(&self, archive: Shelf) -> Result<(), Error> {
         let (mut pause, mut tried_at) = (COMPARE_PERIOD, Instant::now());
@@ -77,43 +88,44 @@ impl Writer {
                 self.vouch_for_store().await?;
             }
             let is_sound = !keys.has(ARCHIVE_BEHIND) && !archive.watch.known().is_broken;
-            let fault = match verdict {
+            let prepared = match verdict {
                 Verdict::Level { .. } if was_level && is_sound => {
                     self.give_way_after_a_failed_write(&archive).await?;
                     continue;
                 }
-                Verdict::Unusable(fault) => Some(fault),
-                _ if was_level => None,
+                Verdict::Unusable(fault) => Err(fault),
+                _ if was_level => Ok(None),
                 _ if tried_at.elapsed() < pause => continue,
                 _ => {
                     let is_repeat = tried_at.elapsed() < pause + RETRY_PAUSE_MAX;
                     pause = if is_repeat { RETRY_PAUSE_MAX.min(pause * 2) } else { COMPARE_PERIOD };
-                    let fault = self.prepare_to_level(&archive, &verdict).await;
+                    let prepared = tokio::select! {
+                        biased;
+                        prepared = self.prepare_to_level(&archive, &verdict) => prepared,
+                        error = self.keep_vouching() => return Err(error),
+                    };
                     tried_at = Instant::now();
-                    fault
+                    prepared
                 }
             };
             let mut head = self.head.lock().await;
             self.note_all_reported(&head); // So that the status does not wait for a catch-up.
-            match fault {
-                None => self.level_archive(&mut head).await?,
-                Some(fault) if head.archived.is_some() => {
-                    self.go_on_without_archive(&mut head, &archive, fault).await?
+            match prepared {
+                Ok(prepared) => {
+                    self.level_archive(&mut head, prepared).await?;
+                    self.sweep_wanted.notify_one(); // For the prunings that were put off.
                 }
-                fault => archive.watch.known().write_fault = fault,
+                Err(fault) if head.archived.is_some() => self.go_on_without_archive(&mut head, &archive, fault).await?,
+                Err(fault) => archive.watch.known().write_fault = Some(fault),
             }
         }
     }
 
     /// Does the part of catching up that need not hold up changes, and so finds out whether the archive takes writes.
-    async fn prepare_to_level(&self, archive: &Shelf, verdict: &Verdict) -> Option<Fault> {
-        if let Err(fault) = Self::open(archive, verdict).await {
-            return Some(fault);
-        }
-        if let Err(fault) = archive.test_write().await {
-            return Some(fault);
-        }
-        self.export_bodies(archive).await.ok()?.err()
+    async fn prepare_to_level(&self, archive: &Shelf, verdict: &Verdict) -> Result<Option<Prepared>, Fault> {
+        Self::open(archive, verdict).await?;
+        archive.test_write().await?;
+        self.prepare_export(archive, LogEnd::of(verdict)).await.ok().transpose()
     }
 
     /// Deletes each body soon after its outcome is archived.

@@ -9,12 +9,14 @@ use bytes::Bytes;
 use super::head::Head;
 use super::writer::Writer;
 use crate::archive::{BodyName, Fault, Offered, Parts, Shelf};
-use crate::schema::Record;
 use crate::store::Transaction;
-use crate::{Batch, Error, LastIds};
+use crate::{Batch, BatchId, Error, LastIds, QueueName};
 
 /// The names that this term has written under or inherited.
 pub type OwnBodies = BTreeMap<BodyName, OwnBody>;
+
+/// Waiting batches whose bodies the archive has whole.
+pub type Exported = BTreeSet<(QueueName, BatchId)>;
 
 #[derive(Default)]
 pub struct OwnBody {
@@ -53,10 +55,14 @@ impl Writer {
         match parts.finish(batch, body.clone(), offered).await {
             Err(fault) if !archive.is_dispensable => {
                 archive.note_write_fault(&fault);
+                archive.watch.known().body_fault = Some((fault.clone(), batch.bytes));
                 self.ledger.note_refused_body();
                 Err(archive.error(fault))
             }
-            written => Ok(BodyCopy { _parts: Some(parts), written: Some(written) }),
+            written => {
+                archive.watch.known().body_fault = None;
+                Ok(BodyCopy { _parts: Some(parts), written: Some(written) })
+            }
         }
     }
 
@@ -81,29 +87,43 @@ impl Writer {
     }
 
     /// Copies the waiting bodies that the archive lacks, or has damaged, from the store. The outer error is the store's.
-    pub(super) async fn export_bodies(&self, archive: &Shelf) -> Result<Result<(), Fault>, Error> {
-        for (queue, id, record @ Record { batch, .. }) in
-            self.ledger.waiting(|queue| !self.damaged.contains_key(queue)).await?
-        {
-            let name = BodyName::of(&queue, &batch);
-            let written = match archive.body(&queue, &batch).await {
-                Err(Fault::Damaged(_)) => match self.ledger.stored_body(&queue, id, record).await {
-                    Ok(Some(body)) => {
-                        // New parts, since those of its upload may count a lost one as written.
-                        let own = self.parts(archive, name.clone());
-                        let _writing = own.deleting.read().await;
-                        Parts::new(archive.clone(), name).write_whole(&batch, body).await
-                    }
-                    Ok(None) | Err(Error::BodyLost(..)) => Ok(()),
-                    Err(error) => return Err(error),
+    pub(super) async fn export_bodies(&self, archive: &Shelf) -> Result<Result<Exported, Fault>, Error> {
+        self.export_bodies_since(archive, None).await
+    }
+
+    /// Given what an `earlier` export returned, this reads nothing from the archive, and copies every other body.
+    pub(super) async fn export_bodies_since(
+        &self,
+        archive: &Shelf,
+        earlier: Option<Exported>,
+    ) -> Result<Result<Exported, Fault>, Error> {
+        let mut exported = Exported::new();
+        for (queue, id, record) in self.ledger.waiting(|queue| !self.damaged.contains_key(queue)).await? {
+            let is_there = match &earlier {
+                Some(earlier) => earlier.contains(&(queue.clone(), id)),
+                None => match archive.check_body(&queue, &record.batch).await {
+                    Ok(()) => true,
+                    Err(Fault::Damaged(_)) => false,
+                    Err(fault) => return Ok(Err(fault)),
                 },
-                found => found.map(drop),
             };
-            if written.is_err() {
-                return Ok(written);
+            if !is_there {
+                let body = match self.ledger.stored_body(&queue, id, record).await {
+                    Ok(Some(body)) => body,
+                    Ok(None) | Err(Error::BodyLost(..)) => continue,
+                    Err(error) => return Err(error),
+                };
+                // New parts, since those of its upload may count a lost one as written.
+                let name = BodyName::of(&queue, &record.batch);
+                let own = self.parts(archive, name.clone());
+                let _writing = own.deleting.read().await;
+                if let Err(fault) = Parts::new(archive.clone(), name).write_whole(&record.batch, body).await {
+                    return Ok(Err(fault));
+                }
             }
+            exported.insert((queue, id));
         }
-        Ok(Ok(()))
+        Ok(Ok(exported))
     }
 
     /// Deletes the bodies that this term has published, or has not saved.

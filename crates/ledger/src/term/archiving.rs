@@ -15,6 +15,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use bytes::Bytes;
 use tutti_protocol::LedgerId;
 
+use super::export::{LogEnd, Prepared};
 use super::head::Head;
 use super::writer::Writer;
 use crate::Error;
@@ -93,14 +94,14 @@ impl Writer {
         };
         let appended = match is_next {
             Ok(true) => archive.append(after.slot, object).await,
-            Ok(false) => return self.level_archive(head).await, // It has gone back, is damaged, or is another.
+            Ok(false) => return self.level_archive(head, None).await, // It has gone back, is damaged, or is another.
             Err(fault) => Err(fault),
         };
         match appended {
             Ok(()) => (head.archived, archive.watch.known().write_fault) = (Some(after), None),
             Err(Fault::Damaged(_)) => {
                 archive.watch.known().is_broken = true;
-                self.level_archive(head).await?;
+                self.level_archive(head, None).await?;
             }
             Err(fault) => self.go_on_without_archive(head, archive, fault).await?,
         }
@@ -109,9 +110,9 @@ impl Writer {
     }
 
     /// Gives the archive all that the store has, or else goes on without the archive. After an error the term is over.
-    pub(super) async fn level_archive(&self, head: &mut Head) -> Result<(), Error> {
+    pub(super) async fn level_archive(&self, head: &mut Head, prepared: Option<Prepared>) -> Result<(), Error> {
         let Some(archive) = &self.shelf else { return Ok(()) };
-        match self.try_to_level(head, archive).await.map_err(|error| self.end(error))? {
+        match self.try_to_level(head, archive, prepared).await.map_err(|error| self.end(error))? {
             Ok(level) => {
                 self.ledger.note_archive_is_level(archive);
                 head.archived = Some(level);
@@ -123,7 +124,12 @@ impl Writer {
     }
 
     /// The outer error is the store's, and the inner one the archive's.
-    async fn try_to_level(&self, head: &Head, archive: &Shelf) -> Result<Result<Level, Fault>, Error> {
+    async fn try_to_level(
+        &self,
+        head: &Head,
+        archive: &Shelf,
+        prepared: Option<Prepared>,
+    ) -> Result<Result<Level, Fault>, Error> {
         let (verdict, keys) = self.ledger.compare(&archive.archive, Freshness::Now).await?;
         // If the store was behind, the comparison has imported the archive, and that has taken the seat.
         self.confirm_seat().await?;
@@ -138,9 +144,12 @@ impl Writer {
         let level = match verdict {
             Verdict::Unusable(fault) => Err(fault),
             Verdict::Level { slot, entry } if !is_broken => Ok(Level::at(slot, &entry)),
-            Verdict::Level { slot, .. } => self.export(archive, slot, &keys).await?,
-            Verdict::ArchiveBehind { tail: None } => self.export(archive, 0, &keys).await?,
-            Verdict::ArchiveBehind { tail: Some(tail) } => self.export(archive, tail.slot, &keys).await?,
+            Verdict::Level { .. } => self.export(archive, LogEnd::of(&verdict), &keys, prepared).await?,
+            Verdict::ArchiveBehind { .. } => match self.export(archive, LogEnd::of(&verdict), &keys, prepared).await {
+                // The archive's copy of the record may be out of date, and every other term would meet the same damage.
+                Err(Error::Damaged(what)) if self.ledger.may_go_without_archive() => Err(Fault::CannotCatchUp(what)),
+                exported => exported?,
+            },
         };
         match &level {
             Ok(level) if keys.has(ARCHIVE_BEHIND) || keys.record(ARCHIVE_SLOT)? != Some(level.slot) => {

@@ -2,13 +2,42 @@
 
 use std::sync::atomic::Ordering::Relaxed;
 
+use super::archived_bodies::Exported;
 use super::archiving::Level;
 use super::writer::Writer;
 use crate::Error;
-use crate::archive::{CLAIM_POLL_PERIOD, Entry, FIRST_SLOT_PENDING, Fault, Shelf};
+use crate::archive::{
+    CLAIM_POLL_PERIOD, Entry, FIRST_SLOT_PENDING, Fault, History, Shelf, Unreadable, Verdict, within,
+};
 use crate::rollback::ProgressKeys;
 use crate::schema::{ARCHIVE_SLOT, REVISION, encode};
 use crate::store::{StoreError, Transaction};
+
+/// The last slot of the archive's log, and its entry if that is sound.
+#[derive(PartialEq)]
+pub struct LogEnd(u64, Option<Entry>);
+
+/// All that an export needs to read from the archive, read while changes went on. It serves while the log has not moved.
+pub struct Prepared {
+    end: LogEnd,
+    history: History,
+    bodies: Exported,
+}
+
+impl LogEnd {
+    pub fn of(verdict: &Verdict) -> Self {
+        match verdict {
+            Verdict::Level { slot, entry } => Self(*slot, Some(entry.clone())),
+            Verdict::ArchiveBehind { tail: Some(tail) } => Self(tail.slot, tail.entry.clone().ok()),
+            Verdict::ArchiveBehind { tail: None } | Verdict::Unusable(_) => Self(0, None),
+        }
+    }
+
+    async fn history(&self, archive: &Shelf) -> Result<History, Fault> {
+        // A new state is also what mends a log with an unreadable entry.
+        if self.0 == 0 { Ok(History::default()) } else { archive.history(self.0, Unreadable::PassOver).await }
+    }
+}
 
 impl Writer {
     /// Keeps a ledger that was restored elsewhere from giving its state to this ledger's archive, and a standby with an
@@ -50,23 +79,50 @@ impl Writer {
         self.fenced().check(REVISION, keys.get(REVISION).cloned())
     }
 
-    /// Appends the whole state of the store, which has `keys`, after the slot `last`.
+    /// Does the part of an export that need not hold up changes. The outer error is the store's.
+    pub(super) async fn prepare_export(&self, archive: &Shelf, end: LogEnd) -> Result<Result<Prepared, Fault>, Error> {
+        Ok(match end.history(archive).await {
+            Ok(history) => self.export_bodies(archive).await?.map(|bodies| Prepared { end, history, bodies }),
+            Err(fault) => Err(fault),
+        })
+    }
+
+    /// Reads the log while every change waits. A term that may go on without the archive soon does so, and prepares its next
+    /// try. But a restored ledger must first take in what the archive has.
+    async fn history_in_a_hurry(&self, archive: &Shelf, end: &LogEnd, keys: &ProgressKeys) -> Result<History, Fault> {
+        let is_one_history = |last: &Entry| keys.mark().is_ok_and(|mark| mark.restore == last.mark.restore);
+        match self.ledger.may_go_without_archive() && end.1.as_ref().is_some_and(is_one_history) {
+            true => within(2 * archive.patience(), end.history(archive)).await,
+            false => end.history(archive).await,
+        }
+    }
+
+    /// Appends the whole state of the store, which has `keys`, at the `end` of the log.
     pub(super) async fn export(
         &self,
         archive: &Shelf,
-        last: u64,
+        end: LogEnd,
         keys: &ProgressKeys,
+        prepared: Option<Prepared>,
     ) -> Result<Result<Level, Fault>, Error> {
+        let last = end.0;
         if last == 0
             && let Err(fault) = archive.make().await
         {
             return Ok(Err(fault));
         }
-        let state = match self.ledger.state_to_export(archive, keys, last).await? {
+        let (history, bodies) = match prepared.filter(|prepared| prepared.end == end) {
+            Some(Prepared { history, bodies, .. }) => (history, Some(bodies)),
+            None => match self.history_in_a_hurry(archive, &end, keys).await {
+                Ok(history) => (history, None),
+                Err(fault) => return Ok(Err(fault)),
+            },
+        };
+        let state = match self.ledger.state_to_export(archive, keys, last, history).await? {
             Ok(state) => state,
             Err(fault) => return Ok(Err(fault)),
         };
-        if let Err(fault) = self.export_bodies(archive).await? {
+        if let Err(fault) = self.export_bodies_since(archive, bodies).await? {
             return Ok(Err(fault));
         }
         let (ledger, _) = self.ledger.id_and_restore().await?;

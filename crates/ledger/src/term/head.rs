@@ -107,6 +107,10 @@ impl Queue {
     ) -> Result<Queue, Error> {
         let (record, standing) = (record?, standing?);
         let backlog = ledger.backlog(&record.name, standing.progress).await?;
+        backlog.values().try_for_each(|waiting| record.check_has_set(waiting.batch.key_set))?;
+        if standing.progress.last_published > standing.progress.last_accepted {
+            return Err(Error::Damaged(format!("`{}` has more outcomes than ids", record.name)));
+        }
         Ok(Queue { record, standing, backlog })
     }
 
@@ -168,6 +172,29 @@ mod tests {
                 false => term.cancel(asked, 1).await.map(drop),
             };
             assert_eq!((answer, term.bad_memory().is_some()), (Err(Error::Deposed), true));
+        }
+    }
+
+    #[tokio::test]
+    async fn a_record_that_names_no_set_of_keys_stops_only_its_queue() {
+        use crate::schema;
+        for is_of_a_batch in [false, true] {
+            let ledger = Ledger::new(Arc::<MemoryStore>::default(), Options::default());
+            let term = ledger.campaign("a", "").await;
+            let add = QueueChange::Add { settings: QueueSettings::default(), keys: KeySetRecord::default() };
+            term.change_queue("sound", add.clone()).await.unwrap();
+            let mut queue = term.change_queue("bad", add).await.unwrap();
+            term.accept(crate::NewBatch::of_body("bad", Bytes::new())).await.unwrap();
+            let mut batch: Record = ledger.record(&schema::batch("bad", 1)).await.unwrap().unwrap();
+            (queue.sets.current, batch.batch.key_set) = (1, 1);
+            let put = match is_of_a_batch {
+                true => (schema::batch("bad", 1), encode(&batch)),
+                false => (schema::queue("bad"), encode(&queue)),
+            };
+            ledger.commit(&crate::store::Transaction::default().put(put.0, put.1)).await.unwrap();
+            let term = ledger.campaign("a", "").await;
+            assert_eq!(Vec::from_iter(term.damaged_queues().keys().map(|name| &**name)), ["bad"]);
+            assert_eq!(ledger.queue("bad").await.is_ok(), is_of_a_batch);
         }
     }
 }

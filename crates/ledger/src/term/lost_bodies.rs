@@ -3,18 +3,37 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
 use super::Term;
 use super::writer::Writer;
 use crate::archive::{BodyName, Parts};
-use crate::schema::{self, encode};
-use crate::store::Transaction;
-use crate::{BatchId, Error, QueueName};
+use crate::schema::{self, Record, encode};
+use crate::store::{Transaction, only};
+use crate::{BatchId, Error, Ledger, QueueName};
 
 const POLL_PERIOD: Duration = Duration::from_secs(1);
-/// Ten minutes, for a client to repeat its upload or a disk to be put back. Counting polls leaves a pause out.
-const ABSENT_POLLS_MAX: u32 = 600;
+/// The most that one poll counts for, so that a pause of this process is left out.
+const POLL_TIME_MAX: Duration = Duration::from_secs(10);
+/// Time for a client to repeat its upload, or a disk to be put back.
+const ABSENCE_MAX: Duration = Duration::from_secs(600);
+
+impl Ledger {
+    /// Whether a batch that is cancelled had lost its body. An earlier leader may have given it up.
+    pub async fn fails_for_its_body(&self, queue: &str, id: BatchId) -> Result<bool, Error> {
+        Ok(self.is_body_lost(queue, id) || self.absence(queue, id).await?.1 >= ABSENCE_MAX)
+    }
+
+    /// The batch's job, and for how long leaders have found no copy of its body. A damaged note counts as none.
+    async fn absence(&self, queue: &str, id: BatchId) -> Result<(u64, Duration), Error> {
+        let job = self.record::<Record>(&schema::batch(queue, id)).await?.map_or(0, |record| record.batch.job);
+        match self.record::<(u64, Duration)>(&schema::absence(queue, id)).await {
+            Ok(Some(noted)) if noted.0 == job => Ok(noted),
+            Ok(_) | Err(Error::Damaged(_)) => Ok((job, Duration::ZERO)),
+            Err(error) => Err(error),
+        }
+    }
+}
 
 impl Term {
     /// Saves a waiting batch's body again. It does nothing with any other bytes, or once the batch has its outcome.
@@ -25,13 +44,25 @@ impl Term {
 
     /// Call it after [`Error::BodyLost`]. It returns as soon as the body may exist again. If every holder and the archive
     /// keep saying that they have no copy, it cancels the batch, which would otherwise hold its queue for good.
+    /// The time that they have said so adds up over all calls, and all terms.
     pub async fn wait_for_lost_body(&self, queue: &str, id: BatchId) -> Result<(), Error> {
         let ledger = &self.writer.ledger;
-        for _ in 0..ABSENT_POLLS_MAX {
+        let (key, (job, mut absent_for)) = (schema::absence(queue, id), ledger.absence(queue, id).await?);
+        let first_waiting = ledger.standing(queue).await?.progress.last_published + 1;
+        let outdated = schema::absence(queue, 0)..schema::absence(queue, first_waiting.min(id));
+        let mut looked_at = Instant::now();
+        while absent_for < ABSENCE_MAX {
             sleep(POLL_PERIOD).await;
-            // An archive that is not mounted has no copy to show either.
-            if !matches!(ledger.body(queue, id).await, Err(Error::BodyLost(..))) || ledger.archive_outage().is_some() {
-                return Ok(());
+            match ledger.body(queue, id).await {
+                // An archive that is not mounted has no copy to show either.
+                Err(Error::BodyLost(..)) if ledger.archive_outage().is_none() => {}
+                Err(_) => return Ok(()),
+                Ok(_) => return Ok(ledger.commit(&self.writer.fenced().delete(only(&key))).await.map(drop)?),
+            }
+            absent_for += std::mem::replace(&mut looked_at, Instant::now()).elapsed().min(POLL_TIME_MAX);
+            let note = self.writer.fenced().delete(outdated.clone()).put(&key, encode(&(job, absent_for)));
+            if let Err(error) = ledger.commit(&note).await {
+                tracing::debug!(queue, batch = id, %error, "cannot note for how long the body has been absent");
             }
         }
         tracing::error!(queue, batch = id, "no copy of the body has turned up, so the batch fails");

@@ -74,7 +74,7 @@ impl Term {
         };
         let writer = tokio::select! {
             biased;
-            writer = ledger.noting_stalls(begin) => Arc::new(writer?),
+            writer = ledger.noting_stalls(begin) => Arc::new(writer??),
             error = beat_meanwhile => return Err(error),
         };
         let end_on_drop = Arc::new(writer.over.clone().drop_guard());
@@ -83,7 +83,7 @@ impl Term {
         term.spawn_vital(|writer| async move {
             loop {
                 tokio::time::sleep(PROBE_PERIOD).await;
-                drop(writer.ledger.noting_stalls(writer.head.lock()).await);
+                drop(writer.ledger.noting_stalls(writer.head.lock()).await?);
             }
         });
         term.spawn_vital(|writer| async move { writer.keep_sweeping().await });
@@ -199,7 +199,21 @@ impl Term {
     /// Saves a batch durably and gives it its queue's next id, if its [`Conditions`] hold. Unless the term
     /// [is archiving](Term::is_archiving) afterwards, call [`Ledger::wait_for_copies`] before a client is told.
     pub async fn accept(&self, batch: NewBatch) -> Result<Accepted, Error> {
-        self.run(|writer| async move { writer.accept(batch).await }).await
+        let accept = |writer: Arc<Writer>| async move {
+            let job = batch.job;
+            let accepted = writer.accept(batch).await;
+            if accepted != Err(Error::Deposed) {
+                writer.jobs_in_doubt().remove(&job);
+            }
+            accepted
+        };
+        self.run(accept).await
+    }
+
+    /// Call it once [`Term::accept`] has given [`Error::Deposed`]. If it is false, the term ended before it began the change
+    /// that gives this batch an id, and the batch is not saved.
+    pub fn may_have_saved(&self, job: u64) -> bool {
+        self.bad_memory().is_some() || self.writer.jobs_in_doubt().contains(&job)
     }
 
     /// Saves a further idempotency key for a saved batch, with that batch's id and [`crate::request_digest`]. A key that is in
@@ -243,13 +257,15 @@ impl Term {
     }
 
     /// The seed to prove a waiting batch with. If its record has none, the record gets the one that lies with the archive's
-    /// copy of the body. If no copy of the seed is left, it gets a new one.
+    /// copy of the body. If no copy of the seed is left, it gets a new one, unless a ledger that was lost may have proven it.
+    /// It is then cancelled, [in doubt](Cancellation::InDoubt).
     pub async fn seed_of(&self, queue: &str, id: BatchId, record: &Batch) -> Result<Seed, Error> {
         if let Some(seed) = record.seed {
             return Ok(seed);
         }
         let queue = QueueName::from(queue);
-        self.run(|writer| async move { writer.restore_seed(&queue, id).await }).await
+        let seed = self.run(|writer| async move { writer.restore_seed(&queue, id).await }).await?;
+        seed.ok_or_else(|| Error::Refused(format!("batch {id} has lost its seed in a restore, and is cancelled")))
     }
 
     /// Deletes the queue's outcomes up to `last`, but never those that its settings keep, nor its latest, nor the last

@@ -132,9 +132,13 @@ impl Writer {
     pub(super) async fn prune(&self, name: QueueName, last: BatchId) -> Result<(), Error> {
         let pruned = self.prune_in_steps(&name, last).await;
         if pruned.is_err() {
-            self.failed_prunings().entry(name).and_modify(|known| *known = last.max(*known)).or_insert(last);
+            self.put_pruning_off(&name, last);
         }
         pruned
+    }
+
+    fn put_pruning_off(&self, name: &str, last: BatchId) {
+        self.failed_prunings().entry(name.into()).and_modify(|known| *known = last.max(*known)).or_insert(last);
     }
 
     /// The leader asks for a pruning after each outcome, and a ledger that is full for lack of one gets no more of those.
@@ -166,7 +170,10 @@ impl Writer {
             let last = last.min(self.last_prunable(&self.queue(&head, name)?, &skipped)?);
             let mut prepared = last;
             if self.ledger.archive.is_some() {
-                // Outcomes stay while the archive is behind. The pruning after the next outcome takes them.
+                // Outcomes stay while the archive is behind.
+                if head.archived.is_none() {
+                    self.put_pruning_off(name, last);
+                }
                 let published = self.queue(&head, name)?.standing.progress.last_published;
                 let (last, published) = if head.archived.is_some() { (last, published) } else { (0, 0) };
                 drop(head); // No other change waits for the copy.

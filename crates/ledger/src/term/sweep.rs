@@ -71,7 +71,7 @@ mod tests {
 
     use crate::schema::Upload;
     use crate::store::MemoryStore;
-    use crate::{KeySetRecord, Ledger, NewBatch, Options, QueueChange, QueueSettings, Seed};
+    use crate::{KeySetRecord, Ledger, NewBatch, Options, QueueChange, QueueSettings};
 
     #[tokio::test]
     async fn a_bad_bit_in_the_list_of_live_uploads_costs_no_saved_body() {
@@ -81,21 +81,7 @@ mod tests {
         let add = QueueChange::Add { settings: QueueSettings::default(), keys: KeySetRecord::default() };
         term.change_queue("queue", add).await.unwrap();
         let body = Bytes::from_static(b"the only copy");
-        let batch = NewBatch {
-            queue: "queue".into(),
-            job: 1,
-            idempotency_key: None,
-            digest: crate::digest(&body),
-            rewinds: false,
-            conditions: Default::default(),
-            body: body.clone(),
-            accepted_at_ms: 0,
-            sealed_at_ms: 0,
-            link: None,
-            key_set: 0,
-            seed: Seed::random(),
-        };
-        term.accept(batch).await.unwrap();
+        term.accept(NewBatch::of_body("queue", body.clone())).await.unwrap();
         assert_eq!(ledger.body("queue", 1).await, Ok(Some(body.clone())));
 
         let saved = Upload { epoch: term.epoch(), sequence: 0 };

@@ -127,6 +127,11 @@ impl Uploads {
         self.queues.get(queue).filter(|uploads| uploads.is_in_service).map(|uploads| uploads.throttle.clone())
     }
 
+    /// The same, for a queue that is removed too.
+    pub fn throttle_of_any(&self, queue: &str) -> Option<Arc<Throttle>> {
+        self.queues.get(queue).map(|uploads| uploads.throttle.clone())
+    }
+
     /// Names an upload whose body is still arriving. `None` if the queue takes no batches.
     pub fn open(&mut self, queue: &str) -> Option<(Upload, Arc<Throttle>)> {
         let throttle = self.throttle(queue)?;

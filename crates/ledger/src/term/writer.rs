@@ -1,6 +1,6 @@
 //! Making one durable change at a time, and learning for certain whether it was made.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::sync::{Mutex, MutexGuard, OnceLock};
 
@@ -57,6 +57,8 @@ pub struct Writer {
     uploads: Mutex<Uploads>,
     /// By queue, the last id that a pruning which has failed was to delete.
     failed_prunings: Mutex<BTreeMap<QueueName, BatchId>>,
+    /// The job of each batch whose change has been begun, and whose caller has not had a definite answer.
+    jobs_in_doubt: Mutex<BTreeSet<u64>>,
     changes: UnboundedSender<Change>,
 }
 
@@ -121,6 +123,7 @@ impl Writer {
             restore,
             uploads,
             failed_prunings: Mutex::default(),
+            jobs_in_doubt: Mutex::default(),
             changes,
         })
     }
@@ -176,7 +179,9 @@ impl Writer {
         let entry = self.next_entry(head, &mut change, &mark)?;
         let meant = Checksummed::new(&change.puts);
         self.is_report_due.send_replace(true);
-        let (answer, is_next) = tokio::join!(biased; self.ledger.commit(&change), self.is_next(entry.as_ref()));
+        let patient = self.ledger.patient();
+        let commit = self.ledger.unless_cut_off(patient.commit(&change));
+        let (answer, is_next) = tokio::join!(biased; commit, self.is_next(entry.as_ref()));
         let answer = match answer {
             Err(StoreError::Unavailable(why)) => return Err(self.end(Error::Unavailable(why))),
             answer => answer,
@@ -185,10 +190,12 @@ impl Writer {
         // one was not. No copy can be applied from now on. Only this transaction leads to `revision`, so reading
         // that settles the matter.
         let key = schema::revision(revision.number);
-        if answer != Ok(true) && self.ledger.record(&key).await.map_err(|error| self.end(error))? != Some(revision) {
+        let found = self.ledger.unless_cut_off(patient.record(&key));
+        if answer != Ok(true) && found.await.map_err(|error| self.end(error))? != Some(revision) {
             return Err(answer.map_or_else(Error::from, |_| self.end(Error::Deposed)));
         }
-        let is_whole = self.mend((head.revision, revision), &meant).await.map_err(|error| self.end(error))?;
+        let mend = self.ledger.unless_cut_off(self.mend(&patient, (head.revision, revision), &meant));
+        let is_whole = mend.await.map_err(|error| self.end(error))?;
         head.revision = Some(revision);
         if is_whole {
             self.archive_change(head, entry, is_next).await?;
@@ -208,6 +215,7 @@ impl Writer {
     /// now, which cannot be brought about if the term has been deposed, or the store has gone back.
     async fn mend(
         &self,
+        ledger: &Ledger,
         (before, revision): (Option<Revision>, Revision),
         meant: &Checksummed<Vec<(Key, Bytes)>>,
     ) -> Result<bool, Error> {
@@ -215,11 +223,11 @@ impl Writer {
         loop {
             let puts =
                 meant.get().ok_or_else(|| self.distrust_memory("its copy of a change does not match its checksum"))?;
-            if self.ledger.reads_back(&puts).await? {
+            if ledger.reads_back(&puts).await? {
                 return Ok(true);
             }
             // A store that has gone back lacks the entries too. Written there, they would hide the gap before them.
-            let found = self.ledger.get(REVISION).await?.map(|found| decode::<Revision>(REVISION, &found));
+            let found = ledger.get(REVISION).await?.map(|found| decode::<Revision>(REVISION, &found));
             if found.is_none_or(|found| found.is_ok_and(|found| found != revision)) {
                 return Ok(false);
             }
@@ -232,7 +240,7 @@ impl Writer {
                 Some(before) => again.check(schema::revision(before.number), Some(encode(&before))),
                 None => again,
             };
-            if !self.ledger.commit(&again).await? {
+            if !ledger.commit(&again).await? {
                 return Ok(false);
             }
             tracing::warn!("a change was damaged as it was saved, and is saved again; test this machine's memory");
@@ -283,6 +291,10 @@ impl Writer {
 
     pub fn failed_prunings(&self) -> MutexGuard<'_, BTreeMap<QueueName, BatchId>> {
         self.failed_prunings.lock().expect("no holder of the lock panics")
+    }
+
+    pub fn jobs_in_doubt(&self) -> MutexGuard<'_, BTreeSet<u64>> {
+        self.jobs_in_doubt.lock().expect("no holder of the lock panics")
     }
 
     pub fn uploads(&self) -> MutexGuard<'_, Uploads> {

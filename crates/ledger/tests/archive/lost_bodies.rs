@@ -65,3 +65,16 @@ async fn an_archive_that_is_down_or_not_mounted_has_not_said_that_it_lacks_a_bod
         assert!(!is_cancelled(&ledger).await);
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn neither_slow_reads_nor_new_leaders_stretch_the_ten_minutes() {
+    let (site, ledger, mut term) = lose_a_body(Kind::Replicated, false).await;
+    site.set(Health::Slow(Duration::from_millis(300)));
+    for _ in 0..4 {
+        assert!(!is_cancelled(&ledger).await, "it fails early");
+        let _ = tokio::time::timeout(Duration::from_secs(155), term.wait_for_lost_body(QUEUE, 1)).await;
+        term = site.start().await.1;
+    }
+    assert!(is_cancelled(&ledger).await);
+    assert_eq!(site.process().0.fails_for_its_body(QUEUE, 1).await, Ok(true));
+}

@@ -19,3 +19,4 @@ mod second_copies;
 mod seeds;
 mod stalls;
 mod two_histories;
+mod waits;

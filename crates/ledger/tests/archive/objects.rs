@@ -5,7 +5,11 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use futures::future::try_join_all;
+use tutti_ledger::Archive;
 use tutti_ledger::objects::{Bucket, Folder, MemoryObjects, Objects};
+
+use crate::common::*;
+use crate::rig::*;
 
 async fn keeps_the_rules(objects: &dyn Objects) {
     assert!(objects.list("top/log", "").await.unwrap().is_empty());
@@ -44,4 +48,21 @@ async fn a_folder_keeps_the_rules_is_private_and_is_not_made_by_a_write() {
         assert_eq!(root.join(path).metadata().unwrap().permissions().mode() & 0o077, 0, "{path}");
     }
     assert_eq!(root.join("top/partial").read_dir().unwrap().count(), 0);
+}
+
+#[tokio::test]
+async fn a_file_beside_an_archive_stops_no_start() {
+    let (mount, site) = (tempfile::tempdir().unwrap(), Site::new(Kind::Lone));
+    let start = async || {
+        let archive = Archive::new(Arc::new(Folder::new(mount.path().into())), "ARCHIVE", lost, is_proof);
+        begin(&site.without_archive().with_archive(archive)).await
+    };
+    save(&start().await, 1).await;
+    let stray = |name| mount.path().join(name);
+    std::fs::write(stray("ledger-backup"), "").unwrap();
+    std::os::unix::fs::symlink("ledger-backup", stray("ledger-latest")).unwrap();
+    std::os::unix::fs::symlink("deleted", stray("ledger-old")).unwrap();
+    std::os::unix::fs::symlink("/dev/null", stray("ledger-log")).unwrap();
+    let started = tokio::time::timeout(std::time::Duration::from_secs(60), start()).await;
+    save(&started.expect("no term begins"), 2).await;
 }

@@ -41,6 +41,12 @@ pub enum Health {
     Lax,
     /// The conditional writes of a test each take five seconds, and all else is quick.
     SlowRaces,
+    /// Each call takes this long.
+    Slow(Duration),
+    /// The parts of bodies that are on their way share 2 MiB a second.
+    Narrow,
+    /// A read in this folder is never answered.
+    LosesReadsIn(&'static str),
 }
 
 /// The disks and the archive of one cluster.
@@ -64,6 +70,8 @@ pub struct Process {
     pub writes_left: AtomicU64,
     /// After this many more calls to the store, it goes back to how it was that many calls before.
     pub rollback: Mutex<Option<(usize, usize)>>,
+    /// Each write on a narrow link holds a clone.
+    puts: Arc<()>,
     /// The store before each call, while a rollback is due.
     past: Mutex<Vec<Vec<(Key, Bytes)>>>,
     /// Whether its next listing of the archive is never answered.
@@ -90,6 +98,7 @@ impl Site {
             site: self.clone(),
             writes_left: u64::MAX.into(),
             rollback: Mutex::default(),
+            puts: Arc::default(),
             past: Mutex::default(),
             loses_a_call: false.into(),
             swap_at_create: Mutex::default(),
@@ -244,6 +253,7 @@ impl Process {
         match health {
             Health::Down => return Err(io::ErrorKind::ConnectionRefused.into()),
             Health::Hung => std::future::pending().await,
+            Health::Slow(delay) => sleep(delay).await,
             Health::Full if written.is_some() => return Err(io::ErrorKind::StorageFull.into()),
             _ if self.is_dead() || (written.is_some() && !self.spend_a_write()) => {
                 return Err(io::Error::other("dead"));
@@ -285,6 +295,9 @@ impl Store for Process {
 #[async_trait]
 impl Objects for Process {
     async fn get(&self, path: &str) -> io::Result<Option<Bytes>> {
+        if matches!(*self.site.health.lock().unwrap(), Health::LosesReadsIn(folder) if path.contains(folder)) {
+            std::future::pending::<()>().await;
+        }
         self.reach(None).await?.get(path).await
     }
 
@@ -303,6 +316,12 @@ impl Objects for Process {
     async fn put(&self, path: &str, object: Bytes) -> io::Result<()> {
         if *self.site.health.lock().unwrap() == Health::RefusesBodies && path.contains("/bodies/") {
             return Err(io::ErrorKind::StorageFull.into());
+        }
+        if *self.site.health.lock().unwrap() == Health::Narrow {
+            let on_its_way = self.puts.clone();
+            for _ in 0..object.len() >> 18 {
+                sleep(Duration::from_millis(125) * (Arc::strong_count(&on_its_way) as u32 - 1)).await;
+            }
         }
         self.reach(Some(&object)).await?.put(path, object).await
     }

@@ -43,3 +43,24 @@ async fn a_batch_that_has_zeros_for_its_seed_in_every_copy_gets_a_new_seed_for_g
     assert_eq!(site.start().await.1.seed_of(QUEUE, 1, &record).await, Ok(seed));
     assert_eq!(site.restored().await.waiting[0].0.seed, Some(seed));
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_batch_that_a_lost_ledger_may_have_proven_gets_no_second_seed() {
+    for kind in KINDS {
+        let site = Site::new(kind);
+        let (_, term) = site.start().await;
+        save_and_prove(&term, [1]).await;
+        until("the seed has left with the body", async || site.paths_in("bodies/").is_empty()).await;
+        drop(term);
+        let outcome = site.paths_in("log/").pop().unwrap();
+        site.objects.all().insert(outcome, "damaged".into());
+        site.put_disks_back(Vec::new());
+        site.process().0.restore_with_archive(None, &last_id(1)).await.unwrap();
+
+        let (ledger, term) = site.start().await;
+        term.save_body_again(QUEUE, 1, numbered(1).body).await.unwrap();
+        let record = ledger.batch(QUEUE, 1).await.unwrap().unwrap();
+        assert!(term.seed_of(QUEUE, 1, &record).await.is_err(), "it can be proven a second time");
+        assert!(record.is_cancelled() && record.is_in_doubt());
+    }
+}

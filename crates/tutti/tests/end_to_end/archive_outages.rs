@@ -111,8 +111,8 @@ async fn a_slow_archive_does_not_take_the_status_away() {
     let tops = fs::read_dir(cluster.dir().join("archive")).unwrap();
     let log = tops.flat_map(|top| fs::read_dir(top.unwrap().path().join("log"))).flatten();
     let last_entry = log.map(|entry| entry.unwrap().path()).max().unwrap();
-    slow_down(last_entry, cluster.dir().join("pipe"), Duration::from_millis(1500));
-    for _ in 0..4 {
+    slow_down(last_entry, cluster.dir().join("pipe"), Duration::from_millis(4500));
+    for _ in 0..2 {
         assert_eq!(cluster.request("coordinator-0", "GET", "/v1/status").send().await.unwrap().status(), 200);
     }
 }

@@ -171,3 +171,16 @@ async fn a_coordinator_that_lists_only_some_members_does_not_start() {
     eventually("it has ended", async || has_ended(cluster.pid(NAME))).await;
     assert!(cluster.log(NAME).contains("--ledger needs three or five different addresses"));
 }
+
+#[tokio::test]
+async fn a_leader_whose_own_disk_hangs_gives_way() {
+    let cluster = Cluster::start(&format!("{TINY} --workers 1 --coordinators 3")).await;
+    let leader = cluster.client.status().await.unwrap().leader;
+    // Each mark is first written under this name, and opening a pipe blocks as a hung disk does.
+    let pipe = cluster.data_dir(&leader).join("high-water-mark.partial");
+    let make_pipe = async || std::process::Command::new("mkfifo").arg(&pipe).output().unwrap().status.success();
+    eventually("no mark is being written", make_pipe).await;
+    cluster.prove(1).await;
+    eventually("another leads", async || cluster.client.status().await.is_ok_and(|it| it.leader != leader)).await;
+    cluster.prove(2).await;
+}

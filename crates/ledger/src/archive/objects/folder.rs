@@ -10,27 +10,25 @@ use std::time::Duration;
 use async_trait::async_trait;
 use bytes::Bytes;
 use tempfile::NamedTempFile;
-use tokio::sync::Semaphore;
 
+use super::threads::Threads;
 use super::{Objects, Space};
 
 /// The folder, in each top folder, where a file is written before it gets its name.
 const PARTIAL: &str = "partial";
 /// A partial file of this age was left by a crash. If it was not, deleting it only fails that write.
 const PARTIAL_AGE_MAX: Duration = Duration::from_secs(300);
-/// A mount that hangs keeps every thread that touches it, so it must not get all of the process's.
-const THREADS_MAX: usize = 64;
 
 /// A folder, which is best on another machine than the ledger.
 pub struct Folder {
     root: PathBuf,
-    threads: Arc<Semaphore>,
+    threads: Arc<Threads>,
 }
 
 impl Folder {
     /// The objects under `root`. Nothing is read or made yet.
     pub fn new(root: PathBuf) -> Self {
-        Self { root, threads: Arc::new(Semaphore::new(THREADS_MAX)) }
+        Self { root, threads: Threads::new() }
     }
 
     /// Runs `job` off the async threads, with `path` under the root.
@@ -39,13 +37,8 @@ impl Folder {
         path: &str,
         job: impl FnOnce(&Path) -> io::Result<T> + Send + 'static,
     ) -> io::Result<T> {
-        let thread = self.threads.clone().acquire_owned().await.expect("the semaphore is never closed");
         let path = self.root.join(path);
-        let job = move || {
-            let _thread = thread;
-            job(&path)
-        };
-        tokio::task::spawn_blocking(job).await?
+        self.threads.run(move || job(&path)).await?
     }
 }
 
@@ -79,7 +72,11 @@ impl Objects for Folder {
     }
 
     async fn tops(&self) -> io::Result<Vec<String>> {
-        self.run("", |root| Ok(names_in(root)?.into_iter().filter(|name| !root.join(name).is_file()).collect())).await
+        // A name that cannot be looked at may be a folder's, and its listing then gives the error.
+        let may_be_folder = |path: PathBuf| path.metadata().ok().is_none_or(|found| found.is_dir());
+        let tops =
+            move |root: &Path| Ok(names_in(root)?.into_iter().filter(|it| may_be_folder(root.join(it))).collect());
+        self.run("", tops).await
     }
 
     async fn space(&self) -> io::Result<Space> {

@@ -3,6 +3,7 @@
 mod bucket;
 mod folder;
 mod memory;
+mod threads;
 
 use std::io;
 

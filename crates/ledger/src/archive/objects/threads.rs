@@ -1,0 +1,117 @@
+//! The threads that make a folder's calls.
+//!
+//! A mount that hangs keeps every thread that touches it, so it must not get all of the process's. But its calls may never
+//! return, not even once the folder is mounted afresh. So while such calls crowd the places, one now and then is
+//! *written off*, and its place goes to a new call.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::sync::{Arc, Mutex, MutexGuard};
+use std::time::Duration;
+
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot};
+use tokio::time::Instant;
+
+const PLACES: usize = 64;
+/// A call of this age counts as hung.
+const HUNG_AGE: Duration = Duration::from_secs(20);
+/// The least time between two write-offs, while fewer than so many threads are written off and still hang.
+const WRITE_OFF_GAPS: [(usize, Duration); 2] = [(128, Duration::from_secs(3)), (2048, Duration::from_secs(60))];
+
+pub struct Threads {
+    places: Arc<Semaphore>,
+    calls: Mutex<Calls>,
+}
+
+#[derive(Default)]
+struct Calls {
+    begun: u64,
+    /// Those that have a place, from the oldest.
+    placed: BTreeMap<u64, (Instant, OwnedSemaphorePermit)>,
+    written_off: usize,
+    written_off_at: Option<Instant>,
+}
+
+/// Counts a call until it is dropped.
+struct Call(Arc<Threads>, u64);
+
+impl Threads {
+    pub fn new() -> Arc<Self> {
+        Arc::new(Self { places: Arc::new(Semaphore::new(PLACES)), calls: Mutex::default() })
+    }
+
+    /// Runs `job` off the async threads.
+    pub async fn run<T: Send + 'static>(self: &Arc<Self>, job: impl FnOnce() -> T + Send + 'static) -> io::Result<T> {
+        self.calls().write_off_if_due();
+        let place = self.places.clone().acquire_owned().await.expect("the semaphore is never closed");
+        let call = Call(self.clone(), self.calls().begin(place));
+        let job = move || {
+            let _call = call;
+            job()
+        };
+        if self.calls().written_off == 0 {
+            return Ok(tokio::task::spawn_blocking(job).await?);
+        }
+        // The runtime's pool must not run out.
+        let (sender, answer) = oneshot::channel();
+        std::thread::Builder::new().spawn(move || drop(sender.send(job())))?;
+        answer.await.map_err(io::Error::other)
+    }
+
+    fn calls(&self) -> MutexGuard<'_, Calls> {
+        self.calls.lock().expect("no holder of the lock panics")
+    }
+}
+
+impl Calls {
+    fn begin(&mut self, place: OwnedSemaphorePermit) -> u64 {
+        self.begun += 1;
+        self.placed.insert(self.begun, (Instant::now(), place));
+        self.begun
+    }
+
+    /// It goes on until half of the places are free of hung calls, so that a folder which works again is not left with one.
+    fn write_off_if_due(&mut self) {
+        let Some((_, gap)) = WRITE_OFF_GAPS.into_iter().find(|&(count, _)| self.written_off < count) else { return };
+        let hung = self.placed.values().take_while(|(began, _)| began.elapsed() >= HUNG_AGE).count();
+        let is_wanted = hung > PLACES / 2 || (hung > 0 && self.placed.len() == PLACES);
+        if is_wanted && self.written_off_at.is_none_or(|at| at.elapsed() >= gap) {
+            self.placed.pop_first();
+            self.written_off += 1;
+            self.written_off_at = Some(Instant::now());
+        }
+    }
+}
+
+impl Drop for Call {
+    fn drop(&mut self) {
+        let mut calls = self.0.calls();
+        if calls.placed.remove(&self.1).is_none() {
+            calls.written_off -= 1;
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use futures::FutureExt;
+
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn calls_that_never_return_take_few_threads_and_shut_no_later_call_out() {
+        let (threads, old_mount) = (Threads::new(), Arc::new(tokio::sync::RwLock::new(())));
+        let _hang = old_mount.write().await;
+        for _second in 0..3600 {
+            let mount = old_mount.clone();
+            assert!(threads.run(move || drop(mount.blocking_read())).now_or_never().is_none());
+            tokio::time::advance(Duration::from_secs(1)).await;
+        }
+        assert!(Arc::strong_count(&old_mount) < 256, "each thread holds a clone");
+        tokio::time::advance(Duration::from_secs(60)).await;
+        let mut call = std::pin::pin!(threads.run(|| ()));
+        let is_answered = (&mut call).now_or_never().is_some();
+        assert_eq!(threads.calls().begun as usize, Arc::strong_count(&old_mount), "the call has no place");
+        assert!(is_answered || call.await.is_ok());
+    }
+}

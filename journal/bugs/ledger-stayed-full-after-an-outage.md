@@ -1,0 +1,13 @@
+# A ledger that filled during an outage of the archive stayed full
+
+**Who found it.** An independent test of the operator's tools.
+
+**How it showed.** The archive was mended and had caught up, and every upload still got "the ledger is full".
+
+**Cause.** A pruning did nothing while the archive was behind, and left its work to the pruning after the next outcome. A full ledger has no next outcome.
+
+**Fix.** Such a pruning is kept with [those that have failed](failed-pruning-was-not-retried.md), and a catch-up has them tried at once.
+
+**Cost.** None.
+
+**Test.** `a_pruning_that_an_outage_has_put_off_follows_the_catch_up`, and on real processes `a_full_ledger_takes_batches_again_once_its_archive_is_mended`.

@@ -1,0 +1,14 @@
+# The status said `admitting` while the archive took no bodies
+
+**Who found it.** An independent test of the answers during [an outage of the archive](../archive-outages.md).
+
+**How it showed.** The archive took small writes and refused bodies. Three seconds after each refused upload, the status said `admitting` again, and `/readyz` said 200.
+
+**Cause.** A write of four bytes, to another folder, counted as the end of any fault in writing.
+
+**Fix.** A refused body is a fault of its own. It ends when the archive takes a body, or when it has room for the refused one and takes a test part in `bodies/`.
+It is an [obstacle](../leader-that-cannot-save.md), but stops no bid, since only a leader's outcomes make room. A test of the body's whole size was rejected: it would take the room that those outcomes need.
+
+**Cost.** A write of up to 1 MiB a second while the fault lasts. A bucket tells no free space, so one whose quota has room for a part and not for the body passes the test.
+
+**Test.** `an_archive_that_takes_no_bodies_is_an_obstacle_for_as_long_as_that_lasts`.
