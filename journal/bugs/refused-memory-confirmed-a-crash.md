@@ -30,4 +30,4 @@ since no machine has then seen it take more than a sound witness may.
 ## Test
 
 `a_worker_that_is_refused_memory_does_not_bear_out_the_leaders_crashes`, in `end_to_end/checks.rs`, `a_batch_that_eats_all_memory_fails_though_the_workers_have_none_to_spare`, in `poison.rs`,
-and `a_worker_that_crashes_on_every_batch_confirms_no_crash`, in `scheduler/tests/crashers.rs`.
+and `a_worker_that_crashes_on_every_batch_confirms_no_crash` and `interruptions_confirm_a_crash_only_if_the_check_has_eaten_memory`, in `scheduler/tests/crashers.rs`.

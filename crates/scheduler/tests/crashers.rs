@@ -108,3 +108,17 @@ fn a_worker_that_crashes_on_every_batch_confirms_no_crash() {
     fleet.run(300 * SECOND, |_, work| right(work));
     assert!(matches!(fleet.outcomes[id as usize - 1..], [Outcome::Proof(_)]), "{:?}", fleet.outcomes);
 }
+
+#[test]
+fn interruptions_confirm_a_crash_only_if_the_check_has_eaten_memory() {
+    for has_eaten in [false, true] {
+        let (mut fleet, job, slice) = (Fleet::new(1, 2, JobId(1)), JobId(1), 0);
+        fleet.run(SECOND, |_, _| TaskResult::Interrupted);
+        if has_eaten {
+            fleet.handle(Event::CheckAteMemory { job, slice });
+        }
+        fleet.handle(Event::CheckCrashed { job, slice, reason: "it crashed".into() });
+        fleet.run(100 * SECOND, |_, _| TaskResult::Interrupted);
+        assert_eq!(matches!(fleet.outcomes[..], [Outcome::Failure(_)]), has_eaten);
+    }
+}
