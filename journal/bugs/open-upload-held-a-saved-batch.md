@@ -31,4 +31,4 @@ An urgent batch whose first round is slow to end may have to build one witness a
 `an_open_upload_that_fills_the_memory_holds_no_saved_batch`, in `simulator/tests/neighbours/`. On real processes, `an_open_upload_holds_no_saved_batch_of_another_queue` and
 `an_open_upload_gets_no_sound_worker_called_hung`, in `tests/known_issues/cases/fleet.py`.
 
-The simulator's demand for progress missed the first, since each of the upload's inputs restarted its clock. It now adds up the fleet's idle time since the last work on the waiting batch itself.
+The simulator's demand for progress missed the first, since it was suspended while an upload was open, and any task restarted its clock. It now adds up the fleet's idle time since the last work on the waiting batch itself.

@@ -211,7 +211,7 @@ impl World<'_> {
         self.referee.record.batches[batch].submitted_at = self.now;
         self.client.calm_at = self.client.calm_at.max(self.now);
         if let Some(filling) = self.scenario.batches[batch].filling {
-            self.last(filling.time);
+            self.last_for_some(filling.time);
             if let Some(interruption) = filling.interruption {
                 self.last(interruption.after + interruption.pause.max(interruption.unnoticed_for));
                 self.after(interruption.after, Step::Interrupt(batch, interruption));

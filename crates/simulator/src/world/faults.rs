@@ -159,8 +159,8 @@ impl World<'_> {
         self.last_for_some(length)
     }
 
-    /// The same for a fault of some workers or some keys, which is no excuse for a stall of the others.
-    fn last_for_some(&mut self, length: Duration) -> Duration {
+    /// The same for an open upload, or a fault of some workers or keys, which is no excuse for a stall of the rest.
+    pub(super) fn last_for_some(&mut self, length: Duration) -> Duration {
         raise(&mut self.client.calm_at, self.now + length);
         self.now + length
     }
