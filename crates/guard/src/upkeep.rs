@@ -10,7 +10,9 @@ use tokio::time::{sleep, timeout};
 use tutti_ledger::etcd::messages::{Alarm, Compact, Defragment, Member, MemberList, MoveLeader, Status};
 use tutti_ledger::etcd::{CallError, Client, barrier};
 
+use crate::Error;
 use crate::peers::Peers;
+use crate::undo::Undo;
 
 const PERIOD: Duration = Duration::from_secs(1);
 const CALL_TIME_MAX: Duration = Duration::from_secs(10);
@@ -21,12 +23,12 @@ const DEFRAGMENT_BYTES_MIN: u64 = 512 << 20;
 const DEFRAGMENT_IN_USE_BYTES_MAX: u64 = 32 << 20;
 
 /// Looks after the member at `me` for ever.
-pub async fn keep(peers: &Peers, me: usize, quota_bytes: u64) -> Infallible {
+pub async fn keep(peers: &Peers, me: usize, mut undo: Undo, quota_bytes: u64) -> Infallible {
     let mut compacted = 0;
     let compacting = async {
         loop {
             sleep(PERIOD).await;
-            if let Err(error) = compact(peers, me, &mut compacted).await {
+            if let Err(error) = compact(peers, me, &mut undo, &mut compacted).await {
                 tracing::debug!(%error, "cannot compact etcd now");
             }
         }
@@ -49,7 +51,7 @@ pub async fn keep(peers: &Peers, me: usize, quota_bytes: u64) -> Infallible {
 ///
 /// Each compaction walks every key, and each member queues them without limit. One that has a queue frees a value only
 /// when it has worked through it. So the next is asked for only when all the members that work are done.
-async fn compact(peers: &Peers, me: usize, compacted: &mut i64) -> Result<(), CallError> {
+async fn compact(peers: &Peers, me: usize, undo: &mut Undo, compacted: &mut i64) -> Result<(), Error> {
     let etcd = &peers.etcd[me];
     let status = etcd.call(Status {}, CALL_TIME_MAX).await?;
     if !status.is_leader() || status.header.revision <= *compacted {
@@ -64,6 +66,7 @@ async fn compact(peers: &Peers, me: usize, compacted: &mut i64) -> Result<(), Ca
     };
     join(finish_compactions(etcd), join_all(peers.others(me).map(other_is_done))).await.0?;
     let revision = etcd.call(Status {}, CALL_TIME_MAX).await?.header.revision;
+    undo.catch_up(etcd).await?;
     // One that is lost must be asked for again. A full ledger takes no write that would bring another.
     unless_compacted(etcd.call(Compact { revision, physical: false }, CALL_TIME_MAX).await)?;
     *compacted = revision;

@@ -10,6 +10,7 @@ pub mod length;
 mod pulse;
 pub mod roster;
 mod segment;
+pub mod strays;
 #[cfg(test)]
 mod tests;
 mod tree;

@@ -4,7 +4,7 @@
 //! 56 bits are the record's length, and the low 3 of the top byte are the padding's.
 
 use std::fs::File;
-use std::io::{self, Read, Write};
+use std::io::{self, Read, Seek, SeekFrom, Write};
 use std::iter::successors;
 use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
@@ -17,6 +17,8 @@ use super::{invalid, pulse};
 
 /// etcd starts a new segment soon after 64 MB.
 const FILE_BYTES_MAX: u64 = 512 << 20;
+/// etcd takes no request of over 1.5 MiB.
+const WINDOW_BYTES: u64 = 2 << 20;
 /// A disk writes this much at once, or none of it.
 const SECTOR_BYTES: usize = 512;
 const HEADER_BYTES: usize = 8;
@@ -47,7 +49,7 @@ pub fn read_all<'a>(
 }
 
 /// Where a log's next record belongs.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct Tail {
     path: PathBuf,
     at: usize,
@@ -55,6 +57,32 @@ pub struct Tail {
 }
 
 impl Tail {
+    /// Visits the records that a running etcd has written since, as far as they are sound. `paths` are its segments, in order.
+    pub fn read_on(&mut self, paths: impl Iterator<Item = PathBuf>, mut visit: impl FnMut(Record)) -> io::Result<()> {
+        for path in paths {
+            if path > self.path {
+                *self = Self { path: path.clone(), ..Self::default() };
+            }
+            while path == self.path && self.read_window(&mut visit)? {}
+        }
+        Ok(())
+    }
+
+    /// Says whether there was any record.
+    fn read_window(&mut self, visit: &mut impl FnMut(Record)) -> io::Result<bool> {
+        let (mut file, mut window, start) = (File::open(&self.path)?, Vec::new(), self.at);
+        file.seek(SeekFrom::Start(start as u64))?;
+        file.take(WINDOW_BYTES).read_to_end(&mut window)?;
+        let window = Bytes::from(window);
+        while let Some(frame) = Frame::at(&window, self.at - start)
+            && let Some(record) = frame.record((self.at > 0).then_some(self.crc))
+        {
+            (self.crc, self.at) = (record.crc, start + frame.end());
+            visit(record);
+        }
+        Ok(self.at > start)
+    }
+
     /// Adds a record, in the place of any torn write. The segment is replaced whole, so a crash leaves it as it was.
     pub fn append(&self, kind: i64, data: Bytes) -> io::Result<()> {
         let record = Record { kind, crc: crc32c::crc32c_append(self.crc, &data), data }.encode_to_vec();

@@ -8,6 +8,7 @@ use tokio::time::{Instant, sleep};
 use super::{Guard, STALL_MAX};
 use crate::inspection::Inspection;
 use crate::process::Etcd;
+use crate::undo::Undo;
 use crate::{Error, disk, giving_way, quorum, upkeep, witness};
 
 const PROBE_PERIOD: Duration = Duration::from_millis(400);
@@ -35,7 +36,7 @@ impl Guard {
             never = self.note_length() => match never {},
             never = self.bodies.keep_copying() => match never {},
             never = giving_way.run() => match never {},
-            never = upkeep::keep(peers, *me, self.options.quota_mib << 20) => match never {},
+            never = upkeep::keep(peers, *me, Undo::new(copies.in_use()), self.options.quota_mib << 20) => match never {},
         }
     }
 

@@ -49,12 +49,28 @@ async fn a_deletion_that_the_log_contradicts_is_found_before_etcd_starts() {
 }
 
 /// A transaction that puts nothing cannot be told in the log. Member 2 cannot start, so the others must.
-#[tokio::test]
-async fn no_member_joins_two_that_have_as_many_entries_but_not_the_same() {
+async fn two_that_differ() -> Rig {
     let mut rig = stop_after_deletion(Transaction::default(), KEPT).await;
     rig.intercept("etcd", "case $* in *data-2/*) exit 2;; esac");
     rig.start_all();
     make_leader(&rig, 0).await;
+    rig
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue: the third member's disk does not settle which is right")]
+async fn the_third_disk_settles_which_of_two_members_is_right() {
+    let rig = two_that_differ().await;
+    let has_logged = |member, words| std::fs::read_to_string(rig.log(member)).unwrap().contains(words);
+    until("the third has compared them", async || has_logged(2, "its writes differ from member")).await;
+    until("it has waited long", async || has_logged(2, "waits to join the others") || has_logged(2, "joining them"))
+        .await;
+    assert!(has_logged(0, "its writes differ"), "known issue: the third member's disk does not settle which is right");
+}
+
+#[tokio::test]
+async fn no_member_joins_two_that_have_as_many_entries_but_not_the_same() {
+    let rig = two_that_differ().await;
     until("the third member refuses them", async || {
         assert!(!rig.data_dir(2).join("previous").exists(), "it has given its sound copy up");
         std::fs::read_to_string(rig.log(2)).unwrap().contains("its writes differ from member")

@@ -2,22 +2,12 @@
 
 use std::fs;
 use std::os::unix::fs::FileExt;
-use std::path::PathBuf;
+use std::path::Path;
 
 use crate::bits::{database, verdict};
 use crate::disks::{assert_saved, save};
 use crate::rig::{Rig, run, signal, until};
-
-/// A young member's only segment, its bytes, and where each of its frames begins.
-pub fn segment(rig: &Rig, member: usize) -> (PathBuf, Vec<u8>, Vec<usize>) {
-    let path = rig.data_dir(member).join("etcd/member/wal/0000000000000000-0000000000000000.wal");
-    let (bytes, mut frames, mut at) = (fs::read(&path).unwrap(), Vec::new(), 0);
-    while let header @ 1.. = u64::from_le_bytes(*bytes[at..].first_chunk().unwrap()) {
-        frames.push(at);
-        at += 8 + header as u32 as usize + (header >> 56 & 7) as usize;
-    }
-    (path, bytes, frames)
-}
+use crate::segments::segment;
 
 /// Member 2 lags, and member 0's disk is lost. So member 1 alone has the batch, after the place where its log is spoilt.
 async fn assert_guards_wait(spoil: fn(&mut Vec<u8>, usize)) {
@@ -33,15 +23,19 @@ async fn assert_guards_wait(spoil: fn(&mut Vec<u8>, usize)) {
     let mut spoilt = whole.clone();
     spoil(&mut spoilt, before_the_batch);
     fs::write(&path, spoilt).unwrap();
-    let detail = verdict(&mut rig, 1).await;
-    assert!(detail.contains("has a damaged disk"), "{detail}");
+    assert_wait_for_whole_log(&mut rig, "has a damaged disk", &path, &whole).await;
+}
+
+async fn assert_wait_for_whole_log(rig: &mut Rig, words: &str, path: &Path, whole: &[u8]) {
+    let detail = verdict(rig, 1).await;
+    assert!(detail.contains(words), "{detail}");
     rig.start_all();
     rig.says(2, "no disk that can lead is sure to hold the last writes").await;
 
     rig.kill(1);
     fs::write(path, whole).unwrap();
     rig.start(1);
-    assert_saved(&rig, 1).await;
+    assert_saved(rig, 1).await;
 }
 
 #[tokio::test]
@@ -111,15 +105,7 @@ async fn a_log_that_has_lost_only_its_last_writes_does_not_vouch_for_a_member_th
     fs::write(database(&rig, 1), old_database).unwrap();
     let whole = fs::read(&path).unwrap();
     fs::write(&path, &whole[..before_the_batch]).unwrap();
-    let detail = verdict(&mut rig, 1).await;
-    assert!(detail.contains("has a damaged disk (the log's last file is cut short"), "{detail}");
-    rig.start_all();
-    rig.says(2, "no disk that can lead is sure to hold the last writes").await;
-
-    rig.kill(1);
-    fs::write(path, whole).unwrap();
-    rig.start(1);
-    assert_saved(&rig, 1).await;
+    assert_wait_for_whole_log(&mut rig, "has a damaged disk (the log's last file is cut short", &path, &whole).await;
 }
 
 #[tokio::test]

@@ -16,8 +16,10 @@ mod measure;
 mod mending;
 mod promotions;
 mod rig;
+mod segments;
 mod slow;
 mod snapshots;
+mod strays;
 mod upkeep;
 
 use std::sync::Arc;

@@ -331,3 +331,22 @@ fn usage(rig: &Rig) -> String {
         most(&disk, "etcd/member/snap"),
     )
 }
+
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "a measurement"]
+async fn rejoin_of_a_large_ledger() {
+    let mut rig = Rig::running().await;
+    let store = crate::bits::store(&rig);
+    for hundred in 0..2000_u64 {
+        let ids = 100 * hundred..100 * (hundred + 1);
+        let put = |fill: Transaction, id| fill.put(format!("TEST/{id:016x}"), vec![1; 500].into());
+        crate::bits::commit(&store, ids.fold(Transaction::default(), put)).await;
+    }
+    for _ in 0..3 {
+        rig.kill(2);
+        let began = Instant::now();
+        rig.start(2);
+        rig.healed().await;
+        println!("a member of 200,000 entries works again after {:.1?}", began.elapsed());
+    }
+}

@@ -3,13 +3,12 @@
 use std::fs;
 use std::time::Duration;
 
-use prost::Message;
 use tutti_ledger::etcd::messages::{MemberList, Status};
 
 use crate::disks::{assert_saved, save};
 use crate::load::Load;
-use crate::logs::segment;
 use crate::rig::{Rig, signal, until};
+use crate::segments::{append, entries};
 
 const CALL_TIME_MAX: Duration = Duration::from_secs(3);
 
@@ -35,49 +34,10 @@ async fn promote_unawares(rig: &mut Rig) {
     until("it is promoted", async || voters(rig).await.iter().any(|id| !founders.contains(id))).await;
 }
 
-/// A record of etcd's log.
-#[derive(Message)]
-struct Record {
-    #[prost(int64, tag = 1)]
-    kind: i64,
-    #[prost(uint32, tag = 2)]
-    crc: u32,
-    #[prost(bytes, tag = 3)]
-    data: Vec<u8>,
-}
-
-#[derive(Message)]
-struct Entry {
-    #[prost(uint64, tag = 3)]
-    index: u64,
-}
-
-impl Record {
-    fn index(&self) -> Option<u64> {
-        (self.kind == 2).then(|| Entry::decode(&self.data[..]).unwrap().index)
-    }
-}
-
 /// Gives member 2 the entries that it lacks of member 0's, with no word of their commit, as a late message would.
 fn deliver_late_entries(rig: &Rig) {
-    let length = |bytes: &[u8], at: usize| u32::from_le_bytes(*bytes[at..].first_chunk().unwrap()) as usize;
-    let records = |member| {
-        let (_, bytes, frames) = segment(rig, member);
-        Vec::from_iter(frames.iter().map(|&at| Record::decode(&bytes[at + 8..][..length(&bytes, at)]).unwrap()))
-    };
-    let ((path, mut bytes, frames), own) = (segment(rig, 2), records(2));
-    let (last, end, mut crc) =
-        (frames[own.len() - 1], own.iter().filter_map(Record::index).max(), own[own.len() - 1].crc);
-    let mut at = (last + 8 + length(&bytes, last)).next_multiple_of(8);
-    for record in records(0).into_iter().filter(|record| record.index() > end) {
-        crc = crc32c::crc32c_append(crc, &record.data);
-        let record = Record { crc, ..record }.encode_to_vec();
-        let padding = record.len().next_multiple_of(8) - record.len();
-        let header = (record.len() | (0x80 | padding) << 56).to_le_bytes();
-        bytes[at..][..8 + record.len()].copy_from_slice(&[&header, &record[..]].concat());
-        at += 8 + record.len() + padding;
-    }
-    fs::write(path, bytes).unwrap();
+    let end = entries(rig, 2).pop().unwrap().index;
+    append(rig, 2, entries(rig, 0).into_iter().filter(|entry| entry.index > end));
 }
 
 #[tokio::test]
