@@ -23,6 +23,8 @@ pub struct Backlog {
     /// Each with the time when it was read.
     proofs: BTreeMap<u64, (Proof, Instant)>,
     lost: BTreeSet<u64>,
+    /// The last batch whose outcome was pruned before it could be read.
+    pruned: u64,
     /// The proofs that stand in for lost batches: the operator's, and those that were read before the ledger went back.
     receipts: BTreeMap<u64, Proof>,
     /// Why the queue's last proof cannot be used. An earlier one is passed over, since the queue may have had another circuit.
@@ -48,6 +50,7 @@ impl Backlog {
             after: 0,
             proofs,
             lost,
+            pruned: 0,
             receipts,
             unusable: None,
             is_whole: false,
@@ -102,7 +105,8 @@ impl Backlog {
                 }
                 // A new contract's last id is 0, however late the state that it starts from.
                 Err(error @ Error::Rejected { status: 410, .. }) => {
-                    self.follow(self.client.status().await?.last_pruned);
+                    self.pruned = self.client.status().await?.last_pruned;
+                    self.follow(self.pruned);
                     return Err(error.into());
                 }
                 Err(error) => return Err(error.into()),
@@ -177,7 +181,11 @@ impl Backlog {
         let later = (Excluded(last_batch), Unbounded);
         let proofs = Vec::from_iter(self.proofs.range(later).map(|(_, (proof, _))| proof));
         let lost = Vec::from_iter(self.lost.range(later).copied());
-        let route = self.is_whole.then(|| Route::new(state, &proofs, &lost, self.rewinding, rules))?;
+        let mut route = self.is_whole.then(|| Route::new(state, &proofs, &lost, self.rewinding, rules))?;
+        if self.pruned > last_batch {
+            route.off.insert(self.pruned);
+            route.blobs_max = route.blobs_max.max(Route::unknown(rules).blobs_max);
+        }
         Some(Route { is_current: self.is_current, ..route })
     }
 

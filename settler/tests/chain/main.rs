@@ -56,6 +56,7 @@ async fn each_batch_settles_once_whatever_happens() {
         start(scope, rollup, stalls::old_contract_after_a_new_chain);
         start(scope, rollup, unseen::held_back_after_a_restore);
         start(scope, rollup, unseen::outbid_by_another_settler);
+        start(scope, rollup, unseen::abandoned_and_pruned);
         start(scope, rollup, unseen::behind_a_batch_that_waits_again);
         start(scope, rollup, stalls::queue_behind_the_contract);
         start(scope, rollup, stalls::old_outcomes_out_of_reach);

@@ -76,6 +76,8 @@ pub struct Queue {
     pub waiting: Vec<Value>,
     /// A request that starts before this id is refused.
     pub readable_from: usize,
+    /// The status, once outcomes have been pruned. Those then get 410.
+    pub pruned_status: Option<Value>,
     /// The only token that is taken. With none, any is.
     pub token: Option<&'static str>,
 }
@@ -84,11 +86,14 @@ impl Queue {
     fn answer(&self, uri: &Uri, headers: &HeaderMap) -> (StatusCode, Json<Value>) {
         let problem =
             |status: StatusCode| (status, Json(json!({ "title": "", "status": status.as_u16(), "detail": "" })));
+        if let Some(status) = self.pruned_status.as_ref().filter(|_| uri.path().ends_with("status")) {
+            return (StatusCode::OK, Json(status.clone()));
+        }
         let id: usize = uri.to_string().rsplit(['=', '/']).next().unwrap().parse().unwrap();
         if self.token.is_some_and(|token| headers["authorization"] != format!("Bearer {token}")) {
             problem(StatusCode::UNAUTHORIZED)
         } else if id < self.readable_from {
-            problem(StatusCode::FORBIDDEN)
+            problem(if self.pruned_status.is_some() { StatusCode::GONE } else { StatusCode::FORBIDDEN })
         } else if uri.path().ends_with("outcomes") {
             (StatusCode::OK, Json(self.outcomes.iter().skip(id).take(PAGE_OUTCOMES).cloned().collect()))
         } else {

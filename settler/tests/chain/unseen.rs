@@ -161,3 +161,23 @@ pub async fn outbid_by_another_settler(rollup: &Rollup) {
     stage.turn().await;
     assert!(!settler.log().contains("sent a withdrawal"));
 }
+
+/// The queue is rewound while the settler is down, and prunes the abandoned batch.
+pub async fn abandoned_and_pruned(rollup: &Rollup) {
+    let stage = Stage::new(rollup).await;
+    stage.crowd(Node::Reth);
+    stage.publish([0, 1], 0);
+    let mut settler = stage.settler("");
+    let waiting = stage.holds(1).await;
+    settler.child.kill().await.unwrap();
+    stage.publish([0, 2], 0);
+    let mut status: serde_json::Value = serde_json::from_str(&rollup.cluster.run("status --json").await).unwrap();
+    status["last_pruned"] = json!(1);
+    stage.queue().pruned_status = Some(status);
+    stage.queue().readable_from = 1;
+    let settler = stage.settler("");
+    settler.says("cannot read the queue").await;
+    stage.turn().await;
+    assert!(settler.log().contains("sent a withdrawal"));
+    are_replaced(&stage, &waiting).await;
+}
