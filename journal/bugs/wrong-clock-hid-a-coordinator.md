@@ -12,6 +12,8 @@ The roster subtracted one machine's clock from another's, and forgot records tha
 ## Fix
 A record that is seen to change is as old as that sighting. The writer's clock counts only for the first record that a process sees.
 
+We also tried to count a forgotten coordinator as a lost roster, so that a new worker would not wait for it. An independent test then got id 1 given out twice by a stray ledger, so that is undone.
+
 ## Cost
 None.
 

@@ -93,8 +93,7 @@ pub(crate) fn note_loss(write: Transaction) -> Transaction {
 }
 
 impl Ledger {
-    /// Whether coordinators that [`Ledger::check_in`] does not name may have kept this ledger: it has lost its disks, or
-    /// forgotten some.
+    /// Whether coordinators that [`Ledger::check_in`] does not name may have kept this ledger before it lost its disks.
     pub async fn has_lost_roster(&self) -> Result<bool, Error> {
         Ok(self.get(&loss_key()).await?.is_some())
     }
@@ -110,7 +109,7 @@ impl Ledger {
         let mut write = Transaction::default().put(schema::coordinator(&own.name), encode(&(&own, &own.archive)));
         for (key, _) in entries.iter().filter(|(key, _)| *key != loss_key()) {
             if others.iter().chain([&own]).all(|kept| schema::coordinator(&kept.name) != *key) {
-                write = note_loss(write.delete(only(key)));
+                write = write.delete(only(key));
             }
         }
         // A ledger that is full still has the others' records to tell.
@@ -138,8 +137,8 @@ mod tests {
         check_in(&ledger, "a", 0).await;
         assert_eq!(check_in(&ledger, "b", SILENCE_MS_MAX - 1).await, ["a"]);
         assert_eq!(check_in(&ledger, "c", SILENCE_MS_MAX).await, ["b"]);
-        assert_eq!(ledger.get(&schema::coordinator("a")).await, Ok(None));
-        assert_eq!(ledger.has_lost_roster().await, Ok(true));
+        assert_eq!(ledger.read_all(schema::coordinators()).await.unwrap().len(), 2);
+        assert_eq!(ledger.has_lost_roster().await, Ok(false), "a stray ledger would pass for one that most keep");
     }
 
     #[tokio::test]
