@@ -119,7 +119,7 @@ impl Ledger {
     /// As [`Ledger::pack_for`], with the bytes that it was decoded from.
     async fn checksummed_pack_for(&self, queue: &str, hash: Digest) -> Result<(Pack, Bytes), Error> {
         let all = schema::packs(queue);
-        if self.read_first(all.clone(), 1).await?.is_empty() {
+        if !self.has_seen_packs(queue, !self.read_first(all.clone(), 1).await?.is_empty()) {
             return Ok((Pack::empty(), encode(&Pack::empty())));
         }
         let found = self.read_first(schema::pack(queue, hash)..all.end, 1).await?.pop();
@@ -128,6 +128,16 @@ impl Ledger {
             Pack { after: Some(before), .. } if hash <= before => Err(census::missing(&schema::pack(queue, before))),
             pack => Ok((pack, value)),
         }
+    }
+
+    /// No change deletes a queue's last pack. So a leader that has seen one does not take its loss for a queue that never had any.
+    fn has_seen_packs(&self, queue: &str, sees_now: bool) -> bool {
+        let Some(seen) = &self.queues_with_packs else { return sees_now };
+        let mut seen = seen.lock().expect("no holder of the lock panics");
+        if sees_now {
+            seen.insert(queue.into());
+        }
+        seen.contains(queue)
     }
 
     async fn read_first(&self, keys: Range<Key>, limit: usize) -> Result<Vec<(Key, Bytes)>, Error> {

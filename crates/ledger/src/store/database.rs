@@ -11,7 +11,7 @@ use redb::{CompactionMode, Database};
 use super::Key;
 use super::overlay::Overlay;
 use super::reserve::Reserve;
-use super::table::{self, Checked};
+use super::table::{self, Checked, Table};
 
 /// redb does not check a page that it has cached, and a write copies a whole page. So a bit that flipped in its cache
 /// would reach the disk, in a record that the write did not touch. The kernel's cache serves as well.
@@ -28,9 +28,9 @@ pub struct DatabaseFile {
     path: PathBuf,
     reserve: Reserve,
     /// `None` after a failure, when memory and disk may differ. The next call recovers from the disk.
-    database: Option<Database>,
+    database: Option<Table>,
     /// What reads go to while the disk has no room for that recovery, and when it was made.
-    view: Option<(Database, Instant)>,
+    view: Option<(Table, Instant)>,
     /// The records of a write that has failed, until the file has been recovered.
     in_doubt: Option<Vec<(Key, Bytes)>>,
     /// By how much the records have shrunk since the last compaction.
@@ -40,11 +40,11 @@ pub struct DatabaseFile {
 }
 
 impl DatabaseFile {
-    pub fn new(path: PathBuf, reserve: Reserve, database: Database) -> Self {
+    pub fn new(path: PathBuf, reserve: Reserve, database: Table) -> Self {
         Self { path, reserve, database: Some(database), view: None, in_doubt: None, freed_bytes: 0, reopen }
     }
 
-    pub fn read<T>(&mut self, job: impl FnOnce(&Database) -> Checked<T>) -> Checked<T> {
+    pub fn read<T>(&mut self, job: impl FnOnce(&Table) -> Checked<T>) -> Checked<T> {
         self.view.take_if(|(_, made_at)| made_at.elapsed() >= VIEW_TIME);
         if let Some((view, _)) = &self.view {
             return job(view);
@@ -63,8 +63,8 @@ impl DatabaseFile {
     /// As [`table::write`].
     pub fn write(&mut self, deletes: &[std::ops::Range<Key>], puts: Vec<(Key, Bytes)>) -> Checked<()> {
         self.view = None;
-        let database = self.take_database()?;
-        let written = table::write(&database, deletes, self.in_doubt.insert(puts))?;
+        let mut database = self.take_database()?;
+        let written = table::write(&mut database, deletes, self.in_doubt.insert(puts))?;
         (self.database, self.in_doubt) = (Some(database), None);
         Ok(written.map(|freed_bytes| {
             self.freed_bytes = self.freed_bytes.saturating_add_signed(freed_bytes);
@@ -72,13 +72,16 @@ impl DatabaseFile {
         }))
     }
 
-    fn take_database(&mut self) -> Result<Database, redb::Error> {
-        self.database.take().map_or_else(|| (self.reopen)(&self.path), Ok).inspect(|_| self.in_doubt = None)
+    fn take_database(&mut self) -> Result<Table, redb::Error> {
+        self.database
+            .take()
+            .map_or_else(|| Table::new((self.reopen)(&self.path)?), Ok)
+            .inspect(|_| self.in_doubt = None)
     }
 
     /// A failed write that shows in the file may not have reached the disk. So a view serves only if it lacks that write.
-    fn view_with_no_doubt(&self) -> Option<Database> {
-        let view = view_of(&self.path).ok()?;
+    fn view_with_no_doubt(&self) -> Option<Table> {
+        let view = view_of(&self.path).and_then(Table::new).ok()?;
         let Some(puts) = &self.in_doubt else { return Some(view) };
         let checks = Vec::from_iter(puts.iter().map(|(key, value)| (key.clone(), Some(value.clone()))));
         matches!(table::holds(&view, &checks), Ok(Ok(false))).then_some(view)
@@ -90,7 +93,7 @@ impl DatabaseFile {
             return;
         }
         let Some(mut database) = self.database.take() else { return };
-        match database.compact(CompactionMode::Balanced).map_err(redb::Error::from) {
+        match database.database.compact(CompactionMode::Balanced).map_err(redb::Error::from) {
             Ok(_) => (self.database, self.freed_bytes) = (Some(database), 0),
             Err(error) => {
                 tracing::warn!(%error, "cannot give the ledger's free pages back to the disk yet");
@@ -146,7 +149,11 @@ mod tests {
     fn a_disk_with_no_room_for_a_recovery_is_read_unless_it_shows_a_failed_write() {
         let dir = tempfile::tempdir().unwrap();
         let path = dir.path().join("file");
-        let mut file = DatabaseFile::new(path.clone(), Reserve::new(dir.path()), builder().create(path).unwrap());
+        let mut file = DatabaseFile::new(
+            path.clone(),
+            Reserve::new(dir.path()),
+            table::create(builder().create(path).unwrap()).and_then(Table::new).unwrap(),
+        );
         let record = |value: &'static str| vec![(Key::from("key"), Bytes::from(value))];
         let read = |file: &mut DatabaseFile| file.read(|database| table::scan(database, &only("key"), 1)).ok();
         file.write(&[], record("old")).unwrap().unwrap();
@@ -162,5 +169,24 @@ mod tests {
         file.reopen = reopen;
         file.write(&[], record("new")).unwrap().unwrap();
         assert_eq!(read(&mut file), Some(Ok(record("new"))));
+    }
+
+    /// A value of half a page gets a leaf of its own. The leaf's kind, its count and two offsets come before its key.
+    #[test]
+    fn a_page_whose_count_has_lost_its_bit_hides_no_entry() {
+        let dir = tempfile::tempdir().unwrap();
+        let path = dir.path().join("file");
+        let table = table::create(builder().create(&path).unwrap()).and_then(Table::new).unwrap();
+        let mut file = DatabaseFile::new(path.clone(), Reserve::new(dir.path()), table);
+        let records = ["first", "hidden", "last"].map(|key| (Key::from(key), Bytes::from(vec![7; 3000])));
+        file.write(&[], records.into()).unwrap().unwrap();
+
+        let mut bytes = std::fs::read(&path).unwrap();
+        let leaves =
+            bytes.chunks_mut(4096).filter(|page| (page[0], page[2]) == (1, 1) && page[12..].starts_with(b"hidden"));
+        leaves.for_each(|leaf| leaf[2] ^= 1);
+        std::fs::write(&path, bytes).unwrap();
+        let read = file.read(|table| table::scan(table, &only("hidden"), 1));
+        assert!(matches!(read, Err(redb::Error::Corrupted(_))), "{read:?}");
     }
 }

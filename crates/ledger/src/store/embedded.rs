@@ -10,14 +10,13 @@ use std::time::{Duration, Instant};
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use redb::Database;
 use tokio::sync::Mutex;
 use tutti_net::private_file;
 
 use super::chunk_files::ChunkFiles;
 use super::database::{DatabaseFile, builder, free_bytes_beside, is_full, reopen, view_of};
 use super::reserve::Reserve;
-use super::table::{self, Checked};
+use super::table::{self, Checked, Table};
 use super::{Key, Store, StoreError, Transaction};
 use crate::schema;
 
@@ -133,7 +132,7 @@ fn are_chunks(keys: &Range<Key>) -> bool {
     chunks.start <= keys.start && keys.end <= chunks.end
 }
 
-fn create_once_free(dir: &Path, path: &Path) -> Result<Database, redb::Error> {
+fn create_once_free(dir: &Path, path: &Path) -> Result<Table, redb::Error> {
     let began = Instant::now();
     loop {
         match create(dir, path) {
@@ -144,14 +143,14 @@ fn create_once_free(dir: &Path, path: &Path) -> Result<Database, redb::Error> {
     }
 }
 
-fn create(dir: &Path, path: &Path) -> Result<Database, redb::Error> {
+fn create(dir: &Path, path: &Path) -> Result<Table, redb::Error> {
     std::fs::create_dir_all(dir)?;
     if !path.try_exists()? {
         make_file(path)?;
     }
     // The file holds the batches' seeds, and a copy that was put back may be readable by all.
     private_file::open(path, File::options().write(true))?;
-    with_table(reopen(path)?)
+    Table::new(table::create(reopen(path)?)?)
 }
 
 /// redb leaves a file that it cannot open if it is killed while making one, so that is done under another name.
@@ -161,15 +160,10 @@ fn make_file(path: &Path) -> Result<(), redb::Error> {
     if !path.try_exists()? {
         let partial = path.with_added_extension("partial");
         private_file::create(&partial)?;
-        drop(with_table(builder().create(&partial)?)?);
+        drop(table::create(builder().create(&partial)?)?);
         std::fs::rename(partial, path)?;
     }
     Ok(())
-}
-
-fn with_table(database: Database) -> Result<Database, redb::Error> {
-    let _ = table::write(&database, &[], &[])?; // It meets no key.
-    Ok(database)
 }
 
 /// A new file survives a power loss only once the folders that lead to it are synced too.

@@ -8,6 +8,7 @@ mod etcd;
 mod gauge;
 mod members;
 mod memory;
+mod neighbours;
 mod overlay;
 mod pacing;
 mod reserve;

@@ -65,7 +65,7 @@ pub struct Writer {
 impl Writer {
     /// Reads what the term inherits, and reports it to `changes`.
     pub async fn begin(
-        ledger: Ledger,
+        mut ledger: Ledger,
         epoch: u64,
         seat: Bytes,
         changes: UnboundedSender<Change>,
@@ -102,6 +102,7 @@ impl Writer {
         }
         let over = CancellationToken::new();
         let (head, uploads, bad_memory, arriving_bytes) = (head.into(), uploads.into(), OnceLock::new(), 0.into());
+        ledger.queues_with_packs = Some(Default::default());
         Ok(Self {
             ledger,
             epoch,

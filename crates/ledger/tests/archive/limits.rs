@@ -62,6 +62,20 @@ async fn an_outcome_that_every_member_has_wrongly_deleted_needs_no_operator() {
     assert_eq!(found, Ok(Some(proof(1))), "the archive's copy is not used");
 }
 
+#[tokio::test(start_paused = true)]
+async fn a_queues_only_pack_that_every_member_has_lost_is_not_begun_again() {
+    let site = Site::new(Kind::Replicated);
+    let (_ledger, term) = site.start().await;
+    save_and_prove(&term, 1..=70).await;
+    term.prune(QUEUE, 69).await.unwrap();
+    save_and_prove(&term, [71]).await;
+    site.store.apply(Transaction::default().delete("request-pack/".into().."request-pack0".into()));
+    assert!(matches!(term.accept(numbered(1)).await, Err(Error::Damaged(_))));
+    term.prune(QUEUE, 70).await.unwrap();
+    tokio::time::sleep(LONG).await;
+    assert_eq!(term.accept(numbered(1)).await, Ok(Accepted::Repeat(1)));
+}
+
 fn named(id: BatchId) -> NewBatch {
     NewBatch { conditions: Conditions { id: Some(id), chain_end: None }, ..numbered(id) }
 }
