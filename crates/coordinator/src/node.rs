@@ -245,7 +245,8 @@ impl Node {
     }
 
     pub async fn read_revocations(&self) -> Result<(), tutti_ledger::Error> {
-        self.credentials.add_revoked(self.ledger.revoked().await?);
+        let known = self.credentials.revoked().borrow().clone();
+        self.credentials.add_revoked(self.ledger.confirmed_revocations(&known).await?);
         Ok(())
     }
 

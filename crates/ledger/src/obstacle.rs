@@ -37,6 +37,8 @@ struct Findings {
     stall: Weak<Instant>,
     /// The revision at which the last stall came, and how many have come there.
     stalls: (Revision, u32),
+    /// How often work that every change waits for has got further.
+    steps: u64,
     /// The revision at which the archive last refused this process a body.
     body_refused_at: Option<Revision>,
 }
@@ -59,6 +61,10 @@ impl Ledger {
         } else {
             findings.stall.upgrade().map(|_| "one of its calls hangs; check its archive and its disk".into())
         }
+    }
+
+    pub(crate) fn note_progress(&self) {
+        self.findings().steps += 1;
     }
 
     pub(crate) fn note_refused_body(&self) {
@@ -109,18 +115,19 @@ impl Ledger {
         }
     }
 
-    /// Awaits `wait`, which every save must wait for too. It is an obstacle while it lasts long with no change made.
+    /// Awaits `wait`, which every save must wait for too. It is an obstacle while it lasts long with no progress.
     /// After four times as long it is given up, since there may be no standby to take over.
     pub(crate) async fn noting_stalls<T>(&self, wait: impl Future<Output = T>) -> Result<T, Error> {
-        let (mut revision, mut changed_at) = (self.high_water.mark().revision, Instant::now());
+        let progress = || (self.high_water.mark().revision, self.findings().steps);
+        let ((mut revision, mut steps), mut changed_at) = (progress(), Instant::now());
         let (mut wait, mut stall) = (pin!(wait), None);
         loop {
             if let Ok(result) = timeout(PROBE_PERIOD, &mut wait).await {
                 return Ok(result);
             }
-            let latest = self.high_water.mark().revision;
-            if latest != revision {
-                (revision, changed_at, stall) = (latest, Instant::now(), None);
+            let latest = progress();
+            if latest != (revision, steps) {
+                ((revision, steps), changed_at, stall) = (latest, Instant::now(), None);
             }
             let mut findings = self.findings();
             let earlier = if findings.stalls.0 == revision { findings.stalls.1 } else { 0 };

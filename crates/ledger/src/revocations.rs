@@ -23,6 +23,16 @@ impl Ledger {
         Ok(Transaction::default().put(schema::revocation(worker), append_checksum(&[])))
     }
 
+    /// The revoked names that a client may be told of. The archive is asked only if some are not `known` to be such.
+    pub async fn confirmed_revocations(&self, known: &BTreeSet<String>) -> Result<BTreeSet<String>, Error> {
+        let names = self.revoked().await?;
+        if names.is_subset(known) || self.archive.is_none() {
+            return Ok(names);
+        }
+        self.confirm().await?;
+        Ok(&names & &self.revoked().await?) // The confirmation may have replayed the archive.
+    }
+
     /// Every name that has been revoked.
     pub async fn revoked(&self) -> Result<BTreeSet<String>, Error> {
         let mut entries = BTreeMap::from_iter(self.read_all(schema::revocations()).await?);

@@ -80,9 +80,9 @@ impl Ledger {
         for keys in Vec::from_iter(folders.chain(SINGLE_KEYS.map(only))) {
             let is_sound = |(key, value): &(Key, Bytes)| schema::verify_checksum(key, value).is_ok();
             // A bit can also flip on its way here, so damage counts only at a second reading.
-            let entries = match self.read_all(keys.clone()).await {
-                Ok(entries) if !entries.iter().all(is_sound) => self.read_all(keys).await,
-                Err(Error::Damaged(_)) => self.read_all(keys).await,
+            let entries = match self.read_in_bulk(keys.clone()).await {
+                Ok(entries) if !entries.iter().all(is_sound) => self.read_in_bulk(keys).await,
+                Err(Error::Damaged(_)) => self.read_in_bulk(keys).await,
                 entries => entries,
             };
             let entries = match entries {

@@ -32,6 +32,8 @@ pub struct BodyCopy {
     _parts: Option<Arc<Parts>>,
     /// `None` if it was not tried.
     written: Option<Result<(), Fault>>,
+    /// [`Writer::catch_ups`] before it was written.
+    catch_ups: u64,
 }
 
 impl Writer {
@@ -49,8 +51,9 @@ impl Writer {
         body: &Bytes,
         offered: &Offered,
     ) -> Result<BodyCopy, Error> {
+        let catch_ups = self.catch_ups.load(Relaxed);
         let (Some(archive), Some(parts)) = (&self.shelf, self.archived_parts(BodyName::of(queue, batch))) else {
-            return Ok(BodyCopy { _parts: None, written: None });
+            return Ok(BodyCopy { _parts: None, written: None, catch_ups });
         };
         match parts.finish(batch, body.clone(), offered).await {
             Err(fault) if !archive.is_dispensable => {
@@ -61,7 +64,7 @@ impl Writer {
             }
             written => {
                 archive.watch.known().body_fault = None;
-                Ok(BodyCopy { _parts: Some(parts), written: Some(written) })
+                Ok(BodyCopy { _parts: Some(parts), written: Some(written), catch_ups })
             }
         }
     }
@@ -76,9 +79,9 @@ impl Writer {
     ) -> Result<(), Error> {
         let Some(archive) = self.shelf.as_ref().filter(|_| head.archived.is_some()) else { return Ok(()) };
         let written = match copy.written.clone() {
-            Some(written) => written,
-            // The archive has caught up since this upload began.
-            None => self.parts(archive, BodyName::of(queue, batch)).write_whole(batch, body.clone()).await,
+            Some(written) if written.is_err() || copy.catch_ups == self.catch_ups.load(Relaxed) => written,
+            // The archive has caught up since, and that gave it only the bodies that had ids.
+            _ => self.write_afresh(archive, queue, batch, body.clone()).await,
         };
         match written {
             Ok(()) => Ok(()),
@@ -113,17 +116,21 @@ impl Writer {
                     Ok(None) | Err(Error::BodyLost(..)) => continue,
                     Err(error) => return Err(error),
                 };
-                // New parts, since those of its upload may count a lost one as written.
-                let name = BodyName::of(&queue, &record.batch);
-                let own = self.parts(archive, name.clone());
-                let _writing = own.deleting.read().await;
-                if let Err(fault) = Parts::new(archive.clone(), name).write_whole(&record.batch, body).await {
+                if let Err(fault) = self.write_afresh(archive, &queue, &record.batch, body).await {
                     return Ok(Err(fault));
                 }
             }
             exported.insert((queue, id));
         }
         Ok(Ok(exported))
+    }
+
+    /// Writes a body in new parts, since those of its upload may count a lost one as written.
+    async fn write_afresh(&self, archive: &Shelf, queue: &str, batch: &Batch, body: Bytes) -> Result<(), Fault> {
+        let name = BodyName::of(queue, batch);
+        let own = self.parts(archive, name.clone());
+        let _writing = own.deleting.read().await;
+        Parts::new(archive.clone(), name).write_whole(batch, body).await
     }
 
     /// Deletes the bodies that this term has published, or has not saved.

@@ -115,6 +115,7 @@ impl Writer {
         match self.try_to_level(head, archive, prepared).await.map_err(|error| self.end(error))? {
             Ok(level) => {
                 self.ledger.note_archive_is_level(archive);
+                self.catch_ups.fetch_add(1, Relaxed);
                 head.archived = Some(level);
                 self.is_archiving.store(true, Relaxed);
                 Ok(())

@@ -50,6 +50,8 @@ pub struct Writer {
     pub is_report_due: watch::Sender<bool>,
     /// How often this term has recorded that the archive is behind.
     pub times_behind: AtomicU64,
+    /// How often it has had to bring the archive level, which may have lost bodies then.
+    pub catch_ups: AtomicU64,
     pub own_bodies: Mutex<OwnBodies>,
     /// By queue, the last id whose outcome this term has copied to the archive.
     pub copied_outcomes: Mutex<BTreeMap<QueueName, BatchId>>,
@@ -119,6 +121,7 @@ impl Writer {
             archive_has_moved: Notify::new(),
             is_report_due: watch::Sender::default(),
             times_behind: 0.into(),
+            catch_ups: 0.into(),
             own_bodies: own_bodies.into(),
             copied_outcomes: Mutex::default(),
             restore,

@@ -70,6 +70,8 @@ pub struct Process {
     pub writes_left: AtomicU64,
     /// After this many more calls to the store, it goes back to how it was that many calls before.
     pub rollback: Mutex<Option<(usize, usize)>>,
+    /// How long each read of the store takes.
+    pub read_time: Mutex<Option<Duration>>,
     /// Each write on a narrow link holds a clone.
     puts: Arc<()>,
     /// The store before each call, while a rollback is due.
@@ -98,6 +100,7 @@ impl Site {
             site: self.clone(),
             writes_left: u64::MAX.into(),
             rollback: Mutex::default(),
+            read_time: Mutex::default(),
             puts: Arc::default(),
             past: Mutex::default(),
             loses_a_call: false.into(),
@@ -273,6 +276,8 @@ impl Store for Process {
 
     async fn read(&self, keys: Range<Key>, limit: usize) -> Result<Vec<(Key, Bytes)>, StoreError> {
         tokio::task::yield_now().await;
+        let read_time = *self.read_time.lock().unwrap();
+        futures::future::OptionFuture::from(read_time.map(sleep)).await;
         self.go_back_if_due();
         if self.is_dead() {
             Err(StoreError::Unavailable("dead".into()))

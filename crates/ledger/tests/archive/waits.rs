@@ -185,3 +185,63 @@ async fn a_new_key_for_an_old_id_is_found_only_once_the_archive_has_it() {
     };
     futures::future::join_all((0..12).map(repeat_twice)).await;
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_new_leader_soon_catches_up_the_archive_of_an_aged_ledger_and_is_not_called_stuck() {
+    let site = Site::new(Kind::Replicated);
+    let term = begin(&site.without_archive()).await;
+    for _ in 0..30_000 {
+        term.revoke("thief").await.unwrap();
+    }
+    drop(term);
+    let (_, term) = site.start().await;
+    save(&term, 1).await;
+    term.resign().await;
+    let last_entry = site.paths_in("log/").pop().unwrap();
+    site.objects.all().remove(&last_entry);
+
+    let (ledger, process) = site.process();
+    *process.read_time.lock().unwrap() = Some(SECOND / 4);
+    let stuck = until("it is called stuck", async || ledger.obstacle().is_some());
+    tokio::select! {
+        term = timeout(30 * SECOND, ledger.campaign("b", "")) => assert!(term.expect("it takes too long").is_archiving()),
+        () = stuck => panic!("it is called stuck"),
+    }
+    let replayed = Site { store: Default::default(), ..site.clone() };
+    replayed.process().0.replay_archive().await.unwrap();
+    let revisions = |site: &Site| site.store.scan("revision/".into().."revision0".into(), usize::MAX);
+    assert!(revisions(&replayed) == revisions(&site));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_body_that_the_archive_loses_while_its_batch_waits_for_an_id_is_written_again() {
+    for kind in KINDS {
+        let site = Site::new(kind);
+        let (ledger, term) = site.start().await;
+        let earlier = site.archived();
+        term.revoke("thief").await.unwrap();
+        site.set(Health::Slow(SECOND / 4));
+        let go_back = async {
+            until("both bodies are written", async || site.paths_in("bodies/").len() == 4).await;
+            *site.objects.all() = earlier;
+        };
+        assert!(matches!(
+            tokio::join!(term.accept(numbered(1)), term.accept(numbered(2)), go_back),
+            (Ok(_), Ok(_), ())
+        ));
+        assert_eq!(site.restored().await, view(&ledger).await);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_revocation_is_shown_only_once_the_archive_has_it() {
+    let site = Site::new(Kind::Lone);
+    let (ledger, term) = site.start().await;
+    let log = site.paths_in("log/");
+    site.set(Health::Slow(SECOND));
+    let watch = async {
+        until("it is shown", async || !ledger.confirmed_revocations(&[].into()).await.unwrap().is_empty()).await;
+        assert_ne!(site.paths_in("log/"), log);
+    };
+    tokio::join!(term.revoke("thief"), watch).0.unwrap();
+}
