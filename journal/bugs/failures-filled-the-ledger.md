@@ -11,8 +11,8 @@ From then on every queue got 503, whatever its `--keep-outcomes`.
 **With an archive,** pruning deletes nothing, so the leader's sweep prunes whatever is more than 4,096 ids beyond those that the queue keeps. Sixteen such queues take about a quarter of a default member's entries.
 The test is `a_long_run_of_failures_leaves_for_the_archive_with_the_proof_before_it`.
 
-**Still open with no archive.** Until that batch comes, the other queues are refused: `one_queues_failures_crowd_out_no_other_queue`. Pruning the failures would break the promise that all outcomes
-since the last proof are kept. Giving each queue a share of the entries needs a count by queue, which the guards do not report.
+**With no archive,** the other queues [go on if they cannot grow](idle-queue-keeps-a-restored-ledger-full.md): `one_queues_failures_crowd_out_no_other_queue`. Pruning the failures would break the promise that all outcomes
+since the last proof are kept.
 
 **Test.** `a_ledger_that_is_crowded_by_failures_takes_the_batch_that_lets_pruning_pass_them` and the one after it, in `crates/ledger/tests/pruning.rs`.
 

@@ -217,12 +217,11 @@ async fn a_crowded_ledger_takes_only_so_many_batches_that_might_have_let_it_prun
 }
 
 #[tokio::test]
-#[should_panic(expected = "known issue: another queue is refused")]
 async fn one_queues_failures_crowd_out_no_other_queue() {
     let (_, term) = crowded_by_failures().await;
     term.change_queue("other", add(keys("other"))).await.unwrap();
     let answer = term.accept(batch_for("other", 1, 10, None)).await;
-    assert_eq!(answer, Ok(Accepted::New(1)), "known issue: another queue is refused");
+    assert_eq!(answer, Ok(Accepted::New(1)), "another queue is refused");
 }
 
 #[tokio::test]
@@ -236,7 +235,6 @@ async fn a_crowded_ledger_packs_its_idempotency_keys() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "known issue: the skipped ids of an idle queue keep another refused")]
 async fn the_ids_that_a_restore_skipped_in_an_idle_queue_crowd_out_no_other() {
     let (_, ledger, term) = new_ledger().await;
     term.change_queue("idle", add(keys("idle"))).await.unwrap();
@@ -251,7 +249,7 @@ async fn the_ids_that_a_restore_skipped_in_an_idle_queue_crowd_out_no_other() {
     let term = restored.campaign("a", "").await;
     term.prune("idle", u64::MAX).await.unwrap();
     restored.note_crowded(store.scan("a".into().."z".into(), usize::MAX).len() > 1000);
-    assert!(term.has_room(QUEUE), "known issue: the skipped ids of an idle queue keep another refused");
+    assert!(term.has_room(QUEUE), "the skipped ids of an idle queue keep another refused");
 }
 
 /// etcd keeps an index of all its keys in memory, so a member's memory is bounded only if their number is.
@@ -434,4 +432,12 @@ async fn a_bad_bit_in_one_loose_key_puts_no_other_in_the_wrong_pack() {
 #[tokio::test]
 async fn a_pack_that_is_damaged_on_its_way_to_the_store_is_saved_again() {
     assert_packing_loses_no_key(|path| &path.spoils_write).await;
+}
+
+#[tokio::test]
+async fn a_crowded_ledger_lets_no_queue_grow_beside_anothers_failures() {
+    let (_, term) = crowded_by_failures().await;
+    let settings = QueueSettings { keep_outcomes: Some(1_000_000), ..QueueSettings::default() };
+    term.change_queue("other", QueueChange::Add { settings, keys: keys("other") }).await.unwrap();
+    assert_eq!(term.accept(batch_for("other", 1, 10, None)).await, Err(Error::Full));
 }

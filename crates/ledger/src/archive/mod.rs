@@ -149,7 +149,10 @@ pub(crate) enum Fault {
          --archive and each queue's --last-id, onto the same disks"
     )]
     CannotCatchUp(String),
-    #[error("is an old copy: the ledger's archive has moved to {0}; give that as --archive")]
+    #[error(
+        "is an old copy: the ledger's archive has moved to {0}; give that as --archive. Only if that is lost for good, \
+         run `tutti ledger init --new-archive` with this --archive"
+    )]
     Moved(String),
     #[error(
         "is an old copy: a leader has had another archive under this name, with later changes. Correct the mount. Only if \

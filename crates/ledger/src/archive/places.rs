@@ -3,6 +3,7 @@
 
 use super::{Archive, Fault};
 use crate::schema::ARCHIVE_PLACES;
+use crate::store::{Transaction, only};
 use crate::{Error, Ledger};
 
 /// How many places are remembered.
@@ -17,6 +18,12 @@ impl Ledger {
             Ok(Some(places)) => Ok(places),
             Err(error) => Err(error),
         }
+    }
+
+    /// Gives up the place to which the archive was moved, so that the next leader fills the copy that was left behind.
+    pub async fn forget_archive_places(&self) -> Result<(), Error> {
+        self.commit(&Transaction::default().delete(only(ARCHIVE_PLACES))).await?;
+        Ok(())
     }
 
     /// Fails if the ledger has moved on from this archive, which lacks several entries.

@@ -40,6 +40,13 @@ impl Ledger {
         let mut doubt = None;
         while let Some(item) = earlier.item()? {
             if let Some(lack) = cover.lack(&item)? {
+                // Across restores, only the archive can show that a pruned outcome is the earlier file's.
+                if let Item::Batch { queue, id, outcome, .. } = item
+                    && cover.has_pruned(&queue, id)
+                    && lookup.finds(&queue, id, outcome).await == Ok(true)
+                {
+                    continue;
+                }
                 return Err(BackupError::FileHoldsMore(lack));
             }
             has_had_archive |= matches!(item, Item::Head(head) if head.has_had_archive);

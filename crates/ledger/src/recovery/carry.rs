@@ -49,8 +49,8 @@ pub fn carry_over(later: &mut Records, earlier: &Records, is_unfiled: impl Fn(&s
             }
             // An earlier standing would give ids out again.
             Kind::Standing(_) => return Err(census::missing(key)),
-            Kind::Queue(_) | Kind::Permanent => true,
-            Kind::Pruned(_) | Kind::Other => false,
+            Kind::Queue(_) | Kind::Pruned(_) | Kind::Permanent => true,
+            Kind::Other => false,
         };
         if is_lost {
             lost.0.insert(key.clone(), value.clone());

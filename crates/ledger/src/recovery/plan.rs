@@ -233,7 +233,7 @@ impl Sources {
             kept = before_last_outcomes(&kept)?;
         }
         // An import that was cut short may have written more than the archive has now.
-        kept.0.retain(|key, _| !schema::standings().contains(key));
+        kept.0.retain(|key, _| !schema::standings().contains(key) && !schema::all_pruned().contains(key));
         carry_over(&mut state, &kept, |outcome| !self.filed.records.has(outcome))?;
         Ok(Ok(state))
     }

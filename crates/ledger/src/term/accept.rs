@@ -223,7 +223,7 @@ impl Writer {
     /// A body is freed only once its outcome is written. So a store that took batches to its last byte would never drain.
     pub(super) fn spare_bytes(&self, queue: &str) -> Option<u64> {
         self.spare_bytes_if_uncrowded()
-            .filter(|_| !self.ledger.is_crowded() || self.uploads().is_passing_a_restore(queue))
+            .filter(|_| !self.ledger.is_crowded() || self.uploads().takes_batches_while_crowded(queue))
     }
 
     fn spare_bytes_if_uncrowded(&self) -> Option<u64> {

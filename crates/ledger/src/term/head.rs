@@ -11,11 +11,8 @@ use serde::{Deserialize, Serialize};
 use super::archiving::Level;
 use crate::archive::Freshness;
 use crate::revision::Revision;
-use crate::schema::{LastRestore, Record, Standing, decode, encode};
+use crate::schema::{Record, Standing, decode, encode};
 use crate::{BatchId, Change, Error, KeySetIndex, Ledger, QueueName, QueueRecord, Tip};
-
-/// For the batches that fail after a restore, and those that come before the store is seen to have room again.
-const PASSING_SLACK_IDS: u64 = 1000;
 
 pub struct Head {
     /// The ledger's revision, which every write checks and raises. `None` before its first change.
@@ -114,14 +111,6 @@ impl Queue {
         Ok(Queue { record, standing, backlog })
     }
 
-    /// Whether pruning may wait for new batches before it can delete the ids that the restore skipped. Those go only once
-    /// they are followed by as many outcomes as the queue keeps, and by a proof for its chain.
-    pub fn is_passing(&self, restore: &LastRestore, ledger: &Ledger) -> bool {
-        let restored = restore.last_ids.of(&self.record.name);
-        let since = self.standing.progress.last_accepted.saturating_sub(restored);
-        self.keep_outcomes(ledger).is_some_and(|keep| keep < restored && since < keep.saturating_add(PASSING_SLACK_IDS))
-    }
-
     /// The last proof of a set's chain, if so many outcomes follow it that pruning waits for the next.
     pub fn tip_that_holds_pruning(&self, set: KeySetIndex, ledger: &Ledger) -> Option<Tip> {
         let set = self.record.sets.taking_batches().find(|&taking| taking == set)?;
@@ -130,7 +119,7 @@ impl Queue {
         matches!(tip, Tip::Proof { id, .. } if id <= prunable).then_some(tip)
     }
 
-    fn keep_outcomes(&self, ledger: &Ledger) -> Option<u64> {
+    pub fn keep_outcomes(&self, ledger: &Ledger) -> Option<u64> {
         self.record.settings.keep_outcomes.or(ledger.keep_outcomes.get().flatten())
     }
 

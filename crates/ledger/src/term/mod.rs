@@ -12,6 +12,7 @@ mod archiving;
 mod arriving;
 mod audit;
 mod conditions;
+mod crowding;
 mod export;
 mod filed_outcomes;
 mod head;

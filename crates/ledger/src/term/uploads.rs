@@ -12,6 +12,7 @@ use std::sync::{Arc, Weak};
 
 use tokio::sync::{Mutex, OwnedMutexGuard, Semaphore};
 
+use super::crowding::Crowding;
 use crate::schema::{Upload, encode};
 use crate::store::Key;
 use crate::{Error, Ledger, QueueName};
@@ -46,8 +47,7 @@ struct QueueUploads {
     /// The size of the last body that was offered, which is the best guess at the next.
     last_bytes: u64,
     is_in_service: bool,
-    /// Whether it takes batches even while the store is crowded, since only they let pruning pass a restore's lost ids.
-    is_passing_a_restore: bool,
+    crowding: Crowding,
     throttle: Arc<Throttle>,
 }
 
@@ -102,20 +102,21 @@ impl Uploads {
             open: BTreeMap::new(),
             last_bytes: 0,
             is_in_service,
-            is_passing_a_restore: false,
+            crowding: Crowding::Other,
             throttle,
         };
         self.queues.entry(queue.clone()).or_insert(new).is_in_service = is_in_service;
     }
 
-    pub fn set_passing_a_restore(&mut self, queue: &str, is_passing: bool) {
+    pub fn set_crowding(&mut self, queue: &str, crowding: Crowding) {
         if let Some(uploads) = self.queues.get_mut(queue) {
-            uploads.is_passing_a_restore = is_passing;
+            uploads.crowding = crowding;
         }
     }
 
-    pub fn is_passing_a_restore(&self, queue: &str) -> bool {
-        self.queues.get(queue).is_some_and(|uploads| uploads.is_passing_a_restore)
+    pub fn takes_batches_while_crowded(&self, queue: &str) -> bool {
+        let all = self.queues.values().map(|uploads| uploads.crowding);
+        self.queues.get(queue).is_some_and(|uploads| uploads.crowding.takes_batches(all))
     }
 
     pub fn queues(&self) -> Vec<QueueName> {

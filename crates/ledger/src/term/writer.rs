@@ -92,7 +92,7 @@ impl Writer {
             let name = &queue.record.name;
             head.put(queue.checksummed());
             uploads.set_in_service(name, !queue.record.is_removed);
-            uploads.set_passing_a_restore(name, queue.is_passing(&restore, &ledger));
+            uploads.set_crowding(name, queue.crowding(&restore, &ledger));
             if !queue.record.is_removed {
                 let _ = changes.send(queue.to_change());
             }
@@ -165,7 +165,7 @@ impl Writer {
         head.put(checksummed);
         let mut uploads = self.uploads();
         uploads.set_in_service(name, !queue.record.is_removed);
-        uploads.set_passing_a_restore(name, queue.is_passing(&self.restore, &self.ledger));
+        uploads.set_crowding(name, queue.crowding(&self.restore, &self.ledger));
         Ok(())
     }
 

@@ -293,3 +293,33 @@ async fn a_proof_that_was_lost_with_an_archive_comes_back_from_an_old_disk_or_ba
         assert_eq!(site.start().await.0.outcome(QUEUE, 1).await, Ok(Some(proof(1))));
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn routine_backups_go_on_after_restores_that_lost_nothing() {
+    let site = Site::new(Kind::Lone);
+    save_and_prove(&site.start().await.1, [1]).await;
+    let nightly = back_up(&site).await;
+    for id in [1, 2] {
+        restore(&site, None, last_id(id)).await.unwrap();
+        save_and_prove(&site.start().await.1, [id + 1]).await;
+    }
+    let (ledger, term) = site.start().await;
+    save_and_prove(&term, 4..=70).await;
+    prune(&ledger, &term).await;
+    ledger.backup(nightly.path()).await.unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_catch_up_keeps_the_archives_record_of_a_pruning() {
+    let site = Site::new(Kind::Lone);
+    let (ledger, term) = site.start().await;
+    save_and_prove(&term, 1..=70).await;
+    prune(&ledger, &term).await;
+    let behind = site.archived();
+    save(&term, 71).await;
+    drop(term);
+    *site.objects.all() = behind;
+    site.put_disks_back(site.disks().into_iter().filter(|(key, _)| !key.starts_with("pruned/")).collect());
+    drop(site.start().await);
+    assert_eq!(site.restored().await.outcomes, proofs(1..=70));
+}

@@ -223,3 +223,37 @@ async fn a_leader_does_not_refuse_its_own_claim() {
     *site.objects.all() = old;
     save(&term, 2).await;
 }
+
+/// Its disks and its mount are those of a cluster whose archive was put back from that copy.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "known issue: it leads")]
+async fn a_coordinator_that_starts_alone_with_an_old_copy_does_not_lead() {
+    let site = Site::new(Kind::Replicated);
+    let (_, term) = site.start().await;
+    let copy = with_copied_archive(&site);
+    save_and_prove(&term, [1]).await;
+    drop(term);
+    assert!(try_to_lead(&copy.process().0).await.is_none(), "known issue: it leads");
+}
+
+/// Their memory, their disks and their clocks are those of machines that never stopped.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "known issue: an id is given out again")]
+async fn machines_that_are_resumed_with_no_jump_of_a_clock_do_not_serve_without_the_archive() {
+    let site = Site::new(Kind::ServingOn);
+    let (_, resumed) = site.start().await;
+    let later = Site { health: Default::default(), ..site.twin() };
+    site.set(Health::Down);
+    save(&later.start().await.1, 1).await;
+    assert!(resumed.accept(numbered(77)).await.is_err(), "known issue: an id is given out again");
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_copy_that_a_move_left_behind_serves_again_once_the_new_place_is_given_up() {
+    let site = Site::new(Kind::Lone);
+    drop(site.start().await);
+    save(&Site { location: "MOVED", ..with_copied_archive(&site) }.start().await.1, 1).await;
+    assert!(try_to_lead(&site.process().0).await.is_none());
+    site.without_archive().forget_archive_places().await.unwrap();
+    save(&site.start().await.1, 2).await;
+}

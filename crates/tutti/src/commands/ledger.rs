@@ -205,7 +205,12 @@ async fn init(location: &Location, archive: Option<Archive>, is_new_archive: boo
     }
     let ledger = location.open()?;
     match archive.map(|archive| ledger.clone().with_archive(archive)) {
-        Some(archived) if !archived.is_archive_empty().await? => replay(&archived, &ledger).await?,
+        Some(archived) if !archived.is_archive_empty().await? => {
+            replay(&archived, &ledger).await?;
+            if is_new_archive {
+                ledger.forget_archive_places().await?;
+            }
+        }
         Some(_) if ledger.has_had_archive().await? => {
             ensure!(
                 is_new_archive,
