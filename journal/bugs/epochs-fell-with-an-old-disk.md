@@ -8,7 +8,10 @@
 
 **Fix.** A ticket names its term by a random number. And a new leader notes its epoch in the archive's folder `epochs/` before it leads. If that epoch or a later one is there, it bids again above that (`ledger/src/archive/epochs.rs`).
 
-Making each election a change was rejected: a ledger that has lost nothing would then need a replay, or be halted. With no archive, or one that does not answer within 2 s, an old disk can still bring an epoch back. No ticket rests on that now.
+Making each election a change was rejected: a ledger that has lost nothing would then need a replay, or be halted.
+
+A coordinator also bids above every epoch that it has seen. A lone one with no archive takes each epoch but the first from its clock, so its epochs no longer count its terms.
+A replicated ledger can still bring an epoch back, if every coordinator restarts too and no archive answers. No ticket rests on that now.
 
 **Cost.** Three calls to the archive at each change of leader. An earlier release ignores the folder.
 

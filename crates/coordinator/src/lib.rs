@@ -245,6 +245,7 @@ fn open_ledger(options: &Options) -> anyhow::Result<Ledger> {
         Some(location) => {
             ledger.awaiting_declaration().with_archive(with_second_copies(open_archive(location)?, &options.data_dir))
         }
+        None if options.ledger.is_empty() => ledger.awaiting_declaration().with_epochs_from_the_clock(),
         None => ledger.awaiting_declaration(),
     })
 }

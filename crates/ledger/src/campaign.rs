@@ -40,6 +40,8 @@ struct Watch {
     since: Instant,
     polled_at: Instant,
     polls: u32,
+    /// The highest epoch that the seat has had.
+    epoch: u64,
     /// Since when the leader has had an obstacle, and this standby none.
     abler_since: Option<Instant>,
 }
@@ -69,6 +71,7 @@ impl Ledger {
             since: Instant::now(),
             polled_at: Instant::now(),
             polls: 0,
+            epoch: 0,
             abler_since: None,
         };
         loop {
@@ -113,12 +116,13 @@ impl Ledger {
                 self.vacate_damaged_seat(last_epoch.ok_or(damage)?).await?
             }
         };
+        watch.epoch = watch.epoch.max(seat.epoch());
         if !self.is_free(&seat, name, watch) && !self.would_lead_better(&seat, watch, should_replace) {
             return Ok(None);
         }
         self.all_progress().await?; // Nobody may lead a ledger that is halted, or waits to be restored.
         self.check_archive_before_bid().await?;
-        let epoch = seat.epoch().max(last_epoch.unwrap_or(0)).checked_add(1);
+        let epoch = self.last_epoch_known(watch.epoch.max(last_epoch.unwrap_or(0))).checked_add(1);
         let epoch = epoch.ok_or_else(|| Error::Damaged("the epochs have run out".into()))?;
         let mine = encode(&Seat::Held(LeaderRecord { name: name.into(), address: address.into(), epoch }));
         self.last_bid.store(epoch, Relaxed);

@@ -46,7 +46,7 @@ def a_post_overtakes_none_that_ended_before_it(control):
     return second > next_id, f"the later POST has got id {second}, and the next id was {next_id}"
 
 
-@case
+@fixed
 def epochs_do_not_fall_with_an_old_disk_and_no_archive(control):
     """The control has an archive."""
     cluster = Cluster()

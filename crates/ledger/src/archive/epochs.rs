@@ -1,10 +1,28 @@
 //! The latest epoch in which a coordinator has led. An election is no change, so the log does not have it.
 
+use std::sync::atomic::Ordering::Relaxed;
+
 use bytes::Bytes;
 
 use super::{Fault, Shelf};
+use crate::Ledger;
 
 const FOLDER: &str = "epochs";
+
+impl Ledger {
+    /// Has each later term take its epoch from the clock, as a restore does. That is for a lone coordinator with no archive,
+    /// whose old disk would otherwise bring an epoch back.
+    pub fn with_epochs_from_the_clock(mut self) -> Self {
+        self.has_epochs_from_the_clock = true;
+        self
+    }
+
+    /// The epoch that a bid must be above. The store has shown `seen`, but may have gone back.
+    pub(crate) fn last_epoch_known(&self, seen: u64) -> u64 {
+        let by_clock = if self.has_epochs_from_the_clock && seen > 0 { (self.options.new_id)().made_ms } else { 0 };
+        seen.max(by_clock).max(self.last_bid.load(Relaxed))
+    }
+}
 
 impl Shelf {
     /// Notes `epoch`, unless it or a later one is noted already. That one is then returned.
