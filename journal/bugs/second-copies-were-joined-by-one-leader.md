@@ -11,6 +11,6 @@ Those are ordinary changes, so a crash leaves nothing unfinished (`term/filed_ou
 
 **Still open.** A restore with neither an archive nor a backup makes a ledger with a new id. Nothing says whether copies under another id are its own, or those of a ledger that was given up, and the wrong ones would be wrong answers. The operator must rename their folder.
 
-**Cost.** A read of lost ids makes one more probe and one more read of the archive for each 64, and gets 503 while that is down. The tip follows a late standby's copies within ten minutes.
+**Cost.** A read of lost ids makes one more probe and one more read of the archive for each 64, and gets 503 while that is down, unless the ledger serves without it. The tip follows a late standby's copies within ten minutes.
 
 **Test.** `crates/ledger/tests/archive/second_copies.rs`.

@@ -11,7 +11,8 @@ A leader knows its own claim, which it used to refuse if its archive went back t
 
 What is left is a live ledger that has neither written since the restore, nor led during any claim. The commands, the scratch disk and the archive are then byte for byte those of a real restore to a new machine, which must go on by itself.
 So that takeover is made harmless instead. Each id is in the one log before it is acknowledged, so the two ledgers share none. A restore also skips an id for each damaged entry at the log's end that has a stray body to go with it.
-The live ledger replays the trial's state only if that has all that it has, and is halted otherwise. The advised restore then brings back its outcomes, its [waiting batches](lost-outcome-was-not-proven-again.md) and its [changes of queues](restore-undid-a-change-of-a-queue.md).
+The live ledger replays the trial's state only if that has all that it has, and is halted otherwise. The advised restore then brings back its outcomes and its [changes of queues](restore-undid-a-change-of-a-queue.md).
+One loss is left: a waiting batch whose only entry was damaged has shown as lost on the trial, and [stays so](lost-outcome-was-not-proven-again.md).
 
 **Cost.** A restore that was made while the old ledger still saved batches must be repeated once that has stopped. Each refusal leaves one small object.
 

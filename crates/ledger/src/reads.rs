@@ -82,6 +82,9 @@ impl Ledger {
                 entries => entries?.get(&key).map(|value| decode(&key, value)).transpose()?,
             };
         }
+        if record.is_none() {
+            record = self.record_behind_placeholder(queue, id).await?;
+        }
         Ok(record.map(|record| record.batch))
     }
 

@@ -128,7 +128,9 @@ impl Ledger {
     }
 
     pub(crate) fn note_ownership(&self, archive: &Archive, keys: &ProgressKeys) {
-        archive.watch.known().continuity.is_follower = keys.changes_until_owner() != Ok(0);
+        let mut known = archive.watch.known();
+        known.store_restore = keys.mark().ok().map(|mark| mark.restore.epoch).or(known.store_restore);
+        known.continuity.is_follower = keys.changes_until_owner() != Ok(0);
     }
 
     /// Notes that the store may lack something that the archive has.

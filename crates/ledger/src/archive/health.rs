@@ -64,7 +64,7 @@ impl Ledger {
         match sight.clearance(self.may_go_without_archive()) {
             Clearance::Archived | Clearance::Unarchived => false,
             Clearance::Pending(_) => self.has_lagged_too_long(),
-            Clearance::Refused(_) => true,
+            Clearance::Refused(_) => self.archive.is_some() || !self.is_embedded,
         }
     }
 

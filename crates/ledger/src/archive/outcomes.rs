@@ -11,8 +11,8 @@ use bytes::Bytes;
 
 use super::segment::{Merger, Segment, SegmentName, Worth};
 use super::state::without_seeds;
-use super::{Archive, Chore, Fault, Found, Shelf, append_checksum, missing, within};
-use crate::schema;
+use super::{Archive, Chore, Fault, Found, Shelf, Tail, append_checksum, missing, within};
+use crate::schema::{self, Record};
 use crate::store::{Key, only};
 use crate::{BatchId, Error, Ledger};
 
@@ -103,8 +103,7 @@ impl Ledger {
             Vec::from_iter(outcomes.iter_mut().filter(|(id, it)| *it == (archive.lost_outcome)(*id)));
         let is_one_segment = |one: BatchId, next: BatchId| SegmentName::of(queue, one).ids().contains(&next);
         for run in Vec::from_iter(placeholders.chunk_by_mut(|one, next| is_one_segment(one.0, next.0))) {
-            let shelf = archive.shelf(self.id_and_restore().await?.0);
-            let segment = shelf.shared_segment(&SegmentName::of(queue, run[0].0)).await?;
+            let segment = self.segment_behind(queue, run[0].0).await?;
             for (id, outcome) in run {
                 if let Some((key, filed)) = segment.get_key_value(&schema::outcome(queue, *id)) {
                     *outcome = schema::verify_checksum(key, filed)?;
@@ -112,6 +111,25 @@ impl Ledger {
             }
         }
         Ok(outcomes)
+    }
+
+    /// The record that a file has for an id that has a placeholder in the store.
+    pub(crate) async fn record_behind_placeholder(&self, queue: &str, id: BatchId) -> Result<Option<Record>, Error> {
+        let Some(archive) = &self.archive else { return Ok(None) };
+        if self.get(&schema::outcome(queue, id)).await? != Some(schema::append_checksum(&(archive.lost_outcome)(id))) {
+            return Ok(None);
+        }
+        let key = schema::batch(queue, id);
+        self.segment_behind(queue, id).await?.get(&key).map(|value| schema::decode(&key, value)).transpose()
+    }
+
+    async fn segment_behind(&self, queue: &str, id: BatchId) -> Result<Segment, Error> {
+        let archive = self.archive()?.shelf(self.id_and_restore().await?.0);
+        let name = SegmentName::of(queue, id);
+        if self.may_go_without_archive() {
+            return Ok(archive.reconcile(&name, &Segment::new()).await.merged);
+        }
+        archive.shared_segment(&name).await
     }
 }
 
@@ -196,9 +214,14 @@ impl Shelf {
     /// write to any path.
     pub(crate) async fn check_is_own(&self) -> Result<(), Fault> {
         self.check_not_down()?;
+        let own_restore = self.watch.known().store_restore;
         match self.archive.probe().await? {
-            Some(tail) if tail.top == self.top => Ok(()),
-            Some(_) => Err(Fault::OtherLedger),
+            Some(tail) if tail.top != self.top => Err(Fault::OtherLedger),
+            // A trial has the live ledger's id, but a restore of its own.
+            Some(Tail { entry: Ok(last), .. }) if own_restore.is_some_and(|own| own != last.mark.restore.epoch) => {
+                Err(Fault::Lagging)
+            }
+            Some(_) => Ok(()),
             None => Err(Fault::Empty),
         }
     }

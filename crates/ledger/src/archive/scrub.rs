@@ -64,6 +64,7 @@ impl Scrub {
         if pruned.is_empty() {
             return Ok(());
         }
+        ledger.note_ownership(archive, &ledger.progress_keys().await?);
         let spare_bytes = spare_bytes(archive).await;
         let mut has_room_changed = self.lacks_room && has_room_to_spare(&spare_bytes);
         if let (Ok(None), Some(second)) = (spare_bytes, archive.second_copies()) {

@@ -52,7 +52,7 @@ impl Shelf {
         let Faults(faults) = &mut self.watch.known().upkeep;
         match fault {
             Some(Fault::Failing(_)) if is_down => None,
-            Some(Fault::Empty | Fault::OtherLedger) => None,
+            Some(Fault::Empty | Fault::OtherLedger | Fault::Lagging) => None,
             Some(fault) => faults.insert(chore, fault),
             None => faults.remove(&chore),
         };

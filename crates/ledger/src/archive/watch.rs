@@ -56,6 +56,8 @@ pub struct Known {
     pub rival_seen_at: Option<Instant>,
     /// Whether the log cannot be replayed, though its end is sound. A new state mends that.
     pub is_broken: bool,
+    /// The epoch of the store's last restore, once the store has been read.
+    pub(super) store_restore: Option<u64>,
     pub(super) standstill: Option<super::old_copy::Standstill>,
 }
 

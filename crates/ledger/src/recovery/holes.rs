@@ -15,7 +15,8 @@ impl KnownQueue {
         shown.filter(|(id, _)| *id > self.last_pruned && !self.outcomes.contains_key(id))
     }
 
-    /// Has holes wait again. `seeds` has those whose bodies were found. A hole that `shows_as_lost` has not moved its chain.
+    /// Has holes wait again. `seeds` has those whose bodies were found.
+    /// One that `shows_as_lost` stays so: its record may have had a cancel, and a cancel of a lost id leaves no trace.
     pub fn reopen(
         &mut self,
         seeds: &BTreeMap<BatchId, Seed>,
@@ -27,16 +28,16 @@ impl KnownQueue {
         };
         let mut on_chain = BTreeSet::new();
         for set in sets.in_service() {
-            on_chain.extend(self.holes_on_chain(sets[set].chain, &shows_as_lost, is_proof)?);
+            on_chain.extend(self.holes_on_chain(sets[set].chain, is_proof)?);
         }
-        for (&id, &seed) in seeds.iter().filter(|(id, _)| !self.outcomes.contains_key(id)) {
+        for (&id, &seed) in seeds.iter().filter(|&(id, _)| !self.outcomes.contains_key(id) && !shows_as_lost(*id)) {
             let Some(record) = self.batches.get_mut(&id) else { continue };
             let batch = &mut record.batch;
             let is_judged = batch.link.is_some() && !batch.is_cancelled();
             if sets.in_service().any(|set| set == batch.key_set) && (!is_judged || on_chain.contains(&id)) {
                 batch.seed = Some(seed);
-                if is_judged {
-                    batch.cancel = Cancel::BehindDoubt;
+                if !batch.is_cancelled() {
+                    batch.cancel = Cancel::Reopened;
                 }
                 record.upload.sequence = id; // So it is not concluded. Its body is given a place when it is installed.
                 self.reopened.insert(id);
@@ -46,12 +47,7 @@ impl KnownQueue {
     }
 
     /// The holes that followed on from the chain in their turn, and that no later outcome shows to have failed.
-    fn holes_on_chain(
-        &self,
-        chain: Digest,
-        shows_as_lost: impl Fn(BatchId) -> bool,
-        is_proof: fn(&[u8]) -> bool,
-    ) -> Result<Vec<BatchId>, Error> {
+    fn holes_on_chain(&self, chain: Digest, is_proof: fn(&[u8]) -> bool) -> Result<Vec<BatchId>, Error> {
         let chain_of = |set| Some(self.record.as_ref()?.sets.all.get(set as usize)?.chain);
         // The tip takes each hole in `assumed` for a proof. It is certain only where every outcome before it is known.
         let (mut tip, mut is_certain) = (Tip::Free, self.last_pruned == 0);
@@ -63,8 +59,7 @@ impl KnownQueue {
             let is_proven = match outcome.transpose()? {
                 Some(outcome) if is_proof(&outcome) => {
                     let follows_on = tip.admits(StateTransition { rewinds: false, ..link });
-                    let stands =
-                        |&(id, was_certain): &_| follows_on || (link.rewinds && was_certain && !shows_as_lost(id));
+                    let stands = |&(_, was_certain): &_| follows_on || (link.rewinds && was_certain);
                     found.extend(assumed.drain(..).filter(stands));
                     is_certain = true;
                     true
@@ -78,7 +73,7 @@ impl KnownQueue {
             tip = tip.after(id, Some(link), is_proven);
         }
         let last_proof = if let Some(&Tip::Proof { id, .. }) = self.standing.tips.get(&chain) { id } else { 0 };
-        let has_failed = |id| id > last_proof && id <= self.standing.progress.last_published && !shows_as_lost(id);
+        let has_failed = |id| id > last_proof && id <= self.standing.progress.last_published;
         Ok(found.into_iter().chain(assumed).map(|(id, _)| id).filter(|&id| !has_failed(id)).collect())
     }
 }

@@ -12,6 +12,7 @@ use crate::revision::Revision;
 use crate::rollback::ProgressKeys;
 use crate::schema::{
     self, ARCHIVE_BEHIND, ARCHIVE_SLOT, BINDING, Binding, FORMAT, HALT, IMPORTING, LastRestore, RESTORE, RESTORED_FROM,
+    REVISION,
 };
 use crate::store::Key;
 use crate::{BatchId, Digest, Error, FORMAT_WRITTEN, Halt, LastIds, QueueName, Seed, format};
@@ -274,7 +275,9 @@ impl Sources {
             let (mut queue, filed) = (std::mem::take(union.queue(name)), &filed.queue(name).outcomes);
             queue.follow_chains(self.is_proof)?;
             if let Some(seeds) = self.traces.seeds.get(name) {
-                queue.reopen(seeds, |id| archived.has(&schema::outcome(name, id)), self.is_proof)?;
+                let has_served = self.keys.has(REVISION) || self.keys.has(ARCHIVE_BEHIND);
+                let is_shown = |key: Key| archived.has(&key) || (has_served && self.store.records.has(&key));
+                queue.reopen(seeds, |id| is_shown(schema::outcome(name, id)), self.is_proof)?;
             }
             let is_gone = |&id: &BatchId| {
                 let segment = SegmentName::of(name, id);
@@ -384,7 +387,7 @@ impl Sources {
         let base = self.history.base.iter().flatten();
         let logged = base.clone().chain(changes.clone().flat_map(|(_, puts)| puts)).map(|(key, value)| (key, value));
         let mut known = Known::of(self.filed.records.0.iter().chain(logged), self.lost_outcome)?;
-        let date = Records(base.cloned().collect()).date()?;
+        let date = Records(base.cloned().collect()).date_as_state()?;
         known.queues.values_mut().for_each(|queue| queue.record_date = date);
         for (mark, puts) in changes {
             for (key, _) in puts.iter().filter(|(key, _)| schema::queues().contains(key)) {

@@ -127,6 +127,14 @@ impl Records {
         Ok((self.age()?, self.has(REVISION)))
     }
 
+    /// The same for one of the archive's states. If its restore does not say what it went on from, it is as late as that restore.
+    pub fn date_as_state(&self) -> Result<super::union::Date, Error> {
+        if self.age()? != Age::default() {
+            return self.date();
+        }
+        Ok(((self.or_default::<LastRestore>(RESTORE)?.epoch, 0), false))
+    }
+
     /// The batches that wait for an outcome.
     pub fn waiting(&self) -> Result<Vec<(QueueName, BatchId, Record)>, Error> {
         let mut waiting = Vec::new();

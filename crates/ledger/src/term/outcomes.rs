@@ -70,13 +70,19 @@ impl Writer {
         let mut writes = Transaction::default()
             .put(schema::outcome(&name, id), schema::append_checksum(&outcome))
             .delete(upload.until(&name, upload.next()));
+        if batch.cancel == Cancel::Reopened {
+            let batch = Batch { cancel: if is_proof { Cancel::None } else { Cancel::BehindDoubt }, ..batch };
+            writes = writes.put(schema::batch(&name, id), encode(&Record { batch, upload, chunks: 0 }));
+        }
         // A ledger that was lost may have cancelled this batch, and proven a rival. From a batch in doubt on, the chain may
         // not be that ledger's, so each passes its doubt to the next.
         let is_rival = |link| tip_if_cancelled.admits(link) && !tip.admits(link);
         let takes_doubt =
             |later: &Batch| !later.is_cancelled() && (batch.is_in_doubt() || later.link.is_some_and(is_rival));
         let mut from_backup = queue.backlog.iter_mut().take_while(|&(&later, _)| self.predates_restore(&name, later));
-        if let Some((&next, record)) = from_backup.find(|(_, record)| takes_doubt(&record.batch)) {
+        if let Some((&next, record)) = from_backup.find(|(_, record)| takes_doubt(&record.batch))
+            && !record.batch.is_in_doubt()
+        {
             record.batch.cancel = Cancel::BehindDoubt;
             writes = writes.put(schema::batch(&name, next), encode(record));
         }

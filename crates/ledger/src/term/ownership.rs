@@ -39,7 +39,7 @@ impl Writer {
         let for_place = match last_place {
             // An old disk may be beginning a second archive. A client's first change there must not pass for the one change
             // that a replay of the real archive may take back.
-            None => u64::from(head.revision.is_some()),
+            None => u64::from(head.revision.is_some() && head.archived.as_ref().is_some_and(|last| last.slot == 1)),
             // Two put the copy at the former place further behind than a leader's crash can leave an archive.
             Some(place) if *place != archive.location => 2,
             Some(_) => 0,

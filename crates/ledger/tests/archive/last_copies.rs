@@ -323,3 +323,20 @@ async fn a_catch_up_keeps_the_archives_record_of_a_pruning() {
     drop(site.start().await);
     assert_eq!(site.restored().await.outcomes, proofs(1..=70));
 }
+
+#[tokio::test(start_paused = true)]
+async fn an_old_disk_or_backup_undoes_no_change_of_a_queue_after_two_restores_in_a_row() {
+    let site = Site::new(Kind::Lone);
+    let (_, term) = site.start().await;
+    let (backup, disks) = (back_up(&site).await, site.disks());
+    let changed = term.change_queue(QUEUE, QueueChange::Keys(KeyChange::Add(keys("v2")))).await;
+    drop(term);
+    for id in [1, 2] {
+        restore(&site, None, last_id(id)).await.unwrap();
+        drop(site.start().await);
+    }
+    site.put_disks_back(disks);
+    site.process().0.bind(KEY).await.unwrap();
+    restore(&site, Some(backup.path()), last_id(3)).await.unwrap();
+    assert_eq!(site.without_archive().queue(QUEUE).await, changed);
+}

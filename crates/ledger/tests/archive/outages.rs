@@ -404,3 +404,12 @@ async fn a_disk_from_before_the_first_archive_waits_for_that_archive_to_be_mount
         assert!(term.accept(numbered(2)).await != Ok(Accepted::New(1)), "known issue: an id is given out again");
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_lone_coordinator_that_was_told_to_go_without_its_archive_is_not_held_up() {
+    let site = Site::new(Kind::Lone);
+    drop(site.start().await);
+    let ledger = site.without_archive();
+    save(&begin(&ledger).await, 1).await;
+    assert!(!ledger.is_held_up_by_archive());
+}

@@ -61,7 +61,10 @@ async fn only_the_lost_batches_wait_again_and_the_chain_keeps_its_end_through_fu
             assert_eq!(ledger.batch(QUEUE, id).await.unwrap().unwrap().seed, Some(numbered(id).seed));
             assert_eq!(ledger.body(QUEUE, id).await, Ok(Some(numbered(id).body)));
             assert_eq!(term.cancel(QUEUE, id + 1).await, Ok(Cancellation::HasOutcome));
+            let cancel = async || ledger.batch(QUEUE, id).await.unwrap().unwrap().cancel;
+            assert_eq!(cancel().await, Cancel::Reopened, "an earlier release would serve this queue");
             prove(&term, id, proof(id)).await.unwrap();
+            assert_eq!(cancel().await, Cancel::None);
         }
         let told = view(&ledger).await;
         assert!(told.outcomes == proofs(1..=5) && told.keys.iter().all(Option::is_some));
@@ -88,11 +91,10 @@ async fn no_batch_waits_again_that_the_chain_shows_to_have_failed() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_batch_that_shows_as_lost_is_proven_once_its_body_turns_up() {
+async fn a_batch_that_has_shown_as_lost_gets_no_new_proof() {
     let (site, backup) = lose(&[Proven(0, 1), Proven(1, 2)], &[1]).await;
     assert_eq!(restore(&site, None, last_id(2)).await.unwrap(), [1]);
     drop(site.start().await);
     restore(&site, Some(backup.path()), last_id(2)).await.unwrap();
-    prove(&site.start().await.1, 1, proof(1)).await.unwrap();
-    assert_eq!(site.restored().await.outcomes, proofs(1..=2));
+    assert_eq!(view(&site.start().await.0).await.outcomes, [(1, lost(1)), (2, proof(2))]);
 }

@@ -52,6 +52,7 @@ async fn a_leader_publishes_the_outcomes_of_its_copies_and_goes_on_from_their_la
     let term = begin(&keeper).await;
     assert!(saved(&term).is_empty() && has_last_tip(&keeper).await);
     assert_eq!(site.restored().await.outcomes[..64], proofs(1..=64));
+    assert_eq!(keeper.batch(QUEUE, 10).await.unwrap().map(|batch| batch.job), Some(10));
     assert_eq!(keeper.identity().await, identity, "a leader restores nothing");
 }
 
@@ -81,4 +82,15 @@ async fn a_restore_with_neither_archive_nor_backup_finds_the_second_copies() {
         Ok(Some(proof(1))),
         "known issue: the copies are under the lost ledger's id"
     );
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_ledger_that_serves_without_its_archive_shows_its_lost_ids() {
+    let site = Site::new(Kind::ServingOn);
+    drop(site.start().await);
+    crate::restores::restore(&site, None, last_id(1)).await.unwrap();
+    let (ledger, term) = site.start().await;
+    site.set(Health::Down);
+    save_and_prove(&term, [2]).await;
+    assert_eq!(view(&ledger).await.outcomes, [(1, lost(1)), (2, proof(2))]);
 }

@@ -65,7 +65,7 @@ async fn a_trial_that_was_refused_or_has_run_on_a_copy_takes_no_archive_after_a_
 
 /// The trial is then just what a restore after the loss of the live disks would be. Its last id is that of an old backup.
 #[tokio::test(start_paused = true)]
-async fn a_ledger_that_was_stopped_for_a_whole_trial_loses_nothing_whichever_entry_is_damaged() {
+async fn a_ledger_that_was_stopped_for_a_whole_trial_shares_no_id_and_keeps_its_proofs_whichever_entry_is_damaged() {
     for (kind, damaged) in KINDS.into_iter().flat_map(|kind| (0..9).map(move |entry| (kind, entry))) {
         let site = Site::new(kind);
         let (trial, (_, term)) = (scratch(&site), site.start().await);
@@ -75,6 +75,7 @@ async fn a_ledger_that_was_stopped_for_a_whole_trial_loses_nothing_whichever_ent
         save_and_prove(&term, [2]).await;
         save(&term, 3).await;
         drop(term);
+        let is_last = damaged + 1 == site.paths_in("log/").len();
         site.paths_in("log/").get(damaged).inspect(|path| damage(&site, path));
         restore(&trial, Some(backup.path()), last_id(1)).await.unwrap();
         save(&trial.start().await.1, 4).await;
@@ -85,7 +86,8 @@ async fn a_ledger_that_was_stopped_for_a_whole_trial_loses_nothing_whichever_ent
         let (ledger, _term) = site.start().await;
         let told = view(&ledger).await;
         assert_eq!((&told.outcomes[..2], &told.revoked[..]), (&proofs(1..=2)[..], &["thief".into()][..]), "{damaged}");
-        assert_eq!(ledger.body(QUEUE, 3).await, Ok(Some(numbered(3).body)), "{damaged}");
+        // The trial has shown a batch whose only entry is damaged as lost, and that stands.
+        assert_eq!(ledger.body(QUEUE, 3).await, Ok((!is_last).then(|| numbered(3).body)), "{damaged}");
     }
 }
 
@@ -256,4 +258,36 @@ async fn the_copy_that_a_move_left_behind_serves_again_once_the_new_place_is_giv
     assert!(try_to_lead(&site.process().0).await.is_none());
     site.without_archive().forget_archive_places().await.unwrap();
     save(&site.start().await.1, 2).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_start_beside_an_old_copy_with_no_client_needs_no_operator() {
+    let site = Site::new(Kind::Lone);
+    let (_, term) = site.start().await;
+    let copy = with_copied_archive(&site);
+    save(&term, 1).await;
+    drop(term);
+    site.put_disks_back(Vec::new());
+    let mark = tempfile::tempdir().unwrap();
+    let open = |site: &Site| site.process().0.with_mark_file(&mark.path().join("mark"), KEY);
+    drop(begin(&open(&copy)).await);
+    save(&begin(&open(&site)).await, 2).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_refused_trial_files_no_outcome_in_the_live_archive() {
+    let (site, second) = (Site::new(Kind::Lone), std::sync::Arc::<objects::MemoryObjects>::default());
+    drop(site.start().await);
+    let trial = Site { location: "COPY", ..with_copied_archive(&scratch(&site)) };
+    let open = |at: &Site| {
+        let archive = Archive::new(at.objects.clone(), at.location, lost, is_proof);
+        trial.without_archive().with_archive(archive.with_second_copies(second.clone(), "OWN"))
+    };
+    restore(&trial, None, last_id(0)).await.unwrap();
+    let term = begin(&open(&trial)).await;
+    save_and_prove(&term, 1..=70).await;
+    crate::restores::prune(&open(&trial), &term).await;
+    drop(term);
+    tokio::spawn(open(&site).keep_pruned_outcomes());
+    assert!(try_to_lead(&open(&site)).await.is_none() && site.paths_in("outcomes/").is_empty());
 }
