@@ -14,14 +14,14 @@ If only two of eighteen mirrors had it, those two workers were never told to fet
 Sets with one SRS share a placement, which knew nothing of the sets. It counted a copy on a worker that could not use it, and ordered keys that a worker could not fetch.
 A worker that waits for two minutes is *stuck*, and was given no key at all. So one file that the store lacks would in time have made every worker stuck.
 
-The same mistake let the last able holder of a key drain away, let a doubted slice count on an unable holder, and let a worker with a full or hung disk hold `tutti keys switch` for ever.
+The same mistake let the last able holder of a key drain away, and a doubted slice count on an unable holder.
 
 ## Fix
 
 The placement knows its sets. Each set's slices get two holders among the workers that can prove with it, and no worker gives up the last such copy. A worker that is 20 s later than another
 to open a set counts as unable, since its store may hang. A worker is asked only for keys of the sets that it may be able to open. A key that no other worker can take goes to one more stuck worker in each pass.
 
-A switch of keys passes over workers that are stuck, or cannot open the keys after two minutes. It still needs half of the workers, since otherwise the keys may be at fault.
+We also let `tutti keys switch` pass over workers that could not get the keys. An independent test then had batches refused after an unforced switch, so it waits for every live worker again.
 
 ## Cost
 

@@ -15,8 +15,11 @@ Workers ranked ledgers by the time of their making alone, and took any one coord
 
 ## Fix
 
-A coordinator says if its ledger has given out no id, in `Down::UnusedLedger`, and such a ledger ranks last. Among used ones, that which most coordinators name comes first.
+A coordinator says if its ledger has given out no id, in `Down::UnusedLedger`, and such a ledger ranks last of its kind.
 A ledger counts as replaced only by a later restore, or by the one that most name.
+
+The first fix also put the ledger that most coordinators name first, and a used embedded ledger before an unused replicated one. An independent test got ids given out twice in three new ways.
+Workers remember different things of dead coordinators, so they counted different majorities. So a stray replicated ledger that has ids, and is older or is a later restore, still takes the workers.
 
 A lone coordinator is not ready, and says 503 in place of 404 for a batch, until a worker has served it since it started. It still shows the batches that it has.
 With `--workers-needed 0` it must be ready with no worker, so it only denies no id before its first batch or worker. Holding its 404 back after every start would stop the clients that follow an idle cluster.

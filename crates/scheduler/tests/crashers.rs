@@ -88,16 +88,19 @@ fn the_keys_that_only_such_a_worker_holds_are_all_copied_at_once() {
     }
 }
 
-/// The first worker crashes on every input. Then the leader's checks crash too, and so does the second worker, for a while.
-#[test]
-fn a_worker_that_crashes_on_every_batch_confirms_no_crash() {
+fn with_a_named_crasher() -> Fleet {
     let mut fleet = Fleet::new(SLICES, 2, JobId(1));
     while !is_first_named(&fleet) {
         prove(&mut fleet, |worker, work| if worker == 0 { TaskResult::Crashed } else { right(work) });
     }
+    fleet
+}
+
+/// Saves a batch on which every worker and every check crashes for this long, and returns its id.
+fn crash_everywhere(fleet: &mut Fleet, seconds: u32) -> u64 {
     let id = fleet.outcomes.len() as u64 + 1;
-    save(&mut fleet, id);
-    for _ in 0..200 {
+    save(fleet, id);
+    for _ in 0..seconds {
         fleet.run(SECOND, |_, _| TaskResult::Crashed);
         for action in std::mem::take(&mut fleet.actions) {
             if let Action::Check { job, slice: Some(slice) } = action {
@@ -105,6 +108,14 @@ fn a_worker_that_crashes_on_every_batch_confirms_no_crash() {
             }
         }
     }
+    id
+}
+
+/// The first worker crashes on every input. Then the leader's checks crash too, and so does the second worker, for a while.
+#[test]
+fn a_worker_that_crashes_on_every_batch_confirms_no_crash() {
+    let mut fleet = with_a_named_crasher();
+    let id = crash_everywhere(&mut fleet, 200);
     fleet.run(300 * SECOND, |_, work| right(work));
     assert!(matches!(fleet.outcomes[id as usize - 1..], [Outcome::Proof(_)]), "{:?}", fleet.outcomes);
 }
@@ -121,4 +132,16 @@ fn interruptions_confirm_a_crash_only_if_the_check_has_eaten_memory() {
         fleet.run(100 * SECOND, |_, _| TaskResult::Interrupted);
         assert_eq!(matches!(fleet.outcomes[..], [Outcome::Failure(_)]), has_eaten);
     }
+}
+
+/// The first worker is sound again, but has built no witness since.
+#[test]
+#[should_panic(expected = "known issue: a mended worker confirms no crash")]
+fn a_crashing_batch_fails_beside_a_worker_that_was_mended() {
+    let mut fleet = with_a_named_crasher();
+    crash_everywhere(&mut fleet, 1000);
+    assert!(
+        matches!(fleet.outcomes.last(), Some(Outcome::Failure(_))),
+        "known issue: a mended worker confirms no crash"
+    );
 }

@@ -73,7 +73,7 @@ fn a_draining_worker_stays_until_its_keys_are_on_a_worker_that_can_use_them_for_
 
 /// The new keys have an SRS of their own. Of four workers, the `faulty` ones fetch none of its keys, or cannot even open them.
 #[test]
-fn a_switch_of_keys_waits_only_for_a_while_for_a_few_faulty_workers() {
+fn a_switch_of_keys_passes_over_no_live_worker() {
     for (faulty, can_open) in [(1, true), (1, false), (3, false)] {
         let (mut fleet, srs) = (Fleet::new(32, 4, JobId(1)), tutti_protocol::SrsId(8));
         let all = vec![record_of([1; 32]), KeySetRecord { srs: srs.0, ..record_of(OTHER) }];
@@ -87,6 +87,6 @@ fn a_switch_of_keys_waits_only_for_a_while_for_a_few_faulty_workers() {
             fleet.run(Duration::from_secs(seconds), |_, work| right(work));
             fleet.scheduler.fetch_progress(common::QUEUE).unwrap().ready
         });
-        assert_eq!(is_ready, [false, faulty == 1], "with {faulty} faulty workers that can open the keys: {can_open}");
+        assert_eq!(is_ready, [false; 2], "with {faulty} faulty workers that can open the keys: {can_open}");
     }
 }

@@ -3,8 +3,8 @@
 //! Every ledger gives out the ids 1, 2, 3 and so on. If workers served two, at once or in turn, two batches would get
 //! one id. So all workers make the same choice, whatever the order in which they list or reach the coordinators:
 //!
-//! 1. A ledger that has given out ids comes before an unused one. Then a replicated one comes before an embedded one, one
-//!    that most coordinators name before another, an older one before a newer, and a later restore of one before an earlier.
+//! 1. A replicated ledger comes before an embedded one. Then one that has given out ids comes before an unused one, an
+//!    older one before a newer, and a later restore of one ledger before an earlier.
 //! 2. A coordinator that is down still counts with the ledger that it last named, so no other takes that one's place.
 //! 3. An embedded ledger is served only once every coordinator has named its own. A replicated one waits only until the
 //!    ledgers of most coordinators are known. Each coordinator says how many keep its own, so one of three is enough. A
@@ -108,10 +108,7 @@ impl Ledgers {
             return None;
         }
         let is_unused = |ledger| self.0.values().filter(|it| it.ledger == Some(ledger)).all(|it| it.is_unused);
-        let rank = |ledger: LedgerIdentity| {
-            let is_of_few = !self.do_most_name(|named| named.id == ledger.id);
-            (is_unused(ledger), ledger.is_embedded, is_of_few, ledger.id, Reverse(ledger.restore_epoch))
-        };
+        let rank = |it: LedgerIdentity| (it.is_embedded, is_unused(it), it.id, Reverse(it.restore_epoch));
         let (chosen_address, chosen) = self.candidates().min_by_key(|&(_, ledger)| rank(ledger))?;
         let unheard = self.0.iter().find(|(_, coordinator)| coordinator.ledger.is_none());
         if let Some((unheard, _)) = unheard
@@ -272,12 +269,11 @@ mod tests {
     }
 
     #[test]
-    fn a_stray_ledger_takes_no_worker_by_its_age() {
-        for made_ms in [1, 3] {
-            let mut ledgers = linked_to([replicated(2), replicated(2), replicated(made_ms)]);
-            assert_eq!(served(&ledgers), "ab", "few name it");
+    fn an_unused_ledger_comes_last_of_its_kind() {
+        for (right, made_ms, chosen) in [(replicated(2), 1, "a"), (replicated(2), 3, "a"), (embedded(2), 3, "bc")] {
+            let mut ledgers = linked_to([right, replicated(made_ms), replicated(made_ms)]);
             ["b", "c"].into_iter().for_each(|address| ledgers.note_unused_ledger(address, replicated(made_ms)));
-            assert_eq!(served(&ledgers), "a", "it has no ids");
+            assert_eq!(served(&ledgers), chosen);
         }
     }
 
@@ -291,8 +287,7 @@ mod tests {
         ledgers.note_ledger("b", restored);
         assert_eq!(served(&ledgers), "ab");
         assert_eq!(served(&linked_to([restored, restored, replicated(1)])), "ab", "a new worker chooses the same");
-        ["a", "b"].into_iter().for_each(|address| ledgers.note_unused_ledger(address, replicated(3)));
-        assert_eq!(served(&ledgers), "c", "that one is no restore");
+        assert_eq!(served(&linked_to([replicated(2), replicated(2), replicated(1)])), "c", "that one is no restore");
     }
 
     #[test]

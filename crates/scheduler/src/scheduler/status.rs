@@ -97,14 +97,7 @@ impl Scheduler {
         let is_ready =
             |&id: &WorkerId| self.workers[id].is_able(set) && self.key_sets.placements[&srs].keys_missing(id) == 0;
         let workers_ready = self.workers.live_ids().filter(is_ready).count() as u32;
-        // A worker with a full or hung disk may never be ready. But if most are not, the keys may be at fault.
-        let has_had_time = self.now >= self.keys_changed_at + self.config.tuning.absence_max;
-        let is_awaited = |&id: &WorkerId| match self.workers[id].is_able(set) {
-            true => !self.key_sets.placements[&srs].is_stuck(id, &self.config, self.now),
-            false => !has_had_time,
-        };
-        let awaited = self.workers.live_ids().filter(is_awaited).count() as u32;
-        let workers_wanted = awaited.max(self.workers.alive().div_ceil(2)).max(self.workers_needed(queue));
+        let workers_wanted = self.workers.alive().max(self.workers_needed(queue));
         let slices_missing = self.key_sets.costs(set).map(|_| self.slices_with_copies(set, 0));
         let ready = self.is_placed(srs) && slices_missing == Some(0) && workers_ready >= workers_wanted;
         let problems = self.key_problems(set, &name);
