@@ -6,9 +6,10 @@
 
 **Cause.** A write of four bytes, to another folder, counted as the end of any fault in writing.
 
-**Fix.** A refused body is a fault of its own. It ends when the archive takes a body, or when it has room for the refused one and takes a test part in `bodies/`.
-It is an [obstacle](../leader-that-cannot-save.md), but stops no bid, since only a leader's outcomes make room. A test of the body's whole size was rejected: it would take the room that those outcomes need.
+**Fix.** A refused body is a fault of its own. It is an [obstacle](../leader-that-cannot-save.md) until the archive takes a write in `bodies/`, but stops no bid, since only a leader's outcomes make room.
+The body's own queue is not `admitting` until the archive has room for a body as large, and takes a part of it. A first fix made that an obstacle too, so one large upload made the coordinator unready for every queue.
+A test of the body's whole size was rejected: it would take the room that those outcomes need.
 
 **Cost.** A write of up to 1 MiB a second while the fault lasts. A bucket tells no free space, so one whose quota has room for a part and not for the body passes the test.
 
-**Test.** `an_archive_that_takes_no_bodies_is_an_obstacle_for_as_long_as_that_lasts`.
+**Test.** `an_archive_that_takes_no_bodies_is_an_obstacle_for_as_long_as_that_lasts` and `a_body_that_is_too_large_for_the_archive_stops_only_its_queue`.

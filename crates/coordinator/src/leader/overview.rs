@@ -126,6 +126,8 @@ impl Leader {
     /// Adds to the scheduler's view of a queue the reasons to refuse a batch that the scheduler cannot see.
     pub fn add_own_refusals(&self, overview: &Overview, queue: &mut Queue) {
         let full = (!self.term.has_room(&queue.name)).then(|| Error::Full.to_string());
+        let too_large = "the archive refuses a body as large as this queue's last (see docs/archive.md)";
+        let full = full.or_else(|| self.context.ledger.does_archive_refuse(&queue.name).then(|| too_large.into()));
         let sets = overview.get(&queue.name).map(|it| &it.record.sets);
         let unopened = sets.and_then(|sets| self.context.keyring.get(&sets[sets.current])?.err());
         for why in full.into_iter().chain(self.obstacle()).chain(unopened.map(|unopened| unopened.to_string())) {

@@ -31,8 +31,17 @@ impl Ledger {
     /// What is wrong with the archive, as far as is known without asking it.
     pub fn archive_problem(&self) -> Option<String> {
         let upkeep = || Some(self.describe_fault(self.archive.as_ref()?.watch.known().upkeep.first()?));
-        let body = || Some(self.describe_fault(&self.archive.as_ref()?.watch.known().body_fault.as_ref()?.0));
+        let body = || {
+            let known = self.archive.as_ref()?.watch.known();
+            let refused = known.refused_bodies.values().map(|(fault, _)| fault).next();
+            Some(self.describe_fault(known.body_fault.as_ref().or(refused)?))
+        };
         self.archive_outage().or_else(body).or_else(upkeep)
+    }
+
+    /// Whether the archive is known to refuse a body as large as this queue's last.
+    pub fn does_archive_refuse(&self, queue: &str) -> bool {
+        self.archive.as_ref().is_some_and(|archive| archive.watch.known().refused_bodies.contains_key(queue))
     }
 
     /// How long a probe of the archive takes at present. It is zero if there is no archive, or the last probe has failed.
@@ -90,21 +99,21 @@ impl Ledger {
         if archive.watch.known().body_fault.is_some() {
             self.test_archive_with_a_body().await?;
         }
+        let refused = archive.watch.known().refused_bodies.clone();
+        if let Some(bytes) = refused.values().map(|&(_, bytes)| bytes).min() {
+            self.own_shelf(archive).await?.test_body(bytes).await.map_err(|fault| archive.error(fault))?;
+            archive.watch.known().refused_bodies.retain(|_, &mut (_, refused)| refused > bytes);
+        }
         Ok(())
     }
 
-    /// Finds out whether an archive that batches need takes their bodies. If not, that is an [obstacle](Ledger::obstacle).
+    /// Finds out whether an archive that batches need takes any body. If not, that is an [obstacle](Ledger::obstacle).
     /// It stops no bid, since only a leader's outcomes make room in a full archive.
     pub async fn test_archive_with_a_body(&self) -> Result<(), Error> {
         let is_own = self.last_sight().coverage == Coverage::Whole;
         let Some(archive) = self.archive.as_ref().filter(|it| is_own && !it.is_dispensable) else { return Ok(()) };
-        let bytes = archive.watch.known().body_fault.as_ref().map_or(0, |&(_, bytes)| bytes);
-        let tested = self.own_shelf(archive).await?.test_body(bytes).await;
-        let mut known = archive.watch.known();
-        // A larger body may have been refused meanwhile.
-        if known.body_fault.as_ref().is_none_or(|&(_, refused)| refused <= bytes) {
-            known.body_fault = tested.clone().err().map(|fault| (fault, bytes));
-        }
+        let tested = self.own_shelf(archive).await?.test_body(0).await;
+        archive.watch.known().body_fault = tested.clone().err();
         tested.map_err(|fault| archive.error(fault))
     }
 

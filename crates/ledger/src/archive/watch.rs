@@ -1,11 +1,13 @@
 //! What one process knows of the archive. Every read of the ledger needs the log's end, so readers share their *probes*.
 
+use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
 use tokio::time::Instant;
 
 use super::{Archive, Content, Entry, Fault, Tail};
+use crate::QueueName;
 
 /// A caller that can do with an older probe starts a new one once the last is this old.
 const REFRESH_PERIOD: Duration = Duration::from_secs(1);
@@ -39,8 +41,10 @@ pub struct Known {
     pub has_compared: bool,
     /// Why this process could not write to the archive, until it has done so.
     pub write_fault: Option<Fault>,
-    /// Why the archive last refused a body, and that body's size, until it takes a body or passes the test for one.
-    pub body_fault: Option<(Fault, u64)>,
+    /// Why the archive last refused a body, until it takes one of any size.
+    pub body_fault: Option<Fault>,
+    /// By queue, the same with that body's size, until it would take one as large.
+    pub refused_bodies: BTreeMap<QueueName, (Fault, u64)>,
     pub(super) write_failed_at: Option<Instant>,
     pub(super) lag: Option<super::health::Lag>,
     /// Where the ledger's archive is now, if this one is a copy that a move has left behind.

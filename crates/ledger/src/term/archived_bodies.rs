@@ -58,12 +58,14 @@ impl Writer {
         match parts.finish(batch, body.clone(), offered).await {
             Err(fault) if !archive.is_dispensable => {
                 archive.note_write_fault(&fault);
-                archive.watch.known().body_fault = Some((fault.clone(), batch.bytes));
+                archive.watch.known().body_fault = Some(fault.clone());
+                archive.watch.known().refused_bodies.insert(queue.into(), (fault.clone(), batch.bytes));
                 self.ledger.note_refused_body();
                 Err(archive.error(fault))
             }
             written => {
                 archive.watch.known().body_fault = None;
+                archive.watch.known().refused_bodies.remove(queue);
                 Ok(BodyCopy { _parts: Some(parts), written: Some(written), catch_ups })
             }
         }

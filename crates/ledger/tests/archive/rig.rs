@@ -37,6 +37,8 @@ pub enum Health {
     Full,
     /// Only the writes of bodies fail.
     RefusesBodies,
+    /// Only the writes of over 100 KB fail.
+    NearlyFull,
     /// Every conditional write wins.
     Lax,
     /// The conditional writes of a test each take five seconds, and all else is quick.
@@ -256,6 +258,9 @@ impl Process {
         match health {
             Health::Down => return Err(io::ErrorKind::ConnectionRefused.into()),
             Health::Hung => std::future::pending().await,
+            Health::NearlyFull if written.is_some_and(|object| object.len() > 100_000) => {
+                return Err(io::ErrorKind::StorageFull.into());
+            }
             Health::Slow(delay) => sleep(delay).await,
             Health::Full if written.is_some() => return Err(io::ErrorKind::StorageFull.into()),
             _ if self.is_dead() || (written.is_some() && !self.spend_a_write()) => {

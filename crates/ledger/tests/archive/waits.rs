@@ -245,3 +245,20 @@ async fn a_revocation_is_shown_only_once_the_archive_has_it() {
     };
     tokio::join!(term.revoke("thief"), watch).0.unwrap();
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_body_that_is_too_large_for_the_archive_stops_only_its_queue() {
+    let site = Site::new(Kind::Lone);
+    let (ledger, term) = site.start().await;
+    term.change_queue("large", add(keys("large"))).await.unwrap();
+    site.set(Health::NearlyFull);
+    assert!(term.accept(batch_for("large", 9, 200_000, None)).await.is_err());
+    sleep(RECOVERY_MAX).await;
+    let _ = ledger.recheck_archive().await;
+    assert_eq!((ledger.obstacle(), ledger.does_archive_refuse(QUEUE)), (None, false));
+    save(&term, 1).await;
+    assert!(ledger.does_archive_refuse("large") && ledger.archive_problem().is_some());
+    site.set(Health::Sound);
+    ledger.recheck_archive().await.unwrap();
+    assert_eq!((ledger.does_archive_refuse("large"), ledger.archive_problem()), (false, None));
+}

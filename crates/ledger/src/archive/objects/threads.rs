@@ -111,7 +111,8 @@ mod tests {
         tokio::time::advance(Duration::from_secs(60)).await;
         let mut call = std::pin::pin!(threads.run(|| ()));
         let is_answered = (&mut call).now_or_never().is_some();
-        assert_eq!(threads.calls().begun as usize, Arc::strong_count(&old_mount), "the call has no place");
+        let begun = threads.calls().begun as usize;
+        assert_eq!(begun, Arc::strong_count(&old_mount), "the call has no place");
         assert!(is_answered || call.await.is_ok());
     }
 }
