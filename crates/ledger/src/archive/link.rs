@@ -4,19 +4,24 @@ use std::io;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, sleep_until};
 
-use super::{Fault, Shelf};
+use super::{Fault, Shelf, within};
 
 /// The narrowest link that works, for all calls together.
 const BYTES_PER_S_MIN: f64 = 1e6;
 /// The most time that other calls add to one.
 const SHARING_TIME_MAX: Duration = Duration::from_secs(120);
-const POLL_PERIOD: Duration = Duration::from_millis(250);
+const TEST_PERIOD: Duration = Duration::from_secs(1);
+const TEST_PATH: &str = "tests/link";
 
-/// The bytes of the calls that are under way.
 #[derive(Default)]
-pub struct Link(AtomicUsize);
+pub struct Link {
+    /// Those of the calls that are under way.
+    bytes: AtomicUsize,
+    /// When a small write last got through. It is locked while one is tried.
+    passed_at: tokio::sync::Mutex<Option<Instant>>,
+}
 
 struct Share<'a>(&'a Link, usize);
 
@@ -26,7 +31,7 @@ impl Shelf {
         self.patience() + Duration::from_secs_f64(bytes as f64 / BYTES_PER_S_MIN)
     }
 
-    /// Makes a call that carries this many bytes. It gets time for the other calls' bytes too, unless the probes fail.
+    /// Makes a call that carries this many bytes. It gets time for the other calls' bytes too, while small writes succeed.
     pub(super) async fn sharing_the_link<T, F: Future<Output = io::Result<T>>>(
         &self,
         bytes: usize,
@@ -44,29 +49,47 @@ impl Shelf {
     }
 
     async fn until_overdue(&self, own_bytes: usize) -> Duration {
-        let on_link = || self.watch.link.0.load(Relaxed);
+        let on_link = || self.watch.link.bytes.load(Relaxed);
         let (began, mut bytes) = (Instant::now(), on_link());
-        sleep(self.time_for(own_bytes)).await;
+        sleep(TEST_PERIOD).await;
         loop {
             bytes = bytes.max(on_link());
-            let left = self.time_for(bytes).saturating_sub(began.elapsed());
-            if left.is_zero() || self.check_not_down().is_err() {
-                return began.elapsed();
+            if self.time_for(bytes) <= self.time_for(own_bytes).max(began.elapsed() + self.patience()) {
+                break;
             }
-            sleep(left.min(POLL_PERIOD)).await;
+            if !self.do_writes_get_through().await {
+                bytes = own_bytes;
+                break;
+            }
+            sleep(TEST_PERIOD).await;
         }
+        sleep_until(began + self.time_for(bytes)).await;
+        began.elapsed()
+    }
+
+    /// A small write gets through a link that is only full. All who ask share one.
+    async fn do_writes_get_through(&self) -> bool {
+        let test = async {
+            let mut passed_at = self.watch.link.passed_at.lock().await;
+            if passed_at.is_none_or(|at| at.elapsed() >= TEST_PERIOD) {
+                self.objects.put(&self.path(TEST_PATH), "test".into()).await?;
+                *passed_at = Some(Instant::now());
+            }
+            Ok(())
+        };
+        within(self.patience(), test).await.is_ok()
     }
 }
 
 impl<'a> Share<'a> {
     fn new(link: &'a Link, bytes: usize) -> Self {
-        link.0.fetch_add(bytes, Relaxed);
+        link.bytes.fetch_add(bytes, Relaxed);
         Self(link, bytes)
     }
 }
 
 impl Drop for Share<'_> {
     fn drop(&mut self) {
-        self.0.0.fetch_sub(self.1, Relaxed);
+        self.0.bytes.fetch_sub(self.1, Relaxed);
     }
 }

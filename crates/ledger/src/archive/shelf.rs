@@ -194,7 +194,7 @@ impl Shelf {
         self.timed(0, || self.objects.space()).await
     }
 
-    fn path(&self, path: &str) -> String {
+    pub(super) fn path(&self, path: &str) -> String {
         format!("{}/{path}", self.top)
     }
 

@@ -34,6 +34,8 @@ pub enum Health {
     Sound,
     Down,
     Hung,
+    /// Only writes hang.
+    Frozen,
     Full,
     /// Only the writes of bodies fail.
     RefusesBodies,
@@ -261,6 +263,7 @@ impl Process {
             Health::NearlyFull if written.is_some_and(|object| object.len() > 100_000) => {
                 return Err(io::ErrorKind::StorageFull.into());
             }
+            Health::Frozen if written.is_some() => std::future::pending().await,
             Health::Slow(delay) => sleep(delay).await,
             Health::Full if written.is_some() => return Err(io::ErrorKind::StorageFull.into()),
             _ if self.is_dead() || (written.is_some() && !self.spend_a_write()) => {

@@ -154,13 +154,14 @@ async fn only_the_batch_whose_change_has_begun_is_in_doubt_when_a_term_ends() {
 
 #[tokio::test(start_paused = true)]
 async fn large_bodies_share_a_narrow_link_and_still_fail_soon_on_a_dead_one() {
-    for kind in [Kind::Replicated, Kind::ServingOn] {
+    let kinds = [Kind::Replicated, Kind::ServingOn];
+    for (kind, dead) in kinds.into_iter().flat_map(|kind| [(kind, Health::Hung), (kind, Health::Frozen)]) {
         let site = Site::new(kind);
         let (_, term) = site.start().await;
         let large = |job| term.accept(batch(job, 17 << 20, None));
         site.set(Health::Narrow);
         assert!(matches!(tokio::join!(large(1), large(2)), (Ok(_), Ok(_))) && term.is_archiving());
-        site.set(Health::Hung);
+        site.set(dead);
         let saved = timeout(12 * SECOND, large(3)).await.expect("it waits for a dead link");
         assert_eq!(saved.is_ok(), kind == Kind::ServingOn);
     }
