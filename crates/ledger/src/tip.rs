@@ -1,10 +1,10 @@
 //! Where a queue's outcomes have left its chain of states.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 
-use crate::{BatchId, Digest, StateTransition};
+use crate::{BatchId, Digest, Error, Ledger, StateTransition};
 
 /// The end of a chain: where the outcomes so far require the next batch to start.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -35,6 +35,25 @@ pub type Tips = BTreeMap<Digest, Tip>;
 /// Stands for the chain of whichever keys a queue is first added with. A ledger from before there were queues did not
 /// always name its chain.
 pub(crate) const FIRST_KEYS_CHAIN: Digest = [u8::MAX; 32];
+
+impl Ledger {
+    /// Whether a batch with no outcome may leave a published proof on an abandoned branch. One that a restore has lost may
+    /// have done so. One that goes on from the chain's end does not, even if its client allowed it to.
+    pub async fn may_rewind(&self, queue: &str, id: BatchId) -> Result<bool, Error> {
+        let Some(batch) = self.batch(queue, id).await? else { return Ok(true) };
+        let Some(link) = batch.link.filter(|link| link.rewinds) else { return Ok(false) };
+        let standing = self.standing(queue).await?;
+        let end_of = |tip: &Tip| if let Tip::Proof { end, .. } = tip { Some(*end) } else { None };
+        let mut ends = BTreeSet::from_iter(standing.tips.values().filter_map(end_of));
+        let backlog = self.backlog(queue, standing.progress).await?;
+        for earlier in backlog.range(..id).filter_map(|(_, record)| record.batch.link) {
+            if ends.contains(&earlier.start) {
+                ends.insert(earlier.end);
+            }
+        }
+        Ok(!ends.contains(&link.start))
+    }
+}
 
 impl Tip {
     /// Whether a batch that goes between these states may be proven next.

@@ -172,6 +172,20 @@ def payments_that_are_cut_again_get_no_proven_batch_pruned(control):
 
 
 @fixed
+def a_lost_id_behind_a_waiting_batch_may_have_rewound(control):
+    """The backup has batch 1, which waits, and the restore skips id 2. The control asks about batch 1."""
+    cluster = Cluster()
+    cluster.archive = None
+    cluster.start("--workers-needed 0", workers=0).save()
+    cluster.nodes["c0"].stop()
+    run(f"tutti ledger backup {cluster.ledger} --to backup && rm -r c0")
+    run(f"tutti ledger restore {cluster.ledger} --from backup --last-id 2")
+    cluster.nodes["c0"].start()
+    batch = cluster.get(f"/v1/batches/{1 if control else 2}")
+    return batch.get("rewinds", False) != control, f"it reads as {batch}"
+
+
+@fixed
 def a_mistyped_bucket_deletes_no_finished_contribution(control):
     """The bucket does not exist. In the control it refuses the listing."""
     bucket = Bucket()

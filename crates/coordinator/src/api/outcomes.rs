@@ -77,14 +77,17 @@ async fn batch_json(call @ Call { node, queue, .. }: &Call) -> Answer<Bytes> {
         }
         progress = call.read(node.ledger.progress(queue)).await?;
     }
+    let rewinds = id > progress.last_published && call.read(node.ledger.may_rewind(queue, id)).await?;
+    if rewinds {
+        // Its own proof may have moved the chain's end meanwhile.
+        progress = call.read(node.ledger.progress(queue)).await?;
+    }
     if id <= progress.last_published
         && let Some(outcome) = call.read(node.ledger.outcome(queue, id)).await?
     {
         return Ok(outcome);
     }
     let state = if id == progress.last_published + 1 { api::State::Proving } else { api::State::Accepted };
-    let link = call.read(node.ledger.batch(queue, id)).await?.and_then(|batch| batch.link);
-    let rewinds = link.is_some_and(|link| link.rewinds);
     Ok(outcome::to_json(&Batch { batch_id: id, state, lost: false, rewinds, key: None, stats: None }))
 }
 

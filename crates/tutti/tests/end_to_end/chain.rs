@@ -188,9 +188,13 @@ async fn a_restored_ledger_denies_no_proof_that_came_after_its_backup() {
 #[tokio::test]
 async fn a_batch_that_waits_shows_whether_it_may_rewind() {
     let cluster = Cluster::start(&format!("{PAYMENTS} {ALWAYS_ADMIT}")).await;
-    let batch = cluster.generate(1);
-    cluster.hold([batch.clone()]).await;
-    cluster.client.submit_rewinding(batch, "key").await.unwrap();
-    assert!(!cluster.client.batch(1).await.unwrap().rewinds);
-    assert!(cluster.client.batch(2).await.unwrap().rewinds);
+    let [first, second, third] = [1, 2, 3].map(|seed| cluster.generate(seed));
+    cluster.proof(submit(&cluster, &first).await).await;
+    cluster.hold([second]).await;
+    cluster.client.submit_rewinding(third, "goes on").await.unwrap();
+    cluster.client.submit(first.clone(), "will fail").await.unwrap();
+    cluster.client.submit_rewinding(first, "goes back").await.unwrap();
+    for id in 1..=5 {
+        assert_eq!(cluster.client.batch(id).await.unwrap().rewinds, id == 5, "batch {id}");
+    }
 }
