@@ -13,6 +13,7 @@ Lost data:
 - [A restore took an unmounted archive for none](../bugs/restore-took-an-unmounted-archive-for-none.md)
 - [A replay or a resumed leader deleted a body's only copy](../bugs/only-copy-of-a-body-was-deleted.md)
 - [A check that could not run counted as passed](../bugs/unchecked-copy-passed-for-sound.md)
+- [A mistyped bucket deleted a finished contribution](../bugs/mistyped-bucket-deleted-a-contribution.md)
 
 Wrong answers:
 
@@ -23,6 +24,7 @@ Crashes and hangs:
 
 - [One unreadable last entry stopped a coordinator for good](../bugs/unreadable-last-entry-stopped-the-ledger.md)
 - [A ledger that came back from its archive needed two coordinators](../bugs/restored-ledger-needed-two-coordinators.md)
+- [A file beside the archive stopped every start](../bugs/file-beside-the-archive-stopped-every-start.md)
 
 Other broken promises:
 

@@ -35,9 +35,20 @@ Who gets in, and what they can do:
 - [A list of tokens that was cut short gave a token another queue](../bugs/cut-token-list-opened-another-queue.md)
 - [A trial's credentials were committed](../bugs/credentials-in-the-history.md)
 - [A rotation after a leak kept the leaked authorities, if one had begun before it](../bugs/repeated-begin-kept-leaked-authorities.md)
+- [The archive's errors showed a batch's digest](../bugs/archive-errors-showed-a-digest.md)
+- [A join token could race a joined worker for its name](../bugs/join-token-raced-for-a-name.md)
+- [Every user of the machine could read packed payments](../bugs/packed-payments-were-readable.md)
+- [With real keys, the API took tokens and batches in plain HTTP on every address](../bugs/real-keys-in-plain-http.md)
+- [`revoke` succeeded for a mistyped name, and published a token](../bugs/revoke-shut-nobody-out.md)
+- [Setup put a plain circuit's wasm in the public key store](../bugs/setup-published-a-wasm.md)
+- [One queue's token read another queue's key](../bugs/token-read-another-queues-key.md)
 
 Crashes and hangs:
 
 - [A folder mirror that hung used up a coordinator's threads](../bugs/hung-folder-leaked-threads.md)
 - [`rotate finish` in a machine's copy of the credentials cut that machine off](../bugs/rotation-finished-in-a-machines-copy.md)
 - [A rotation could be made in the copy of a machine with both roles](../bugs/rotation-began-on-a-machine-with-both-roles.md)
+
+Other broken promises:
+
+- [A worker whose clock said 1970 could not join](../bugs/unset-clock-kept-a-worker-out.md)

@@ -28,6 +28,8 @@ Lost data:
 - [A bad bit in a deletion erased another outcome from every disk](../bugs/bad-bit-in-a-deletion.md)
 - [Damage that a guard had found reached every member](../bugs/known-damage-reached-every-member.md)
 - [A bad bit emptied a page, and an idempotency key was lost](../bugs/emptied-page-lost-an-idempotency-key.md)
+- [A bit that flipped inside etcd deleted records on every member](../bugs/bad-bit-inside-etcd.md)
+- [One bad bit lost all of a queue's idempotency keys, from the archive too](../bugs/hidden-pack-was-begun-again.md)
 
 Wrong answers:
 
@@ -52,3 +54,4 @@ Crashes and hangs:
 - [One bad bit in a bid stopped elections and backups for good](../bugs/bad-bit-in-a-bid.md)
 - [One record that was damaged on every member ended every term](../bugs/one-damaged-record-ended-every-term.md)
 - [One bad bit in a log, a revision or the seat stopped the ledger](../bugs/one-bad-bit-stopped-the-ledger.md)
+- [One bad record would have aborted each leader in turn](../bugs/bad-record-would-abort-each-leader.md)

@@ -19,6 +19,7 @@ Crashes and hangs:
 - [After a restart, a worker with little memory refused the keys that it had been proving with](../bugs/restarted-worker-refused-the-main-keys.md)
 - [A worker's old orders for a proven batch kept it from every other batch](../bugs/old-orders-held-a-workers-memory.md)
 - [A set of keys that a worker could not open kept the next one out](../bugs/unopened-set-kept-its-memory.md)
+- [Two queues took a worker far past `--memory`](../bugs/two-queues-passed-a-workers-memory.md)
 
 Other broken promises:
 
@@ -30,3 +31,4 @@ Other broken promises:
 - [An upload with no whole input yet had workers probed at a fixed rate](../bugs/upload-with-no-input-was-probed-as-idle.md)
 - [A worker took two sets of keys that fitted only without their executors](../bugs/sets-fitted-without-their-executors.md)
 - [A worker with a small `--memory` passes it](../bugs/small-worker-passes-its-memory.md)
+- [A batch's notes got it a 413 from keys with no cut](../bugs/notes-made-a-batch-too-large.md)

@@ -31,8 +31,22 @@ Crashes and hangs:
 - [A member that had moved got no bodies](../bugs/a-moved-member-got-no-bodies.md)
 - [One member's full disk shut the other members out](../bugs/full-disk-shut-other-members-out.md)
 - [Saved batches got no outcome once another program had filled a lone coordinator's disk](../bugs/another-program-filled-the-ledgers-disk.md)
+- [Busy disks ended term after term](../bugs/busy-disks-ended-term-after-term.md)
+- [Repeats of saved batches got 503 on a lone coordinator's full disk](../bugs/full-disk-refused-repeats.md)
+- [An archive's folder stayed down after it was mounted afresh](../bugs/hung-folder-stayed-down.md)
+- [A coordinator's hung or slow disk held up its keys, and its leadership](../bugs/hung-own-disk-kept-keys-closed.md)
+- [A ledger that is over etcd's quota elects no leader](../bugs/ledger-over-its-quota-elects-nobody.md)
+- [A ledger that filled during an outage of the archive stayed full](../bugs/ledger-stayed-full-after-an-outage.md)
+- [Behind a narrow link to the archive, no large batch was saved](../bugs/narrow-link-saved-no-large-batch.md)
+- [A slow archive could not be started or restored from](../bugs/slow-archive-could-not-be-started-from.md)
+- [An archive that stalled during a catch-up stopped the ledger](../bugs/stalled-catch-up-stopped-the-ledger.md)
 
 Other broken promises:
 
 - [On a disk that another program had filled, the status said only to wait](../bugs/full-disk-said-to-wait.md)
 - [A member that the leader could not reach kept every body](../bugs/unreached-member-kept-every-body.md)
+- [A leader that lost packets, or shared its processor, did not give way](../bugs/lossy-leader-kept-the-lead.md)
+
+Wrong answers:
+
+- [The status said `admitting` while the archive took no bodies](../bugs/status-admitted-while-the-archive-took-no-bodies.md)

@@ -31,6 +31,10 @@ Lost data:
 - [Half a log, or one with a hole, passed for a whole one](../bugs/half-a-log-passed-for-a-whole-one.md)
 - [A bad bit in etcd's note of a compaction had both sound members replaced](../bugs/bad-bit-in-a-compactions-note.md)
 - [A joining member deleted its whole old copy, and kept a database with no log](../bugs/joining-member-deleted-its-whole-copy.md)
+- [Five guards started a ledger of three from one disk](../bugs/five-guards-over-a-ledger-of-three.md)
+- [A block of zeros amid a log passed for a torn end](../bugs/hole-passed-for-a-torn-end.md)
+- [A log that had lost only its last writes passed for a whole one](../bugs/log-lost-its-last-writes.md)
+- [A write that was left only on a member that was being promoted was given up](../bugs/write-was-left-on-a-learner.md)
 
 Who gets in, and what they can do:
 
@@ -51,9 +55,15 @@ Crashes and hangs:
 - [`tutti ledger recover` gave up on one slow guard](../bugs/recover-gave-up-on-a-slow-guard.md)
 - [One failed read makes a guard take its disk for damaged until it is restarted](../bugs/one-read-error-kept-the-ledger-down.md)
 - [A member that was killed while it joined never found room again](../bugs/half-made-copy-left-no-room.md)
+- [A guard waited on its own disk with no limit](../bugs/guard-waited-on-its-disk.md)
+- [A member that was stuck while it joined shut the others out](../bugs/stuck-joiner-shut-the-others-out.md)
 
 Other broken promises:
 
 - [A ledger member that restarts needs disk for two copies](../bugs/restart-needs-disk-for-two-copies.md)
 - [A member that was replaced during a save still counted as a copy of the body](../bugs/replaced-member-counted-for-a-body.md)
 - [A member that the majority needed paused itself](../bugs/a-needed-member-paused-itself.md)
+
+Wrong answers:
+
+- [A member that was stopped while it joined was called empty](../bugs/joining-member-was-called-empty.md)

@@ -51,3 +51,4 @@ Crashes and hangs:
 - [No coordinator started from a backup that named only deleted keys](../bugs/older-backup-needed-deleted-keys.md)
 - [One queue's missing folder sent the seat round, and delayed the others](../bugs/missing-folder-sent-the-seat-round.md)
 - [A key store that was not mounted stopped a queue, for as long as another was busy](../bugs/unmounted-store-stopped-a-queue.md)
+- [One queue's missing keys stopped another queue, or never reached the workers that could use them](../bugs/one-queues-keys-stopped-another.md)

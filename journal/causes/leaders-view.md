@@ -21,6 +21,7 @@ Wrong answers:
 - [A resumed leader confirmed a change from its memory](../bugs/resumed-leader-answered-from-memory.md)
 - [The list of queues was older than a receipt](../bugs/queues-older-than-a-receipt.md)
 - [A slow archive took the status away](../bugs/slow-archive-took-the-status-away.md)
+- [A clock that was a day behind hid its coordinator from the status](../bugs/wrong-clock-hid-a-coordinator.md)
 
 Who gets in, and what they can do:
 
@@ -46,6 +47,8 @@ Crashes and hangs:
 - [Refused seals starved the scheduler's ticks](../bugs/refused-seals-starved-the-ticks.md)
 - [A leader that could not save kept its seat](../bugs/leader-that-could-not-save-kept-its-seat.md)
 - [A fleet that had shrunk never got some of its keys](../bugs/shrunk-fleet-never-got-its-keys.md)
+- [An invalid batch whose check was held up idled the fleet](../bugs/held-up-check-idled-the-fleet.md)
+- [An open upload held another queue's saved batch, or got sound workers called hung](../bugs/open-upload-held-a-saved-batch.md)
 
 Other broken promises:
 
@@ -61,3 +64,4 @@ Other broken promises:
 - [The worst wait came after a zone had returned](../bugs/zone-return.md)
 - [One late batch put off all of its queue's due times](../bugs/late-batch-shifted-the-reservation.md)
 - [The status hid a standby's fault of the archive, and the gauge kept one that was over](../bugs/archive-faults-hidden-or-stale.md)
+- [After one small batch, a fleet that was far too small refused nothing](../bugs/small-batch-held-off-refusals.md)

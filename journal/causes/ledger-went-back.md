@@ -21,6 +21,10 @@ Lost data:
 
 - [A lone coordinator's batches are lost with its disk](../bugs/lone-disk-is-the-only-copy.md)
 - [A standby acknowledged a batch that the archive lacked](../bugs/standby-acknowledged-an-unarchived-batch.md)
+- [An archive that had gone back lacked pruned outcomes for ten minutes](../bugs/caught-up-archive-lacked-pruned-outcomes.md)
+- [A new idempotency key was acknowledged before the archive had it](../bugs/new-key-was-acknowledged-before-it-was-archived.md)
+- [A coordinator with an old copy of the archive led once no other did](../bugs/old-copy-of-the-archive-led.md)
+- [A ledger that had begun a second archive lost a batch when the first came back](../bugs/second-archive-lost-a-batch.md)
 
 Wrong answers:
 

@@ -32,6 +32,13 @@ Lost data:
 - [A backup replaced the last copy of pruned outcomes](../bugs/backup-replaced-the-last-copy-of-pruned-outcomes.md)
 - [A restore ignored the coordinators' second copies](../bugs/restore-ignored-the-second-copies.md)
 - [A step back deleted proofs that a restore had recovered](../bugs/step-back-deleted-recovered-proofs.md)
+- [A restore with a backup or a disk that turned up late lost what that had, or stranded a batch](../bugs/late-sources-were-joined-badly.md)
+- [A batch whose outcome was lost was not proven again, though its body was at hand](../bugs/lost-outcome-was-not-proven-again.md)
+- [A restore erased a proof whose id had a pruned outcome in doubt](../bugs/restore-erased-a-proof-behind-a-doubt.md)
+- [A restore erased the one change that only the disks had](../bugs/restore-erased-the-disks-last-change.md)
+- [A restore undid a change of a queue that the backup held](../bugs/restore-undid-a-change-of-a-queue.md)
+- [A leader's join of its second copies stopped the ledger, or left proofs lost](../bugs/second-copies-were-joined-by-one-leader.md)
+- [A trial restore's coordinator took the live archive over](../bugs/trial-took-a-leaderless-archive.md)
 
 Wrong answers:
 
@@ -48,6 +55,7 @@ Wrong answers:
 - [A restore with the exact last id recorded no restore](../bugs/exact-restore-left-no-trace.md)
 - [Two ledgers from one archive gave different answers](../bugs/two-ledgers-on-one-archive.md)
 - [A restore past a damaged entry misled its clients and its operator](../bugs/restore-past-damage-misled-its-clients.md)
+- [A repeat after a restore gave one id a second proof](../bugs/repeat-after-a-restore-gave-a-second-proof.md)
 
 Crashes and hangs:
 

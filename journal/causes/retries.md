@@ -34,6 +34,8 @@ Wrong answers:
 - [A named id hid the idempotency key](../bugs/named-id-hid-the-idempotency-key.md)
 - [A key whose own text had quotes shadowed another key](../bugs/escaped-key-shadowed-a-quoted-key.md)
 - [A batch that `submit` called refused was saved by another copy](../bugs/refused-batch-was-saved-by-another-copy.md)
+- [A lost body's ten minutes were longer, began again, and ended as an operator's cancel](../bugs/lost-bodys-ten-minutes-began-again.md)
+- [A repeat with a new key got 404 in a removed queue](../bugs/repeat-got-404-in-a-removed-queue.md)
 
 Crashes and hangs:
 
@@ -43,6 +45,10 @@ Crashes and hangs:
 - [On a slow link, a client broke off a sealed upload that was moving](../bugs/sealed-upload-was-taken-for-silence.md)
 - [`tutti outcomes` could not read a long page over a slow link](../bugs/slow-answer-was-broken-off.md)
 - [Over a very slow link, a client sent a copy of its batch to each coordinator](../bugs/very-slow-upload-got-rivals.md)
+- [One paused or crawling coordinator held the clients for minutes](../bugs/clients-went-back-to-a-dead-coordinator.md)
+- [A repeat brought no lost body back while a member was down](../bugs/repeat-needed-every-member.md)
+- [The TypeScript client exited in silence behind a proxy](../bugs/typescript-client-exited-in-silence.md)
+- [Uploads got no answer while the archive failed every write](../bugs/uploads-got-no-answer-from-a-failing-archive.md)
 
 Other broken promises:
 

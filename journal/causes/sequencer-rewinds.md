@@ -18,6 +18,7 @@ The cure is [a rewind that names the end of the chain](../named-ids.md).
 Lost data:
 
 - [The sequencer deleted its receipts](../bugs/sequencer-deletes-its-receipts.md)
+- [`payments prune` deleted too much after payments were cut into other batches](../bugs/recut-payments-misled-prune.md)
 
 Wrong answers:
 
@@ -31,6 +32,7 @@ Wrong answers:
 - [A refusal on one queue let the sequencer take any other over](../bugs/refusal-gave-leave-for-any-queue.md)
 - [A sequencer with an old folder undid a settled proof](../bugs/old-sequencer-folder-undid-a-settled-proof.md)
 - [The sequencer's `rewind` missed a batch that was being saved](../bugs/rewind-missed-a-batch-being-saved.md)
+- [The sequencer's `rewind` was silent about an old block's proof](../bugs/rewind-was-silent-about-a-proof.md)
 
 Crashes and hangs:
 

@@ -28,6 +28,8 @@ Wrong answers:
 
 - [`helm rollback` could make a second ledger](../bugs/rollback-made-a-second-ledger.md)
 - [The documented step back proved a cancelled batch](../bugs/step-back-proved-a-cancelled-batch.md)
+- [`upgrade.yml` installed nothing, and reported success](../bugs/playbook-upgraded-nothing.md)
+- [A stray ledger took the running fleet, or denied a saved batch](../bugs/stray-ledger-took-the-running-fleet.md)
 
 Who gets in, and what they can do:
 
@@ -42,6 +44,7 @@ Crashes and hangs:
 - [The playbooks could not apply the cure for a full ledger](../bugs/playbooks-could-not-cure-a-full-ledger.md)
 - [The ledger's guide left the guards' port closed to coordinators](../bugs/guards-port-was-closed.md)
 - [`tutti up --detach` waited in silence after a loss](../bugs/up-waited-in-silence-after-a-loss.md)
+- [`helm rollback` to chart 0.2 reported success, and stopped the proving](../bugs/rollback-to-an-old-chart-stopped-proving.md)
 
 Other broken promises:
 

@@ -14,6 +14,10 @@ Wrong answers:
 - [The settler took an abandoned branch behind a lost batch](../bugs/settler-took-a-branch-behind-a-lost-batch.md)
 - [The settler judged by a partial view of the queue or the pool](../bugs/settler-judged-by-a-partial-view.md)
 - [The settler routed by a part of its backlog](../bugs/settler-routed-by-part-of-its-backlog.md)
+- [A held settler left a transaction whose proof a restore had taken away](../bugs/held-settler-missed-a-restored-batch.md)
+- [The settler settled a branch that a saved batch was about to abandon](../bugs/settler-did-not-see-a-waiting-rewind.md)
+- [A restarted settler released an abandoned batch from behind a hidden gap](../bugs/settler-filled-a-hidden-gap.md)
+- [A restarted settler left the transaction of an abandoned batch that was pruned](../bugs/settler-missed-a-pruned-batch.md)
 
 Crashes and hangs:
 
@@ -21,8 +25,11 @@ Crashes and hangs:
 - [An old proof of another circuit stopped the settler](../bugs/another-circuits-proof-stopped-the-settler.md)
 - [The settler waited for old outcomes, and for a hung folder](../bugs/settler-waited-for-old-outcomes-and-hung-blobs.md)
 - [The settler kept a token that had been replaced](../bugs/settler-kept-a-replaced-token.md)
+- [A change of curve stranded the old contract's last proofs](../bugs/new-chain-stranded-the-old-contract.md)
+- [The settler read its signer's token only once](../bugs/signers-token-was-read-once.md)
 
 Other broken promises:
 
 - [The settler's metrics hid what had stopped it](../bugs/settler-hid-what-stopped-it.md)
 - [The settler logged its node's key](../bugs/settler-logged-its-nodes-key.md)
+- [A settler withdrew a sound batch whose fees another had raised](../bugs/settler-withdrew-anothers-raise.md)

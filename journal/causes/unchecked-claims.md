@@ -49,6 +49,7 @@ Wrong answers:
 - [A step's inputs were guessed at, and ordinary ones were refused](../bugs/inputs-were-guessed.md)
 - [`payments rebuild` took blobs twice, out of order or in part](../bugs/rebuild-took-blobs-twice.md)
 - [Three ways to a witness that the circuit's own files do not give](../bugs/witness-differed-from-the-circuits.md)
+- [`payments rewind` took a state to its genesis if it asked the wrong queue](../bugs/rewind-on-the-wrong-queue.md)
 
 Other broken promises:
 
@@ -56,3 +57,8 @@ Other broken promises:
 - [A `step_in` that is a bus was refused as an object](../bugs/bus-state.md)
 - [The guide's commands proved circomlib's gadgets over the wrong field](../bugs/circom-changed-its-default-field.md)
 - [A leader used an archive before testing its conditional writes](../bugs/archive-used-before-its-test.md)
+
+Who gets in, and what they can do:
+
+- [The audit passed over files of the keys, and showed a node's URL](../bugs/audit-passed-over-files.md)
+- [An earlier release's unsound keys went on proving](../bugs/unsound-keys-still-served.md)

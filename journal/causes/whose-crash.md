@@ -26,6 +26,7 @@ Wrong answers:
 - [One killed executor made a batch's outcome name a later payment than the first invalid one](../bugs/crash-named-a-later-payment.md)
 - [A slice that crashed the circuit's code hid an earlier invalid payment](../bugs/crash-hid-an-earlier-invalid-slice.md)
 - [A kill from outside confirmed a crash, and a valid batch failed](../bugs/a-kill-from-outside-confirmed-a-crash.md)
+- [A worker that was refused memory confirmed a crash, and one that was killed for it never did](../bugs/refused-memory-confirmed-a-crash.md)
 
 Crashes and hangs:
 
@@ -44,6 +45,8 @@ Crashes and hangs:
 - [A batch with several endless witnesses kept a small fleet for over 20 minutes](../bugs/endless-witnesses-took-turns.md)
 - [After a switch of keys, a batch that crashed the new circuit got 503 for ever](../bugs/new-circuit-crashed-on-old-batches.md)
 - [A leader that was checking slices took that for a standstill, and restarted](../bugs/checks-were-taken-for-a-standstill.md)
+- [Dying executors held a valid batch, and their worker was not named](../bugs/dying-executors-held-a-valid-batch.md)
+- [A panic in `Circuit::layout` stopped a worker](../bugs/layout-that-panicked-stopped-a-worker.md)
 
 Other broken promises:
 

@@ -178,7 +178,7 @@ def a_lost_id_behind_a_waiting_batch_may_have_rewound(control):
     cluster.archive = None
     cluster.start("--workers-needed 0", workers=0).save()
     cluster.nodes["c0"].stop()
-    run(f"tutti ledger backup {cluster.ledger} --to backup && rm -r c0")
+    run(f"tutti ledger backup {cluster.ledger} --out backup && rm -r c0")
     run(f"tutti ledger restore {cluster.ledger} --from backup --last-id 2")
     cluster.nodes["c0"].start()
     batch = cluster.get(f"/v1/batches/{1 if control else 2}")
