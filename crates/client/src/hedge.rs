@@ -4,7 +4,7 @@
 //! connections and never answers, so the client does not wait for a timeout: it asks the next coordinator too, after a
 //! short delay. While a coordinator goes on taking a body, that delay and its timeout both start again, so a slow link is
 //! not taken for a fault. Nor is an answer broken off while it keeps coming. But a coordinator that [lags](crate::lag) behind
-//! another is not waited for, and a long upload gets a [trial](crate::trial) at another.
+//! another is not waited for.
 //!
 //! An open batch is with one coordinator at a time, and moves on when that one fails or falls silent. From its seal on,
 //! it is a request like any other.
@@ -25,7 +25,6 @@ use crate::exchange::{ATTEMPT_HEDGE_DELAYS_MAX, AttemptError, RETRY_PAUSE};
 use crate::lag::{Lag, PROBE_PERIOD};
 use crate::progress::{CHUNK_BYTES, Progress};
 use crate::request::{Body, Request};
-use crate::trial::{self, TRIAL_PERIOD};
 use crate::{Client, Error};
 
 /// An upload may stand still for this many more hedge delays while its coordinator answers. Its connection may be dead.
@@ -63,7 +62,6 @@ impl Client {
         // After a 429, no coordinator is asked before this time.
         let mut quiet_until = start;
         let mut next_warning = start + FIRST_WARNING_AFTER + request.long_poll_time;
-        let mut last_trial = start;
         let mut untrusted = 0;
         // The coordinators whose latest answer was to deny the token.
         let mut denying = BTreeSet::new();
@@ -170,35 +168,24 @@ impl Client {
                     tracing::warn!("still trying after {} s: {last}", sealed_at.unwrap_or(start).elapsed().as_secs());
                     next_warning = Instant::now() + WARNING_PERIOD;
                 }
-                speed_to_beat = async {
+                () = async {
                     let (due_at, sealed_at) = (due.map_or(start, |(at, _)| at), sealed_at.unwrap_or(start));
                     let after_hedge_delay = async {
                         sleep_until(due_at.max(not_before)).await;
                         self.wait_for_uploads(request, sealed_at, &progress).await;
                     };
-                    let is_worth_a_trial = async {
-                        sleep_until(due_at.max(not_before).max(sealed_at.max(last_trial) + TRIAL_PERIOD)).await;
-                        join_all(progress.keys().map(|&coordinator| self.until_another_is_ready(coordinator))).await;
-                        progress.values().all(|upload| (1..request.bytes()).contains(&upload.bytes_sent()))
-                    };
                     tokio::select! {
                         biased;
-                        () = after_hedge_delay => None,
+                        () = after_hedge_delay => {}
                         () = self.until_all_lag(sealed_at, &progress), if request.bytes() > CHUNK_BYTES => {
                             sleep_until(if due == turn { quiet_until } else { quiet_until.max(due_at) }).await;
-                            None
                         }
-                        true = is_worth_a_trial => Some(trial::speed(progress.values(), sealed_at)),
                     }
                 }, if due.is_some() => {
                     let (_, coordinator) = due.expect("the branch is enabled");
                     untried.next_if_eq(&coordinator);
                     retries.retain(|&(_, k)| k != coordinator);
-                    let upload = progress.entry(coordinator).or_default().clone();
-                    in_flight.push(self.attempt_with(coordinator, request, upload, speed_to_beat));
-                    if speed_to_beat.is_some() {
-                        last_trial = Instant::now();
-                    }
+                    in_flight.push(self.attempt_with(coordinator, request, progress.entry(coordinator).or_default().clone()));
                     attempts += 1;
                     if due == turn {
                         next_turn = Instant::now() + hedge_delay();
@@ -269,7 +256,7 @@ impl Client {
 
     /// Asks one coordinator once.
     pub(crate) async fn attempt(&self, coordinator: usize, request: &Request) -> (usize, Result<Bytes, AttemptError>) {
-        self.attempt_with(coordinator, request, Progress::default(), None).await
+        self.attempt_with(coordinator, request, Progress::default()).await
     }
 
     async fn attempt_with(
@@ -277,7 +264,6 @@ impl Client {
         coordinator: usize,
         request: &Request,
         progress: Progress,
-        speed_to_beat: Option<f64>,
     ) -> (usize, Result<Bytes, AttemptError>) {
         // An upload that fills a slow link can make its own coordinator seem silent. So a sealed upload is never broken off for that.
         let lag_while_open = async {
@@ -287,11 +273,9 @@ impl Client {
                 lag = self.until_lagging(coordinator) => Some(lag),
             }
         };
-        let fails_trial = async { Some(trial::fails(&progress, speed_to_beat?, request.bytes()).await) };
         let result = tokio::select! {
             biased;
-            result = self.exchange_with(coordinator, request, progress.clone()) => result,
-            Some(true) = fails_trial => Err(AttemptError::Failed(format!("{} takes the batch no faster", self.urls[coordinator]))),
+            result = self.exchange_with(coordinator, request, progress) => result,
             Some(lag) = lag_while_open => Err(AttemptError::Failed(format!("{} {lag}", self.urls[coordinator]))),
         };
         (coordinator, result)

@@ -34,7 +34,6 @@ mod open;
 mod progress;
 mod queues;
 mod request;
-mod trial;
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};

@@ -52,7 +52,7 @@ const SLOW_WITH_DAEMONS: [&str; 4] = ["guard/faults", "guard/tutti_guard", "ledg
 
 /// The fault harness's runs. The second needs nodes that misbehave, and the first runs on the very program that users get.
 /// In the third, no archive hides what the ledger loses. The fourth has each fault of all disks once, on each kind of ledger.
-const FAULT_RUNS: [(&str, &str); 5] = [
+const FAULT_RUNS: [(&str, &str); 6] = [
     ("faults", "run.py --short"),
     (
         "misbehaviour and churn",
@@ -63,6 +63,12 @@ const FAULT_RUNS: [(&str, &str); 5] = [
         "faults with no archive",
         "run.py --short --no-archive --trials 0 --faults \
          ledger-outvote-old ledger-two-old-disks ledger-flipped-bit leader-depose cut-leader-in everything-empty-disk",
+    ),
+    (
+        "partial faults",
+        "run.py --short --bucket --trials 0 --faults \
+         cut-leader-to-two-members-refused cut-leader-to-guards-dropped bucket-hangs bucket-read-errors \
+         bucket-write-errors disk-leader-very-slow disk-member-fills fleet-scales-down",
     ),
     ("lost disks", "disks.py --trials 28 --jobs 4"),
     // The same seeds as the trials of resumed machines and of a broken archive in the run above.
