@@ -7,11 +7,12 @@
 **Cause.** A round needs every guard's report of its disk. The guard also waited for its disk before it listened, before it reported, and between its comparisons with the other members.
 And it wrote etcd's certificate on the task that answers the other guards.
 
-**Fix.** Once no read has ended for 30 s, the guard reports its disk as damaged, and goes on waiting for the same reading (`guard/src/guard/hung_disk.rs`). A limit on the whole reading was rejected: a large, slow
-disk would count as lost, and it may be the last with a write. The writes before the report get 10 s. Starting etcd blocks no task, and the comparisons no longer wait for the work on earlier copies.
+**Fix.** The guards still wait, but say why. Once no read has ended for 30 s, the status names the disk, and says when an empty one may take its place (`guard/src/guard/hung_disk.rs`).
+The writes before the report get 10 s. Starting etcd blocks no task, and the comparisons no longer wait for the work on earlier copies.
 
-A guard whose etcd cannot be killed, or that cannot even open its folder of sockets, cannot show that etcd has stopped. That member counts as a dead machine.
+**An attempt that failed.** The guard first reported such a disk as damaged, so that the others started without it. An independent test then lost two proven batches, with no archive: a sound disk stalled for 42 s,
+a second disk was old, and the third member lagged. A round allows for one bad disk, and cannot tell an old disk from one that lags. So it must not spend that allowance on a disk that is only slow.
 
-**Cost.** A disk that hangs for 30 s counts as the one bad disk of three, as one that gives read errors does.
+**Cost.** After a stop of all, one disk that hangs keeps the ledger down until it answers, or an operator replaces it, as one dead machine does.
 
-**Test.** `a_disk_that_hangs_counts_as_lost_until_it_answers`. No test hangs a write.
+**Test.** `a_disk_that_hangs_is_named_and_waited_for`, in which that disk alone has a batch. No test hangs a write.

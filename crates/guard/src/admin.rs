@@ -255,6 +255,11 @@ async fn survey(peers: &Peers) -> Vec<MemberStatus> {
 }
 
 fn activity(report: &Report, commits: bool, objection: Option<String>, advice: &str) -> String {
+    if report.has_hung_disk() {
+        return "has a disk that hangs; mend the disk under its --data-dir. If that disk is gone for good, restart the guard on \
+                an empty --data-dir, but only if the ledger works, or the other members' disks are surely their latest"
+            .into();
+    }
     if let Some(disk) = objection {
         return format!("has {disk}, and {advice}");
     }
@@ -296,7 +301,8 @@ fn replacement_news(report: &Report) -> Option<String> {
 
 fn trouble_news(report: &Report) -> Option<String> {
     let advice = "so free some space there, or mend what its log names; do not empty its disk while the ledger waits";
-    report.trouble.as_ref().map(|trouble| format!("; its last start failed ({trouble}), {advice}"))
+    let trouble = report.trouble.as_ref().filter(|_| !report.has_hung_disk())?;
+    Some(format!("; its last start failed ({trouble}), {advice}"))
 }
 
 fn memory_news(report: &Report) -> Option<String> {
@@ -327,6 +333,7 @@ fn can_recover(reports: &[Report]) -> bool {
 fn advise(reports: &[Report]) -> &'static str {
     // A member that was stopped while it joined has its last whole copy among the earlier ones.
     let may_have_better_copy = |report: &Report| report.earlier_copies > 0 && !report.can_lead();
+    let is_down = |report: &Report| report.has_hung_disk() || matches!(report.state, State::Stopped(_));
     if needs_operator(reports) && !reports.iter().all(Report::fits_list) {
         "waits, since a disk is of a ledger with another number of members. Give every guard that ledger's --members, or \
          move that data folder aside. Only a restore changes the number"
@@ -350,6 +357,8 @@ fn advise(reports: &[Report]) -> &'static str {
          old or damaged disks and a joining member hold, and deletes no copy of them"
     } else if reports.iter().any(|report| report.state == State::Learning) {
         "waits for another member to catch up"
+    } else if reports.iter().any(Report::has_hung_disk) && reports.iter().all(is_down) {
+        "waits for the disk that hangs, which may be the only one with the last writes"
     } else if !have_all_stopped(reports) {
         "waits to join the others; if that lasts, its log says why"
     } else {

@@ -186,7 +186,7 @@ impl Guard {
 
     async fn session(&self, etcd: &mut Option<Etcd>) -> Result<Infallible, Error> {
         self.bodies.close();
-        process::check_stopped(&self.options).await?;
+        self.read_disk(process::check_stopped(&self.options)).await?;
         process::find_etcd(&self.options.etcd)?; // A guard that could not start its etcd must take no part in a round.
         self.wait_until_reachable().await;
         let read_at = reread::Moment::now();

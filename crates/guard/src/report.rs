@@ -8,6 +8,9 @@ use tutti_ledger::Address;
 use crate::disk::{Disk, Log};
 use crate::recovery::Recovery;
 
+/// The trouble of a guard that has long been waiting to read its disk.
+pub const DISK_HANGS: &str = "its disk does not answer";
+
 /// What a guard says of itself.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Report {
@@ -115,6 +118,10 @@ impl Report {
     /// Something that had this flaw is out of use now. An operator should still hear of it, to test the machine.
     pub fn note_replacement(&mut self, flaw: String, now: SystemTime) {
         self.replaced = Some((flaw, now.duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default().as_secs()));
+    }
+
+    pub fn has_hung_disk(&self) -> bool {
+        self.trouble.as_deref() == Some(DISK_HANGS)
     }
 
     /// Whether it has as many entries as fit in its memory.

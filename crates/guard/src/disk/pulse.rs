@@ -1,5 +1,4 @@
-//! Telling a disk that hangs from one that has much to read. A slow disk must not count as lost, since it may be the last
-//! that holds a write.
+//! Telling a disk that hangs from one that has much to read.
 
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;

@@ -1,45 +1,26 @@
-//! A round needs every guard. So one whose disk hangs takes part as if that disk were lost, until it answers.
+//! A disk that hangs may be the last with a write, so it never counts as lost. Its guard waits, and has the status name it.
 
-use std::convert::Infallible;
 use std::pin::pin;
 
-use tokio::time::sleep;
-
-use super::{Guard, POLL_PERIOD, persist};
-use crate::disk::{self, Disk};
-use crate::process;
-use crate::report::State;
+use super::Guard;
+use crate::disk;
+use crate::report::DISK_HANGS;
 
 impl Guard {
-    /// Waits for a reading of the disk, however long that takes. A new session may begin meanwhile.
+    /// Waits for a reading of the disk, however long that takes.
     pub(super) async fn read_disk<T>(&self, reading: impl Future<Output = T>) -> T {
+        // An order may have ended an earlier reading while it hung.
+        let other_trouble = self.report.borrow().trouble.clone().filter(|trouble| trouble != DISK_HANGS);
         let mut reading = pin!(reading);
-        tokio::select! {
-            found = &mut reading => return found,
-            () = disk::hangs() => tracing::error!("this member's disk does not answer; check the disk under --data-dir"),
-        }
         let found = tokio::select! {
-            found = reading => found,
-            never = self.stand_by() => match never {},
+            found = &mut reading => found,
+            () = disk::hangs() => {
+                tracing::error!("this member's disk does not answer; check the disk under --data-dir");
+                self.report.send_modify(|report| report.trouble = Some(DISK_HANGS.into()));
+                reading.await
+            }
         };
-        self.begin_session();
+        self.report.send_modify(|report| report.trouble = other_trouble);
         found
-    }
-
-    async fn stand_by(&self) -> Infallible {
-        persist("cannot tell that etcd has stopped", || process::check_stopped(&self.options)).await;
-        self.wait_until_reachable().await;
-        let mut orders = self.order.subscribe();
-        loop {
-            self.report.send_modify(|report| report.state = State::Stopped(Disk::Damaged("it does not answer".into())));
-            let has_part = tokio::select! {
-                part = self.wait_for_round() => part.is_ok(),
-                _ = orders.changed() => false,
-            };
-            self.report.send_modify(|report| report.state = State::Looking);
-            self.report.send_modify(|report| report.failures = report.failures.saturating_add(has_part.into()));
-            sleep(POLL_PERIOD * self.backoff()).await;
-            self.begin_session();
-        }
     }
 }

@@ -1,11 +1,12 @@
 //! Logs that are damaged or cut short, and databases that cannot be checked.
 
 use std::fs;
+use std::io::Write;
 use std::os::unix::fs::FileExt;
 use std::path::Path;
 
 use crate::bits::{database, verdict};
-use crate::disks::{assert_saved, save};
+use crate::disks::{assert_saved, save, write_to_two};
 use crate::rig::{Rig, run, signal, until};
 use crate::segments::segment;
 
@@ -108,20 +109,25 @@ async fn a_log_that_has_lost_only_its_last_writes_does_not_vouch_for_a_member_th
     assert_wait_for_whole_log(&mut rig, "has a damaged disk (the log's last file is cut short", &path, &whole).await;
 }
 
+/// Member 2 lags, and member 1's disk is old. So the disk that hangs is the only one with the batch.
 #[tokio::test]
-async fn a_disk_that_hangs_counts_as_lost_until_it_answers() {
+async fn a_disk_that_hangs_is_named_and_waited_for() {
     let mut rig = Rig::running().await;
-    save(&rig, 1).await;
-    rig.kill_all();
+    write_to_two(&mut rig).await;
+    rig.put_back_copy(1);
     // Opening a pipe waits for its other end.
     let pipe = rig.data_dir(0).join("etcd/recovery");
     run(&format!("mkfifo {}", pipe.display()));
     rig.start_all();
-    rig.says(0, "has a damaged disk (it does not answer").await;
-    until("the others go on", async || rig.working().await == [false, true, true]).await;
+    let has_noticed = async || fs::read_to_string(rig.log(0)).unwrap().contains("disk does not answer");
+    until("its guard has noticed", has_noticed).await;
+    rig.stays_shut().await;
+    rig.says(0, "has a disk that hangs").await;
+    rig.says(1, "waits for the disk that hangs").await;
 
-    let other_end = fs::File::options().write(true).open(&pipe).unwrap();
+    let mut other_end = fs::File::options().write(true).open(&pipe).unwrap();
     fs::remove_file(pipe).unwrap();
+    writeln!(other_end, "0 0 {:08x}", crc32c::crc32c(b"0 0")).unwrap(); // The sound line for no recovery.
     drop(other_end);
     rig.healed().await;
     assert_saved(&rig, 1).await;
