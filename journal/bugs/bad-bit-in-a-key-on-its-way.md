@@ -23,7 +23,7 @@ more: one bit makes a put or a read a delete, or moves a write to the branch tha
 Late releases of etcd 3.5 count the bounds' puts against the quota. So a read or a deletion that is refused for lack of space is sent again without bounds.
 The tests of a full ledger pass on 3.5.16.
 
-**What is left.** A bit that flips inside etcd, between its check and its log, is beyond this. [A guard undoes such a write](bad-bit-inside-etcd.md). A bad bit in a *value* is still mended only afterwards, by a leader that lives that long.
+**What is left.** A bit that flips inside etcd, between its check and its log, is beyond this. [A guard undoes such a put, but no deletion](bad-bit-inside-etcd.md). A bad bit in a *value* is still mended only afterwards, by a leader that lives that long.
 
 **Test.** `a_bad_bit_in_a_key_on_its_way_spoils_no_other_entry` and `a_late_copy_of_a_chunk_that_is_damaged_spoils_no_saved_body`, in `crates/ledger/tests/saving.rs`.
 The tests in `crates/ledger/src/etcd/requests/tests.rs` flip every bit of five requests, and send each result to a real etcd.

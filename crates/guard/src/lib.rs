@@ -12,7 +12,7 @@
 //! the while that it runs (`inspection`), and a copy with a *flaw* is one more kind of bad disk. A member copies only from
 //! one that has just been checked, and keeps its previous copy until the new one has been checked too, and is known to
 //! lack none of its changes (`copies`). Damage that every running member has is mended from such a copy (`mending`).
-//! A write that a bad bit has moved onto other entries is taken back (`undo`).
+//! A put that a bad bit has moved onto another entry is taken back (`undo`).
 //!
 //! So is a disk of another ledger, of another member, or from before a [`recover`] (`recovery`). A machine that is
 //! resumed with its memory has no start, so only the other guards can notice that (`witness`).

@@ -79,7 +79,7 @@ async fn finish_compactions(etcd: &Client) -> Result<(), CallError> {
     unless_compacted(etcd.call(Compact { revision: 1, physical: true }, COMPACTION_TIME_MAX).await)
 }
 
-fn unless_compacted(answer: Result<(), CallError>) -> Result<(), CallError> {
+pub fn unless_compacted(answer: Result<(), CallError>) -> Result<(), CallError> {
     match answer {
         Err(error) if is_compacted(&error) => Ok(()),
         answer => answer,

@@ -65,13 +65,17 @@ impl Delete {
 }
 
 pub enum Stray {
-    Put(Put),
-    Delete(Delete, Bounds),
+    Put {
+        put: Put,
+        /// Whether its transaction deletes what was under that key.
+        is_also_deleted: bool,
+    },
+    Delete(Delete),
 }
 
 /// What one branch of a transaction was meant to write.
-#[derive(Clone, Default)]
-pub struct Bounds {
+#[derive(Default)]
+struct Bounds {
     /// The keys that it may not delete.
     posts: BTreeSet<Bytes>,
     /// The ranges in which it may put nothing.
@@ -90,12 +94,6 @@ impl Bounds {
     fn may_put(&self, key: &Bytes) -> bool {
         !self.gaps.iter().any(|gap| gap.contains(key))
     }
-
-    /// Whether `key` was to be put or deleted. The post just before a range to delete ends in the highest character.
-    pub fn allow(&self, key: &Bytes) -> bool {
-        let opens_range = |post: &Bytes| post.ends_with(char::MAX.to_string().as_bytes());
-        self.may_put(key) || self.posts.range(..=key.clone()).next_back().is_some_and(opens_range)
-    }
 }
 
 fn strays_in(branch: &[Operation]) -> Vec<Stray> {
@@ -103,8 +101,9 @@ fn strays_in(branch: &[Operation]) -> Vec<Stray> {
     branch.iter().filter_map(|operation| operation.txn.as_ref()).for_each(|txn| bounds.add(txn));
     let puts = branch.iter().filter_map(|operation| operation.put.clone()).filter(|put| !bounds.may_put(&put.key));
     let deletes = branch.iter().filter_map(|operation| operation.delete.clone());
-    let deletes = deletes.filter(|delete| bounds.posts.iter().any(|post| delete.contains(post)));
-    puts.map(Stray::Put).chain(deletes.map(|delete| Stray::Delete(delete, bounds.clone()))).collect()
+    let puts = puts.map(|put| Stray::Put { is_also_deleted: deletes.clone().any(|keys| keys.contains(&put.key)), put });
+    let takes_a_post = |delete: &Delete| bounds.posts.iter().any(|post| delete.contains(post));
+    puts.chain(deletes.clone().filter(takes_a_post).map(Stray::Delete)).collect()
 }
 
 /// Follows one member's log from its start.
@@ -161,8 +160,8 @@ mod tests {
                             || operation.delete.iter().any(|it| it.contains(key))
                     };
                     let names = |stray: &Stray| match stray {
-                        Stray::Put(put) => put.key == key,
-                        Stray::Delete(delete, bounds) => delete.contains(key) && !bounds.allow(key),
+                        Stray::Put { put, .. } => put.key == key,
+                        Stray::Delete(delete) => delete.contains(key),
                     };
                     if !meant.iter().any(|meant| key == meant) {
                         let is_victim = branch.iter().any(writes);
