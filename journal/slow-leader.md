@@ -60,9 +60,9 @@ On one host, the same fault was scaled down: three open uploads of 260 KB, and 2
 The 5.3 s appear to include the wait for rollback checks. The run of 9.1 s had stalled before its fault began. In the run of 14.7 s the slow member still led after its first pause, and the second pause came 10 s later.
 Perhaps heartbeats that were queued on the path covered the first pause. What each change gains by itself was not measured.
 
-## What did not make a leader give way
+## What does not make a leader give way
 
-Both of these [now count once they have lasted](bugs/lossy-leader-kept-the-lead.md).
+[An attempt to count both](bugs/lossy-leader-kept-the-lead.md) failed.
 
 - **5% of packets lost.** The probe takes whichever members answer first, so it seldom waits for a lost packet.
   In two pairs of runs, the median wait was 0.44 to 0.87 s, and 0.34 to 0.51 s at `ea3bf4f1`. The likely cause of that rise is that [a second member checks each read](bugs/a-member-that-skipped-a-write-was-believed.md).

@@ -16,6 +16,7 @@
 
 The third would make the expected failure pass, with two leaders. And no leader could make room: a pruning puts the ledger's revision, and etcd refused that transaction too.
 So the cure must give etcd room. A guard could start etcd with a quota above its database's size, while batches are still refused by `--quota-mib`. That has not been tried.
+It takes more than a flag. A member that rejoins starts empty, so it needs its source's size. The guard must lift the alarm by the raised quota. And the quota must not grow with each restart.
 
 **Cost.** None.
 

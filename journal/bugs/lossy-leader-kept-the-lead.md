@@ -7,14 +7,16 @@
 **Cause.** A probe took whichever members answered first, so it seldom waited for a lost packet. The two longest of ten samples were left out.
 And the least gain of 40 ms was chosen to pay within one batch, however long a smaller loss had lasted.
 
-**Fix.** Each member is timed by itself (`ledger/src/store/gauge.rs`). A leader also keeps a minute of samples, and leaves none out. If most of that minute, and its last 12 s, were slow, a gain of 10 ms will do (`ledger/src/delay.rs`).
-The leader must still be four times slower. A successor is judged by its last seconds alone, so that an old stall does not keep it from taking over.
+**Not fixed.** An attempt timed each member by itself, and had a leader keep a minute of samples, with none left out. If most of that minute was slow, a gain of 10 ms was enough.
 
-With real processes and 5% of the leading coordinator's packets lost, a standby took over after 76 s in one run. In a run on a far more crowded host, none did within 130 s.
+- With 5% of the leading coordinator's packets lost, a standby took over after 76 s in one run. On a far more crowded host, none did within 130 s.
+- A coordinator that ran for 4 ms in each 20 kept the lead for 130 s, in both runs. It waits 16 ms only at worst, and about 7 ms on average, which is near the differences between sound zones.
 
-**The attempt failed for a shared processor.** A coordinator that ran for 4 ms in each 20 kept the lead for 130 s, in both runs. The likely cause is that it waits 16 ms only at worst, and about 7 ms on average.
-A least gain below that would be near the differences between sound zones. `a_leader_whose_waits_for_the_processor_vary_gives_way` is expected to fail.
+A review of the code then found that the lead would go round, so the attempt was taken out. A successor was judged by its last ten samples less the two longest, so that an old stall did not keep it from taking over.
+If every node waits 200 ms in one sample of ten, each therefore has 51 ms as a leader, and 1 ms as a successor. Each standby would take over once a minute, and each guard would hand etcd's lead on every 5 s.
 
-**Cost.** Such a leader gives way only after about a minute. An election in etcd can begin that minute again.
+A cure must compare like with like. The heartbeat and the guards' reports would need the minute's delay as a second figure.
 
-**Test.** `a_leader_that_loses_a_few_packets_gives_way` and `a_leader_with_a_fifth_of_a_processor_gives_way`. `a_slow_spell_that_has_passed_counts_for_nothing` is their control.
+**Cost.** None.
+
+**Test.** `a_leader_that_loses_a_few_packets_gives_way` and `a_leader_with_a_fifth_of_a_processor_gives_way` are expected to fail. The attempt passed both, so they do not suffice to show a cure.

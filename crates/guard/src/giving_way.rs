@@ -72,17 +72,15 @@ impl GivingWay<'_> {
                 leads.is_some() && sync_a_byte(self.dir).await
             };
             let own = samples.take(probe).await;
-            let longer = |own: Option<Duration>, to_others: Option<Duration>| Some(own?.max(to_others?));
-            let delay = longer(own, self.ledger.delay());
-            self.report.send_modify(|report| report.delay = longer(samples.recent(), self.ledger.recent_delay()));
+            let delay = own.zip(self.ledger.delay()).map(|(own, to_others)| own.max(to_others));
+            self.report.send_modify(|report| report.delay = delay);
             if leads != Some(true) || Instant::now() < next_handover {
                 continue;
             }
             let is_far_quicker = |heir: &Heir| is_far_slower(delay, heir.delay);
+            let (is_network_slow, is_machine_slow) =
+                (is_far_slower(delay, own), is_far_slower(own, Some(Duration::ZERO)));
             let remembered = last_heir.borrow().filter(|(_, at)| at.elapsed() < HEIR_AGE_MAX);
-            let is_network_slow = is_far_slower(delay, own);
-            let is_machine_slow = is_far_slower(samples.recent(), Some(Duration::ZERO))
-                || remembered.is_some_and(|(heir, _)| is_far_quicker(&heir));
             let heir = match remembered {
                 Some((heir, _)) if is_network_slow => Some(heir).filter(is_far_quicker),
                 // The other machines may have become as busy as this one, so they are asked afresh.

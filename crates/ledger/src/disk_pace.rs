@@ -71,7 +71,7 @@ impl Ledger {
     /// This standby's delay, to compare with that in the leader's `beat`, which may count a slow disk.
     pub fn delay_beside(&self, beat: Beat) -> Option<Duration> {
         let counts_disk = beat.delay >= Some(SAVE_WAIT_MAX) && !self.high_water.pace().is_quick();
-        self.recent_delay().map(|delay| delay + SAVE_WAIT_MAX * counts_disk.into())
+        self.delay().map(|delay| delay + SAVE_WAIT_MAX * counts_disk.into())
     }
 }
 

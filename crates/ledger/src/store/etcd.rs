@@ -63,7 +63,7 @@ pub struct EtcdStore {
     favourite: Arc<AtomicUsize>,
     favourite_doubted_at: Mutex<Option<Instant>>,
     moves_followed_at: Mutex<Option<Instant>>,
-    delay: OnceLock<watch::Receiver<gauge::Reading>>,
+    delay: OnceLock<watch::Receiver<Option<Duration>>>,
     /// The last term of etcd's in which we looked for its leader.
     raft_term: AtomicU64,
     /// The last that a late call has found, and when one last looked.
@@ -267,10 +267,6 @@ impl EtcdStore {
         self.follow_leader(member != first, member, answer.header.raft_term);
     }
 
-    fn gauge(&self) -> gauge::Reading {
-        *self.delay.get_or_init(|| gauge::start(&self.members)).borrow()
-    }
-
     fn follow_moves(&self, working: usize) {
         if has_elapsed(&self.moves_followed_at, MOVES_PERIOD) {
             let members = self.members.clone();
@@ -412,11 +408,7 @@ impl Store for EtcdStore {
     }
 
     fn delay(&self) -> Option<Duration> {
-        self.gauge().delay
-    }
-
-    fn recent_delay(&self) -> Option<Duration> {
-        self.gauge().recent
+        *self.delay.get_or_init(|| gauge::start(&self.members)).borrow()
     }
 
     async fn commit(&self, transaction: Transaction) -> Result<bool, StoreError> {

@@ -92,11 +92,6 @@ pub trait Store: Send + Sync + 'static {
         None
     }
 
-    /// The same, as a [successor's](crate::delay::DelaySamples::recent).
-    fn recent_delay(&self) -> Option<Duration> {
-        self.delay()
-    }
-
     /// Applies all the writes, durably, if all the checks hold, and says whether they held.
     ///
     /// An engine may send a transaction along several paths, and each copy may arrive at any later time. So a
