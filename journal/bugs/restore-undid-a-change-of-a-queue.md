@@ -6,7 +6,7 @@
 
 **Cause.** The archive's record of a queue counted as being as new as the log's last entry, though the log had a gap after that record.
 
-**Fix.** Each queue's record has the age of the entry or the state that it came from, and the latest wins. Disks with a later record than a restore had are halted, and not replayed over. A queue with a waiting batch is in service, whatever its record says.
+**Fix.** Each queue's record has the age of the entry or the state that it came from, and the latest wins. An independent test found two flaws in that: a restore's state could count as the oldest of all, and a disk's record counted though the log had gone another way. Both are mended. Disks with a later record than a restore had are halted, and not replayed over. A queue with a waiting batch is in service, whatever its record says.
 
 **Cost.** None.
 

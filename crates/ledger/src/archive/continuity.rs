@@ -82,8 +82,10 @@ impl ProgressKeys {
     /// How many more changes make this store the archive's *owner*: the one that wrote its last entry. Every other store has
     /// to replay that entry, so there is one owner at most. A second change shows that the first has reached the archive.
     pub fn changes_until_owner(&self) -> Result<u64, Error> {
-        let owner_from = self.record::<u64>(REPLAYED)?.map_or(0, |replayed| replayed + 2);
-        Ok(owner_from.saturating_sub(self.mark()?.revision.number))
+        let number = self.mark()?.revision.number;
+        // A restore by an earlier release begins the revisions again, and leaves the note.
+        let replayed = self.record::<u64>(REPLAYED)?.filter(|&replayed| replayed <= number);
+        Ok(replayed.map_or(0, |replayed| (replayed + 2).saturating_sub(number)))
     }
 }
 

@@ -340,3 +340,16 @@ async fn an_old_disk_or_backup_undoes_no_change_of_a_queue_after_two_restores_in
     restore(&site, Some(backup.path()), last_id(3)).await.unwrap();
     assert_eq!(site.without_archive().queue(QUEUE).await, changed);
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_restore_applies_no_change_of_a_queue_that_the_archive_went_on_without() {
+    let site = Site::new(Kind::Lone);
+    let (_, term) = site.start().await;
+    let (before, next) = (site.archived(), site.twin());
+    term.change_queue(QUEUE, QueueChange::Remove).await.unwrap();
+    drop(term);
+    *site.objects.all() = before;
+    save_and_prove(&next.start().await.1, [1]).await;
+    restore(&site, None, last_id(1)).await.unwrap();
+    assert!(!site.without_archive().queue(QUEUE).await.unwrap().is_removed);
+}
