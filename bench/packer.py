@@ -50,6 +50,7 @@ def feed(pipe: IO[bytes], lines: list[bytes], seconds: float) -> float:
             time.sleep(max(0, start + seconds * first / len(lines) - time.monotonic()))
             pipe.write(b"".join(lines[first : first + LINES_AT_ONCE]))
             pipe.flush()
+        pipe.write(b'"end"\n')
     return time.monotonic()
 
 

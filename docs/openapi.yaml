@@ -892,6 +892,9 @@ components:
         rewinds:
           description: True while a batch that may rewind the chain has no outcome. Its proof can leave earlier proofs on an abandoned branch, so settle none until then. Otherwise this is absent.
           type: boolean
+        cancelled:
+          description: True while a batch that is cancelled waits for its turn to fail. Otherwise this is absent.
+          type: boolean
         stats:
           anyOf:
           - $ref: '#/components/schemas/Stats'
@@ -965,6 +968,11 @@ components:
         shape:
           $ref: '#/components/schemas/Shape'
           description: Its size.
+        state_length:
+          description: How many words a state has, or 0 if proofs do not chain. A statement begins with its first state and its last.
+          type:
+          - integer
+          - 'null'
       required:
       - kind
       - curve
@@ -1650,7 +1658,7 @@ components:
           description: How many times a further worker was brought to a slice. Hundreds are routine in a large cluster.
           type: integer
         total_ms:
-          description: From the start of the upload to the outcome. After a change of leader it rests on two machines' clocks.
+          description: From the start of the upload to the outcome. After a change of leader it may rest on two machines' clocks.
           type: integer
         upload_ms:
           description: Reading the upload. Like `split_ms` and `save_ms`, it is null if another leader took the batch.

@@ -17,6 +17,10 @@ The leader cannot tell that from a standby that has no upload, and it must work 
 To refuse the earlier one afterwards would keep the promise's words, given a true time for its end. But its client would send it again, for a later id
 all the same, and an upload may be refused only for want of workers or room.
 
+No fix is possible while one coordinator may be down. Take two runs in which the standby is paused. In the first, a `POST` lies unread in that standby's socket, and in the second none was sent.
+Every running node sees the same in both. In the second run the leader must give a later `POST` the next id, since ids have no gaps, so it does so in the first too.
+To wait for the standby would stop all uploads for as long as it is paused, and a timeout only lengthens the pause that it takes.
+
 An upload ends when its coordinator has read it. So those that wait unread end in no certain order: at a paused coordinator, or for room.
 
 **Test.** In `end_to_end/order.rs`, `uploads_that_wait_at_one_coordinator_for_a_leader_keep_their_order`, `an_upload_that_is_quick_to_split_does_not_overtake_a_slow_one`

@@ -87,6 +87,7 @@ def scratch(program):
     with tempfile.TemporaryDirectory(ignore_cleanup_errors=True) as home, contextlib.chdir(home):
         Path("bin").mkdir()
         Path("bin/tutti").symlink_to(program)
+        os.environ["XDG_CACHE_HOME"] = f"{home}/cache"
         os.environ["PATH"] = f"{home}/bin:{ROOT}/bin:{ROOT}/.venv/bin:{os.environ['PATH']}"
         try:
             yield

@@ -29,6 +29,9 @@ pub struct Batch {
     /// branch, so settle none until then. Otherwise this is absent.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub rewinds: bool,
+    /// True while a batch that is cancelled waits for its turn to fail. Otherwise this is absent.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub cancelled: bool,
     /// The verifying key that its outcome is for, as 0x and the hex of keccak256("tutti/v1/key" ‖ key). It is absent
     /// until there is an outcome, and for a batch that a restore has lost.
     #[serde(default, skip_serializing_if = "Option::is_none")]

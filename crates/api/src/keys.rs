@@ -120,6 +120,8 @@ pub struct Circuit {
     pub params: serde_json::Value,
     /// Its size.
     pub shape: Shape,
+    /// How many words a state has, or 0 if proofs do not chain. A statement begins with its first state and its last.
+    pub state_length: Option<u32>,
 }
 
 /// A circuit's size.

@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 #[cfg_attr(test, derive(schemars::JsonSchema))]
 #[serde(default)]
 pub struct Stats {
-    /// From the start of the upload to the outcome. After a change of leader it rests on two machines' clocks.
+    /// From the start of the upload to the outcome. After a change of leader it may rest on two machines' clocks.
     pub total_ms: u64,
     /// From the end of the upload, its seal, to the outcome. For a batch that is sent while it fills, this is the wait.
     pub from_seal_ms: u64,

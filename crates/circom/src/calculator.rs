@@ -13,6 +13,10 @@ use crate::{SetupError, StepError};
 const ELEMENT_BYTES: usize = 32;
 const MESSAGE_BYTES_MAX: usize = 512;
 const TABLE_ELEMENTS_MAX: usize = 1 << 20;
+/// Half as much again as Node gives circom's own calculator. It leaves a thread of 2 MiB room for its callers.
+const WASM_STACK_BYTES: usize = 1536 << 10;
+/// For what the wasm calls at its deepest.
+const HOST_STACK_BYTES: usize = 128 << 10;
 
 /// What one step may use.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -39,7 +43,7 @@ impl Calculator {
     pub fn new(wasm: &[u8], limits: Limits) -> Result<Self, SetupError> {
         let mut config = Config::new();
         config.consume_fuel(true).cranelift_nan_canonicalization(true).wasm_relaxed_simd(false);
-        config.wasm_multi_memory(false).wasm_memory64(false);
+        config.wasm_multi_memory(false).wasm_memory64(false).max_wasm_stack(WASM_STACK_BYTES);
         let compile = || {
             let engine = Engine::new(&config)?;
             linker(&engine)?.instantiate_pre(&Module::new(&engine, wasm)?)
@@ -52,7 +56,7 @@ impl Calculator {
         let mut store = Store::new(self.module.module().engine(), Host { limits: self.limits, message: Vec::new() });
         store.limiter(|host| host);
         store.set_fuel(self.limits.fuel_max).expect("the engine counts fuel");
-        let instance = self.module.instantiate(&mut store).map_err(|error| blame(error, self.limits))?;
+        let instance = with_stack(|| self.module.instantiate(&mut store)).map_err(|error| blame(error, self.limits))?;
         let exports = Exports::find(&instance, &mut store).map_err(|error| StepError::Failed(error.to_string()))?;
         let mut calculation = Calculation { store, exports, buffer: 0 };
         calculation.buffer = calculation.call(|e| &e.buffer, ())? as usize;
@@ -121,8 +125,14 @@ impl Calculation {
         function: impl Fn(&Exports) -> &TypedFunc<P, R>,
         arguments: P,
     ) -> Result<R, StepError> {
-        function(&self.exports).call(&mut self.store, arguments).map_err(|error| blame(error, self.store.data().limits))
+        with_stack(|| function(&self.exports).call(&mut self.store, arguments))
+            .map_err(|error| blame(error, self.store.data().limits))
     }
+}
+
+/// Runs wasm on another stack if this thread's has too little left. wasmtime does not check that, and the process would end.
+fn with_stack<T>(run: impl FnOnce() -> T) -> T {
+    stacker::maybe_grow(WASM_STACK_BYTES + HOST_STACK_BYTES, WASM_STACK_BYTES + HOST_STACK_BYTES, run)
 }
 
 /// Runs wasm on a thread that may block the signals of a crash, as an executor's threads do. wasmtime learns of a trap

@@ -72,4 +72,4 @@ pub use files::Files;
 pub use setup::{Estimate, Lowered};
 pub use slice::HintCounts;
 pub use steps::{BatchStart, InCluster, RunBy, StepPacker, Steps};
-pub use tutti_files::Sink;
+pub use tutti_files::{Ending, Sink};

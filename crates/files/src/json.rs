@@ -3,7 +3,6 @@
 use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
 use std::fmt;
-use std::io::{self, BufRead, BufReader, Read};
 use std::marker::PhantomData;
 
 use num_bigint::{BigInt, BigUint, Sign};
@@ -12,30 +11,11 @@ use serde::{Deserialize, Deserializer};
 use serde_json::Value;
 use serde_json::value::RawValue;
 
-/// Windows' editors start a file of UTF-8 with this.
-const BYTE_ORDER_MARK: &[u8] = "\u{feff}".as_bytes();
 /// How deeply the arrays and objects of an [`Exact`] may nest.
 const DEPTH_MAX: usize = 64;
 /// A sign, `0b` and 256 bits fit. The bound keeps parsing cheap.
 const INTEGER_CHARS_MAX: usize = 300;
 const KEY_CHARS_SHOWN: usize = 80;
-
-/// The text of a file, without a byte order mark.
-pub fn text(file: &[u8]) -> &[u8] {
-    file.strip_prefix(BYTE_ORDER_MARK).unwrap_or(file)
-}
-
-/// [`text`], for a pipe. It waits for the first byte.
-pub fn piped_text<R: Read>(pipe: R) -> io::Result<BufReader<R>> {
-    let mut pipe = BufReader::new(pipe);
-    for byte in BYTE_ORDER_MARK {
-        if pipe.fill_buf()?.first() != Some(byte) {
-            break;
-        }
-        pipe.consume(1);
-    }
-    Ok(pipe)
-}
 
 /// Reads at most one sign, and then digits: in decimal, or after `0x`, `0o` or `0b`, in either case.
 pub fn integer(text: &str) -> Option<BigInt> {

@@ -7,7 +7,8 @@
 //! | write a batch in parts, to a file or a pipe | [`Transaction`] |
 //! | write a file that the program named | [`replace`], or [`replace_own`] for a secret or a cached copy |
 //! | write such a file in parts, and name it at the end | [`Draft`] |
-//! | read JSON that a person or another program wrote | [`json`] |
+//! | read text or JSON that a person or another program wrote | [`text`], [`json`] |
+//! | tell a pipe's end from its writer's death | [`Ending`] |
 //!
 //! After a crash, a power cut or a full disk, a file holds its old contents or the new, whole. A user's symbolic link
 //! stays a link, and a user's pipe or device is never replaced.
@@ -30,15 +31,18 @@
 
 mod apart;
 mod durable;
+mod ending;
 mod error;
 pub mod json;
 mod names;
 mod output;
 pub mod private;
+pub mod text;
 mod transaction;
 
 pub use apart::check_apart;
 pub use durable::{Access, Draft, create_folder, rename, replace, replace_own, sync_folder};
+pub use ending::{END_MARK, Ending, Piece, Progress};
 pub use error::Error;
 pub use names::{folder_of, follow_links, place_of};
 pub use output::{Output, is_standard_output_discarded};

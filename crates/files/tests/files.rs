@@ -6,8 +6,8 @@ use std::path::{Path, PathBuf};
 
 use serde_json::json;
 use tempfile::TempDir;
-use tutti_files::json::{Exact, integer, piped_text, text};
-use tutti_files::{Access, Draft, Error, Output, Sink, Transaction, check_apart, place_of, replace, replace_own};
+use tutti_files::json::{Exact, integer};
+use tutti_files::{Access, Draft, Error, Output, Sink, Transaction, check_apart, place_of, replace, replace_own, text};
 
 fn folder() -> (TempDir, PathBuf) {
     let folder = TempDir::new().unwrap();
@@ -113,10 +113,13 @@ fn a_value_is_read_exactly_or_refused() {
 #[test]
 fn a_byte_order_mark_is_no_part_of_the_text() {
     use std::io::Read;
-    for file in ["\u{feff}[]", "[]"].map(str::as_bytes) {
-        assert_eq!(text(file), b"[]");
+    let (_folder, dir) = folder();
+    for file in ["\u{feff}[]".as_bytes(), b"[]", b"\xff\xfe[\0]\0", b"\xfe\xff\0[\0]"] {
+        assert_eq!(text::decode(file), "[]");
+        fs::write(dir.join("text"), file).unwrap();
+        assert_eq!(text::read(&dir.join("text")).unwrap(), "[]");
         // The pipe gives its first byte alone.
-        let piped = piped_text(file[..1].chain(&file[1..])).unwrap();
+        let piped = text::piped(file[..1].chain(&file[1..]));
         assert_eq!(std::io::read_to_string(piped).unwrap(), "[]");
     }
 }

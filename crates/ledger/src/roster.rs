@@ -9,7 +9,7 @@ use tutti_protocol::KeySetId;
 
 use crate::schema::{self, decode, encode};
 use crate::store::{Key, Transaction, only};
-use crate::{Error, Ledger};
+use crate::{Error, Ledger, clock};
 
 /// A coordinator that has been silent for this long is taken to have been removed.
 const SILENCE_MS_MAX: u64 = 24 * 3600 * 1000;
@@ -98,9 +98,17 @@ impl Ledger {
         Ok(self.get(&loss_key()).await?.is_some())
     }
 
+    /// Whether [`Ledger::check_in`] has ever shown this process another coordinator.
+    pub fn has_seen_others(&self) -> bool {
+        !self.sightings.lock().expect("no holder of the lock panics").0.is_empty()
+    }
+
     /// Writes a coordinator's record, and returns those of the others.
     pub async fn check_in(&self, own: CoordinatorRecord) -> Result<Vec<CoordinatorRecord>, Error> {
-        let entries = self.read_all(schema::coordinators()).await?;
+        let asked_at = clock::since_boot();
+        let mut entries = self.read_all(schema::coordinators()).await?;
+        self.see_clock(asked_at, entries.iter().find(|(key, _)| *key == clock::key()).map(|(_, value)| value));
+        entries.retain(|(key, _)| *key != clock::key());
         let mut others: Vec<CoordinatorRecord> =
             entries.iter().filter_map(|(key, value)| CoordinatorRecord::decode(key, value).ok()).collect();
         others.retain(|other| other.name != own.name);

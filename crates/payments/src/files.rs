@@ -8,7 +8,7 @@ use std::sync::mpsc;
 
 use bytes::Bytes;
 use tutti_circuit::batch::{Word, to_word};
-use tutti_files::{Access, Draft, Sink, Transaction};
+use tutti_files::{Access, Draft, Ending, Sink, Transaction};
 
 use crate::json::{self, Settings};
 use crate::pipe::Arrivals;
@@ -39,6 +39,8 @@ pub enum Source<'a> {
     File(&'a Path),
     /// They are packed as they come, and the batch ends when the pipe does.
     Pipe(Box<dyn Read + Send>),
+    /// The same, from a writer that may die. The pipe must hold one list, or end with the JSON string `"end"`.
+    MarkedPipe(Box<dyn Read + Send>),
 }
 
 /// What was packed.
@@ -298,14 +300,16 @@ fn pack<F: PaymentField>(
     let PackFiles { payments, out, .. } = files;
     let batch_file = if let Sink::File(path) = out { Some(path) } else { None };
     let mut out = Transaction::begin(out, &inputs, Access::Private)?;
-    let keeps_payments = matches!(payments, Source::Pipe(_)) && !packing.unchecked;
+    let keeps_payments = !matches!(payments, Source::File(_)) && !packing.unchecked;
+    let room = packing.slots_max() as usize;
     let (arrivals, packing): (Box<dyn Iterator<Item = _>>, _) = match payments {
         Source::File(path) => {
-            let payments = read_payments(path)?;
+            let payments = json::parse_batch(&read(path)?).map_err(json_error(path))?;
             let packing = packing.for_payments::<F>(payments.len());
             (Box::new([Ok(payments)].into_iter()), packing)
         }
-        Source::Pipe(pipe) => (Box::new(Arrivals::new(pipe, packing.slots_max() as usize)), packing),
+        Source::Pipe(pipe) => (Box::new(Arrivals::new(pipe, Ending::Closed, room)), packing),
+        Source::MarkedPipe(pipe) => (Box::new(Arrivals::new(pipe, Ending::Marked, room)), packing),
     };
     admit(&state.packer(packing).finish()).map_err(FileError::WouldBeRefused)?;
     if packing.blobs {

@@ -7,8 +7,9 @@ use std::marker::PhantomData;
 use num_bigint::BigUint;
 use serde::de::{self, Visitor};
 use serde::{Deserialize, Deserializer};
-use serde_json::{Value, from_slice};
-use tutti_files::json::{Exact, Object, integer, piped_text, text};
+use serde_json::{Value, from_str};
+use tutti_files::json::{Exact, Object, integer};
+use tutti_files::{END_MARK, Ending, Piece, Progress, text};
 
 use crate::{Account, CHAIN_ID_DEFAULT, Funds, Payment, PaymentField, Signature};
 
@@ -26,8 +27,8 @@ pub(crate) struct Settings {
 
 impl Settings {
     pub fn read(genesis: &[u8]) -> serde_json::Result<Self> {
-        let genesis = text(genesis);
-        if is_list(genesis) { Ok(Settings::default()) } else { from_slice(genesis) }
+        let genesis = &*text::decode(genesis);
+        if is_list(genesis) { Ok(Settings::default()) } else { from_str(genesis) }
     }
 
     pub fn chain_id(&self) -> u64 {
@@ -49,9 +50,9 @@ pub(crate) fn accounts<F: PaymentField>(genesis: &[u8]) -> serde_json::Result<Ve
     struct Genesis<T> {
         accounts: T,
     }
-    let genesis = text(genesis);
+    let genesis = &*text::decode(genesis);
     let accounts: Vec<Json<F>> =
-        if is_list(genesis) { from_slice(genesis)? } else { from_slice::<Genesis<_>>(genesis)?.accounts };
+        if is_list(genesis) { from_str(genesis)? } else { from_str::<Genesis<_>>(genesis)?.accounts };
     let account = |Json { public_key, balance, nonce }: Json<F>| Account {
         key: public_key.map(|element| element.0),
         funds: Funds { nonce: nonce.0, balance: balance.0 },
@@ -61,44 +62,51 @@ pub(crate) fn accounts<F: PaymentField>(genesis: &[u8]) -> serde_json::Result<Ve
 
 /// Reads signed payments: any number of objects and lists of them, one after another. It does not check them.
 pub fn parse_payments<F: PaymentField>(json: &[u8]) -> serde_json::Result<Vec<Payment<F>>> {
-    let mut payments = Vec::new();
-    for group in serde_json::Deserializer::from_slice(text(json)).into_iter::<Group<F>>() {
-        payments.extend(group?.0);
-    }
-    Ok(payments)
+    Ok(parse(json)?.0)
 }
 
-/// [`parse_payments`] for a pipe. It hands each payment over as soon as it has been read, and fails if `take` says no.
+/// [`parse_payments`] for a whole batch, whose file may not be blank.
+pub(crate) fn parse_batch<F: PaymentField>(json: &[u8]) -> serde_json::Result<Vec<Payment<F>>> {
+    let (payments, progress) = parse(json)?;
+    Ending::Closed.check(progress).map(|()| payments)
+}
+
+fn parse<F: PaymentField>(json: &[u8]) -> serde_json::Result<(Vec<Payment<F>>, Progress)> {
+    let mut payments = Vec::new();
+    let progress = read_pieces(serde_json::Deserializer::from_str(&text::decode(json)), Ending::Closed, |payment| {
+        payments.push(payment);
+        true
+    })?;
+    Ok((payments, progress))
+}
+
+/// [`parse_batch`] for a pipe. It hands each payment over as soon as it has been read, and fails if `take` says no.
 pub(crate) fn each_payment<F: PaymentField>(
     json: impl Read,
-    mut take: impl FnMut(Payment<F>) -> bool,
+    ending: Ending,
+    take: impl FnMut(Payment<F>) -> bool,
 ) -> serde_json::Result<()> {
-    let mut json = serde_json::Deserializer::from_reader(piped_text(json).map_err(serde_json::Error::io)?);
+    ending.check(read_pieces(serde_json::Deserializer::from_reader(text::piped(json)), ending, take)?)
+}
+
+fn read_pieces<'de, F: PaymentField>(
+    mut json: serde_json::Deserializer<impl serde_json::de::Read<'de>>,
+    ending: Ending,
+    mut take: impl FnMut(Payment<F>) -> bool,
+) -> serde_json::Result<Progress> {
+    let mut progress = Progress::Empty;
     loop {
         match json.end() {
             // More follows, and none of it has been consumed.
-            Err(error) if error.is_syntax() => json.deserialize_any(GroupVisitor(&mut take, PhantomData))?,
-            ended => return ended,
+            Err(error) if error.is_syntax() => {
+                progress = ending.after(progress, json.deserialize_any(GroupVisitor(&mut take, PhantomData))?)?;
+            }
+            ended => return ended.map(|()| progress),
         }
     }
 }
 
-/// One payment, or a list of them.
-struct Group<F>(Vec<Payment<F>>);
-
-impl<'de, F: PaymentField> Deserialize<'de> for Group<F> {
-    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-        let mut payments = Vec::new();
-        let take = |payment| {
-            payments.push(payment);
-            true
-        };
-        deserializer.deserialize_any(GroupVisitor(take, PhantomData))?;
-        Ok(Group(payments))
-    }
-}
-
-/// Hands over each payment of a [`Group`].
+/// Hands over one payment, or each of a list of them.
 struct GroupVisitor<T, F>(T, PhantomData<F>);
 
 impl<F: PaymentField, T: FnMut(Payment<F>) -> bool> GroupVisitor<T, F> {
@@ -108,21 +116,25 @@ impl<F: PaymentField, T: FnMut(Payment<F>) -> bool> GroupVisitor<T, F> {
 }
 
 impl<'de, F: PaymentField, T: FnMut(Payment<F>) -> bool> Visitor<'de> for GroupVisitor<T, F> {
-    type Value = ();
+    type Value = Piece;
 
     fn expecting(&self, f: &mut fmt::Formatter) -> fmt::Result {
         f.write_str("a payment or a list of payments")
     }
 
-    fn visit_map<A: de::MapAccess<'de>>(mut self, fields: A) -> Result<(), A::Error> {
-        self.take(PaymentJson::deserialize(de::value::MapAccessDeserializer::new(fields))?)
+    fn visit_map<A: de::MapAccess<'de>>(mut self, fields: A) -> Result<Piece, A::Error> {
+        self.take(PaymentJson::deserialize(de::value::MapAccessDeserializer::new(fields))?).map(|()| Piece::Item)
     }
 
-    fn visit_seq<A: de::SeqAccess<'de>>(mut self, mut list: A) -> Result<(), A::Error> {
+    fn visit_seq<A: de::SeqAccess<'de>>(mut self, mut list: A) -> Result<Piece, A::Error> {
         while let Some(payment) = list.next_element()? {
             self.take(payment)?;
         }
-        Ok(())
+        Ok(Piece::List)
+    }
+
+    fn visit_str<E: de::Error>(self, text: &str) -> Result<Piece, E> {
+        if text == END_MARK { Ok(Piece::End) } else { Err(E::invalid_type(de::Unexpected::Other("a string"), &self)) }
     }
 }
 
@@ -164,8 +176,8 @@ impl<F: PaymentField> Payment<F> {
     }
 }
 
-fn is_list(json: &[u8]) -> bool {
-    json.trim_ascii_start().starts_with(b"[")
+fn is_list(json: &str) -> bool {
+    json.trim_ascii_start().starts_with('[')
 }
 
 /// A whole number that fits in `T`: a JSON number, or a [string of one](integer).

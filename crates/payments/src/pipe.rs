@@ -4,6 +4,8 @@ use std::io::Read;
 use std::sync::mpsc::{Receiver, sync_channel};
 use std::time::Duration;
 
+use tutti_files::Ending;
+
 use crate::{Payment, PaymentField, json};
 
 /// How many payments may have been read and not yet packed.
@@ -23,11 +25,11 @@ pub(crate) struct Arrivals<F> {
 }
 
 impl<F: PaymentField> Arrivals<F> {
-    pub fn new(pipe: Box<dyn Read + Send>, mut room: usize) -> Self {
+    pub fn new(pipe: Box<dyn Read + Send>, ending: Ending, mut room: usize) -> Self {
         let ((sender, payments), (ringer, bell)) = (sync_channel(PAYMENTS_WAITING_MAX), sync_channel(1));
         std::thread::spawn(move || {
             let mut count = 0;
-            let read = json::each_payment(pipe, |payment| {
+            let read = json::each_payment(pipe, ending, |payment| {
                 let is_wanted = sender.send(Ok(payment)).is_ok();
                 count += 1;
                 if count == (room / 2).clamp(PAYMENTS_ENOUGH_MIN, PAYMENTS_ENOUGH_MAX) {

@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 use std::time::Duration;
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Result, bail};
 use tutti_client::{Client, Url};
 
 use crate::description::Description;
@@ -70,14 +70,14 @@ impl Connection {
 
 impl Api {
     pub fn client(&self) -> Result<Client> {
-        let ca_pem = self.ca.as_deref().map(files::read).transpose()?;
+        let ca_pem = self.ca.as_deref().map(files::read_text).transpose()?.map(String::into_bytes);
         Ok(Client::new(self.url.clone(), &self.token()?, ca_pem.as_deref())?)
     }
 
     fn token(&self) -> Result<String> {
         match (&self.token, &self.token_file) {
             (Some(token), _) => Ok(token.clone()),
-            (None, Some(file)) => Ok(String::from_utf8(files::read(file)?).context("the token is not text")?),
+            (None, Some(file)) => files::read_text(file),
             (None, None) => bail!("--url needs the API's token: give --token-file, or set TUTTI_TOKEN"),
         }
     }

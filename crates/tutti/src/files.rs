@@ -12,6 +12,10 @@ pub fn read(path: &Path) -> Result<Vec<u8>> {
     std::fs::read(path).with_context(|| format!("cannot read {}", path.display()))
 }
 
+pub fn read_text(path: &Path) -> Result<String> {
+    tutti_files::text::read(path).with_context(|| format!("cannot read {}", path.display()))
+}
+
 /// Writes a command's result, durably. After a crash or a full disk, the file is as it was.
 pub fn replace(path: &Path, bytes: &[u8]) -> Result<()> {
     Ok(Output::new(path).write(bytes, Access::Usual)?)
@@ -32,7 +36,7 @@ pub fn create_dir(path: &Path) -> Result<()> {
 }
 
 pub fn read_json<T: DeserializeOwned>(path: &Path) -> Result<T> {
-    let json = serde_json::from_slice(tutti_files::json::text(&read(path)?));
+    let json = serde_json::from_str(&read_text(path)?);
     json.with_context(|| format!("cannot understand {}", path.display()))
 }
 

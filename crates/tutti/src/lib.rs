@@ -56,6 +56,7 @@ mod settings;
 mod shape;
 mod timing;
 mod traffic;
+mod unfinished;
 mod words;
 mod work_folder;
 

@@ -6,6 +6,8 @@ use std::os::unix::fs::FileTypeExt;
 use std::path::Path;
 
 use anyhow::{Context, Result};
+use rustix::fs::{FileType, fstat};
+use tutti_files::Ending;
 
 /// The pipe that `path` names, unless it names a file.
 pub fn reader(path: &Path) -> Result<Option<Box<dyn Read + Send>>> {
@@ -16,6 +18,13 @@ pub fn reader(path: &Path) -> Result<Option<Box<dyn Read + Send>>> {
     } else {
         Ok(None)
     }
+}
+
+/// What shows that the pipe at `path` is whole. A file that stands in for the standard input has no writer that could die.
+pub fn ending(path: &Path) -> Ending {
+    let is_file = path == Path::new("-")
+        && fstat(io::stdin()).is_ok_and(|stat| FileType::from_raw_mode(stat.st_mode) == FileType::RegularFile);
+    if is_file { Ending::Closed } else { Ending::Marked }
 }
 
 fn is_named_pipe(path: &Path) -> bool {

@@ -14,6 +14,12 @@ const ANY_RIGHT_OF_GROUP_OR_OTHERS: u32 = 0o077;
 /// In a folder with this bit, such as `/tmp`, only an entry's owner may rename or delete it.
 const STICKY: u32 = 0o1000;
 
+/// Tutti's place in the user's cache, if the user has a home.
+pub fn cache() -> Option<PathBuf> {
+    let cache = std::env::var_os("XDG_CACHE_HOME").filter(|dir| !dir.is_empty()).map(PathBuf::from);
+    Some(cache.or_else(|| Some(std::env::home_dir()?.join(".cache")))?.join("tutti"))
+}
+
 /// Makes the folder if it is missing, and refuses it unless it is private.
 ///
 /// Use only the path that this returns. It has no symbolic links, which someone else might point elsewhere later.

@@ -27,10 +27,7 @@ pub struct Receipt {
 
 impl Receipt {
     pub fn read(path: &Path) -> Result<Self> {
-        let mut text = String::new();
-        let bytes_max = char::MAX.len_utf8() * FILE_CHARS_MAX;
-        std::fs::File::open(path)?.take(bytes_max as u64 + 1).read_to_string(&mut text)?;
-        Receipt::parse(&text)
+        Receipt::parse(&read_plain_text(path, char::MAX.len_utf8() * FILE_CHARS_MAX)?)
     }
 
     fn parse(text: &str) -> Result<Self> {
@@ -75,12 +72,19 @@ pub fn read_keys(path: &Path) -> Result<Vec<Vec<u8>>> {
     // Python strips four separators too.
     let is_space = |c: char| c.is_whitespace() || ('\x1c'..='\x1f').contains(&c);
     let read = || {
-        let mut text = String::new();
-        std::fs::File::open(path)?.take(FILE_CHARS_MAX as u64 + 1).read_to_string(&mut text)?;
-        ensure!(text.len() <= FILE_CHARS_MAX, "the file has more than {FILE_CHARS_MAX} bytes");
+        let text = read_plain_text(path, FILE_CHARS_MAX)?;
         text.trim_matches(is_space).split('\n').map(|line| from_hex(line.trim_matches(is_space))).collect::<Result<_>>()
     };
     read().with_context(|| format!("cannot read a verifying key from {}", path.display()))
+}
+
+/// The frozen verifier takes no other encoding, and both must give one verdict.
+fn read_plain_text(path: &Path, bytes_max: usize) -> Result<String> {
+    let mut bytes = Vec::new();
+    std::fs::File::open(path)?.take(bytes_max as u64 + 1).read_to_end(&mut bytes)?;
+    ensure!(bytes.len() <= bytes_max, "the file has more than {bytes_max} bytes");
+    let text = String::from_utf8(bytes).ok().filter(|text| !text.starts_with('\u{feff}') && !text.contains('\0'));
+    text.context("the file is not plain UTF-8; save it again as UTF-8, with no byte order mark")
 }
 
 /// What a batch claims, as its receipt will have it.

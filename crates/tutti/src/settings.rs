@@ -244,7 +244,7 @@ fn file_named(args: &[OsString]) -> Option<PathBuf> {
 }
 
 fn read(path: &Path) -> Result<Table> {
-    Ok(std::fs::read_to_string(path)?.parse()?)
+    Ok(tutti_files::text::read(path)?.parse()?)
 }
 
 /// Outer settings go first, so that a command's own table overrides them.

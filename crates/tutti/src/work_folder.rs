@@ -34,9 +34,7 @@ impl WorkFolder {
     /// A private folder in the user's cache, for this command and ceremony.
     /// It is never inside the ceremony, whose keeper could then fake a check's results.
     pub fn in_cache(command: &str, ceremony: &str) -> Result<Self> {
-        let cache = std::env::var_os("XDG_CACHE_HOME").filter(|dir| !dir.is_empty()).map(PathBuf::from);
-        let cache = cache.or_else(|| Some(std::env::home_dir()?.join(".cache")));
-        let cache = cache.context("this user has no home folder; give --work")?.join("tutti");
+        let cache = private_folder::cache().context("this user has no home folder; give --work")?;
         let place = std::fs::canonicalize(ceremony).unwrap_or_else(|_| ceremony.into());
         let place = Hash::of(place.as_os_str().as_encoded_bytes());
         for number in 0..COMMANDS_AT_ONCE_MAX {

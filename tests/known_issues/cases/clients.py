@@ -13,7 +13,6 @@ from rig import (
     Cluster,
     Process,
     attempt,
-    case,
     circom,
     copy_payments,
     fixed,
@@ -30,6 +29,10 @@ const untilAborted = (signal) =>
     new Promise((_, reject) => signal.addEventListener("abort", () => reject(signal.reason)));
 globalThis.fetch = (request, init) =>
     (request.url.includes("closed") ? untilAborted(init.signal) : send(request, init));
+"""
+STEP_CIRCUIT = """
+template T() { signal input step_in[1], value; signal output step_out[1]; step_out[0] <== step_in[0] * value; }
+component main {public [step_in]} = T();
 """
 DEEP_CIRCUIT = """
 function depth(n) {
@@ -73,7 +76,7 @@ def a_closed_connection_does_not_end_the_typescript_client(control):
     return client.code == 0, f"the client ends with {client.code}: {client.said}"
 
 
-@case
+@fixed
 def a_submit_that_is_killed_and_run_again_saves_its_batch_once(control):
     """In the control both runs name the id."""
     cluster = Cluster().start("--workers-needed 0", workers=0)
@@ -86,7 +89,69 @@ def a_submit_that_is_killed_and_run_again_saves_its_batch_once(control):
     return saved == 1, f"the cluster has saved {saved} batches"
 
 
-@case
+def kill_a_submit(cluster):
+    submit = Process(f"submit-{cluster.status()['last_accepted']}", f"submit batch --wait {cluster.api}")
+    wait_for("the batch to be saved", lambda: "as batch" in submit.said())
+    submit.kill()
+
+
+def submitted_id(cluster, words="batch"):
+    return json.loads(run(f"tutti submit {words} {cluster.api}").out)["batch_id"]
+
+
+@fixed
+def a_submit_needs_no_cache_and_merges_no_two_batches(control):
+    """A file is in the cache's place, except in the control. A file that is written again is another batch."""
+    cluster = Cluster().start("--workers-needed 0", workers=0)
+    cluster.generate()
+    os.environ.update(TMPDIR=os.getcwd(), XDG_CACHE_HOME=os.path.abspath("cache" if control else "batch"))
+    kill_a_submit(cluster)
+    ids = [submitted_id(cluster)]
+    kill_a_submit(cluster)
+    run("cp batch copy && mv copy batch")
+    ids.append(submitted_id(cluster))
+    return ids == [1, 3], f"the runs that followed a kill got {ids}"
+
+
+@fixed
+def a_submit_that_is_run_again_gives_no_cancelled_id(control):
+    """The cancelled batch waits behind another, so it has not failed yet. The control cancels nothing."""
+    cluster = Cluster().start("--workers-needed 0", workers=0)
+    cluster.save()
+    kill_a_submit(cluster)
+    if not control:
+        run(f"tutti cancel 2 {cluster.api}")
+    again = submitted_id(cluster)
+    return again == (2 if control else 3), f"the second run got {again}"
+
+
+@fixed
+def a_submit_that_is_run_again_gives_no_abandoned_id(control):
+    """An empty batch rewinds to the genesis, or in the control follows the first."""
+    Path("payments.json").write_text(json.dumps(copy_payments()[:1]))
+    cluster = Cluster("--insecure-test-keys --accounts-max 1000 --rows-log2 15 --payments 1")
+    cluster.start("--workers-needed 0", workers=0)
+    run(f"{PACK} payments.json --out batch")
+    kill_a_submit(cluster)
+    cluster.start_worker("w0")
+    state = "state" if control else "other --genesis accounts.json"
+    run(f"echo '[]' | tutti payments pack --state {state} - --out empty")
+    submitted_id(cluster, "empty --wait --rewind")
+    again = submitted_id(cluster)
+    return again == (1 if control else 3), f"the second run got {again}"
+
+
+@fixed
+def a_producer_of_steps_seals_a_batch_only_by_its_last_line(control):
+    """Only the control's writes that line."""
+    circom("step", STEP_CIRCUIT)
+    run("tutti setup --dir . --circuit step.r1cs --steps 2 --insecure-test-keys")
+    Path("written").write_text('{"step_in": [2]}\n{"value": 3}\n' + '"end"\n' * control)
+    pack = attempt("cat written | tutti circom pack --keys keys - --out batch")
+    return (pack.code == 0) == Path("batch").exists() == control, f"pack ends with {pack.code}: {pack.said}"
+
+
+@fixed
 def a_producer_that_dies_seals_no_short_batch(control):
     """It dies after the first payment of three. In the control it dies in the middle of a line."""
     first, second = (json.dumps(payment) for payment in copy_payments()[:2])
@@ -95,7 +160,7 @@ def a_producer_that_dies_seals_no_short_batch(control):
     return pack.code != 0, f"the pipeline ends with {pack.code}: {pack.said}"
 
 
-@case
+@fixed
 def an_empty_file_of_payments_is_not_packed_in_silence(control):
     """A failed export leaves such a file. In the control it has left one byte."""
     copy_payments()
@@ -104,7 +169,7 @@ def an_empty_file_of_payments_is_not_packed_in_silence(control):
     return pack.code or re.search("(?i)warning|empty", pack.said), f"pack ends with {pack.code}: {pack.said}"
 
 
-@case
+@fixed
 def a_file_in_utf_16_is_read_or_its_encoding_is_named(control):
     """The control is in UTF-8."""
     Path("payments.json").write_text(json.dumps(copy_payments()), encoding="utf-8" if control else "utf-16")
@@ -112,7 +177,7 @@ def a_file_in_utf_16_is_read_or_its_encoding_is_named(control):
     return pack.code == 0 or "UTF" in pack.said.upper(), f"pack ends with {pack.code}: {pack.said}"
 
 
-@case
+@fixed
 def a_circuit_that_recurses_deeply_is_packed(control):
     """A function recurses 7,000 deep, or in the control 100."""
     circom("deep", DEEP_CIRCUIT)

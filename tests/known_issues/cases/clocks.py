@@ -2,7 +2,7 @@
 
 from pathlib import Path
 
-from rig import Cluster, case, fixed, need, until, wait_for
+from rig import Cluster, fixed, need, until, wait_for
 
 
 def restart_with_clock(node, clock, control):
@@ -33,7 +33,7 @@ def the_status_lists_a_standby_whose_clock_is_a_day_behind(control):
     return not is_hidden, f"both coordinators serve, and the status leaves one out: {is_hidden}"
 
 
-@case
+@fixed
 def a_new_leaders_clock_makes_no_batch_miss_its_deadline(control):
     """The deadline is 20 minutes, and the second leader's clock is an hour ahead of the first's."""
     cluster = Cluster().start("--deadline 1200 --workers-needed 0", workers=0)

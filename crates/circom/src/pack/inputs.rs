@@ -2,7 +2,8 @@
 
 use ark_ff::PrimeField;
 use bytes::Bytes;
-use tutti_files::json::{self, Exact, Object};
+use tutti_files::json::{Exact, Object};
+use tutti_files::text;
 
 use crate::calculator::{Calculation, Calculator};
 use crate::signals::{Named, check_length, flatten, shown};
@@ -19,7 +20,7 @@ impl<F: PrimeField> Circom<F> {
             return Err(PackError::Steps);
         }
         self.check_may_pack()?;
-        let Object::<Exact>(signals) = serde_json::from_slice(json::text(json)).map_err(PackError::InputJson)?;
+        let Object::<Exact>(signals) = serde_json::from_str(&text::decode(json)).map_err(PackError::InputJson)?;
         let mut named = Named::new();
         for (name, Exact(value)) in &signals {
             flatten::<F>(name, value, &mut named).map_err(PackError::Input)?;

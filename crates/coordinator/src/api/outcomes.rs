@@ -77,6 +77,8 @@ async fn batch_json(call @ Call { node, queue, .. }: &Call) -> Answer<Bytes> {
         }
         progress = call.read(node.ledger.progress(queue)).await?;
     }
+    let cancelled = id > progress.last_published
+        && call.read(node.ledger.batch(queue, id)).await?.is_some_and(|batch| batch.is_cancelled());
     let rewinds = id > progress.last_published && call.read(node.ledger.may_rewind(queue, id)).await?;
     if rewinds {
         // Its own proof may have moved the chain's end meanwhile.
@@ -88,7 +90,7 @@ async fn batch_json(call @ Call { node, queue, .. }: &Call) -> Answer<Bytes> {
         return Ok(outcome);
     }
     let state = if id == progress.last_published + 1 { api::State::Proving } else { api::State::Accepted };
-    Ok(outcome::to_json(&Batch { batch_id: id, state, lost: false, rewinds, key: None, stats: None }))
+    Ok(outcome::to_json(&Batch { batch_id: id, state, lost: false, rewinds, cancelled, key: None, stats: None }))
 }
 
 pub(super) async fn list(call: Call) -> Answer<Response> {

@@ -48,7 +48,7 @@ pub(super) async fn status(
     complete(&node, &leader, &overview, &mut queues).await?;
     let open_ids = progress.last_accepted - progress.last_published;
     let current = &record.sets[record.sets.current];
-    let manifest = node.keyring.get(current).and_then(Result::ok).map(|keys| keys.manifest.clone());
+    let keys = node.keyring.get(current).and_then(Result::ok);
     let status = Status {
         name: caller.via.unwrap_or_else(|| node.name.clone()),
         leader: node.name.clone(),
@@ -74,10 +74,10 @@ pub(super) async fn status(
         last_pruned,
         problems: summary.problems,
         notices: notices(&node),
-        keys: manifest.as_ref().map(Manifest::kind),
+        keys: keys.as_ref().map(|keys| keys.manifest.kind()),
         insecure_keys: current.is_insecure,
         credentials: Some(node.credentials.status(&node.workers)),
-        circuit: manifest.as_ref().map(circuit),
+        circuit: keys.map(|keys| circuit(&keys.manifest, keys.proof_system.state_length())),
         queues,
         coordinators: coordinators(&node),
         ledger: members.iter().map(ledger_member).collect(),
@@ -209,13 +209,14 @@ fn ledger_member(member: &MemberStatus) -> LedgerMember {
     }
 }
 
-fn circuit(manifest: &Manifest) -> Circuit {
+fn circuit(manifest: &Manifest, state_length: usize) -> Circuit {
     let tutti_circuit::Shape { rows_log2, slices, active, public_inputs } = manifest.shape;
     Circuit {
         kind: manifest.circuit.clone(),
         curve: manifest.curve.to_string(),
         params: manifest.params.clone(),
         shape: Shape { rows_log2, slices, active, public_inputs },
+        state_length: Some(state_length as u32),
     }
 }
 

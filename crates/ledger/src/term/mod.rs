@@ -302,6 +302,12 @@ impl Term {
         is_written.then_some(()).ok_or(Error::Deposed)
     }
 
+    /// Leaves this term's time, since 1970, for [`Ledger::time_for_new_term`]. It is a hint like the load.
+    pub async fn record_clock(&self, now: std::time::Duration) -> Result<(), Error> {
+        let write = self.writer.fenced().put(crate::clock::key(), encode(&crate::clock::Reading::of(now)));
+        self.writer.ledger.commit(&write).await?.then_some(()).ok_or(Error::Deposed)
+    }
+
     /// Runs `work` in a task of its own, so that no caller can abandon a write halfway.
     async fn run<T, F>(&self, work: impl FnOnce(Arc<Writer>) -> F) -> Result<T, Error>
     where

@@ -39,7 +39,7 @@ pub(super) fn read<T, E: ToString>(path: &Path, parse: impl FnOnce(&str) -> Resu
 }
 
 pub(super) fn read_text(path: &Path) -> Result<String, Error> {
-    fs::read_to_string(path).map_err(|reason| Error::Read { path: path.into(), reason: reason.to_string() })
+    tutti_files::text::read(path).map_err(|reason| Error::Read { path: path.into(), reason: reason.to_string() })
 }
 
 /// Names become file names and go into logs, and a certificate has room for 64 characters.

@@ -3,8 +3,8 @@
 //! The list is `coordinator/join-tokens`. Each line has a token's BLAKE3 hash and a note, so reading the list lets nobody
 //! in. The last line is `end`: a list that was half copied would otherwise shut a fleet out.
 
+use std::fmt;
 use std::path::Path;
-use std::{fmt, fs};
 
 use serde::{Deserialize, Serialize};
 use time::OffsetDateTime;
@@ -42,9 +42,7 @@ impl JoinToken {
             return Err(Error::Refused("give the name of a file that holds the join token, not the token".into()));
         }
         let unusable = |why: &str| Error::Refused(format!("cannot use the join token in {}: {why}", file.display()));
-        let bytes = fs::read(file).map_err(|error| unusable(&error.to_string()))?;
-        let text = str::from_utf8(tutti_files::json::text(&bytes))
-            .map_err(|_| unusable("the file is not UTF-8; if it was saved as UTF-16, save it again as UTF-8"))?;
+        let text = tutti_files::text::read(file).map_err(|error| unusable(&error.to_string()))?;
         match text.trim() {
             "" => Err(unusable("the file is empty")),
             text => Self::parse(text.as_bytes()).ok_or_else(|| {
@@ -168,6 +166,8 @@ fn parse_line(line: &str) -> Result<(blake3::Hash, String), String> {
 
 #[cfg(test)]
 mod tests {
+    use std::fs;
+
     use super::*;
 
     #[test]
@@ -182,8 +182,9 @@ mod tests {
             assert_eq!(read(format!("{before}{token}{after}").as_bytes()).unwrap().reveal(), token);
         }
         let wide = Vec::from_iter(format!("\u{feff}{token}").encode_utf16().flat_map(u16::to_le_bytes));
+        assert_eq!(read(&wide).unwrap().reveal(), token);
         for (result, cause) in [
-            (read(&wide), "UTF-16"),
+            (read(&wide[2..]), "UTF-8"),
             (read(b"\n"), "empty"),
             (read(&token.as_bytes()[..70]), "64 hex digits"),
             (read(format!("{token}\n{token}\n").as_bytes()), "must hold only"),

@@ -79,7 +79,7 @@ fn named_point(path: &Path) -> Result<Option<(Word, String)>, FileError> {
     if !path.exists() {
         return Ok(None);
     }
-    let openings = serde_json::from_slice::<Openings>(tutti_files::json::text(&read(&path)?));
+    let openings = serde_json::from_str::<Openings>(&tutti_files::text::decode(&read(&path)?));
     match openings.and_then(|openings| word(&openings.point).ok_or_else(|| Error::custom("the point is not 32 bytes")))
     {
         Ok(point) => Ok(Some((point, path.display().to_string()))),

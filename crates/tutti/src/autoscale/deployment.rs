@@ -74,6 +74,5 @@ impl Deployment {
 }
 
 fn read_line(file: &Path) -> Result<String> {
-    let text = String::from_utf8(files::read(file)?).with_context(|| format!("{} is not text", file.display()))?;
-    Ok(text.trim().into())
+    Ok(files::read_text(file)?.trim().into())
 }

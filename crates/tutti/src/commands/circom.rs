@@ -33,7 +33,7 @@ pub enum Command {
         #[command(flatten)]
         keys: keys::Location,
         /// The circuit's input or witness. For keys made with --steps: the steps' inputs in JSON, or a .wtns for each
-        /// step, in order. With - steps are packed as they come on the standard input
+        /// step, in order. With - steps are packed as they come on the standard input, up to the line "end", in its quotes
         #[arg(value_name = "INPUT.json|WITNESS.wtns", required = true)]
         inputs: Vec<PathBuf>,
         /// Where to write the batch. With - each slice goes to the standard output as it fills
@@ -150,7 +150,9 @@ fn pack_over<F: PrimeField>(
     ensure!(!has_steps || calculating.wasm.is_none(), "keys for steps have their own wasm; drop --wasm");
     let batch = match inputs {
         [path] if has_steps && path.extension() != Some("wtns".as_ref()) => match pipes::reader(path)? {
-            Some(pipe) => return Ok(circuit.stream_steps_to(pipe, out, calculating.run_by())?),
+            Some(pipe) => {
+                return Ok(circuit.stream_steps_until(pipe, pipes::ending(path), out, calculating.run_by())?);
+            }
             None => circuit.pack_steps(&files::read(path)?, calculating.run_by())?,
         },
         paths if has_steps => circuit.pack_step_witnesses(paths)?,

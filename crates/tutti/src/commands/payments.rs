@@ -8,7 +8,7 @@ use anyhow::{Context, Result, bail, ensure};
 use bytes::Bytes;
 use serde_json::json;
 use tutti_client::{Batch, Client, State};
-use tutti_files::Output;
+use tutti_files::{Ending, Output};
 use tutti_payments::{
     Blobs, CheckpointWords, KIND, PackFiles, Packed, Packing, Rewound, Source, StateFile, Target, UndoLog, pack_files,
     rebuild_files,
@@ -71,8 +71,8 @@ pub struct Pack {
     // with blobs, when no keys are at hand to say so. A blob takes 13 ms of CPU at the seal: journal/packer.md.
     #[arg(long)]
     blobs: bool,
-    /// The signed payments. With - they are packed as they come on the standard input, until it ends, and are kept
-    /// in STATE.undo
+    /// The signed payments. With - they are packed as they come on the standard input, and are kept in STATE.undo.
+    /// A pipe must hold one list, or end with the line "end", in its quotes
     #[arg(value_name = "PAYMENTS.json")]
     payments: PathBuf,
     /// Where to write the batch. With - each slice goes to the standard output as it fills
@@ -111,7 +111,11 @@ impl Pack {
         let files = PackFiles {
             state: &self.state,
             genesis: self.genesis.as_deref(),
-            payments: pipes::reader(&self.payments)?.map_or(Source::File(&self.payments), Source::Pipe),
+            payments: match (pipes::reader(&self.payments)?, pipes::ending(&self.payments)) {
+                (None, _) => Source::File(&self.payments),
+                (Some(pipe), Ending::Closed) => Source::Pipe(pipe),
+                (Some(pipe), Ending::Marked) => Source::MarkedPipe(pipe),
+            },
             out: out.open_for_batch()?,
         };
         // The very check that a coordinator makes of the curve and the chain id.

@@ -11,6 +11,7 @@ use tutti_client::{BatchWriter, Client, Error, Rewind, State, Submitted};
 
 use crate::blocking::blocking;
 use crate::connection::{Connection, PATIENTLY};
+use crate::unfinished::{self, Note};
 use crate::{files, pipes, progress};
 
 const READ_BYTES_MAX: usize = 1 << 20;
@@ -40,7 +41,8 @@ pub struct Options {
     /// As --rewind, but only if the last proof ends at this state: its words as in a receipt, with commas between
     #[arg(long, value_name = "STATE", value_parser = Rewind::from_words, requires = "id", conflicts_with = "rewind")]
     rewind_from: Option<Rewind>,
-    /// A name for a batch that has no --id. Submitting it again under that name gives the same id [default: a random one]
+    /// A name for a batch that has no --id. Submitting it again under that name gives the same id [default: a random
+    /// one, or that of a run on the same file that gave no answer]
     #[arg(long, value_name = "KEY")]
     idempotency_key: Option<String>,
     #[command(flatten)]
@@ -50,8 +52,10 @@ pub struct Options {
 impl Options {
     pub async fn run(self) -> Result<()> {
         let client = self.connection.client(PATIENTLY)?;
-        let key = self.idempotency_key.clone().unwrap_or_else(|| format!("{:032x}", rand::random::<u128>()));
-        let submitted = self.send(&client, &key).await?;
+        let key = self.idempotency_key.clone().unwrap_or_else(unfinished::random_key);
+        let mut note = None;
+        let submitted = self.send(&client, &key, &mut note).await?;
+        let key = note.as_ref().map_or(key, |note| note.key.clone());
         let batch_id = match submitted {
             Err(
                 error @ (Error::GaveUp { .. }
@@ -62,10 +66,16 @@ impl Options {
                 let flag = self.id.map_or(format!("--idempotency-key {key}"), |id| format!("--id {id}"));
                 bail!("{error}. The batch may be saved; to be sure, submit it again with {flag}")
             }
-            submitted => submitted?.batch_id,
+            Err(error) => {
+                // A refusal, as of a wrong token, says nothing of what an earlier run has saved.
+                finish(note.filter(|note| !note.is_inherited));
+                bail!(error)
+            }
+            Ok(submitted) => submitted.batch_id,
         };
         if !self.wait {
             println!("{}", serde_json::json!({ "batch_id": batch_id }));
+            finish(note);
             return Ok(());
         }
 
@@ -77,23 +87,35 @@ impl Options {
             outcome => outcome.with_context(|| format!("batch {batch_id} is saved; see `tutti outcomes` later"))?,
         };
         println!("{}", serde_json::to_string(&outcome)?);
+        finish(note);
         match outcome.state {
             State::Failed { reason } => bail!("batch {batch_id} failed: {reason}"),
             _ => Ok(()),
         }
     }
 
-    /// The outer error is that the batch could not be read.
-    async fn send(&self, client: &Client, key: &str) -> Result<Result<Submitted, Error>> {
+    /// The outer error is that the batch could not be read. A file with no id and no key of the user's gets a `note`.
+    async fn send(&self, client: &Client, key: &str, note: &mut Option<Note>) -> Result<Result<Submitted, Error>> {
         let rewind = self.rewind_from.clone().unwrap_or(if self.rewind { Rewind::Yes } else { Rewind::No });
         let path = self.file.clone();
         let Some(mut pipe) = blocking(move || pipes::reader(&path)).await? else {
-            let batch = files::read(&self.file)?.into();
+            let batch = Bytes::from(files::read(&self.file)?);
+            if self.id.is_none() && self.idempotency_key.is_none() {
+                *note = self.open_note(&batch, key);
+            }
             client.prefer_leader().await;
-            return Ok(match self.id {
-                Some(id) => client.submit_as(id, batch, rewind).await,
-                None if self.rewind => client.submit_rewinding(batch, key).await,
-                None => client.submit(batch, key).await,
+            return Ok(match (self.id, note) {
+                (Some(id), _) => client.submit_as(id, batch, rewind).await,
+                (None, None) => self.post(client, batch, key).await,
+                (None, Some(note)) => {
+                    if note.is_inherited {
+                        match self.resume(client, batch.clone(), &note.key).await.transpose() {
+                            Some(submitted) => return Ok(submitted),
+                            None => note.renew().context("cannot note the batch's new key, so it was not sent")?,
+                        }
+                    }
+                    self.post(client, batch, &note.key).await
+                }
             });
         };
         // The cluster may refuse such a key before the seal, when there is no whole batch to keep.
@@ -130,6 +152,44 @@ impl Options {
             keep(&parts.concat());
         }
         Ok(submitted)
+    }
+
+    fn open_note(&self, batch: &[u8], key: &str) -> Option<Note> {
+        let queue = self.connection.queue.as_deref().unwrap_or(tutti_ledger::DEFAULT_QUEUE);
+        let note = Note::open(&self.file, batch, queue, self.rewind).ok();
+        if note.is_none() {
+            eprintln!(
+                "warning: no note of this run can be kept. If it is killed, repeat it with --idempotency-key {key}"
+            );
+        }
+        note
+    }
+
+    async fn post(&self, client: &Client, batch: Bytes, key: &str) -> Result<Submitted, Error> {
+        if self.rewind { client.submit_rewinding(batch, key).await } else { client.submit(batch, key).await }
+    }
+
+    /// Sends the batch under an earlier run's key. It gives nothing if that run's batch has since come to nothing.
+    async fn resume(&self, client: &Client, batch: Bytes, key: &str) -> Result<Option<Submitted>, Error> {
+        let before = client.status().await?;
+        let submitted = self.post(client, batch, key).await?;
+        let id = submitted.batch_id;
+        if id <= before.last_accepted {
+            if !unfinished::stands(client, &before, id).await? {
+                eprintln!(
+                    "An earlier run's batch, {id}, has failed, or was cancelled or rewound. The file is sent anew."
+                );
+                return Ok(None);
+            }
+            eprintln!("An earlier run has saved this file, with the id {id}.");
+        }
+        Ok(Some(submitted))
+    }
+}
+
+fn finish(note: Option<Note>) {
+    if let Some(note) = note {
+        note.finish();
     }
 }
 

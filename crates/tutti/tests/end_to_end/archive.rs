@@ -191,8 +191,9 @@ async fn an_empty_folder_is_no_new_ledger_unless_the_operator_asks() {
 #[test]
 fn real_keys_need_an_archive_that_is_apart_from_the_ledger() {
     let dir = crate::keys::real_keys();
-    let start =
-        |flags| tutti(dir.path(), &format!("coordinator --keys keys --credentials credentials --workers 1 {flags}"));
+    let start = |flags| {
+        tutti(dir.path(), &format!("coordinator --keys keys --credentials credentials --workers 1 --api-tls {flags}"))
+    };
     fails_saying(&mut start("--data-dir data"), "these keys are real, so give every coordinator --archive");
     fails_saying(&mut start("--data-dir data --archive data/archive"), "would be lost with it");
     fails_saying(&mut start("--data-dir data --archive ftp://127.0.0.1/archive"), "a folder or s3://");

@@ -492,7 +492,7 @@ async fn piped_payments_outlast_an_upload_that_is_refused_after_its_seal() {
     // A sealed upload outlives its client for a few seconds, and would be saved if the worker came back in that time.
     uploads_are_open(&cluster, 0).await;
     // An empty batch ends where the last one did, and must not replace its payments.
-    succeeds(&mut cluster.tutti("payments pack --state state - --out empty"));
+    succeeds(cluster.tutti("payments pack --state state - --out empty").stdin(joined(cluster.dir(), &[])));
     let packed = fs::read(cluster.dir().join("state")).unwrap();
 
     let rewind = cluster.tutti("payments rewind --state state").output().unwrap();
@@ -606,7 +606,7 @@ fn a_batchs_blobs_outlast_the_next_batch_of_that_name() {
         let [blobs, openings] =
             ["batch.blobs", "batch.blobs.json"].map(|name| fs::read(dir.path().join(name)).unwrap());
         let point = serde_json::from_slice::<Value>(&openings).unwrap()["point"].take();
-        run(&format!("{next} --out batch"));
+        succeeds(tutti(dir.path(), &format!("{next} --out batch")).stdin(joined(dir.path(), &[])));
         let kept = fs::read(dir.path().join(format!("{state}.blobs/{}.blobs", point.as_str().unwrap())));
         assert!(kept.is_ok_and(|kept| kept == blobs), "`{next}` has destroyed the blobs of the batch before");
     }

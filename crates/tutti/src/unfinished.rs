@@ -1,0 +1,158 @@
+//! What lets `tutti submit FILE` carry on after a kill: a note of its idempotency key, which lasts until it has answered.
+
+use std::collections::HashSet;
+use std::fs::{File, TryLockError};
+use std::io::Read;
+use std::os::unix::fs::{FileExt, MetadataExt};
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result};
+use tutti_client::{Batch, Client, Error, State, Status};
+use tutti_keys::Hash;
+
+use crate::private_folder;
+
+const KEY_CHARS: usize = 32;
+
+pub fn random_key() -> String {
+    format!("{:0KEY_CHARS$x}", rand::random::<u128>())
+}
+
+/// It is locked while its command runs, so that a command which runs beside that one makes a batch of its own.
+pub struct Note {
+    path: PathBuf,
+    file: File,
+    pub key: String,
+    /// Whether an earlier run left the key.
+    pub is_inherited: bool,
+}
+
+impl Note {
+    /// The note for sending `batch`, the contents of `file`. A file that has been written again is another batch, even with
+    /// the same bytes. The note is in the user's cache, or else in the temporary folder.
+    pub fn open(file: &Path, batch: &[u8], queue: &str, rewinds: bool) -> Result<Self> {
+        let submission = (file.canonicalize()?, file.metadata()?.modified()?, queue, rewinds);
+        let name = Hash::of(format!("{submission:?} {}", Hash::of(batch)).as_bytes()).to_string();
+        let cache = private_folder::cache().context("this user has no home folder");
+        cache.and_then(|cache| Self::open_in(&cache.join("submit"), &name)).or_else(|_| {
+            let user = rustix::process::geteuid().as_raw();
+            Self::open_in(&std::env::temp_dir().join(format!("tutti-submit-{user}")), &name)
+        })
+    }
+
+    fn open_in(folder: &Path, name: &str) -> Result<Self> {
+        // The check of a private folder fails if an entry goes meanwhile, so the notes are one level down.
+        let folder = private_folder::open(folder)?.join("unfinished");
+        std::fs::create_dir_all(&folder)?;
+        let mut number = 0;
+        loop {
+            let path = folder.join(format!("{name}-{number}"));
+            let file = tutti_files::private::open(&path, File::options().read(true).write(true).create(true))?;
+            match file.try_lock() {
+                // Its command has just finished.
+                Ok(()) if file.metadata()?.nlink() == 0 => {}
+                Ok(()) => return Self::take(path, file),
+                Err(TryLockError::WouldBlock) => number += 1,
+                Err(TryLockError::Error(error)) => return Err(error.into()),
+            }
+        }
+    }
+
+    fn take(path: PathBuf, mut file: File) -> Result<Self> {
+        let mut key = Vec::new();
+        file.read_to_end(&mut key)?;
+        let mut note = Note { path, file, key: String::from_utf8_lossy(&key).into(), is_inherited: true };
+        if key.len() != KEY_CHARS || !key.iter().all(u8::is_ascii_hexdigit) {
+            note.renew()?;
+        }
+        Ok(note)
+    }
+
+    /// Takes a new key, which outlasts a power cut.
+    pub fn renew(&mut self) -> Result<()> {
+        (self.key, self.is_inherited) = (random_key(), false);
+        self.file.write_all_at(self.key.as_bytes(), 0)?;
+        self.file.sync_all()?;
+        Ok(tutti_files::sync_folder(self.path.parent().expect("a note is in a folder"))?)
+    }
+
+    /// Call this once the user has the answer. The next run then makes a new batch.
+    pub fn finish(self) {
+        let folder = self.path.parent().expect("a note is in a folder");
+        if let Err(error) = std::fs::remove_file(&self.path).and_then(|()| tutti_files::sync_folder(folder)) {
+            eprintln!("warning: cannot delete {}: {error}", self.path.display());
+        }
+    }
+}
+
+/// Whether a batch is proven or may yet be, with no rewind past it as of `status`.
+pub async fn stands(client: &Client, status: &Status, batch_id: u64) -> Result<bool, Error> {
+    let mut line = Line::new(status.circuit.as_ref().and_then(|circuit| circuit.state_length));
+    for id in batch_id..=status.last_accepted {
+        let Batch { state, cancelled, rewinds, .. } = match client.batch(id).await {
+            Err(Error::Rejected { status: 410, .. }) => return Ok(false),
+            batch => batch?,
+        };
+        let is_void = cancelled || matches!(state, State::Failed { .. });
+        if if id == batch_id { is_void } else { rewinds && !is_void } {
+            return Ok(false);
+        }
+        if let State::Published { public_inputs, .. } = state {
+            line.add(&public_inputs);
+        }
+    }
+    Ok(line.has_last_proof)
+}
+
+/// A proof, and the later ones that go on from it.
+struct Line {
+    state_length: Option<u32>,
+    ends: HashSet<Vec<String>>,
+    has_last_proof: bool,
+}
+
+impl Line {
+    fn new(state_length: Option<u32>) -> Self {
+        Line { state_length, ends: HashSet::new(), has_last_proof: true }
+    }
+
+    fn add(&mut self, public_inputs: &[String]) {
+        let (mut words, length) = (public_inputs.iter().cloned(), self.state_length.unwrap_or(0) as usize);
+        let [start, end] = [(); 2].map(|()| Vec::from_iter(words.by_ref().take(length)));
+        self.has_last_proof = self.ends.is_empty() || (self.state_length.is_some() && self.ends.contains(&start));
+        if self.has_last_proof {
+            self.ends.insert(end);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_a_run_that_has_died_leaves_its_key() {
+        let dir = tempfile::tempdir().unwrap();
+        let open = || Note::open_in(&dir.path().join("notes"), "batch").unwrap();
+        let (killed, beside) = (open(), open());
+        assert_ne!(killed.key, beside.key);
+        killed.file.unlock().unwrap();
+        let again = open();
+        assert!(again.is_inherited && again.key == killed.key);
+        again.finish();
+        assert!(!open().is_inherited);
+    }
+
+    #[test]
+    fn only_a_rewind_to_before_its_end_abandons_a_proof() {
+        let stands = |state_length, proofs: &[[u8; 2]]| {
+            let mut line = Line::new(state_length);
+            proofs.iter().for_each(|words| line.add(&words.map(|word| word.to_string())));
+            line.has_last_proof
+        };
+        assert!(stands(Some(1), &[[1, 2], [2, 3], [2, 4], [4, 5]]));
+        assert!(!stands(Some(1), &[[1, 2], [2, 3], [1, 4], [4, 5]]));
+        assert!(stands(Some(0), &[[1, 2], [7, 8]]));
+        assert!(stands(None, &[[1, 2]]) && !stands(None, &[[1, 2], [2, 3]]));
+    }
+}

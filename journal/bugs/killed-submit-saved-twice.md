@@ -1,0 +1,18 @@
+# A `submit` that was killed and run again saved its batch twice
+
+**Who found it.** An independent test of the clients.
+
+**How it showed.** `tutti submit batch --wait` was killed after the save. The second run saved the batch again, and reported that it broke the chain, though the first had its proof.
+
+**Cause.** Each run drew its own idempotency key, and kept it only in memory. The Rust client takes its key from the caller, and a pipe cannot be sent again.
+
+**Fix.** The key is written to a locked note before the upload, and the note is deleted once the answer is printed (`tutti/src/unfinished.rs`). A note is named by the file's path, time and digest,
+the queue, and the choice of rewinding. A run that inherits a key checks that its batch has not failed, and is neither cancelled nor behind a rewind, and otherwise takes a new key.
+For that the API now shows `cancelled` on a waiting batch, and the circuit's `state_length`.
+
+A key from the digest alone needs no note, but would merge equal empty batches.
+
+**Cost.** Three syncs and one more hash for each file. With no writable folder, `submit` prints the key and goes on. A run with none of the first run's folders
+cannot be told from a second, equal batch. A coordinator of an earlier release does not show that a waiting batch is cancelled, so through it such an id can come back.
+
+**Test.** `a_submit_that_is_killed_and_run_again_saves_its_batch_once`, and the three cases after it.
