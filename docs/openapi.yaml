@@ -631,6 +631,10 @@ paths:
           in: query
           description: Revoke even a name that the leader does not know. What looks like a token is still refused.
           schema: { type: boolean, default: false }
+        - name: not-a-token
+          in: query
+          description: Take a name that only looks like a token. Every reader will see it.
+          schema: { type: boolean, default: false }
       responses:
         "200":
           description: The revocation is on disk, and the leader has cut the worker off. The standbys do so within a second.
@@ -881,6 +885,9 @@ components:
         batch_id:
           description: The batch's place in the order.
           type: integer
+        cancelled:
+          description: True while a batch that is cancelled waits for its turn to fail. Otherwise this is absent.
+          type: boolean
         key:
           description: The verifying key that its outcome is for, as 0x and the hex of keccak256("tutti/v1/key" ‖ key). It is absent until there is an outcome, and for a batch that a restore has lost.
           type:
@@ -891,9 +898,6 @@ components:
           type: boolean
         rewinds:
           description: True while a batch that may rewind the chain has no outcome. Its proof can leave earlier proofs on an abandoned branch, so settle none until then. Otherwise this is absent.
-          type: boolean
-        cancelled:
-          description: True while a batch that is cancelled waits for its turn to fail. Otherwise this is absent.
           type: boolean
         stats:
           anyOf:

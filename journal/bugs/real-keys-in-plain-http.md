@@ -9,6 +9,9 @@
 **Fix.** Real keys need `--api-tls`, a loopback `--api`, or `--api-plain-http`. One check covers this and the choice of an archive, in all three places where real keys appear: the first keys, a queue's keys at a start, and keys that are added.
 Turning TLS on unasked was the other choice. Clients would then have failed with no word of why.
 
-**Cost.** Such a coordinator does not start until it has one of the flags. When keys are added, only the leader's flags are checked; a standby's are checked at its next start.
+**Cost.** Such a coordinator does not start until it has one of the flags. Each coordinator's record in the roster has one more byte.
 
-**Test.** `real_keys_are_not_served_in_plain_http_on_every_address`.
+The first fix checked only the leader's flags when keys were added, and a second independent test got a standby to take their batches in the clear. The leader now refuses such keys while any running coordinator's flags do not suit them.
+One that it could not hear from serves no batches to clients, is not ready, and is named in the status.
+
+**Test.** `real_keys_are_not_served_in_plain_http_on_every_address` and `real_keys_are_not_added_beside_a_standby_in_plain_http`.

@@ -10,6 +10,6 @@
 
 `credentials rotate finish` had the same mistake. With no rotation under way, it said that the old certificates open nothing. It now fails.
 
-**Cost.** A worker that has been away since before the leader's term needs `--force`. A worker whose name looks like a token can be revoked only while the leader knows it.
+**Cost.** A worker that has been away since before the leader's term needs `--force`. If its name looks like a token, it also needs `--not-a-token`: only the operator can tell 64 hex digits from a token that the leader has yet to learn. At first such a worker could not be revoked at all, as a second independent test showed.
 
 **Test.** `a_revocation_that_succeeds_shuts_somebody_out`, `a_token_that_is_given_to_revoke_stays_secret`, and end to end `a_name_that_the_leader_does_not_know_is_revoked_only_by_force_and_a_token_never` and `a_rotation_that_has_not_begun_cannot_be_finished`.

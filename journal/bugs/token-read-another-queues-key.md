@@ -8,6 +8,7 @@
 
 **Fix.** Each is also kept under its queue's name, and is served only to the queues that have it so. The entry under the bare digest stays, for the release before.
 A key that an earlier release kept names no queue. A token for one queue gets it only if one of that queue's manifests cannot be read, since the key may then be its own, and its receipts must stay checkable.
+The first fix hid such a key once another queue had kept it under its own name. A second independent test then got 404 for a published proof's key.
 
 **Cost.** One more small entry for each size that a queue has used. The format is the same.
 

@@ -14,3 +14,5 @@ Vetting needs files that only the key store has, so workers cannot do it. A coor
 **Cost.** Such a rollup stops at the upgrade, until it has new keys or `--allow-unsound-keys`. For earlier circom keys on BLS12-381, `pack` reads the constraints once more, and so does each coordinator, once for each release.
 
 **Test.** `earlier_keys_for_a_gadget_of_bn254s_do_not_serve_on_bls12_381`, and end to end `a_batch_for_crossed_keys_gets_no_proof_even_if_it_was_packed_or_saved_earlier` and `earlier_keys_wait_for_the_key_store_only_until_they_are_vetted_once`.
+
+A second independent test found two gaps in this fix. A leader that could not vet sound keys kept its seat, and now gives way to a standby that has vetted them. And the status said `admitting` for keys that refuse every batch.

@@ -350,6 +350,11 @@ impl Client {
         self.revoke_with(worker, "?force=true").await
     }
 
+    /// As [`Client::revoke_by_force`], even for a name that looks like a token. Every reader will see that name.
+    pub async fn revoke_though_like_a_token(&self, worker: &str) -> Result<tutti_api::Revoked, Error> {
+        self.revoke_with(worker, "?force=true&not-a-token=true").await
+    }
+
     async fn revoke_with(&self, worker: &str, query: &str) -> Result<tutti_api::Revoked, Error> {
         let worker = utf8_percent_encode(worker, NON_ALPHANUMERIC);
         let request = Request::post(&format!("v1/workers/{worker}/revoke{query}"), Bytes::new());

@@ -221,9 +221,18 @@ impl Keyring {
         opening.peek().cloned().or_else(|| last_failure.clone().map(Err))
     }
 
+    /// The sets that are open and vetted.
     pub fn open_sets(&self) -> Vec<KeySetId> {
         let sets = self.sets.lock();
-        sets.values().filter_map(|attempts| attempts.opening.peek()).flatten().map(|keys| keys.id()).collect()
+        let open = sets.values().filter_map(|attempts| attempts.opening.peek()).flatten();
+        open.filter(|keys| keys.vetting.has_verdict()).map(|keys| keys.id()).collect()
+    }
+
+    /// The sets that are open, and that this coordinator has failed to vet.
+    pub fn unvetted_sets(&self) -> Vec<KeySetId> {
+        let sets = self.sets.lock();
+        let open = sets.values().filter_map(|attempts| attempts.opening.peek()).flatten();
+        open.filter(|keys| keys.vetting.is_stuck()).map(|keys| keys.id()).collect()
     }
 
     /// Starts to open every set that these queues have in service. One set's key store cannot hold up the others.

@@ -231,7 +231,7 @@ impl Node {
         Leader::begin(self.context.clone(), term.clone()).await
     }
 
-    /// Resolves once the leader has refused a batch for lack of keys that a standby has open.
+    /// Resolves once the leader has refused a batch for lack of keys, or cannot vet keys, that a standby has open.
     async fn wait_for_handover(&self, leader: &Leader, handovers: &mut Handovers) {
         let is_open_on_standby = |set: &KeySetId| {
             let others = self.other_coordinators.lock();
@@ -283,12 +283,14 @@ impl Node {
                 .ledger
                 .archive_outage()
                 .filter(|_| !self.can_read_ledger())
-                .or_else(|| self.leader_contact.why_broken()),
+                .or_else(|| self.leader_contact.why_broken())
+                .or_else(|| crate::real_keys::why_unfit(self)),
             archive: tutti_ledger::ArchiveReport {
                 may_serve_without: self.options.serve_without_archive,
                 problems: self.ledger.archive_problem().into_iter().chain(self.ledger.archive_rival()).collect(),
             },
             open_keys: self.keyring.open_sets(),
+            refuses_real_keys: crate::real_keys::check(&self.options, "").is_err(),
         }
     }
 

@@ -66,6 +66,14 @@ impl Vetting {
         }
     }
 
+    pub fn has_verdict(&self) -> bool {
+        matches!(*self.verdict.borrow(), Verdict::MayProve | Verdict::Unsound(_))
+    }
+
+    pub fn is_stuck(&self) -> bool {
+        self.problem().is_some() && !self.has_verdict()
+    }
+
     /// As [`Vetting::flaw`], with no wait.
     pub fn known_flaw(&self) -> Option<String> {
         let verdict = self.verdict.borrow();

@@ -38,6 +38,9 @@ pub struct CoordinatorRecord {
     /// Stored after the rest, where an earlier release neither writes nor reads it.
     #[serde(skip)]
     pub archive: ArchiveReport,
+    /// Whether its flags suit only test keys. This is stored last, in the same way.
+    #[serde(skip)]
+    pub refuses_real_keys: bool,
 }
 
 /// How a coordinator stands with the archive.
@@ -51,7 +54,10 @@ pub struct ArchiveReport {
 
 impl CoordinatorRecord {
     fn decode(key: &str, value: &bytes::Bytes) -> Result<Self, Error> {
-        decode(key, value).map(|(record, archive)| Self { archive, ..record }).or_else(|_| decode(key, value))
+        decode(key, value)
+            .map(|(record, archive, refuses_real_keys)| Self { archive, refuses_real_keys, ..record })
+            .or_else(|_| decode(key, value).map(|(record, archive)| Self { archive, ..record }))
+            .or_else(|_| decode(key, value))
     }
 }
 
@@ -114,7 +120,8 @@ impl Ledger {
         others.retain(|other| other.name != own.name);
         let others = self.sightings.lock().expect("no holder of the lock panics").keep_recent(others, own.at_ms);
 
-        let mut write = Transaction::default().put(schema::coordinator(&own.name), encode(&(&own, &own.archive)));
+        let mut write = Transaction::default()
+            .put(schema::coordinator(&own.name), encode(&(&own, &own.archive, own.refuses_real_keys)));
         for (key, _) in entries.iter().filter(|(key, _)| *key != loss_key()) {
             if others.iter().chain([&own]).all(|kept| schema::coordinator(&kept.name) != *key) {
                 write = write.delete(only(key));

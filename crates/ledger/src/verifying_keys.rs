@@ -13,7 +13,7 @@ use crate::{Error, Ledger, Term};
 pub enum KeptKey {
     /// One of this queue's outcomes names it.
     Own(Bytes),
-    /// An earlier release kept it, and did not say for which queue.
+    /// It may be this queue's, since an earlier release did not say for which queue it kept a key.
     OfSomeQueue(Bytes),
 }
 
@@ -31,17 +31,12 @@ fn name_in_queue(digest: &str, queue: &str) -> String {
 }
 
 impl Ledger {
-    /// The key with this digest, unless it was kept only for other queues.
+    /// The key with this digest. That another queue has it does not show that this one never had.
     pub async fn verifying_key_of(&self, queue: &str, digest: &str) -> Result<Option<KeptKey>, Error> {
         if let Some(key) = self.verifying_key(&name_in_queue(digest, queue)).await? {
             return Ok(Some(KeptKey::Own(key)));
         }
-        let bare = schema::verifying_key(digest);
-        // A slash sorts just after a dot.
-        match &self.read_all(bare.clone()..format!("{bare}/")).await?[..] {
-            [(name, key)] if *name == bare => Ok(Some(KeptKey::OfSomeQueue(verify_checksum(name, key)?))),
-            _ => Ok(None),
-        }
+        Ok(self.verifying_key(digest).await?.map(KeptKey::OfSomeQueue))
     }
 
     /// The key that [`crate::Term::keep_verifying_key`] was given with this digest.

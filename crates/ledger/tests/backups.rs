@@ -426,4 +426,8 @@ async fn a_backup_has_the_verifying_keys_that_outcomes_name() {
     restored.restore(&rig.file(), 2).await.unwrap();
     assert_eq!(restored.ledger().verifying_key("0x01").await, Ok(Some("key".into())));
     assert_eq!(restored.ledger().verifying_key("0x02").await, Ok(None));
+    // A key that names no queue is not hidden once one queue has it.
+    restored.term().await.keep_verifying_key_of("b", "0x01", b"key").await.unwrap();
+    let kept = restored.ledger().verifying_key_of("a", "0x01").await;
+    assert_eq!(kept, Ok(Some(tutti_ledger::KeptKey::OfSomeQueue("key".into()))));
 }

@@ -299,7 +299,9 @@ fn pack<F: PaymentField>(
     let inputs = files.kept();
     let PackFiles { payments, out, .. } = files;
     let batch_file = if let Sink::File(path) = out { Some(path) } else { None };
-    let mut out = Transaction::begin(out, &inputs, Access::Private)?;
+    // A file that is there already keeps the mode that its owner gave it.
+    let access = if batch_file.is_some_and(Path::exists) { Access::Usual } else { Access::Private };
+    let mut out = Transaction::begin(out, &inputs, access)?;
     let keeps_payments = !matches!(payments, Source::File(_)) && !packing.unchecked;
     let room = packing.slots_max() as usize;
     let (arrivals, packing): (Box<dyn Iterator<Item = _>>, _) = match payments {

@@ -13,7 +13,6 @@ from rig import (
     TINY,
     Cluster,
     attempt,
-    case,
     circom,
     copy_payments,
     fixed,
@@ -133,6 +132,36 @@ def only_their_owner_can_read_packed_payments(control):
     run("tutti payments pack --state state --genesis accounts.json payments.json --out batch")
     mode = Path("batch").stat().st_mode
     return not mode & stat.S_IROTH, f"the batch, with its signatures, has the mode {stat.filemode(mode)}"
+
+
+@fixed
+def pack_keeps_the_mode_of_its_output(control):
+    mode = 0o600 if control else 0o640
+    Path("payments.json").write_text(json.dumps(copy_payments()))
+    Path("batch").touch()
+    Path("batch").chmod(mode)
+    run("tutti payments pack --state state --genesis accounts.json payments.json --out batch")
+    now = stat.S_IMODE(Path("batch").stat().st_mode)
+    return now == mode, f"the file had the mode {mode:o}, and has {now:o}"
+
+
+@fixed
+def real_keys_are_not_added_beside_a_standby_in_plain_http(control):
+    """The standby listens on every address. In the control it has --api-plain-http."""
+    os.environ["TUTTI_ALLOW_SWAP"] = "true"
+    cluster = Cluster(coordinators=2, members=3).start()
+    name = f"c{1 - int(cluster.status()['leader'].removeprefix('c'))}"
+    standby = cluster.nodes[name]
+    standby.words = standby.words.replace("--api 127.0.0.1", "--api-plain-http " * control + "--api 0.0.0.0")
+    standby.words = standby.words.replace(f"--name {name}", "--name exposed")
+    standby.restart()
+    wait_for(
+        "the standby", lambda: any(it["name"] == "exposed" and it["up"] for it in cluster.status()["coordinators"])
+    )
+    run("tutti setup --dir . --keys keys/real --circuit random-plain --slices 2 --rows-log2 6")
+    add = attempt(f"tutti queue add real --force {cluster.api}")
+    need(add.code == 0 or "plain HTTP" in add.said, add.said)
+    return (add.code == 0) == control, f"queue add ends with {add.code}: {add.said}"
 
 
 @fixed

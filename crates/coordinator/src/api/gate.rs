@@ -57,6 +57,13 @@ fn admit(node: &Node, request: &Request) -> Answer<()> {
     if !matches!(route[..], ["key" | "verifying-keys"]) {
         check_started(node)?;
     }
+    let is_direct = request.extensions().get::<Caller>().is_none_or(|caller| caller.via.is_none());
+    if is_direct
+        && matches!(route[..], ["batches", ..])
+        && let Some(why) = crate::real_keys::why_unfit(node)
+    {
+        return Err(Problem::unavailable(why));
+    }
     // A coordinator whose ledger no worker serves neither gives out ids nor says what became of one, since the
     // cluster's ids are another ledger's. It only describes itself, so that an operator can see why.
     match node.workers.why_unserved() {
@@ -92,6 +99,7 @@ pub(super) async fn readyz(State(node): State<Arc<Node>>) -> Answer<&'static str
     let is_ready = node.has_started()
         && node.can_read_ledger()
         && node.workers.why_unserved().is_none()
+        && crate::real_keys::why_unfit(&node).is_none()
         && !node.workers.awaits_worker();
     if is_ready && node.can_take_batches() { Ok("ok\n") } else { Err(Problem::unavailable(detail).public()) }
 }

@@ -261,7 +261,7 @@ pub(super) async fn change(call: &Call, leader: &Arc<Leader>, change: QueueChang
     if let QueueChange::Add { keys, .. } | QueueChange::Keys(KeyChange::Add(keys)) = &change
         && !keys.is_insecure
     {
-        crate::real_keys::check(&call.node.options, "these keys are real").map_err(Problem::conflict)?;
+        crate::real_keys::check_may_add(&call.node).map_err(Problem::conflict)?;
     }
     ticket::redeem(call, leader, "", write(leader, &call.queue, change)).await
 }

@@ -11,7 +11,7 @@ use tutti_ledger::Error;
 use tutti_net::credentials::{JoinToken, Tokens};
 use tutti_scheduler::Event;
 
-use super::call::{Answer, Call, Force, Leading};
+use super::call::{Answer, Call, Leading};
 use super::forward::POLL_PERIOD;
 use super::ticket;
 use crate::problem::Problem;
@@ -44,9 +44,18 @@ pub(super) async fn drain(call: Call, leader: Leading) -> Answer<(StatusCode, Js
     Ok((StatusCode::ACCEPTED, Json(Draining { draining: name })))
 }
 
+#[derive(serde::Deserialize)]
+#[serde(rename_all = "kebab-case")]
+struct Overrides {
+    #[serde(default)]
+    force: bool,
+    #[serde(default)]
+    not_a_token: bool,
+}
+
 /// 200 means that the ledger holds the revocation, and the leader has acted on it. The name may be a join token's id.
 pub(super) async fn revoke(call: Call, leader: Leading) -> Answer<Json<Revoked>> {
-    let (Force { force }, Call { node, item: name, .. }) = (call.query()?, call);
+    let (Overrides { force, not_a_token }, Call { node, item: name, .. }) = (call.query()?, call);
     let admissions = &node.credentials.admissions;
     let was_connected = node.workers.contains(&name) || admissions.has_joined_by(&name);
     let is_revoked = node.credentials.revoked().borrow().contains(&name);
@@ -54,7 +63,7 @@ pub(super) async fn revoke(call: Call, leader: Leading) -> Answer<Json<Revoked>>
         || is_revoked
         || leader.snapshot(None).await.0.workers.iter().any(|worker| *worker.name == *name)
         || (JoinToken::is_id(&name) && admissions.lists_join_token(&name).await);
-    if let Some(why) = why_not_revocable(&name, is_known, &node.tokens.borrow()) {
+    if let Some(why) = why_not_revocable(&name, is_known || not_a_token, &node.tokens.borrow()) {
         return Err(Problem::bad_request(why));
     }
     if !is_known && !force {
@@ -72,15 +81,16 @@ pub(super) async fn revoke(call: Call, leader: Leading) -> Answer<Json<Revoked>>
 
 /// A revoked name is kept for good, and the status shows it to every reader. So revoking a secret would publish it, and
 /// would not stop it from working. Nor may a mistyped id pass for a withdrawal.
-fn why_not_revocable(name: &str, is_known: bool, api_tokens: &Tokens) -> Option<String> {
+fn why_not_revocable(name: &str, is_a_name: bool, api_tokens: &Tokens) -> Option<String> {
     let why = if let Some(token) = JoinToken::parse(name.trim().as_bytes()) {
         return Some(format!("a join token is revoked by its id, which is {}", token.id()));
     } else if JoinToken::is_in(name) || (JoinToken::resembles_id(name) && !JoinToken::is_id(name)) {
         "a join token is revoked by its id, exactly as `tutti credentials show` lists it"
     } else if name.split(|it: char| !it.is_ascii_alphanumeric()).any(|word| api_tokens.find(word).is_some()) {
         "that is a token of the API; withdraw it with `tutti credentials remove-token`"
-    } else if !is_known && Tokens::may_be_in(name) {
-        "that looks like a token, which a revocation would publish; withdraw it with `tutti credentials remove-token`"
+    } else if !is_a_name && Tokens::may_be_in(name) {
+        "that looks like a token, which a revocation would publish; withdraw it with `tutti credentials remove-token`. \
+         If it is a worker's name, give --force --not-a-token"
     } else if !tutti_net::is_name(name) || name.trim() != name {
         "no worker can have this name; /v1/cluster lists them"
     } else {

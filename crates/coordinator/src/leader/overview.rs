@@ -129,8 +129,12 @@ impl Leader {
         let too_large = "the archive refuses a body as large as this queue's last (see docs/archive.md)";
         let full = full.or_else(|| self.context.ledger.does_archive_refuse(&queue.name).then(|| too_large.into()));
         let sets = overview.get(&queue.name).map(|it| &it.record.sets);
-        let unopened = sets.and_then(|sets| self.context.keyring.get(&sets[sets.current])?.err());
-        for why in full.into_iter().chain(self.obstacle()).chain(unopened.map(|unopened| unopened.to_string())) {
+        let keyring = &self.context.keyring;
+        let unusable = sets.and_then(|sets| match keyring.get(&sets[sets.current])? {
+            Ok(keys) => keys.vetting.problem().or_else(|| crate::twin_keys::problem(keyring, sets)),
+            Err(unopened) => Some(unopened.to_string()),
+        });
+        for why in full.into_iter().chain(self.obstacle()).chain(unusable) {
             queue.admitting = false;
             queue.problems.push(why);
         }

@@ -140,6 +140,9 @@ pub enum Command {
         /// Revoke it even if the leader knows no such worker or join token, as with a worker that has long been away
         #[arg(long)]
         force: bool,
+        /// Even if its name looks like a token, as a container's full id does. Every reader will see that name
+        #[arg(long, requires = "force")]
+        not_a_token: bool,
         #[command(flatten)]
         connection: Connection,
     },
@@ -196,9 +199,13 @@ impl Cli {
                 connection.client(BRIEFLY)?.drain(&worker).await?;
                 eprintln!("{worker} is handing its slices over, and will then exit. Start it again to bring it back.");
             }
-            Command::Revoke { worker, force, connection } => {
+            Command::Revoke { worker, force, not_a_token, connection } => {
                 let client = connection.client(BRIEFLY)?;
-                let revoked = if force { client.revoke_by_force(&worker).await } else { client.revoke(&worker).await }?;
+                let revoked = match (force, not_a_token) {
+                    (false, _) => client.revoke(&worker).await?,
+                    (true, false) => client.revoke_by_force(&worker).await?,
+                    (true, true) => client.revoke_though_like_a_token(&worker).await?,
+                };
                 let doubt = match revoked.was_connected {
                     true => "",
                     false if tutti_net::credentials::JoinToken::is_id(&worker) => {

@@ -162,7 +162,7 @@ impl Cluster {
     async fn hindrance(&mut self) -> Result<Option<String>> {
         let client = self.client.clone().with_patience(Duration::from_secs(1));
         match client.status_of_any_queue().await {
-            Ok(Some(status)) if status.ready && status.admitting => {}
+            Ok(Some(status)) if status.ready && (status.admitting || needs_other_keys(&status.problems)) => {}
             Ok(Some(status)) => {
                 self.replace_workers(&status.credentials.map(|it| it.revoked).unwrap_or_default()).await?;
                 return Ok(Some(status.problems.first().cloned().unwrap_or_default()));
@@ -244,6 +244,11 @@ impl Drop for Cluster {
     fn drop(&mut self) {
         let _ = std::fs::remove_file(self.dir.join(description::FILE));
     }
+}
+
+/// Whether batches are refused until the user mends or changes the keys, which may take a cluster that is up.
+fn needs_other_keys(problems: &[String]) -> bool {
+    problems.iter().any(|problem| problem.contains("` prove nothing") || problem.contains("until `tutti keys remove"))
 }
 
 fn log_tail(log: &Path) -> String {

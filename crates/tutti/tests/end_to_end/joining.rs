@@ -86,6 +86,8 @@ async fn a_name_that_the_leader_does_not_know_is_revoked_only_by_force_and_a_tok
     succeeds_once_answered(&mut revoke("away --force"));
     succeeds_once_answered(&mut revoke("away"));
     assert_eq!(cluster.client.status().await.unwrap().credentials.unwrap().revoked, ["away"]);
+    succeeds_once_answered(&mut revoke(&format!("{unlisted} --force --not-a-token")));
+    assert!(cluster.client.status().await.unwrap().credentials.unwrap().revoked.contains(&unlisted));
 }
 
 #[tokio::test]

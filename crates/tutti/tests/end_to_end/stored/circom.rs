@@ -124,6 +124,7 @@ async fn a_batch_for_crossed_keys_gets_no_proof_even_if_it_was_packed_or_saved_e
     fails_saying(&mut cluster.tutti("submit batch"), FLAW);
     let status = cluster.client.status().await.unwrap();
     assert!(status.last_accepted == 0 && status.problems.concat().contains("--allow-unsound-keys"), "{status:?}");
+    assert!(!status.admitting);
 
     // With the flag, the coordinator does as the earlier program did.
     cluster.end("coordinator-0", Signal::TERM).await;
