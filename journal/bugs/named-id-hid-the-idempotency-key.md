@@ -30,6 +30,9 @@ so a later `POST` with that key, to any coordinator, must get the same id. That 
 While the key cannot be saved, a 202 therefore risks a second batch, and a 503 costs only a retry. A standby cannot save the key itself, since only the leader writes the archive's log.
 Nor would that help while the ledger takes no writes.
 
+A later test found that a standby still passed on the 202 of a leader of an earlier release, which saves no such key. The standby now looks the key up first, and answers 503 if it is not there.
+No test in this repository shows that, since the tests have no earlier build.
+
 ## Test
 
 `a_key_holds_though_its_upload_names_an_id`, in `end_to_end/named_ids.rs`.

@@ -82,9 +82,11 @@ async fn receive(call @ Call { node, .. }: &Call, body: Body) -> Answer<Response
     let uploads = node.uploads.of(&queue).ok_or(tutti_ledger::Error::NoSuchQueue(queue.clone()))?;
     // An upload that repeats a saved one gets its id whatever state the cluster is in. It needs neither the leader nor
     // room in memory.
-    if may_be_repeat
-        && !is_read_at_once
-        && let Some(earlier) = call.read(Earlier::find(&node.ledger, &queue, &terms)).await?
+    let mut earlier = None;
+    if may_be_repeat && !is_read_at_once {
+        earlier = call.read(Earlier::find(&node.ledger, &queue, &terms)).await?;
+    }
+    if let Some(earlier) = earlier
         && earlier.id_of_lost_body(&node.ledger, &queue).is_none()
         && earlier.new_key(&terms).is_none()
     {
@@ -120,10 +122,10 @@ async fn receive(call @ Call { node, .. }: &Call, body: Body) -> Answer<Response
             node.uploads.allow_for(&call.read_patiently(record).await?);
             updated.cancel();
         }
-        if may_be_repeat
-            && is_read_at_once
-            && let Some(earlier) =
-                call.read_patiently(Earlier::find(&node.ledger, &upload.queue, &upload.terms)).await?
+        if may_be_repeat && is_read_at_once {
+            earlier = call.read_patiently(Earlier::find(&node.ledger, &upload.queue, &upload.terms)).await?;
+        }
+        if let Some(earlier) = earlier
             && earlier.new_key(&upload.terms).is_none()
         {
             let digest = upload.sealed().await?.digest;
@@ -133,7 +135,17 @@ async fn receive(call @ Call { node, .. }: &Call, body: Body) -> Answer<Response
                 return answer;
             }
         }
-        send_to_leader(call, &upload).await
+        let answer = send_to_leader(call, &upload).await?;
+        // A leader of an earlier release acknowledges a repeat without saving its new key.
+        if let Some(key) = earlier.and_then(|earlier| earlier.new_key(&upload.terms))
+            && answer.status().is_success()
+            && call.read_patiently(node.ledger.find(&upload.queue, key)).await?.is_none()
+        {
+            let detail = "the batch is saved, but the leader cannot save a further Idempotency-Key until it is upgraded; \
+                          repeat it with its first key, or none";
+            return Err(Problem::unavailable(detail).public());
+        }
+        Ok(answer)
     };
     let answer = tokio::select! {
         never = receive => never,
