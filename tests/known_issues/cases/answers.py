@@ -1,0 +1,127 @@
+"""Statuses that mislead, and refusals from a cluster that could serve."""
+
+import json
+import os
+import socket
+import time
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+from bucket import Bucket, error
+from rig import PATIENCE, Cluster, case, circom, need, run, until
+
+NO_WORKERS = "--workers-needed 0"
+WIDE_CIRCUIT = """
+template Wide(n) {
+    signal input x[n];
+    signal product[n];
+    product[0] <== x[0];
+    for (var i = 1; i < n; i++) product[i] <== product[i - 1] * x[i];
+    signal output y <== product[n - 1];
+}
+component main = Wide(40000);
+"""
+
+
+def start_leader_and_standby(cluster, leaders_flags="", standbys_env=()):
+    """The first coordinator leads."""
+    cluster.start_ledger()
+    cluster.start_coordinator(0, f"--workers 1 {NO_WORKERS} {leaders_flags}")
+    cluster.wait_ready(0)
+    os.environ.update(standbys_env)
+    cluster.start_coordinator(1, f"--workers 1 {NO_WORKERS}")
+
+
+@case
+def a_replicated_ledgers_epoch_does_not_fall_with_old_disks(control):
+    """Every node goes back to an old disk, with no archive. The control has an archive."""
+    cluster = Cluster(members=3)
+    cluster.archive = cluster.archive if control else None
+    cluster.start(NO_WORKERS, workers=0).save()
+
+    def with_all_stopped(line):
+        for node in reversed(cluster.nodes.values()):
+            node.stop()
+        run(line)
+        for node in cluster.nodes.values():
+            node.start()
+        return cluster.status()["epoch"]
+
+    with_all_stopped("mkdir old && cp -a c0 m0 m1 m2 old")
+    for _ in range(6):
+        cluster.nodes["c0"].restart()
+        before = cluster.status()["epoch"]
+    after = with_all_stopped("rm -r c0 m0 m1 m2 && mv old/* .")
+    return after >= before, f"the epoch went from {before} to {after}"
+
+
+@case
+def a_standby_gives_the_status_though_the_leaders_archive_is_slow(control):
+    """A batch is being saved. Each of the leader's calls takes 1.5 s. The control has no delay."""
+    slow, quick = Bucket(), Bucket()
+    quick.objects, quick.lock = slow.objects, slow.lock
+    cluster = Cluster(coordinators=2, members=3, bucket=slow)
+    start_leader_and_standby(cluster, standbys_env=quick.env)
+    cluster.save(body := cluster.generate(), k=1)
+
+    def refusal():
+        before = cluster.status()
+        for name, bucket in [("c0", slow), ("c1", quick)]:  # On a busy machine the lead can move.
+            delay = 1.5 if name == before["leader"] and not control else 0
+            bucket.fault = lambda *_, delay=delay: time.sleep(delay)
+        with ThreadPoolExecutor(16) as pool:
+            upload, reads = pool.submit(cluster.submit, body, seconds=0), []
+            while not upload.done():
+                reads.append(pool.submit(cluster.call, "GET", "/v1/status", k=int(before["leader"] == "c0")))
+                time.sleep(0.5)
+        slow.fault = quick.fault = lambda *_: False
+        refusals = [str(read.result()) for read in reads if "no leader answers" in str(read.result())]
+        return cluster.status()["epoch"] == before["epoch"] and refusals[:1]
+
+    refused = until(refusal, 10 if control else PATIENCE)
+    return not refused, f"in one leader's term, the standby's status met these refusals: {refused}"
+
+
+class NearlyFullBucket(Bucket):
+    room = float("inf")
+
+    def used(self):
+        with self.lock:
+            return sum(map(len, self.objects.values()))
+
+    def answer(self, verb, target, headers, body):
+        if verb == "PUT" and self.used() + len(body) > self.room:
+            return error(403, "QuotaExceeded")
+        return super().answer(verb, target, headers, body)
+
+
+@case
+def the_status_does_not_admit_while_a_quota_has_no_room_for_a_body(control):
+    """The quota has room for 1,100 KiB. In the control it has none."""
+    bucket = NearlyFullBucket()
+    circom("wide", WIDE_CIRCUIT)
+    cluster = Cluster("--circuit wide.r1cs --insecure-test-keys --publish-wasm", bucket=bucket)
+    cluster.start(NO_WORKERS, workers=0)
+    Path("input.json").write_text(json.dumps({"x": [f"0x{os.urandom(31).hex()}" for _ in range(40000)]}))
+    run("tutti circom pack --keys keys input.json --out batch")
+    body = Path("batch").read_bytes()
+    need(len(body) > 1100 << 10, f"the body has only {len(body)} bytes")
+    bucket.room = bucket.used() + (0 if control else 1100 << 10)
+    need((answer := cluster.submit(body, seconds=0)).code == 503, f"an upload gets {answer}")
+    is_admitting = until(lambda: cluster.status()["admitting"], 30)
+    need((answer := cluster.submit(body, seconds=0)).code == 503, f"an upload gets {answer}")
+    return not is_admitting, f"`admitting` is {is_admitting} between two uploads that get {answer}"
+
+
+@case
+def a_repeat_with_a_new_key_gets_its_id_from_a_standby_that_is_cut_off(control):
+    """The leader advertises a port that refuses every call. In the control the repeat has its first key."""
+    cluster = Cluster(coordinators=2, members=3)
+    with socket.socket() as closed:
+        closed.bind(("127.0.0.1", 0))
+        start_leader_and_standby(cluster, f"--advertise 127.0.0.1:{closed.getsockname()[1]}")
+        upload = ("PUT", "/v1/batches/1", cluster.generate())
+        for k in range(2):
+            need((answer := cluster.insist(*upload, k=k, key="first")).code == 202, f"the batch gets {answer}")
+        answer = cluster.call(*upload, k=1, key="first" if control else "second", seconds=60)
+    return answer.code == 202, f"the same bytes under the same id get {answer}"
