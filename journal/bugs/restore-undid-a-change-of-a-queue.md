@@ -8,6 +8,9 @@
 
 **Fix.** Each queue's record has the age of the entry or the state that it came from, and the latest wins. An independent test found two flaws in that: a restore's state could count as the oldest of all, and a disk's record counted though the log had gone another way. Both are mended. Disks with a later record than a restore had are halted, and not replayed over. A queue with a waiting batch is in service, whatever its record says.
 
-**Cost.** None.
+The first of those mends dated the second of two restores in a row by its own time. Another test showed that it then beat a backup with a later change. Such a restore now records the age of what it holds, in `progress/restored-again`.
+`progress/restored-from` cannot carry that age, because it must show that the restore has passed the archive's last entry.
 
-**Test.** `a_change_of_a_queue_whose_entry_is_damaged_is_taken_from_any_source_that_has_it` and the test after it.
+**Cost.** One small key after two restores in a row. A restore by a build that lacks the key is still dated by its own time.
+
+**Test.** `a_change_of_a_queue_whose_entry_is_damaged_is_taken_from_any_source_that_has_it` and the test after it, and the two tests that end in `after_two_restores_in_a_row`.

@@ -9,8 +9,10 @@
 **Fix.** No leader restores any more. Every coordinator gives the archive the copies that it lacks, and a read looks in both places before it shows a placeholder. The leader only publishes a filed outcome whose batch waits, and moves the chain's tip to the last filed proof.
 Those are ordinary changes, so a crash leaves nothing unfinished (`term/filed_outcomes.rs`).
 
+For a while, a ledger that served without its archive took its own second copy for the truth in an outage. An independent test then read a published proof as lost, on the coordinators that had no copy. That was undone: a 503 is better than a wrong answer.
+
 **Still open.** A restore with neither an archive nor a backup makes a ledger with a new id. Nothing says whether copies under another id are its own, or those of a ledger that was given up, and the wrong ones would be wrong answers. The operator must rename their folder.
 
-**Cost.** A read of lost ids makes one more probe and one more read of the archive for each 64, and gets 503 while that is down, unless the ledger serves without it. The tip follows a late standby's copies within ten minutes.
+**Cost.** A read of lost ids makes one more probe and one more read of the archive for each 64, and gets 503 while that is down, even if the ledger serves without it. The tip follows a late standby's copies within ten minutes.
 
 **Test.** `crates/ledger/tests/archive/second_copies.rs`.

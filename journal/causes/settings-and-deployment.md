@@ -58,4 +58,5 @@ Other broken promises:
 - [`restart.yml` restarted workers while coordinators were down](../bugs/playbook-restarted-workers-with-coordinators-down.md)
 - [`site.yml` could not add a queue to a cluster that had none](../bugs/playbook-could-not-add-the-only-queue.md)
 - [A coordinator that could take no batch was ready](../bugs/useless-coordinator-was-ready.md)
+- [A lone coordinator with `--no-archive` was never ready](../bugs/lone-coordinator-with-no-archive-was-never-ready.md)
 - [A circom rollup changed its curve with no force, and BN254 got a contract unasked](../bugs/bn254-without-asking.md)

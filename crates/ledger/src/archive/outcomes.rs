@@ -125,11 +125,8 @@ impl Ledger {
 
     async fn segment_behind(&self, queue: &str, id: BatchId) -> Result<Segment, Error> {
         let archive = self.archive()?.shelf(self.id_and_restore().await?.0);
-        let name = SegmentName::of(queue, id);
-        if self.may_go_without_archive() {
-            return Ok(archive.reconcile(&name, &Segment::new()).await.merged);
-        }
-        archive.shared_segment(&name).await
+        // The second copy alone will not do, even in an outage: the archive may have a proof that it lacks.
+        archive.shared_segment(&SegmentName::of(queue, id)).await
     }
 }
 

@@ -2,8 +2,8 @@
 //! which a leader fills again. Only its place tells the two apart.
 
 use super::{Archive, Fault};
-use crate::schema::ARCHIVE_PLACES;
-use crate::store::{Transaction, only};
+use crate::schema::{ARCHIVE_PLACES, encode};
+use crate::store::Transaction;
 use crate::{Error, Ledger};
 
 /// How many places are remembered.
@@ -21,8 +21,13 @@ impl Ledger {
     }
 
     /// Gives up the place to which the archive was moved, so that the next leader fills the copy that was left behind.
-    pub async fn forget_archive_places(&self) -> Result<(), Error> {
-        self.commit(&Transaction::default().delete(only(ARCHIVE_PLACES))).await?;
+    /// It does nothing unless this process's archive is such a copy.
+    pub async fn return_to_former_archive(&self) -> Result<(), Error> {
+        let (location, mut places) = (&self.archive()?.location, self.archive_places().await?);
+        if let Some(index @ 1..) = places.iter().position(|place| place == location) {
+            places[..=index].rotate_right(1);
+            self.commit(&Transaction::default().put(ARCHIVE_PLACES, encode(&places))).await?;
+        }
         Ok(())
     }
 

@@ -9,14 +9,14 @@ use bytes::Bytes;
 
 use super::{Content, Fault, Shelf, Unreadable, append_checksum, hex, number_in};
 use crate::recovery::Records;
-use crate::schema::{self, BINDING, FORMAT, RESTORE, RESTORED_FROM, REVISION, Record, decode, encode};
+use crate::schema::{self, BINDING, FORMAT, RESTORE, RESTORED_AGAIN, RESTORED_FROM, REVISION, Record, decode, encode};
 use crate::store::{Key, MemoryStore, Transaction};
 use crate::{BatchId, Digest, Error, Ledger, Options, QueueName};
 
 const STATES: &str = "states";
 const CHECKPOINTS: &str = "checkpoints";
 /// The single keys of a state. An import writes them last.
-pub const SINGLE_KEYS: [&str; 5] = [BINDING, FORMAT, RESTORE, RESTORED_FROM, REVISION];
+pub const SINGLE_KEYS: [&str; 6] = [BINDING, FORMAT, RESTORE, RESTORED_AGAIN, RESTORED_FROM, REVISION];
 
 type Entries = Vec<(Key, Bytes)>;
 

@@ -11,8 +11,8 @@ use crate::queue::QUEUES_MAX;
 use crate::revision::Revision;
 use crate::rollback::ProgressKeys;
 use crate::schema::{
-    self, ARCHIVE_BEHIND, ARCHIVE_SLOT, BINDING, Binding, FORMAT, HALT, IMPORTING, LastRestore, RESTORE, RESTORED_FROM,
-    REVISION,
+    self, ARCHIVE_BEHIND, ARCHIVE_SLOT, BINDING, Binding, FORMAT, HALT, IMPORTING, LastRestore, RESTORE,
+    RESTORED_AGAIN, RESTORED_FROM, REVISION,
 };
 use crate::store::Key;
 use crate::{BatchId, Digest, Error, FORMAT_WRITTEN, Halt, LastIds, QueueName, Seed, format};
@@ -302,6 +302,12 @@ impl Sources {
         records.put(FORMAT, &format);
         records.put(RESTORE, &LastRestore { epoch, last_ids: last_ids.clone() });
         records.put(RESTORED_FROM, &age);
+        if let (1.., 0) = age {
+            // That age names only the restore before this one, which made nothing newer.
+            let backup = self.backup().map(Records::age).transpose()?.unwrap_or_default();
+            let held = archived.date_as_state()?.0.max(self.store.records.age()?).max(backup);
+            records.put(RESTORED_AGAIN, &(epoch, held));
+        }
         Ok(Plan::Write(Target { records, last_ids, is_archived: false, lost }))
     }
 

@@ -8,7 +8,7 @@ use serde::de::DeserializeOwned;
 use crate::archive::{Content, Entry, History};
 use crate::requests::{Pack, Request, hash_in};
 use crate::revision::Revision;
-use crate::schema::{self, LastRestore, RESTORE, RESTORED_FROM, REVISION, Record, Standing, decode};
+use crate::schema::{self, LastRestore, RESTORE, RESTORED_AGAIN, RESTORED_FROM, REVISION, Record, Standing, decode};
 use crate::store::Key;
 use crate::{BatchId, Digest, Error, Progress, QueueName};
 
@@ -139,7 +139,9 @@ impl Records {
         if self.age()? != Age::default() {
             return self.date();
         }
-        Ok(((self.or_default::<LastRestore>(RESTORE)?.epoch, 0), false))
+        let epoch = self.or_default::<LastRestore>(RESTORE)?.epoch;
+        let carried = self.get::<(u64, Age)>(RESTORED_AGAIN)?.filter(|&(restore, _)| restore == epoch);
+        Ok((carried.map_or((epoch, 0), |(_, age)| age), false))
     }
 
     /// The batches that wait for an outcome.

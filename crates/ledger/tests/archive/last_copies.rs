@@ -353,3 +353,27 @@ async fn a_restore_applies_no_change_of_a_queue_that_the_archive_went_on_without
     restore(&site, None, last_id(1)).await.unwrap();
     assert!(!site.without_archive().queue(QUEUE).await.unwrap().is_removed);
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_later_disk_or_backup_adds_its_change_of_a_queue_after_two_restores_in_a_row() {
+    for is_disk in [false, true] {
+        let site = Site::new(Kind::Lone);
+        let (_, term) = site.start().await;
+        let behind = site.archived();
+        let changed = term.change_queue(QUEUE, QueueChange::Keys(KeyChange::Add(keys("v2")))).await;
+        let (backup, disks) = (back_up(&site).await, site.disks());
+        drop(term);
+        site.put_disks_back(Vec::new());
+        *site.objects.all() = behind;
+        for id in [1, 2] {
+            restore(&site, None, last_id(id)).await.unwrap();
+            drop(site.start().await);
+        }
+        if is_disk {
+            site.put_disks_back(disks);
+            _ = site.process().0.bind(KEY).await; // A replay here would erase the change.
+        }
+        restore(&site, (!is_disk).then(|| backup.path()), last_id(2)).await.unwrap();
+        assert_eq!(site.start().await.0.queue(QUEUE).await, changed, "{is_disk}");
+    }
+}

@@ -85,12 +85,13 @@ async fn a_restore_with_neither_archive_nor_backup_finds_the_second_copies() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_ledger_that_serves_without_its_archive_shows_its_lost_ids() {
+async fn a_ledger_that_serves_without_its_archive_calls_no_id_lost_whose_proof_may_be_there() {
     let site = Site::new(Kind::ServingOn);
     drop(site.start().await);
     crate::restores::restore(&site, None, last_id(1)).await.unwrap();
     let (ledger, term) = site.start().await;
     site.set(Health::Down);
     save_and_prove(&term, [2]).await;
-    assert_eq!(view(&ledger).await.outcomes, [(1, lost(1)), (2, proof(2))]);
+    assert!(matches!(ledger.outcome(QUEUE, 1).await, Err(Error::Archive(_))));
+    assert_eq!(ledger.outcomes_after(QUEUE, 1, 9).await, Ok(vec![(2, proof(2))]));
 }

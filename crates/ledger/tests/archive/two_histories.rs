@@ -256,8 +256,19 @@ async fn the_copy_that_a_move_left_behind_serves_again_once_the_new_place_is_giv
     drop(site.start().await);
     save(&Site { location: "MOVED", ..with_copied_archive(&site) }.start().await.1, 1).await;
     assert!(try_to_lead(&site.process().0).await.is_none());
-    site.without_archive().forget_archive_places().await.unwrap();
+    site.process().0.return_to_former_archive().await.unwrap();
     save(&site.start().await.1, 2).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_copy_that_a_move_left_behind_is_refused_after_a_needless_init_at_the_new_place() {
+    let site = Site::new(Kind::Lone);
+    drop(site.start().await);
+    let moved = Site { location: "MOVED", ..with_copied_archive(&site) };
+    moved.process().0.return_to_former_archive().await.unwrap();
+    save(&moved.start().await.1, 1).await;
+    moved.process().0.return_to_former_archive().await.unwrap();
+    assert!(try_to_lead(&site.process().0).await.is_none());
 }
 
 #[tokio::test(start_paused = true)]

@@ -208,7 +208,7 @@ async fn init(location: &Location, archive: Option<Archive>, is_new_archive: boo
         Some(archived) if !archived.is_archive_empty().await? => {
             replay(&archived, &ledger).await?;
             if is_new_archive {
-                ledger.forget_archive_places().await?;
+                archived.return_to_former_archive().await?;
             }
         }
         Some(_) if ledger.has_had_archive().await? => {
