@@ -171,22 +171,48 @@ mod tests {
         assert_eq!(read(&mut file), Some(Ok(record("new"))));
     }
 
-    /// A value of half a page gets a leaf of its own. The leaf's kind, its count and two offsets come before its key.
+    /// Each value gets a leaf of its own.
+    fn with_three_leaves(path: &Path) -> DatabaseFile {
+        let table = table::create(builder().create(path).unwrap()).and_then(Table::new).unwrap();
+        let mut file = DatabaseFile::new(path.into(), Reserve::new(path.parent().unwrap()), table);
+        file.write(&[], ["first", "hidden", "last"].map(|key| large_record(key, 7)).into()).unwrap().unwrap();
+        file
+    }
+
+    fn large_record(key: &str, byte: u8) -> (Key, Bytes) {
+        (key.into(), crate::schema::encode(&vec![byte; 3000]))
+    }
+
+    /// A leaf's kind, its count and two offsets come before its key.
+    fn change_middle_leaf(path: &Path, change: impl FnMut(&mut [u8])) {
+        let mut bytes = std::fs::read(path).unwrap();
+        bytes
+            .chunks_mut(4096)
+            .filter(|page| (page[0], page[2]) == (1, 1) && page[12..].starts_with(b"hidden"))
+            .for_each(change);
+        std::fs::write(path, bytes).unwrap();
+    }
+
+    fn is_found_damaged(mut file: DatabaseFile) -> bool {
+        matches!(file.read(|table| table::scan(table, &only("hidden"), 1)), Err(redb::Error::Corrupted(_)))
+    }
+
     #[test]
     fn a_page_whose_count_has_lost_its_bit_hides_no_entry() {
         let dir = tempfile::tempdir().unwrap();
-        let path = dir.path().join("file");
-        let table = table::create(builder().create(&path).unwrap()).and_then(Table::new).unwrap();
-        let mut file = DatabaseFile::new(path.clone(), Reserve::new(dir.path()), table);
-        let records = ["first", "hidden", "last"].map(|key| (Key::from(key), Bytes::from(vec![7; 3000])));
-        file.write(&[], records.into()).unwrap().unwrap();
+        let file = with_three_leaves(&dir.path().join("file"));
+        change_middle_leaf(&file.path, |leaf| leaf[2] ^= 1);
+        assert!(is_found_damaged(file));
+    }
 
-        let mut bytes = std::fs::read(&path).unwrap();
-        let leaves =
-            bytes.chunks_mut(4096).filter(|page| (page[0], page[2]) == (1, 1) && page[12..].starts_with(b"hidden"));
-        leaves.for_each(|leaf| leaf[2] ^= 1);
-        std::fs::write(&path, bytes).unwrap();
-        let read = file.read(|table| table::scan(table, &only("hidden"), 1));
-        assert!(matches!(read, Err(redb::Error::Corrupted(_))), "{read:?}");
+    /// A bad bit in a pointer can lead to a page that was freed.
+    #[test]
+    fn an_earlier_version_of_a_page_does_not_pass_for_the_latest() {
+        let dir = tempfile::tempdir().unwrap();
+        let (mut file, mut earlier) = (with_three_leaves(&dir.path().join("file")), Vec::new());
+        change_middle_leaf(&file.path, |leaf| earlier = leaf.to_vec());
+        file.write(&[], vec![large_record("hidden", 8)]).unwrap().unwrap();
+        change_middle_leaf(&file.path, |leaf| leaf.copy_from_slice(&earlier));
+        assert!(is_found_damaged(file));
     }
 }

@@ -30,7 +30,9 @@ impl Table {
     pub fn new(database: Database) -> Result<Self, redb::Error> {
         let (mut neighbours, mut last) = (Neighbours::default(), None::<Key>);
         for entry in database.begin_read()?.open_table(TABLE)?.iter()? {
-            let key = Key::from(entry?.0.value());
+            let (key, stored) = entry?;
+            let (key, stored) = (Key::from(key.value()), stored.value());
+            neighbours.note_value(&key, value_in(&key, stored).unwrap_or(stored));
             neighbours.join(last.as_deref(), Some(&key));
             last = Some(key);
         }
@@ -94,7 +96,8 @@ pub fn write(
     }
     let doomed = Vec::from_iter(doomed);
     freed_bytes += bytes_of(&doomed);
-    for (key, _) in &doomed {
+    for (key, value) in &doomed {
+        neighbours.forget_value(key, value);
         table.remove(key.as_str())?;
         let [before, after] = sides_of(&table, key)?;
         neighbours.part(before.as_deref(), Some(key))?;
@@ -102,6 +105,7 @@ pub fn write(
         neighbours.join(before.as_deref(), after.as_deref());
     }
     for (key, value) in puts {
+        neighbours.note_value(key, value);
         if table.insert(key.as_str(), &*[value, &checksum(key)[..]].concat())?.is_none() {
             let [before, after] = sides_of(&table, key)?;
             neighbours.part(before.as_deref(), after.as_deref())?;
@@ -152,6 +156,7 @@ fn search(
         let key = key.value();
         let Some(value) = value_in(key, stored.value()).filter(|_| *key >= *next) else { return damage() };
         if *key < *keys.end {
+            neighbours.check_value(key, value)?;
             entries.push((Key::from(key), Bytes::copy_from_slice(value)));
         }
         passed.push(Some(Key::from(key)));
