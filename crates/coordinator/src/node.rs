@@ -146,9 +146,15 @@ impl Node {
         self.leadership.borrow().clone()
     }
 
+    pub fn why_unfit(&self) -> Option<String> {
+        crate::real_keys::why_unfit(&self.options, &self.queues.borrow())
+    }
+
     /// Whether nothing is known to keep this coordinator from saving a batch as the leader, or passing one on as a standby.
+    /// An archive that fails a standby's writes may fail everyone's, and then nobody leads.
     pub fn can_take_batches(&self) -> bool {
-        if self.leader().is_some() { self.ledger.obstacle() } else { self.leader_contact.why_broken() }.is_none()
+        !self.ledger.is_refused_by_archive()
+            && if self.leader().is_some() { self.ledger.obstacle() } else { self.leader_contact.why_broken() }.is_none()
     }
 
     /// Stands for election, leads until its term ends, and stands again.
@@ -284,7 +290,7 @@ impl Node {
                 .archive_outage()
                 .filter(|_| !self.can_read_ledger())
                 .or_else(|| self.leader_contact.why_broken())
-                .or_else(|| crate::real_keys::why_unfit(self)),
+                .or_else(|| self.why_unfit()),
             archive: tutti_ledger::ArchiveReport {
                 may_serve_without: self.options.serve_without_archive,
                 problems: self.ledger.archive_problem().into_iter().chain(self.ledger.archive_rival()).collect(),

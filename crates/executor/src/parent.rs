@@ -138,7 +138,8 @@ impl Executor {
         }
         let mut executor = Executor::of(command.stderr(Stdio::piped()).spawn()?, socket, keys.recipe.assets.clone())?;
         let stderr = executor.child.stderr.take().expect("it is piped");
-        executor.stderr_tail = Some(std::thread::Builder::new().spawn(move || tail_of(stderr, is_logged))?);
+        executor.stderr_tail =
+            Some(std::thread::Builder::new().name("stderr".into()).spawn(move || tail_of(stderr, is_logged))?);
         Ok(executor)
     }
 

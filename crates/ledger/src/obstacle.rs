@@ -46,9 +46,7 @@ struct Findings {
 impl Ledger {
     /// Why this coordinator could not save a batch now, if anything is known to keep it from that.
     pub fn obstacle(&self) -> Option<String> {
-        let needed_archive = self.archive.as_ref().filter(|archive| !archive.is_dispensable);
-        let known = needed_archive.map(|archive| archive.watch.known());
-        if known.is_some_and(|known| known.write_fault.is_some() || known.body_fault.is_some()) {
+        if self.is_refused_by_archive() {
             return Some("it cannot write to the archive (see docs/archive.md)".into());
         }
         let findings = self.findings();
@@ -61,6 +59,13 @@ impl Ledger {
         } else {
             findings.stall.upgrade().map(|_| "one of its calls hangs; check its archive and its disk".into())
         }
+    }
+
+    /// Whether an archive that every save needs is known to fail this process's writes.
+    pub fn is_refused_by_archive(&self) -> bool {
+        let known =
+            self.archive.as_ref().filter(|archive| !archive.is_dispensable).map(|archive| archive.watch.known());
+        known.is_some_and(|known| known.write_fault.is_some() || known.body_fault.is_some())
     }
 
     pub(crate) fn note_progress(&self) {

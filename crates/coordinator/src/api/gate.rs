@@ -60,7 +60,7 @@ fn admit(node: &Node, request: &Request) -> Answer<()> {
     let is_direct = request.extensions().get::<Caller>().is_none_or(|caller| caller.via.is_none());
     if is_direct
         && matches!(route[..], ["batches", ..])
-        && let Some(why) = crate::real_keys::why_unfit(node)
+        && let Some(why) = node.why_unfit()
     {
         return Err(Problem::unavailable(why));
     }
@@ -99,7 +99,7 @@ pub(super) async fn readyz(State(node): State<Arc<Node>>) -> Answer<&'static str
     let is_ready = node.has_started()
         && node.can_read_ledger()
         && node.workers.why_unserved().is_none()
-        && crate::real_keys::why_unfit(&node).is_none()
+        && node.why_unfit().is_none()
         && !node.workers.awaits_worker();
     if is_ready && node.can_take_batches() { Ok("ok\n") } else { Err(Problem::unavailable(detail).public()) }
 }

@@ -261,7 +261,9 @@ pub(super) async fn change(call: &Call, leader: &Arc<Leader>, change: QueueChang
     if let QueueChange::Add { keys, .. } | QueueChange::Keys(KeyChange::Add(keys)) = &change
         && !keys.is_insecure
     {
-        crate::real_keys::check_may_add(&call.node).map_err(Problem::conflict)?;
+        let others = call.node.other_coordinators.lock();
+        let running = others.iter().filter(|other| other.is_running()).map(|other| &other.record);
+        crate::real_keys::check_may_add(&call.node.options, running).map_err(Problem::conflict)?;
     }
     ticket::redeem(call, leader, "", write(leader, &call.queue, change)).await
 }

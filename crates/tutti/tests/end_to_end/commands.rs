@@ -34,7 +34,7 @@ async fn payments_follow_on_and_satisfy_the_frozen_verifier() {
         let threads = worker.tasks().unwrap().filter_map(|thread| thread.ok()?.stat().ok());
         let mut names = Vec::from_iter(threads.map(|thread| thread.comm));
         names.sort();
-        names == ["keys", "keys", "log", "prove", "tutti"]
+        names == ["keys", "keys", "log", "prove", "stderr", "tutti"]
     })
     .await;
 
