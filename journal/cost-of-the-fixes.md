@@ -21,3 +21,17 @@ The same command then ran with `--coordinators 3`. The archive was a local folde
 
 The lone coordinator's median wait is 1 to 5% longer in all three turns. That is less than the spread between one program's runs with three coordinators, so three turns do not decide it.
 With a remote archive, each probe costs a round trip more. Reads, restores and circom's solver were not timed.
+
+## With the fixes of stalls and of security
+
+`55409c0c` and `36c85e59` then ran in the same way, with `--batches 7`. **A lone coordinator's save takes about 10 ms longer,** in all three turns. The cause was not traced.
+The machine grew quicker from each run to the next, by more than the programs differ, so the waits show nothing.
+
+| | Before | After |
+|---|---|---|
+| A lone coordinator: median save, ms | 27, 27, 25 | 39, 37, 33 |
+| median wait, s | 4.55, 4.12, 3.86 | 4.59, 3.99, 3.47 |
+| worst wait, s | 4.73, 4.30, 4.14 | 4.87, 4.12, 3.79 |
+| Three coordinators: median save, ms | 89, 85, 88 | 75, 91, 103 |
+| median wait, s | 4.36, 4.22, 3.94 | 4.32, 3.83, 3.93 |
+| worst wait, s | 4.61, 4.35, 4.07 | 4.60, 3.86, 4.20 |

@@ -420,13 +420,30 @@ An independent test recorded clients on tiny circuits. Its checker caught 24 of 
 
 Cases that were aimed at one weakness found 28 more bugs in that commit. Tests of the fixes that followed found 31, nearly half of which the fixes had brought in.
 
+## On b2e580e2
+
+An independent test made 13 recorded runs on tiny circuits: 172,141 requests, 5,520 batches and 391 faults. They had one, three and five coordinators, with a folder, a bucket and no archive, and with and without `--serve-without-archive`.
+The checker caught 24 of 24 planted faults. In the records no batch was lost and no id was given twice, and all 4,590 proofs verified.
+
+| Result | Promises |
+|---|---|
+| **broken** in the records | 75 and 113, by [a repeat in a removed queue](bugs/repeat-got-404-in-a-removed-queue.md); 26, on [an aged ledger](bugs/aged-ledger-stalled-after-its-leaders-death.md); 15, between two lone coordinators on one archive |
+| **broken** only by cases that were aimed at one weakness | 1, 5–8, 13, 14, 16, 19, 22, 25, 45, 72, 98, 104, 105, 108, 152, 171, 177, 210 |
+| held | 2–4, 10–12, 21, 23, 33, 43, 66, 112, 114, 162, 202 |
+| held in the part that was checked | 17, 18, 24, 27–29, 31, 34, 37, 40, 42, 44, 49, 59, 61, 68, 73, 76, 77, 82, 83, 86, 90, 91, 106, 107, 115, 127, 129, 156, 188, 199, 204–206, 219, 229, 268 |
+| not decided | the rest |
+
+Aimed cases found 32 bugs in that commit. Tests of the fixes that followed found more than that, and the fixes had brought most of those in. Several fixes were undone.
+
 ### Leads that nobody has settled
 
-- A stray ledger that was made with a slow clock may take all the workers. A restore's epoch from a wrong clock may erase cancels.
-- `submit -` may keep no file if it is refused just before its pipe ends.
-- A restore past a queue's only, damaged record prints that queue's next id, and its uploads then get 404.
-- A batch whose body is lost had not failed 640 s after the loss was named, on a crowded machine. A new leader begins that count again, and the failure may then read as a cancel.
-- `tutti audit` passes over files that a manifest leaves out, and compares no `hints-*` or `slice-*`.
-- A change of curve may strand the old contract's last batches. The settler may be unable to withdraw a lost batch's transaction with blobs.
-- A pack that is cut again, or made with `--unchecked`, may replace undo records.
-- A queue's name that returns to its first keys may keep the second tenant's tokens.
+- The audit compares keys, and never values. A value that is damaged in memory before a checkpoint may stay in the archive.
+- An idempotency key that a replicated store has lost may get a second id until the next audit. If the store loses `pruned/QUEUE`, an export may spread that.
+- A folder's entry can be read before that folder is synced.
+- Two histories can have different sets of keys under one index, so a restore may move the wrong chain's end.
+- Routine backups were refused after some restores that had lost nothing. In runs with a late backup, settings changed and nine proofs were lost, perhaps by the test's own fault.
+- A restored ledger whose archive is lost refuses an older replica at another path.
+- With five members, the voter that stands in for a stuck joiner counts as a lost disk, and a paused move may leave six voters.
+- A lost body's note of absence can outlast the body's return, so a second loss gets less than ten minutes.
+- Keys with a flat state, between two sets with crossed fields, pass `keys add` with no force.
+- In a coordinator's first minute, a former holder of a name may evict a joined worker.

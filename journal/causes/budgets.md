@@ -32,3 +32,4 @@ Other broken promises:
 - [A worker took two sets of keys that fitted only without their executors](../bugs/sets-fitted-without-their-executors.md)
 - [A worker with a small `--memory` passes it](../bugs/small-worker-passes-its-memory.md)
 - [A batch's notes got it a 413 from keys with no cut](../bugs/notes-made-a-batch-too-large.md)
+- [A circom function that recursed 7,000 deep failed](../bugs/deep-recursion-exhausted-the-stack.md)

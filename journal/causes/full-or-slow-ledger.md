@@ -40,6 +40,7 @@ Crashes and hangs:
 - [Behind a narrow link to the archive, no large batch was saved](../bugs/narrow-link-saved-no-large-batch.md)
 - [A slow archive could not be started or restored from](../bugs/slow-archive-could-not-be-started-from.md)
 - [An archive that stalled during a catch-up stopped the ledger](../bugs/stalled-catch-up-stopped-the-ledger.md)
+- [An aged ledger stalled for minutes after its leader's death](../bugs/aged-ledger-stalled-after-its-leaders-death.md)
 
 Other broken promises:
 
@@ -50,3 +51,4 @@ Other broken promises:
 Wrong answers:
 
 - [The status said `admitting` while the archive took no bodies](../bugs/status-admitted-while-the-archive-took-no-bodies.md)
+- [Every coordinator was ready while the archive failed all writes](../bugs/standbys-were-ready-with-no-leader.md)

@@ -22,6 +22,7 @@ Wrong answers:
 - [The list of queues was older than a receipt](../bugs/queues-older-than-a-receipt.md)
 - [A slow archive took the status away](../bugs/slow-archive-took-the-status-away.md)
 - [A clock that was a day behind hid its coordinator from the status](../bugs/wrong-clock-hid-a-coordinator.md)
+- [Two leaders' clocks falsified a batch's times and the missed deadlines](../bugs/two-leaders-clocks.md)
 
 Who gets in, and what they can do:
 

@@ -25,6 +25,7 @@ Lost data:
 - [A new idempotency key was acknowledged before the archive had it](../bugs/new-key-was-acknowledged-before-it-was-archived.md)
 - [A coordinator with an old copy of the archive led once no other did](../bugs/old-copy-of-the-archive-led.md)
 - [A ledger that had begun a second archive lost a batch when the first came back](../bugs/second-archive-lost-a-batch.md)
+- [A batch was acknowledged after the archive had lost its body](../bugs/batch-was-acknowledged-without-its-archived-body.md)
 
 Wrong answers:
 
@@ -46,6 +47,7 @@ Wrong answers:
 - [An id got two receipts after an outage of the archive](../bugs/id-reused-after-an-outage.md)
 - [Old evidence let a ledger that had gone back serve without its archive](../bugs/old-evidence-of-an-outage.md)
 - [Epochs fell with an old disk, and an old ticket undid a later change](../bugs/epochs-fell-with-an-old-disk.md)
+- [The status listed a revocation that the archive lacked](../bugs/status-listed-an-unarchived-revocation.md)
 
 Who gets in, and what they can do:
 

@@ -61,6 +61,7 @@ Crashes and hangs:
 
 - [A restore that has overfilled etcd cannot be run again](../bugs/overfull-restore-cannot-be-run-again.md)
 - [An unreadable file of outcomes stopped a replay](../bugs/unreadable-outcomes-stopped-a-replay.md)
+- [Three dead ends after a recovery](../bugs/recovery-left-three-dead-ends.md)
 
 Other broken promises:
 

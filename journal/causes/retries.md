@@ -36,6 +36,7 @@ Wrong answers:
 - [A batch that `submit` called refused was saved by another copy](../bugs/refused-batch-was-saved-by-another-copy.md)
 - [A lost body's ten minutes were longer, began again, and ended as an operator's cancel](../bugs/lost-bodys-ten-minutes-began-again.md)
 - [A repeat with a new key got 404 in a removed queue](../bugs/repeat-got-404-in-a-removed-queue.md)
+- [A `submit` that was killed and run again saved its batch twice](../bugs/killed-submit-saved-twice.md)
 
 Crashes and hangs:
 

@@ -68,3 +68,4 @@ Other broken promises:
 - [Blobs were written beside a device](../bugs/blobs-beside-a-device.md)
 - [`--out -` wrote a file named `-`](../bugs/dash-was-a-file.md)
 - [A file in an open folder was taken for a stream](../bugs/file-in-an-open-folder-was-a-stream.md)
+- [Files in UTF-16 were refused with no word of the cause](../bugs/utf-16-was-refused.md)
