@@ -16,3 +16,6 @@ A key from the digest alone needs no note, but would merge equal empty batches.
 cannot be told from a second, equal batch. A coordinator of an earlier release does not show that a waiting batch is cancelled, so through it such an id can come back.
 
 **Test.** `a_submit_that_is_killed_and_run_again_saves_its_batch_once`, and the three cases after it.
+
+An independent test of this fix found that the advised repeat with `--idempotency-key` left the note, so the next run got the old id. That repeat now deletes the note, which has no test yet.
+It also found that a rerun sends the file again if it cannot tell whether the first batch stands. That is still open.

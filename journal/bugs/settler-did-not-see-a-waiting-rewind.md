@@ -14,6 +14,7 @@ The settler read only outcomes, and the API did not say that a waiting batch may
 
 The field first repeated what the client had asked for. An independent test showed two faults in that. A client that guards every batch with `--rewind-from` got almost nothing settled, and an id that a restore
 had lost behind a waiting batch counted as harmless. So a batch that goes on from the chain's end does not count, and a lost one does.
+A second test showed that this end must be that of the last waiting batch which is not cancelled.
 
 The ledger has only a digest of where that batch starts, so the settler cannot tell which proofs it will keep. Waiting at each start for every saved batch would need no field, but a fleet that is down would then hold back sound proofs.
 

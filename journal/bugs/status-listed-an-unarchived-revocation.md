@@ -11,3 +11,5 @@
 **Cost.** A standby that cannot reach the archive learns of no new revocation. It gives no orders meanwhile.
 
 **Test.** `a_revocation_is_shown_only_once_the_archive_has_it`.
+
+An independent test of this fix found that a standby with no archive in reach kept a revoked worker's link open. So a coordinator that cannot get the confirmation goes by the store. That has no test yet.

@@ -252,7 +252,12 @@ impl Node {
 
     pub async fn read_revocations(&self) -> Result<(), tutti_ledger::Error> {
         let known = self.credentials.revoked().borrow().clone();
-        self.credentials.add_revoked(self.ledger.confirmed_revocations(&known).await?);
+        let names = match self.ledger.confirmed_revocations(&known).await {
+            Ok(names) => names,
+            // An archive that is down must keep no revoked worker in.
+            Err(_) => self.ledger.revoked().await?,
+        };
+        self.credentials.add_revoked(names);
         Ok(())
     }
 

@@ -46,9 +46,9 @@ impl Ledger {
         let end_of = |tip: &Tip| if let Tip::Proof { end, .. } = tip { Some(*end) } else { None };
         let mut ends = BTreeSet::from_iter(standing.tips.values().filter_map(end_of));
         let backlog = self.backlog(queue, standing.progress).await?;
-        for earlier in backlog.range(..id).filter_map(|(_, record)| record.batch.link) {
+        for earlier in backlog.range(..id).filter_map(|(_, it)| it.batch.link.filter(|_| !it.batch.is_cancelled())) {
             if ends.contains(&earlier.start) {
-                ends.insert(earlier.end);
+                ends = BTreeSet::from([earlier.end]);
             }
         }
         Ok(!ends.contains(&link.start))

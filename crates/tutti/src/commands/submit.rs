@@ -102,6 +102,9 @@ impl Options {
             let batch = Bytes::from(files::read(&self.file)?);
             if self.id.is_none() && self.idempotency_key.is_none() {
                 *note = self.open_note(&batch, key);
+            } else if self.id.is_none() {
+                // The user has taken an earlier run's key over, so the next run with no key is for a new batch.
+                finish(self.note_for(&batch).filter(|note| !note.is_inherited || note.key == key));
             }
             client.prefer_leader().await;
             return Ok(match (self.id, note) {
@@ -154,9 +157,13 @@ impl Options {
         Ok(submitted)
     }
 
-    fn open_note(&self, batch: &[u8], key: &str) -> Option<Note> {
+    fn note_for(&self, batch: &[u8]) -> Option<Note> {
         let queue = self.connection.queue.as_deref().unwrap_or(tutti_ledger::DEFAULT_QUEUE);
-        let note = Note::open(&self.file, batch, queue, self.rewind).ok();
+        Note::open(&self.file, batch, queue, self.rewind).ok()
+    }
+
+    fn open_note(&self, batch: &[u8], key: &str) -> Option<Note> {
+        let note = self.note_for(batch);
         if note.is_none() {
             eprintln!(
                 "warning: no note of this run can be kept. If it is killed, repeat it with --idempotency-key {key}"

@@ -191,10 +191,11 @@ async fn a_batch_that_waits_shows_whether_it_may_rewind() {
     let [first, second, third] = [1, 2, 3].map(|seed| cluster.generate(seed));
     cluster.proof(submit(&cluster, &first).await).await;
     cluster.hold([second]).await;
-    cluster.client.submit_rewinding(third, "goes on").await.unwrap();
+    cluster.client.submit_rewinding(third.clone(), "goes on").await.unwrap();
     cluster.client.submit(first.clone(), "will fail").await.unwrap();
     cluster.client.submit_rewinding(first, "goes back").await.unwrap();
-    for id in 1..=5 {
-        assert_eq!(cluster.client.batch(id).await.unwrap().rewinds, id == 5, "batch {id}");
+    cluster.client.submit_rewinding(third, "replaces one that waits").await.unwrap();
+    for id in 1..=6 {
+        assert_eq!(cluster.client.batch(id).await.unwrap().rewinds, id >= 5, "batch {id}");
     }
 }
