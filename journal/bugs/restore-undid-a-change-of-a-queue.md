@@ -14,3 +14,6 @@ The first of those mends dated the second of two restores in a row by its own ti
 **Cost.** One small key after two restores in a row. A restore by a build that lacks the key is still dated by its own time.
 
 **Test.** `a_change_of_a_queue_whose_entry_is_damaged_is_taken_from_any_source_that_has_it` and the test after it, and the two tests that end in `after_two_restores_in_a_row`.
+
+The cure for the second flaw is undone. It dropped every queue's record of a disk whose history had gone another way. Another independent test then lost a confirmed change of keys, and a batch that waited under them.
+So a change that was refused can still take effect at a restore: `a_restore_applies_no_change_of_a_queue_that_the_archive_went_on_without` is expected to fail.

@@ -375,15 +375,8 @@ impl Sources {
     fn union_with(&self, store: &Records) -> Result<Result<(Known, Age), String>, Error> {
         let Mark { restore, revision, .. } = self.archived();
         let (mut union, mut age) = (self.known_to_archive()?, (restore.epoch, revision.number));
-        let (archived, _) = Records::of_history(&self.history)?;
         for source in [store].into_iter().chain(self.backup()) {
-            let mut known = self.known_in(source)?;
-            if archived.has_gone_another_way_than(source)? {
-                // Clients have used the queues as the archive has them since then.
-                for (name, _) in union.queues.iter().filter(|(_, queue)| queue.record.is_some()) {
-                    known.queue(name).record = None;
-                }
-            }
+            let known = self.known_in(source)?;
             if let Err(what) = union.join(known, source.age()? > age) {
                 return Ok(Err(what));
             }

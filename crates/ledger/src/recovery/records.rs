@@ -123,13 +123,6 @@ impl Records {
         Ok(if age.1 == 0 { Age::default() } else { age })
     }
 
-    /// Whether this copy has another change in the place of the other's last.
-    pub fn has_gone_another_way_than(&self, other: &Records) -> Result<bool, Error> {
-        let last: Revision = other.or_default(REVISION)?;
-        let own = self.get::<Revision>(&schema::revision(last.number))?;
-        Ok(self.0.get(RESTORE) == other.0.get(RESTORE) && own.is_some_and(|own| own != last))
-    }
-
     pub fn date(&self) -> Result<super::union::Date, Error> {
         Ok((self.age()?, self.has(REVISION)))
     }
