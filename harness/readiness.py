@@ -1,6 +1,6 @@
 """Whether a coordinator's `admitting` and `/readyz` are true to what an upload then gets."""
 
-from typing import TYPE_CHECKING, NamedTuple
+from typing import TYPE_CHECKING, Any, NamedTuple
 
 from api import Answer
 from clients import REWIND, Clients
@@ -32,7 +32,7 @@ def is_true(claim: Claim, upload: Answer) -> bool:
 
 def claim_of(clients: Clients, at: int) -> Claim:
     ready, status = clients.api.get(at, "/readyz"), clients.api.get(at, "/v1/status")
-    body = status.body if status.status == 200 else {"admitting": False, "problems": []}
+    body: dict[str, Any] = status.body if status.status == 200 else {"admitting": False, "problems": []}
     will_have_room = any("the backlog is full" in problem for problem in body["problems"])
     return Claim(ready.status == 200, body["admitting"] or will_have_room)
 
