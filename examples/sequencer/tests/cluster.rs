@@ -739,7 +739,9 @@ impl Rollup {
         let scratch = tempfile::tempdir_in(self.dir.path()).unwrap();
         let check = |block: u64| {
             let genesis = if block == 1 { "--genesis ../rollup/genesis.json" } else { "" };
-            let pack = format!("payments pack --state state {genesis} ../rollup/blocks/{block}.json --out batch");
+            let payments = fs::read_to_string(self.dir.path().join(format!("rollup/blocks/{block}.json"))).unwrap();
+            fs::write(scratch.path().join("payments"), if payments.is_empty() { "[]" } else { &payments }).unwrap();
+            let pack = format!("payments pack --state state {genesis} payments --out batch");
             let packed: Value = serde_json::from_str(&succeeds(tutti(scratch.path(), &pack))).unwrap();
             let receipt = read_json(&self.receipt(block));
             assert_eq!(receipt["public_inputs"], packed["public_inputs"], "block {block}");
