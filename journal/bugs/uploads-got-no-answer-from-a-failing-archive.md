@@ -13,3 +13,5 @@ At each new epoch every coordinator also tests the archive with a small body, so
 **Cost.** One write and one delete for each coordinator and election. An upload that is not in doubt waits 4 s for the next leader, not 15 s. The status can say `admitting` for the 8 s in which a write has not yet failed.
 
 **Test.** `only_the_batch_whose_change_has_begun_is_in_doubt_when_a_term_ends`, and on real processes `uploads_are_refused_while_the_archive_fails_every_write`.
+
+**Still open.** In one run of three, that case's sixth upload got no answer all the same. The cause is not known, so the case is unchanged, and runs only when it is named.

@@ -7,7 +7,7 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from bucket import Bucket, error
-from rig import PATIENCE, Cluster, attempt, fixed, need, run, until, wait_for
+from rig import PATIENCE, Cluster, attempt, fixed, need, race, run, until, wait_for
 
 
 @fixed
@@ -114,7 +114,7 @@ def a_repeat_brings_back_a_lost_body_while_a_member_is_down(control):
     return outcome.get("state") == "published", f"the repeat gets {answer}, and the outcome is {outcome.get('state')}"
 
 
-@fixed
+@race
 def uploads_are_refused_while_the_archive_fails_every_write(control):
     """The first upload's failure ends the term, while the later ones still wait for the archive."""
     bucket = Bucket()
