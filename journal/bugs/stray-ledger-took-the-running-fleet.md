@@ -19,7 +19,10 @@ A coordinator says if its ledger has given out no id, in `Down::UnusedLedger`, a
 A ledger counts as replaced only by a later restore, or by the one that most name.
 
 The first fix also put the ledger that most coordinators name first, and a used embedded ledger before an unused replicated one. An independent test got ids given out twice in three new ways.
-Workers remember different things of dead coordinators, so they counted different majorities. So a stray replicated ledger that has ids, and is older or is a later restore, still takes the workers.
+Workers remember different things of dead coordinators, so they counted different majorities. That fix was undone, and a stray ledger with ids, or a trial restore, still took the workers.
+
+The count is now only a veto. The ranking is unchanged, but a worker serves nobody while as many coordinators name another used replicated ledger as name the first.
+So it serves a part of what it served before, and workers that count differently cannot split. Staying with the ledger that it had would keep the cluster up, but a worker that started meanwhile has none to stay with.
 
 A lone coordinator is not ready, and says 503 in place of 404 for a batch, until a worker has served it since it started. It still shows the batches that it has.
 With `--workers-needed 0` it must be ready with no worker, so it only denies no id before its first batch or worker. Holding its 404 back after every start would stop the clients that follow an idle cluster.
@@ -31,15 +34,17 @@ In each case that is left, the stray ledger and its workers see just what a soun
 | has `--workers-needed 0`, and gives out an id while no worker reaches it | one that has scaled to zero, and must save a batch to call its workers |
 | has ids of its own, and lists only those while no worker reaches it | a lone coordinator whose workers are down, and whose proofs must stay readable |
 | is kept by most of a new worker's list, or was restored, and the right ledger's coordinators are all down | one that has lost a coordinator, or most of them in a disaster |
+| is a trial restore at a live coordinator's address, and the other coordinators are all down | one that was restored after a disaster |
 
 The same holds the other way round for [a new cluster of two](restored-ledger-needed-two-coordinators.md). One unused ledger and one silent address are all that a worker sees of it, and of a stray beside a coordinator that is down.
 There the worker waits, since an id cannot be taken back.
 
 ## Cost
 
+One such coordinator stops the cluster until it is corrected. After a restore to new members, the workers wait until more coordinators have moved than not, or the rest are stopped.
 A lone coordinator that restarts is not ready until a worker has redialled, which takes under a second. If its workers are down too, a settler waits for them. Workers of the release before still go by age, and its coordinators' ledgers all count as used.
 
 ## Test
 
 `an_older_ledger_that_was_never_used_takes_no_worker` and `a_stray_ledger_with_ids_of_its_own_denies_no_batch`, in `end_to_end/separate_ledgers.rs`, the unit tests of `worker/src/ledgers.rs`,
-and `a_stray_ledger_that_needs_no_workers_denies_no_batch`. `a_stray_ledger_that_needs_no_workers_gives_out_no_id` is expected to fail.
+`one_coordinator_on_a_trial_restore_takes_no_running_worker`, `an_older_stray_ledger_with_an_id_takes_no_running_worker`, and `a_stray_ledger_that_needs_no_workers_denies_no_batch`. `a_stray_ledger_that_needs_no_workers_gives_out_no_id` is expected to fail.

@@ -208,7 +208,7 @@ fn describe(conflict: &LedgerConflict, workers: u32) -> String {
         }
         LedgerConflict::Awaits(_) => format!(
             "{workers} of this coordinator's workers also dial others, which are not known to share its ledger. Such a \
-             worker serves none while it has not reached {address}, which may keep another ledger"
+             worker serves none while it has not reached {address}, or while that keeps another ledger with ids"
         ),
     };
     format!("{finding}; give all coordinators the same --ledger, or run only one and list only that in --coordinators")

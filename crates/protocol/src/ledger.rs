@@ -29,6 +29,6 @@ pub enum LedgerConflict {
     Ignores(String),
     /// The worker serves the ledger at that address, and not this coordinator's.
     Serves(String),
-    /// The worker serves no ledger until it has learned which one is at that address.
+    /// The worker serves no ledger while the one at that address is unknown, or has as good a claim.
     Awaits(String),
 }

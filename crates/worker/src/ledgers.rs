@@ -9,6 +9,9 @@
 //! 3. An embedded ledger is served only once every coordinator has named its own. A replicated one waits only until the
 //!    ledgers of most coordinators are known. Each coordinator says how many keep its own, so one of three is enough. A
 //!    restored ledger does not wait, since it has forgotten its coordinators, and the disaster may have taken most of them.
+//! 4. The first ledger may itself be the stray one, such as a trial restore. So no ledger is served while as many coordinators
+//!    keep another replicated one that has given out ids. Counting only ever stops the service: workers remember different
+//!    things of dead coordinators, so by choosing the larger side they could serve two ledgers.
 //!
 //! A ledger that was replaced must not hold the workers for ever. So rule 2 no longer holds for one that a coordinator has
 //! left for a later restore, or for the ledger that most name. Any other move may be a mistake. Nor does the rule hold for a
@@ -116,6 +119,13 @@ impl Ledgers {
         {
             return Some(LedgerConflict::Awaits(unheard.clone()));
         }
+        let rival = self.candidates().find(|&(_, it)| {
+            it != chosen && !it.is_embedded && !is_unused(it) && self.count_naming(it) >= self.count_naming(chosen)
+        });
+        if let Some((rival_address, _)) = rival {
+            let other = if self.0[address].ledger == Some(chosen) { rival_address } else { chosen_address };
+            return Some(LedgerConflict::Awaits(other.into()));
+        }
         // Two embedded ledgers are never the same one, even if one began as a copy of the other's file.
         let keeps_chosen = |other: &str| {
             if chosen.is_embedded { other == chosen_address } else { self.0[other].ledger == Some(chosen) }
@@ -137,8 +147,7 @@ impl Ledgers {
 
     /// The ledgers to choose from, each with the address of a coordinator that keeps it.
     fn candidates(&self) -> impl Iterator<Item = (&str, LedgerIdentity)> {
-        let of_most =
-            self.in_use().find(|&(_, ledger)| !ledger.is_embedded && self.do_most_name(|named| named == ledger));
+        let of_most = self.in_use().find(|&(_, ledger)| !ledger.is_embedded && self.do_most_name(ledger));
         let restore_epoch_min = of_most.map_or(0, |(_, ledger)| ledger.restore_epoch);
         self.in_use().filter(move |(_, ledger)| ledger.restore_epoch >= restore_epoch_min)
     }
@@ -147,8 +156,7 @@ impl Ledgers {
     fn in_use(&self) -> impl Iterator<Item = (&str, LedgerIdentity)> {
         self.0.iter().filter_map(|(address, coordinator)| {
             let ledger = coordinator.ledger?;
-            let is_meant =
-                |to: LedgerIdentity| to.restore_epoch > ledger.restore_epoch || self.do_most_name(|it| it == to);
+            let is_meant = |to: LedgerIdentity| to.restore_epoch > ledger.restore_epoch || self.do_most_name(to);
             let is_replaced = self.moves_from(ledger).any(is_meant);
             (coordinator.is_linked || !is_replaced).then_some((address.as_str(), ledger))
         })
@@ -159,8 +167,12 @@ impl Ledgers {
         self.0.values().filter(move |it| it.replaced == Some(ledger)).filter_map(|it| it.ledger)
     }
 
-    fn do_most_name(&self, is_it: impl Fn(LedgerIdentity) -> bool) -> bool {
-        2 * self.0.values().filter(|coordinator| coordinator.ledger.is_some_and(&is_it)).count() > self.0.len()
+    fn do_most_name(&self, ledger: LedgerIdentity) -> bool {
+        2 * self.count_naming(ledger) > self.0.len()
+    }
+
+    fn count_naming(&self, ledger: LedgerIdentity) -> usize {
+        self.0.values().filter(|coordinator| coordinator.ledger == Some(ledger)).count()
     }
 
     fn coordinator(&mut self, address: &str) -> &mut Coordinator {
@@ -240,12 +252,27 @@ mod tests {
     #[test]
     fn a_restored_ledger_is_served_instead_of_its_original() {
         let restored = LedgerIdentity { restore_epoch: 9, ..replicated(1) };
-        let mut ledgers = linked_to([replicated(1), restored, replicated(1)]);
-        assert_eq!(served(&ledgers), "b");
-        ledgers.note_closed_link("b");
+        let mut ledgers = linked_to([replicated(1), restored, restored]);
+        ledgers.note_keepers("a", 3);
+        assert_eq!(served(&ledgers), "bc");
+        ["b", "c"].into_iter().for_each(|address| ledgers.note_closed_link(address));
         assert_eq!(served(&ledgers), "");
-        ledgers.forget("b");
-        assert_eq!(served(&ledgers), "ac");
+        ["b", "c"].into_iter().for_each(|address| ledgers.forget(address));
+        assert_eq!(served(&ledgers), "a");
+    }
+
+    #[test]
+    fn one_coordinator_with_a_stray_ledger_takes_no_worker_and_holds_none_once_it_is_mended() {
+        for stray in [replicated(1), LedgerIdentity { restore_epoch: 9, ..replicated(2) }] {
+            let mut ledgers = linked_to([replicated(2); 3]);
+            ledgers.note_ledger("c", stray);
+            assert_eq!(served(&ledgers), "");
+            assert_eq!(ledgers.take_news("a"), Some(Some(LedgerConflict::Awaits("c".into()))));
+            ledgers.note_closed_link("a");
+            assert_eq!(served(&ledgers), "");
+            ledgers.note_ledger("c", replicated(2));
+            assert_eq!(served(&ledgers), "bc");
+        }
     }
 
     #[test]
@@ -287,7 +314,7 @@ mod tests {
         ledgers.note_ledger("b", restored);
         assert_eq!(served(&ledgers), "ab");
         assert_eq!(served(&linked_to([restored, restored, replicated(1)])), "ab", "a new worker chooses the same");
-        assert_eq!(served(&linked_to([replicated(2), replicated(2), replicated(1)])), "c", "that one is no restore");
+        assert_eq!(served(&linked_to([replicated(2), replicated(2), replicated(1)])), "", "that one is no restore");
     }
 
     #[test]

@@ -5,7 +5,7 @@ import os
 import shutil
 
 from bucket import Bucket
-from rig import Cluster, attempt, case, free_port, run, wait_for
+from rig import Cluster, attempt, case, fixed, free_port, run, wait_for
 
 
 def spare_members(cluster, archive):
@@ -45,7 +45,7 @@ def redeploy_the_third_coordinator(cluster, stray):
     return answer.code != 202, f"batch 2 is proven, and the stray answers a new batch with {answer}"
 
 
-@case
+@fixed
 def one_coordinator_on_a_trial_restore_takes_no_running_worker(control):
     """The trial has an archive of its own. In the control it is an empty ledger, and no restore."""
     cluster = Cluster(coordinators=3, members=3).start()
@@ -58,7 +58,7 @@ def one_coordinator_on_a_trial_restore_takes_no_running_worker(control):
     return redeploy_the_third_coordinator(cluster, trial)
 
 
-@case
+@fixed
 def an_older_stray_ledger_with_an_id_takes_no_running_worker(control):
     """A first ledger was tried with one batch, and left running. In the control it had no batch."""
     cluster = Cluster(coordinators=3, members=3)
@@ -146,3 +146,25 @@ def save_beside_an_absent_coordinator(cluster, control):
     wait_for("a leader", lambda: cluster.call("GET", "/v1/status").body.get("leader"))
     answer = cluster.submit(seconds=25)
     return answer.code == 202, f"a batch gets {answer}"
+
+
+@fixed
+def a_ledger_moves_to_three_members_and_back(control):
+    """By the steps of docs/ledger.md, with a waiting batch each time. The control makes only the first move."""
+    flags, cluster = "--workers 1 --workers-needed 0", Cluster()
+    cluster.start("--workers-needed 0", workers=0).save()
+    cluster.nodes["c0"].stop()
+    moved = spare_members(cluster, cluster.archive)
+    restore(moved, f"--archive {moved.archive}")
+    moved.start_coordinator(0, flags)
+    ids = [moved.save()]
+    if not control:
+        for node in cluster.nodes.values():
+            node.stop()
+        os.rename("c0/ledger.redb", "old.redb")
+        restore(cluster, f"--archive {cluster.archive}")
+        cluster.start_coordinator(0, flags)
+    ids.append(moved.save())
+    cluster.start_worker("w0")
+    states = [cluster.outcome(batch_id).get("state") for batch_id in (1, *ids)]
+    return ids == [2, 3] and states == ["published"] * 3, f"the later batches got {ids}, and the outcomes are {states}"
