@@ -15,7 +15,10 @@ A key from the digest alone needs no note, but would merge equal empty batches.
 **Cost.** Three syncs and one more hash for each file. With no writable folder, `submit` prints the key and goes on. A run with none of the first run's folders
 cannot be told from a second, equal batch. A coordinator of an earlier release does not show that a waiting batch is cancelled, so through it such an id can come back.
 
-**Test.** `a_submit_that_is_killed_and_run_again_saves_its_batch_once`, and the three cases after it.
+**Test.** `a_submit_that_is_killed_and_run_again_saves_its_batch_once`, and the six cases after it.
 
-An independent test of this fix found that the advised repeat with `--idempotency-key` left the note, so the next run got the old id. That repeat now deletes the note, which has no test yet.
-It also found that a rerun sends the file again if it cannot tell whether the first batch stands. That is still open.
+An independent test of this fix found that the advised repeat with `--idempotency-key` left the note, so the next run got the old id. The first cure deleted the note before that repeat was sent,
+and another independent test got the file saved twice when the repeat failed too. The note now goes only once the repeat has printed its answer.
+
+A rerun also sent the file again if it could not tell whether the first batch stood: a later rewind waited, or an outcome was deleted or lost. With `--rewind`, the second copy abandoned the later proofs.
+The check had two values, and took "unknown" for "void". It now has three, and on "unknown" the command saves nothing, and fails with the first batch's id. A user who does want a second copy must then give an id or a key.

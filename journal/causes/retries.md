@@ -57,3 +57,4 @@ Other broken promises:
 - [`status --wait-ready` ignored `--timeout`](../bugs/wait-ready-ignored-its-timeout.md)
 - [A new leader forgot that an operator had drained a worker](../bugs/drain-was-forgotten.md)
 - [An upload that a proxy cut short was not sent again](../bugs/broken-upload-was-final.md)
+- [The documented Python client died on a load balancer's 503](../bugs/python-client-died-on-html.md)

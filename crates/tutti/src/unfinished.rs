@@ -85,23 +85,42 @@ impl Note {
     }
 }
 
-/// Whether a batch is proven or may yet be, with no rewind past it as of `status`.
-pub async fn stands(client: &Client, status: &Status, batch_id: u64) -> Result<bool, Error> {
+/// What has become of an earlier run's batch.
+pub enum Fate {
+    /// It is proven or may yet be, with no rewind past it.
+    Stands,
+    /// It has failed, or was cancelled or rewound.
+    Void,
+    /// With the reason.
+    Unknown(String),
+}
+
+/// The fate of a batch, as of `status`.
+pub async fn fate(client: &Client, status: &Status, batch_id: u64) -> Result<Fate, Error> {
     let mut line = Line::new(status.circuit.as_ref().and_then(|circuit| circuit.state_length));
     for id in batch_id..=status.last_accepted {
         let Batch { state, cancelled, rewinds, .. } = match client.batch(id).await {
-            Err(Error::Rejected { status: 410, .. }) => return Ok(false),
+            Err(Error::Rejected { status: 410, .. }) | Ok(Batch { lost: true, .. }) => {
+                return Ok(Fate::Unknown(format!("the outcome of batch {id} is gone")));
+            }
             batch => batch?,
         };
         let is_void = cancelled || matches!(state, State::Failed { .. });
-        if if id == batch_id { is_void } else { rewinds && !is_void } {
-            return Ok(false);
+        if id == batch_id && is_void {
+            return Ok(Fate::Void);
+        }
+        if id > batch_id && rewinds && !is_void {
+            return Ok(Fate::Unknown(format!("batch {id} may rewind past it, and has no outcome yet")));
         }
         if let State::Published { public_inputs, .. } = state {
             line.add(&public_inputs);
         }
     }
-    Ok(line.has_last_proof)
+    Ok(match line.state_length {
+        _ if line.has_last_proof => Fate::Stands,
+        Some(_) => Fate::Void,
+        None => Fate::Unknown("the cluster does not say whether the later proofs go on from it".into()),
+    })
 }
 
 /// A proof, and the later ones that go on from it.

@@ -4,6 +4,7 @@ import json
 import os
 import re
 import sys
+from http.server import BaseHTTPRequestHandler, HTTPServer
 from pathlib import Path
 
 from bucket import Bucket, error
@@ -13,10 +14,12 @@ from rig import (
     Cluster,
     Process,
     attempt,
+    case,
     circom,
     copy_payments,
     fixed,
     free_port,
+    meanwhile,
     need,
     run,
     wait_for,
@@ -48,17 +51,38 @@ component main = T();
 @fixed
 def the_python_client_stays_with_a_coordinator_that_answers(control):
     """A dead coordinator is listed first, or in the control last. Each try at a paused one would cost 30 s."""
-    cluster, dead = Cluster().start(), f"http://127.0.0.1:{free_port()}"
+    dead = f"http://127.0.0.1:{free_port()}"
+    client = run_the_python_client(dead, control)
+    need(client.code == 0, client.said)
+    tries = client.said.count(dead)
+    return tries <= 1, f"for one batch, the client tried the dead coordinator {tries} times"
+
+
+class Unavailable(BaseHTTPRequestHandler):
+    def do_PUT(self):
+        self.rfile.read(int(self.headers["Content-Length"]))
+        self.send_error(503)
+
+
+@fixed
+def the_python_client_outlasts_a_503_in_html(control):
+    """A load balancer with no ready coordinator is listed first, or in the control last."""
+    balancer = HTTPServer(("127.0.0.1", free_port()), Unavailable)
+    meanwhile(balancer.serve_forever)
+    client = run_the_python_client(f"http://127.0.0.1:{balancer.server_port}", control)
+    return client.code == 0, f"the client ends with {client.code}: {client.said[-200:]}"
+
+
+def run_the_python_client(other_url, is_other_last):
+    cluster = Cluster().start()
     page = (ROOT / "docs/clients.md").read_text()
     Path("submit.py").write_text(re.search("```python\n(.*?)```", page, re.DOTALL)[1])
     Path("no-hooks.yaml").write_text("post_hooks: []")
     generate = f"-m openapi_python_client generate --path '{ROOT}/docs/openapi.yaml' --config no-hooks.yaml"
     run(f"'{sys.executable}' {generate} --meta none --output-path tutti_client")
     cluster.generate()
-    urls = f"{cluster.url},{dead}" if control else f"{dead},{cluster.url}"
-    client = run(f"TUTTI_URL={urls} TUTTI_TOKEN={cluster.token} '{sys.executable}' submit.py batch 1")
-    tries = client.said.count(dead)
-    return tries <= 1, f"for one batch, the client tried the dead coordinator {tries} times"
+    urls = f"{cluster.url},{other_url}" if is_other_last else f"{other_url},{cluster.url}"
+    return attempt(f"TUTTI_URL={urls} TUTTI_TOKEN={cluster.token} '{sys.executable}' submit.py batch 1")
 
 
 @fixed
@@ -142,6 +166,47 @@ def a_submit_that_is_run_again_gives_no_abandoned_id(control):
 
 
 @fixed
+def a_submit_that_is_run_again_beside_a_waiting_rewind_saves_nothing(control):
+    """That rewind may yet fail, or keep the first batch. In the control the later batch does not rewind."""
+    cluster = Cluster(f"{PAYMENTS} --payments 1").start("--workers-needed 0", workers=0)
+    Path("later").write_bytes(cluster.generate())
+    kill_a_submit(cluster)
+    submitted_id(cluster, "later" if control else "later --rewind")
+    again, saved = attempt(f"tutti submit batch {cluster.api}"), cluster.status()["last_accepted"]
+    return saved == 2 and (again.code == 0) == control, f"{saved} batches are saved: {again.said}"
+
+
+@fixed
+def a_submit_that_is_run_again_after_its_outcome_is_deleted_saves_nothing(control):
+    """In the control every outcome is kept."""
+    cluster = Cluster()
+    cluster.archive = None
+    cluster.start("--workers-needed 0" + " --keep-outcomes 1" * (not control), workers=0)
+    later = cluster.generate()
+    cluster.generate()
+    kill_a_submit(cluster)
+    cluster.start_worker("w0")
+    wait_for("pruning", lambda: cluster.prove(later) and (control or cluster.status()["last_pruned"]))
+    before = cluster.status()["last_accepted"]
+    again, saved = attempt(f"tutti submit batch {cluster.api}"), cluster.status()["last_accepted"]
+    return saved == before and (again.code == 0) == control, f"{saved - before} more are saved: {again.said}"
+
+
+@fixed
+def a_repeat_with_a_killed_submits_key_ends_that_run(control):
+    """But only once it has an answer, so here at its second try. In the control the repeat names no key."""
+    cluster = Cluster().start("--workers-needed 0", workers=0)
+    cluster.generate()
+    kill_a_submit(cluster)
+    [note] = Path("cache").rglob("unfinished/*")
+    repeat = "batch" if control else f"batch --idempotency-key {note.read_text()}"
+    Path("wrong").write_text("wrong")
+    need(attempt(f"tutti submit {repeat} --url {cluster.url} --token-file wrong").code, "a wrong token is taken")
+    is_kept, ids = note.exists(), [submitted_id(cluster, repeat), submitted_id(cluster)]
+    return is_kept and ids == [1, 2], f"the note outlasts a refusal: {is_kept}. The repeat and the next run got {ids}"
+
+
+@fixed
 def a_producer_of_steps_seals_a_batch_only_by_its_last_line(control):
     """Only the control's writes that line."""
     circom("step", STEP_CIRCUIT)
@@ -206,12 +271,22 @@ def its_notes_make_no_batch_too_large(control):
 @fixed
 def a_rewind_that_asks_the_wrong_queue_undoes_no_proven_batch(control):
     """It lacks --queue, except in the control, and `default` has no proof and another chain id."""
+    return rewind_with_no_queue(control, "--chain-id 8")
+
+
+def rewind_with_no_queue(control, setup):
     cluster = Cluster(f"{PAYMENTS} --payments 1").start()
-    cluster.add_queue("other", f"{PAYMENTS} --payments 1 --chain-id 8")
+    cluster.add_queue("other", f"{PAYMENTS} --payments 1 {setup}")
     proven = cluster.prove(queue="other")["public_inputs"][3]
     [state] = [file for file in Path().rglob("*state") if file.is_file()]
     rewind = attempt(f"tutti payments rewind --state {state} {cluster.api}" + " --queue other" * control)
     return rewind.code or json.loads(rewind.out)["payments_hash"] == proven, f"the rewind says: {rewind.said}"
+
+
+@case
+def a_rewind_that_asks_a_twin_queue_undoes_no_proven_batch(control):
+    """As above, but both queues have the same chain id."""
+    return rewind_with_no_queue(control, "")
 
 
 @fixed

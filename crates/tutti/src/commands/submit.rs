@@ -11,7 +11,7 @@ use tutti_client::{BatchWriter, Client, Error, Rewind, State, Submitted};
 
 use crate::blocking::blocking;
 use crate::connection::{Connection, PATIENTLY};
-use crate::unfinished::{self, Note};
+use crate::unfinished::{self, Fate, Note};
 use crate::{files, pipes, progress};
 
 const READ_BYTES_MAX: usize = 1 << 20;
@@ -94,7 +94,7 @@ impl Options {
         }
     }
 
-    /// The outer error is that the batch could not be read. A file with no id and no key of the user's gets a `note`.
+    /// The outer error is that the batch could not be read. A file with no id gets a `note`, unless the user has another key.
     async fn send(&self, client: &Client, key: &str, note: &mut Option<Note>) -> Result<Result<Submitted, Error>> {
         let rewind = self.rewind_from.clone().unwrap_or(if self.rewind { Rewind::Yes } else { Rewind::No });
         let path = self.file.clone();
@@ -103,18 +103,22 @@ impl Options {
             if self.id.is_none() && self.idempotency_key.is_none() {
                 *note = self.open_note(&batch, key);
             } else if self.id.is_none() {
-                // The user has taken an earlier run's key over, so the next run with no key is for a new batch.
-                finish(self.note_for(&batch).filter(|note| !note.is_inherited || note.key == key));
+                // With an earlier run's key, this run's answer ends that one too.
+                let mut found = self.note_for(&batch);
+                finish(found.take_if(|note| !note.is_inherited));
+                *note = found.filter(|note| note.key == key);
             }
             client.prefer_leader().await;
-            return Ok(match (self.id, note) {
+            return Ok(match (self.id, note.as_mut().filter(|_| self.idempotency_key.is_none())) {
                 (Some(id), _) => client.submit_as(id, batch, rewind).await,
                 (None, None) => self.post(client, batch, key).await,
                 (None, Some(note)) => {
                     if note.is_inherited {
-                        match self.resume(client, batch.clone(), &note.key).await.transpose() {
-                            Some(submitted) => return Ok(submitted),
-                            None => note.renew().context("cannot note the batch's new key, so it was not sent")?,
+                        match self.resume(client, batch.clone(), &note.key).await {
+                            Ok((submitted, fate)) if is_to_send_anew(submitted.batch_id, &fate)? => {
+                                note.renew().context("cannot note the batch's new key, so it was not sent")?;
+                            }
+                            resumed => return Ok(resumed.map(|(submitted, _)| submitted)),
                         }
                     }
                     self.post(client, batch, &note.key).await
@@ -176,22 +180,30 @@ impl Options {
         if self.rewind { client.submit_rewinding(batch, key).await } else { client.submit(batch, key).await }
     }
 
-    /// Sends the batch under an earlier run's key. It gives nothing if that run's batch has since come to nothing.
-    async fn resume(&self, client: &Client, batch: Bytes, key: &str) -> Result<Option<Submitted>, Error> {
+    /// Sends the batch under an earlier run's key. It has a fate if that run has saved it.
+    async fn resume(&self, client: &Client, batch: Bytes, key: &str) -> Result<(Submitted, Option<Fate>), Error> {
         let before = client.status().await?;
         let submitted = self.post(client, batch, key).await?;
         let id = submitted.batch_id;
-        if id <= before.last_accepted {
-            if !unfinished::stands(client, &before, id).await? {
-                eprintln!(
-                    "An earlier run's batch, {id}, has failed, or was cancelled or rewound. The file is sent anew."
-                );
-                return Ok(None);
-            }
-            eprintln!("An earlier run has saved this file, with the id {id}.");
-        }
-        Ok(Some(submitted))
+        let fate = if id <= before.last_accepted { Some(unfinished::fate(client, &before, id).await?) } else { None };
+        Ok((submitted, fate))
     }
+}
+
+/// Only a batch that is known to be void is sent again, since a second copy with --rewind would abandon later proofs.
+fn is_to_send_anew(id: u64, fate: &Option<Fate>) -> Result<bool> {
+    match fate {
+        None => {}
+        Some(Fate::Stands) => eprintln!("An earlier run has saved this file, with the id {id}."),
+        Some(Fate::Void) => {
+            eprintln!("An earlier run's batch, {id}, has failed, or was cancelled or rewound. The file is sent anew.");
+        }
+        Some(Fate::Unknown(why)) => bail!(
+            "an earlier run has saved this file as batch {id}, but {why}. Nothing new was saved. \
+             To save the file a second time, give --id or a new --idempotency-key"
+        ),
+    }
+    Ok(matches!(fate, Some(Fate::Void)))
 }
 
 fn finish(note: Option<Note>) {
