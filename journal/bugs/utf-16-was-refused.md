@@ -12,3 +12,5 @@ Receipts and lists of keys are still refused, since `tutti verify` must agree wi
 **Cost.** Three more libraries.
 
 **Test.** `a_file_in_utf_16_is_read_or_its_encoding_is_named` and `a_byte_order_mark_is_no_part_of_the_text`.
+
+The settler and the example sequencer had the same mistake, for tokens, keys and receipts. They now use the same reader: `a_token_in_utf_16`, in `settler/tests/chain/stalls.rs`.

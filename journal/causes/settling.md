@@ -33,3 +33,4 @@ Other broken promises:
 - [The settler's metrics hid what had stopped it](../bugs/settler-hid-what-stopped-it.md)
 - [The settler logged its node's key](../bugs/settler-logged-its-nodes-key.md)
 - [A settler withdrew a sound batch whose fees another had raised](../bugs/settler-withdrew-anothers-raise.md)
+- [After a stall of its signer, the settler sent a batch that had been abandoned meanwhile](../bugs/slow-signer-sent-an-abandoned-batch.md)

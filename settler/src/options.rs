@@ -108,13 +108,13 @@ impl Options {
         self.receipt.iter().map(read).collect()
     }
 
-    /// A client with the token that the file has now, if that can be used. A pipe can be read only once.
+    /// A client with the token and the authorities that the files have now, if those can be used. A pipe can be read only once.
     pub fn cluster_again(&self) -> Option<Client> {
         self.ca.iter().chain([&self.token_file]).all(|path| path.is_file()).then(|| self.cluster().ok())?
     }
 
     pub fn cluster(&self) -> Result<Client> {
-        let token = fs::read_to_string(&self.token_file).context("cannot read --token-file")?;
+        let token = tutti_files::text::read(&self.token_file).context("cannot read --token-file")?;
         let ca = self.ca.as_ref().map(fs::read).transpose().context("cannot read --ca")?;
         Ok(Client::new(self.url.clone(), &token, ca.as_deref())?.for_queue(&self.queue).with_patience(CLUSTER_PATIENCE))
     }

@@ -40,7 +40,7 @@ impl Pool {
         TransactionRequest { blob_versioned_hashes, ..call.from(self.contract.operator).gas_limit(gas_limit) }
     }
 
-    pub async fn submit(&self, payload: &Payload, gas_limit: u64, nonce: u64, bid: Bid) -> Result<Submitted> {
+    pub async fn sign(&self, payload: &Payload, gas_limit: u64, nonce: u64, bid: Bid) -> Result<TxEnvelope> {
         let request = TransactionRequest {
             chain_id: Some(self.contract.chain_id),
             nonce: Some(nonce),
@@ -50,7 +50,10 @@ impl Pool {
             ..self.request(payload, gas_limit)
         };
         let kind = request.preferred_type();
-        let signed = self.signer.sign(request.transaction_type(kind.into())).await?;
+        self.signer.sign(request.transaction_type(kind.into())).await
+    }
+
+    pub async fn submit(&self, signed: TxEnvelope, payload: &Payload) -> Result<Submitted> {
         let hash = *signed.tx_hash();
         let refusal = match self.contract.node.send_raw_transaction(&encode(signed, payload)).await {
             Ok(_) => None,

@@ -1,6 +1,5 @@
 //! A published batch of the payments circuit, in the contract's terms.
 
-use std::fs;
 use std::path::Path;
 
 use alloy_primitives::{B256, Bytes, U256};
@@ -58,7 +57,7 @@ impl Proof {
             proof: String,
             key: Option<String>,
         }
-        let kept: Kept = serde_json::from_str(&fs::read_to_string(path)?).context("it is not a receipt's JSON")?;
+        let kept: Kept = serde_json::from_str(&tutti_files::text::read(path)?).context("it is not a receipt's JSON")?;
         let key = kept.key.context("it has no `key`; copy that field from an outcome with the same keys and size")?;
         Proof::parse(kept.batch_id, &kept.public_inputs, &kept.proof, Some(&key))
     }

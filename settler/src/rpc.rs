@@ -27,12 +27,16 @@ pub fn connect(url: &str, token: Option<&str>) -> Result<RpcClient> {
     if let Some(token) = token {
         headers.insert(AUTHORIZATION, format!("Bearer {}", token.trim()).parse().context("the token is malformed")?);
     }
-    let http = reqwest::Client::builder()
-        .no_proxy()
-        .redirect(reqwest::redirect::Policy::none())
-        .default_headers(headers)
-        .timeout(ANSWER_TIME_MAX);
-    Ok(RpcClient::new_http_with_client(http.build()?, url))
+    let builder = || {
+        reqwest::Client::builder()
+            .no_proxy()
+            .redirect(reqwest::redirect::Policy::none())
+            .default_headers(headers.clone())
+            .timeout(ANSWER_TIME_MAX)
+    };
+    // A machine with no authorities installed can still speak plain HTTP.
+    let http = builder().build().or_else(|_| builder().tls_certs_only([]).build())?;
+    Ok(RpcClient::new_http_with_client(http, url))
 }
 
 pub fn node_error(error: TransportError) -> Error {

@@ -80,14 +80,21 @@ impl Sender {
         self.offers.values().any(|offer| self.caps.is_last(offer.bid))
     }
 
-    pub async fn offer(&mut self, step: &Step, nonce: u64, at: &Position) -> Result<Pooled> {
+    /// `last_check` runs once the transaction is signed, and its failure keeps that from the node.
+    pub async fn offer(
+        &mut self,
+        step: &Step,
+        nonce: u64,
+        at: &Position,
+        last_check: impl Future<Output = Result<()>>,
+    ) -> Result<Pooled> {
         let prices = async || self.pool.prices(step.has_blobs(), at).await;
         let last = match self.offers.get(&nonce).cloned() {
             Some(last) if last.was_taken && last.step != *step => return Ok(Pooled::Outdated),
             Some(last) if last.step == *step && (last.was_taken || self.pool.next_free_nonce().await? > nonce) => last,
             _ => {
                 let bid = self.caps.first(prices().await?);
-                return self.send(step, nonce, bid, at).await;
+                return self.send(step, nonce, bid, at, last_check).await;
             }
         };
         let is_stuck = at.block_number.saturating_sub(last.block_number) >= self.raise_after_blocks;
@@ -99,18 +106,27 @@ impl Sender {
         if bid == last.bid && self.pool.has(last.hash).await? {
             return Ok(Pooled::Ours);
         }
-        let pooled = self.send(step, nonce, bid, at).await?;
+        let pooled = self.send(step, nonce, bid, at, last_check).await?;
         self.raises += u64::from(bid != last.bid && pooled == Pooled::Ours);
         Ok(pooled)
     }
 
-    async fn send(&mut self, step: &Step, nonce: u64, bid: Bid, at: &Position) -> Result<Pooled> {
+    async fn send(
+        &mut self,
+        step: &Step,
+        nonce: u64,
+        bid: Bid,
+        at: &Position,
+        last_check: impl Future<Output = Result<()>>,
+    ) -> Result<Pooled> {
         let payload = self.payload(step, nonce).await?;
         // A later step starts from a state that no block has yet. If it reverts, it is the first step next time.
         if nonce == at.nonce {
             self.pool.contract.rehearse(self.pool.request(&payload, self.gas_limit), at).await?;
         }
-        let Submitted { hash, refusal } = self.pool.submit(&payload, self.gas_limit, nonce, bid).await?;
+        let signed = self.pool.sign(&payload, self.gas_limit, nonce, bid).await?;
+        last_check.await?;
+        let Submitted { hash, refusal } = self.pool.submit(signed, &payload).await?;
         let was_taken = refusal.is_none();
         match refusal {
             None => info!(nonce, %hash, tip = bid.tip, fee = bid.gas, blob_fee = bid.blob, "sent: {step}"),

@@ -3,9 +3,8 @@
 use std::rc::Rc;
 
 use alloy_primitives::B256;
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, bail, ensure};
 use tracing::{info, warn};
-use tutti_client::Error;
 
 use crate::backlog::Backlog;
 use crate::contract::{Contract, Position};
@@ -67,8 +66,7 @@ impl Settler {
         let chain = self.read_chain().await;
         let at = self.position;
         let queue = self.backlog.read(at.last_batch).await.context("cannot read the queue");
-        if let Err(error) = &queue
-            && let Some(Error::Rejected { status: 401 | 403, .. }) = error.downcast_ref()
+        if queue.is_err()
             && let Some(cluster) = options.cluster_again()
         {
             self.backlog.set_client(cluster);
@@ -83,7 +81,8 @@ impl Settler {
         if seen != done_for {
             let mut steps = Vec::new();
             let planned = plan(&route.proofs, &mut self.verifiers, &at, self.in_flight_max, &mut steps).await;
-            self.offer(&steps, route.blobs_max).await?;
+            let (ids, blobs_max) = (batch_ids(&route.proofs), route.blobs_max);
+            self.offer(&steps, &ids, blobs_max).await?;
             planned?;
         }
         self.done_for = seen;
@@ -113,7 +112,7 @@ impl Settler {
         Ok(())
     }
 
-    async fn offer(&mut self, steps: &[Step], blobs_max: usize) -> Result<()> {
+    async fn offer(&mut self, steps: &[Step], route: &[u64], blobs_max: usize) -> Result<()> {
         // A node's pool takes an account's transactions with blobs, or those without, but not both at once.
         let alike = steps.iter().take_while(|step| step.has_blobs() == steps[0].has_blobs());
         for (nonce, step) in (self.position.nonce..).zip(alike.take(self.in_flight_max)) {
@@ -121,7 +120,9 @@ impl Settler {
             if !self.withdrawals.make_way(nonce, blobs_max, &self.position).await? {
                 break;
             }
-            match self.sender.offer(step, nonce, &self.position).await.with_context(|| format!("cannot {step}"))? {
+            let last_check = check_route(&mut self.backlog, route, self.position, self.rules);
+            let pooled = self.sender.offer(step, nonce, &self.position, last_check).await;
+            match pooled.with_context(|| format!("cannot {step}"))? {
                 Pooled::Ours => {}
                 Pooled::Another => break,
                 Pooled::Outdated => return self.withdraw_from(nonce).await,
@@ -186,4 +187,17 @@ async fn plan(
         steps.push(Step::Settle { proof: Box::new(proof.clone()), is_routed: verifier.is_router });
     }
     Ok(())
+}
+
+/// Fails unless the route still begins with these batches. The node or the signer may have taken minutes since it was read.
+async fn check_route(backlog: &mut Backlog, planned: &[u64], at: Position, rules: Rules) -> Result<()> {
+    backlog.read(at.last_batch).await.context("cannot read the queue")?;
+    let route = backlog.route(at.last_batch, at.state, rules).unwrap_or_else(|| Route::unknown(rules));
+    route.obstacle.map_or(Ok(()), Err)?;
+    ensure!(batch_ids(&route.proofs).starts_with(planned), "the queue may have been rewound meanwhile");
+    Ok(())
+}
+
+fn batch_ids(proofs: &[&Proof]) -> Vec<u64> {
+    proofs.iter().map(|proof| proof.batch_id).collect()
 }

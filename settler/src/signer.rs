@@ -77,7 +77,7 @@ impl Signer {
 }
 
 fn connect(url: &str, token_file: Option<&Path>) -> Result<RpcClient> {
-    let token = token_file.map(fs::read_to_string).transpose().context("cannot read --signer-token-file")?;
+    let token = token_file.map(tutti_files::text::read).transpose().context("cannot read --signer-token-file")?;
     rpc::connect(url, token.as_deref()).context("cannot use --signer-url")
 }
 
@@ -87,7 +87,7 @@ fn read_key(path: &Path) -> Result<PrivateKeySigner> {
         fs::metadata(path)?.permissions().mode() & 0o007 == 0,
         "every user has access to it; run `chmod 600` on it"
     );
-    fs::read_to_string(path)?
+    tutti_files::text::read(path)?
         .trim()
         .parse()
         .ok()

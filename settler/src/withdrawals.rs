@@ -194,8 +194,9 @@ impl Withdrawals {
         for bid in bids.into_iter().filter(|bid| bid.gas > fee_to_beat) {
             refusals.clear();
             for blobs in BTreeSet::from([0, blobs_max]) {
-                let Submitted { hash, refusal } =
-                    self.pool.submit(&Payload::withdrawal(blobs), GAS_LIMIT, nonce, bid).await?;
+                let payload = Payload::withdrawal(blobs);
+                let signed = self.pool.sign(&payload, GAS_LIMIT, nonce, bid).await?;
+                let Submitted { hash, refusal } = self.pool.submit(signed, &payload).await?;
                 let Some(refusal) = refusal else {
                     warn!(nonce, %hash, fee = bid.gas, blobs, "sent a withdrawal, in place of a transaction that waited");
                     self.waiting.insert(nonce, Withdrawal { hash, fee: bid.gas, blobs, block_number: at.block_number });

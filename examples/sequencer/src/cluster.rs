@@ -31,7 +31,7 @@ impl Cluster {
 
     pub fn client(&self) -> Result<Client> {
         let urls = self.url.iter().map(|url| url.parse()).collect::<Result<_, _>>().context("--url is malformed")?;
-        let token = fs::read_to_string(&self.token_file).context("cannot read --token-file")?;
+        let token = tutti_files::text::read(&self.token_file).context("cannot read --token-file")?;
         let ca_pem = self.ca.as_ref().map(fs::read).transpose().context("cannot read --ca")?;
         Ok(Client::new(urls, &token, ca_pem.as_deref())?.for_queue(&self.queue))
     }

@@ -37,7 +37,7 @@ pub struct PinnedKeys(Vec<Vec<u8>>);
 impl PinnedKeys {
     pub fn read(paths: &[PathBuf]) -> Result<Self> {
         let read = |path: &PathBuf| {
-            std::fs::read_to_string(path)?.split_whitespace().map(from_hex).collect::<Result<Vec<_>>>()
+            tutti_files::text::read(path)?.split_whitespace().map(from_hex).collect::<Result<Vec<_>>>()
         };
         let keys = paths.iter().map(|path| read(path).with_context(|| format!("cannot read {}", path.display())));
         Ok(PinnedKeys(keys.collect::<Result<Vec<_>>>()?.concat()))

@@ -28,6 +28,8 @@ pub struct Gateway {
     node_url: String,
     http: reqwest::Client,
     record: Arc<Mutex<Record>>,
+    /// No signature is given while a test holds this.
+    pub signer_stall: Arc<tokio::sync::Mutex<()>>,
 }
 
 #[derive(Default)]
@@ -60,7 +62,13 @@ impl Gateway {
     pub async fn start(node_url: &str) -> Gateway {
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let url = format!("http://{}/{SECRET}", listener.local_addr().unwrap());
-        let gateway = Gateway { url, node_url: node_url.into(), http: http(), record: Arc::default() };
+        let gateway = Gateway {
+            url,
+            node_url: node_url.into(),
+            http: http(),
+            record: Arc::default(),
+            signer_stall: Arc::default(),
+        };
         let routes = Router::new().route(&format!("/{SECRET}"), post(answer)).with_state(gateway.clone());
         tokio::spawn(axum::serve(listener, routes).into_future());
         gateway
@@ -142,6 +150,9 @@ async fn answer(State(gateway): State<Gateway>, headers: HeaderMap, Json(request
     };
     if is_silent {
         std::future::pending::<()>().await;
+    }
+    if method == "eth_signTransaction" {
+        drop(gateway.signer_stall.lock().await);
     }
     Json(answer).into_response()
 }

@@ -65,6 +65,9 @@ async fn each_batch_settles_once_whatever_happens() {
         start(scope, rollup, stalls::empty_batch_with_barred_keys);
         start(scope, rollup, stalls::short_pages_of_events);
         start(scope, rollup, stalls::replaced_token);
+        start(scope, rollup, unseen::a_rewind_while_the_signer_stalls);
+        start(scope, rollup, stalls::a_token_that_is_replaced_while_a_coordinator_hangs);
+        start(scope, rollup, stalls::a_token_in_utf_16);
         start(scope, rollup, stalls::hung_blobs);
         start(scope, rollup, stalls::proof_of_another_circuit);
     });

@@ -131,14 +131,27 @@ pub async fn proof_of_another_circuit(rollup: &Rollup) {
 }
 
 pub async fn replaced_token(rollup: &Rollup) {
+    replace_the_token(rollup, "", b"new").await;
+}
+
+pub async fn a_token_that_is_replaced_while_a_coordinator_hangs(rollup: &Rollup) {
+    let hung = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    replace_the_token(rollup, &format!("--url http://{}", hung.local_addr().unwrap()), b"new").await;
+}
+
+pub async fn a_token_in_utf_16(rollup: &Rollup) {
+    replace_the_token(rollup, "", b"\xff\xfen\0e\0w\0\r\0\n\0").await;
+}
+
+async fn replace_the_token(rollup: &Rollup, flags: &str, new_file: &[u8]) {
     let stage = Stage::new(rollup).await;
     let file = stage.folder.path().join("token");
     fs::write(&file, "old").unwrap();
-    let settler = stage.settler(&format!("--token-file {}", file.display()));
+    let settler = stage.settler(&format!("--token-file {} {flags}", file.display()));
     stage.chain.mine_until(stage.publish([0, 1], 0)).await;
     stage.queue().token = Some("new");
     settler.says("cannot read the queue").await;
-    fs::write(file, "new").unwrap();
+    fs::write(file, new_file).unwrap();
     stage.chain.mine_until(stage.publish([1, 2], 0)).await;
     reports(&settler, &[("included_batch", 2), ("failing", 0)]).await;
 }

@@ -105,6 +105,29 @@ pub async fn behind_a_rewind_that_waits(rollup: &Rollup) {
     }
 }
 
+/// Batch 3 rewinds behind batch 2 while the signer has that one's transaction.
+pub async fn a_rewind_while_the_signer_stalls(rollup: &Rollup) {
+    let stage = Stage::new(rollup).await;
+    let (token, url) = (stage.folder.path().join("signer.token"), &stage.gateway.url);
+    std::fs::write(&token, crate::gateway::SECRET).unwrap();
+    let settler = stage.settler(&format!("--signer-url {url} --signer-token-file {}", token.display()));
+    stage.chain.mine_until(stage.publish([0, 1], 0)).await;
+    stage.turn().await;
+    stage.gateway.record().methods.clear();
+    let stall = stage.gateway.signer_stall.lock().await;
+    stage.publish([1, 2], 0);
+    let is_asked = async || stage.gateway.record().methods.contains(&"eth_signTransaction".into());
+    eventually("the signer has batch 2", is_asked).await;
+    stage.publish([1, 3], 0);
+    stage.gateway.record().sent.clear();
+    drop(stall);
+    stage.turn().await;
+    assert!(!settler.log().contains("sent: settle batch 2"));
+    assert_eq!(stage.gateway.record().sent.len(), 1);
+    stage.chain.mine_until(3).await;
+    assert_eq!(stage.chain.settled().await, [1, 3]);
+}
+
 /// Batch 3 has rewound behind batch 2, and a restore takes it back to before its proof.
 pub async fn behind_a_batch_that_waits_again(rollup: &Rollup) {
     let stage = Stage::new(rollup).await;
