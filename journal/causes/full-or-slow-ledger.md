@@ -52,3 +52,4 @@ Wrong answers:
 
 - [The status said `admitting` while the archive took no bodies](../bugs/status-admitted-while-the-archive-took-no-bodies.md)
 - [Every coordinator was ready while the archive failed all writes](../bugs/standbys-were-ready-with-no-leader.md)
+- [A large ledger got no leader while its archive needed a whole state](../bugs/large-state-deposed-each-leader.md)

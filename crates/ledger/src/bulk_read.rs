@@ -16,6 +16,8 @@ use crate::{Error, Ledger};
 const RANGES_AT_ONCE: u64 = 8;
 /// A page that is not full needs no second read.
 const NUMBERS_IN_A_RANGE: u64 = PAGE_ENTRIES_MAX as u64 - 1;
+/// Heavier pages are read one at a time. Several would share the link, and outlast the time limit that each has.
+const LIGHT_PAGE_BYTES_MAX: usize = 4 << 20;
 
 impl Ledger {
     /// As [`Ledger::read_all`]. Each page counts as progress, so that a long read is not taken for a call that hangs.
@@ -23,7 +25,8 @@ impl Ledger {
         let (mut pages, mut entries) = (Pages::new(keys.clone(), PAGE_ENTRIES_MAX), Vec::new());
         while let Some(page) = self.read_page(&mut pages).await? {
             self.note_progress();
-            let mut last = page.get(PAGE_ENTRIES_MAX - 1).map(|(key, _)| key.clone());
+            let is_light = page.iter().map(|(_, value)| value.len()).sum::<usize>() <= LIGHT_PAGE_BYTES_MAX;
+            let mut last = page.get(PAGE_ENTRIES_MAX - 1).filter(|_| is_light).map(|(key, _)| key.clone());
             entries.extend(page);
             while let Some(ranges) = last.and_then(|last| ranges_after(&last, &keys.end)) {
                 let found = try_join_all(ranges.iter().map(|range| self.read_all(range.clone()))).await?;

@@ -107,3 +107,34 @@ async fn a_seat_that_was_written_with_no_bid_keeps_its_epoch() {
 fn checksummed(record: &[u8]) -> Bytes {
     [record, &digest(record)[..8]].concat().into()
 }
+
+/// A read of batches' records keeps its task from running until a heartbeat is written, as planning a large state does.
+struct BusyReader(Arc<MemoryStore>, tokio::sync::Notify);
+
+#[async_trait]
+impl Store for BusyReader {
+    async fn read(&self, keys: Range<Key>, limit: usize) -> Result<Vec<(Key, Bytes)>, StoreError> {
+        if keys.start.starts_with("batch/") {
+            let beat = || tokio::runtime::Handle::current().block_on(timeout(PATIENCE, self.1.notified()));
+            tokio::task::block_in_place(beat).expect("a heartbeat is written meanwhile");
+        }
+        self.0.read(keys, limit).await
+    }
+
+    async fn commit(&self, transaction: Transaction) -> Result<bool, StoreError> {
+        if transaction.puts.iter().any(|(key, _)| key == "seat/beat") {
+            self.1.notify_waiters();
+        }
+        self.0.commit(transaction).await
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn a_winner_beats_while_it_computes() {
+    let store = Arc::new(MemoryStore::default());
+    let old = lead(&Ledger::new(store.clone(), Options::default()), "old", "").await;
+    old.accept(batch(1, 10, None)).await.unwrap();
+    old.resign().await;
+    let busy = Ledger::new(Arc::new(BusyReader(store, Default::default())), Options::default());
+    assert_eq!(saved(&busy.campaign("new", "").await).len(), 1);
+}

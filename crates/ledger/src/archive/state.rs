@@ -8,6 +8,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 
 use super::{Content, Fault, Shelf, Unreadable, append_checksum, hex, number_in};
+use crate::computing::at_length;
 use crate::recovery::Records;
 use crate::schema::{self, BINDING, FORMAT, RESTORE, RESTORED_AGAIN, RESTORED_FROM, REVISION, Record, decode, encode};
 use crate::store::{Key, MemoryStore, Transaction};
@@ -70,17 +71,17 @@ impl Ledger {
 impl Shelf {
     /// Writes a state for the entry that is to take `slot`, and returns that entry's content.
     pub(crate) async fn put_state(&self, slot: u64, state: &State) -> Result<Content, Fault> {
-        let entries = state.entries();
-        let digest = crate::checksum(&entries);
+        let entries = at_length(|| state.entries());
+        let digest = at_length(|| crate::checksum(&entries));
         let path = state_path(slot, digest);
-        self.put(&path, append_checksum(&path, &entries)).await?;
+        self.put(&path, at_length(|| append_checksum(&path, &entries))).await?;
         Ok(Content::State(digest))
     }
 
     /// The state at `slot`. It is an error if any entry or state that leads there is damaged.
     pub(crate) async fn state_at(&self, slot: u64) -> Result<State, Fault> {
         let history = self.history(slot, Unreadable::Fail).await?;
-        match Records::of_history(&history) {
+        match at_length(|| Records::of_history(&history)) {
             Ok((records, true)) if history.damage.is_none() => Ok(State::new(records.0.into_iter().collect())),
             _ => Err(history.why_not_whole()),
         }
@@ -89,7 +90,7 @@ impl Shelf {
     /// Saves the state at `slot`, and deletes what only the checkpoints before the last one need.
     pub(crate) async fn put_checkpoint(&self, slot: u64, state: &State) -> Result<(), Fault> {
         let path = checkpoint_path(slot);
-        self.put(&path, append_checksum(&path, &state.entries())).await?;
+        self.put(&path, at_length(|| append_checksum(&path, &state.entries()))).await?;
         let Some(kept) = self.checkpoints().await?.into_iter().rfind(|&earlier| earlier < slot) else { return Ok(()) };
         self.trim_log(kept).await?;
         for folder in [CHECKPOINTS, STATES] {

@@ -35,6 +35,7 @@ pub(crate) use records::Records;
 use tokio::time::{Instant, sleep};
 
 use crate::archive::{Archive, Fault, History, Shelf, State, Tail, without_seeds};
+use crate::computing::at_length;
 use crate::high_water::Mark;
 use crate::rollback::ProgressKeys;
 use crate::schema::{BEAT, FORMAT, HALT, IMPORTING, LastRestore, NEW, RESTORE, REVISION, SEAT, Seat, decode};
@@ -79,7 +80,7 @@ impl Ledger {
             keys.check_readable()?;
             let sources = &self.gather_sources(archive, &keys, &tail, Some(order.clone())).await?;
             let epoch = self.epoch_above(sources).await?;
-            let target = match sources.plan_for_store(epoch)? {
+            let target = match at_length(|| sources.plan_for_store(epoch))? {
                 Plan::Write(target) => target,
                 Plan::Keep => return Ok(BTreeMap::new()),
                 Plan::Halt { why, last_ids } => return Err(Error::WentBack(Halt { why, last_ids })),
@@ -147,7 +148,7 @@ impl Ledger {
         }
         let sources = &self.gather_sources(archive, keys, tail, None).await?;
         let (epoch, archived) = (self.epoch_above(sources).await?, sources.archived());
-        match sources.plan_for_store(epoch) {
+        match at_length(|| sources.plan_for_store(epoch)) {
             Ok(Plan::Write(target)) => {
                 if self.is_of_a_rival(&archived) {
                     archive.watch.known().rival_seen_at = Some(Instant::now());
@@ -195,11 +196,14 @@ impl Ledger {
             Ok(history)
         };
         let planned = match history.await {
-            Ok(history) => self.sources(archive, keys, last, history).await?.plan_for_archive()?,
+            Ok(history) => {
+                let sources = self.sources(archive, keys, last, history).await?;
+                at_length(|| sources.plan_for_archive())?
+            }
             Err(fault) => Err(fault),
         };
         Ok(match planned {
-            Ok(records) => Ok(State::new(without_seeds(records.0.into_iter().collect())?)),
+            Ok(records) => Ok(State::new(at_length(|| without_seeds(records.0.into_iter().collect()))?)),
             Err(fault) => Err(fault),
         })
     }

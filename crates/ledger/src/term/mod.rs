@@ -37,7 +37,7 @@ pub use conditions::{Conditions, GivenId, Unmet};
 use futures::FutureExt;
 pub use outcomes::Cancellation;
 use tokio::sync::mpsc::{UnboundedReceiver, unbounded_channel};
-use tokio::task::JoinHandle;
+use tokio::task::{JoinHandle, JoinSet};
 use tokio_util::sync::DropGuard;
 use writer::Writer;
 
@@ -65,10 +65,15 @@ impl Term {
     pub(crate) async fn begin(ledger: Ledger, epoch: u64, seat: Bytes, workers: Arc<AtomicU32>) -> Result<Self, Error> {
         let (sender, changes) = unbounded_channel();
         // Reading a long backlog can take longer than a standby waits. The write of the seat serves as the first beat.
-        let beat_meanwhile = async {
-            tokio::time::sleep(BEAT_PERIOD).await;
-            ledger.beat(&seat, &workers).await
-        };
+        // The beats have a task of their own, since this one may compute for seconds.
+        let mut beat_meanwhile = JoinSet::new();
+        beat_meanwhile.spawn({
+            let (ledger, seat, workers) = (ledger.clone(), seat.clone(), workers.clone());
+            async move {
+                tokio::time::sleep(BEAT_PERIOD).await;
+                ledger.beat(&seat, &workers).await
+            }
+        });
         let begin = async {
             let writer = Writer::begin(ledger.clone(), epoch, seat.clone(), sender).await?;
             writer.begin_archiving().await.map(|()| writer)
@@ -76,7 +81,7 @@ impl Term {
         let writer = tokio::select! {
             biased;
             writer = ledger.noting_stalls(begin) => Arc::new(writer??),
-            error = beat_meanwhile => return Err(error),
+            Some(ended) = beat_meanwhile.join_next() => return Err(ended.unwrap_or(Error::Deposed)),
         };
         let end_on_drop = Arc::new(writer.over.clone().drop_guard());
         let term = Self { writer, changes: Arc::new(Mutex::new(Some(changes))), _end_on_drop: end_on_drop };
