@@ -8,8 +8,9 @@
 
 **Fix.** A refused body is a fault of its own. It is an [obstacle](../leader-that-cannot-save.md) until the archive takes a write in `bodies/`, but stops no bid, since only a leader's outcomes make room.
 The body's own queue is not `admitting` until the archive has room for a body as large, and takes a part of it. A first fix made that an obstacle too, so one large upload made the coordinator unready for every queue.
-A test of the body's whole size was rejected: it would take the room that those outcomes need.
+Writing all of the body's parts as a test was rejected: it would take the room that those outcomes need. But a bucket tells no free space, so one whose quota had room for a part passed the test.
+An archive that tells none is now sent one object of the whole size. A quota refuses that whole, so it takes no room.
 
-**Cost.** A write of up to 1 MiB a second while the fault lasts. A bucket tells no free space, so one whose quota has room for a part and not for the body passes the test.
+**Cost.** A write of up to 1 MiB a second while the fault lasts. A bucket is sent the body's size instead, with a rest of up to 5 s after each try.
 
-**Test.** `an_archive_that_takes_no_bodies_is_an_obstacle_for_as_long_as_that_lasts` and `a_body_that_is_too_large_for_the_archive_stops_only_its_queue`.
+**Test.** `an_archive_that_takes_no_bodies_is_an_obstacle_for_as_long_as_that_lasts`, `a_body_that_is_too_large_for_the_archive_stops_only_its_queue` and `the_status_does_not_admit_while_a_quota_has_no_room_for_a_body`.

@@ -14,4 +14,15 @@ At each new epoch every coordinator also tests the archive with a small body, so
 
 **Test.** `only_the_batch_whose_change_has_begun_is_in_doubt_when_a_term_ends`, and on real processes `uploads_are_refused_while_the_archive_fails_every_write`.
 
-**Still open.** In one run of three, that case's sixth upload got no answer all the same. The cause is not known, so the case is unchanged, and runs only when it is named.
+## A second cause
+
+That case still failed in 1 run of 24 on a busy machine. A standby is in doubt whenever a request that it has passed on gets no answer. It gives a request up as soon as the epoch changes,
+and it asks the old leader ten times a second until then, so now and then one was under way. Only the next leader's id or final refusal ended a doubt, and beside a failing archive each leader said 503.
+A leader's death did the same every time.
+
+**Fix.** Once the seat has a later epoch, the earlier term can write no more. The coordinator that is in doubt then looks the upload up in the ledger itself, and the doubt ends if it is not there.
+Waiting for the old leader's answer was rejected, since a dead leader gives none.
+
+**Cost.** One more look-up, only for an upload that is in doubt.
+
+**Test.** `an_upload_that_a_dead_leader_has_not_saved_is_refused_though_the_archive_fails`, and the first case, unchanged.

@@ -41,6 +41,8 @@ Crashes and hangs:
 - [A slow archive could not be started or restored from](../bugs/slow-archive-could-not-be-started-from.md)
 - [An archive that stalled during a catch-up stopped the ledger](../bugs/stalled-catch-up-stopped-the-ledger.md)
 - [An aged ledger stalled for minutes after its leader's death](../bugs/aged-ledger-stalled-after-its-leaders-death.md)
+- [Uploads whose clients had gone piled up beside a slow archive](../bugs/abandoned-uploads-piled-up.md)
+- [A damaged page silenced a lone coordinator](../bugs/damaged-page-silenced-a-lone-coordinator.md)
 
 Other broken promises:
 
@@ -51,5 +53,6 @@ Other broken promises:
 Wrong answers:
 
 - [The status said `admitting` while the archive took no bodies](../bugs/status-admitted-while-the-archive-took-no-bodies.md)
+- [A standby said that no leader answered, while the leader waited for its archive](../bugs/standby-gave-up-on-a-slow-leader.md)
 - [Every coordinator was ready while the archive failed all writes](../bugs/standbys-were-ready-with-no-leader.md)
 - [A large ledger got no leader while its archive needed a whole state](../bugs/large-state-deposed-each-leader.md)

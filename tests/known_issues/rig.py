@@ -21,7 +21,7 @@ TINY = "--insecure-test-keys --curve bn254 --circuit random-plain --slices 2 --r
 PAYMENTS = "--insecure-test-keys --curve bn254 --accounts-max 1000 --rows-log2 15"
 PATIENCE = 300  # The seconds that any step of setting up may take.
 
-CASES, FIXED, RACES, NEED_ROOT = {}, set(), set(), set()
+CASES, FIXED, NEED_ROOT = {}, set(), set()
 processes, ports = [], set()
 
 
@@ -37,12 +37,6 @@ def case(function):
 def fixed(function):
     """Marks a case whose bug is fixed, and which must therefore hold."""
     FIXED.add(function.__name__)
-    return case(function)
-
-
-def race(function):
-    """Marks an open bug that shows only now and then. Its case runs only if it is named in full."""
-    RACES.add(function.__name__)
     return case(function)
 
 

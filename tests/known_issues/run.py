@@ -59,7 +59,6 @@ def main():
         return HOLDS if holds else SHOWS
 
     names = [name for name in rig.CASES if any(word in name for word in options.words)]
-    names = [name for name in names if name not in rig.RACES or name in options.words]
     if not names:
         return "no case has such a name"
     can_isolate = os.geteuid() == 0 and subprocess.run([*ALONE, "true"], check=False).returncode == 0

@@ -24,6 +24,11 @@ impl LeaderContact {
         }
     }
 
+    /// Whether there is a leader, and the last dial has not failed.
+    pub fn is_flawless(&self) -> bool {
+        matches!(*self.0.lock(), Some((_, 0)))
+    }
+
     pub fn why_broken(&self) -> Option<String> {
         let (LeaderRecord { name, address, .. }, _) = self.0.lock().clone().filter(|known| known.1 >= FAILURES_MIN)?;
         Some(format!(

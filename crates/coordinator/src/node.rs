@@ -53,7 +53,7 @@ pub(crate) struct Node {
     pub leadership: watch::Sender<Option<Arc<Leader>>>,
     /// The epoch of the leader that this coordinator has just seen in the seat, or has become.
     pub epoch_seen: watch::Sender<u64>,
-    leader_contact: LeaderContact,
+    pub leader_contact: LeaderContact,
 
     // The rest is what `ledger_watch` last saw.
     pub contact: LedgerContact,
@@ -312,10 +312,10 @@ impl Node {
             .reduce(f64::max)
     }
 
-    /// Why the ledger did not work a moment ago, if its members or its archive are known to be the cause.
+    /// Why the ledger did not work a moment ago, if its file, its members or its archive are known to be the cause.
     pub fn ledger_outage(&self) -> Option<String> {
         let members = self.ledger_members.lock();
-        let outage = if members.is_empty() { None } else { tutti_guard::outage(&members) };
+        let outage = if members.is_empty() { self.ledger.why_ruined() } else { tutti_guard::outage(&members) };
         let does_without = self.options.serve_without_archive && self.can_read_ledger();
         outage.or_else(|| self.ledger.archive_outage().filter(|_| !does_without))
     }

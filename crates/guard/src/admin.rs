@@ -40,7 +40,7 @@ pub struct MemberStatus {
     /// The release of Tutti that its guard runs; `None` if the guard does not answer.
     pub release: Option<String>,
     /// How much more its database can take before a quarter of its quota is left; `None` if it does not answer. That
-    /// quarter is for uploads that pass the limit together: once etcd is over its quota, it takes no outcome and no leader.
+    /// quarter is for uploads that pass the limit together, and for their outcomes.
     /// It is 0 while most members take no bodies.
     pub free_bytes: Option<u64>,
     /// Whether it has as many entries as fit in its memory.

@@ -56,7 +56,7 @@ pub struct Options {
     /// The IP address to listen on [default: loopback if --members says so, else all]
     #[arg(long, value_name = "IP")]
     pub bind: Option<IpAddr>,
-    /// The size at which etcd refuses to store more. The bodies of batches do not count
+    /// The room for etcd's database. Batches are refused at three quarters of it. Their bodies do not count
     #[arg(long, default_value_t = 8192, value_name = "MIB", value_parser = clap::value_parser!(u64).range(1..1 << 20))]
     pub quota_mib: u64,
     /// The memory that etcd may take. The ledger counts as full once it has as many entries as fit in that

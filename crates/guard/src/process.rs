@@ -25,7 +25,7 @@ use crate::detour::{Detour, authority};
 use crate::lobby::{CLIENT_SOCKET, PARENT_VARIABLE, PEER_SOCKET, SETTINGS_VARIABLE, Settings};
 use crate::{Error, Options};
 
-const FIXED_FLAGS: [&str; 14] = [
+const FIXED_FLAGS: [&str; 15] = [
     // A dead leader is replaced in 0.5 to 1 s, and a member that was cut off does not force an election on its return.
     "--heartbeat-interval=50",
     "--election-timeout=500",
@@ -33,6 +33,8 @@ const FIXED_FLAGS: [&str; 14] = [
     // etcd keeps its log in memory and on disk until it takes a snapshot.
     "--snapshot-count=500",
     "--max-wals=1",
+    // Over a quota of its own, etcd would take no bid, outcome or pruning. The coordinators refuse batches by `--quota-mib`.
+    "--quota-backend-bytes=-1",
     // The guard makes its own checks. etcd's would delay each rejoin by 5 s.
     "--strict-reconfig-check=false",
     "--client-cert-auth",
@@ -243,7 +245,7 @@ fn ports(options: &Options) -> [SocketAddr; 2] {
     [options.address().client_port, options.address().peer_port].map(|port| SocketAddr::new(options.listen_ip(), port))
 }
 
-fn flags(options: &Options, birth: &Birth, detour: &Detour) -> [String; 9] {
+fn flags(options: &Options, birth: &Birth, detour: &Detour) -> [String; 8] {
     let me = options.address();
     let (state, token, urls) = match birth {
         Birth::Found(token) => ("new", *token, options.cluster.members.iter().map(Address::peer_url).collect()),
@@ -264,7 +266,6 @@ fn flags(options: &Options, birth: &Birth, detour: &Detour) -> [String; 9] {
         format!("--initial-cluster={}", members.join(",")),
         format!("--initial-cluster-state={state}"),
         format!("--initial-cluster-token={token:x}"),
-        format!("--quota-backend-bytes={}", options.quota_mib << 20),
     ]
 }
 

@@ -1,4 +1,5 @@
-//! Keeping a running member's database small, and lifting etcd's "no space" alarm once there is space.
+//! Keeping a running member's database small, and lifting etcd's "no space" alarm once there is space. Only a member
+//! of an earlier release raises that alarm.
 
 use std::convert::Infallible;
 use std::time::Duration;

@@ -188,16 +188,3 @@ async fn a_late_heartbeat_does_not_end_a_term_in_a_full_store() {
     store.is_late.store(true, Relaxed);
     assert!(timeout(Duration::from_secs(60), term.lost()).await.is_err(), "the term has ended");
 }
-
-#[tokio::test(start_paused = true)]
-#[should_panic(expected = "known issue: nobody is elected")]
-async fn a_store_that_is_over_its_quota_elects_a_successor() {
-    let store = Arc::new(Small::default());
-    drop(lead(&Ledger::new(store.clone(), Options::default()), "a", "").await);
-    store.is_alarmed.store(true, Relaxed);
-    let successor = Ledger::new(store, Options::default());
-    assert!(
-        timeout(Duration::from_secs(600), successor.campaign("b", "")).await.is_ok(),
-        "known issue: nobody is elected"
-    );
-}

@@ -8,7 +8,7 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from bucket import Bucket, error
-from rig import PATIENCE, Cluster, case, circom, need, run, until
+from rig import PATIENCE, Cluster, case, circom, fixed, need, run, until
 
 NO_WORKERS = "--workers-needed 0"
 WIDE_CIRCUIT = """
@@ -55,7 +55,7 @@ def a_replicated_ledgers_epoch_does_not_fall_with_old_disks(control):
     return after >= before, f"the epoch went from {before} to {after}"
 
 
-@case
+@fixed
 def a_standby_gives_the_status_though_the_leaders_archive_is_slow(control):
     """A batch is being saved. Each of the leader's calls takes 1.5 s. The control has no delay."""
     slow, quick = Bucket(), Bucket()
@@ -95,7 +95,7 @@ class NearlyFullBucket(Bucket):
         return super().answer(verb, target, headers, body)
 
 
-@case
+@fixed
 def the_status_does_not_admit_while_a_quota_has_no_room_for_a_body(control):
     """The quota has room for 1,100 KiB. In the control it has none."""
     bucket = NearlyFullBucket()

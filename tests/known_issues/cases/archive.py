@@ -2,12 +2,13 @@
 
 import contextlib
 import os
+import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from bucket import Bucket, error
-from rig import PATIENCE, Cluster, attempt, fixed, need, race, run, until, wait_for
+from rig import PATIENCE, Cluster, attempt, fixed, need, run, until, wait_for
 
 
 @fixed
@@ -114,7 +115,7 @@ def a_repeat_brings_back_a_lost_body_while_a_member_is_down(control):
     return outcome.get("state") == "published", f"the repeat gets {answer}, and the outcome is {outcome.get('state')}"
 
 
-@race
+@fixed
 def uploads_are_refused_while_the_archive_fails_every_write(control):
     """The first upload's failure ends the term, while the later ones still wait for the archive."""
     bucket = Bucket()
@@ -132,3 +133,48 @@ def uploads_are_refused_while_the_archive_fails_every_write(control):
     bucket.fault = lambda *_: False
     cluster.save(body)
     return set(codes) == {202 if control else 503}, f"six uploads get {codes}"
+
+
+@fixed
+def an_upload_that_a_dead_leader_has_not_saved_is_refused_though_the_archive_fails(control):
+    """The leader dies while it writes the body. In the control the archive then works."""
+    bucket = Bucket()
+    cluster = Cluster(coordinators=2, members=3, bucket=bucket).start("--workers-needed 0", workers=0)
+    body = cluster.generate()
+    wait_for("every coordinator", lambda: all(cluster.call("GET", "/readyz", k=k).code == 200 for k in range(2)))
+    leader = int(cluster.status()["leader"].removeprefix("c"))
+
+    def kill_the_leader(verb, key):
+        if verb == "PUT" and "/bodies/default." in key:
+            with bucket.lock:
+                cluster.nodes[f"c{leader}"].kill()
+            return not control
+        return False
+
+    bucket.fault = kill_the_leader
+    answer = cluster.call("POST", "/v1/batches", body, k=1 - leader, seconds=PATIENCE)
+    need(not cluster.nodes[f"c{leader}"].runs(), "the leader has not died")
+    return answer.code == (202 if control else 503), f"the upload gets {answer}"
+
+
+@fixed
+def an_upload_does_not_wait_for_those_whose_clients_gave_up(control):
+    """Twenty clients give up while they wait behind a slow save. The control has one."""
+    bucket, is_saving, may_save = Bucket(), threading.Event(), threading.Event()
+    cluster = Cluster(bucket=bucket).start("--workers-needed 0 --backlog-max 1000", workers=0)
+    upload = ("POST", "/v1/batches", cluster.generate())
+
+    def hold_bodies(verb, key):
+        if verb == "PUT" and "/bodies/default." in key:
+            is_saving.set()
+            may_save.wait()
+            time.sleep(0.3)
+
+    bucket.fault = hold_bodies
+    with ThreadPoolExecutor(21) as pool:
+        pool.submit(cluster.call, *upload, seconds=PATIENCE)
+        wait_for("the slow save", is_saving.is_set)
+        list(pool.map(lambda _: cluster.call(*upload, seconds=3), range(1 if control else 20)))
+        may_save.set()
+    ahead = cluster.save(upload[2]) - 2
+    return ahead <= 1, f"the next upload has waited for the saves of {ahead} that were given up"

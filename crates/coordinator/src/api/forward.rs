@@ -1,6 +1,7 @@
 //! Finding the leader, and passing requests on to it.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use axum::body::Body;
@@ -25,6 +26,8 @@ pub(super) const POLL_PERIOD: Duration = Duration::from_millis(100);
 const NEWS_GAP_MAX: Duration = Duration::from_secs(1);
 /// How many calls to the archive, one after another, a request may wait for: those of a change, and of two comparisons.
 const ARCHIVE_CALLS_MAX: u32 = 10;
+/// How long a standby waits for a leader that it can reach. The leader's own limit is lower, however slow its archive.
+const RELAY_TIME_MAX: Duration = Duration::from_secs(28);
 const ANSWER_BYTES_MAX: usize = 64 << 20;
 
 /// Who leads, as the ledger has just said.
@@ -68,6 +71,7 @@ pub(super) fn no_leader() -> Problem {
 /// Middleware for requests that only the leader can answer, have no body, and are safe to repeat.
 pub(super) async fn to_leader(call: Call, _: Request, next: Next) -> Answer<Response> {
     let (node, mut head) = (&call.node, call.head.clone());
+    let is_with_leader = AtomicBool::new(false);
     let answer = async {
         loop {
             match call.read(route(node)).await? {
@@ -100,9 +104,11 @@ pub(super) async fn to_leader(call: Call, _: Request, next: Next) -> Answer<Resp
                     if let Some(ticket) = head.headers.get(TICKET_HEADER) {
                         request = request.header(TICKET_HEADER, ticket);
                     }
+                    is_with_leader.store(true, Relaxed);
                     if let Ok(response) = ask(&call, &leader, request, Body::empty()).await {
                         return Ok(response);
                     }
+                    is_with_leader.store(false, Relaxed);
                 }
                 None => {}
             }
@@ -112,15 +118,22 @@ pub(super) async fn to_leader(call: Call, _: Request, next: Next) -> Answer<Resp
     tokio::select! {
         biased;
         answer = call.caller.share.leader.in_turn(answer) => answer,
-        () = until_overdue(node) => Err(no_leader()),
+        () = until_overdue(node, &is_with_leader) => Err(no_leader()),
     }
 }
 
-/// A leader that waits for a slow archive is not missing.
-async fn until_overdue(node: &Node) {
+/// A leader that waits for a slow archive is not missing. Only it knows how slow its own is, so a standby leaves the limit to it.
+async fn until_overdue(node: &Node, is_with_leader: &AtomicBool) {
+    let time_max = || {
+        if is_with_leader.load(Relaxed) && node.leader_contact.is_flawless() && node.contact.is_working() {
+            RELAY_TIME_MAX
+        } else {
+            LEADER_WAIT_MAX + ARCHIVE_CALLS_MAX * node.ledger.archive_delay()
+        }
+    };
     let began = Instant::now();
     sleep(LEADER_WAIT_MAX).await;
-    while began.elapsed() < LEADER_WAIT_MAX + ARCHIVE_CALLS_MAX * node.ledger.archive_delay() {
+    while began.elapsed() < time_max() {
         sleep(POLL_PERIOD).await;
     }
 }

@@ -5,8 +5,8 @@
 //!
 //! An answer is always true: 202 means saved, and a refusal means that this request saved nothing. If the leader is
 //! lost during the write, the upload is *in doubt*: it may or may not be saved. It is then sent to the next leader
-//! under the same id or idempotency key, which finds it or saves it. If no leader answers in time, the connection is closed
-//! with no answer.
+//! under the same id or idempotency key, which finds it or saves it. If neither a leader nor the ledger tells in time, the
+//! connection is closed with no answer.
 
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -174,7 +174,7 @@ async fn update_bound(call @ Call { node, queue, .. }: &Call) -> Answer<()> {
 
 /// Sends an upload to the leader, which may be this coordinator, and to the next leader if that one is lost.
 async fn send_to_leader(call @ Call { node, .. }: &Call, upload: &Upload) -> Answer<Response> {
-    // The last epoch that may have saved the upload. Only an id, or a later epoch's refusal, ends the doubt.
+    // The last epoch that may have saved the upload. Only an id, or a look-up in a later epoch, ends the doubt.
     let mut doubt: Option<u64> = None;
     // An open upload waits for a leader for as long as it stays open.
     let (began, mut deadline) = (Instant::now(), None);
@@ -186,6 +186,14 @@ async fn send_to_leader(call @ Call { node, .. }: &Call, upload: &Upload) -> Ans
             _ => (0, Err(Unanswered::Undelivered)),
         };
         let seal = upload.end().transpose()?;
+        // An earlier term can write no more, so the ledger can tell, even if the new leader can do nothing.
+        if doubt.is_some_and(|doubt| epoch > doubt)
+            && !answer.as_ref().is_ok_and(|answer| ends_doubt(answer, true))
+            && let Ok(None) = call.read_patiently(Earlier::find(&node.ledger, &upload.queue, &upload.terms)).await
+            && upload.check_head().is_ok()
+        {
+            doubt = None;
+        }
         match answer {
             Ok(answer) if doubt.is_none_or(|doubt| ends_doubt(&answer, epoch > doubt)) => return Ok(answer),
             Err(Unanswered::InDoubt) if seal.is_some() => {

@@ -243,8 +243,14 @@ impl Attempt<'_> {
     /// Tells the scheduler of the seal, after those of the uploads that ended before. Succeeds if the batch is to be saved.
     async fn seal(&self, loaded: Arc<Loaded>, intake: Intake) -> Result<(), NotSaved> {
         let Attempt { leader, upload, job, .. } = *self;
+        // Clients that give up send again. If what they leave kept its place, the line would outgrow any client's patience.
+        tokio::select! {
+            biased;
+            () = leader.term.lost() => return Err(NotSaved::Ledger(Error::Deposed)),
+            () = upload.wait_for_earlier() => {}
+            () = upload.abandoned() => return Err(NotSaved::Unsealed(Problem::upload_broke_off())),
+        }
         let answered = async {
-            upload.wait_for_earlier().await;
             let (answer, answered) = oneshot::channel();
             leader.lock().jobs.entry(job).and_modify(|job| {
                 job.loaded = Some(loaded.clone());

@@ -142,14 +142,19 @@ impl Upload {
 
     /// Waits for a turn to be split. An upload whose client has gone does not wait.
     pub async fn turn_to_split(&self) -> Result<SemaphorePermit<'_>, Problem> {
-        let (turns, mut received) = (&self.room.turns, self.received.clone());
+        let turns = &self.room.turns;
         let turn = tokio::select! {
             biased;
             turn = turns.while_open.acquire() => turn,
             turn = async { self.sealed().await?; Ok::<_, Problem>(turns.when_sealed.acquire().await) } => turn?,
-            _ = async { received.wait_for(|_| false).await.is_ok() } => return Err(Problem::upload_broke_off()),
+            () = self.abandoned() => return Err(Problem::upload_broke_off()),
         };
         Ok(turn.expect("the semaphores are never closed"))
+    }
+
+    /// Resolves once nobody waits for the answer.
+    pub async fn abandoned(&self) {
+        let _ = self.received.clone().wait_for(|_| false).await;
     }
 
     /// Checks that all that has come so far is still as it came.

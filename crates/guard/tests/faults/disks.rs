@@ -397,7 +397,7 @@ async fn an_init_that_was_cut_short_can_be_run_again() {
 #[tokio::test]
 async fn a_leader_knows_that_etcd_is_full() {
     let mut rig = Rig::on_loopback();
-    rig.quota_mib = 16;
+    rig.set_hard_quota(16, "");
     let rig = rig.found().await;
     let ledger = rig.ledger();
     let (store, mut job) = (store(&rig), 0);
@@ -421,7 +421,7 @@ async fn a_leader_knows_that_etcd_is_full() {
 #[tokio::test]
 async fn the_no_space_alarm_lifts_itself() {
     let mut rig = Rig::on_loopback();
-    rig.quota_mib = 16;
+    rig.set_hard_quota(16, "");
     let rig = rig.found().await;
     let was_lifted = |member| fs::read_to_string(rig.log(member)).unwrap().contains("the ledger has space again");
     let (ledger, store, mut index) = (rig.ledger(), store(&rig), 0);

@@ -207,6 +207,12 @@ impl Rig {
         assert!(write.status().unwrap().success());
     }
 
+    /// Has etcd itself enforce the quota, as an earlier release's guard does. `code` is as for [`Rig::intercept`].
+    pub fn set_hard_quota(&mut self, mib: u64, code: &str) {
+        self.quota_mib = mib;
+        self.intercept("etcd", &format!("set -- \"$@\" --quota-backend-bytes={}\n{code}", mib << 20));
+    }
+
     /// Holds back each etcd that is about to start with an empty disk, until [`Rig::release_empty_members`].
     pub fn hold_empty_members(&self) {
         let held = self.dir.path().join("held");

@@ -95,7 +95,7 @@ async fn is_sent_each_call_once(delay: Duration) {
 #[tokio::test(flavor = "multi_thread")]
 async fn a_slow_ledger_that_is_over_its_quota_says_that_it_is_full() {
     let mut rig = Rig::on_loopback();
-    rig.quota_mib = 16;
+    rig.set_hard_quota(16, "");
     let rig = rig.found().await;
     let (quick, mut filled) = (crate::bits::store(&rig), 0);
     // Each write is answered only after its second copy has been sent.

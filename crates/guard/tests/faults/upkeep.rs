@@ -109,9 +109,8 @@ async fn each_member_says_how_near_it_is_to_the_first_of_its_limits() {
 #[tokio::test]
 async fn a_member_that_may_be_behind_is_not_defragmented() {
     let mut rig = Rig::on_loopback();
-    rig.quota_mib = 16;
     // Member 0 goes on believing in a leader that has gone, as one does that lags.
-    rig.intercept("etcd", r#"case $* in */data-0/*) set -- "$@" --election-timeout=50000;; esac"#);
+    rig.set_hard_quota(16, r#"case $* in */data-0/*) set -- "$@" --election-timeout=50000;; esac"#);
     let rig = rig.found().await;
     (0..3).for_each(|member| signal("STOP", rig.guard_pid(member)));
     let (store, etcd) = (store(&rig), rig.etcd(0));

@@ -174,16 +174,20 @@ impl Shelf {
         self.read_body(queue, batch, true).await.map(drop)
     }
 
-    /// Checks that the archive would take a body of this size. It writes only one part, so that it fills no archive itself.
+    /// Checks that the archive would take a body of this size, without filling one that would not. If the archive tells its
+    /// free space, one part is written. Otherwise the whole size is, as one object, which a quota refuses whole.
     pub(super) async fn test_body(&self, bytes: u64) -> Result<(), Fault> {
-        // Some file systems tell no size.
-        if self.space().await.is_ok_and(|space| space.total_bytes > 0 && space.free_bytes < bytes) {
-            return Err(Fault::Failing(format!("No space left for a body of {bytes} bytes")));
-        }
-        // A file system may compress zeros away.
-        let mut part = vec![0; bytes.clamp(1, Parts::BYTES as u64) as usize];
-        blake3::Hasher::new().finalize_xof().fill(&mut part);
-        self.put(TEST_PATH, part.into()).await?;
+        let part_bytes = bytes.clamp(1, Parts::BYTES as u64) as usize;
+        let mut object = match self.space().await.ok().filter(|space| (1..u64::MAX).contains(&space.total_bytes)) {
+            Some(space) if space.free_bytes < bytes => {
+                return Err(Fault::Failing(format!("No space left for a body of {bytes} bytes")));
+            }
+            Some(_) => vec![0; part_bytes],
+            None => vec![0; part_bytes.max(bytes as usize)],
+        };
+        // A file system may compress zeros away. Those after the first part are left untouched, and so take no memory.
+        blake3::Hasher::new().finalize_xof().fill(&mut object[..part_bytes]);
+        self.put(TEST_PATH, object.into()).await?;
         let _replaced_by_the_next_test = self.delete(TEST_PATH).await;
         Ok(())
     }

@@ -16,6 +16,9 @@ use crate::{Error, Ledger};
 const YIELD_TIME: Duration = Duration::from_millis(2500);
 /// How long [`Ledger::archive_rival`] tells of a rival.
 const RIVAL_NEWS_TIME: Duration = Duration::from_secs(600);
+/// After a test with a whole body, none is made for this many times as long, up to a limit.
+const SIZE_TEST_REST_FACTOR: u32 = 9;
+const SIZE_TEST_REST_MAX: Duration = Duration::from_secs(5);
 
 /// A change that the store has, and the archive is not known to have.
 pub struct Lag {
@@ -100,8 +103,14 @@ impl Ledger {
             self.test_archive_with_a_body().await?;
         }
         let refused = archive.watch.known().refused_bodies.clone();
-        if let Some(bytes) = refused.values().map(|&(_, bytes)| bytes).min() {
-            self.own_shelf(archive).await?.test_body(bytes).await.map_err(|fault| archive.error(fault))?;
+        if let Some(bytes) = refused.values().map(|&(_, bytes)| bytes).min()
+            && let Ok(mut due_at) = archive.watch.size_test_due_at.try_lock()
+            && *due_at <= Some(Instant::now())
+        {
+            let began = Instant::now();
+            let tested = self.own_shelf(archive).await?.test_body(bytes).await;
+            *due_at = Some(Instant::now() + SIZE_TEST_REST_MAX.min(SIZE_TEST_REST_FACTOR * began.elapsed()));
+            tested.map_err(|fault| archive.error(fault))?;
             archive.watch.known().refused_bodies.retain(|_, &mut (_, refused)| refused > bytes);
         }
         Ok(())

@@ -25,6 +25,8 @@ pub struct Watch {
     pub has_conditional_writes: tokio::sync::OnceCell<()>,
     /// Told when the archive may have lost files, so that the pruned outcomes are surveyed at once.
     pub survey_wanted: tokio::sync::Notify,
+    /// When a refused body's size may be tried again. Held for the whole of each try.
+    pub(super) size_test_due_at: tokio::sync::Mutex<Option<Instant>>,
     pub(super) link: super::link::Link,
     known: Mutex<Known>,
 }

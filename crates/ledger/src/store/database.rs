@@ -2,11 +2,13 @@
 
 use std::fs::File;
 use std::io::ErrorKind;
+use std::panic::{UnwindSafe, catch_unwind};
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use redb::{CompactionMode, Database};
+use tokio::sync::watch;
 
 use super::Key;
 use super::overlay::Overlay;
@@ -35,13 +37,16 @@ pub struct DatabaseFile {
     in_doubt: Option<Vec<(Key, Bytes)>>,
     /// By how much the records have shrunk since the last compaction.
     freed_bytes: u64,
+    /// The damage that kept the file from opening at the last try.
+    pub damage: watch::Sender<Option<String>>,
     /// A test can make it fail.
     reopen: fn(&Path) -> Result<Database, redb::Error>,
 }
 
 impl DatabaseFile {
     pub fn new(path: PathBuf, reserve: Reserve, database: Table) -> Self {
-        Self { path, reserve, database: Some(database), view: None, in_doubt: None, freed_bytes: 0, reopen }
+        let damage = watch::Sender::default();
+        Self { path, reserve, database: Some(database), view: None, in_doubt: None, freed_bytes: 0, damage, reopen }
     }
 
     pub fn read<T>(&mut self, job: impl FnOnce(&Table) -> Checked<T>) -> Checked<T> {
@@ -73,10 +78,13 @@ impl DatabaseFile {
     }
 
     fn take_database(&mut self) -> Result<Table, redb::Error> {
-        self.database
-            .take()
-            .map_or_else(|| Table::new((self.reopen)(&self.path)?), Ok)
-            .inspect(|_| self.in_doubt = None)
+        let (reopen, path) = (self.reopen, &self.path);
+        let database = self.database.take().map_or_else(|| opening(|| Table::new(reopen(path)?)), Ok);
+        self.damage.send_replace(match &database {
+            Err(redb::Error::Corrupted(why)) => Some(why.clone()),
+            _ => None,
+        });
+        database.inspect(|_| self.in_doubt = None)
     }
 
     /// A failed write that shows in the file may not have reached the disk. So a view serves only if it lacks that write.
@@ -110,6 +118,11 @@ impl DatabaseFile {
         self.freed_bytes >= file_bytes / FREED_PART_MIN
             && (file_bytes <= QUICKLY_COMPACTED_BYTES_MAX || free_bytes_beside(&self.path) < file_bytes)
     }
+}
+
+/// redb may panic on a damaged file.
+pub fn opening(open: impl FnOnce() -> Result<Table, redb::Error> + UnwindSafe) -> Result<Table, redb::Error> {
+    catch_unwind(open).unwrap_or_else(|_| Err(redb::Error::Corrupted("unreadable".into())))
 }
 
 /// The free space of the disk that has `path`, as far as that is known.

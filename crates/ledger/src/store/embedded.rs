@@ -10,11 +10,11 @@ use std::time::{Duration, Instant};
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use tokio::sync::Mutex;
+use tokio::sync::{Mutex, watch};
 use tutti_net::private_file;
 
 use super::chunk_files::ChunkFiles;
-use super::database::{DatabaseFile, builder, free_bytes_beside, is_full, reopen, view_of};
+use super::database::{DatabaseFile, builder, free_bytes_beside, is_full, opening, reopen, view_of};
 use super::reserve::Reserve;
 use super::table::{self, Checked, Table};
 use super::{Key, Store, StoreError, Transaction};
@@ -31,21 +31,20 @@ pub struct EmbeddedStore {
     chunks: ChunkFiles,
     reserve: Reserve,
     file: Arc<Mutex<DatabaseFile>>,
+    damage: watch::Receiver<Option<String>>,
 }
 
 impl EmbeddedStore {
     /// Opens the store in `dir`, or creates it. Fails if another process has it open.
     pub fn open(dir: &Path) -> Result<Self, StoreError> {
         let path = dir.join(FILE_NAME);
-        // redb may panic on a damaged file.
-        let database = catch_unwind(|| create_once_free(dir, &path))
-            .unwrap_or_else(|_| Err(redb::Error::Corrupted("unreadable".into())));
+        let database = opening(|| create_once_free(dir, &path));
         let reserve = Reserve::new(dir);
         let database = database.map_err(|error| make_room(&reserve, explain(&path, error)))?;
         let chunks = ChunkFiles::open(dir).and_then(|chunks| sync_folders(dir).map(|()| chunks));
         let chunks = chunks.map_err(|error| explain(dir, error.into()))?;
-        let file = Arc::new(Mutex::new(DatabaseFile::new(path.clone(), reserve.clone(), database)));
-        Ok(Self { path, chunks, reserve, file })
+        let file = DatabaseFile::new(path.clone(), reserve.clone(), database);
+        Ok(Self { path, chunks, reserve, damage: file.damage.subscribe(), file: Arc::new(Mutex::new(file)) })
     }
 
     /// Reads the store in `dir` without writing to its file, which opening it would do. `None` if that cannot be done:
@@ -81,6 +80,10 @@ impl Store for EmbeddedStore {
     /// The disk's free space. Pages that are free inside the file are not counted.
     fn free_bytes(&self) -> u64 {
         free_bytes_beside(&self.path).saturating_sub(self.reserve.lacking_bytes())
+    }
+
+    fn why_ruined(&self) -> Option<String> {
+        self.damage.borrow().as_ref().map(|why| describe_damage(&self.path, why))
     }
 
     async fn commit(&self, transaction: Transaction) -> Result<bool, StoreError> {
@@ -195,10 +198,15 @@ fn explain(path: &Path, error: redb::Error) -> StoreError {
         redb::Error::DatabaseAlreadyOpen => {
             StoreError::Unavailable(format!("{} is open in another process; stop that one first", path.display()))
         }
-        redb::Error::Corrupted(why) => StoreError::Unavailable(format!(
-            "{} is damaged: {why}; move the file aside, and restore the ledger from its archive or a backup",
-            path.display()
-        )),
+        redb::Error::Corrupted(why) => StoreError::Unavailable(describe_damage(path, &why)),
         error => StoreError::Unavailable(format!("{}: {error}", path.display())),
     }
+}
+
+fn describe_damage(path: &Path, why: &str) -> String {
+    format!(
+        "{} is damaged: {why}; stop the coordinator, move the file aside, and start it again, which replays the archive. \
+         With no archive, restore a backup first",
+        path.display()
+    )
 }

@@ -87,6 +87,11 @@ pub trait Store: Send + Sync + 'static {
         u64::MAX
     }
 
+    /// Why every call fails until an operator acts, if the last call has shown that. It does not wait.
+    fn why_ruined(&self) -> Option<String> {
+        None
+    }
+
     /// This process's [delay](crate::delay), without waiting. The first call begins to measure it.
     fn delay(&self) -> Option<Duration> {
         None
