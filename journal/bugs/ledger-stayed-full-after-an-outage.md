@@ -11,3 +11,8 @@
 **Cost.** None.
 
 **Test.** `a_pruning_that_an_outage_has_put_off_follows_the_catch_up`, and on real processes `a_full_ledger_takes_batches_again_once_its_archive_is_mended`.
+
+## A second delay
+
+That case failed in 1 run of 12 on a busy machine. A guard counts its entries only in a scrub, and rests 19 times as long as that took, up to a minute. So batches could be refused for a minute after the pruning.
+A guard that is crowded now asks etcd's index for the count every 2 s, and ends its rest once there is room (`a_crowded_member_notices_a_pruning_before_its_rest_is_over`).

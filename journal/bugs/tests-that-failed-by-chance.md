@@ -22,9 +22,9 @@ Nine of the guard's fault tests later failed in one run, at a load of over 400 o
 | Test | Cause | Now |
 |---|---|---|
 | Each that read a saved batch back once | "No answer in 5s" says nothing of a loss. | They ask until the answer is any other, and judge that one as before. |
-| `empty_disks_make_no_ledger_until_one_is_ordered_and_restored` | The same, in its restore. | It runs that again, as an operator would. Only after a try with no answer may it find the work done. |
+| `empty_disks_make_no_ledger_until_one_is_ordered_and_restored` | The same, in its restore. | The fault was the system's: a restore gave up after 5 s of silence, from members that had only just started. It now waits 30 s, and the test restores once. |
 | `a_recovery_starts_its_two_empty_members_in_turn` | The guards waited for an order. `recover` had most likely given up, and the test hid its error while it waited for a member. | It, and one other, fail at once with that error. |
-| `a_restarted_member_does_not_copy_from_a_damaged_leader` | The member joined without waiting, so the sound one must have taken the lead during the 6,000 writes. | The damaged one is made leader just before. A join is excused only by an election, and the restart is then made again. |
+| `a_restarted_member_does_not_copy_from_a_damaged_leader` | The member joined without waiting, so the sound one must have taken the lead during the 6,000 writes. | The damaged one is made leader just before. The sound one has an election timeout of 20 s, so it does not take the lead. No join is excused. |
 | `the_no_space_alarm_lifts_itself` | It took any error for a full store, even a timeout, and ended the term that sweeps up. The logs do not show which of the two it met. | It uploads until the store has been full, and keeps its term. |
 | `a_recovery_of_five_works_when_three_replacements_have_new_addresses` | Five starved guards took 95 s to agree, and the 120 s of `init` ran out as the members came up. | Unchanged, since a second `init` would only lengthen its limit. At a load of 85, five members are made in 4 to 6 s. |
 

@@ -27,7 +27,7 @@ use crate::disk::{Disk, Verdict};
 use crate::mending::mend;
 use crate::peers::Peers;
 use crate::report::Report;
-use crate::scrub::scrub;
+use crate::scrub::{count_quickly, scrub};
 use crate::{disk, keys, rejoin, upkeep};
 
 const COMPARE_PERIOD: Duration = Duration::from_secs(1);
@@ -118,7 +118,22 @@ impl Inspection<'_> {
                 report.entries = entries;
             });
             let rest = (began.elapsed() * SCRUB_REST_FACTOR).clamp(SCRUB_REST_MIN, SCRUB_REST_MAX);
-            timeout(rest, self.scrub_wanted.notified()).await.ok();
+            let is_crowded = self.report.borrow().is_crowded();
+            tokio::select! {
+                _ = timeout(rest, self.scrub_wanted.notified()) => {}
+                () = self.until_fewer_entries(), if is_crowded => {}
+            }
+        }
+    }
+
+    /// Batches are refused by the last scrub's count, so a pruning must not wait for the end of a rest to be seen.
+    async fn until_fewer_entries(&self) {
+        let entries_max = self.report.borrow().entries_max;
+        loop {
+            sleep(SCRUB_REST_MIN).await;
+            if count_quickly(&self.peers.etcd[self.me]).await.is_ok_and(|entries| entries < entries_max) {
+                return;
+            }
         }
     }
 

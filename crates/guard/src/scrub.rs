@@ -63,6 +63,14 @@ fn count(entries: &[KeyValue]) -> u64 {
     entries.iter().filter(|entry| !is_revision(&entry.key)).count() as u64
 }
 
+/// The [count] that a scrub would give, from etcd's index alone.
+pub async fn count_quickly(etcd: &Client) -> Result<u64, CallError> {
+    let all = etcd.call(Range::count_all(0), CALL_TIME_MAX).await?.count;
+    let keys = tutti_ledger::revision_keys();
+    let revisions = Range { key: keys.start.into(), range_end: keys.end.into(), ..Range::count_all(0) };
+    Ok((all - etcd.call(revisions, CALL_TIME_MAX).await?.count).max(0) as u64)
+}
+
 /// Where the next page begins.
 ///
 /// etcd walks its index over the whole of a range, however few entries are asked for. So asking each time for all that

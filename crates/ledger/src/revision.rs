@@ -77,6 +77,11 @@ pub fn is_revision(key: &[u8]) -> bool {
     key.starts_with(schema::REVISIONS.as_bytes())
 }
 
+/// The keys that [`is_revision`] holds for.
+pub fn revision_keys() -> std::ops::Range<crate::store::Key> {
+    crate::schema::revision(0)..crate::schema::revision(u64::MAX)
+}
+
 impl Ledger {
     /// Whether the ledger, which is at `latest`, has got there without passing through `earlier`.
     pub(crate) async fn has_forked_from(&self, earlier: Revision, latest: Revision) -> Result<bool, Error> {

@@ -196,3 +196,12 @@ async fn a_term_outlasts_busy_disks_but_not_a_cut_or_a_long_outage() {
         assert_eq!((saved.is_ok(), timeout(PATIENCE, term.lost()).await.is_err()), (lasts, lasts), "{seconds} s");
     }
 }
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "known issue: a long stall of the disks ends the term")]
+async fn a_term_outlasts_disks_that_stall_for_a_minute() {
+    let [(ledger, paths), _] = two_coordinators(Options::default());
+    let term = lead(&ledger, "a", "").await;
+    [&paths.reads, &paths.changes, &paths.beats].into_iter().for_each(|path| path.has(Fault::Refuses));
+    assert!(timeout(PATIENCE, term.lost()).await.is_err(), "known issue: a long stall of the disks ends the term");
+}

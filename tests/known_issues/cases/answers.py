@@ -8,7 +8,7 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from bucket import Bucket, error
-from rig import PATIENCE, Cluster, case, circom, fixed, need, run, until
+from rig import Cluster, case, circom, fixed, need, run, until
 
 NO_WORKERS = "--workers-needed 0"
 WIDE_CIRCUIT = """
@@ -78,7 +78,7 @@ def a_standby_gives_the_status_though_the_leaders_archive_is_slow(control):
         refusals = [str(read.result()) for read in reads if "no leader answers" in str(read.result())]
         return cluster.status()["epoch"] == before["epoch"] and refusals[:1]
 
-    refused = until(refusal, 10 if control else PATIENCE)
+    refused = until(refusal, 30)
     return not refused, f"in one leader's term, the standby's status met these refusals: {refused}"
 
 

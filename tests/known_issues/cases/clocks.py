@@ -2,7 +2,7 @@
 
 from pathlib import Path
 
-from rig import Cluster, fixed, need, until, wait_for
+from rig import Cluster, case, fixed, need, needs_root, run, until, wait_for
 
 
 def restart_with_clock(node, clock, control):
@@ -43,6 +43,20 @@ def a_new_leaders_clock_makes_no_batch_miss_its_deadline(control):
     took = need(cluster.outcome(batch_id), "the batch has no outcome")["stats"]["from_seal_ms"] // 1000
     missed = cluster.status()["deadlines_missed"]
     return took < 1200 and not missed, f"the outcome says {took} s, and the status {missed} missed deadlines"
+
+
+@case
+@needs_root
+def the_clock_of_a_leader_on_another_boot_makes_no_batch_miss_its_deadline(control):
+    """As above, but the second leader sees another boot's id, in this case's own namespace of mounts."""
+    cluster = Cluster().start("--deadline 1200 --workers-needed 0", workers=0)
+    batch_id = cluster.save()
+    cluster.nodes["c0"].kill()
+    run("echo another > boot_id && mount --bind boot_id /proc/sys/kernel/random/boot_id")
+    restart_with_clock(cluster.nodes["c0"], "+1h", control)
+    cluster.start_worker("w0")
+    took = need(cluster.outcome(batch_id), "the batch has no outcome")["stats"]["from_seal_ms"] // 1000
+    return took < 1200, f"the outcome says {took} s"
 
 
 @fixed

@@ -31,7 +31,10 @@ pub async fn commit(store: &EtcdStore, write: Transaction) {
 
 /// A running ledger that holds the entry on all its disks.
 pub async fn with_entry() -> Rig {
-    let rig = Rig::running().await;
+    add_entry(Rig::running().await).await
+}
+
+async fn add_entry(rig: Rig) -> Rig {
     // etcd keeps a copy of a database as small as one entry in its memory, and would write that over a flipped bit.
     let write = Transaction::default().put(KEY, VALUE.into()).put("TEST/ballast", vec![0; 8192].into());
     commit(&store(&rig), write).await;
@@ -281,26 +284,22 @@ async fn two_members_with_the_same_damage_do_not_outvote_the_sound_one() {
 
 #[tokio::test]
 async fn a_restarted_member_does_not_copy_from_a_damaged_leader() {
-    let mut rig = with_entry().await;
+    let rig = Rig::on_loopback();
+    // It would be right to copy from the sound member, so that one stands for no election on a busy machine.
+    rig.intercept("etcd", r#"case $* in */data-1/*) set -- "$@" --election-timeout=20000;; esac"#);
+    let mut rig = add_entry(rig.found().await).await;
     make_leader(&rig, 0).await;
     outgrow_the_log(&store(&rig)).await;
     rig.kill(2);
     signal("STOP", rig.guard_pid(0));
     overwrite(&rig, 0, VALUE, FLIPPED).await;
-    // An election may put the sound member in the lead, and it is right to copy from that one.
-    for attempt in 1.. {
-        assert!(attempt < 20, "an election always comes between");
-        let (term, log) = (make_leader(&rig, 0).await, rig.log(2));
-        let earlier = fs::read_to_string(&log).unwrap().len();
-        let has_logged = |words| fs::read_to_string(&log).unwrap()[earlier..].contains(words);
-        rig.start(2);
-        until("it waits, or joins", async || has_logged("cannot be copied from") || has_logged("joining them")).await;
-        if !has_logged("joining them") {
-            break;
-        }
-        rig.kill(2);
-        assert!(make_leader(&rig, 0).await > term, "it did not wait, though the damaged member led throughout");
-    }
+    make_leader(&rig, 0).await;
+    let log = rig.log(2);
+    let earlier = fs::read_to_string(&log).unwrap().len();
+    let has_logged = |words| fs::read_to_string(&log).unwrap()[earlier..].contains(words);
+    rig.start(2);
+    until("it waits, or joins", async || has_logged("cannot be copied from") || has_logged("joining them")).await;
+    assert!(!has_logged("joining them"), "it did not wait, though the damaged member led");
     signal("CONT", rig.guard_pid(0));
     rig.says(0, "replaced a damaged copy").await;
     assert_whole(&rig, &[]).await;

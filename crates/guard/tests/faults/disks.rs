@@ -349,16 +349,7 @@ async fn empty_disks_make_no_ledger_until_one_is_ordered_and_restored() {
     rig.stays_shut().await;
     tutti_guard::init(&rig.cluster).await.unwrap();
     assert!(matches!(answer(async || survivor.progress(QUEUE).await).await, Err(tutti_ledger::Error::WentBack(_))));
-    // A try that got no answer may have worked all the same.
-    let mut tries = 0;
-    let restore = async || {
-        tries += 1;
-        match rig.ledger().restore(Some(&backup), &[(QUEUE.into(), 3)].into(), |_| "lost".into()).await {
-            Err(BackupError::InUse) if tries > 1 => Ok(()),
-            restored => restored.map(drop).map_err(ledger_error),
-        }
-    };
-    answer(restore).await.unwrap();
+    rig.ledger().restore(Some(&backup), &[(QUEUE.into(), 3)].into(), |_| "lost".into()).await.unwrap();
     assert_saved(&rig, 1).await;
     let mut tries = 0;
     until("the next batch is saved", async || {

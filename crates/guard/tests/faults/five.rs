@@ -57,6 +57,24 @@ async fn a_second_member_does_not_leave_while_the_first_is_out() {
     load.check(&rig).await;
 }
 
+/// An etcd that is held back stands for a long copy.
+#[tokio::test]
+#[should_panic(expected = "known issue: a slow join is made to begin again")]
+async fn a_member_that_waits_lets_a_join_of_two_minutes_end() {
+    let mut rig = Rig::five_running().await;
+    rig.kill(4);
+    rig.hold_empty_members();
+    rig.start(4);
+    until("it has enrolled", async || rig.held_members() > 0).await;
+    rig.kill(3);
+    rig.start(3);
+    let has_logged = |words| std::fs::read_to_string(rig.log(3)).unwrap().contains(words);
+    until("it waits", async || has_logged("another member has yet to catch up")).await;
+    let ousts = until("it ousts the other", async || has_logged("so this one goes first"));
+    let has_ousted = tokio::time::timeout(Duration::from_secs(120), ousts).await.is_ok();
+    assert!(!has_ousted, "known issue: a slow join is made to begin again");
+}
+
 #[tokio::test]
 async fn two_that_restart_together_take_turns() {
     let mut rig = Rig::five_running().await;

@@ -132,3 +132,19 @@ async fn a_disk_that_hangs_is_named_and_waited_for() {
     rig.healed().await;
     assert_saved(&rig, 1).await;
 }
+
+#[tokio::test]
+#[should_panic(expected = "known issue: two sound disks wait for the one that hangs")]
+async fn two_members_start_after_a_stop_of_all_though_the_third_disk_hangs() {
+    let mut rig = Rig::running().await;
+    rig.kill_all();
+    run(&format!("mkfifo {}", rig.data_dir(0).join("etcd/recovery").display()));
+    rig.start_all();
+    let mut members = Vec::new();
+    until("the others start, or say why not", async || {
+        members = tutti_guard::status(&rig.cluster).await.unwrap();
+        members[1].commits || members[1].detail.contains("waits for the disk that hangs")
+    })
+    .await;
+    assert!(members[1].commits, "known issue: two sound disks wait for the one that hangs");
+}

@@ -3,7 +3,7 @@
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
-use tokio::time::Instant;
+use tokio::time::{Instant, sleep, timeout};
 use tutti_ledger::etcd::messages::{Compact, Operation, Put, Range, Status, Txn};
 use tutti_ledger::etcd::{barrier, with_checksum};
 use tutti_ledger::store::{Store, StoreError, Transaction, only};
@@ -104,6 +104,39 @@ async fn each_member_says_how_near_it_is_to_the_first_of_its_limits() {
     add_entries(2..9).await;
     fills_to(1.0..=1.0).await;
     until("a member is crowded", are_crowded).await;
+}
+
+/// The guard is starved while it scrubs, so it then rests for up to a minute.
+#[tokio::test]
+async fn a_crowded_member_notices_a_pruning_before_its_rest_is_over() {
+    let mut rig = Rig::on_loopback();
+    rig.memory_mib = 264; // 8,192 entries.
+    rig.start_all();
+    tutti_guard::init(&rig.cluster).await.unwrap();
+    for page in 0..64 {
+        write(&rig, (usize::from(page == 0)..128).map(|key| format!("TEST/{page}/{key}"))).await;
+    }
+    let says = async |is_crowded| {
+        let member = &tutti_guard::status(&rig.cluster).await.unwrap()[0];
+        member.release.is_some() && member.is_crowded == is_crowded
+    };
+    let starve = async {
+        loop {
+            signal("STOP", rig.guard_pid(0));
+            sleep(Duration::from_millis(150)).await;
+            signal("CONT", rig.guard_pid(0));
+            sleep(Duration::from_millis(5)).await;
+        }
+    };
+    write(&rig, ["TEST/last".into()].into_iter()).await;
+    tokio::select! {
+        () = starve => {}
+        () = until("it is crowded", async || says(true).await) => {}
+    }
+    signal("CONT", rig.guard_pid(0));
+    commit(&store(&rig), Transaction::default().delete("TEST/1".into().."TEST/2".into())).await;
+    let room = until("it has room", async || says(false).await);
+    timeout(Duration::from_secs(45), room).await.expect("the guard rests");
 }
 
 #[tokio::test]

@@ -53,7 +53,8 @@ impl Ledger {
         last_ids: &LastIds,
         lost_outcome: impl Fn(BatchId) -> Bytes,
     ) -> Result<BTreeMap<QueueName, Restored>, BackupError> {
-        self.check_format().await?;
+        let patient = self.patient(); // The members may have only just started.
+        patient.check_format().await?;
         let mut backup = match backup.map(Reader::open).transpose()? {
             Some(file) if file.format == before_queues::TITLE_FORMAT => {
                 Backup::of_items(before_queues::convert(file, &lost_outcome)?)?
@@ -62,7 +63,7 @@ impl Ledger {
             None => Backup::of_items(vec![Item::Head(Head::default())])?,
         };
         let last_ids = last_ids::complete(last_ids, &backup)?;
-        let mut restore = Restore::begin_with_room(self, &mut backup, &last_ids).await?;
+        let mut restore = Restore::begin_with_room(&patient, &mut backup, &last_ids).await?;
         backup.rewind()?;
         while let Some(mut item) = backup.item()? {
             if let Item::Batch { queue, id, record, outcome: outcome @ None } = &mut item {

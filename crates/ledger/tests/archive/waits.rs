@@ -187,11 +187,11 @@ async fn a_new_key_for_an_old_id_is_found_only_once_the_archive_has_it() {
     futures::future::join_all((0..12).map(repeat_twice)).await;
 }
 
-#[tokio::test(start_paused = true)]
-async fn a_new_leader_soon_catches_up_the_archive_of_an_aged_ledger_and_is_not_called_stuck() {
+/// A ledger with so many changes, whose leader has died between its last commit and that change's entry.
+async fn site_after_a_death(changes: u32) -> Site {
     let site = Site::new(Kind::Replicated);
     let term = begin(&site.without_archive()).await;
-    for _ in 0..30_000 {
+    for _ in 0..changes {
         term.revoke("thief").await.unwrap();
     }
     drop(term);
@@ -200,7 +200,26 @@ async fn a_new_leader_soon_catches_up_the_archive_of_an_aged_ledger_and_is_not_c
     term.resign().await;
     let last_entry = site.paths_in("log/").pop().unwrap();
     site.objects.all().remove(&last_entry);
+    site
+}
 
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "known issue: the stall grows with the ledger")]
+async fn a_leaders_death_during_a_change_costs_an_aged_ledger_no_more_than_a_new_one() {
+    let mut stalls = Vec::new();
+    for changes in [1, 30_000] {
+        let (ledger, process) = site_after_a_death(changes).await.process();
+        *process.read_time.lock().unwrap() = Some(SECOND / 4);
+        let began = tokio::time::Instant::now();
+        assert!(ledger.campaign("b", "").await.is_archiving());
+        stalls.push(began.elapsed());
+    }
+    assert!(stalls[1] < stalls[0] + SECOND, "known issue: the stall grows with the ledger: {stalls:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_new_leader_soon_catches_up_the_archive_of_an_aged_ledger_and_is_not_called_stuck() {
+    let site = site_after_a_death(30_000).await;
     let (ledger, process) = site.process();
     *process.read_time.lock().unwrap() = Some(SECOND / 4);
     let stuck = until("it is called stuck", async || ledger.obstacle().is_some());

@@ -2,7 +2,7 @@
 //!
 //! A mount that hangs keeps every thread that touches it, so it must not get all of the process's. But its calls may never
 //! return, not even once the folder is mounted afresh. So while such calls crowd the places, one now and then is
-//! *written off*, and its place goes to a new call.
+//! *written off*, and its place goes to a new call. Once very many are, that is done only after the mounts have changed.
 
 use std::collections::BTreeMap;
 use std::io;
@@ -17,6 +17,8 @@ const PLACES: usize = 64;
 const HUNG_AGE: Duration = Duration::from_secs(20);
 /// The least time between two write-offs, while fewer than so many threads are written off and still hang.
 const WRITE_OFF_GAPS: [(usize, Duration); 2] = [(128, Duration::from_secs(3)), (2048, Duration::from_secs(60))];
+/// Beyond those, how often the mounts are read, and the least time between two write-offs.
+const MOUNTS_PERIOD: Duration = Duration::from_secs(3);
 
 pub struct Threads {
     places: Arc<Semaphore>,
@@ -30,6 +32,21 @@ struct Calls {
     placed: BTreeMap<u64, (Instant, OwnedSemaphorePermit)>,
     written_off: usize,
     written_off_at: Option<Instant>,
+    mounts: Mounts,
+}
+
+/// The table of mounts. Reading it touches none of them.
+struct Mounts {
+    read: fn() -> Vec<u8>,
+    last: Option<(Instant, Vec<u8>)>,
+    /// How many calls had begun when it was last seen to change.
+    begun_before_change: u64,
+}
+
+impl Default for Mounts {
+    fn default() -> Self {
+        Self { read: || std::fs::read("/proc/self/mountinfo").unwrap_or_default(), last: None, begun_before_change: 0 }
+    }
 }
 
 /// Counts a call until it is dropped.
@@ -72,7 +89,11 @@ impl Calls {
 
     /// It goes on until half of the places are free of hung calls, so that a folder which works again is not left with one.
     fn write_off_if_due(&mut self) {
-        let Some((_, gap)) = WRITE_OFF_GAPS.into_iter().find(|&(count, _)| self.written_off < count) else { return };
+        let gap = match WRITE_OFF_GAPS.into_iter().find(|&(count, _)| self.written_off < count) {
+            Some((_, gap)) => gap,
+            None if self.may_oldest_be_on_an_old_mount() => MOUNTS_PERIOD,
+            None => return,
+        };
         let hung = self.placed.values().take_while(|(began, _)| began.elapsed() >= HUNG_AGE).count();
         let is_wanted = hung > PLACES / 2 || (hung > 0 && self.placed.len() == PLACES);
         if is_wanted && self.written_off_at.is_none_or(|at| at.elapsed() >= gap) {
@@ -80,6 +101,18 @@ impl Calls {
             self.written_off += 1;
             self.written_off_at = Some(Instant::now());
         }
+    }
+
+    fn may_oldest_be_on_an_old_mount(&mut self) -> bool {
+        let Mounts { read, last, begun_before_change } = &mut self.mounts;
+        if last.as_ref().is_none_or(|(at, _)| at.elapsed() >= MOUNTS_PERIOD) {
+            let table = read();
+            if last.as_ref().is_none_or(|(_, before)| *before != table) {
+                *begun_before_change = self.begun;
+            }
+            *last = Some((Instant::now(), table));
+        }
+        self.placed.keys().next().is_some_and(|oldest| oldest <= begun_before_change)
     }
 }
 
@@ -114,5 +147,23 @@ mod tests {
         let begun = threads.calls().begun as usize;
         assert_eq!(begun, Arc::strong_count(&old_mount), "the call has no place");
         assert!(is_answered || call.await.is_ok());
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_folder_that_has_hung_for_days_takes_calls_once_it_is_mounted_afresh() {
+        let threads = Threads::new();
+        let gets_a_place = async || {
+            tokio::time::advance(Duration::from_secs(30)).await;
+            let mut calls = threads.calls();
+            calls.write_off_if_due();
+            threads.places.clone().try_acquire_owned().map(|place| calls.begin(place)).is_ok()
+        };
+        threads.calls().mounts.read = || b"old".into();
+        for _half_minute in 0..3 * 2880 {
+            gets_a_place().await;
+        }
+        assert!(!gets_a_place().await && threads.calls().begun < 2200, "the threads have no bound");
+        threads.calls().mounts.read = || b"new".into();
+        assert!(gets_a_place().await);
     }
 }
