@@ -19,9 +19,10 @@ ROOT = Path(__file__).resolve().parents[2]
 PAYMENT_FIXTURES = ROOT / "crates/payments/tests/fixtures/bls12-381"
 TINY = "--insecure-test-keys --curve bn254 --circuit random-plain --slices 2 --rows-log2 6"
 PAYMENTS = "--insecure-test-keys --curve bn254 --accounts-max 1000 --rows-log2 15"
+EARLIER = "tutti-earlier"  # The earlier release's program, in a case that is marked `@needs_earlier`.
 PATIENCE = 300  # The seconds that any step of setting up may take.
 
-CASES, FIXED, NEED_ROOT = {}, set(), set()
+CASES, FIXED, NEED_ROOT, NEED_EARLIER = {}, set(), set(), set()
 processes, ports = [], set()
 
 
@@ -42,6 +43,11 @@ def fixed(function):
 
 def needs_root(function):
     NEED_ROOT.add(function.__name__)
+    return function
+
+
+def needs_earlier(function):
+    NEED_EARLIER.add(function.__name__)
     return function
 
 
@@ -78,15 +84,16 @@ def free_port():
 
 
 @contextlib.contextmanager
-def scratch(program):
+def scratch(program, earlier):
     """Works in an empty folder, with `program` as `tutti`, and ends every process afterwards."""
-    program = program.resolve(strict=True)
+    programs = {name: path.resolve(strict=True) for name, path in (("tutti", program), (EARLIER, earlier)) if path}
     for name in list(os.environ):
         if name.startswith(("AWS_", "TUTTI", "RUST_LOG")) or name.lower().endswith("_proxy"):
             del os.environ[name]
     with tempfile.TemporaryDirectory(ignore_cleanup_errors=True) as home, contextlib.chdir(home):
         Path("bin").mkdir()
-        Path("bin/tutti").symlink_to(program)
+        for name, path in programs.items():
+            Path("bin", name).symlink_to(path)
         os.environ["XDG_CACHE_HOME"] = f"{home}/cache"
         os.environ["PATH"] = f"{home}/bin:{ROOT}/bin:{ROOT}/.venv/bin:{os.environ['PATH']}"
         try:
@@ -132,17 +139,23 @@ def copy_payments():
     return json.loads((PAYMENT_FIXTURES / "payments.json").read_text())
 
 
+def unpack_earlier_keys(name):
+    """Brings in an earlier release's keys for circom's steps, and makes the set `name` the cluster's."""
+    run(f"tar --no-same-owner -xzf '{ROOT}/crates/tutti/tests/end_to_end/stored/55409c0c-circom.tar.gz'")
+    run(f"rm -r keys && cp -r {name} keys")
+
+
 class Process:
     """A `tutti` in the background."""
 
-    def __init__(self, name, words, env=None):
-        self.words, self.env, self.log = words, env or {}, Path(f"{name}.log")
+    def __init__(self, name, words, env=None, program="tutti"):
+        self.program, self.words, self.env, self.log = program, words, env or {}, Path(f"{name}.log")
         self.start()
         processes.append(self)
 
     def start(self):
         with self.log.open("a") as log:
-            command = ["tutti", *self.words.split()]
+            command = [self.program, *self.words.split()]
             self.child = subprocess.Popen(command, stdout=log, stderr=log, env=os.environ | self.env, process_group=0)
 
     def runs(self):
@@ -175,10 +188,14 @@ class Answer:
 
 
 class Cluster:
-    """Makes keys, and a ledger that is embedded unless it has members. Its archive is a folder, or the bucket."""
+    """Makes keys, and a ledger that is embedded unless it has members. Its archive is a folder, or the bucket.
 
-    def __init__(self, setup=TINY, coordinators=1, members=0, bucket=None):
-        run(f"tutti setup --dir . {setup}")
+    Commands and new nodes run `program`, which a case may change.
+    """
+
+    def __init__(self, setup=TINY, coordinators=1, members=0, bucket=None, program="tutti"):
+        self.program = program
+        run(f"{program} setup --dir . {setup}")
         self.token, self.seed = Path("credentials/token").read_text().strip(), 0
         self.apis = [free_port() for _ in range(coordinators)]
         self.links = [free_port() for _ in range(coordinators)]
@@ -201,8 +218,19 @@ class Cluster:
         return self
 
     def start_node(self, role, name, flags):
-        self.nodes[name] = Process(name, f"{role} --name {name} --data-dir {name} --credentials credentials {flags}")
+        words = f"{role} --name {name} --data-dir {name} --credentials credentials {flags}"
+        self.nodes[name] = Process(name, words, program=self.program)
         return self.nodes[name]
+
+    def change_release(self, program):
+        """Kills every node that runs, and starts each again with this program."""
+        self.program = program
+        running = [node for node in self.nodes.values() if node.runs()]
+        for node in self.nodes.values():
+            node.kill()
+            node.program = program
+        for node in running:
+            node.start()
 
     def start_members(self, flags=""):
         for k in range(len(self.members)):
@@ -212,14 +240,14 @@ class Cluster:
     def start_ledger(self):
         self.start_members()
         archive = f"--archive {self.archive}" if self.archive else ""
-        wait_for("a ledger", lambda: attempt(f"tutti ledger init {self.ledger} {archive}").code == 0)
+        wait_for("a ledger", lambda: attempt(f"{self.program} ledger init {self.ledger} {archive}").code == 0)
 
-    def start_coordinator(self, k, flags):
+    def start_coordinator(self, k, flags, keys="keys"):
         if self.members:
             flags += f" --ledger {','.join(self.members)}"
         addresses = f"--api 127.0.0.1:{self.apis[k]} --listen 127.0.0.1:{self.links[k]}"
         archive = f"--archive {self.archive}" if self.archive else "--no-archive"
-        self.start_node("coordinator", f"c{k}", f"{addresses} --keys keys {archive} {flags}")
+        self.start_node("coordinator", f"c{k}", f"{addresses} --keys {keys} {archive} {flags}")
 
     def start_worker(self, name, flags="--memory 600", keys="keys", links=None, threads=1):
         links = ",".join(f"127.0.0.1:{port}" for port in links or self.links)
@@ -235,8 +263,8 @@ class Cluster:
         wait_for(f"`{queue}` to be ready with {workers} workers", is_ready)
 
     def add_queue(self, name, setup, flags=""):
-        run(f"tutti setup --dir . --keys keys/{name} {setup}")
-        run(f"tutti queue add {name} --force {flags} {self.api}")
+        run(f"{self.program} setup --dir . --keys keys/{name} {setup}")
+        run(f"{self.program} queue add {name} --force {flags} {self.api}")
 
     def call(self, method, path, body=None, k=0, token=None, key=None, host="127.0.0.1", seconds=15):
         headers = {"Authorization": f"Bearer {token or self.token}"} | ({"Idempotency-Key": key} if key else {})
@@ -276,7 +304,7 @@ class Cluster:
         self.seed += 1
         keys = "keys" if queue == "default" else f"keys/{queue}"
         Path("batch").unlink(missing_ok=True)
-        run(f"tutti generate --dir . --keys {keys} --queue {queue} --seed {self.seed} --out batch {flags}")
+        run(f"{self.program} generate --dir . --keys {keys} --queue {queue} --seed {self.seed} --out batch {flags}")
         return Path("batch").read_bytes()
 
     def submit(self, body=None, queue="default", **how):

@@ -34,7 +34,7 @@ pub fn chart(sh: &Shell, args: &[String]) -> Result<()> {
 pub fn playbook(sh: &Shell) -> Result<()> {
     tools::install(sh, &[Tool::Network, Tool::Ansible])?;
     let scratch = sh.create_temp_dir()?;
-    let next_program = next_release::build(sh, &dist::target_dir(sh))?;
+    let next_program = next_release::build(sh)?;
     let next = dist::debian_package(sh, &next_program, &next_release::version(), scratch.path())?;
     run_as_root(sh, "tests/deploy/playbook.py", [dist::program(sh)?, dist::build(sh)?, scratch.path().join(next)])
 }

@@ -5,8 +5,10 @@
 mod debian;
 mod deploy_test;
 mod dist;
+mod earlier_release;
 mod image;
 mod known_issues;
+mod mutants;
 mod needs;
 mod next_release;
 mod pages;
@@ -18,6 +20,7 @@ mod suite;
 mod test_lists;
 mod tidy;
 mod tools;
+mod variant;
 mod watchdog;
 
 use std::os::unix::process::CommandExt;
@@ -36,14 +39,17 @@ usage: cargo xtask test [ARGS]   install what the tests need, then run them all;
        cargo xtask known-issues [ARGS]
                                  show the open bugs on the real program; ARGS go to tests/known_issues/run.py
        cargo xtask upgrade-test [OLD_TUTTI]
-                                 upgrade a running cluster to a made-up next release, or from an earlier one's program
+                                 upgrade a running cluster from the earlier release and to a made-up next one, or from OLD_TUTTI
+       cargo xtask mutants [ARGS]
+                                 show that the fault harness notices missing defences; ARGS go to harness/mutants.py
        cargo xtask settler-test  the settler's tests, between a cluster and a local Ethereum node
        cargo xtask emulated      the kernels' tests under qemu, on aarch64 and on an x86-64 with only AVX2
        cargo xtask soundness     install Coq, check the proof of soundness, and try it on verifiers that are not sound
        cargo xtask tools         only install what the tests need
        cargo xtask lint          `tidy`, rustfmt, clippy with and without the optional features, ruff and mypy
        cargo xtask tidy          check that modules do not import each other in a circle, that pages' commands are in sh blocks,
-                                 that every file of tests runs, and that the known issues name each expected failure
+                                 that every file of tests runs, that the known issues name each expected failure,
+                                 and that the mutants and the made-up next release still fit the source
        cargo xtask deny [CHECKS] cargo-deny's checks: advisories, bans, licenses and sources [default: all]
        cargo xtask dist          build the release archive and the Debian package, in target/dist
        cargo xtask image         build the container image, in target/dist
@@ -62,6 +68,7 @@ fn main() -> Result<()> {
         Some(("known-issues", rest)) => show_known_issues(&sh, rest),
         Some(("upgrade-test", [])) => rehearse_upgrade(&sh),
         Some(("upgrade-test", [old])) => upgrade_test(&sh, &std::path::absolute(old)?, &this_release(&sh)),
+        Some(("mutants", rest)) => hunt_mutants(&sh, rest),
         Some(("settler-test", [])) => settler_test(&sh),
         Some(("emulated", [])) => emulated(&sh),
         Some(("soundness", [])) => soundness(&sh),
@@ -100,11 +107,17 @@ fn some_tests(sh: &Shell, args: &[String]) -> Result<()> {
 
 fn show_known_issues(sh: &Shell, args: &[String]) -> Result<()> {
     tools::install(sh, &[Tool::Python, Tool::JavaScript, Tool::Network, Tool::Etcd, Tool::FakeTime])?;
-    Ok(known_issues::cases(sh, &dist::program(sh)?).args(args).run()?)
+    Ok(known_issues::cases(sh, &dist::program(sh)?, &earlier_release::build(sh)?).args(args).run()?)
 }
 
 fn rehearse_upgrade(sh: &Shell) -> Result<()> {
-    upgrade_test(sh, &this_release(sh), &next_release::build(sh, &dist::target_dir(sh))?)
+    upgrade_test(sh, &earlier_release::build(sh)?, &this_release(sh))?;
+    upgrade_test(sh, &this_release(sh), &next_release::build(sh)?)
+}
+
+fn hunt_mutants(sh: &Shell, args: &[String]) -> Result<()> {
+    tools::install(sh, &[Tool::Python, Tool::Network, Tool::Etcd])?;
+    Ok(mutants::hunt(sh, &mutants::build(sh)?).args(args).run()?)
 }
 
 /// Where the end-to-end tests build the program.
@@ -154,6 +167,8 @@ fn tidy(sh: &Shell) -> Result<()> {
     tidy::check(&sh.current_dir().join("crates"))?;
     known_issues::check(sh)?;
     test_lists::check(sh)?;
+    mutants::changed_source(&sh.current_dir())?;
+    next_release::changed_source(&sh.current_dir())?;
     pages::check(sh)
 }
 

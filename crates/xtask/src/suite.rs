@@ -18,7 +18,7 @@ use xshell::{Shell, cmd};
 
 use crate::programs::{self, Program};
 use crate::steps::{Job, Steps, run_quietly, side_by_side};
-use crate::{dist, known_issues, needs, next_release, settler, tools};
+use crate::{dist, earlier_release, known_issues, mutants, needs, next_release, settler, tools, variant};
 
 /// The folders of the crates whose tests only compute, and start no other program of the workspace.
 const ONLY_COMPUTE: [&str; 11] = [
@@ -75,6 +75,9 @@ const FAULT_RUNS: [(&str, &str); 6] = [
     ("serving without the archive", "disks.py --first 14 --trials 14 --jobs 4 --serve-without-archive"),
 ];
 
+/// The program that has the soaks of three guards and of five, and their seed. Its ordinary tests have the seed 1.
+const SOAK: (&str, &str) = ("guard/faults", "2");
+
 const KERNEL_ASSERTIONS: &str = "profile.release.package.tutti-kernels.debug-assertions=true";
 
 struct Suite {
@@ -82,10 +85,13 @@ struct Suite {
     cores: usize,
 }
 
-/// The program as users build it, and the made-up release after it.
+/// The program as users build it, and its variants. A variant that could not be built is missing.
+#[derive(Default)]
 struct Releases {
     shipped: PathBuf,
-    next: PathBuf,
+    earlier: OnceLock<PathBuf>,
+    next: OnceLock<PathBuf>,
+    mutants: OnceLock<PathBuf>,
 }
 
 /// Installs the tools, and runs all the tests, even after one has failed.
@@ -140,13 +146,21 @@ impl Suite {
     /// others in the arithmetic. So nearly every crate is built again, in a folder of its own, since cargo locks the one
     /// that it builds in.
     fn build_releases(&self, sh: &Shell) -> Option<Releases> {
-        let target = &dist::target_dir(sh).join("shipped");
+        let target = &variant::shipped_dir(sh);
         self.steps.run("build the shipped program", || {
             let programs = ["--workspace", "--bin=tutti", "--bin=tutti-poisoned"];
             Ok(cmd!(sh, "cargo build --quiet --release --locked --target-dir {target} {programs...}").run()?)
         })?;
-        let next = self.steps.run("build the next release", || next_release::build(sh, target))?;
-        Some(Releases { shipped: target.join("release/tutti"), next })
+        let releases = Releases { shipped: target.join("release/tutti"), ..Releases::default() };
+        let variants = [
+            self.job("build the earlier release", |sh| {
+                earlier_release::build(sh).map(|it| _ = releases.earlier.set(it))
+            }),
+            self.job("build the mutants", |sh| mutants::build(sh).map(|it| _ = releases.mutants.set(it))),
+            self.job("build the next release", |sh| next_release::build(sh).map(|it| _ = releases.next.set(it))),
+        ];
+        side_by_side(sh, self.lanes(CORES_PER_COMPUTATION), variants);
+        Some(releases)
     }
 
     /// The kernels' tests run a second time, with the debug assertions that check each lazy reduction against its bounds.
@@ -178,19 +192,37 @@ impl Suite {
             run_quietly(sh, cmd!(sh, "cargo test --release --locked --no-fail-fast --doc"))
         });
         let others = programs.iter().filter(|it| it.name != END_TO_END).map(|program| self.test(program));
-        side_by_side(sh, lanes, of_releases.chain([examples]).chain(others));
+        let guards = programs.iter().find(|it| it.name == SOAK.0).context("there are no tests of the guards")?;
+        let soak = self.job("the guards' soaks", |sh| {
+            run_quietly(sh, guards.command(sh).args(["--ignored", "soak"]).env("SEED", SOAK.1))
+        });
+        side_by_side(sh, lanes, [soak].into_iter().chain(of_releases).chain([examples]).chain(others));
         Ok(())
     }
 
     fn tests_of_releases<'a>(&'a self, end_to_end: &'a Program, releases: &'a Releases) -> Vec<Job<'a>> {
-        let Releases { shipped, next } = releases;
+        let Releases { shipped, earlier, next, mutants } = releases;
         let mut jobs = Vec::from_iter(FAULT_RUNS.map(|(name, args)| self.job(name, |sh| faults(sh, shipped, args))));
-        jobs.push(self.job("known issues", move |sh| run_quietly(sh, known_issues::cases(sh, shipped))));
+        let upgrade = |name, old: &'a Path, new: &'a Path| {
+            self.job(name, move |sh| {
+                run_quietly(
+                    sh,
+                    end_to_end.command(sh).args(UPGRADE_TEST).env("OLD_RELEASE", old).env("NEW_RELEASE", new),
+                )
+            })
+        };
+        if let Some(program) = mutants.get() {
+            jobs.insert(0, self.job("mutants", move |sh| run_quietly(sh, mutants::hunt(sh, program))));
+        }
+        if let Some(earlier) = earlier.get() {
+            jobs.insert(
+                0,
+                self.job("known issues", move |sh| run_quietly(sh, known_issues::cases(sh, shipped, earlier))),
+            );
+            jobs.push(upgrade("upgrade from the earlier release", earlier, shipped));
+        }
+        jobs.extend(next.get().map(|next| upgrade("upgrade to the next release", shipped, next)));
         jobs.push(self.job("settler", move |sh| run_quietly(sh, settler::tests(sh, shipped))));
-        jobs.push(self.job("upgrade", move |sh| {
-            let test = end_to_end.command(sh).args(UPGRADE_TEST);
-            run_quietly(sh, test.env("OLD_RELEASE", shipped).env("NEW_RELEASE", next))
-        }));
         // Whether the shipped program branches on a secret can be seen only in its own machine code.
         jobs.push(self.job("constant time, as shipped", move |sh| {
             run_quietly(sh, end_to_end.command(sh).arg("constant_time::").env("SHIPPED_PROGRAM", shipped))
@@ -216,7 +248,7 @@ fn only_computes(program: &str) -> bool {
     program.split_once('/').is_some_and(|(folder, _)| ONLY_COMPUTE.contains(&folder))
 }
 
-/// What selects the upgrade's test among the end-to-end tests.
+/// What selects the upgrade's tests among the end-to-end tests.
 pub const UPGRADE_TEST: [&str; 3] = ["--ignored", "--nocapture", "two_releases::"];
 
 fn faults(sh: &Shell, program: &Path, args: &str) -> Result<()> {

@@ -129,7 +129,7 @@ async fn a_replicated_ledger_opens_whole_on_the_etcd_that_wrote_it() {
 }
 
 /// Kills these nodes, and deletes every node's disk.
-async fn lose_all_disks(cluster: &Cluster, running: &[String]) {
+pub async fn lose_all_disks(cluster: &Cluster, running: &[String]) {
     for node in running {
         let children = cluster.children(node);
         cluster.end(node, Signal::KILL).await;

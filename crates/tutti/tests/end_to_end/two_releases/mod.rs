@@ -1,5 +1,7 @@
 //! Two releases in one cluster. `cargo xtask upgrade-test` gives the two programs, and runs this.
 
+mod stored;
+
 use rustix::process::Signal;
 use serde_json::Value;
 
@@ -16,6 +18,20 @@ impl Release {
         let program = std::env::var(variable).expect("run `cargo xtask upgrade-test`");
         let version = succeeds(std::process::Command::new(&program).arg("--version"));
         Release { program, name: version.split_whitespace().last().unwrap().into() }
+    }
+
+    /// The older release and the newer. Two builds of an unfinished release have the same name.
+    fn both() -> [Release; 2] {
+        let [old, new] = ["OLD_RELEASE", "NEW_RELEASE"].map(Release::from_variable);
+        assert!(std::fs::read(&old.program).unwrap() != std::fs::read(&new.program).unwrap(), "they are one program");
+        [old, new]
+    }
+
+    /// A cluster whose keys and credentials this release has made.
+    async fn new_cluster(&self, flags: &str) -> Cluster {
+        let dir = Folder::new();
+        succeeds(&mut program(&self.program, dir.path(), &format!("setup --curve bn254 {TINY}")));
+        Cluster::launch(&self.program, dir, flags).await
     }
 }
 
@@ -41,7 +57,12 @@ async fn is_whole(cluster: &Cluster, nodes: &[&str], release: &Release) {
         status["ready"] == true && nodes.iter().all(is_listed)
     })
     .await;
-    eventually("the ledger is whole", async || run(cluster.ledger("status")).await.status.success()).await;
+    // If both releases have one name, that status may be from before the restart.
+    cluster.ready().await;
+    eventually("every coordinator answers", async || cluster.client.unready().await.is_empty()).await;
+    if !cluster.names("ledger").is_empty() {
+        eventually("the ledger is whole", async || run(cluster.ledger("status")).await.status.success()).await;
+    }
 }
 
 /// The status knows a ledger member by its address.
@@ -50,6 +71,13 @@ fn listed_name(cluster: &Cluster, node: &str) -> String {
     let members = cluster.flag(node, "--members");
     let address = members.split(',').nth(place.parse().unwrap()).unwrap();
     format!("ledger {}", address.split('/').next().unwrap())
+}
+
+/// Waits until the archive has this many files of pruned outcomes. Each holds 64.
+async fn has_pruned(cluster: &Cluster, files: usize) {
+    let list = |dir| std::fs::read_dir(dir).into_iter().flatten().flatten();
+    let archived = || list(cluster.dir().join("archive")).flat_map(|ledger| list(ledger.path().join("outcomes")));
+    eventually("outcomes are pruned", async || archived().count() >= files).await;
 }
 
 /// Runs a command, and lets the load go on meanwhile.
@@ -75,11 +103,8 @@ async fn prove_under(cluster: &mut Cluster, load: &Load, leader: &str) {
 #[tokio::test]
 #[ignore = "needs a second build; run `cargo xtask upgrade-test`"]
 async fn a_cluster_is_upgraded_and_taken_back_under_load() {
-    let [old, new] = ["OLD_RELEASE", "NEW_RELEASE"].map(Release::from_variable);
-    assert_ne!(old.name, new.name);
-    let dir = Folder::new();
-    succeeds(&mut program(&old.program, dir.path(), "setup --curve bn254 --circuit random --slices 4 --rows-log2 8"));
-    let mut cluster = Cluster::launch(&old.program, dir, "--coordinators 3 --workers 4").await;
+    let [old, new] = Release::both();
+    let mut cluster = old.new_cluster("--coordinators 3 --workers 4").await;
     let [rack_a, rack_b] = [["worker-0", "worker-1"], ["worker-2", "worker-3"]];
     let load = Load::start(&cluster);
 
@@ -120,5 +145,24 @@ async fn a_cluster_is_upgraded_and_taken_back_under_load() {
     // Nodes dial again after a message that they cannot read, which could hide one.
     for node in cluster.names("") {
         assert!(!cluster.log(&node).contains("malformed message"), "{node} got a message that it cannot read");
+    }
+}
+
+#[tokio::test]
+#[ignore = "needs a second build; run `cargo xtask upgrade-test`"]
+async fn a_lone_coordinator_is_upgraded_taken_back_and_upgraded_again_while_it_prunes() {
+    let [old, new] = Release::both();
+    let mut cluster = old.new_cluster("--workers 4 --coordinator-flag=--keep-outcomes=2").await;
+    let load = Load::start(&cluster);
+    has_pruned(&cluster, 1).await;
+    for (how, release) in [(Signal::TERM, &new), (Signal::KILL, &old), (Signal::KILL, &new)] {
+        for nodes in [&["worker-0", "worker-1"][..], &["coordinator-0"], &["worker-2", "worker-3"]] {
+            load.goes_on().await;
+            restart(&mut cluster, nodes, how, release).await;
+        }
+    }
+    has_pruned(&cluster, 2).await;
+    for proof in load.finish(&cluster).await {
+        assert_eq!(cluster.client.outcome(proof.batch_id).await.unwrap().state, proof.state);
     }
 }
