@@ -31,7 +31,7 @@ While the key cannot be saved, a 202 therefore risks a second batch, and a 503 c
 Nor would that help while the ledger takes no writes.
 
 A later test found that a standby still passed on the 202 of a leader of an earlier release, which saves no such key. The standby now looks the key up first, and answers 503 if it is not there.
-No test in this repository shows that, since the tests have no earlier build.
+`a_standby_acknowledges_no_new_key_that_an_earlier_leader_has_dropped` shows that, with a leader of `55409c0c`.
 
 ## Test
 

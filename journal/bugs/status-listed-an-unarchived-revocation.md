@@ -12,4 +12,4 @@
 
 **Test.** `a_revocation_is_shown_only_once_the_archive_has_it`.
 
-An independent test of this fix found that a standby with no archive in reach kept a revoked worker's link open. So a coordinator that cannot get the confirmation goes by the store. That has no test yet.
+An independent test of this fix found that a standby with no archive in reach kept a revoked worker's link open. So a coordinator that cannot get the confirmation goes by the store. The test is `a_standby_that_has_lost_the_archive_closes_a_revoked_workers_link`.

@@ -35,3 +35,6 @@ has saved is proven under the set that it was saved with.
 **Cost.** A queue that is upgraded amid such a change stops until one set is removed. Going back to the previous one needs force.
 
 **Test.** The same end-to-end test, and `two_earlier_sets_that_differ_only_in_their_wasm_share_no_batch`.
+
+**Still open.** An earlier release packs the same bytes for both sets. So if only one set is in service, no reader can tell that a batch was meant for the other.
+The expected failure is `steps_that_an_earlier_release_packed_run_under_no_other_wasm`.

@@ -13,3 +13,7 @@ The first fix hid such a key once another queue had kept it under its own name. 
 **Cost.** One more small entry for each size that a queue has used. The format is the same.
 
 **Test.** `one_queues_token_reads_no_key_of_another`.
+
+**Still open.** A token whose queue has lost a manifest can read another queue's key, if an earlier release kept that key. Only the queue's outcomes could tell whose key it is.
+To read them all takes too long for a request, and with no archive the pruned ones are gone. Nor does it help that another queue's manifest has the key, since two sets can share a size.
+A wrong 404 would leave a published proof with no key, which is worse than showing a public one. The expected failure is `one_queues_token_reads_no_key_that_an_earlier_release_kept_for_another`.

@@ -15,4 +15,4 @@ Vetting needs files that only the key store has, so workers cannot do it. A coor
 
 **Test.** `earlier_keys_for_a_gadget_of_bn254s_do_not_serve_on_bls12_381`, and end to end `a_batch_for_crossed_keys_gets_no_proof_even_if_it_was_packed_or_saved_earlier` and `earlier_keys_wait_for_the_key_store_only_until_they_are_vetted_once`.
 
-A second independent test found two gaps in this fix. A leader that could not vet sound keys kept its seat, and now gives way to a standby that has vetted them. And the status said `admitting` for keys that refuse every batch.
+A second independent test found two gaps in this fix. A leader that could not vet sound keys kept its seat, and now gives way to a standby that has vetted them (`a_leader_that_cannot_vet_its_keys_gives_way_to_a_standby_that_has`). And the status said `admitting` for keys that refuse every batch.

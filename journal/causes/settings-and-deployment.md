@@ -28,6 +28,7 @@ Wrong answers:
 
 - [`helm rollback` could make a second ledger](../bugs/rollback-made-a-second-ledger.md)
 - [The documented step back proved a cancelled batch](../bugs/step-back-proved-a-cancelled-batch.md)
+- [The build without an archive refuses a backup that has a smaller size's key](../bugs/oldest-build-refuses-todays-backup.md)
 - [`upgrade.yml` installed nothing, and reported success](../bugs/playbook-upgraded-nothing.md)
 - [A stray ledger took the running fleet, or denied a saved batch](../bugs/stray-ledger-took-the-running-fleet.md)
 
