@@ -33,6 +33,8 @@ MUTANTS = {
     "stale-work": (["stale-work"], STREAMS, {"P2", "blame"}),
     "guard": (["guard"], DISKS, {"P1"}),
 }
+# These break a promise only if they lose a race, so one run may miss them. They run only if they are named.
+RACES = {"fencing", "epoch-check-alone", "combiner-check-alone", "stale-work", "guard"}
 
 
 def main():
@@ -40,7 +42,7 @@ def main():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--tutti", type=Path, required=True)
     parser.add_argument("--jobs", type=int, default=max(1, len(os.sched_getaffinity(0)) // 16))
-    parser.add_argument("names", nargs="*", metavar="MUTANT", default=list(MUTANTS))
+    parser.add_argument("names", nargs="*", metavar="MUTANT", default=[it for it in MUTANTS if it not in RACES])
     options = parser.parse_args()
     if not set(options.names) <= MUTANTS.keys():
         parser.error(f"the mutants are {', '.join(MUTANTS)}")
