@@ -96,6 +96,7 @@ Tutti cuts one Plonk circuit into *slices*, which *workers* prove and a *leader*
 | [A standby takes over after 1.2 s without a heartbeat, or sooner if the leader is plainly dead](failover.md) | a wrong takeover costs only time, but a crowded host must not cause them | a paused leader costs the full 1.2 s |
 | [One planner joins every source of a recovery, and writes only the store](recovery.md) | five paths each let one source replace another whole | a catch-up reads the archive's last state |
 | [No client hears of a change that the archive lacks](archive-outages.md) | after an outage and old disks, one id had two receipts | an outage of the archive stops the rollup |
+| [Where two histories look the same to a recovery, it takes the act that loses least](limits-of-recovery.md) | each attempt to tell them apart broke the other history | a few slips and double faults need an operator |
 | [Each coordinator keeps a second copy of pruned outcomes](second-copies.md) | one bad bit in the archive lost 64 proofs | 4 kB of disk for each batch |
 | [A leader that cannot save is replaced by a standby that can](leader-that-cannot-save.md) | a heartbeat needs far less than a save does | probes twice a second |
 | [The settler replaces an abandoned transaction with a call that changes nothing](withdrawals.md) | a settled batch cannot be undone | a batch may bid only half of each cap |

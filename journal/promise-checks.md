@@ -435,12 +435,18 @@ The checker caught 24 of 24 planted faults. In the records no batch was lost and
 
 Aimed cases found 32 bugs in that commit. Tests of the fixes that followed found more than that, and the fixes had brought most of those in. Several fixes were undone.
 
+### Leads about recovery that are settled
+
+| Lead | Result |
+|---|---|
+| A value that is damaged before a checkpoint stays in the archive | [True](bugs/damaged-value-stayed-in-a-checkpoint.md) |
+| A key that the store has lost gets a second id | [True](bugs/lost-key-got-a-second-id.md) |
+| The loss of `pruned/QUEUE` spreads | False. Reads and prunings fail until the audit mends it: `a_lost_record_of_a_pruning_gives_no_wrong_answer_and_does_not_spread`, `a_catch_up_keeps_the_archives_record_of_a_pruning` |
+| A folder's entry is read before it is synced | [True](bugs/entry-was-shown-before-its-folder-was-synced.md) |
+| Two histories have different keys under one index | [True](bugs/tip-trailed-a-late-standbys-copies.md) |
+
 ### Leads that nobody has settled
 
-- The audit compares keys, and never values. A value that is damaged in memory before a checkpoint may stay in the archive.
-- An idempotency key that a replicated store has lost may get a second id until the next audit. If the store loses `pruned/QUEUE`, an export may spread that.
-- A folder's entry can be read before that folder is synced.
-- Two histories can have different sets of keys under one index, so a restore may move the wrong chain's end.
 - Routine backups were refused after some restores that had lost nothing. In runs with a late backup, settings changed and nine proofs were lost, perhaps by the test's own fault.
 - A restored ledger whose archive is lost refuses an older replica at another path.
 - With five members, the voter that stands in for a stuck joiner counts as a lost disk, and a paused move may leave six voters.

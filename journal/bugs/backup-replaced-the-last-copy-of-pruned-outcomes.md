@@ -11,6 +11,10 @@ to fail then would stop the backups just while the archive is down. The command 
 
 At first the coordinators noted each loss in the store. That left the time until a read or the scrub met the loss, which can be days, so those notes are gone.
 
+A review found one more way, which a test then showed. A ledger whose new archive was behind passed for one with `--no-archive`, so outcomes that had gone with the old archive counted as deleted on purpose.
+Only a leader that was given no archive now leaves the voucher out of its record, and the backup goes by that.
+An independent test of the operator's tools found another. Just after `init --new-archive`, a ledger seemed never to have had an archive, and a file by `55409c0c` does not say. That command now records how far each queue had pruned, under `archive-lost`.
+
 **Cost.** One read of the archive for each 64 outcomes that are dropped. With a bucket and no `--archive`, the kept files pile up until that flag is given.
 
-**Test.** `a_backup_never_replaces_the_file_that_has_outcomes_which_the_archive_has_lost` and the test after it.
+**Test.** `a_backup_never_replaces_the_file_that_has_outcomes_which_the_archive_has_lost` and the two tests after it.

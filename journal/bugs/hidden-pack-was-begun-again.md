@@ -12,7 +12,7 @@ Twice a lost entry was taken for one that never was. The embedded table checked 
 ## Fix
 The embedded table remembers which keys are neighbours, and a search that skips one fails. The file is then checked, as at a start.
 A second independent test flipped a bit in a pointer, which led to an earlier version of the pack. So the table also remembers a hash of each value.
-A leader that has seen a queue's pack treats its absence as damage, so the audit can put it back. A flag in the queue's record would also cover a leader that has not, but takes a new format.
+A leader that has seen a queue's pack treats its absence as damage, so the audit can put it back. [A new leader first asks the archive](lost-key-got-a-second-id.md).
 
 ## Cost
 About 32 bytes of memory for each record of an embedded ledger, a walk over its records at each start, a hash of each value that is read, and two more lookups for each key that is written.

@@ -14,7 +14,7 @@ At first a batch that already showed as lost waited again too, once its body tur
 
 Taking the tip back to the hole was rejected: each publication would have to read the later outcomes, and an earlier release would leave the tip there. Proving the later batches again needs bodies that nobody has.
 
-**Still open.** Only holes are checked for that. A lost id behind a batch that still waits is no hole, so a backup that turns up makes it wait again, though it may have been cancelled. The expected failure is `a_lost_id_behind_a_waiting_batch_gets_no_new_proof`.
+A lost id behind a batch that still waits is no hole. It waits again if its batch turns up, [unless it was cancelled](cancel-of-a-lost-id-left-no-trace.md).
 
 **Cost.** The later outcomes read as waiting until the hole is proven. Meanwhile the hole's record has a value that `55409c0c` cannot read, since that build would take the later batches for waiting ones. So do not step back until the hole is proven.
 

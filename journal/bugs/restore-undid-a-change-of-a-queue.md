@@ -15,5 +15,6 @@ The first of those mends dated the second of two restores in a row by its own ti
 
 **Test.** `a_change_of_a_queue_whose_entry_is_damaged_is_taken_from_any_source_that_has_it` and the test after it, and the two tests that end in `after_two_restores_in_a_row`.
 
-The cure for the second flaw is undone. It dropped every queue's record of a disk whose history had gone another way. Another independent test then lost a confirmed change of keys, and a batch that waited under them.
-So a change that was refused can still take effect at a restore: `a_restore_applies_no_change_of_a_queue_that_the_archive_went_on_without` is expected to fail.
+The first cure for the second flaw was undone. It dropped every queue's record of a disk whose history had gone another way. Another independent test then lost a confirmed change of keys, and a batch that waited under them.
+The cure is now narrower. A disk's record gives way only if the archive's whole log has gone on without it, and a coordinator's replay would take the same change back: it is the disk's only other change, and nothing shows that a client heard of it.
+The tests are `a_restore_applies_no_change_of_a_queue_that_the_archive_went_on_without` and the one after it. [Other sources cannot show as much](../limits-of-recovery.md#a-change-that-got-503).

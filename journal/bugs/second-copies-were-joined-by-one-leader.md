@@ -11,8 +11,6 @@ Those are ordinary changes, so a crash leaves nothing unfinished (`term/filed_ou
 
 For a while, a ledger that served without its archive took its own second copy for the truth in an outage. An independent test then read a published proof as lost, on the coordinators that had no copy. That was undone: a 503 is better than a wrong answer.
 
-**Still open.** A restore with neither an archive nor a backup makes a ledger with a new id. Nothing says whether copies under another id are its own, or those of a ledger that was given up, and the wrong ones would be wrong answers. The operator must rename their folder.
-
-**Cost.** A read of lost ids makes one more probe and one more read of the archive for each 64, and gets 503 while that is down, even if the ledger serves without it. The tip follows a late standby's copies within ten minutes.
+**Cost.** A read of lost ids makes one more probe and one more read of the archive for each 64, and gets 503 while that is down, even if the ledger serves without it. The leader [looks for a late standby's copies before each verdict](tip-trailed-a-late-standbys-copies.md).
 
 **Test.** `crates/ledger/tests/archive/second_copies.rs`.

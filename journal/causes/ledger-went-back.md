@@ -21,6 +21,7 @@ Lost data:
 
 - [A lone coordinator's batches are lost with its disk](../bugs/lone-disk-is-the-only-copy.md)
 - [A standby acknowledged a batch that the archive lacked](../bugs/standby-acknowledged-an-unarchived-batch.md)
+- [An entry of the log counted as archived before its folder was synced](../bugs/entry-was-shown-before-its-folder-was-synced.md)
 - [An archive that had gone back lacked pruned outcomes for ten minutes](../bugs/caught-up-archive-lacked-pruned-outcomes.md)
 - [A new idempotency key was acknowledged before the archive had it](../bugs/new-key-was-acknowledged-before-it-was-archived.md)
 - [A coordinator with an old copy of the archive led once no other did](../bugs/old-copy-of-the-archive-led.md)

@@ -36,6 +36,9 @@ Lost data:
 - [A batch whose outcome was lost was not proven again, though its body was at hand](../bugs/lost-outcome-was-not-proven-again.md)
 - [A restore erased a proof whose id had a pruned outcome in doubt](../bugs/restore-erased-a-proof-behind-a-doubt.md)
 - [A restore erased the one change that only the disks had](../bugs/restore-erased-the-disks-last-change.md)
+- [After a restore, a fork was proven though a standby had shown later proofs](../bugs/tip-trailed-a-late-standbys-copies.md)
+- [A restore with neither an archive nor a backup overlooked the second copies](../bugs/restore-from-nothing-overlooked-second-copies.md)
+- [A second restore got a cancelled batch proven](../bugs/cancel-of-a-lost-id-left-no-trace.md)
 - [A restore undid a change of a queue that the backup held](../bugs/restore-undid-a-change-of-a-queue.md)
 - [A leader's join of its second copies stopped the ledger, or left proofs lost](../bugs/second-copies-were-joined-by-one-leader.md)
 - [A trial restore's coordinator took the live archive over](../bugs/trial-took-a-leaderless-archive.md)

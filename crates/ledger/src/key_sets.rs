@@ -97,6 +97,11 @@ impl KeySets {
         KeySets { all: vec![KeySetRecord { first_id: Some(1), ..first }], current: 0, alternate: None }
     }
 
+    /// The set of batch `id`, whose record names `index`. `None` if a restore has lost that set: a later one may have its index.
+    pub(crate) fn of_batch(&self, id: BatchId, index: KeySetIndex) -> Option<&KeySetRecord> {
+        self.all.get(index as usize).filter(|set| set.first_id.is_some_and(|first| first <= id))
+    }
+
     /// The current set, and then the alternate.
     pub fn in_service(&self) -> impl Iterator<Item = KeySetIndex> + use<> {
         std::iter::once(self.current).chain(self.alternate.map(Alternate::id))

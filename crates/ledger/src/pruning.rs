@@ -4,15 +4,16 @@
 //! reader can tell an outcome that was pruned from one that is lost. Idempotency keys stay: a repeated request must
 //! never get a second id, however late it comes. They are only [packed](crate::requests).
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 
 use serde::{Deserialize, Serialize};
 
 use crate::archive::{SEGMENT_IDS, SegmentName};
+use crate::reads::by_queue;
 use crate::schema::{self, encode};
 use crate::store::{Transaction, only};
-use crate::{BatchId, Error, Ledger};
+use crate::{BatchId, Error, Ledger, QueueName};
 
 /// The most ids that one transaction deletes, so that a first pruning of millions holds up no other write.
 const STEP_IDS_MAX: u64 = 1000;
@@ -66,10 +67,21 @@ impl Ledger {
         Ok(self.queue_entry(queue, &schema::pruned(queue)).await?.unwrap_or_default())
     }
 
+    /// [`Ledger::last_pruned`] for each queue that has a sound record of that.
+    pub(crate) async fn all_last_pruned(&self) -> Result<BTreeMap<QueueName, BatchId>, Error> {
+        let pruned = by_queue(self.read_all(schema::all_pruned()).await?).into_iter();
+        Ok(pruned.filter_map(|(queue, last)| Some((queue, last.ok()?))).collect())
+    }
+
     /// The queue's last id whose outcome is gone for good, since it was pruned with no archive; 0 if none is.
     pub async fn last_gone(&self, queue: &str) -> Result<BatchId, Error> {
         let pruned = self.last_pruned(queue).await?;
         Ok(self.record(&schema::gone(queue)).await?.unwrap_or(pruned))
+    }
+
+    /// Whether the last restore found no batch for this id.
+    pub async fn is_skipped(&self, queue: &str, id: BatchId) -> Result<bool, Error> {
+        Ok(self.record::<Skipped>(&schema::skipped(queue)).await?.is_some_and(|skipped| skipped.contains(id)))
     }
 
     /// Copies the outcomes that pruning would take next to the archive, up to `last` and in whole segments. Returns the

@@ -81,11 +81,16 @@ impl LooseKeys {
 impl Ledger {
     /// What was saved with this idempotency key, if anything.
     pub(crate) async fn request(&self, queue: &str, idempotency_key: &str) -> Result<Option<Request>, Error> {
-        if let Some(loose) = self.record(&schema::request(queue, idempotency_key)).await? {
+        let key = schema::request(queue, idempotency_key);
+        let is_known = self.known_requests.as_ref().is_some_and(|known| known.has(&key));
+        if let Some(loose) = self.record(&key).await? {
             return Ok(Some(loose));
         }
         let hash = crate::digest(idempotency_key.as_bytes());
-        Ok(self.pack_for(queue, hash).await?.requests.get(&hash).copied())
+        match self.pack_for(queue, hash).await?.requests.get(&hash) {
+            None if is_known => Err(census::missing(&key)),
+            packed => Ok(packed.copied()),
+        }
     }
 
     /// The next loose keys and their pack. `None` once all have been passed.
@@ -132,12 +137,10 @@ impl Ledger {
 
     /// No change deletes a queue's last pack. So a leader that has seen one does not take its loss for a queue that never had any.
     fn has_seen_packs(&self, queue: &str, sees_now: bool) -> bool {
-        let Some(seen) = &self.queues_with_packs else { return sees_now };
-        let mut seen = seen.lock().expect("no holder of the lock panics");
-        if sees_now {
-            seen.insert(queue.into());
-        }
-        seen.contains(queue)
+        let Some(known) = &self.known_requests else { return sees_now };
+        let last = Pack::empty().key(queue);
+        known.add(sees_now.then_some(&last));
+        known.has(&last)
     }
 
     async fn read_first(&self, keys: Range<Key>, limit: usize) -> Result<Vec<(Key, Bytes)>, Error> {

@@ -10,9 +10,9 @@ use tokio::time::Instant;
 use super::verdict::{Finding, Verdict};
 use super::{Archive, Fault, Tail, WithoutArchive};
 use crate::rollback::ProgressKeys;
-use crate::schema::{self, ARCHIVE_SLOT, IMPORTING};
-use crate::store::{Transaction, only};
-use crate::{Error, Ledger};
+use crate::schema::{self, ARCHIVE_LOST, ARCHIVE_SLOT, IMPORTING};
+use crate::store::{StoreError, Transaction, only};
+use crate::{Error, LastIds, Ledger};
 
 /// How often the store is brought forward for one read. It takes more than once only if the archive moves meanwhile.
 const IMPORTS_MAX: u32 = 4;
@@ -62,6 +62,11 @@ impl Ledger {
     /// Gives up the archive that this ledger has had, with the outcomes that were pruned into it, so that the next leader
     /// fills an empty one.
     pub async fn forget_archive(&self) -> Result<(), Error> {
+        let lost = schema::encode(&LastIds(self.all_last_pruned().await?));
+        match self.commit(&Transaction::default().put(ARCHIVE_LOST, lost)).await {
+            Ok(_) | Err(StoreError::Full) => {} // A full store needs its new archive all the same.
+            Err(error) => return Err(error.into()),
+        }
         self.commit(&Transaction::default().delete(only(ARCHIVE_SLOT)).delete(schema::all_gone())).await?;
         Ok(())
     }

@@ -18,7 +18,7 @@ use tokio::time::{Instant, sleep};
 
 use super::{Archive, WithoutArchive};
 use crate::rollback::ProgressKeys;
-use crate::schema::{ARCHIVE_BEHIND, REPLAYED};
+use crate::schema::{ARCHIVE_BEHIND, REPLAYED, decode};
 use crate::{Error, Ledger, Options};
 
 const TICK_PERIOD: Duration = Duration::from_millis(250);
@@ -103,12 +103,18 @@ impl Ledger {
         self.with_continuity(archive, |continuity, _| continuity.is_sure())
     }
 
-    /// `None` unless this process is sure of the store.
+    /// `None` if this process was given no archive. The voucher of one that is not sure of the store has run out.
     pub(crate) async fn voucher(&self) -> Result<Option<Voucher>, Error> {
         let Some(archive) = &self.archive else { return Ok(None) };
         let election = self.retry(|| self.store.election()).await?;
-        Ok(self
-            .with_continuity(archive, |continuity, at_ms| continuity.is_sure().then_some(Voucher { election, at_ms })))
+        let at_ms = self.with_continuity(archive, |continuity, now_ms| if continuity.is_sure() { now_ms } else { 0 });
+        Ok(Some(Voucher { election, at_ms }))
+    }
+
+    /// Whether the last leader was told to do without the archive that the ledger has had, and not merely cut off from it.
+    pub(crate) async fn has_left_archive(&self) -> Result<bool, Error> {
+        let record = self.get(ARCHIVE_BEHIND).await?.map(|record| decode(ARCHIVE_BEHIND, &record));
+        Ok(matches!(record, Some(Ok(BehindRecord { voucher: None, .. }))))
     }
 
     /// Call it before gathering evidence for [`Ledger::trust_store`], which does not count across a freeze.

@@ -8,7 +8,7 @@ use futures::{StreamExt, stream};
 use super::state::{checkpoint_path, state_path};
 use super::{CALLS_IN_FLIGHT, Content, Entry, Fault, Shelf, missing, within};
 use crate::revision::Revision;
-use crate::schema::{REVISION, encode};
+use crate::schema::{REVISION, encode, verify_checksum};
 use crate::store::Key;
 
 /// If more entries than this fail in a row, the whole archive is taken to fail.
@@ -77,7 +77,7 @@ impl Shelf {
             history.last.get_or_insert_with(|| entry.clone());
             if let (Content::State(digest), None) = (&entry.content, &history.base) {
                 let path = state_path(slot, *digest);
-                let state = self.get(&path).await.and_then(|state| state.ok_or_else(|| missing(&path)));
+                let state = self.whole_state(&path).await.and_then(|state| state.ok_or_else(|| missing(&path)));
                 history.base = history.note(state, unreadable)?;
             }
             if history.base.is_none() {
@@ -91,6 +91,15 @@ impl Shelf {
         Ok(history)
     }
 
+    /// The object's own checksum does not show a value that was damaged in its writer's memory.
+    async fn whole_state(&self, path: &str) -> Result<Option<Vec<(Key, Bytes)>>, Fault> {
+        let state = self.get::<Vec<(Key, Bytes)>>(path).await?;
+        match state.iter().flatten().find(|(key, value)| verify_checksum(key, value).is_err()) {
+            Some((key, _)) => Err(Fault::Damaged(format!("{key} in {path} does not match its checksum"))),
+            None => Ok(state),
+        }
+    }
+
     /// `None` if it is damaged, since the log before it then serves. So it is if it is not the state of its `entry`, as one
     /// that was written just after the archive went back is not.
     async fn checkpoint(&self, slot: u64, entry: Option<&Entry>) -> Result<Option<Vec<(Key, Bytes)>>, Fault> {
@@ -99,7 +108,7 @@ impl Shelf {
             let (none, revision) = (encode(&Revision::default()), state.iter().find(|(key, _)| key == REVISION));
             entry.is_some_and(|entry| *revision.map_or(&none, |(_, value)| value) != encode(&entry.mark.revision))
         };
-        let fault = match self.get::<Vec<_>>(&path).await {
+        let fault = match self.whole_state(&path).await {
             Ok(Some(state)) if is_of_another(&state) => Fault::Damaged(format!("{path} is not the state of its entry")),
             Err(fault @ Fault::Damaged(_)) => fault,
             found => return found,

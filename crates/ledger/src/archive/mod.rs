@@ -30,6 +30,7 @@ mod epochs;
 mod found;
 mod health;
 mod history;
+mod inherited_copies;
 mod link;
 mod log;
 pub mod objects;
@@ -215,6 +216,11 @@ impl Archive {
             (true, false) => PATIENCE_REPLICATED,
             (true, true) => PATIENCE_DISPENSABLE,
         }
+    }
+
+    /// How long a [call](Archive::call) that gets no answer takes to fail.
+    pub(crate) fn time_until_down(&self) -> Duration {
+        self.patience() * (1 + u32::from(self.is_replicated))
     }
 
     /// How long a change may take to reach the archive, before a reader counts that as a fault.

@@ -140,11 +140,12 @@ impl Reconciled {
 }
 
 impl Shelf {
-    /// The best of a segment's two copies, which the archive is given too.
+    /// The best of a segment's two copies, once the archive has that too. So the leader can see all that a client was shown.
     pub(crate) async fn shared_segment(&self, name: &SegmentName) -> Result<Segment, Error> {
-        let Reconciled { merged, unread, .. } = self.reconcile(name, &Segment::new()).await;
+        let Reconciled { merged, unread, archived, .. } = self.reconcile(name, &Segment::new()).await;
         // An archive that no leader has begun has no files.
-        unread.filter(|fault| *fault != Fault::Empty).map_or(Ok(merged), |fault| Err(self.error(fault)))
+        let fault = unread.or(archived.err()).filter(|fault| *fault != Fault::Empty || !merged.is_empty());
+        fault.map_or(Ok(merged), |fault| Err(self.error(fault)))
     }
 
     /// Gives both copies of a segment the best of what they have, and of what the store has, which is `stored`.

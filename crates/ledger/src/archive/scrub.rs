@@ -12,7 +12,6 @@ use tokio::time::{Instant, timeout};
 use super::segment::{SEGMENT_IDS, Segment, SegmentName};
 use super::{Chore, Fault, Shelf};
 use crate::pruning::Skipped;
-use crate::reads::by_queue;
 use crate::{BatchId, Error, Ledger, QueueName, schema};
 
 /// How often a coordinator looks for a new pruning and for a disk that is short, and scrubs one segment.
@@ -59,8 +58,7 @@ impl Ledger {
 
 impl Scrub {
     async fn step(&mut self, ledger: &Ledger, archive: &Shelf) -> Result<(), Error> {
-        let pruned = by_queue(ledger.read_all(schema::all_pruned()).await?).into_iter();
-        let pruned = Pruned::from_iter(pruned.filter_map(|(queue, last)| Some((queue, last.ok()?))));
+        let pruned = ledger.all_last_pruned().await?;
         if pruned.is_empty() {
             return Ok(());
         }
@@ -122,6 +120,9 @@ impl Scrub {
         archive: &Shelf,
         pruned: &Pruned,
     ) -> Result<Result<Option<SegmentName>, Fault>, Error> {
+        if let Err(fault) = ledger.inherit_second_copies().await? {
+            tracing::debug!("the folder of second copies {fault}");
+        }
         let (archived, copied) = match list_both(archive).await {
             Ok(both) => both,
             Err(fault) => return Ok(Err(fault)),

@@ -18,8 +18,7 @@ use super::checked::Backup;
 use super::cover::{Cover, Origin};
 use super::file::{Item, Reader};
 use crate::archive::{Found, Segment, SegmentName};
-use crate::schema::{self, ARCHIVE_BEHIND};
-use crate::{BatchId, Error, LastIds, Ledger, format};
+use crate::{BatchId, Error, LastIds, Ledger, format, schema};
 
 /// Looks up pruned outcomes. A file lists them in order, so each segment is read once.
 struct Lookup<'a> {
@@ -35,7 +34,8 @@ impl Ledger {
         for queue in backup.queues.keys() {
             gone.0.insert(queue.clone(), self.last_gone(queue).await?);
         }
-        let goes_without_archive = self.get(ARCHIVE_BEHIND).await?.is_some();
+        let goes_without_archive = self.has_left_archive().await?;
+        let lost_with_archive: LastIds = self.record(schema::ARCHIVE_LOST).await?.unwrap_or_default();
         let (mut cover, mut lookup) = (Cover::new(backup, origin)?, Lookup { ledger: self, last_read: None });
         let mut doubt = None;
         while let Some(item) = earlier.item()? {
@@ -52,7 +52,8 @@ impl Ledger {
             has_had_archive |= matches!(item, Item::Head(head) if head.has_had_archive);
             let Item::Batch { queue, id, outcome, .. } = item else { continue };
             let is_gone = id <= gone.of(&queue);
-            let is_deleted_on_purpose = is_gone && (goes_without_archive || !has_had_archive);
+            let is_deleted_on_purpose =
+                is_gone && id > lost_with_archive.of(&queue) && (goes_without_archive || !has_had_archive);
             if doubt.is_some() || is_deleted_on_purpose || !cover.has_pruned(&queue, id) {
                 continue;
             }

@@ -48,13 +48,13 @@ impl KnownQueue {
 
     /// The holes that followed on from the chain in their turn, and that no later outcome shows to have failed.
     fn holes_on_chain(&self, chain: Digest, is_proof: fn(&[u8]) -> bool) -> Result<Vec<BatchId>, Error> {
-        let chain_of = |set| Some(self.record.as_ref()?.sets.all.get(set as usize)?.chain);
+        let chain_of = |id, set| Some(self.record.as_ref()?.sets.of_batch(id, set)?.chain);
         // The tip takes each hole in `assumed` for a proof. It is certain only where every outcome before it is known.
         let (mut tip, mut is_certain) = (Tip::Free, self.last_pruned == 0);
         let (mut found, mut assumed, mut next_id) = (Vec::new(), Vec::new(), self.last_pruned + 1);
         for (&id, Record { batch, .. }) in self.batches.range(next_id..) {
             is_certain &= std::mem::replace(&mut next_id, id + 1) == id;
-            let Some(link) = batch.link.filter(|_| chain_of(batch.key_set) == Some(chain)) else { continue };
+            let Some(link) = batch.link.filter(|_| chain_of(id, batch.key_set) == Some(chain)) else { continue };
             let outcome = self.outcomes.get(&id).map(|outcome| schema::verify_checksum("an outcome", outcome));
             let is_proven = match outcome.transpose()? {
                 Some(outcome) if is_proof(&outcome) => {

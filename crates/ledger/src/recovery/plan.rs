@@ -138,7 +138,10 @@ impl Sources {
     /// The state to give to an archive that the store has passed. It has all that the archive's last state has.
     pub fn plan_for_archive(&self) -> Result<Result<Records, Fault>, Error> {
         let mut state = self.whole_store()?.clone();
-        check_replaceable(&self.store.damaged)?;
+        let has_same_queues = !self.store.damaged.is_empty() && self.archive_lacks_only_batches()?;
+        check_replaceable(
+            self.store.damaged.iter().filter(|&key| !(has_same_queues && schema::queues().contains(key))),
+        )?;
         if self.history.last.is_none() || self.keys.mark()?.restore == self.archived().restore {
             // The comparison may have found the last entry damaged, and it can be read after all.
             let (own, archived) = (self.keys.mark()?.revision, self.archived().revision);
@@ -161,6 +164,21 @@ impl Sources {
         }
         union.queues.values_mut().for_each(|queue| queue.drop_lost_batches());
         Ok(union.first_beyond(&store, &store.last_pruned()).map_or(Ok(state), |_| Err(Fault::Abandoned)))
+    }
+
+    /// Whether each change that the archive lacks is seen to have saved a batch or published an outcome, and so changed no queue.
+    fn archive_lacks_only_batches(&self) -> Result<bool, Error> {
+        let ((archived, is_whole), own, last) =
+            (Records::of_history(&self.history)?, self.keys.mark()?, self.archived());
+        let mut changes = 0;
+        for key in self.store.records.0.keys().filter(|key| !archived.has(key)) {
+            changes += u64::from(match Kind::of(key)? {
+                Kind::Batch(queue, id) => id > archived.progress(queue)?.last_accepted,
+                Kind::Outcome(queue, id) => id > archived.progress(queue)?.last_published,
+                _ => false,
+            });
+        }
+        Ok(is_whole && own.restore == last.restore && own.revision.number == last.revision.number + changes)
     }
 
     /// Whether an operator has named the last ids: now, or in a restore that the archive has yet to hear of.
@@ -274,6 +292,7 @@ impl Sources {
         for (name, &last_id) in &last_ids.0 {
             let (mut queue, filed) = (std::mem::take(union.queue(name)), &filed.queue(name).outcomes);
             queue.follow_chains(self.is_proof)?;
+            queue.cancel_waiting(|id| records.has(&schema::skipped_cancel(name, id)));
             if let Some(seeds) = self.traces.seeds.get(name) {
                 let has_served = self.keys.has(REVISION) || self.keys.has(ARCHIVE_BEHIND);
                 let is_shown = |key: Key| archived.has(&key) || (has_served && self.store.records.has(&key));
@@ -363,13 +382,32 @@ impl Sources {
 
     /// What all the sources know together, and the age of the newest. The inner error names what they disagree on.
     pub fn union(&self) -> Result<Result<(Known, Age), String>, Error> {
-        let joined = self.union_with(self.whole_store()?)?;
+        let joined = self.union_with(&self.store_without_refused_change()?)?;
         if joined.is_ok() {
             return Ok(joined);
         }
         // The store's last change is taken back only if it contradicts another source, and no client can have heard of it.
         let (archived, is_whole) = Records::of_history(&self.history)?;
         self.replay(&archived, is_whole)?.map_or(Ok(joined), |replayed| self.union_with(&replayed))
+    }
+
+    /// The store, without a last change of a queue that no client heard of, if the archive has gone on without that change.
+    /// A coordinator on this store would take the same change back.
+    fn store_without_refused_change(&self) -> Result<Records, Error> {
+        let (store, own, last) = (self.whole_store()?, self.keys.mark()?, self.archived());
+        if own.restore == last.restore && own.revision.number <= last.revision.number {
+            let (archived, is_whole) = Records::of_history(&self.history)?;
+            if own.revision.is_bypassed_by(last.revision, &archived.0)?
+                && let Ok(replayed) = self.replay(&archived, is_whole)?
+            {
+                let mut store = store.clone();
+                let is_of_a_queue = |key: &Key| schema::queues().contains(key) || schema::standings().contains(key);
+                store.0.retain(|key, _| !is_of_a_queue(key) || replayed.has(key));
+                store.0.extend(replayed.0.into_iter().filter(|(key, _)| schema::queues().contains(key)));
+                return Ok(store);
+            }
+        }
+        Ok(store.clone())
     }
 
     fn union_with(&self, store: &Records) -> Result<Result<(Known, Age), String>, Error> {

@@ -28,7 +28,7 @@ pub enum Kind<'a> {
     Pruned(&'a str),
     /// One idempotency key, or a pack of them.
     Requests(&'a str),
-    /// A revocation or a verifying key, which is never changed or deleted.
+    /// A revocation, a verifying key or the cancel of a lost id, which is never changed or deleted.
     Permanent,
     Other,
 }
@@ -42,7 +42,7 @@ impl<'a> Kind<'a> {
             ["progress", "queue", queue] => Self::Standing(queue),
             ["pruned", queue] => Self::Pruned(queue),
             ["request" | "request-pack", queue, _] => Self::Requests(queue),
-            ["revoked" | "verifying-key", ..] => Self::Permanent,
+            ["revoked" | "verifying-key", ..] | ["skipped", _, _] => Self::Permanent,
             _ => Self::Other,
         })
     }

@@ -132,6 +132,9 @@ impl KnownQueue {
 
     /// The error is an id that the two disagree on.
     fn join(&mut self, other: KnownQueue, is_newer: bool) -> Result<(), BatchId> {
+        if let Some(id) = self.first_under_other_keys(&other).or(other.first_under_other_keys(self)) {
+            return Err(id);
+        }
         self.join_standing(&other);
         let tells_more = other.record.is_some() && (other.record_date.1 || other.record != self.record);
         if tells_more
@@ -168,6 +171,17 @@ impl KnownQueue {
             self.requests.entry(hash).and_modify(|own| *own = request.max(*own)).or_insert(request);
         }
         Ok(())
+    }
+
+    /// A batch whose keys `other` would take for another set, since two histories have each added their own under one index.
+    fn first_under_other_keys(&self, other: &KnownQueue) -> Option<BatchId> {
+        let (own, theirs) = (&self.record.as_ref()?.sets, &other.record.as_ref()?.sets);
+        let is_replaced = (other.used_sets(), other.record_date) > (self.used_sets(), self.record_date);
+        let is_mistaken = |&(&id, Record { batch, .. }): &(&BatchId, &Record)| {
+            let sets = own.of_batch(id, batch.key_set).zip(theirs.of_batch(id, batch.key_set));
+            is_replaced && sets.is_some_and(|(own, theirs)| own.manifest != theirs.manifest)
+        };
+        self.batches.iter().find(is_mistaken).map(|(&id, _)| id)
     }
 
     fn join_standing(&mut self, other: &KnownQueue) {
@@ -211,12 +225,21 @@ impl KnownQueue {
     /// Moves each chain's tip past the outcomes that came after the last standing that is known.
     pub fn follow_chains(&mut self, is_proof: fn(&[u8]) -> bool) -> Result<(), Error> {
         for (&id, Record { batch, .. }) in self.batches.iter().filter(|(_, record)| record.batch.link.is_some()) {
-            let set = self.record.as_ref().and_then(|queue| queue.sets.all.get(batch.key_set as usize));
+            let set = self.record.as_ref().and_then(|queue| queue.sets.of_batch(id, batch.key_set));
             let Some((set, outcome)) = set.zip(self.outcomes.get(&id)) else { continue };
             let tip = self.standing.tips.entry(set.chain).or_default();
             *tip = tip.after(id, batch.link, is_proof(&schema::verify_checksum("an outcome", outcome)?));
         }
         Ok(())
+    }
+
+    /// Cancels each batch without an outcome that `was_cancelled` while it was lost.
+    pub fn cancel_waiting(&mut self, was_cancelled: impl Fn(BatchId) -> bool) {
+        for (&id, Record { batch, .. }) in &mut self.batches {
+            if !self.outcomes.contains_key(&id) && !batch.is_cancelled() && was_cancelled(id) {
+                batch.cancel = Cancel::InDoubt;
+            }
+        }
     }
 
     /// Drops each record that can be of no use: its outcome is lost for good, or its keys are not known.

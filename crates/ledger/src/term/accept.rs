@@ -143,6 +143,9 @@ impl Writer {
         if let Some(earlier) = self.find_earlier(new).await? {
             return Ok(earlier);
         }
+        if new.conditions.chain_end.is_some() {
+            self.check_files_for_tip(&new.queue, new.key_set).await?;
+        }
         // This check only spares the store a body that would be refused. The one that counts is in `give_id`.
         if new.conditions != Conditions::default() {
             let queue = self.queue(&*self.head.lock().await, &new.queue)?;
@@ -207,7 +210,7 @@ impl Writer {
 
     /// Returns what the key stands for from now on. No other request with that key may be under way.
     async fn save_key_alone(&self, name: &str, key: &str, request: Request) -> Result<Request, Error> {
-        if let Some(saved) = self.ledger.request(name, key).await? {
+        if let Some(saved) = self.request(name, key).await? {
             return self.confirm_with_archive().await.map(|()| saved);
         }
         self.spare_bytes(name).ok_or(Error::Full)?;
@@ -303,7 +306,7 @@ impl Writer {
     /// The answer to give if a batch was already saved under this idempotency key.
     async fn find_earlier(&self, new: &NewBatch) -> Result<Option<Accepted>, Error> {
         let Some(key) = &new.idempotency_key else { return Ok(None) };
-        let saved = self.ledger.request(&new.queue, key).await?;
+        let saved = self.request(&new.queue, key).await?;
         if saved.is_some() {
             self.confirm_with_archive().await?;
         }

@@ -103,7 +103,14 @@ impl Writer {
         earlier: Option<Exported>,
     ) -> Result<Result<Exported, Fault>, Error> {
         let mut exported = Exported::new();
-        for (queue, id, record) in self.ledger.waiting(|queue| !self.damaged.contains_key(queue)).await? {
+        let mut waiting = self.ledger.waiting(|queue| !self.damaged.contains_key(queue)).await?;
+        for damaged in self.damaged.keys() {
+            match self.ledger.waiting(|queue| *queue == **damaged).await {
+                Err(Error::Damaged(_)) => {}
+                readable => waiting.extend(readable?),
+            }
+        }
+        for (queue, id, record) in waiting {
             let is_there = match &earlier {
                 Some(earlier) => earlier.contains(&(queue.clone(), id)),
                 None => match archive.check_body(&queue, &record.batch).await {

@@ -1,6 +1,7 @@
 //! The leader's *audit*: it replays the archive as a restore would, compares the result with the store, record by record,
 //! and mends whichever of the two lacks something.
 
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use tokio::time::{Instant, sleep};
@@ -37,12 +38,16 @@ impl Writer {
     pub(super) async fn keep_auditing(&self, archive: Shelf) -> Result<(), Error> {
         let _faults = LeadersFaults(archive.clone());
         let (mut due_at, mut due_slot, mut pause) = (Instant::now(), 0, None::<Duration>);
+        let mut may_hurry_at = Instant::now();
         loop {
             sleep(POLL_PERIOD).await;
             let Some(slot) = last_slot(&*self.head.lock().await) else {
                 (due_at, pause) = (if pause.is_some() { Instant::now() } else { due_at }, None);
                 continue;
             };
+            if Instant::now() >= may_hurry_at && self.is_audit_wanted.swap(false, Relaxed) {
+                (due_at, may_hurry_at) = (Instant::now(), Instant::now() + RETRY_PAUSE_MAX);
+            }
             if Instant::now() < due_at && slot < due_slot {
                 continue;
             }
@@ -68,6 +73,7 @@ impl Writer {
 
     async fn audit(&self, archive: &Shelf, slot: u64) -> Result<(), Failure> {
         let state = archive.state_at(slot).await.map_err(Failure::Replay)?;
+        self.requests.learn_from(&state);
         // Each step is taken though another fails: a refused delete must not keep a lost record from being put back.
         let checkpointed = async {
             let last_checkpoint = archive.checkpoints().await?.into_iter().rfind(|&at| at <= slot).unwrap_or(0);

@@ -20,6 +20,7 @@ mod lost_bodies;
 mod outcomes;
 mod ownership;
 mod queues;
+mod requests;
 mod seeds;
 mod sweep;
 mod uploads;
@@ -245,7 +246,11 @@ impl Term {
     ) -> Result<(), Error> {
         let queue = QueueName::from(queue);
         let publication = outcomes::Publication { id, outcome, is_proof, is_late };
-        self.run(|writer| async move { writer.publish(queue, publication).await }).await
+        let publish = |writer: Arc<Writer>| async move {
+            writer.check_files_before_outcome(&queue, id).await?;
+            writer.publish(queue, publication).await
+        };
+        self.run(publish).await
     }
 
     /// Durably records that a batch's outcome must be a failure, in this term and all later ones. It does not read the

@@ -106,6 +106,9 @@ impl Writer {
         };
         let Some(record) = queue.backlog.get_mut(&id) else {
             drop(head);
+            if self.predates_restore(&name, id) && self.ledger.is_skipped(&name, id).await? {
+                self.put_unless_there(schema::skipped_cancel(&name, id), encode(&())).await?;
+            }
             self.confirm_with_archive().await?;
             let was_given_out = (1..=queue.standing.progress.last_accepted).contains(&id);
             return Ok(if was_given_out { Cancellation::HasOutcome } else { Cancellation::NoSuchBatch });
@@ -174,7 +177,7 @@ impl Writer {
         loop {
             let mut head = self.head.lock().await;
             let last = last.min(self.last_prunable(&self.queue(&head, name)?, &skipped)?);
-            let mut prepared = last;
+            let (mut prepared, mut may_pack) = (last, last > 0);
             if self.ledger.archive.is_some() {
                 // Outcomes stay while the archive is behind.
                 if head.archived.is_none() {
@@ -185,13 +188,14 @@ impl Writer {
                 drop(head); // No other change waits for the copy.
                 self.copy_outcomes_early(name, published).await?;
                 prepared = self.ledger.prepare_pruning(name, last).await?;
+                may_pack = may_pack && self.learn_archived_requests().await.is_ok();
                 head = self.head.lock().await;
             }
             if self.queue(&head, name)?.record.is_removed {
                 return Ok(());
             }
             // Packing needs room, and must not keep pruning from making some.
-            let may_pack = last > 0 && !self.ledger.is_full();
+            may_pack &= !self.ledger.is_full();
             let packing = if may_pack { self.next_packing(name, &mut loose).await? } else { None };
             // This comes last, so that its ranges do not wait without a checksum.
             let step = self.ledger.pruning_step(name, prepared).await?;

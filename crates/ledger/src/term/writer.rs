@@ -12,6 +12,7 @@ use tokio_util::sync::CancellationToken;
 use super::archived_bodies::OwnBodies;
 use super::arriving::Arrivals;
 use super::head::{Head, Queue};
+use super::requests::Requests;
 use super::uploads::Uploads;
 use crate::archive::{BodyName, Shelf};
 use crate::checksummed::Checksummed;
@@ -56,6 +57,9 @@ pub struct Writer {
     /// By queue, the last id whose outcome this term has copied to the archive.
     pub copied_outcomes: Mutex<BTreeMap<QueueName, BatchId>>,
     pub restore: LastRestore,
+    pub requests: Requests,
+    /// Whether the store has been seen to lack a record, so that the next audit should come early.
+    pub is_audit_wanted: AtomicBool,
     uploads: Mutex<Uploads>,
     /// By queue, the last id that a pruning which has failed was to delete.
     failed_prunings: Mutex<BTreeMap<QueueName, BatchId>>,
@@ -104,7 +108,8 @@ impl Writer {
         }
         let over = CancellationToken::new();
         let (head, uploads, bad_memory, arriving_bytes) = (head.into(), uploads.into(), OnceLock::new(), 0.into());
-        ledger.queues_with_packs = Some(Default::default());
+        let requests = Requests::default();
+        ledger.known_requests = Some(requests.known.clone());
         Ok(Self {
             ledger,
             epoch,
@@ -125,6 +130,8 @@ impl Writer {
             own_bodies: own_bodies.into(),
             copied_outcomes: Mutex::default(),
             restore,
+            requests,
+            is_audit_wanted: false.into(),
             uploads,
             failed_prunings: Mutex::default(),
             jobs_in_doubt: Mutex::default(),
@@ -201,6 +208,7 @@ impl Writer {
         let mend = self.ledger.unless_cut_off(self.mend(&patient, (head.revision, revision), &meant));
         let is_whole = mend.await.map_err(|error| self.end(error))?;
         head.revision = Some(revision);
+        self.requests.follow(&change);
         if is_whole {
             self.archive_change(head, entry, is_next).await?;
             self.check_may_go_on(head)?;

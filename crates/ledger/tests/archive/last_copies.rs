@@ -24,8 +24,11 @@ async fn a_backup_never_replaces_the_file_that_has_outcomes_which_the_archive_ha
 
 #[tokio::test(start_paused = true)]
 async fn a_backup_keeps_the_earlier_file_beside_it_unless_it_sees_the_pruned_outcomes() {
-    for case in ["seen", "not given", "down", "unmounted", "given up"] {
-        let (site, folder) = (Site::new(Kind::Lone), tempfile::tempdir().unwrap());
+    for case in ["seen", "not given", "down", "unmounted", "given up", "given up, and the new one is behind"] {
+        let (site, folder) = (
+            Site::new(if case.ends_with("behind") { Kind::ServingOn } else { Kind::Lone }),
+            tempfile::tempdir().unwrap(),
+        );
         let (nightly, (ledger, term)) = (folder.path().join("nightly"), site.start().await);
         save_and_prove(&term, 1..=20).await;
         ledger.backup(&nightly).await.unwrap();
@@ -35,18 +38,44 @@ async fn a_backup_keeps_the_earlier_file_beside_it_unless_it_sees_the_pruned_out
         drop(term);
         match case {
             "down" => site.set(Health::Down),
-            "unmounted" | "given up" => site.objects.all().clear(),
-            _ => {}
+            "seen" | "not given" => {}
+            _ => site.objects.all().clear(),
         }
-        if case == "given up" {
+        if case.starts_with("given up") {
             ledger.forget_archive().await.unwrap();
-            drop(site.start().await);
+            let (_, term) = site.start().await;
+            if case.ends_with("behind") {
+                site.set(Health::Down);
+                term.revoke("thief").await.unwrap();
+            }
         }
-        let command = if case == "not given" { site.without_archive() } else { site.process().0 };
+        let command =
+            if case == "not given" || case.ends_with("behind") { site.without_archive() } else { site.process().0 };
         assert_eq!(command.backup(&nightly).await.unwrap(), last_id(70));
         let mut files = folder.path().read_dir().unwrap().map(|file| std::fs::read(file.unwrap().path()).unwrap());
         assert_eq!(files.any(|file| file == earlier), case != "seen", "{case}");
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_backup_keeps_a_file_that_knows_of_no_archive_if_its_outcomes_were_lost_with_one() {
+    let (site, folder) = (Site::new(Kind::Lone), tempfile::tempdir().unwrap());
+    let (nightly, command) = (folder.path().join("nightly"), site.without_archive());
+    save_and_prove(&begin(&command).await, 1..=20).await;
+    command.backup(&nightly).await.unwrap();
+    let (ledger, term) = site.start().await;
+    save_and_prove(&term, 21..=70).await;
+    prune(&ledger, &term).await;
+    drop(term);
+    command.forget_archive().await.unwrap();
+    command.backup(&nightly).await.unwrap();
+    assert_eq!(folder.path().read_dir().unwrap().count(), 2);
+
+    let term = begin(&command).await;
+    save_and_prove(&term, [71]).await;
+    term.prune(QUEUE, 70).await.unwrap();
+    command.backup(&nightly).await.unwrap();
+    assert_eq!(folder.path().read_dir().unwrap().count(), 2, "these outcomes were deleted on purpose");
 }
 
 #[tokio::test(start_paused = true)]
@@ -62,7 +91,7 @@ async fn the_first_leader_after_a_restore_adds_the_outcomes_of_its_second_copies
     prove(&term, 1, proof(1)).await.unwrap();
     save_and_prove(&term, 2..=64).await;
     term.prune(QUEUE, 64).await.unwrap();
-    until("outcomes are copied", async || !second.all().is_empty()).await;
+    until("outcomes are copied", async || second.all().keys().any(|path| path.contains("/outcomes/"))).await;
     drop(term);
     site.put_disks_back(Vec::new());
     site.objects.all().clear();
@@ -342,7 +371,6 @@ async fn an_old_disk_or_backup_undoes_no_change_of_a_queue_after_two_restores_in
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "known issue: a refused removal takes effect")]
 async fn a_restore_applies_no_change_of_a_queue_that_the_archive_went_on_without() {
     let site = Site::new(Kind::Lone);
     let (_, term) = site.start().await;
@@ -352,10 +380,27 @@ async fn a_restore_applies_no_change_of_a_queue_that_the_archive_went_on_without
     *site.objects.all() = before;
     save_and_prove(&next.start().await.1, [1]).await;
     restore(&site, None, last_id(1)).await.unwrap();
-    assert!(
-        !site.without_archive().queue(QUEUE).await.unwrap().is_removed,
-        "known issue: a refused removal takes effect"
-    );
+    assert!(!site.without_archive().queue(QUEUE).await.unwrap().is_removed);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_restore_keeps_a_confirmed_change_of_a_queue_that_the_archive_went_on_without() {
+    for is_in_an_outage in [true, false] {
+        let site = Site::new(Kind::ServingOn);
+        let (_, term) = site.start().await;
+        let (before, next) = (site.archived(), site.twin());
+        site.set(if is_in_an_outage { Health::Down } else { Health::Sound });
+        let changed = term.change_queue(QUEUE, QueueChange::Keys(KeyChange::Add(keys("v2")))).await.unwrap();
+        if !is_in_an_outage {
+            term.revoke("thief").await.unwrap();
+        }
+        drop(term);
+        site.set(Health::Sound);
+        *site.objects.all() = before;
+        save_and_prove(&next.start().await.1, [1]).await;
+        restore(&site, None, last_id(1)).await.unwrap();
+        assert_eq!(site.without_archive().queue(QUEUE).await, Ok(changed));
+    }
 }
 
 #[tokio::test(start_paused = true)]

@@ -9,6 +9,7 @@ mod last_copies;
 mod limits;
 mod losses;
 mod lost_bodies;
+mod lost_records;
 mod objects;
 mod outages;
 mod proving_again;

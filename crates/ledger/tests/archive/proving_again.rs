@@ -100,21 +100,30 @@ async fn a_batch_that_has_shown_as_lost_gets_no_new_proof() {
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "known issue: a cancelled batch waits again")]
-async fn a_lost_id_behind_a_waiting_batch_gets_no_new_proof() {
-    let site = Site::new(Kind::Lone);
-    let (_, term) = site.start().await;
-    save(&term, 1).await;
-    let behind = site.archived();
-    save(&term, 2).await;
-    let backup = back_up(&site).await;
-    term.cancel(QUEUE, 2).await.unwrap();
-    drop(term);
-    site.put_disks_back(Vec::new());
-    *site.objects.all() = behind;
-    assert_eq!(restore(&site, None, last_id(2)).await.unwrap(), [2]);
-    site.start().await.1.cancel(QUEUE, 2).await.unwrap();
-    restore(&site, Some(backup.path()), last_id(2)).await.unwrap();
-    let batch = site.start().await.0.batch(QUEUE, 2).await.unwrap();
-    assert!(batch.is_none_or(|batch| batch.is_cancelled()), "known issue: a cancelled batch waits again");
+async fn a_lost_id_behind_a_waiting_batch_waits_again_only_if_it_was_not_cancelled() {
+    for is_cancelled in [true, false] {
+        let site = Site::new(Kind::Lone);
+        let (_, term) = site.start().await;
+        save(&term, 1).await;
+        let behind = site.archived();
+        save(&term, 2).await;
+        let backup = back_up(&site).await;
+        drop(term);
+        site.put_disks_back(Vec::new());
+        *site.objects.all() = behind;
+        assert_eq!(restore(&site, None, last_id(2)).await.unwrap(), [2]);
+        let (_, term) = site.start().await;
+        if is_cancelled {
+            term.cancel(QUEUE, 2).await.unwrap();
+        }
+        drop(term);
+        // The cancel must outlast the disks, and a restore that does not find its batch.
+        site.put_disks_back(Vec::new());
+        restore(&site, None, last_id(3)).await.unwrap();
+        drop(site.start().await);
+        restore(&site, Some(backup.path()), last_id(3)).await.unwrap();
+        let (_, term) = site.start().await;
+        prove(&term, 1, proof(1)).await.unwrap();
+        assert_eq!(prove(&term, 2, proof(2)).await, if is_cancelled { Err(Error::Cancelled) } else { Ok(()) });
+    }
 }

@@ -60,14 +60,44 @@ async fn a_restore_mends_a_damaged_record_of_a_store_that_is_ahead_of_its_archiv
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "known issue: nobody leads")]
 async fn a_damaged_queue_beside_an_archive_that_is_behind_stops_no_election() {
     let site = Site::new(Kind::Lone);
     let (ledger, term) = site.start().await;
     let behind = site.archived();
-    save(&term, 1).await;
+    save_and_prove(&term, [1]).await;
+    save(&term, 2).await;
+    let told = view(&ledger).await;
     drop(term);
     *site.objects.all() = behind;
     site.store.apply(Transaction::default().put("queue/default", "damaged".into()));
-    assert!(tokio::time::timeout(LONG / 10, ledger.campaign("a", "")).await.is_ok(), "known issue: nobody leads");
+    let mend = async { ledger.campaign("a", "").await.lost().await };
+    tokio::time::timeout(LONG / 10, mend).await.expect("nobody leads");
+    assert_eq!((view(&ledger).await, site.restored().await), (told.clone(), told));
+    save(&begin(&ledger).await, 3).await;
+}
+
+/// Whether anybody leads once the archive lacks a batch, and perhaps a change of keys, and every copy of `key` is damaged.
+async fn leads_with_damage_in(key: &str, has_changed_keys: bool) -> bool {
+    let site = Site::new(Kind::Lone);
+    let (ledger, term) = site.start().await;
+    let behind = site.archived();
+    save(&term, 1).await;
+    if has_changed_keys {
+        term.change_queue(QUEUE, QueueChange::Keys(KeyChange::Add(keys("v2")))).await.unwrap();
+    }
+    drop(term);
+    *site.objects.all() = behind;
+    site.store.apply(Transaction::default().put(key, "damaged".into()));
+    tokio::time::timeout(LONG / 10, ledger.campaign("a", "")).await.is_ok()
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_damaged_queue_that_may_have_changed_does_not_get_the_archives_old_record() {
+    assert!(!leads_with_damage_in("queue/default", true).await);
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "known issue: nobody leads")]
+async fn damaged_progress_beside_an_archive_that_is_behind_stops_no_election() {
+    assert!(leads_with_damage_in("progress/queue/default", false).await, "known issue: nobody leads");
 }

@@ -228,14 +228,16 @@ async fn a_leader_does_not_refuse_its_own_claim() {
 
 /// Its disks and its mount are those of a cluster whose archive was put back from that copy.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "known issue: it leads")]
-async fn a_coordinator_that_starts_alone_with_an_old_copy_does_not_lead() {
+async fn a_coordinator_that_starts_alone_with_an_old_copy_fills_it_and_the_real_archive_catches_up() {
     let site = Site::new(Kind::Replicated);
     let (_, term) = site.start().await;
     let copy = with_copied_archive(&site);
     save_and_prove(&term, [1]).await;
     drop(term);
-    assert!(try_to_lead(&copy.process().0).await.is_none(), "known issue: it leads");
+    save_and_prove(&copy.start().await.1, [2]).await;
+    assert_eq!(copy.restored().await.outcomes, proofs(1..=2));
+    save_and_prove(&site.start().await.1, [3]).await;
+    assert_eq!(site.restored().await.outcomes, proofs(1..=3));
 }
 
 /// Their memory, their disks and their clocks are those of machines that never stopped.
@@ -301,4 +303,33 @@ async fn a_refused_trial_files_no_outcome_in_the_live_archive() {
     drop(term);
     tokio::spawn(open(&site).keep_pruned_outcomes());
     assert!(try_to_lead(&open(&site)).await.is_none() && site.paths_in("outcomes/").is_empty());
+}
+
+#[tokio::test(start_paused = true)]
+async fn no_restore_takes_a_batch_for_one_of_other_keys_that_have_the_same_index() {
+    let site = Site::new(Kind::Lone);
+    let prove_under = async |set: KeySetRecord, id| {
+        let (_, term) = site.start().await;
+        for change in [KeyChange::Add(set.clone()), KeyChange::Switch(set.name), KeyChange::Remove("first".into())] {
+            term.change_queue(QUEUE, QueueChange::Keys(change)).await.unwrap();
+        }
+        let link = StateTransition { start: [0; 32], end: [id as u8; 32], rewinds: false };
+        term.accept(NewBatch { key_set: 1, link: Some(link), ..numbered(id) }).await.unwrap();
+        prove(&term, id, proof(id)).await.unwrap();
+        term
+    };
+    drop(site.start().await);
+    let old = site.archived();
+    let term = prove_under(keys("lost"), 1).await;
+    for change in [KeyChange::Add(keys("v3")), KeyChange::Switch("v3".into())] {
+        term.change_queue(QUEUE, QueueChange::Keys(change)).await.unwrap();
+    }
+    drop(term);
+    let backup = back_up(&site).await;
+    site.put_disks_back(Vec::new());
+    *site.objects.all() = old;
+    restore(&site, None, last_id(1)).await.unwrap();
+    drop(prove_under(KeySetRecord { chain: [9; 32], ..keys("other") }, 2).await);
+    let refusal = restore(&site, Some(backup.path()), last_id(2)).await.unwrap_err();
+    assert!(refusal.to_string().contains("on batch 2 of `default`"), "{refusal}");
 }

@@ -103,19 +103,26 @@ async fn a_pruning_that_an_outage_has_put_off_follows_the_catch_up() {
 
 #[tokio::test(start_paused = true)]
 async fn a_damaged_queue_stops_no_other_in_a_ledger_that_may_serve_without_its_archive() {
-    for key in ["queue/other", "progress/queue/other"] {
+    for (key, has_changed) in [("queue/other", true), ("queue/other", false), ("progress/queue/other", false)] {
         let site = Site::new(Kind::ServingOn);
         let (ledger, term) = site.start().await;
         term.change_queue("other", add(keys("other"))).await.unwrap();
         site.set(Health::Down);
         save(&term, 1).await;
+        if has_changed {
+            term.change_queue("other", QueueChange::Remove).await.unwrap();
+        }
         site.store.apply(Transaction::default().put(key, "damaged".into()));
         site.set(Health::Sound);
         assert!(timeout(LONG / 10, term.lost()).await.is_err(), "{key} ends the term");
         let term = begin(&ledger).await;
         sleep(LONG / 10).await;
         save(&term, 2).await;
-        assert!(!term.is_archiving() && ledger.archive_problem().unwrap().contains(key));
+        if key == "queue/other" && !has_changed {
+            assert!(term.is_archiving() && ledger.queue("other").await.is_ok());
+        } else {
+            assert!(!term.is_archiving() && ledger.archive_problem().unwrap().contains(key));
+        }
     }
 }
 

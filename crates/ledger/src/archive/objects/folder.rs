@@ -1,10 +1,11 @@
 //! Objects as files, in a folder that only its owner can read. A hard link is the write that needs a free name, on NFS too.
 
+use std::collections::BTreeMap;
 use std::fs::{self, DirBuilder, File};
 use std::io::{self, ErrorKind, Write};
 use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
+use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
 use async_trait::async_trait;
@@ -23,12 +24,19 @@ const PARTIAL_AGE_MAX: Duration = Duration::from_secs(300);
 pub struct Folder {
     root: PathBuf,
     threads: Arc<Threads>,
+    /// By folder, the name that this process has last created there, or has last listed and then synced.
+    synced: Mutex<BTreeMap<String, String>>,
+    sync_listed: fn(&Path) -> io::Result<()>,
 }
 
 impl Folder {
     /// The objects under `root`. Nothing is read or made yet.
     pub fn new(root: PathBuf) -> Self {
-        Self { root, threads: Threads::new() }
+        Self { root, threads: Threads::new(), synced: Mutex::default(), sync_listed }
+    }
+
+    fn synced(&self) -> MutexGuard<'_, BTreeMap<String, String>> {
+        self.synced.lock().expect("no holder of the lock panics")
     }
 
     /// Runs `job` off the async threads, with `path` under the root.
@@ -52,7 +60,9 @@ impl Objects for Folder {
         let link = |partial: NamedTempFile, path: &Path| fs::hard_link(partial, path);
         let create =
             move |path: &Path| write(path, &object, |partial| unless(ErrorKind::AlreadyExists, link(partial, path)));
-        Ok(self.run(path, create).await?.is_some())
+        let is_new = self.run(path, create).await?.is_some();
+        self.synced().extend(path.rsplit_once('/').map(|(folder, name)| (folder.into(), name.into())));
+        Ok(is_new)
     }
 
     async fn put(&self, path: &str, object: Bytes) -> io::Result<()> {
@@ -68,6 +78,11 @@ impl Objects for Folder {
         let mut names = self.run(folder, names_in).await?;
         names.retain(|name| name.as_str() > after);
         names.sort();
+        // A name shows before its writer has synced it, and that writer may die first. A client may be told of it all the same.
+        if let Some(last) = names.last().filter(|&last| self.synced().get(folder) != Some(last)) {
+            self.run(folder, self.sync_listed).await?;
+            self.synced().insert(folder.into(), last.clone());
+        }
         Ok(names)
     }
 
@@ -77,6 +92,19 @@ impl Objects for Folder {
         let tops =
             move |root: &Path| Ok(names_in(root)?.into_iter().filter(|it| may_be_folder(root.join(it))).collect());
         self.run("", tops).await
+    }
+
+    /// No file is ever changed in place, so the two folders can share it.
+    async fn copy(&self, from: &str, to: &str, names: Vec<String>) -> io::Result<()> {
+        let from = self.root.join(from);
+        let copy = move |to: &Path| {
+            make_folder(to)?;
+            for name in names {
+                unless(ErrorKind::AlreadyExists, fs::hard_link(from.join(&name), to.join(&name)))?;
+            }
+            File::open(to)?.sync_all()
+        };
+        self.run(to, copy).await
     }
 
     async fn space(&self) -> io::Result<Space> {
@@ -133,6 +161,14 @@ fn make_folder(folder: &Path) -> io::Result<()> {
     }
 }
 
+/// A file system that cannot be written to has nothing to sync.
+fn sync_listed(folder: &Path) -> io::Result<()> {
+    match File::open(folder)?.sync_all() {
+        Err(error) if matches!(error.kind(), ErrorKind::ReadOnlyFilesystem | ErrorKind::InvalidInput) => Ok(()),
+        synced => synced,
+    }
+}
+
 fn names_in(folder: &Path) -> io::Result<Vec<String>> {
     let entries = unless(ErrorKind::NotFound, fs::read_dir(folder))?.into_iter().flatten();
     entries.map(|entry| Ok(entry?.file_name().to_string_lossy().into_owned())).collect()
@@ -143,5 +179,24 @@ fn unless<T>(kind: ErrorKind, result: io::Result<T>) -> io::Result<Option<T>> {
     match result {
         Err(error) if error.kind() == kind => Ok(None),
         result => result.map(Some),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn a_name_that_another_has_linked_is_listed_only_once_it_is_synced() {
+        let root = tempfile::tempdir().unwrap();
+        let mut folder =
+            Folder { sync_listed: |_| Err(io::Error::other("no sync")), ..Folder::new(root.path().into()) };
+        folder.make("top").await.unwrap();
+        folder.create("top/log/1", Bytes::new()).await.unwrap();
+        assert_eq!(folder.list("top/log", "").await.unwrap(), ["1"]);
+        fs::write(root.path().join("top/log/2"), "").unwrap();
+        assert!(folder.list("top/log", "").await.is_err());
+        folder.sync_listed = sync_listed;
+        assert_eq!(folder.list("top/log", "").await.unwrap(), ["1", "2"]);
     }
 }
