@@ -7,6 +7,7 @@
 import argparse
 import os
 import re
+import signal
 import subprocess
 import sys
 import tempfile
@@ -14,6 +15,11 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
+import promises
+import record
+from history import History
+
+LOOK_PERIOD_S = 3
 LEADERS = ["--faults", "leader-depose*", "--batches", "0", "0", "80"]
 LIARS = ["--faults", "workers-all-stale", "--batches", "0", "0", "20"]
 CALM = ["--faults", "none", "--trials=1"]
@@ -31,10 +37,11 @@ MUTANTS = {
     "chain": (["chain"], CALM, {"chain"}),
     "cancel": (["cancel"], CALM, {"cancel"}),
     "stale-work": (["stale-work"], STREAMS, {"P2", "blame"}),
-    "guard": (["guard"], DISKS, {"P1"}),
+    # The coordinators halt the ledger that has gone back, so clients see the loss as an outage.
+    "guard": (["guard"], DISKS, {"P1", "P8"}),
 }
 # These break a promise only if they lose a race, so one run may miss them. They run only if they are named.
-RACES = {"fencing", "epoch-check-alone", "combiner-check-alone", "stale-work", "guard"}
+RACES = {"fencing", "epoch-check-alone", "combiner-check-alone"}
 
 
 def main():
@@ -52,26 +59,41 @@ def main():
 
 
 def ends_as_expected(name, tutti):
-    mutations, faults, expected = MUTANTS[name]
-    began, said = time.monotonic(), run_harness(tutti, mutations, faults)
-    broken = set(re.findall(r"^VIOLATION of (\w+)", said, re.MULTILINE))
-    has_verdict = re.search(r"^\d+ violations$", said, re.MULTILINE)
-    is_expected = bool(has_verdict and (broken & expected if expected else not broken))
-    verdict = f"breaks {', '.join(sorted(broken))}" if broken else "survives" if has_verdict else "got no verdict"
+    began, expected = time.monotonic(), MUTANTS[name][2]
+    said = run_harness(tutti, *MUTANTS[name])
+    violations = re.findall(r"^VIOLATION of (\w+)(.*)", said, re.MULTILINE)
+    caught = [promise + text for promise, text in violations if not expected or promise in expected]
+    is_expected = bool(caught if expected else re.search(r"^0 violations$", said, re.MULTILINE))
     result = "ok" if is_expected else f"FAILED\n{said}"
-    print(f"test the mutant {name} {verdict} ({time.monotonic() - began:.0f} s) ... {result}")
+    verdict = f"test the mutant {name} {'is caught' if caught else 'survives'} ({time.monotonic() - began:.0f} s)"
+    print("\n  ".join([f"{verdict} ... {result}", *caught[:1]]))
     return is_expected
 
 
-def run_harness(tutti, mutations, faults):
+def run_harness(tutti, mutations, faults, expected):
+    """Ends at the first expected violation, since the harness would then wait minutes for a broken cluster."""
     # An archive fences too, and gives back what the guards lose, so it would hide those mutants.
     harness = [sys.executable, "-B", Path(__file__).with_name("run.py"), "--short", "--trials=0", "--no-archive"]
     env = os.environ | {"MUTATIONS": ",".join(mutations)}
-    with tempfile.TemporaryDirectory(ignore_cleanup_errors=True) as out, tempfile.TemporaryFile("w+") as log:
+    with tempfile.TemporaryDirectory(ignore_cleanup_errors=True) as out, open(Path(out, "log"), "w") as log:
         command = [*harness, f"--tutti={tutti}", f"--out={out}", *faults]
-        subprocess.run(command, stdout=log, stderr=log, env=env, check=False)
-        log.seek(0)
-        return log.read()
+        with subprocess.Popen(command, stdout=log, stderr=log, env=env, process_group=0) as run:
+            seen = ""
+            while not seen and run.poll() is None:
+                time.sleep(LOOK_PERIOD_S)
+                if expected and (seen := violations_so_far(Path(out, "record.jsonl"), expected)):
+                    os.killpg(run.pid, signal.SIGTERM)
+        return f"{Path(log.name).read_text()}\n{seen}"
+
+
+def violations_so_far(path, expected):
+    """The frozen verifier is slow, so it sees the proofs only at the end of the run."""
+    events = record.read(path) if path.exists() else []
+    if not any(event["event"] == "outcome" for event in events):
+        return ""
+    history = History(events)
+    found = (violation for check in promises.CHECKS for violation in check(history))
+    return "".join(f"VIOLATION of {promise}: {text}\n" for promise, _, text in found if promise in expected)
 
 
 if __name__ == "__main__":
