@@ -134,6 +134,7 @@ fn run<F: PrimeField>(name: &str, prime: &str, optimisation: &str, rows_log2: u3
     let lowered = Lowered::<F>::new(&files, Some(count as u32 + 2)).unwrap();
     let rows = lowered.body_rows();
     let mut recipe = lowered.cut(rows_log2, None).unwrap();
+    let fuelled = Circom::<F>::new(&recipe).unwrap();
     // With no fuel for its wasm, the cluster must solve each step from the constraints.
     recipe.params.get_mut("in_cluster").into_iter().for_each(|cluster| cluster["limits"]["fuel_max"] = 0.into());
     let steps = Circom::<F>::new(&recipe).unwrap();
@@ -150,6 +151,7 @@ fn run<F: PrimeField>(name: &str, prime: &str, optimisation: &str, rows_log2: u3
             inputs["steps"][step]["step_out"] = wires[1..=n].iter().map(F::to_string).collect();
         }
         assert_same_witness_by(RunBy::ClusterSkippingAsserts, &steps, &inputs);
+        assert_same_witness_by(RunBy::Cluster, &fuelled, &inputs);
     }
 
     let ordinary = setup::<F>(&r1cs, None, rows_log2.min(rows.ilog2() - 2)).unwrap();
