@@ -2,10 +2,10 @@
 
 import signal
 
-from rig import Cluster, Process, case, run, wait_for
+from rig import Cluster, Process, fixed, run, wait_for
 
 
-@case
+@fixed
 def a_joined_worker_keeps_its_name_at_the_restart_after_a_switch_of_authorities(control):
     """The worker is paused until another has joined under its name. The control has a restart, but no switch."""
     cluster = Cluster()

@@ -17,6 +17,9 @@ use crate::joiner::Joiner;
 use crate::link::{Connector, dial};
 
 const PATIENCE: Duration = Duration::from_secs(240);
+const ROTATION: [Step; 3] = [|dir| rotation::begin(dir, 30), rotation::switch, rotation::finish];
+
+type Step = fn(&Path) -> Result<(), credentials::Error>;
 
 /// One coordinator's port, and a machine that has only `worker/ca.pem` and a token.
 struct Rig {
@@ -164,6 +167,34 @@ async fn a_joined_worker_keeps_its_name_at_a_coordinator_that_restarts() {
         assert!(error.to_string().contains("in use"), "{error}");
         panic!("another machine took the name");
     }
+}
+
+#[tokio::test]
+async fn a_joined_worker_keeps_its_name_at_each_step_of_two_rotations() {
+    let (mut rig, _) = Rig::new();
+    let owner = rig.joiner();
+    drop(rig.join(&owner, "spot").await.unwrap());
+    for step in ROTATION.repeat(2) {
+        step(rig.operator.path()).unwrap();
+        rig.copy_authorities();
+        rig.restart();
+        let racer = rig.join(&rig.joiner(), "spot").await.unwrap();
+        let _link = rig.join(&owner, "spot").await.unwrap();
+        assert!(soon(racer.admission.until_shut_out()).await.contains("better claim"));
+    }
+}
+
+/// Whoever has stolen the coordinators' earlier key can make such claims.
+#[tokio::test]
+async fn a_claim_from_before_a_finished_rotation_takes_no_name() {
+    let (mut rig, _) = Rig::new();
+    let earlier = rig.joiner();
+    drop(rig.join(&earlier, "spot").await.unwrap());
+    ROTATION.iter().for_each(|step| step(rig.operator.path()).unwrap());
+    rig.copy_authorities();
+    rig.restart();
+    let _link = rig.join(&rig.joiner(), "spot").await.unwrap();
+    assert_fails(rig.join(&earlier, "spot").await, "in use");
 }
 
 async fn end_the_contest() {
@@ -333,7 +364,7 @@ async fn a_joined_worker_follows_a_rotation_whichever_side_takes_each_step_first
     for is_worker_first in [false, true] {
         let (mut rig, _) = Rig::new();
         let joiner = rig.joiner();
-        for step in [|dir: &Path| rotation::begin(dir, 30), rotation::switch, rotation::finish] {
+        for step in ROTATION {
             step(rig.operator.path()).unwrap();
             for is_workers_turn in [is_worker_first, !is_worker_first] {
                 if is_workers_turn {
@@ -353,28 +384,15 @@ async fn five_hundred_and_twelve_workers_join_at_once() {
     let files = getrlimit(Resource::Nofile);
     setrlimit(Resource::Nofile, Rlimit { current: files.maximum, ..files }).unwrap();
     let (rig, _) = Rig::new();
-    let mut workers = JoinSet::new();
+    let (mut workers, mut callers) = (JoinSet::new(), JoinSet::new());
     for number in 0..WORKERS {
-        let (joiner, address, hello) = (rig.joiner(), rig.address(), hello(&format!("spot-{number}")));
-        workers.spawn(async move {
-            // A worker dials again after a handshake that a crowded machine has made too slow.
-            while let Err(error) = joiner.dial(&address, &hello, 1024).await {
-                assert!(matches!(error, Error::Timeout | Error::Io(_)), "{error}");
-            }
-        });
+        let (joiner, address) = (rig.joiner(), rig.address());
+        workers.spawn(async move { joiner.dial(&address, &hello(&format!("spot-{number}")), 1024).await.map(drop) });
     }
-    let (names, mut heard) = watch::channel(BTreeSet::new());
-    let Rig { listener, acceptor, .. } = rig;
-    tokio::spawn(async move {
-        loop {
-            let (acceptor, names, (stream, _)) = (acceptor.clone(), names.clone(), listener.accept().await.unwrap());
-            tokio::spawn(async move {
-                if let Ok(Caller::Worker(hello, ..)) = acceptor.accept(stream).await {
-                    names.send_modify(|names| _ = names.insert(hello.name));
-                }
-            });
-        }
-    });
-    soon(workers.join_all()).await;
-    soon(heard.wait_for(|names| names.len() == WORKERS)).await.unwrap();
+    for _ in 0..2 * WORKERS {
+        let (acceptor, (stream, _)) = (rig.acceptor.clone(), soon(rig.listener.accept()).await.unwrap());
+        callers.spawn(async move { matches!(acceptor.accept(stream).await, Ok(Caller::Worker(..))) });
+    }
+    soon(workers.join_all()).await.into_iter().for_each(Result::unwrap);
+    assert_eq!(soon(callers.join_all()).await.into_iter().filter(|&is_worker| is_worker).count(), WORKERS);
 }
