@@ -102,6 +102,7 @@ Tutti cuts one Plonk circuit into *slices*, which *workers* prove and a *leader*
 | [The settler replaces an abandoned transaction with a call that changes nothing](withdrawals.md) | a settled batch cannot be undone | a batch may bid only half of each cap |
 | [A slow leader gives way to a far quicker one](slow-leader.md) | a slow zone kept its heartbeats going, and every save and round crossed its path | constant probes, and a leader whose zone only loses packets stays |
 | [A ledger that goes back further than its archive can mend is halted](rollback.md) | an id must never be given out twice | a sync for each change, and a restore by hand |
+| [A fault is a limit only if two runs look the same and need different answers](limits.md) | three bugs had been called unavoidable | each limit needs its argument |
 | [Each member checks its own copy](damaged-copies.md) | one flipped bit could spread to every disk | slower restarts |
 | [A learner is stopped while it is promoted](promotion.md) | it then confirms no write before it can lead, and serves at once | one more start of etcd in each rejoin |
 | [Published proofs chain, and a batch can be cancelled](chain.md) | no contract accepts a proof that is built on a failed batch | clients must keep their batches in order |

@@ -79,6 +79,8 @@ is down. So a start and a restore do grow with the number of keys, by 80 bytes e
 - If the disks and the archive go back together, only a coordinator's own mark or a client's named id can notice.
 - With no archive, a batch that a restore has lost gets a second id if it is sent again by POST: nothing remembers its key.
 
+[limits.md](limits.md) has the arguments.
+
 ## What it costs
 
 [The manual](../docs/archive.md#what-the-archive-costs) has the times. The floor for a folder is two synced writes in a row after the seal, the body's list and the entry, each with a sync of its folder. The first runs beside the store's own

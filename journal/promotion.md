@@ -59,3 +59,6 @@ With a backlog of 2 GiB on that busy host, a restarted member was promoted after
 ## Tests
 
 `crates/guard/tests/faults/promotions.rs`. `plan::model` now runs twice. With learners stopped or running, one bad disk of three or two of five loses no write, and never makes the guards wait.
+
+`reads_go_on_after_a_death_just_after_a_promotion` is expected to fail. It holds the new voter's packets in a queue for 0.3 s, and kills etcd's leader while the announcement is in that queue.
+A read then takes about 6 s. If the announcement has arrived, it takes about 1 s or less.

@@ -49,9 +49,11 @@ Other broken promises:
 - [On a disk that another program had filled, the status said only to wait](../bugs/full-disk-said-to-wait.md)
 - [A member that the leader could not reach kept every body](../bugs/unreached-member-kept-every-body.md)
 - [A leader that lost packets, or shared its processor, did not give way](../bugs/lossy-leader-kept-the-lead.md)
+- [etcd's leader finds no heir behind a congested network](../bugs/congested-leader-found-no-heir.md)
 
 Wrong answers:
 
+- [The status shows a member that has just been paused as working](../bugs/paused-member-showed-as-working.md)
 - [The status said `admitting` while the archive took no bodies](../bugs/status-admitted-while-the-archive-took-no-bodies.md)
 - [A standby said that no leader answered, while the leader waited for its archive](../bugs/standby-gave-up-on-a-slow-leader.md)
 - [Every coordinator was ready while the archive failed all writes](../bugs/standbys-were-ready-with-no-leader.md)

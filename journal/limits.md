@@ -1,0 +1,51 @@
+# What no fix can reach
+
+*2027-01-09.*
+
+**A fault is listed as [a limit](../docs/known-issues.md#limits-that-no-system-can-avoid), and not as a bug, only if two runs leave the cluster with the same bytes and call for different answers.**
+No program can be right in both runs. What is left to choose is to stop, or to say what may be lost.
+
+Three faults were once listed with no such argument, and were bugs: [serving through an outage of the archive by default](archive-outages.md),
+[one copy of pruned outcomes](bugs/pruned-outcomes-had-one-copy.md), and [a paused member that shows as working](bugs/paused-member-showed-as-working.md).
+
+## Every copy is gone
+
+Take two runs that differ only in the contents of one acknowledged change, and destroy every copy of that change. The cluster then holds the same bytes in both, so it cannot give the change back.
+One more copy raises the number of faults that this takes, and leaves the limit.
+
+| The case | Why those are all the copies |
+|---|---|
+| `--no-archive`, or `--serve-without-archive` while the archive is behind | The operator has asked for answers without the archive. The ledger must work with a minority of its members down, so a change may be on a bare majority of the disks |
+| The disks and the archive go back together | Apart from backups, and second copies of pruned outcomes, nothing else stores a change |
+| The disks are lost, and the change's entry in the archive is damaged | Until the archive's next whole state, no other entry has that change |
+| A pack of old idempotency keys is damaged on every disk and in the archive | The batches that had those keys have been pruned |
+
+## Nothing remembers an id
+
+Put every disk, mark and archive that the cluster can reach back to before id N was given out. That is, byte for byte, a cluster that was stopped at that moment, and such a cluster must give out N
+with no operator. So the first does too. Only a client still knows of N, and [can say so](named-ids.md).
+
+An archive that was behind looks like one that was level, since it took no write that could say otherwise. Skipping a range of ids at every replay would stop the reuse, but
+[would leave a gap](archive-outages.md#what-to-do-during-an-outage) after each replay that has lost nothing. So with `--serve-without-archive`, this limit holds only as long as ids must have no gaps.
+Workers could remember ids too, and [once did](rollback.md#marks-that-workers-kept-since-deleted). That is one more memory, which can go back with the others.
+
+## An idempotency key is lost
+
+A `POST` whose key has been lost looks like a `POST` with a new key. The cluster can accept both or refuse both. While a damaged pack may still be mended, it refuses every key in that pack's range.
+After a restore it must take new batches again, so it takes the repeat too. A client that names the batch's id tells the two apart.
+
+## An entry that nobody can read
+
+The archive's last entry is damaged, and the ledger has no record of writing it. In one run, that entry was never acknowledged, or the ledger has its change. In the other it was acknowledged, and the disks
+then went back to before it. The entry's contents were the only difference. To go on would give an id out twice in the second run, so the cluster stops in both. An operator can ask the clients, and the cluster cannot.
+
+## A bit that flips before the first hash
+
+A client sends a body with no digest, and one bit flips before the cluster has hashed it. Another client sends that changed body on purpose. The cluster holds the same bytes for both, and must save the second.
+[Hashing sooner only shortens the gap](bugs/bad-bit-before-the-hash-was-saved.md).
+
+## Argued elsewhere
+
+- [A log whose last records are zeroed](bugs/log-lost-its-last-writes.md) is the log of a member that lost power before it synced them.
+- [A valid batch that crashes the circuit's code](bugs/refused-memory-confirmed-a-crash.md#fix) runs just as an invalid batch that meets the same bug does.
+- [The limits of a recovery](limits-of-recovery.md) have a page of their own.
