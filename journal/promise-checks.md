@@ -445,7 +445,23 @@ Aimed cases found 32 bugs in that commit. Tests of the fixes that followed found
 | A folder's entry is read before it is synced | [True](bugs/entry-was-shown-before-its-folder-was-synced.md) |
 | Two histories have different keys under one index | [True](bugs/tip-trailed-a-late-standbys-copies.md) |
 
-### Leads that nobody has settled
+## On e218c0a0
+
+An independent test made five recorded runs on tiny circuits: 83,615 requests, 2,525 batches and 147 faults. They had an embedded ledger with a folder, and three members with SeaweedFS or no archive.
+The faults included power cuts on ext4, full disks, slow and failing syncs, and clocks that jumped by up to 35 days. All 2,176 proofs verified.
+The checker caught 23 of 24 planted faults in one record, and the last in another. In the record with no archive it missed a removed outcome, so that run is weak evidence for promise 2.
+
+| Result | Promises |
+|---|---|
+| **broken** in the records | 25 and 30, by a power cut just after the members' folders had been copied. etcd also panicked on a full disk, and its guard restarted it |
+| **broken** only by cases that were aimed at one weakness | 1, 5, 104, 105 and 171, by an entry of the archive that showed before it was synced; 73 and 173, by [a large state](bugs/large-state-deposed-each-leader.md) |
+| held in the other four records | 2–4, 6–8, 10–16, 19, 21, 23, 43, 66, 108, 112–114, 162, 202 |
+| held in the part that was checked | 17, 18, 22, 24, 26–29, 31, 34, 37, 40, 42, 44, 45, 49, 59, 61, 68, 75–77, 82, 83, 86, 90, 91, 106, 107, 115, 127, 129, 156, 188, 199, 204–206, 219, 229, 268, B8, B16, B17 |
+| not decided | the rest. No run had five members, `--serve-without-archive`, bad bits or lying workers |
+
+Tests of the clients and of the operator's tools found six more bugs in that commit.
+
+## Leads that nobody has settled
 
 - Routine backups were refused after some restores that had lost nothing. In runs with a late backup, settings changed and nine proofs were lost, perhaps by the test's own fault.
 - A restored ledger whose archive is lost refuses an older replica at another path.
@@ -453,3 +469,8 @@ Aimed cases found 32 bugs in that commit. Tests of the fixes that followed found
 - A lost body's note of absence can outlast the body's return, so a second loss gets less than ten minutes.
 - Keys with a flat state, between two sets with crossed fields, pass `keys add` with no force.
 - In a coordinator's first minute, a former holder of a name may evict a joined worker.
+- With `--hold-after`, a restarted settler leaves a nonce unused if its own node has dropped the abandoned transaction. Another node may still mine that.
+- The note of a killed `tutti submit` does not name its cluster, so a run against another cluster deletes it.
+- A list of API tokens that is cut at a line's end passes for whole.
+- While a first archive is rolled out to five coordinators, `restart.yml` may stop half way, since those with no archive yet are not ready.
+- If the example sequencer's empty batch is cancelled, the next block may be settled with no receipt kept.
