@@ -6,15 +6,15 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use rand::Rng;
+use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use tokio::time::{Instant, sleep, sleep_until};
 use tutti_ledger::objects::Objects;
 use tutti_ledger::store::{Transaction, only};
 
-use crate::Outage;
 use crate::history::History;
 use crate::store::Life;
+use crate::{Defect, Outage};
 
 /// How long after its sender has had an error a write may land.
 pub const LATENESS_MAX: Duration = Duration::from_secs(3);
@@ -30,6 +30,7 @@ pub struct Bucket {
     pub outage: (Outage, Instant),
     /// By coordinator.
     pub frozen_until: Vec<Instant>,
+    defect: Option<Defect>,
 }
 
 /// What becomes of one call.
@@ -61,6 +62,13 @@ impl Bucket {
         self.tops().iter().any(|top| !self.list(&format!("{top}/bodies"), "").is_empty())
     }
 
+    fn create(&mut self, path: &str, object: Bytes) -> bool {
+        // The ledger would refuse a store that failed its own test.
+        let is_lax = self.defect == Some(Defect::NoConditionalWrites) && path.contains("/log/");
+        let write = Transaction::default().put(path, object);
+        self.objects.apply(if is_lax { write } else { write.check(path, None) })
+    }
+
     fn draw_fate(&mut self, adds_bytes: bool) -> Fate {
         let [there, back] = [(); 2].map(|()| self.delay_max.mul_f64(self.rng.random::<f64>().powi(2)));
         let answered = |copies: &[_]| Fate { copies: copies.into(), answer_after: copies[0] + back, is_answered: true };
@@ -87,9 +95,20 @@ impl Bucket {
 }
 
 #[derive(Clone)]
-pub struct SharedBucket(pub Arc<Mutex<Bucket>>);
+pub struct SharedBucket(Arc<Mutex<Bucket>>);
 
 impl SharedBucket {
+    pub fn new(seed: u64, delay_max: Duration, coordinators: usize, defect: Option<Defect>) -> SharedBucket {
+        SharedBucket(Arc::new(Mutex::new(Bucket {
+            objects: History::default(),
+            rng: ChaCha8Rng::seed_from_u64(seed),
+            delay_max,
+            outage: (Outage::Down, Instant::now()),
+            frozen_until: vec![Instant::now(); coordinators],
+            defect,
+        })))
+    }
+
     pub fn lock(&self) -> MutexGuard<'_, Bucket> {
         self.0.lock().expect("the simulator has one thread")
     }
@@ -144,8 +163,8 @@ impl Objects for FaultyObjects {
     }
 
     async fn create(&self, path: &str, object: Bytes) -> io::Result<bool> {
-        let write = Transaction::default().check(path, None).put(path, object);
-        self.call(true, move |bucket| bucket.objects.apply(write.clone())).await
+        let path = path.to_owned();
+        self.call(true, move |bucket| bucket.create(&path, object.clone())).await
     }
 
     async fn put(&self, path: &str, object: Bytes) -> io::Result<()> {

@@ -4,7 +4,10 @@
 //! network, the machines, and the stores under the ledger and its archive are models. [`run`] plays a [`Scenario`], checks each promise
 //! as it goes, then heals everything and demands that every batch gets its outcome.
 //!
-//! The same scenario always takes the same steps. It knows nothing of curves, sockets or etcd.
+//! [`Restores`] plays the ledger alone, with backups and restores, under faults that destroy data.
+//!
+//! The same scenario always takes the same steps. It knows nothing of curves, sockets or etcd, and runs no code of the
+//! coordinator's daemon or of the guard.
 //!
 //! # Example
 //!
@@ -32,6 +35,7 @@ mod history;
 pub mod loads;
 mod model;
 mod referee;
+mod restores;
 mod rollups;
 mod scenario;
 pub mod slots;
@@ -39,11 +43,13 @@ mod store;
 mod streams;
 pub mod studies;
 pub mod target;
+mod wall_clock;
 mod world;
 mod zones;
 
 pub use model::{slice_cost, tasks};
 pub use referee::{BatchRecord, QueueRecord, Record, Tally, Violation, WorkerRecord};
+pub use restores::{Course, Restores};
 pub use scenario::{
     Archiving, Batch, Defect, Departure, Disaster, Downloads, Fault, Filling, Flaw, Interruption, Keys, Kind,
     LeaderCosts, Lie, Machines, Network, Operation, Outage, Queue, Scenario, SlowPath, Target, When,
@@ -51,6 +57,10 @@ pub use scenario::{
 
 /// Plays a scenario to its end, or to the first broken promise.
 pub fn run(scenario: &Scenario) -> Result<Record, Violation> {
+    paused_runtime().block_on(world::World::play(scenario))
+}
+
+fn paused_runtime() -> tokio::runtime::Runtime {
     let runtime = tokio::runtime::Builder::new_current_thread().enable_time().start_paused(true).build();
-    runtime.expect("a runtime with no I/O needs nothing from the system").block_on(world::World::play(scenario))
+    runtime.expect("a runtime with no I/O needs nothing from the system")
 }

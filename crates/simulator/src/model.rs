@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use tutti_ledger::{KeySetRecord, QueueName, StateTransition};
+use tutti_ledger::{KeySetRecord, QueueName, Seed, StateTransition};
 use tutti_protocol::{
     IN_SUM, KeySetId, Reuse, SliceId, SliceReplies, SrsId, Task, TaskId, TaskSet, TaskTable, Verdict,
 };
@@ -133,6 +133,11 @@ pub fn mix(words: impl IntoIterator<Item = u64>) -> u64 {
 /// job that the ledger has saved under that id.
 pub fn with_seed(id: u64, job: tutti_protocol::JobId) -> u64 {
     mix([id, job.0])
+}
+
+/// The seed that a leader draws for this job.
+pub fn seed_of(job: tutti_protocol::JobId) -> Seed {
+    Seed::insecure(tutti_ledger::digest(&job.0.to_le_bytes()))
 }
 
 /// The first eight bytes, which are all that matters of any model value.

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use rand::Rng;
+use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use tokio::time::{Instant, sleep, sleep_until};
 use tutti_ledger::store::{Key, Store, StoreError, Transaction};
@@ -33,6 +33,19 @@ pub struct Disk {
 }
 
 impl Disk {
+    /// An empty one that never fails.
+    pub fn new(seed: u64, coordinators: usize) -> Disk {
+        Disk {
+            memory: History::default(),
+            rng: ChaCha8Rng::seed_from_u64(seed),
+            error_chance: 0.0,
+            is_fenced: true,
+            full_until: Instant::now(),
+            unreachable_until: vec![Instant::now(); coordinators],
+            was_written_by_deposed: false,
+        }
+    }
+
     fn apply(&mut self, mut transaction: Transaction) -> bool {
         let seat = self.memory.get(SEAT);
         let moves_progress = transaction.puts.iter().any(|(key, _)| key == PROGRESS);
@@ -47,9 +60,13 @@ impl Disk {
 }
 
 #[derive(Clone)]
-pub struct SharedDisk(pub Arc<Mutex<Disk>>);
+pub struct SharedDisk(Arc<Mutex<Disk>>);
 
 impl SharedDisk {
+    pub fn of(disk: Disk) -> SharedDisk {
+        SharedDisk(Arc::new(Mutex::new(disk)))
+    }
+
     pub fn lock(&self) -> MutexGuard<'_, Disk> {
         self.0.lock().expect("the simulator has one thread")
     }

@@ -26,7 +26,7 @@ fn check_seeds_from(first: u64) {
     assert!(count(|record| record.tally.twins > 0) >= 50);
     assert!(count(|record| record.tally.outages > 0) >= 50);
     assert!(count(|record| record.tally.archives_harmed > 0) >= 50);
-    assert!(count(|record| record.queues[0].last_pruned > 0) >= 5);
+    assert!(count(|record| record.queues[0].last_pruned > 0) >= 10);
 }
 
 #[test]

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 use std::path::Path;
-use std::time::{Duration, SystemTime, UNIX_EPOCH};
+use std::time::Duration;
 
 use bytes::Bytes;
 use tokio::time::{Instant, sleep};
@@ -182,7 +182,7 @@ impl<'a> Restore<'a> {
             let (binding, seat) = ledger.check_erasable(backup, last_ids).await?;
             // Workers obey the highest epoch they have seen, which may be later than the backup's. No ledger goes through
             // a term a millisecond, so the clock is above them all.
-            let now_ms = SystemTime::now().duration_since(UNIX_EPOCH).map_or(0, |now| now.as_millis() as u64);
+            let now_ms = (ledger.options.new_id)().made_ms;
             let last_try = seat.as_ref().map(|seat| decode::<Seat>(SEAT, seat)).transpose()?;
             let epoch = now_ms.max(backup.head.epoch).max(last_try.map_or(0, |seat| seat.epoch())).saturating_add(1);
             let mine = encode(&Seat::Vacant { epoch });

@@ -171,6 +171,12 @@ pub enum Defect {
     NoVerification,
     /// The ledger is not given the scenario's archive.
     NoArchive,
+    /// The archive lets a second writer take a slot of its log.
+    NoConditionalWrites,
+    /// A leader proves a batch with zeros if its record has no seed.
+    ZerosForMissingSeed,
+    /// A restore leaves out the backup that it was given.
+    RestoreIgnoresBackup,
     /// A tick does not wait for the reports that have arrived, and the scheduler takes no rest after a slow one.
     TicksFirst,
 }

@@ -10,13 +10,11 @@
 //!
 //! No rule asks whether the archive has what clients were told. That is what the referee checks.
 
-use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
-use tokio::time::Instant;
 use tutti_ledger::store::Transaction;
 
 use super::faults::raise;
@@ -24,7 +22,7 @@ use super::{Step, World};
 use crate::archive::{Bucket, LATENESS_MAX, SharedBucket};
 use crate::history::History;
 use crate::store::{Disk, SharedDisk};
-use crate::{Disaster, Fault, Outage, Scenario, Target};
+use crate::{Disaster, Fault, Scenario, Target};
 
 /// The key by which a replicated ledger records that it acknowledges without its archive.
 const ARCHIVE_BEHIND: &str = "progress/archive-behind";
@@ -59,15 +57,9 @@ pub(super) struct Storage {
 
 impl Storage {
     pub fn new(scenario: &Scenario) -> Storage {
-        let bucket = Bucket {
-            objects: History::default(),
-            rng: ChaCha8Rng::seed_from_u64(scenario.seed ^ 0xa4c1),
-            delay_max: scenario.archive.map_or(Duration::ZERO, |archive| archive.delay_max),
-            outage: (Outage::Down, Instant::now()),
-            frozen_until: vec![Instant::now(); scenario.coordinators + 1],
-        };
+        let delay_max = scenario.archive.map_or(Duration::ZERO, |archive| archive.delay_max);
         Storage {
-            bucket: SharedBucket(Arc::new(Mutex::new(bucket))),
+            bucket: SharedBucket::new(scenario.seed ^ 0xa4c1, delay_max, scenario.coordinators + 1, scenario.defect),
             twin: None,
             stale_since: None,
             troubled_until: Duration::ZERO,
@@ -221,7 +213,7 @@ impl World<'_> {
                 ..*disk
             }
         };
-        self.storage.twin = Some(SharedDisk(Arc::new(Mutex::new(twin))));
+        self.storage.twin = Some(SharedDisk::of(twin));
         self.start_coordinator(self.scenario.coordinators);
     }
 

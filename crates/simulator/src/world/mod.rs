@@ -21,7 +21,6 @@ mod worker;
 mod zones;
 
 use std::collections::{BTreeMap, BTreeSet, BinaryHeap};
-use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -36,11 +35,10 @@ use self::coordinator::{Coordinator, News};
 use self::links::Link;
 pub(crate) use self::worker::NOISY_FACTOR;
 use self::worker::{Worker, WorkerStep};
-use crate::history::History;
 use crate::model::{self, mix};
 use crate::referee::Referee;
 use crate::store::{Disk, SharedDisk};
-use crate::{Defect, Disaster, Fault, Interruption, Record, Scenario, Violation};
+use crate::{Defect, Disaster, Fault, Interruption, Record, Scenario, Violation, wall_clock};
 
 /// Something that is due at a certain time.
 enum Step {
@@ -151,7 +149,7 @@ pub struct World<'a> {
 impl<'a> World<'a> {
     pub async fn play(scenario: &'a Scenario) -> Result<Record, Violation> {
         let (post, mut posted) = mpsc::unbounded_channel();
-        opening::start_wall_clock();
+        wall_clock::start();
         let mut world = World::new(scenario, post);
         world.ledger.bind(model::KEY).await.expect("the store is new");
         let bound = world.disk.lock().memory.entries();
@@ -185,13 +183,9 @@ impl<'a> World<'a> {
         let (config, began) = (&scenario.config, Instant::now());
         let mut rng = ChaCha8Rng::seed_from_u64(scenario.seed);
         let disk = Disk {
-            memory: History::default(),
-            rng: ChaCha8Rng::seed_from_u64(rng.random()),
             error_chance: scenario.network.store_errors,
             is_fenced: scenario.defect != Some(Defect::NoFencing),
-            full_until: began,
-            unreachable_until: vec![began; scenario.coordinators + 1],
-            was_written_by_deposed: false,
+            ..Disk::new(rng.random(), scenario.coordinators + 1)
         };
         World {
             scenario,
@@ -212,10 +206,10 @@ impl<'a> World<'a> {
             slow_zones: BTreeMap::new(),
             downloads: (0, Duration::ZERO),
             unserved: (0..scenario.keys[0].workload.slices()).collect(),
-            ledger: Ledger::new(disk.memory.present.clone(), opening::options()),
+            ledger: Ledger::new(disk.memory.present.clone(), wall_clock::options()),
             publications: BTreeMap::new(),
             storage: disasters::Storage::new(scenario),
-            disk: SharedDisk(Arc::new(Mutex::new(disk))),
+            disk: SharedDisk::of(disk),
             client: client::Client::new(scenario.batches.len()),
             uploads: BTreeMap::new(),
             plans: scenario.queues.iter().map(operator::Plan::new).collect(),

@@ -1,36 +1,18 @@
 //! How a coordinator's process opens its ledger, and keeps it compared with the archive, as the real daemon does.
 
-use std::cell::Cell;
 use std::sync::Arc;
 use std::time::Duration;
 
-use tokio::time::{Instant, sleep};
+use tokio::time::sleep;
 use tutti_ledger::objects::Objects;
 use tutti_ledger::store::Store;
 use tutti_ledger::{Archive, Error, Ledger, Options, WithoutArchive};
-use tutti_protocol::LedgerId;
 
 use super::{Step, World};
+use crate::wall_clock::options;
 use crate::{Defect, model};
 
 const PROGRESS_PERIOD: Duration = Duration::from_millis(250);
-/// What the wall clock shows as a run begins.
-const BEGINNING_MS: u64 = 1_800_000_000_000;
-
-thread_local! {
-    /// When this thread's run began. [`Options::new_id`] takes no closure.
-    static BEGAN: Cell<Instant> = Cell::new(Instant::now());
-}
-
-/// Sets the wall clock of this thread's ledgers.
-pub(super) fn start_wall_clock() {
-    BEGAN.set(Instant::now());
-}
-
-pub(super) fn options() -> Options {
-    let new_id = || LedgerId { made_ms: BEGINNING_MS + BEGAN.get().elapsed().as_millis() as u64, random: 0 };
-    Options { new_id, ..Options::default() }
-}
 
 impl World<'_> {
     pub(super) fn open_ledger(&self, store: Arc<dyn Store>, objects: Arc<dyn Objects>) -> Ledger {

@@ -4,7 +4,7 @@ use std::f64::consts::TAU;
 use std::time::Duration;
 
 use rand::Rng;
-use tutti_ledger::{Accepted, BatchId, Conditions, KeySetIndex, NewBatch, Seed, Unmet};
+use tutti_ledger::{Accepted, BatchId, Conditions, KeySetIndex, NewBatch, Unmet};
 use tutti_protocol::{JobId, SliceId};
 use tutti_scheduler::{Event, Refusal};
 
@@ -174,7 +174,7 @@ impl World<'_> {
             sealed_at_ms: self.now.as_millis() as u64,
             link: statement.link.map(|(_, link)| link),
             key_set,
-            seed: Seed::insecure([1; 32]),
+            seed: model::seed_of(job),
         };
         let term = self.leading(index).term.clone();
         let last_known = self.referee.known(statement.queue).last_accepted;
