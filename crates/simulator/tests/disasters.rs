@@ -1,5 +1,7 @@
 //! With an archive, nothing that a client was told is lost and no id is reused, whichever disks go. And the checks can fail.
 
+mod restores;
+
 use rayon::prelude::*;
 use tutti_simulator::{Defect, Record, Scenario, Tally, Violation, run};
 

@@ -62,6 +62,10 @@ impl Ledger {
         }))
     }
 
+    fn has_first_key(&self) -> bool {
+        self.first_key.lock().expect("no holder of the lock panics").is_some()
+    }
+
     pub(super) async fn find_verdict(
         &self,
         archive: &Arc<Archive>,
@@ -88,6 +92,10 @@ impl Ledger {
                 return Ok(Finding::StoreBehind { tail });
             }
             Err(fault) if self.can_vouch_for(tail.slot, fault, keys)? => {
+                // A restore that found no sound state has left no binding. An import makes one, from this coordinator's keys.
+                if store.revision.number == 0 && self.has_first_key() && self.get(BINDING).await?.is_none() {
+                    return Ok(Finding::StoreBehind { tail });
+                }
                 let is_own = archive.shelf_in(tail.top.clone()).is_of(self.id_and_restore().await?.0);
                 return if is_own { archive_behind(Some(tail)) } else { unusable(Fault::OtherLedger) };
             }

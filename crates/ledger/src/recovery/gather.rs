@@ -66,6 +66,7 @@ impl Ledger {
             traces: Traces::default(),
             seen: self.high_water.mark(),
             key,
+            ledger: archive.ledger_id(),
             order: None,
             lost_outcome,
             is_proof: archive.is_proof,

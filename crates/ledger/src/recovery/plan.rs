@@ -2,6 +2,8 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use tutti_protocol::LedgerId;
+
 use super::carry::{carry_over, check_replaceable};
 use super::records::{Age, Kind, Records};
 use super::union::{Known, LostOutcome};
@@ -34,6 +36,8 @@ pub struct Sources {
     pub seen: Mark,
     /// The digest of the first keys, if a coordinator asks.
     pub key: Option<Digest>,
+    /// The id in the name of the archive's folder.
+    pub ledger: Option<LedgerId>,
     /// What an operator has asked for. A coordinator has none.
     pub order: Option<Order>,
     pub lost_outcome: LostOutcome,
@@ -206,7 +210,7 @@ impl Sources {
                 return if is_own { Ok(Some(binding)) } else { Err(Error::OtherKey(hex::encode(key))) };
             }
         }
-        Ok(self.key.zip(self.history.last.as_ref()).map(|(key, entry)| Binding::Bound { key, id: entry.ledger }))
+        Ok(self.key.zip(self.ledger).map(|(key, id)| Binding::Bound { key, id }))
     }
 
     fn whole_store(&self) -> Result<&Records, Error> {

@@ -409,3 +409,22 @@ async fn a_restore_takes_an_outcome_that_only_a_second_copy_has() {
     ledger.restore_with_archive(None, &last_id(64)).await.unwrap();
     assert_eq!(site.start().await.0.outcomes_after(QUEUE, 0, 99).await, Ok(proofs(1..=64)));
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_ledger_that_is_restored_from_a_log_with_both_ends_damaged_gets_a_leader() {
+    for (kind, (entries, first)) in KINDS.into_iter().flat_map(|kind| [(kind, (1, proof(1))), (kind, (usize::MAX, lost(1)))]) {
+        let site = Site::new(kind);
+        let (_, term) = site.start().await;
+        save_and_prove(&term, [1]).await;
+        term.revoke("worker").await.unwrap();
+        drop(term);
+        site.put_disks_back(Vec::new());
+        for path in site.paths_in("log/").iter().rev().take(entries).chain(&site.paths_in("states/")) {
+            damage(&site, path);
+        }
+        restore(&site, None, last_id(1)).await.unwrap();
+        let (ledger, term) = site.start().await;
+        save_and_prove(&term, [2]).await;
+        assert_eq!(view(&ledger).await.outcomes, [(1, first), (2, proof(2))]);
+    }
+}

@@ -65,13 +65,23 @@ impl Site {
         arriving.push(&new.body);
         let accepted = leader.term.accept(new).await;
         self.trace(|| format!("coordinator {} answers batch {batch}, job {job}: {accepted:?}", leader.machine));
-        let id = match accepted? {
-            Accepted::New(id) | Accepted::Repeat(id) => Some(id),
+        let (id, is_repeat) = match accepted? {
+            Accepted::New(id) => (Some(id), false),
+            Accepted::Repeat(id) => (Some(id), true),
             // An earlier try has named another id.
-            Accepted::Conflict => leader.ledger.find(QUEUE, &key).await?.map(|(id, _)| id),
-            Accepted::Unmet(_) => None,
+            Accepted::Conflict => (leader.ledger.find(QUEUE, &key).await?.map(|(id, _)| id), true),
+            Accepted::Unmet(_) => (None, false),
         };
-        Ok(id.inspect(|&id| self.judge(|referee| referee.acknowledged(batch, id, losses))))
+        let Some(id) = id else { return Ok(None) };
+        // As in the API, a repeat is not acknowledged while its body is lost, and saves that body again.
+        if is_repeat && let Err(error) = leader.ledger.body(QUEUE, id).await {
+            if matches!(error, Error::BodyLost(..)) {
+                leader.term.save_body_again(QUEUE, id, copies::body(batch).into()).await?;
+            }
+            return Err(error);
+        }
+        self.judge(|referee| referee.acknowledged(batch, id, is_repeat, losses));
+        Ok(Some(id))
     }
 
     pub async fn cancel(&self, leader: &Leader, id: BatchId) {
@@ -121,9 +131,10 @@ impl Site {
         }
         self.judge(|referee| match &outcomes {
             Ok(outcomes) => outcomes.iter().try_for_each(|(id, outcome)| referee.shown(*id, outcome, losses, &kept)),
-            Err(Error::Pruned(_)) => {
-                let is_kept = kept.contains(&(after + 1)) && referee.is_kept(after + 1);
-                require(!is_kept, "loss", || format!("id {} is called gone, and has a copy", after + 1))
+            // A list has no gaps, so one id that is gone fails it.
+            Err(Error::Pruned(last)) => {
+                let are_kept = (after + 1..=(after + limit as u64).min(*last)).all(|id| kept.contains(&id) && referee.is_kept(id));
+                require(!are_kept, "loss", || format!("the ids after {after} are called gone, and have copies"))
             }
             Err(_) => Ok(()),
         });

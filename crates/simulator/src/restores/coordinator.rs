@@ -169,6 +169,7 @@ impl Site {
                     true => failure(ledger, id, batch).await?,
                     false => self.prove(ledger, term, id, batch).await?,
                 };
+                self.referee.borrow_mut().published.insert(batch.job);
                 term.publish(QUEUE, id, outcome.clone(), copies::is_proof(&outcome), false).await.map(|()| outcome)
             };
             let published = published.await;

@@ -96,9 +96,13 @@ impl Copies {
         self.0.contains(tag)
     }
 
+    pub fn has_outcome(&self, job: u64) -> bool {
+        Verdict::ALL.into_iter().any(|verdict|  self.has(&Outcome { job, verdict }.tag()))
+    }
+
     /// Whether this upload of a batch has an outcome here, or all that it takes to prove it.
     pub fn can_conclude(&self, job: u64, batch: u64) -> bool {
-        Verdict::ALL.into_iter().any(|verdict| self.has(&Outcome { job, verdict }.tag()))
+        self.has_outcome(job)
             || [KEYS.into(), record(job), body(batch), seed_tag(job)].iter().all(|tag| self.has(tag))
     }
 }

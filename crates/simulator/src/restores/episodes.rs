@@ -91,7 +91,7 @@ impl Site {
         if self.serving().is_empty() && self.chance(0.5) {
             self.stop_coordinators();
             let lose = || self.machines.iter().for_each(|machine| machine.second_copies.all().clear());
-            self.strike(Harm { disks: true, ..Harm::default() }, lose);
+            self.strike(Harm::SECOND_COPIES, lose);
         }
         if !is_archive_first {
             self.pause(&[100, 1000]).await;
@@ -102,7 +102,7 @@ impl Site {
         let alone = backup.as_ref().filter(|_| is_lost && self.chance(0.3));
         if let Some(backup) = alone && self.restore_without_archive(backup).await {
             self.after_restore().await;
-        } else if self.harm.borrow().archive_end || self.chance(0.4) {
+        } else if self.needs_restore.get() || self.chance(0.4) {
             self.restore(backup).await;
             self.after_restore().await;
         } else if is_lost && self.kind != Kind::Lone {
@@ -126,9 +126,7 @@ impl Site {
     }
 
     fn harm_archive(&self, ready_at: Instant) {
-        // Such a ledger goes on without its archive.
-        let is_left_behind = self.kind == Kind::ServingOn;
-        let outage = Harm { disks: false, archive: is_left_behind, archive_end: is_left_behind };
+        let outage = self.harm_of_an_outage();
         match self.up_to(7) {
             0 => {}
             1..=3 => {
@@ -145,8 +143,7 @@ impl Site {
             4 | 5 => {
                 self.reach("the archive goes back");
                 let old = self.bucket.lock().objects.entries_at(self.some_instant(ready_at));
-                let harm = Harm { disks: false, archive: true, archive_end: true };
-                self.strike(harm, || self.bucket.lock().objects.replace(old));
+                self.strike(Harm::ARCHIVE_END, || self.bucket.lock().objects.replace(old));
             }
             6 => {
                 self.reach("the archive is not mounted");
@@ -160,6 +157,11 @@ impl Site {
                 self.strike(outage, || self.bucket.lock().outage = (kind, until));
             }
         }
+    }
+
+    /// With `--serve-without-archive`, the ledger goes on while its archive fails, or seems to.
+    fn harm_of_an_outage(&self) -> Harm {
+        if self.kind == Kind::ServingOn { Harm::ARCHIVE_END } else { Harm::NONE }
     }
 
     pub async fn end_outages(&self) {
@@ -182,7 +184,7 @@ impl Site {
         if is_in_archive {
             return self.rewrite_in_archive(&path, rotten);
         }
-        self.strike(Harm { disks: true, ..Harm::default() }, || {
+        self.strike(Harm::SECOND_COPIES, || {
             second_copies.all().remove(&path);
             second_copies.all().extend(rotten.map(|rotten| (path, rotten)));
         });
@@ -213,8 +215,7 @@ impl Site {
         let Some(leader) = self.leaders().pop().map(|leader| leader.machine) else { return };
         self.reach("a leader is resumed");
         let until = Instant::now() + self.some_time(&[0, 2000, 8000]);
-        let may_seem_an_outage = self.kind == Kind::ServingOn;
-        self.strike(Harm { disks: false, archive: may_seem_an_outage, archive_end: may_seem_an_outage }, || {
+        self.strike(self.harm_of_an_outage(), || {
             self.disk.lock().unreachable_until[leader] = until;
             self.bucket.lock().frozen_until[leader] = until;
         });
@@ -222,7 +223,7 @@ impl Site {
             self.reach("a twin runs on a copy of the disks");
             let copy = self.disk.lock().memory.entries();
             self.start(SPARE, &self.other_disk(copy));
-            self.harm.borrow_mut().disks = true;
+            self.harm.update(|harm| harm.and(Harm::DISKS));
         }
         self.batches_due.update(|due| due + 3);
         sleep_until(until).await;
@@ -255,7 +256,7 @@ impl Site {
     }
 
     pub fn replace_disks(&self, entries: Entries) {
-        self.strike(Harm { disks: true, ..Harm::default() }, || self.disk.lock().memory.replace(entries));
+        self.strike(Harm::DISKS, || self.disk.lock().memory.replace(entries));
     }
 
     fn rewrite_in_archive(&self, path: &str, file: Option<Bytes>) {
@@ -264,21 +265,17 @@ impl Site {
             Some(file) => Transaction::default().put(path, file),
             None => Transaction::default().delete(only(path)),
         };
-        self.strike(Harm { archive: true, ..Harm::default() }, || _ = self.bucket.lock().objects.apply(write));
+        self.strike(Harm::ARCHIVE, || _ = self.bucket.lock().objects.apply(write));
     }
 
     /// Every fault goes through here. So the referee can tell what a fault has destroyed from what the ledger has.
     fn strike(&self, harm: Harm, fault: impl FnOnce()) {
+        self.referee.borrow_mut().allow_for_deletions(&self.in_cluster());
         self.judge(|referee| referee.check_copies(&self.in_cluster(), "before a fault, the cluster"));
         fault();
-        let before = self.harm.take();
-        let harm = Harm {
-            disks: before.disks || harm.disks,
-            archive: before.archive || harm.archive,
-            archive_end: before.archive_end || harm.archive_end,
-        };
-        self.harm.replace(harm);
-        if harm.disks && harm.archive {
+        let harm = harm.and(self.harm.get());
+        self.harm.set(harm);
+        if harm.is_of_both_places() {
             self.reach("faults strike both places");
             self.referee.borrow_mut().lose_all_but(self.in_store().and(&self.in_archive()), &self.in_second_copies());
         }

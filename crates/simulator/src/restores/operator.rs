@@ -14,7 +14,7 @@ use tutti_ledger::{
 use super::coordinator::Leader;
 use super::copies::{self, Copies};
 use super::referee::require;
-use super::site::{OPERATOR, Site};
+use super::site::{Harm, OPERATOR, Site};
 use crate::Defect;
 use crate::store::{Life, SharedDisk};
 
@@ -28,6 +28,7 @@ const CURES_MAX: u32 = 4;
 const TRIES_MAX: u32 = 8;
 /// The outcomes in one file of the archive.
 const FILE_IDS: u64 = 64;
+const ONLY_IN_LOG: &str = "is pruned, has its last copy in the log";
 
 /// One run of `tutti ledger`. Dropping it kills it.
 struct Command {
@@ -105,6 +106,7 @@ impl Site {
         }
         let mut errors = Vec::new();
         for _ in 0..TRIES_MAX {
+            self.referee.borrow_mut().allow_for_deletions(&self.in_cluster());
             let sources = self.in_store().and(&self.in_archive()).and(&in_backups(backup.as_slice()));
             let Err(error) = self.restore_to(&self.disk, backup.as_deref(), last_id).await else {
                 self.reach(if backup.is_some() { "a restore with a backup" } else { "a restore with no backup" });
@@ -157,17 +159,17 @@ impl Site {
         if self.needs_restore.get() {
             self.restore(self.any_backup()).await;
         }
-        let (harm, mut lack) = (*self.harm.borrow(), String::new());
+        let (harm, mut lack) = (self.harm.get(), String::new());
         for cure in 0..CURES_MAX {
-            // A new term brings the audit of the archive forward.
-            if harm.archive {
+            // A restart brings forward the audit of the archive, and the survey of the second copies.
+            if harm.archive || harm.second_copies {
                 self.stop_coordinators();
             }
             self.start_coordinators();
             let mut changed_at = Instant::now();
             while changed_at.elapsed() < PATIENCE {
                 sleep(LOOK_PERIOD).await;
-                let Err(now) = self.check_whole().await else { self.harm.take(); return };
+                let Err(now) = self.check_whole().await else { return self.harm.set(Harm::NONE) };
                 self.trace(|| format!("not whole: {now}"));
                 if std::mem::replace(&mut lack, now) != lack && lack.starts_with("batches wait") {
                     changed_at = Instant::now();
@@ -175,13 +177,15 @@ impl Site {
             }
             lack = format!("{lack}; the coordinators say {}", self.complaints().await);
             self.trace(|| format!("the operator steps in: {lack}"));
-            if harm.archive && (harm.disks || lack.contains("log/")) {
+            // Old disks may have turned up, with batches that an earlier loss has made to show as lost.
+            if harm.is_of_both_places() || (self.referee.borrow().losses > 0 && lack.contains("WentBack")) {
                 self.restore(self.any_backup().filter(|_| cure == 0)).await;
             } else if harm.disks {
                 self.replay(&self.disk).await;
             }
         }
-        self.judge(|_| Err(("stall", format!("the cluster never became whole after {harm:?}: {lack}"))));
+        let promise = if lack.contains(ONLY_IN_LOG) { "old log" } else { "stall" };
+        self.judge(|_| Err((promise, format!("the cluster never became whole after {harm:?}: {lack}"))));
     }
 
     /// Whether every batch has its outcome, each outcome with a copy shows, and both places have all that shows.
@@ -196,7 +200,7 @@ impl Site {
             self.mend_body(&leader, progress.last_published + 1).await.map_err(text)?;
             return Err(format!("batches wait at {progress:?}"));
         }
-        if self.harm.borrow().archive && leader.since.elapsed() < FIRST_AUDIT_TIME {
+        if self.harm.get().archive && leader.since.elapsed() < FIRST_AUDIT_TIME {
             return Err("no term lasts".into());
         }
         let (due, revoked) = {
@@ -210,8 +214,16 @@ impl Site {
                 Err(error) => errors.push(error),
             }
         }
+        for id in Vec::from_iter(due.keys().filter(|id| !shown.contains_key(id))) {
+            shown.extend(self.read(ledger, id - 1, 1).await.unwrap_or_default());
+        }
         if let Some((id, tag)) = due.iter().find(|&(id, tag)| shown.get(id).is_none_or(|outcome| outcome != tag)) {
-            return Err(format!("id {id} has a copy of {tag}, and shows {:?} {errors:?}", shown.get(id)));
+            let mut files = self.bucket.lock().objects.entries();
+            files.retain(|(path, _)| path.contains("/outcomes/"));
+            let is_filed = self.in_files(files).and(&self.in_second_copies()).and(&self.in_store()).has(tag);
+            let is_pruned = *id <= ledger.last_pruned(QUEUE).await.map_err(text)?;
+            let place = if is_pruned && !is_filed { ONLY_IN_LOG } else { "has a copy" };
+            return Err(format!("id {id} {place}, and shows {:?} {errors:?}", shown.get(id)));
         }
         let names = ledger.revoked().await.map_err(text)?;
         self.judge(|_| require(names.is_superset(&revoked), "loss", || format!("{revoked:?} were revoked, and {names:?} are")));
@@ -234,6 +246,7 @@ impl Site {
         let Err(Error::BodyLost(..)) = leader.ledger.body(QUEUE, id).await else { return Ok(()) };
         let Some(record) = leader.ledger.batch(QUEUE, id).await? else { return Ok(()) };
         self.reach("a waiting batch has no body");
+        self.referee.borrow_mut().allow_for_deletions(&self.in_cluster());
         self.judge(|referee| require(!referee.is_kept(id), "loss", || format!("id {id} has a copy, and no body")));
         if self.chance(0.5) {
             self.cancel(leader, id).await;

@@ -28,6 +28,10 @@ pub struct Referee {
     pub cancels_asked: BTreeSet<BatchId>,
     cancels: BTreeSet<BatchId>,
     pub revoked: BTreeSet<String>,
+    /// The jobs for which a leader has begun to publish an outcome.
+    pub published: BTreeSet<u64>,
+    /// The batches whose outcomes the faults have destroyed.
+    lost_outcomes: BTreeSet<u64>,
     /// The jobs whose seeds have been without a copy.
     seedless: BTreeSet<u64>,
     /// How often faults have struck both the ledger's disks and its archive.
@@ -64,7 +68,11 @@ impl Told {
 
 impl Referee {
     /// A client that asked after so many `losses` is told a batch's id.
-    pub fn acknowledged(&mut self, batch: u64, id: BatchId, losses: u32) -> Judgement {
+    pub fn acknowledged(&mut self, batch: u64, id: BatchId, is_repeat: bool, losses: u32) -> Judgement {
+        // The upload that took the id may have lost its seed before anyone was told.
+        if is_repeat && self.seedless.iter().any(|&job| self.uploads[job as usize] == batch && job != batch) {
+            self.ids.entry(id).or_insert(Told { batch, outcome: None, state: State::Destroyed });
+        }
         self.note(batch, id, losses)?;
         let first = if losses == self.losses { *self.repeats.entry(batch).or_insert(id) } else { id };
         require(first == id, "repeat", || format!("batch {batch} has the ids {first} and {id}"))
@@ -151,11 +159,22 @@ impl Referee {
             told.state = if is_aside { State::Aside } else { State::Destroyed };
         }
         self.seedless.extend((0..self.uploads.len() as u64).filter(|&job| !left.has(&copies::seed_tag(job))));
+        let lost = self.published.extract_if(.., |&job| !left.has_outcome(job));
+        self.lost_outcomes.extend(lost.map(|job| self.uploads[job as usize]));
         self.revoked.retain(|name| left.has(name));
         // Neither a cancel nor an idempotency key has a tag, so either may be gone.
         self.cancels.clear();
         self.repeats.clear();
         (self.losses, self.left) = (self.losses + 1, left);
+    }
+
+    /// A leader may have been about to delete a body, just as the faults destroyed that batch's outcome.
+    pub fn allow_for_deletions(&mut self, copies: &Copies) {
+        for told in self.ids.values_mut().filter(|told| told.outcome.is_none() && self.lost_outcomes.contains(&told.batch)) {
+            if !told.is_in(copies, &self.uploads) {
+                told.state = State::Destroyed;
+            }
+        }
     }
 
     /// The outcomes that are here must show from now on. Returns how many had been lost.

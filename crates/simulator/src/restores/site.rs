@@ -46,12 +46,34 @@ pub struct Machine {
 }
 
 /// What has been harmed since the cluster was last whole.
-#[derive(Clone, Copy, Debug, Default)]
+#[derive(Clone, Copy, Debug)]
 pub struct Harm {
     pub disks: bool,
+    pub second_copies: bool,
     pub archive: bool,
     /// Whether the archive may lack its latest entries, with nothing there to show it.
     pub archive_end: bool,
+}
+
+impl Harm {
+    pub const NONE: Harm = Harm { disks: false, second_copies: false, archive: false, archive_end: false };
+    pub const DISKS: Harm = Harm { disks: true, ..Harm::NONE };
+    pub const SECOND_COPIES: Harm = Harm { second_copies: true, ..Harm::NONE };
+    pub const ARCHIVE: Harm = Harm { archive: true, ..Harm::NONE };
+    pub const ARCHIVE_END: Harm = Harm { archive_end: true, ..Harm::ARCHIVE };
+
+    pub fn and(self, other: Harm) -> Harm {
+        Harm {
+            disks: self.disks || other.disks,
+            second_copies: self.second_copies || other.second_copies,
+            archive: self.archive || other.archive,
+            archive_end: self.archive_end || other.archive_end,
+        }
+    }
+
+    pub fn is_of_both_places(self) -> bool {
+        (self.disks || self.second_copies) && self.archive
+    }
 }
 
 pub struct Site {
@@ -69,7 +91,7 @@ pub struct Site {
     pub backups: TempDir,
     /// The contents of every file that a fault has damaged.
     pub damaged: RefCell<BTreeSet<Bytes>>,
-    pub harm: RefCell<Harm>,
+    pub harm: Cell<Harm>,
     /// Whether ids may be lost that only the clients know of. No coordinator is started meanwhile.
     pub needs_restore: Cell<bool>,
     pub referee: RefCell<Referee>,
@@ -99,7 +121,7 @@ impl Site {
             machines: Default::default(),
             backups: TempDir::new().expect("the temporary folder takes a folder"),
             damaged: RefCell::default(),
-            harm: RefCell::default(),
+            harm: Cell::new(Harm::NONE),
             needs_restore: Cell::new(false),
             referee: RefCell::default(),
             course: RefCell::default(),
@@ -140,8 +162,12 @@ impl Site {
         self.in_files(self.disk.lock().memory.entries())
     }
 
+    /// A state is written before its entry of the log, and is no copy until then.
     pub fn in_archive(&self) -> Copies {
-        self.in_files(self.bucket.lock().objects.entries())
+        let objects = &self.bucket.lock().objects;
+        let entry_of = |state: &str| Some(state.split_once('.')?.0.replace("/states/", "/log/"));
+        let is_written = |path: &str| !path.contains("/states/") || entry_of(path).is_some_and(|it| objects.get(&it).is_some());
+        self.in_files(objects.entries().into_iter().filter(|(path, _)| is_written(path)))
     }
 
     pub fn in_second_copies(&self) -> Copies {
