@@ -42,7 +42,7 @@ impl Scenario {
         // Pruning takes 64 outcomes at a time, and the log is first trimmed after 512 changes.
         let more = match rng.random_range(0..400) {
             0 => 280,
-            1..=6 => 70,
+            1..=16 => 70,
             _ => rng.random_range(0..4),
         };
         scenario.queues[0].settings.keep_outcomes = Some(1);
