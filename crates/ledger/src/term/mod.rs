@@ -94,6 +94,7 @@ impl Term {
             }
         });
         term.spawn_vital(|writer| async move { writer.keep_sweeping().await });
+        term.spawn_vital(|writer| async move { writer.end_once_a_queue_is_mended().await });
         if let Some(archive) = &term.writer.shelf {
             let [claimed, filed] = [archive; 2].map(Clone::clone);
             term.spawn_vital(|writer| async move { writer.keep_following_filed_proofs(filed).await });

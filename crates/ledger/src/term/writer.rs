@@ -22,6 +22,8 @@ use crate::schema::{self, LastRestore, REVISION, SEAT, decode, encode};
 use crate::store::{Key, StoreError, Transaction};
 use crate::{BatchId, Change, Error, LastIds, Ledger, QueueName};
 
+const DAMAGE_RECHECK_PERIOD: std::time::Duration = std::time::Duration::from_secs(5);
+
 /// How often a change that does not read back is written again.
 const REWRITES_MAX: u32 = 3;
 
@@ -137,6 +139,18 @@ impl Writer {
             jobs_in_doubt: Mutex::default(),
             changes,
         })
+    }
+
+    /// A term serves no queue that it found damaged. The damage may since have been repaired, or have been only in that read.
+    pub async fn end_once_a_queue_is_mended(&self) -> Result<(), Error> {
+        while !self.damaged.is_empty() {
+            tokio::time::sleep(DAMAGE_RECHECK_PERIOD).await;
+            let (sound, _) = Queue::read_all(&self.ledger).await.unwrap_or_default();
+            if sound.iter().any(|queue| self.damaged.contains_key(&queue.record.name)) {
+                return Err(Error::Unavailable("the next term reads the queues that are mended".into()));
+            }
+        }
+        Ok(())
     }
 
     /// A copy of a queue, to change and give to [`Writer::advance_queue`].
