@@ -196,7 +196,9 @@ impl Size {
 fn main() -> ExitCode {
     let result = match Command::parse() {
         Command::Chaos { from, seeds, draw } => return chaos(from..from + seeds, draw),
-        Command::Replay { seed, draw } if draw.restores => Restores { is_traced: true, ..Restores::of(seed) }.run().map(drop),
+        Command::Replay { seed, draw } if draw.restores => {
+            Restores { is_traced: true, ..Restores::of(seed) }.run().map(drop)
+        }
         Command::Replay { seed, draw } => {
             let scenario = Scenario { is_traced: true, ..draw.scenario(seed) };
             println!("{scenario:?}");

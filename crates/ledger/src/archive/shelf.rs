@@ -65,7 +65,10 @@ impl Shelf {
     /// The id that the top folder is named by.
     pub(crate) fn ledger_id(&self) -> Option<LedgerId> {
         let (made_ms, random) = self.top.strip_prefix(TOP_PREFIX)?.split_once('-')?;
-        Some(LedgerId { made_ms: u64::from_str_radix(made_ms, 16).ok()?, random: u64::from_str_radix(random, 16).ok()? })
+        Some(LedgerId {
+            made_ms: u64::from_str_radix(made_ms, 16).ok()?,
+            random: u64::from_str_radix(random, 16).ok()?,
+        })
     }
 
     pub(crate) fn is_of(&self, ledger: LedgerId) -> bool {

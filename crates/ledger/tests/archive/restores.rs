@@ -412,7 +412,9 @@ async fn a_restore_takes_an_outcome_that_only_a_second_copy_has() {
 
 #[tokio::test(start_paused = true)]
 async fn a_ledger_that_is_restored_from_a_log_with_both_ends_damaged_gets_a_leader() {
-    for (kind, (entries, first)) in KINDS.into_iter().flat_map(|kind| [(kind, (1, proof(1))), (kind, (usize::MAX, lost(1)))]) {
+    for (kind, (entries, first)) in
+        KINDS.into_iter().flat_map(|kind| [(kind, (1, proof(1))), (kind, (usize::MAX, lost(1)))])
+    {
         let site = Site::new(kind);
         let (_, term) = site.start().await;
         save_and_prove(&term, [1]).await;

@@ -123,7 +123,9 @@ impl Site {
         let last_accepted = ledger.progress(QUEUE).await?.last_accepted;
         self.judge(|referee| {
             referee.last_id = referee.last_id.max(last_accepted);
-            require(last_accepted >= last_id, "loss", || format!("id {last_id} was given out, and the last is {last_accepted}"))
+            require(last_accepted >= last_id, "loss", || {
+                format!("id {last_id} was given out, and the last is {last_accepted}")
+            })
         });
         let outcomes = ledger.outcomes_after(QUEUE, after, limit).await;
         if outcomes != Ok(Vec::new()) {
@@ -133,7 +135,8 @@ impl Site {
             Ok(outcomes) => outcomes.iter().try_for_each(|(id, outcome)| referee.shown(*id, outcome, losses, &kept)),
             // A list has no gaps, so one id that is gone fails it.
             Err(Error::Pruned(last)) => {
-                let are_kept = (after + 1..=(after + limit as u64).min(*last)).all(|id| kept.contains(&id) && referee.is_kept(id));
+                let are_kept =
+                    (after + 1..=(after + limit as u64).min(*last)).all(|id| kept.contains(&id) && referee.is_kept(id));
                 require(!are_kept, "loss", || format!("the ids after {after} are called gone, and have copies"))
             }
             Err(_) => Ok(()),

@@ -210,5 +210,7 @@ async fn failure(ledger: &Ledger, id: BatchId, batch: &Batch) -> Result<Bytes, E
     if is_in_doubt && (batch.seed.is_none() || ledger.fails_for_its_body(QUEUE, id).await?) {
         return Ok(copies::lost(id));
     }
-    Ok(Outcome { job: batch.job, verdict: if is_in_doubt { Verdict::InDoubt } else { Verdict::Cancelled } }.tag().into())
+    Ok(Outcome { job: batch.job, verdict: if is_in_doubt { Verdict::InDoubt } else { Verdict::Cancelled } }
+        .tag()
+        .into())
 }

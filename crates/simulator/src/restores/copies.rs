@@ -71,7 +71,8 @@ impl Outcome {
     }
 
     pub fn parse(bytes: &[u8]) -> Option<Outcome> {
-        let (job, verdict) = str::from_utf8(bytes).ok()?.strip_prefix("<<outcome ")?.strip_suffix(">>")?.split_once(' ')?;
+        let (job, verdict) =
+            str::from_utf8(bytes).ok()?.strip_prefix("<<outcome ")?.strip_suffix(">>")?.split_once(' ')?;
         Some(Outcome { job: job.parse().ok()?, verdict: *Verdict::ALL.get(verdict.parse::<usize>().ok()?)? })
     }
 }
@@ -97,12 +98,11 @@ impl Copies {
     }
 
     pub fn has_outcome(&self, job: u64) -> bool {
-        Verdict::ALL.into_iter().any(|verdict|  self.has(&Outcome { job, verdict }.tag()))
+        Verdict::ALL.into_iter().any(|verdict| self.has(&Outcome { job, verdict }.tag()))
     }
 
     /// Whether this upload of a batch has an outcome here, or all that it takes to prove it.
     pub fn can_conclude(&self, job: u64, batch: u64) -> bool {
-        self.has_outcome(job)
-            || [KEYS.into(), record(job), body(batch), seed_tag(job)].iter().all(|tag| self.has(tag))
+        self.has_outcome(job) || [KEYS.into(), record(job), body(batch), seed_tag(job)].iter().all(|tag| self.has(tag))
     }
 }

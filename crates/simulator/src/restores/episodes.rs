@@ -100,7 +100,9 @@ impl Site {
 
         let backup = self.any_backup().filter(|_| self.chance(0.7));
         let alone = backup.as_ref().filter(|_| is_lost && self.chance(0.3));
-        if let Some(backup) = alone && self.restore_without_archive(backup).await {
+        if let Some(backup) = alone
+            && self.restore_without_archive(backup).await
+        {
             self.after_restore().await;
         } else if self.needs_restore.get() || self.chance(0.4) {
             self.restore(backup).await;

@@ -56,13 +56,16 @@ impl Site {
 
     /// Backs up to one of two names. No outcome may lose its last copy by that.
     pub async fn back_up(&self) -> Option<PathBuf> {
-        let (path, command) = (self.backups.path().join(self.pick(&["daily", "daily", "weekly"])), self.command(&self.disk));
+        let (path, command) =
+            (self.backups.path().join(self.pick(&["daily", "daily", "weekly"])), self.command(&self.disk));
         let before = self.referee.borrow().outcomes_in(&in_backups(&self.backup_files()));
         let taken = command.store.backup_beside(&path, Some(self.open_archive(OPERATOR, &command.life))).await;
         self.trace(|| format!("the backup {:?}: {taken:?}", path.file_name()));
         let left = in_backups(&self.backup_files()).and(&self.in_cluster());
         let erased = before.iter().find(|(_, tag)| !left.has(tag));
-        self.judge(|_| require(erased.is_none(), "loss", || format!("a backup has replaced the last copy of {erased:?}")));
+        self.judge(|_| {
+            require(erased.is_none(), "loss", || format!("a backup has replaced the last copy of {erased:?}"))
+        });
         taken.ok().map(|_| path)
     }
 
@@ -84,7 +87,12 @@ impl Site {
     }
 
     /// `tutti ledger restore --archive --last-id`, with `--from` if there is a backup.
-    pub async fn restore_to(&self, disk: &SharedDisk, backup: Option<&Path>, last_id: BatchId) -> Result<(), BackupError> {
+    pub async fn restore_to(
+        &self,
+        disk: &SharedDisk,
+        backup: Option<&Path>,
+        last_id: BatchId,
+    ) -> Result<(), BackupError> {
         let backup = backup.filter(|_| self.run.defect != Some(Defect::RestoreIgnoresBackup));
         let restored = self.command(disk).archived.restore_with_archive(backup, &last_ids(last_id)).await;
         self.trace(|| format!("a restore up to {last_id} from {:?}: {restored:?}", backup.map(Path::file_name)));
@@ -226,7 +234,9 @@ impl Site {
             return Err(format!("id {id} {place}, and shows {:?} {errors:?}", shown.get(id)));
         }
         let names = ledger.revoked().await.map_err(text)?;
-        self.judge(|_| require(names.is_superset(&revoked), "loss", || format!("{revoked:?} were revoked, and {names:?} are")));
+        self.judge(|_| {
+            require(names.is_superset(&revoked), "loss", || format!("{revoked:?} were revoked, and {names:?} are"))
+        });
         ledger.check_archive().await.map_err(text)?;
         let (archived, outside) = (self.in_archive(), self.in_store().and(&self.in_second_copies()));
         if let Some((id, tag)) = due.iter().find(|(_, tag)| !archived.has(tag) || !outside.has(tag)) {

@@ -106,7 +106,9 @@ impl Referee {
         match verdict {
             Verdict::Proof => {}
             Verdict::ProofWithNewSeed if self.seedless.contains(&job) => {}
-            Verdict::ProofWithNewSeed | Verdict::ProofWithKnownSeed => return Err(("seed", format!("id {id} has a {verdict:?}"))),
+            Verdict::ProofWithNewSeed | Verdict::ProofWithKnownSeed => {
+                return Err(("seed", format!("id {id} has a {verdict:?}")));
+            }
             Verdict::Cancelled | Verdict::InDoubt => {
                 require(self.cancels_asked.contains(&id), "cancel", || format!("nobody cancelled id {id}"))?;
             }
@@ -133,7 +135,9 @@ impl Referee {
     pub fn promised_to_fail(&mut self, id: BatchId, losses: u32) -> Judgement {
         self.cancels.extend((losses == self.losses).then_some(id));
         let outcome = self.ids.get(&id).and_then(|told| told.outcome);
-        require(outcome.is_none_or(|it| !it.verdict.is_proof()), "cancel", || format!("id {id} has a proof, and yet was cancelled"))
+        require(outcome.is_none_or(|it| !it.verdict.is_proof()), "cancel", || {
+            format!("id {id} has a proof, and yet was cancelled")
+        })
     }
 
     pub fn is_kept(&self, id: BatchId) -> bool {
@@ -170,7 +174,9 @@ impl Referee {
 
     /// A leader may have been about to delete a body, just as the faults destroyed that batch's outcome.
     pub fn allow_for_deletions(&mut self, copies: &Copies) {
-        for told in self.ids.values_mut().filter(|told| told.outcome.is_none() && self.lost_outcomes.contains(&told.batch)) {
+        for told in
+            self.ids.values_mut().filter(|told| told.outcome.is_none() && self.lost_outcomes.contains(&told.batch))
+        {
             if !told.is_in(copies, &self.uploads) {
                 told.state = State::Destroyed;
             }
@@ -179,7 +185,8 @@ impl Referee {
 
     /// The outcomes that are here must show from now on. Returns how many had been lost.
     pub fn regain(&mut self, copies: &Copies) -> usize {
-        let is_back = |told: &&mut Told| told.state != State::Kept && told.outcome.is_some_and(|it| copies.has(&it.tag()));
+        let is_back =
+            |told: &&mut Told| told.state != State::Kept && told.outcome.is_some_and(|it| copies.has(&it.tag()));
         self.ids.values_mut().filter(is_back).map(|told| told.state = State::Kept).count()
     }
 

@@ -106,7 +106,8 @@ impl Site {
     pub fn new(run: Restores) -> Site {
         wall_clock::start();
         let mut rng = ChaCha8Rng::seed_from_u64(run.seed ^ 0xbac4);
-        let kind = chaos::pick(&mut rng, &[Kind::Lone, Kind::Lone, Kind::Replicated, Kind::Replicated, Kind::ServingOn]);
+        let kind =
+            chaos::pick(&mut rng, &[Kind::Lone, Kind::Lone, Kind::Replicated, Kind::Replicated, Kind::ServingOn]);
         let delay_max = Duration::from_millis(chaos::pick(&mut rng, &[2, 10, 60]));
         let error_chance = chaos::pick(&mut rng, &[0.0, 0.0, 0.01]);
         Site {
@@ -166,7 +167,8 @@ impl Site {
     pub fn in_archive(&self) -> Copies {
         let objects = &self.bucket.lock().objects;
         let entry_of = |state: &str| Some(state.split_once('.')?.0.replace("/states/", "/log/"));
-        let is_written = |path: &str| !path.contains("/states/") || entry_of(path).is_some_and(|it| objects.get(&it).is_some());
+        let is_written =
+            |path: &str| !path.contains("/states/") || entry_of(path).is_some_and(|it| objects.get(&it).is_some());
         self.in_files(objects.entries().into_iter().filter(|(path, _)| is_written(path)))
     }
 

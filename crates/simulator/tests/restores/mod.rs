@@ -15,7 +15,8 @@ fn nothing_that_has_a_sound_copy_is_lost() {
 
     // The seeds must go on reaching each kind of trouble.
     let pairs = ["the disks are lost", "the disks go back"].into_iter().flat_map(|disks| {
-        let archive = ["the archive is damaged", "the archive goes back", "the archive is not mounted", "the archive fails"];
+        let archive =
+            ["the archive is damaged", "the archive goes back", "the archive is not mounted", "the archive fails"];
         archive.map(|archive| vec![disks, archive])
     });
     let others = [
@@ -53,11 +54,15 @@ fn a_pruned_outcome_that_has_lost_both_its_files_comes_back_from_the_log() {
 
 #[test]
 fn a_seed_replays_step_for_step() {
-    (0..60).into_par_iter().for_each(|seed| assert_eq!(Restores::of(seed).run(), Restores::of(seed).run(), "seed {seed}"));
+    (0..60)
+        .into_par_iter()
+        .for_each(|seed| assert_eq!(Restores::of(seed).run(), Restores::of(seed).run(), "seed {seed}"));
 }
 
 fn is_caught(defect: Option<Defect>, is_expected: fn(&Violation) -> bool) -> bool {
-    (0..5000).into_par_iter().any(|seed| Restores { defect, ..Restores::of(seed) }.run().is_err_and(|it| is_expected(&it)))
+    (0..5000)
+        .into_par_iter()
+        .any(|seed| Restores { defect, ..Restores::of(seed) }.run().is_err_and(|it| is_expected(&it)))
 }
 
 #[test]
