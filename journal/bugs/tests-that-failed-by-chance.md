@@ -8,8 +8,8 @@
 | Test | Cause | Now |
 |---|---|---|
 | `payments_follow_on_and_satisfy_the_frozen_verifier` | It allowed a worker six threads. Tokio's blocking pool starts extra ones by a race, and keeps each for 10 s. | It waits until exactly the lasting threads are left, by name. |
-| Each that ran `tutti status` or `tutti ledger status` once | Those give a node 5 s or 3 s, and truly say so when it is starved. | They ask again while a node gave no answer, and judge the first full one, which any other 503 is. `tutti ledger init` no longer fails on a second look. |
-| `a_flood_of_idle_connections_does_not_shut_out_a_slow_caller` | The same. | Each try has a flood of its own, and counts only if that outlasts it. |
+| Each that ran `tutti status` or `tutti ledger status` once | Those give a node 5 s or 3 s, and truly say so when it is starved. | They judge the first answer. A node that gave none fails the test too, unless [the machine was seen to stall](restart-test-excused-a-slow-handover.md) the cluster for a fifth of that command's time. Only then is the command run again. `tutti ledger init` no longer fails on a second look. |
+| `a_flood_of_idle_connections_does_not_shut_out_a_slow_caller` | The same. | Each try has a flood of its own, and counts only if that outlasts it. A status that fails in the flood is judged as in the row above. |
 | `every_node_restarts_in_turn_with_no_batch_failed_or_refused` | It counted the 503 that follows a stall of the whole machine. | A 503 is excused only if [the machine was seen to stall](restart-test-excused-a-slow-handover.md), and that restart is then made again: each node, and the leader, must restart with none. Every proof is verified, where only the last was. |
 | `a_leader_with_a_bad_bit_in_its_key_hands_over_once` | A standby deposed the starved leader before it had met its bit. | The standbys sleep until it has. |
 | `a_worker_with_other_keys_is_told_so_and_kept_out` | A starved worker is down for a moment. | It waits for three, and fails at any look that shows four. |

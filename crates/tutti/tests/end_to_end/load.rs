@@ -46,7 +46,7 @@ impl Load {
 
     /// For planned work, which must refuse nothing. The one excuse is that the machine was seen to stall the nodes.
     pub fn start_unrefused(cluster: &Cluster) -> Load {
-        let stalls = Stalls::watch(cluster);
+        let stalls = Stalls::watch(cluster.dir());
         Load::with_excuse(cluster, Box::new(move |_, sent| stalls.around(sent) >= STALL_MIN))
     }
 

@@ -43,7 +43,7 @@ async fn uploads_that_wait_at_one_coordinator_for_a_leader_keep_their_order() {
     /// A coordinator looks for a leader every 100 ms, so each upload would do that a little before the one before it.
     const GAP: Duration = Duration::from_millis(270);
     let cluster = start().await;
-    let (batch, stalls) = (cluster.generate(1), Stalls::watch(&cluster));
+    let (batch, stalls) = (cluster.generate(1), Stalls::watch(cluster.dir()));
     eventually("the uploads get their ids in order", async || {
         let ((leader, standby), began) = (roles(&cluster).await, Instant::now());
         signal(cluster.pid(&leader), Signal::STOP);

@@ -10,8 +10,6 @@ use std::time::{Duration, Instant};
 
 use procfs::process::{Task, all_processes};
 
-use crate::support::*;
-
 const SAMPLE_PERIOD: Duration = Duration::from_millis(100);
 /// A sample that takes longer than this was itself held up.
 const SAMPLE_TIME_MAX: Duration = Duration::from_millis(300);
@@ -34,8 +32,9 @@ struct Sampler {
 type Thread = (i32, u64, Option<u64>);
 
 impl Stalls {
-    pub fn watch(cluster: &Cluster) -> Stalls {
-        let dir = cluster.dir().canonicalize().unwrap();
+    /// Watches the processes that run in `dir`.
+    pub fn watch(dir: &Path) -> Stalls {
+        let dir = dir.canonicalize().unwrap();
         let sampler = Sampler { dir, sampled: Instant::now(), awake: BTreeSet::new(), stalls: Vec::new() };
         let stalls = Stalls(Arc::new(Mutex::new(sampler)));
         let sampler = Arc::downgrade(&stalls.0);

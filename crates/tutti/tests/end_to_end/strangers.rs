@@ -197,7 +197,8 @@ async fn a_flood_of_idle_connections_does_not_shut_out_a_slow_caller() {
     // The guard drops idlers after a few seconds, so each try has a flood of its own, and counts only if that outlasts it.
     eventually("the ledger's status gets through a flood", async || {
         let mut idlers = overflow(&guard).await;
-        cluster.ledger("status").output().unwrap().status.success() && is_open(idlers.last_mut().unwrap()).await
+        succeeds_once_answered(&mut cluster.ledger("status"));
+        is_open(idlers.last_mut().unwrap()).await
     })
     .await;
     let nodes = cluster.flag(&cluster.client.status().await.unwrap().leader, "--listen");

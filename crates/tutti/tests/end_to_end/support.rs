@@ -12,6 +12,8 @@ use serde_json::Value;
 use tempfile::TempDir;
 use tutti_client::{Batch, Client, State};
 
+use crate::stalls::Stalls;
+
 /// Long enough for a loaded machine. No test asserts a speed.
 pub const PATIENCE: Duration = Duration::from_secs(240);
 /// A circuit that is proven in milliseconds.
@@ -82,15 +84,23 @@ const NO_ANSWER: [&str; 10] = [
     "has no guard that answers",
 ];
 
-/// Runs a command that changes nothing until every node has answered it in time. That first full answer is judged.
+/// A node that gave no answer is excused if the machine stalled the cluster for one part in this many of the command's time.
+const STALLED_PART_MIN: u32 = 5;
+
+/// Runs a command that may be repeated, and returns its first answer. Only a run that the machine was seen to stall, and in
+/// which a node did not answer, shows nothing, and is made again. A cluster that is slow by its own doing fails the test.
 #[track_caller]
 fn first_full_answer(command: &mut Command, wanted_words: Option<&str>) -> Output {
-    let start = Instant::now();
+    let (start, stalls) = (Instant::now(), Stalls::watch(command.get_current_dir().unwrap()));
     loop {
+        let sent = Instant::now();
         let output = command.output().unwrap();
-        let said = text(&output);
+        let (said, took) = (text(&output), sent.elapsed());
         let is_wanted = wanted_words.map_or(output.status.success(), |words| said.contains(words));
-        if is_wanted || !NO_ANSWER.iter().any(|words| said.contains(words)) || start.elapsed() > PATIENCE {
+        let is_void = !is_wanted
+            && NO_ANSWER.iter().any(|words| said.contains(words))
+            && stalls.around(sent) >= took / STALLED_PART_MIN;
+        if !is_void || start.elapsed() > PATIENCE {
             return output;
         }
     }
