@@ -98,3 +98,24 @@ The suite's order changed too. What each of these gains was not measured by itse
 **The first build still misses its aim, at about 40 minutes of CPU on that host.** `tutti` takes 527 s, Cranelift 202, the kernels 196 and the
 coordinator 192. A lower level of optimisation for `tutti` would slow the payments' witnesses, the setup and the ceremony, which are
 instantiated there. Those would first have to move to crates of their own.
+
+## The earlier release, the mutants and the soaks
+
+A review found that CI ran none of these, and that one mutant's patch no longer applied.
+
+- **All mutants share one build.** `xtask/src/mutants.rs` puts a switch around each defence, in a copy of the source. `cargo xtask tidy` fails if a switch no longer fits. Nine patched builds were the design before.
+  A switch in the real source, behind a feature, would not rot, but could ship by mistake.
+- **Each variant begins with a copy of the shipped program's folder,** so the three are built at once, and compile only Tutti's own crates, at a low level. In one shared folder, cargo's lock would put them in a row.
+- **A mutant's run ends at its first expected violation.** The harness otherwise waits minutes for a broken cluster. At a load of about 150, that took `stale-work` from over 280 s to between 31 and 68 s.
+
+Three mutants stay out of CI, since a run can miss them:
+
+| Mutant | Seen, at that load |
+|---|---|
+| `fencing` | Caught in two runs of three. Its deposed leaders never step down, so a run has only two tries at the race. With the heartbeat's check left in, it was still missed in one run of three |
+| `epoch-check-alone` | Missed, in one run |
+| `combiner-check-alone` | Missed, in one run. No bad proof was published, and proofs still came, through 16 epochs. The harness does not demand a quarantine once enough proofs have come |
+
+The mutant `guard` no longer gives an id out twice, because the coordinators halt the ledger that has gone back. The harness sees that as a broken P8.
+
+At the same load, the soaks took 625 s and 715 s side by side, with the seed 2.

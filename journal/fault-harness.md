@@ -124,7 +124,7 @@ Five times the harness was wrong, and its check was replaced:
 
 ## Can it fail?
 
-`harness/mutants/run.py` removes one defence at a time. On `7b56aec`:
+`cargo xtask mutants` removes one defence at a time. On `7b56aec`:
 
 | Removed | Result |
 |---|---|
