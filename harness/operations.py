@@ -152,7 +152,7 @@ def revoke(dealer):
     with dealer.workers_lock:
         [worker] = dealer.strike(dealer.busy_workers())
         worker.asked_to_exit = True
-        if ask_until(dealer, "revocation", f"/v1/workers/{worker.name}/revoke?force=true", 200):
+        if ask_until(dealer, "revocation", f"/v1/workers/{worker.name}/revoke", 200):
             dealer.record.write("revoked", node=worker.name)
         dealer.view()
         kill(cluster.coordinators + [worker])

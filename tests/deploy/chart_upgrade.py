@@ -1,10 +1,12 @@
 """The way from the earlier chart, which had three ledger members, workers with fixed names and no archive."""
 
+import json
 import re
 import shlex
+import subprocess
 import time
 
-from lab import eventually, run, say, works
+from lab import WAIT_MAX_S, eventually, run, say
 from release import CHART, EARLIER_IMAGE, IMAGE
 
 
@@ -63,7 +65,11 @@ def install_earlier(release, chart):
 def roll_back_too_far(release):
     """The earlier program cannot read the upgraded ledger, so the upgrade must have dropped that chart's revision."""
     revision = release.revision()
-    assert not works("helm", "rollback", "proofs", "1", f"--namespace={release.namespace}")
+    charts = [entry["chart"] for entry in json.loads(release.helm("history", "proofs", "--output=json"))]
+    assert set(charts) == {charts[-1]}, f"a rollback can still reach an earlier chart: {charts}"
+    rollback = ["helm", "rollback", "proofs", "1", f"--namespace={release.namespace}"]
+    done = subprocess.run(rollback, capture_output=True, text=True, timeout=WAIT_MAX_S, check=False)
+    assert done.returncode != 0 and "release has no 1 version" in done.stderr, done.stderr
     assert release.revision() == revision, "the rollback was applied in part"
     release.settle(workers=6)
     release.rollup.prove(release.urls)

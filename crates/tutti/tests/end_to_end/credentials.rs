@@ -52,11 +52,18 @@ async fn a_revoked_worker_stays_out_through_changes_of_leader_and_empty_disks() 
 #[tokio::test]
 async fn a_new_leader_knows_every_revocation_from_its_first_moment() {
     let mut cluster = Cluster::start(&format!("{TINY} --coordinators 3 --workers 1")).await;
-    for worker in ["retired-0", "retired-1", "retired-2"] {
+    let token = crate::joining::Token::add(&cluster, "spot");
+    for (worker, is_connected) in [("retired-0", true), ("retired-1", true), ("retired-2", true), ("away", false)] {
         cluster.names("coordinator").iter().for_each(|name| cluster.answers(name));
         let leader = cluster.client.status().await.unwrap().leader;
         let standby = cluster.names("coordinator").into_iter().find(|name| *name != leader).unwrap();
-        cluster.client.revoke_by_force(worker).await.unwrap();
+        if is_connected {
+            let process = token.start_worker(&cluster, worker, worker);
+            process.until_logged(" connected", 3).await;
+            cluster.client.revoke(worker).await.unwrap();
+        } else {
+            cluster.client.revoke_by_force(worker).await.unwrap();
+        }
         cluster.end(&leader, Signal::TERM).await;
         eventually("another coordinator leads", async || {
             let answer = cluster.request(&standby, "GET", "/v1/status").send().await.unwrap();

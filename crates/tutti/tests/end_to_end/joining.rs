@@ -17,6 +17,7 @@ async fn a_joined_worker_proves_and_comes_back_until_its_token_is_taken_off_the_
     }
     cluster.end("worker-0", Signal::KILL).await;
     cluster.prove(1).await;
+    assert!(!first.log().contains("disconnected"), "{}", first.log());
 
     drop(first);
     let successor = token.start_worker(&cluster, "spot-1", "successor");
