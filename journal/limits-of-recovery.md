@@ -41,3 +41,8 @@ So [the takeover is made harmless](bugs/trial-took-a-leaderless-archive.md), but
 In one history a ledger is given its first archive, which is promised to need no command. In the other it had one, its disk and every mark have gone back to before that, and the archive is not mounted.
 The second history's nodes are copies of the first's, and both see an empty folder. Nothing that is written when the archive begins can help, since the disk is from before that.
 Serving gives ids out twice in the second history, and waiting breaks the promise in the first. Tutti serves, and [halts with both histories kept](bugs/second-archive-lost-a-batch.md) once the archive is back. It stays a known issue, since a release that demands a command can cure it.
+
+## A queue's settings in a late backup
+
+A restore lost a change of a queue, the ledger served on, and then a backup with that change turns up. In one history the operator has overlooked the loss. In the other the operator has checked the queues, as the manual says, and wants them as they are.
+To leave a queue as it is writes nothing. So the settings that have served last stay, and no queue that is in use is removed by a backup.

@@ -443,6 +443,8 @@ Aimed cases found 32 bugs in that commit. Tests of the fixes that followed found
 | A key that the store has lost gets a second id | [True](bugs/lost-key-got-a-second-id.md) |
 | The loss of `pruned/QUEUE` spreads | False. Reads and prunings fail until the audit mends it: `a_lost_record_of_a_pruning_gives_no_wrong_answer_and_does_not_spread`, `a_catch_up_keeps_the_archives_record_of_a_pruning` |
 | A folder's entry is read before it is synced | [True](bugs/entry-was-shown-before-its-folder-was-synced.md) |
+| Backups are refused after restores that lost nothing | [True](bugs/recovery-left-three-dead-ends.md) of a backup that cannot read the archive. An independent test saw no other refusal in 96 rounds |
+| A late backup does not bring a queue's settings back | True, and [meant](limits-of-recovery.md#a-queues-settings-in-a-late-backup). The nine lost proofs did not show again, in four runs |
 | Two histories have different keys under one index | [True](bugs/tip-trailed-a-late-standbys-copies.md) |
 
 ## On e218c0a0
@@ -463,7 +465,6 @@ Tests of the clients and of the operator's tools found six more bugs in that com
 
 ## Leads that nobody has settled
 
-- Routine backups were refused after some restores that had lost nothing. In runs with a late backup, settings changed and nine proofs were lost, perhaps by the test's own fault.
 - A restored ledger whose archive is lost refuses an older replica at another path.
 - With five members, the voter that stands in for a stuck joiner counts as a lost disk, and a paused move may leave six voters.
 - A lost body's note of absence can outlast the body's return, so a second loss gets less than ten minutes.

@@ -8,10 +8,10 @@
 
 **Fix.** A catch-up takes an outcome, a batch's record, an idempotency key or a revocation from the archive's last state: see [the planner](../recovery.md). A read of the revocations does too, until the audit has mended the store.
 
-A queue's settings come from the archive too, if the store's new batches and outcomes account for every revision that the archive lacks. No change of a queue can then be among those.
-The tests are `a_damaged_queue_beside_an_archive_that_is_behind_stops_no_election` and the one after it.
+A queue's settings come from the archive too, if the store's new batches and outcomes account for every revision that the archive lacks. No change of a queue can then be among those. Its progress is worked out from the same batches, none of which then counts as late.
+The test is `a_damaged_queue_beside_an_archive_that_is_behind_stops_no_election`.
 
-**Cost.** A value that changes, such as a queue's progress, may be newer than the copy in an archive that is behind. A ledger that changed the value since, and one that did not, then look the same, so the old copy could undo a change of keys or give an id out again.
+**Cost.** If the archive lacks any other change, the damaged value may be newer than its copy. A ledger that changed the value since, and one that did not, then look the same, so the old copy could undo a change of keys or give an id out again.
 Under `--serve-without-archive` the leader leaves the archive behind, names the record, and serves the other queues. Without the flag nothing may be served before the archive has it, so that case still ends each term.
 An operator then runs `tutti ledger restore --archive --last-id`, which keeps the store's later changes.
 

@@ -6,7 +6,7 @@
 
 **Cause.** A backup could follow its file's history through one restore only. `init --new-archive` ignored its flag if the archive was not empty. The restore reported by the ids alone.
 
-**Fix.** A backup drops a pruned outcome that it sees in the archive, whatever restores lie between. That `init` makes a former place the latest again. The restore says to add such a queue again.
+**Fix.** A backup drops a pruned outcome that it sees in the archive, whatever restores lie between. If it cannot read the archive, it keeps the earlier file under another name. That `init` makes a former place the latest again. The restore says to add such a queue again.
 A catch-up also keeps the archive's record of a pruning if the store has lost that, without which the pruned outcomes got 503.
 
 At first that `init` forgot every place, whichever it was given. An independent test ran it at the new place, and a coordinator with the old one then led. After a loss of the disks, an id was given twice. It now forgets none: `the_copy_that_a_move_left_behind_is_refused_after_a_needless_init_at_the_new_place`.

@@ -72,4 +72,5 @@ Other broken promises:
 - [After a restore from a backup, `last_pruned` counted outcomes that the archive still served](../bugs/restore-called-archived-outcomes-gone.md)
 - [An entry that was damaged just after it was written to the archive needed an operator](../bugs/fresh-state-could-not-be-vouched-for.md)
 - [`last_pruned` counted outcomes that the archive still served](../bugs/served-outcomes-were-counted-as-gone.md)
+- [Many skipped ids behind a waiting batch ended term after term](../bugs/skipped-ids-behind-a-waiting-batch-ended-terms.md)
 - [A trial restore called a busy archive damaged](../bugs/trial-restore-called-a-busy-archive-damaged.md)

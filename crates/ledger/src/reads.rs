@@ -11,7 +11,6 @@ use serde::de::DeserializeOwned;
 use crate::archive::{Fault, Freshness};
 use crate::bodies::Lack;
 use crate::census;
-use crate::ledger::PAGE_ENTRIES_MAX;
 use crate::schema::{self, Record, Standing, decode};
 use crate::store::{Key, only};
 use crate::{Batch, BatchId, Digest, Error, Ledger, Progress, QueueName, QueueRecord, Tips};
@@ -265,17 +264,15 @@ impl Ledger {
 
     /// Checks that ids which have no batch were lost in a restore, and so have outcomes, or else have been pruned.
     async fn account_for(&self, queue: &str, ids: Range<BatchId>) -> Result<(), Error> {
-        for start in ids.clone().step_by(PAGE_ENTRIES_MAX) {
-            let end = ids.end.min(start.saturating_add(PAGE_ENTRIES_MAX as u64));
-            let outcomes = self.read_all(schema::outcome(queue, start)..schema::outcome(queue, end)).await?;
-            let outcomes = BTreeMap::from_iter(outcomes);
-            if let Some(id) = (start..end).rfind(|&id| !outcomes.contains_key(&schema::outcome(queue, id)))
-                && id > self.last_pruned(queue).await?
-            {
-                return Err(census::missing(&schema::batch(queue, id)));
-            }
+        if ids.is_empty() {
+            return Ok(());
         }
-        Ok(())
+        let outcomes = self.read_in_bulk(schema::outcome(queue, ids.start)..schema::outcome(queue, ids.end)).await?;
+        let outcomes = BTreeMap::from_iter(outcomes);
+        match ids.rev().find(|&id| !outcomes.contains_key(&schema::outcome(queue, id))) {
+            Some(id) if id > self.last_pruned(queue).await? => Err(census::missing(&schema::batch(queue, id))),
+            _ => Ok(()),
+        }
     }
 
     /// Checks that a name with a standing and no record has only been left by a restore, and never had a batch since.

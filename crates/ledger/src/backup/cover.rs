@@ -127,7 +127,11 @@ impl<'a> Cover<'a> {
 
     /// Whether a restore may have lost this id, so that what was pruned was only a placeholder.
     fn may_have_lost(&self, queue: &str, id: BatchId) -> bool {
-        !self.is_continuous || self.origin.skipped.get(queue).is_some_and(|skipped| skipped.contains(id))
+        !self.is_continuous || self.has_skipped(queue, id)
+    }
+
+    pub fn has_skipped(&self, queue: &str, id: BatchId) -> bool {
+        self.origin.skipped.get(queue).is_some_and(|skipped| skipped.contains(id))
     }
 
     fn find(&mut self, place: Place) -> Result<Option<&Item>, BackupError> {

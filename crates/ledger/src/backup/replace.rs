@@ -24,6 +24,8 @@ use crate::{BatchId, Error, LastIds, Ledger, format, schema};
 struct Lookup<'a> {
     ledger: &'a Ledger,
     last_read: Option<(SegmentName, Segment)>,
+    /// An archive that has failed once is not waited for again.
+    failure: Option<Error>,
 }
 
 impl Ledger {
@@ -36,16 +38,23 @@ impl Ledger {
         }
         let goes_without_archive = self.has_left_archive().await?;
         let lost_with_archive: LastIds = self.record(schema::ARCHIVE_LOST).await?.unwrap_or_default();
-        let (mut cover, mut lookup) = (Cover::new(backup, origin)?, Lookup { ledger: self, last_read: None });
+        let (mut cover, mut lookup) =
+            (Cover::new(backup, origin)?, Lookup { ledger: self, last_read: None, failure: None });
         let mut doubt = None;
         while let Some(item) = earlier.item()? {
             if let Some(lack) = cover.lack(&item)? {
                 // Across restores, only the archive can show that a pruned outcome is the earlier file's.
                 if let Item::Batch { queue, id, outcome, .. } = item
                     && cover.has_pruned(&queue, id)
-                    && lookup.finds(&queue, id, outcome).await == Ok(true)
                 {
-                    continue;
+                    match lookup.finds(&queue, id, outcome).await {
+                        Ok(true) => continue,
+                        Err(error) if id > gone.of(&queue) && !cover.has_skipped(&queue, id) => {
+                            doubt = Some(unseen(&error));
+                            continue;
+                        }
+                        _ => {}
+                    }
                 }
                 return Err(BackupError::FileHoldsMore(lack));
             }
@@ -62,25 +71,28 @@ impl Ledger {
                 Ok(true) => {}
                 Ok(false) if is_gone => doubt = Some(format!("it holds {what}")),
                 Ok(false) => return Err(BackupError::FileHoldsMore(what)),
-                Err(error) => {
-                    doubt = Some(format!(
-                        "it holds outcomes that have been pruned since, and no other copy of those was seen ({error}). \
-                         To keep no such files, give the backup an --archive that it can read"
-                    ));
-                }
+                Err(error) => doubt = Some(unseen(&error)),
             }
         }
         doubt.map_or(Ok(()), |why| keep_aside(path, &why))
     }
 }
 
+fn unseen(error: &Error) -> String {
+    format!(
+        "it holds outcomes that have been pruned since, and no other copy of those was seen ({error}). \
+         To keep no such files, give the backup an --archive that it can read"
+    )
+}
+
 impl Lookup<'_> {
     /// Whether a sound copy has this outcome, or one that tells more. A batch that waited has none.
     async fn finds(&mut self, queue: &str, id: BatchId, outcome: Option<Bytes>) -> Result<bool, Error> {
         let (archive, name) = (self.ledger.archive()?, SegmentName::of(queue, id));
+        self.failure.clone().map_or(Ok(()), Err)?;
         let segment = match self.last_read.take() {
             Some((last, segment)) if last == name => segment,
-            _ => self.read(&name).await?,
+            _ => self.read(&name).await.inspect_err(|error| self.failure = Some(error.clone()))?,
         };
         let found = self.last_read.insert((name, segment)).1.get(&schema::outcome(queue, id));
         let placeholder = (archive.lost_outcome)(id);

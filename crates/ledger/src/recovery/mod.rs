@@ -13,6 +13,7 @@
 //! - Nothing here writes to the archive. A restored ledger's first leader does that.
 
 mod carry;
+mod damaged_queues;
 mod gather;
 mod holes;
 mod install;

@@ -142,10 +142,8 @@ impl Sources {
     /// The state to give to an archive that the store has passed. It has all that the archive's last state has.
     pub fn plan_for_archive(&self) -> Result<Result<Records, Fault>, Error> {
         let mut state = self.whole_store()?.clone();
-        let has_same_queues = !self.store.damaged.is_empty() && self.archive_lacks_only_batches()?;
-        check_replaceable(
-            self.store.damaged.iter().filter(|&key| !(has_same_queues && schema::queues().contains(key))),
-        )?;
+        self.rebuild_damaged_queues(&mut state)?;
+        check_replaceable(self.store.damaged.iter().filter(|key| !state.has(key)))?;
         if self.history.last.is_none() || self.keys.mark()?.restore == self.archived().restore {
             // The comparison may have found the last entry damaged, and it can be read after all.
             let (own, archived) = (self.keys.mark()?.revision, self.archived().revision);
@@ -168,21 +166,6 @@ impl Sources {
         }
         union.queues.values_mut().for_each(|queue| queue.drop_lost_batches());
         Ok(union.first_beyond(&store, &store.last_pruned()).map_or(Ok(state), |_| Err(Fault::Abandoned)))
-    }
-
-    /// Whether each change that the archive lacks is seen to have saved a batch or published an outcome, and so changed no queue.
-    fn archive_lacks_only_batches(&self) -> Result<bool, Error> {
-        let ((archived, is_whole), own, last) =
-            (Records::of_history(&self.history)?, self.keys.mark()?, self.archived());
-        let mut changes = 0;
-        for key in self.store.records.0.keys().filter(|key| !archived.has(key)) {
-            changes += u64::from(match Kind::of(key)? {
-                Kind::Batch(queue, id) => id > archived.progress(queue)?.last_accepted,
-                Kind::Outcome(queue, id) => id > archived.progress(queue)?.last_published,
-                _ => false,
-            });
-        }
-        Ok(is_whole && own.restore == last.restore && own.revision.number == last.revision.number + changes)
     }
 
     /// Whether an operator has named the last ids: now, or in a restore that the archive has yet to hear of.

@@ -5,13 +5,13 @@ use std::sync::atomic::Ordering::Relaxed;
 use super::archived_bodies::Exported;
 use super::archiving::Level;
 use super::writer::Writer;
-use crate::Error;
 use crate::archive::{
     CLAIM_POLL_PERIOD, Entry, FIRST_SLOT_PENDING, Fault, History, Shelf, Unreadable, Verdict, within,
 };
 use crate::rollback::ProgressKeys;
 use crate::schema::{ARCHIVE_SLOT, REVISION, encode};
 use crate::store::{StoreError, Transaction};
+use crate::{Error, LastIds};
 
 /// The last slot of the archive's log, and its entry if that is sound.
 #[derive(PartialEq)]
@@ -126,7 +126,9 @@ impl Writer {
             return Ok(Err(fault));
         }
         let (ledger, _) = self.ledger.id_and_restore().await?;
-        let (slot, mark) = (last + 1, keys.mark()?);
+        let (slot, mut mark) = (last + 1, keys.mark()?);
+        // The state may have a standing that is damaged in the store.
+        mark.last_ids = mark.last_ids.raised_to(&LastIds::of_standings(&state.as_ledger().standings().await?));
         self.note_slot(slot, keys).await?;
         self.confirm_seat().await?; // So no other term has written since the comparison.
         let append = async {

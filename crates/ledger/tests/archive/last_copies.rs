@@ -335,7 +335,12 @@ async fn routine_backups_go_on_after_restores_that_lost_nothing() {
     let (ledger, term) = site.start().await;
     save_and_prove(&term, 4..=70).await;
     prune(&ledger, &term).await;
+    let folder = tempfile::tempdir().unwrap();
+    let copy = folder.path().join("nightly");
+    std::fs::copy(nightly.path(), &copy).unwrap();
     ledger.backup(nightly.path()).await.unwrap();
+    site.without_archive().backup(&copy).await.unwrap();
+    assert_eq!(folder.path().read_dir().unwrap().count(), 2, "a backup that sees no archive keeps the earlier file");
 }
 
 #[tokio::test(start_paused = true)]

@@ -61,43 +61,55 @@ async fn a_restore_mends_a_damaged_record_of_a_store_that_is_ahead_of_its_archiv
 
 #[tokio::test(start_paused = true)]
 async fn a_damaged_queue_beside_an_archive_that_is_behind_stops_no_election() {
-    let site = Site::new(Kind::Lone);
-    let (ledger, term) = site.start().await;
-    let behind = site.archived();
-    save_and_prove(&term, [1]).await;
-    save(&term, 2).await;
-    let told = view(&ledger).await;
-    drop(term);
-    *site.objects.all() = behind;
-    site.store.apply(Transaction::default().put("queue/default", "damaged".into()));
-    let mend = async { ledger.campaign("a", "").await.lost().await };
-    tokio::time::timeout(LONG / 10, mend).await.expect("nobody leads");
-    assert_eq!((view(&ledger).await, site.restored().await), (told.clone(), told));
-    save(&begin(&ledger).await, 3).await;
-}
-
-/// Whether anybody leads once the archive lacks a batch, and perhaps a change of keys, and every copy of `key` is damaged.
-async fn leads_with_damage_in(key: &str, has_changed_keys: bool) -> bool {
-    let site = Site::new(Kind::Lone);
-    let (ledger, term) = site.start().await;
-    let behind = site.archived();
-    save(&term, 1).await;
-    if has_changed_keys {
-        term.change_queue(QUEUE, QueueChange::Keys(KeyChange::Add(keys("v2")))).await.unwrap();
+    for key in ["queue/default", "progress/queue/default"] {
+        let site = Site::new(Kind::Lone);
+        let (ledger, term) = site.start().await;
+        let linked = |id, start, end| NewBatch {
+            link: Some(StateTransition { start: [start; 32], end: [end; 32], rewinds: false }),
+            ..numbered(id)
+        };
+        term.accept(linked(1, 0, 1)).await.unwrap();
+        let behind = site.archived();
+        prove(&term, 1, proof(1)).await.unwrap();
+        term.accept(linked(2, 1, 2)).await.unwrap();
+        term.publish(QUEUE, 2, "failure".into(), false, false).await.unwrap();
+        save(&term, 3).await;
+        let (told, tips) = (view(&ledger).await, ledger.tips(QUEUE).await);
+        drop(term);
+        *site.objects.all() = behind;
+        site.store.apply(Transaction::default().put(key, "damaged".into()));
+        let mend = async { ledger.campaign("a", "").await.lost().await };
+        tokio::time::timeout(LONG / 10, mend).await.expect("nobody leads");
+        let term = begin(&ledger).await;
+        tokio::time::sleep(LONG / 100).await;
+        assert_eq!((view(&ledger).await, site.restored().await), (told.clone(), told));
+        assert_eq!(ledger.tips(QUEUE).await, tips);
+        save(&term, 4).await;
     }
-    drop(term);
-    *site.objects.all() = behind;
-    site.store.apply(Transaction::default().put(key, "damaged".into()));
-    tokio::time::timeout(LONG / 10, ledger.campaign("a", "")).await.is_ok()
-}
-
-#[tokio::test(start_paused = true)]
-async fn a_damaged_queue_that_may_have_changed_does_not_get_the_archives_old_record() {
-    assert!(!leads_with_damage_in("queue/default", true).await);
 }
 
 #[tokio::test(start_paused = true)]
 #[should_panic(expected = "known issue: nobody leads")]
-async fn damaged_progress_beside_an_archive_that_is_behind_stops_no_election() {
-    assert!(leads_with_damage_in("progress/queue/default", false).await, "known issue: nobody leads");
+async fn a_damaged_queue_whose_change_the_archive_lacks_stops_no_election() {
+    let site = Site::new(Kind::Lone);
+    let (ledger, term) = site.start().await;
+    let behind = site.archived();
+    term.change_queue(QUEUE, QueueChange::Keys(KeyChange::Add(keys("v2")))).await.unwrap();
+    drop(term);
+    *site.objects.all() = behind;
+    site.store.apply(Transaction::default().put("queue/default", "damaged".into()));
+    assert!(tokio::time::timeout(LONG / 10, ledger.campaign("a", "")).await.is_ok(), "known issue: nobody leads");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_leader_that_reads_many_skipped_ids_behind_a_waiting_batch_is_not_taken_for_hung() {
+    let site = Site::new(Kind::Replicated);
+    save(&site.start().await.1, 1).await;
+    site.process().0.restore_with_archive(None, &last_id(30_000)).await.unwrap();
+    let (ledger, process) = site.process();
+    *process.read_time.lock().unwrap() = Some(std::time::Duration::from_millis(100));
+    tokio::select! {
+        _ = begin(&ledger) => {}
+        () = until("it leads", async || ledger.obstacle().is_some()) => panic!("it is taken for hung"),
+    }
 }

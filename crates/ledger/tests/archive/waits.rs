@@ -103,7 +103,9 @@ async fn a_pruning_that_an_outage_has_put_off_follows_the_catch_up() {
 
 #[tokio::test(start_paused = true)]
 async fn a_damaged_queue_stops_no_other_in_a_ledger_that_may_serve_without_its_archive() {
-    for (key, has_changed) in [("queue/other", true), ("queue/other", false), ("progress/queue/other", false)] {
+    for (key, has_changed) in
+        ["queue/other", "progress/queue/other"].into_iter().flat_map(|key| [(key, true), (key, false)])
+    {
         let site = Site::new(Kind::ServingOn);
         let (ledger, term) = site.start().await;
         term.change_queue("other", add(keys("other"))).await.unwrap();
@@ -117,9 +119,13 @@ async fn a_damaged_queue_stops_no_other_in_a_ledger_that_may_serve_without_its_a
         assert!(timeout(LONG / 10, term.lost()).await.is_err(), "{key} ends the term");
         let term = begin(&ledger).await;
         sleep(LONG / 10).await;
+        // A term that mends a queue ends, so that the next serves it.
+        let term = if has_changed { term } else { begin(&ledger).await };
         save(&term, 2).await;
-        if key == "queue/other" && !has_changed {
-            assert!(term.is_archiving() && ledger.queue("other").await.is_ok());
+        if !has_changed {
+            assert!(
+                term.is_archiving() && ledger.queue("other").await.is_ok() && ledger.progress("other").await.is_ok()
+            );
         } else {
             assert!(!term.is_archiving() && ledger.archive_problem().unwrap().contains(key));
         }
