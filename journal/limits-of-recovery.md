@@ -46,3 +46,9 @@ Serving gives ids out twice in the second history, and waiting breaks the promis
 
 A restore lost a change of a queue, the ledger served on, and then a backup with that change turns up. In one history the operator has overlooked the loss. In the other the operator has checked the queues, as the manual says, and wants them as they are.
 To leave a queue as it is writes nothing. So the settings that have served last stay, and no queue that is in use is removed by a backup.
+
+## Second copies on a coordinator that is not running
+
+The members' disks and the archive are lost, and one coordinator is silent. In one history it is late, and has later proofs than the backup. In the other it was destroyed with the rest.
+Only time tells the two apart, and a ledger that waited would wait for ever in the second. So the chain goes on. Until the copies come, their ids show as lost, which tells a client that later proofs may exist.
+If they come after a new proof, they show again, and the chain keeps its new end, as after a rewind.

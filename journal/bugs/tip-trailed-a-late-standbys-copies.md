@@ -12,6 +12,6 @@ A set counts as a batch's only if it took over at or before that batch (`KeySets
 
 Copies on a coordinator that is not running cannot count, since a restored ledger does not know its former coordinators.
 
-**Cost.** After a restore that lost ids, each of a chain's outcomes lists the files and reads those of the lost ids, until the chain has a proof. A batch that waited in the restore reads one file. A lost id gets 503 while the archive does not take its second copy.
+**Cost.** After a restore that lost ids, each of a chain's outcomes lists the files and reads those of the lost ids, until the chain has a proof. A batch that waited in the restore reads one file. The outcome waits while such a read fails, and the log names the file. A lost id gets 503 while the archive does not take its second copy.
 
 **Test.** The three tests with `a_late_standby` in their names, `a_proof_under_keys_that_a_restore_has_lost_moves_only_the_chain_that_it_follows`, and `no_restore_takes_a_batch_for_one_of_other_keys_that_have_the_same_index`.

@@ -101,6 +101,20 @@ async fn no_batch_is_judged_by_an_earlier_proof_than_a_late_standby_has_shown() 
 }
 
 #[tokio::test(start_paused = true)]
+async fn copies_that_come_after_a_new_proof_show_again_and_leave_the_chains_end_alone() {
+    let (site, standby) = restored(Some(0)).await;
+    let (leader, term) = site.start().await;
+    assert_eq!(leader.outcome(QUEUE, 64).await, Ok(Some(lost(64))));
+    term.accept(NewBatch { link: link(1), ..numbered(71) }).await.unwrap();
+    prove(&term, 71, proof(71)).await.unwrap();
+    standby.bind(KEY).await.unwrap();
+    tokio::spawn(standby.keep_pruned_outcomes());
+    until("they show", async || leader.outcomes_after(QUEUE, 0, 64).await == Ok(proofs(1..=64))).await;
+    term.accept(NewBatch { link: link(2), ..numbered(72) }).await.unwrap();
+    prove(&term, 72, proof(72)).await.unwrap();
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_rewind_is_not_saved_on_an_earlier_end_than_a_late_standby_has_shown() {
     let (site, standby) = restored(Some(0)).await;
     let (leader, term) = site.start().await;
