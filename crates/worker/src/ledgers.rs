@@ -11,7 +11,8 @@
 //!    restored ledger does not wait, since it has forgotten its coordinators, and the disaster may have taken most of them.
 //! 4. The first ledger may itself be the stray one, such as a trial restore. So no ledger is served while as many coordinators
 //!    keep another replicated one that has given out ids. Counting only ever stops the service: workers remember different
-//!    things of dead coordinators, so by choosing the larger side they could serve two ledgers.
+//!    things of dead coordinators, so by choosing the larger side they could serve two ledgers. A ledger whose coordinators are
+//!    all down does not stop a later restore.
 //!
 //! A ledger that was replaced must not hold the workers for ever. So rule 2 no longer holds for one that a coordinator has
 //! left for a later restore, or for the ledger that most name. Any other move may be a mistake. Nor does the rule hold for a
@@ -69,9 +70,10 @@ impl Ledgers {
         self.coordinator(address).is_unused = true;
     }
 
-    /// Whether another coordinator has gone over from this one's ledger to one that was restored since.
+    /// Whether another coordinator keeps a ledger that was restored later than this one's.
     pub fn is_left_behind(&self, address: &str) -> bool {
-        self.0[address].ledger.is_some_and(|from| self.moves_from(from).any(|to| to.restore_epoch > from.restore_epoch))
+        let mut named = self.0.values().filter_map(|coordinator| coordinator.ledger);
+        self.0[address].ledger.is_some_and(|own| named.any(|it| it.restore_epoch > own.restore_epoch))
     }
 
     pub fn note_keepers(&mut self, address: &str, count: u32) {
@@ -119,8 +121,10 @@ impl Ledgers {
         {
             return Some(LedgerConflict::Awaits(unheard.clone()));
         }
-        let rival = self.candidates().find(|&(_, it)| {
-            it != chosen && !it.is_embedded && !is_unused(it) && self.count_naming(it) >= self.count_naming(chosen)
+        let rival = self.candidates().find(|&(at, it)| {
+            let may_go_on = self.0[at].is_linked || it.restore_epoch >= chosen.restore_epoch;
+            let has_as_many = self.count_naming(it) >= self.count_naming(chosen);
+            it != chosen && !it.is_embedded && !is_unused(it) && may_go_on && has_as_many
         });
         if let Some((rival_address, _)) = rival {
             let other = if self.0[address].ledger == Some(chosen) { rival_address } else { chosen_address };
@@ -272,6 +276,17 @@ mod tests {
             assert_eq!(served(&ledgers), "");
             ledgers.note_ledger("c", replicated(2));
             assert_eq!(served(&ledgers), "bc");
+        }
+    }
+
+    #[test]
+    fn dead_coordinators_stop_no_restore_however_many_follow() {
+        let mut ledgers = linked_to([replicated(1); 3]);
+        ["a", "b"].into_iter().for_each(|address| ledgers.note_closed_link(address));
+        for restore_epoch in [8, 9] {
+            ledgers.note_ledger("c", LedgerIdentity { restore_epoch, ..replicated(1) });
+            assert_eq!(served(&ledgers), "c");
+            assert!(ledgers.is_left_behind("a"));
         }
     }
 
