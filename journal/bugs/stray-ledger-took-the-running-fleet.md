@@ -25,6 +25,10 @@ The count is now only a veto. The ranking is unchanged, but a worker serves nobo
 So it serves a part of what it served before, and workers that count differently cannot split. Staying with the ledger that it had would keep the cluster up, but a worker that started meanwhile has none to stay with.
 An independent test of the veto found that dead coordinators could use it against a second restore, since a worker remembered only each coordinator's last move. Against a later restore, a ledger now needs a coordinator that answers.
 
+That test also found a case that is **still open**. A restore from the archive alone keeps the ledger's whole identity, so workers see one ledger in the live one and in a trial on a copy of its archive.
+They would need to know the store too. Adding the epoch of the store's last import to the identity would do, but coordinators of the release before would name another identity for the same store, and the veto would stop a rolling upgrade.
+So it takes a new message, which has not been tried.
+
 A lone coordinator is not ready, and says 503 in place of 404 for a batch, until a worker has served it since it started. It still shows the batches that it has.
 With `--workers-needed 0` it must be ready with no worker, so it only denies no id before its first batch or worker. Holding its 404 back after every start would stop the clients that follow an idle cluster.
 

@@ -266,6 +266,16 @@ mod tests {
     }
 
     #[test]
+    fn workers_wait_for_the_only_coordinator_of_a_restored_ledger() {
+        let restored = LedgerIdentity { restore_epoch: 9, ..replicated(1) };
+        let mut ledgers = linked_to([replicated(1), restored, replicated(1)]);
+        ledgers.note_closed_link("b");
+        assert_eq!(served(&ledgers), "");
+        ledgers.forget("b");
+        assert_eq!(served(&ledgers), "ac");
+    }
+
+    #[test]
     fn one_coordinator_with_a_stray_ledger_takes_no_worker_and_holds_none_once_it_is_mended() {
         for stray in [replicated(1), LedgerIdentity { restore_epoch: 9, ..replicated(2) }] {
             let mut ledgers = linked_to([replicated(2); 3]);

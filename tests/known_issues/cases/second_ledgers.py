@@ -5,7 +5,9 @@ import os
 import shutil
 
 from bucket import Bucket
-from rig import Cluster, attempt, case, fixed, free_port, run, wait_for
+from rig import PATIENCE, Cluster, attempt, case, fixed, free_port, run, wait_for
+
+PATIENCE_FOR_AN_ID = 40  # The seconds for which a stray ledger must refuse a batch.
 
 
 def spare_members(cluster, archive):
@@ -35,13 +37,13 @@ def destroy(cluster, *names):
         shutil.move(name, f"lost-{os.urandom(4).hex()}")  # A child that is still dying could foil a deletion.
 
 
-def redeploy_the_third_coordinator(cluster, stray):
+def redeploy_the_third_coordinator(cluster, stray, seconds=PATIENCE_FOR_AN_ID):
     """The cluster proves batch 2. Then one coordinator of three starts afresh, with the stray ledger's settings."""
     while cluster.prove()["batch_id"] < 2:
         pass
     destroy(cluster, "c2")
     stray.start_coordinator(2, "--workers 1")
-    answer = cluster.submit(k=2, seconds=40)
+    answer = cluster.submit(k=2, seconds=seconds)
     return answer.code != 202, f"batch 2 is proven, and the stray answers a new batch with {answer}"
 
 
@@ -56,6 +58,17 @@ def one_coordinator_on_a_trial_restore_takes_no_running_worker(control):
         restore(trial, "--from backup --last-id 1")
     init(trial, "--new-archive")
     return redeploy_the_third_coordinator(cluster, trial)
+
+
+@case
+def one_coordinator_on_a_trial_from_a_copy_of_the_archive_takes_no_running_worker(control):
+    """The control's restore has --last-id."""
+    cluster = Cluster(coordinators=3, members=3).start()
+    cluster.prove()
+    wait_for("a copy", lambda: attempt("rm -rf trial-archive && cp -a archive trial-archive").code == 0)
+    trial = spare_members(cluster, "trial-archive")
+    restore(trial, "--archive trial-archive" + " --last-id 1" * control)
+    return redeploy_the_third_coordinator(cluster, trial, PATIENCE_FOR_AN_ID if control else PATIENCE)
 
 
 @fixed
