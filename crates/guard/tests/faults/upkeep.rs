@@ -121,7 +121,7 @@ async fn a_crowded_member_notices_a_pruning_before_its_rest_is_over() {
         member.release.is_some() && member.is_crowded == is_crowded
     };
     let starve = async {
-        loop {
+        for _ in 0..100 {
             signal("STOP", rig.guard_pid(0));
             sleep(Duration::from_millis(150)).await;
             signal("CONT", rig.guard_pid(0));

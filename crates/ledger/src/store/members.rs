@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use crate::bodies::{self, Holder, Place, Remote};
 use crate::credentials::{self, Identity};
-use crate::etcd::messages::{MemberList, Status};
+use crate::etcd::messages::{Member, MemberList, Status};
 use crate::etcd::{Address, Client};
 
 /// How long a member may take over a question that it answers from its memory.
@@ -77,13 +77,19 @@ impl Members {
     /// Asks a working member where the others are, and goes there for each that does not answer at its given address.
     pub async fn follow_moves(&self, working: usize) {
         let Ok(list) = self.client(working, Traffic::Small).call(MemberList {}, STATUS_TIME_MAX).await else { return };
-        let announced = list.members.iter().filter_map(|member| Address::in_member_name(&member.name));
-        let announced = Vec::from_iter(announced.filter(|(member, _)| *member < self.count()));
+        self.follow(&list.members).await;
+    }
+
+    async fn follow(&self, list: &[Member]) {
+        let announced = list.iter().filter_map(|it| Some((Address::in_member_name(&it.name)?, &it.peer_urls)));
+        let mut announced = Vec::from_iter(announced.filter(|((member, _), _)| *member < self.count()));
         // Whoever was given other addresses for all the members reaches them in a way of its own, such as through tunnels.
-        if announced.iter().all(|(member, address)| *address != self.given[*member]) {
+        if announced.iter().all(|((member, address), _)| *address != self.given[*member]) {
             return;
         }
-        for (member, address) in &announced {
+        // A recovery gives a lost voter a new address, perhaps at another place. Its name changes only once it has run there.
+        announced.retain(|((_, address), peer_urls)| peer_urls.contains(&address.peer_url()));
+        for ((member, address), _) in &announced {
             let given = &self.given[*member];
             self.reach_at(*member, if address != given && self.answers(given).await { given } else { address });
         }
@@ -107,5 +113,32 @@ impl Members {
 
     fn routes(&self) -> MutexGuard<'_, Vec<Route>> {
         self.routes.lock().expect("no holder of the lock panics")
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn the_name_of_a_lost_voter_leads_nobody_to_its_old_address() {
+        let dir = tempfile::tempdir().unwrap();
+        credentials::create(dir.path()).unwrap();
+        // Each port is held, and refuses every call.
+        let sockets = [(); 5].map(|()| tokio::net::TcpSocket::new_v4().unwrap());
+        let [first, second, third, lost, moved] = sockets.each_ref().map(|socket| {
+            socket.bind(([127, 0, 0, 1], 0).into()).unwrap();
+            let port = socket.local_addr().unwrap().port();
+            Address { host: "127.0.0.1".into(), client_port: port, peer_port: port, guard_port: port }
+        });
+        let entry = |place, named: &Address, at: &Address| Member {
+            name: named.member_name(place),
+            peer_urls: vec![at.peer_url()],
+            ..Member::default()
+        };
+        let list = [entry(0, &first, &first), entry(2, &moved, &moved), entry(2, &lost, &second)];
+        let members = Members::new(&[first, second, third], &Identity::load(dir.path()).unwrap()).unwrap();
+        members.follow(&list).await;
+        assert_eq!(members.addresses()[2], moved);
     }
 }
