@@ -9,6 +9,6 @@
 **Fix.** While hung calls crowd the places, one is written off every 3 s. Once 128 are written off, that happens once a minute, and at 2,048 it stops.
 That first left a folder down for good after a hang of 30 hours. So past that limit, the calls are still written off that began before the table of mounts last changed.
 
-**Cost.** After a hang of over about eight minutes, work can take a minute to go on. Past the limit, each change of any mount can cost 64 more threads.
+**Cost.** After a hang of over about eight minutes, work can take a minute to go on. Past the limit, each change of any mount can cost 64 more threads. At 4,096 that stops too, so a hang of days on a host whose other mounts keep changing still needs a restart.
 
 **Test.** `calls_that_never_return_take_few_threads_and_shut_no_later_call_out`, `a_folder_that_has_hung_for_days_takes_calls_once_it_is_mounted_afresh`, and on real processes `a_folder_that_hung_for_long_catches_up_once_it_is_mounted_afresh`.

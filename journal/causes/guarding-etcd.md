@@ -34,6 +34,7 @@ Lost data:
 - [Five guards started a ledger of three from one disk](../bugs/five-guards-over-a-ledger-of-three.md)
 - [A block of zeros amid a log passed for a torn end](../bugs/hole-passed-for-a-torn-end.md)
 - [A log that had lost only its last writes passed for a whole one](../bugs/log-lost-its-last-writes.md)
+- [A power cut soon after the members' folders were copied lost a batch](../bugs/copied-folders-were-not-synced.md)
 - [A write that was left only on a member that was being promoted was given up](../bugs/write-was-left-on-a-learner.md)
 
 Who gets in, and what they can do:

@@ -26,6 +26,7 @@ use crate::copies::Copies;
 use crate::report::Report;
 use crate::{Error, Options};
 
+pub const FOLDER: &str = "bodies";
 /// How long a body that was saved without this member may be without its copy here.
 const KEEPING_PERIOD: Duration = Duration::from_secs(1);
 const RETRY_PAUSE: Duration = Duration::from_millis(50);
@@ -41,7 +42,7 @@ pub struct Bodies {
 
 impl Bodies {
     pub fn new(options: &Options, copies: &Copies, ledger: Ledger, report: watch::Sender<Report>) -> Self {
-        let [files, with_copy] = [&options.data_dir, &copies.in_use()].map(|dir| BodyFiles::new(dir.join("bodies")));
+        let [files, with_copy] = [&options.data_dir, &copies.in_use()].map(|dir| BodyFiles::new(dir.join(FOLDER)));
         Self { files, with_copy, is_open: false.into(), ledger, report }
     }
 

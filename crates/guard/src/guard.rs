@@ -19,7 +19,7 @@ use tutti_ledger::credentials::Identity;
 use tutti_ledger::store::EtcdStore;
 use tutti_protocol::RELEASE;
 
-use crate::bodies::Bodies;
+use crate::bodies::{self, Bodies};
 use crate::copies::Copies;
 use crate::detour::{self, Detour};
 use crate::disk::{self, Disk};
@@ -252,7 +252,14 @@ impl Guard {
     /// Makes room for a new copy. The old one takes its bodies along.
     async fn keep_as_previous(&self) -> std::io::Result<()> {
         self.bodies.open(&self.copies).await?;
+        self.sync_disk().await?;
         self.copies.keep_as_previous().await
+    }
+
+    /// An operator may have just copied the folder, and etcd syncs only the files that it writes.
+    async fn sync_disk(&self) -> std::io::Result<()> {
+        let folders = [self.options.data_dir.join(bodies::FOLDER), self.copies.in_use()];
+        tokio::task::spawn_blocking(move || folders.iter().try_for_each(|it| tutti_ledger::sync_tree(it))).await?
     }
 
     async fn follow(&self, recovery: Recovery) -> Result<(), Error> {

@@ -1,8 +1,11 @@
 """A ledger that is damaged, full or slow."""
 
+import contextlib
+import os
+import shutil
 from pathlib import Path
 
-from rig import Cluster, attempt, fixed, need, run, until, wait_for
+from rig import Cluster, attempt, fixed, need, needs_root, run, until, wait_for
 
 NO_WORKERS = "--workers-needed 0"
 PAGE_BYTES = 4096
@@ -57,3 +60,30 @@ def a_ledger_that_is_over_its_quota_proves_what_waits_and_refuses_the_rest(contr
         return state == "published", f"the waiting batch is {state}"
     is_refused = until(lambda: "ledger is full" in str(cluster.submit(seconds=0)), 60)
     return is_refused, f"the waiting batch is proven, and a new one is refused: {is_refused}"
+
+
+@fixed
+@needs_root
+def folders_that_were_just_copied_are_synced_before_a_batch_is_saved(control: bool) -> Verdict:
+    """Both kinds of ledger start from copies, under strace. The control looks only at the databases."""
+    unsynced = []
+    for members, name in [(0, "c0"), (3, "m0")]:
+        Path(f"with-{members}/bin").mkdir(parents=True)
+        with contextlib.chdir(f"with-{members}"):
+            cluster = Cluster(members=members).start(NO_WORKERS, workers=0)
+            cluster.save()
+            bodies = wait_for("the body", lambda name=name: list(Path(name).glob("bodies/body.*")))
+            for node in reversed(cluster.nodes.values()):
+                node.kill()
+            run(f"mv {name} old && cp -a old {name}")
+            trace = f"strace -f -qq -y --seccomp-bpf --trace=fsync,fdatasync -o {Path.cwd()}/syncs"
+            Path("bin/tutti").write_text(f'#!/bin/sh\nexec {trace} {shutil.which("tutti")} "$@"\n')
+            Path("bin/tutti").chmod(0o700)
+            cluster.nodes[name].env = {"PATH": f"{Path.cwd()}/bin:{os.environ['PATH']}"}
+            for node in cluster.nodes.values():
+                node.start()
+            cluster.save()
+            database = "snap/db" if members else "ledger.redb"
+            wait_for("a sync of the database", lambda database=database: database in Path("syncs").read_text())
+            unsynced += [str(body) for body in bodies if not control and str(body) not in Path("syncs").read_text()]
+    return not unsynced, f"these copied files were not synced: {unsynced}"

@@ -70,6 +70,7 @@ impl Guard {
                 self.copies.forget_flaw().await?;
                 self.bodies.open(&self.copies).await?;
                 self.bodies.take_from_copy().await?;
+                self.sync_disk().await?;
                 self.follow(round.recovery).await?;
                 disk::length::withdraw_note(&self.copies.in_use()).await?;
                 if part.needs_promotion {

@@ -34,6 +34,12 @@ impl ChunkFiles {
         Ok(Self { folder })
     }
 
+    /// Syncs every chunk, and the folders that lead to them.
+    pub fn sync(&self) -> io::Result<()> {
+        self.folder.parent().map_or(Ok(()), crate::syncing::sync_path_to)?; // The folder may be a link.
+        crate::sync_tree(&self.folder)
+    }
+
     pub fn read(&self, keys: &Range<Key>, limit: usize) -> io::Result<Vec<(Key, Bytes)>> {
         let read = |key: Key| fs::read(self.path_of(&key)).map(|chunk| (key, chunk.into()));
         self.list(keys)?.into_iter().take(limit).map(read).collect()

@@ -1,7 +1,6 @@
 //! The embedded engine: one redb file, and a folder for the chunks of bodies.
 
 use std::fs::File;
-use std::io::ErrorKind;
 use std::ops::Range;
 use std::panic::catch_unwind;
 use std::path::{Path, PathBuf};
@@ -41,7 +40,7 @@ impl EmbeddedStore {
         let database = opening(|| create_once_free(dir, &path));
         let reserve = Reserve::new(dir);
         let database = database.map_err(|error| make_room(&reserve, explain(&path, error)))?;
-        let chunks = ChunkFiles::open(dir).and_then(|chunks| sync_folders(dir).map(|()| chunks));
+        let chunks = ChunkFiles::open(dir).and_then(|chunks| chunks.sync().map(|()| chunks));
         let chunks = chunks.map_err(|error| explain(dir, error.into()))?;
         let file = DatabaseFile::new(path.clone(), reserve.clone(), database);
         Ok(Self { path, chunks, reserve, damage: file.damage.subscribe(), file: Arc::new(Mutex::new(file)) })
@@ -165,17 +164,6 @@ fn make_file(path: &Path) -> Result<(), redb::Error> {
         private_file::create(&partial)?;
         drop(table::create(builder().create(&partial)?)?);
         std::fs::rename(partial, path)?;
-    }
-    Ok(())
-}
-
-/// A new file survives a power loss only once the folders that lead to it are synced too.
-fn sync_folders(dir: &Path) -> std::io::Result<()> {
-    for folder in dir.canonicalize()?.ancestors().filter_map(|folder| File::open(folder).ok()) {
-        folder.sync_all().or_else(|error| match error.kind() {
-            ErrorKind::InvalidInput | ErrorKind::ReadOnlyFilesystem => Ok(()),
-            _ => Err(error),
-        })?;
     }
     Ok(())
 }

@@ -19,6 +19,8 @@ const HUNG_AGE: Duration = Duration::from_secs(20);
 const WRITE_OFF_GAPS: [(usize, Duration); 2] = [(128, Duration::from_secs(3)), (2048, Duration::from_secs(60))];
 /// Beyond those, how often the mounts are read, and the least time between two write-offs.
 const MOUNTS_PERIOD: Duration = Duration::from_secs(3);
+/// Other mounts may come and go all the time.
+const WRITTEN_OFF_MAX: usize = 4096;
 
 pub struct Threads {
     places: Arc<Semaphore>,
@@ -91,7 +93,7 @@ impl Calls {
     fn write_off_if_due(&mut self) {
         let gap = match WRITE_OFF_GAPS.into_iter().find(|&(count, _)| self.written_off < count) {
             Some((_, gap)) => gap,
-            None if self.may_oldest_be_on_an_old_mount() => MOUNTS_PERIOD,
+            None if self.written_off < WRITTEN_OFF_MAX && self.may_oldest_be_on_an_old_mount() => MOUNTS_PERIOD,
             None => return,
         };
         let hung = self.placed.values().take_while(|(began, _)| began.elapsed() >= HUNG_AGE).count();
