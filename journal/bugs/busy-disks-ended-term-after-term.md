@@ -10,4 +10,4 @@
 
 **Cost.** If the guards answer and etcd does not, an upload that is being saved waits up to 25 s longer. A stall of over 30 s still ends the term.
 
-**Test.** `a_term_outlasts_busy_disks_but_not_a_cut_or_a_long_outage`.
+**Test.** `a_term_outlasts_busy_disks_but_not_a_cut`.

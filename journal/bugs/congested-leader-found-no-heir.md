@@ -11,6 +11,7 @@ With queues of 2 to 4 s, into or out of the leader, another member led after 2 t
 **Cause.** From the code (`guard/src/giving_way.rs`): a guard remembers an heir for 5 s, and gives the last step of a new search 3 s. That step asks for the heir's report and for a barrier, which take
 several round trips. So behind such a queue no search succeeds. A guard that notices late has no heir, and nor has one whose first handover fails, since it tries again only after 5 s.
 
-**Why it is open.** No fix has been tried. The guard could keep its last heir for as long as it leads. And the pause that forces an election needs no heir, only others that can elect one.
+**Why it is open.** A guard that kept its last heir for three tries, whatever its age, passed two rounds of the test and failed the third. We did not find out why, and took that change out.
+The pause that forces an election needs no heir, but with none the guard cannot tell that another member is quicker.
 
 **Test.** `etcds_leader_gives_way_though_its_guard_notices_congestion_late` is expected to fail.

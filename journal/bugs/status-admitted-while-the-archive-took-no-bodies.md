@@ -10,6 +10,7 @@
 The body's own queue is not `admitting` until the archive has room for a body as large, and takes a part of it. A first fix made that an obstacle too, so one large upload made the coordinator unready for every queue.
 Writing all of the body's parts as a test was rejected: it would take the room that those outcomes need. But a bucket tells no free space, so one whose quota had room for a part passed the test.
 An archive that tells none is now sent one object of the whole size. A quota refuses that whole, so it takes no room.
+An independent test found that a proxy's limit on one request then failed the test for ever. So after a 413 one part is tried, and a coordinator forgets the refusal once any leader has saved a later batch of that queue.
 
 **Cost.** A write of up to 1 MiB a second while the fault lasts. A bucket is sent the body's size instead, with a rest of up to 5 s after each try.
 

@@ -179,29 +179,32 @@ async fn a_background_task_that_dies_ends_the_term() {
     timeout(PATIENCE, term.lost()).await.expect("the term goes on with no sweeps");
 }
 
+/// Whether a batch is saved, and whether its term lasts, if the store gives no answer for so long.
+async fn through_a_stall(guards: Fault, seconds: u64) -> (bool, bool) {
+    let [(ledger, paths), _] = two_coordinators(Options::default());
+    let term = lead(&ledger, "a", "").await;
+    let store_has = |fault| [&paths.reads, &paths.changes, &paths.beats].map(|path| path.has(fault));
+    store_has(Fault::Refuses);
+    let stall = async {
+        sleep(Duration::from_millis(1)).await; // The body has been sent.
+        cut_two_guards(&paths, guards);
+        sleep(Duration::from_secs(seconds)).await;
+        store_has(Fault::None);
+    };
+    let (saved, ()) = tokio::join!(term.accept(batch(1, 10, None)), stall);
+    (saved.is_ok(), timeout(PATIENCE, term.lost()).await.is_err())
+}
+
 #[tokio::test(start_paused = true)]
-async fn a_term_outlasts_busy_disks_but_not_a_cut_or_a_long_outage() {
-    for (guards, seconds, lasts) in [(Fault::None, 25, true), (Fault::Drops, 7, false), (Fault::None, 35, false)] {
-        let [(ledger, paths), _] = two_coordinators(Options::default());
-        let term = lead(&ledger, "a", "").await;
-        let store_has = |fault| [&paths.reads, &paths.changes, &paths.beats].map(|path| path.has(fault));
-        store_has(Fault::Refuses);
-        let stall = async {
-            sleep(Duration::from_millis(1)).await; // The body has been sent.
-            cut_two_guards(&paths, guards);
-            sleep(Duration::from_secs(seconds)).await;
-            store_has(Fault::None);
-        };
-        let (saved, ()) = tokio::join!(term.accept(batch(1, 10, None)), stall);
-        assert_eq!((saved.is_ok(), timeout(PATIENCE, term.lost()).await.is_err()), (lasts, lasts), "{seconds} s");
-    }
+async fn a_term_outlasts_busy_disks_but_not_a_cut() {
+    assert_eq!(through_a_stall(Fault::None, 25).await, (true, true));
+    assert_eq!(through_a_stall(Fault::Drops, 7).await, (false, false));
 }
 
 #[tokio::test(start_paused = true)]
 #[should_panic(expected = "known issue: a long stall of the disks ends the term")]
-async fn a_term_outlasts_disks_that_stall_for_a_minute() {
-    let [(ledger, paths), _] = two_coordinators(Options::default());
-    let term = lead(&ledger, "a", "").await;
-    [&paths.reads, &paths.changes, &paths.beats].into_iter().for_each(|path| path.has(Fault::Refuses));
-    assert!(timeout(PATIENCE, term.lost()).await.is_err(), "known issue: a long stall of the disks ends the term");
+async fn a_term_outlasts_disks_that_stall_for_over_30_s() {
+    let (is_saved, lasts) = through_a_stall(Fault::None, 35).await;
+    assert_eq!(is_saved, lasts);
+    assert!(lasts, "known issue: a long stall of the disks ends the term");
 }

@@ -95,10 +95,7 @@ class NearlyFullBucket(Bucket):
         return super().answer(verb, target, headers, body)
 
 
-@fixed
-def the_status_does_not_admit_while_a_quota_has_no_room_for_a_body(control):
-    """The quota has room for 1,100 KiB. In the control it has none."""
-    bucket = NearlyFullBucket()
+def start_with_large_batches(bucket: Bucket) -> tuple[Cluster, bytes]:
     circom("wide", WIDE_CIRCUIT)
     cluster = Cluster("--circuit wide.r1cs --insecure-test-keys --publish-wasm", bucket=bucket)
     cluster.start(NO_WORKERS, workers=0)
@@ -106,6 +103,30 @@ def the_status_does_not_admit_while_a_quota_has_no_room_for_a_body(control):
     run("tutti circom pack --keys keys input.json --out batch")
     body = Path("batch").read_bytes()
     need(len(body) > 1100 << 10, f"the body has only {len(body)} bytes")
+    return cluster, body
+
+
+class BucketBehindAProxy(Bucket):
+    def answer(self, verb, target, headers, body):
+        return error(413, "TooLarge") if len(body) > 1100 << 10 else super().answer(verb, target, headers, body)
+
+
+@fixed
+def the_status_admits_again_though_a_proxy_limits_each_request(control):
+    """The archive refuses one upload, and is then mended. The control has no proxy."""
+    bucket = Bucket() if control else BucketBehindAProxy()
+    cluster, body = start_with_large_batches(bucket)
+    bucket.fault = lambda verb, key: verb == "PUT" and "/bodies/" in key
+    need((answer := cluster.submit(body, seconds=0)).code == 503, f"an upload gets {answer}")
+    bucket.fault = lambda *_: False
+    return until(lambda: cluster.status()["admitting"], 60), f"the status names {cluster.status()['problems']}"
+
+
+@fixed
+def the_status_does_not_admit_while_a_quota_has_no_room_for_a_body(control):
+    """The quota has room for 1,100 KiB. In the control it has none."""
+    bucket = NearlyFullBucket()
+    cluster, body = start_with_large_batches(bucket)
     bucket.room = bucket.used() + (0 if control else 1100 << 10)
     need((answer := cluster.submit(body, seconds=0)).code == 503, f"an upload gets {answer}")
     is_admitting = until(lambda: cluster.status()["admitting"], 30)

@@ -17,6 +17,8 @@ use crate::{Batch, Digest, QueueName, Seed};
 const FOLDER: &str = "bodies";
 /// No body has such a name.
 const TEST_PATH: &str = "bodies/test";
+/// A store that refuses an object in these words may still take a body in parts. `object_store` has no error for that.
+const LIMITS_OF_ONE_REQUEST: [&str; 2] = ["413 Payload Too Large", "EntityTooLarge"];
 
 /// What all the objects of one upload are filed under.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -187,7 +189,13 @@ impl Shelf {
         };
         // A file system may compress zeros away. Those after the first part are left untouched, and so take no memory.
         blake3::Hasher::new().finalize_xof().fill(&mut object[..part_bytes]);
-        self.put(TEST_PATH, object.into()).await?;
+        let object = Bytes::from(object);
+        match self.put(TEST_PATH, object.clone()).await {
+            Err(Fault::Failing(why)) if LIMITS_OF_ONE_REQUEST.iter().any(|words| why.contains(words)) => {
+                self.put(TEST_PATH, object.slice(..part_bytes)).await?;
+            }
+            written => written?,
+        }
         let _replaced_by_the_next_test = self.delete(TEST_PATH).await;
         Ok(())
     }

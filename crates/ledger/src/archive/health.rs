@@ -36,7 +36,7 @@ impl Ledger {
         let upkeep = || Some(self.describe_fault(self.archive.as_ref()?.watch.known().upkeep.first()?));
         let body = || {
             let known = self.archive.as_ref()?.watch.known();
-            let refused = known.refused_bodies.values().map(|(fault, _)| fault).next();
+            let refused = known.refused_bodies.values().map(|(fault, ..)| fault).next();
             Some(self.describe_fault(known.body_fault.as_ref().or(refused)?))
         };
         self.archive_outage().or_else(body).or_else(upkeep)
@@ -102,8 +102,10 @@ impl Ledger {
         if archive.watch.known().body_fault.is_some() {
             self.test_archive_with_a_body().await?;
         }
+        let last_ids = self.high_water.mark().last_ids;
+        archive.watch.known().refused_bodies.retain(|queue, &mut (.., last_id)| last_ids.of(queue) == last_id);
         let refused = archive.watch.known().refused_bodies.clone();
-        if let Some(bytes) = refused.values().map(|&(_, bytes)| bytes).min()
+        if let Some(bytes) = refused.values().map(|&(_, bytes, _)| bytes).min()
             && let Ok(mut due_at) = archive.watch.size_test_due_at.try_lock()
             && *due_at <= Some(Instant::now())
         {
@@ -111,7 +113,7 @@ impl Ledger {
             let tested = self.own_shelf(archive).await?.test_body(bytes).await;
             *due_at = Some(Instant::now() + SIZE_TEST_REST_MAX.min(SIZE_TEST_REST_FACTOR * began.elapsed()));
             tested.map_err(|fault| archive.error(fault))?;
-            archive.watch.known().refused_bodies.retain(|_, &mut (_, refused)| refused > bytes);
+            archive.watch.known().refused_bodies.retain(|_, &mut (_, refused, _)| refused > bytes);
         }
         Ok(())
     }

@@ -7,7 +7,7 @@ use std::time::Duration;
 use tokio::time::Instant;
 
 use super::{Archive, Content, Entry, Fault, Tail};
-use crate::QueueName;
+use crate::{BatchId, QueueName};
 
 /// A caller that can do with an older probe starts a new one once the last is this old.
 const REFRESH_PERIOD: Duration = Duration::from_secs(1);
@@ -45,8 +45,9 @@ pub struct Known {
     pub write_fault: Option<Fault>,
     /// Why the archive last refused a body, until it takes one of any size.
     pub body_fault: Option<Fault>,
-    /// By queue, the same with that body's size, until it would take one as large.
-    pub refused_bodies: BTreeMap<QueueName, (Fault, u64)>,
+    /// By queue, the same with that body's size and the queue's last id, until it would take one as large, or any leader
+    /// has saved a later batch.
+    pub refused_bodies: BTreeMap<QueueName, (Fault, u64, BatchId)>,
     pub(super) write_failed_at: Option<Instant>,
     pub(super) lag: Option<super::health::Lag>,
     /// Where the ledger's archive is now, if this one is a copy that a move has left behind.

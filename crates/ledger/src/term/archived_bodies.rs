@@ -59,7 +59,8 @@ impl Writer {
             Err(fault) if !archive.is_dispensable => {
                 archive.note_write_fault(&fault);
                 archive.watch.known().body_fault = Some(fault.clone());
-                archive.watch.known().refused_bodies.insert(queue.into(), (fault.clone(), batch.bytes));
+                let refusal = (fault.clone(), batch.bytes, self.ledger.high_water.mark().last_ids.of(queue));
+                archive.watch.known().refused_bodies.insert(queue.into(), refusal);
                 self.ledger.note_refused_body();
                 Err(archive.error(fault))
             }
