@@ -15,3 +15,6 @@ An independent test found that a proxy's limit on one request then failed the te
 **Cost.** A write of up to 1 MiB a second while the fault lasts. A bucket is sent the body's size instead, with a rest of up to 5 s after each try.
 
 **Test.** `an_archive_that_takes_no_bodies_is_an_obstacle_for_as_long_as_that_lasts`, `a_body_that_is_too_large_for_the_archive_stops_only_its_queue` and `the_status_does_not_admit_while_a_quota_has_no_room_for_a_body`.
+
+**Still open.** Only the coordinator that refused a body knows its size, so its successor admits until it has refused one too (`a_successor_does_not_admit_while_a_quota_has_no_room_for_a_body`).
+The successor cannot take the other's word, since the fault may be that machine's alone. It could test the size itself if the coordinators' records had it, which has not been tried.

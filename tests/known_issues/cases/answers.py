@@ -8,7 +8,7 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from bucket import Bucket, error
-from rig import Cluster, case, circom, fixed, need, run, until
+from rig import Cluster, case, circom, fixed, need, run, until, wait_for
 
 NO_WORKERS = "--workers-needed 0"
 WIDE_CIRCUIT = """
@@ -95,9 +95,9 @@ class NearlyFullBucket(Bucket):
         return super().answer(verb, target, headers, body)
 
 
-def start_with_large_batches(bucket: Bucket) -> tuple[Cluster, bytes]:
+def start_with_large_batches(bucket: Bucket, **nodes: int) -> tuple[Cluster, bytes]:
     circom("wide", WIDE_CIRCUIT)
-    cluster = Cluster("--circuit wide.r1cs --insecure-test-keys --publish-wasm", bucket=bucket)
+    cluster = Cluster("--circuit wide.r1cs --insecure-test-keys --publish-wasm", bucket=bucket, **nodes)
     cluster.start(NO_WORKERS, workers=0)
     Path("input.json").write_text(json.dumps({"x": [f"0x{os.urandom(31).hex()}" for _ in range(40000)]}))
     run("tutti circom pack --keys keys input.json --out batch")
@@ -132,6 +132,25 @@ def the_status_does_not_admit_while_a_quota_has_no_room_for_a_body(control):
     is_admitting = until(lambda: cluster.status()["admitting"], 30)
     need((answer := cluster.submit(body, seconds=0)).code == 503, f"an upload gets {answer}")
     return not is_admitting, f"`admitting` is {is_admitting} between two uploads that get {answer}"
+
+
+@case
+def a_successor_does_not_admit_while_a_quota_has_no_room_for_a_body(control):
+    """The refusal makes the leader give way. The control has no standby."""
+    bucket = NearlyFullBucket()
+    cluster, body = start_with_large_batches(bucket, coordinators=1 if control else 3, members=3)
+    bucket.room = bucket.used() + (1100 << 10)
+
+    def refuse_an_upload():
+        wait_for("a refusal", lambda: "QuotaExceeded" in str(cluster.submit(body, seconds=0)))
+
+    refuse_an_upload()
+    for _ in range(1 if control else 8):
+        is_admitting = until(lambda: cluster.status()["admitting"], 20)
+        refuse_an_upload()
+        if is_admitting:
+            break
+    return not is_admitting, f"`admitting` is {is_admitting} between two refused uploads"
 
 
 @case
