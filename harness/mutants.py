@@ -41,7 +41,7 @@ MUTANTS = {
     "guard": (["guard"], DISKS, {"P1", "P8"}),
 }
 # These break a promise only if they lose a race, so one run may miss them. They run only if they are named.
-RACES = {"fencing", "epoch-check-alone", "combiner-check-alone"}
+RACES = {"fencing", "epoch-check-alone", "combiner-check-alone", "guard"}
 
 
 def main():
