@@ -23,7 +23,8 @@ LOOK_PERIOD_S = 3
 LEADERS = ["--faults", "leader-depose*", "--batches", "0", "0", "80"]
 LIARS = ["--faults", "workers-all-stale", "--batches", "0", "0", "20"]
 CALM = ["--faults", "none", "--trials=1"]
-STREAMS = ["--streams", "--slices=4", "--faults", "open-*", "--batches", "20", "0", "0"]
+# Only some streams are sent again with another body, so there are many. The run ends at the first that shows the mutant.
+STREAMS = ["--streams", "--slices=4", "--faults", "open-*", "--batches", "200", "0", "0"]
 DISKS = ["--faults", "ledger-outvote-old", "--batches", "0", "0", "0"]
 
 # The mutations, which crates/xtask/src/mutants.rs defines; the faults; and the promises of which one must be seen

@@ -108,11 +108,12 @@ A review found that CI ran none of these, and that one mutant's patch no longer 
 - **Each variant begins with a copy of the shipped program's folder,** so the three are built at once, and compile only Tutti's own crates, at a low level. In one shared folder, cargo's lock would put them in a row.
 - **A mutant's run ends at its first expected violation.** The harness otherwise waits minutes for a broken cluster. At a load of about 150, that took `stale-work` from over 280 s to between 31 and 68 s.
 
-Three mutants stay out of CI, since a run can miss them:
+Four mutants stay out of CI, since a run can miss them:
 
 | Mutant | Seen, at that load |
 |---|---|
 | `fencing` | Caught in two runs of three. Its deposed leaders never step down, so a run has only two tries at the race. With the heartbeat's check left in, it was still missed in one run of three |
+| `guard` | Caught in five runs of seven. Why the other two lost no write was not traced |
 | `epoch-check-alone` | Missed, in one run |
 | `combiner-check-alone` | Missed, in one run. No bad proof was published, and proofs still came, through 16 epochs. The harness does not demand a quarantine once enough proofs have come |
 
