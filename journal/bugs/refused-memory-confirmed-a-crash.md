@@ -25,7 +25,8 @@ So take a valid batch that meets a bug in it, and an invalid one that meets the 
 ## Cost
 
 One thread for each of a worker's executors, and their words come as lines of the log. A batch that eats memory still waits for a cancel if both `--check-memory` and the workers' spare memory are under that quarter,
-since no machine has then seen it take more than a sound witness may.
+since no machine has then seen it take more than a sound witness may. No rule can avoid that. Take a valid batch whose witness needs just more than any of those machines allows: each run of it ends as the eater's does,
+at the same point. To fail the eater would fail that batch for its machines' fault, and to look further would break the operator's limit.
 
 ## Test
 

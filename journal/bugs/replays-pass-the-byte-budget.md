@@ -44,4 +44,6 @@ queues and other faults. With one copy of each key, the wrong worker was given i
 In `simulator/tests/recovery.rs`, `wrong_replies_take_no_worker_past_its_byte_budget` passes, as does `one_wrong_worker_causes_at_most_eight_replays` in `chaos.rs`.
 `one_wrong_worker_takes_no_other_past_its_byte_budget` and `a_proof_that_stalls_for_a_quarter_of_an_hour_keeps_to_the_byte_budget` pass.
 
+The simulator holds every replay to the plain budget, unless all the workers have gone wrong. `a_lone_worker_that_is_wrong_four_times_keeps_to_its_byte_budget` shows that case, and is expected to fail.
+
 **Found by** the simulator, once a check that had been waived was put back.

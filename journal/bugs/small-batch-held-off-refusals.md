@@ -17,10 +17,17 @@ To give an autoscaler time, admission went by the lowest mean size of the last f
 That allowance now has the same condition as the one for a lost zone: the workers must be able to prove the new batch in time. If they cannot, the queue is judged by the largest batch that is being proven.
 The first large batch is still admitted, and calls the fleet back. Small ones are judged by their own size, as before.
 
+That alone broke the promise that a fleet which follows `workers.wanted` refuses nothing. But the fleet in the test had never had the wanted workers, even for small batches.
+So the condition is waived for five minutes from when the fleet last had them all, while 60% of those are alive. Until then, a fleet whose autoscaler is slow looks just like one that has none.
+
 ## Cost
 
-A fleet that is growing for the morning refuses the batches that would miss their deadline. Their clients must send them again. A longer deadline lets more wait.
+A fleet that had the wanted workers, and does not grow, can fill its backlog before it refuses anything. `--backlog-max` bounds that, with 429.
+
+A new leader does not know whether the fleet had followed the number, and refuses the batches that would be late. To tell it would take a new field in the ledger, and so two releases.
+To assume so would begin the five minutes again at each change of leader.
 
 ## Test
 
-`a_fleet_that_has_yet_to_grow_refuses_the_batches_that_would_be_late`, in `scheduler/tests/admission/scaling.rs`.
+`a_fleet_that_was_short_already_refuses_the_batches_that_would_be_late` and the two tests of `a_fleet_that_followed_the_number…`, in `scheduler/tests/admission/scaling.rs`.
+`a_new_leader_lets_a_growing_fleet_admit_late_batches` is expected to fail.

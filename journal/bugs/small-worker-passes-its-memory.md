@@ -14,7 +14,6 @@ lets the first two runs take that slack, so that a small worker can work at all,
 - *Let only the first run take the slack.* That does not help the smallest budgets, and their workers could no longer stand in for another.
 - *Do not count the program's pages,* which the system can drop and read again. That only weakens the promise.
 
-**Test.** `every_budget_that_a_worker_accepts_has_room_for_its_program`, in the worker's `memory.rs`, is expected to fail. It goes by the worker's own
-count, and not by a measurement, since kernels differ in how much of a file they map.
+**Test.** `a_worker_keeps_to_a_very_small_memory`, in `tests/known_issues/cases/fleet.py`, measures a real worker, and is expected to fail.
 
 **Found by** following the documents.

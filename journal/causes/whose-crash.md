@@ -46,6 +46,7 @@ Crashes and hangs:
 - [After a switch of keys, a batch that crashed the new circuit got 503 for ever](../bugs/new-circuit-crashed-on-old-batches.md)
 - [A leader that was checking slices took that for a standstill, and restarted](../bugs/checks-were-taken-for-a-standstill.md)
 - [Dying executors held a valid batch, and their worker was not named](../bugs/dying-executors-held-a-valid-batch.md)
+- [A crashing batch held its queue beside a worker that had been mended](../bugs/mended-worker-confirmed-nothing.md)
 - [A panic in `Circuit::layout` stopped a worker](../bugs/layout-that-panicked-stopped-a-worker.md)
 
 Other broken promises:

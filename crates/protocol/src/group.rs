@@ -4,14 +4,47 @@
 //! *deferred*: the worker owes it until a [`Sum`] covers it. The worker keeps each slice's reply, and so can be asked for
 //! each alone if the proof fails.
 
+use std::collections::BTreeMap;
+
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::{JobId, SliceId, Tag, TaskId};
 
-/// What the combiner is given for a slice whose reply is in a sum. The sum itself is given as its first slice's reply. No
-/// worker can send this as a reply, since no task's reply has its length.
-pub const IN_SUM: Bytes = Bytes::from_static(b"in sum");
+const IN_SUM: &[u8] = b"in sum";
+
+/// What the combiner is given for a slice whose reply is in a sum. The sum itself is given as the reply of its `first` slice.
+/// No worker can send this mark as a reply, since no task's reply has its length.
+pub fn in_sum(first: SliceId) -> Bytes {
+    [IN_SUM, &first.to_le_bytes()].concat().into()
+}
+
+/// The slice that an [`in_sum`] mark names. `None` for any other reply.
+pub fn first_of_sum(reply: &[u8]) -> Option<SliceId> {
+    Some(SliceId::from_le_bytes(reply.strip_prefix(IN_SUM)?.try_into().ok()?))
+}
+
+/// Divides so many slices into the smallest groups that cut no sum, given their replies. Each group can be checked by itself.
+pub fn whole_groups<'a>(slices: u32, replies: impl Iterator<Item = (SliceId, &'a Bytes)>) -> Vec<Vec<SliceId>> {
+    // Union-find, with path halving.
+    fn root(parents: &mut [SliceId], mut slice: SliceId) -> SliceId {
+        while parents[slice as usize] != slice {
+            parents[slice as usize] = parents[parents[slice as usize] as usize];
+            slice = parents[slice as usize];
+        }
+        slice
+    }
+    let mut parents = Vec::from_iter(0..slices);
+    for (slice, reply) in replies {
+        if let Some(first) = first_of_sum(reply).filter(|&first| first < slices) {
+            let [own, other] = [slice, first].map(|it| root(&mut parents, it));
+            parents[own as usize] = other;
+        }
+    }
+    let mut groups = BTreeMap::<_, Vec<_>>::new();
+    (0..slices).for_each(|slice| groups.entry(root(&mut parents, slice)).or_default().push(slice));
+    groups.into_values().collect()
+}
 
 /// Adds up replies of one task. It gives `None` if one of them is malformed.
 pub type AddReplies = fn(&[Bytes]) -> Option<Bytes>;

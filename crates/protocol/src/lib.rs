@@ -36,7 +36,7 @@ use serde::{Deserialize, Serialize};
 
 pub use crate::bundle::Bundle;
 pub use crate::delta::{Delta, KnownTag, RecentReplies};
-pub use crate::group::{AddReplies, Grouping, IN_SUM, Sum};
+pub use crate::group::{AddReplies, Grouping, Sum, first_of_sum, in_sum, whole_groups};
 pub use crate::keys::{KeyId, KeySetId, NamedKeys, SrsId};
 pub use crate::ledger::{LedgerConflict, LedgerId, LedgerIdentity};
 pub use crate::message::*;

@@ -169,7 +169,7 @@ pub enum Report {
     Failed,
     /// These slices' keys are now on disk.
     KeysHeld(SrsId, Vec<SliceId>),
-    /// This key is no longer on disk: it was dropped, or turned out to be missing or damaged.
+    /// This key is no longer on disk: it was dropped while the leader may count on it, or turned out to be missing or damaged.
     KeyLost(KeyId),
     /// The worker has opened a set of keys, or has found that it cannot prove with it. In that case it has dropped the
     /// set's runs.

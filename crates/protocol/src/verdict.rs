@@ -33,6 +33,6 @@ pub enum Verdict {
     Suspect(Vec<SliceId>),
     /// Every slice is right on its own, but the batch breaks a copy constraint between two of them.
     Inconsistent,
-    /// A reply is wrong, and only each slice's own replies can show which. Some have come as sums.
-    Untraced,
+    /// A reply of one of these slices is wrong. Sums tie them together, so only their own replies can show which.
+    Untraced(Vec<SliceId>),
 }

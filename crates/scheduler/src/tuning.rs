@@ -28,9 +28,9 @@ pub struct Tuning {
 
     /// A worker with more slices of a batch than this replies for groups of them. With fewer, it sends few bytes anyway.
     pub ungrouped_slices_max: usize,
-    /// The most slices in a group. A worker that is lost takes its unfinished groups' replies with it.
+    /// The most slices in a group, unless its worker has several. A worker that is lost takes its unfinished groups' replies with it.
     pub group_slices_max: u32,
-    /// How long a worker that replies for groups may hold a report back early in a round, in task times.
+    /// How long a worker that replies for groups may hold a report back early in a round, in task times. It grows with the groups.
     pub long_hold_tasks: f32,
 
     /// How much work a worker's *recent* pace is averaged over, in task times. That pace forecasts the rest of a round.

@@ -225,3 +225,31 @@ fn an_open_batchs_sums_wait_for_more_slices_until_the_seal_or_a_drain() {
         assert_eq!(obey(&mut agenda, orders).into_iter().find_map(sum), Some((vec![0, 1], "rr".into())));
     }
 }
+
+#[test]
+fn kept_replies_that_are_asked_for_together_come_as_one_sum() {
+    let grouped = |generation| {
+        [0, 1].map(|slice| {
+            let Order::Assign(plain) = assign(1, slice) else { unreachable!() };
+            let grouping = Some(Grouping { slices_max: 16, is_open: false, hold_us: 0 });
+            Order::Assign(Assignment { grouping, generation, ..plain })
+        })
+    };
+    let (mut agenda, mut reports) = (common::agenda(0, 0..2), Vec::new());
+    let table = common::table().with_sums(TaskId(1).into(), |replies| Some(replies.concat().into()));
+    agenda.on_opened(common::set(), table.into(), 2, &mut Vec::new());
+    obey(&mut agenda, [Order::Batches(vec![JobId(1)])].into_iter().chain(grouped(0)));
+    work(&mut agenda);
+    agenda.handle_all(grouped(1), &mut reports);
+    let slices = |report| if let Report::Sum(sum) = report { Some(sum.slices) } else { None };
+    assert_eq!(Vec::from_iter(reports.into_iter().filter_map(slices)), [[0, 1]]);
+}
+
+#[test]
+fn a_dropped_key_is_reported_only_if_it_has_a_run_or_was_reported_twice() {
+    let mut agenda = common::agenda(0, 0..3);
+    let again = Order::Keys { srs: common::SRS, fetch: vec![1], urgent: 0, home_slices: Vec::new() };
+    obey(&mut agenda, [Order::Batches(vec![JobId(1)]), assign(1, 0), again]);
+    let reports = obey(&mut agenda, (0..3).map(common::key).map(Order::DropKey));
+    assert_eq!(reports, [0, 1].map(common::key).map(Report::KeyLost));
+}

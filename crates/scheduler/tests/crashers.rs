@@ -97,11 +97,15 @@ fn with_a_named_crasher() -> Fleet {
 }
 
 /// Saves a batch on which every worker and every check crashes for this long, and returns its id.
-fn crash_everywhere(fleet: &mut Fleet, seconds: u32) -> u64 {
+/// The workers crash on other batches too, unless they `are_sound`.
+fn crash_everywhere(fleet: &mut Fleet, seconds: u32, are_sound: bool) -> u64 {
     let id = fleet.outcomes.len() as u64 + 1;
     save(fleet, id);
     for _ in 0..seconds {
-        fleet.run(SECOND, |_, _| TaskResult::Crashed);
+        fleet.run(
+            SECOND,
+            |_, work| if are_sound && work.run.job != JobId(id) { right(work) } else { TaskResult::Crashed },
+        );
         for action in std::mem::take(&mut fleet.actions) {
             if let Action::Check { job, slice: Some(slice) } = action {
                 fleet.handle(Event::CheckCrashed { job, slice, reason: "it crashed".into() });
@@ -115,7 +119,7 @@ fn crash_everywhere(fleet: &mut Fleet, seconds: u32) -> u64 {
 #[test]
 fn a_worker_that_crashes_on_every_batch_confirms_no_crash() {
     let mut fleet = with_a_named_crasher();
-    let id = crash_everywhere(&mut fleet, 200);
+    let id = crash_everywhere(&mut fleet, 200, false);
     fleet.run(300 * SECOND, |_, work| right(work));
     assert!(matches!(fleet.outcomes[id as usize - 1..], [Outcome::Proof(_)]), "{:?}", fleet.outcomes);
 }
@@ -136,12 +140,8 @@ fn interruptions_confirm_a_crash_only_if_the_check_has_eaten_memory() {
 
 /// The first worker is sound again, but has built no witness since.
 #[test]
-#[should_panic(expected = "known issue: a mended worker confirms no crash")]
 fn a_crashing_batch_fails_beside_a_worker_that_was_mended() {
     let mut fleet = with_a_named_crasher();
-    crash_everywhere(&mut fleet, 1000);
-    assert!(
-        matches!(fleet.outcomes.last(), Some(Outcome::Failure(_))),
-        "known issue: a mended worker confirms no crash"
-    );
+    crash_everywhere(&mut fleet, 100, true);
+    assert!(matches!(fleet.outcomes.last(), Some(Outcome::Failure(_))) && !is_first_named(&fleet));
 }

@@ -71,6 +71,17 @@ fn a_draining_worker_stays_until_its_keys_are_on_a_worker_that_can_use_them_for_
     assert!(fleet.is_dismissed(0));
 }
 
+/// No worker says whether it can open the second queue's keys, as when their folder hangs.
+#[test]
+fn a_drain_does_not_wait_for_keys_that_its_worker_is_still_opening() {
+    let mut fleet = Fleet::new(32, 2, JobId(1));
+    tell_of_queue(&mut fleet, "new", KeySets::only(record_of(OTHER)));
+    fleet.run(Duration::from_secs(10), |_, work| right(work));
+    fleet.handle(Event::Drain("0".into()));
+    fleet.run(Duration::from_secs(1), |_, work| right(work));
+    assert!(fleet.is_proven() && fleet.is_dismissed(0));
+}
+
 /// The new keys have an SRS of their own. Of four workers, the `faulty` ones fetch none of its keys, or cannot even open them.
 #[test]
 fn a_switch_of_keys_passes_over_no_live_worker() {

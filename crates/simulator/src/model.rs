@@ -10,7 +10,8 @@ use std::time::Duration;
 use bytes::Bytes;
 use tutti_ledger::{KeySetRecord, QueueName, Seed, StateTransition};
 use tutti_protocol::{
-    IN_SUM, KeySetId, Reuse, SliceId, SliceReplies, SrsId, Task, TaskId, TaskSet, TaskTable, Verdict,
+    KeySetId, Reuse, SliceId, SliceReplies, SrsId, Task, TaskId, TaskSet, TaskTable, Verdict, first_of_sum,
+    whole_groups,
 };
 
 use crate::{Flaw, Keys, Scenario};
@@ -253,10 +254,10 @@ impl Statement {
         let due: TaskSet = (0..=round).map(|round| self.table.replies_of(round)).collect();
         let reply = |slice: SliceId, task: TaskId| &replies[slice as usize][task.index()];
         let cells = (0..self.slices).flat_map(|slice| due.iter().map(move |task| (slice, task)));
-        let is_in_sum = |(slice, task)| *reply(slice, task) == IN_SUM;
+        let is_in_sum = |(slice, task)| first_of_sum(reply(slice, task)).is_some();
         let given = |slice, task| if is_in_sum((slice, task)) { 0 } else { word(reply(slice, task)) };
-        let has_sums = cells.clone().any(is_in_sum);
-        let malformed: Vec<_> = cells.filter(|&it| !is_in_sum(it) && !is_well_formed(reply(it.0, it.1))).collect();
+        let malformed: Vec<_> =
+            cells.clone().filter(|&it| !is_in_sum(it) && !is_well_formed(reply(it.0, it.1))).collect();
         if !malformed.is_empty() {
             return Verdict::Malformed(malformed);
         }
@@ -266,16 +267,20 @@ impl Statement {
         }
         let is_last = round + 1 == self.table.rounds().len();
         let checked = if is_last && verifies { due } else { self.table.replies_of(round) & VALUES };
-        let is_wrong = |slice, task| word(reply(slice, task)) != self.value(slice, task, &challenges);
         let error = |slice, task| given(slice, task).wrapping_sub(self.value(slice, task, &challenges));
         let adds_up = |&task: &TaskId| total((0..self.slices).map(|slice| error(slice, task))) == 0;
         let checked = checked - (checked & self.table.summable()).iter().filter(adds_up).collect::<TaskSet>();
-        let suspects: Vec<_> = (0..self.slices).filter(|&it| checked.iter().any(|task| is_wrong(it, task))).collect();
+        let checked_replies =
+            cells.filter(|it| checked.contains(it.1)).map(|(slice, task)| (slice, reply(slice, task)));
+        let fails =
+            |group: &Vec<SliceId>| checked.iter().any(|task| total(group.iter().map(|&it| error(it, task))) != 0);
+        let failing = whole_groups(self.slices, checked_replies).into_iter().filter(fails);
+        let (suspects, tied): (Vec<_>, Vec<_>) = failing.partition(|group| group.len() == 1);
         let is_inconsistent = verifies && self.flaw == Some(Flaw::Copy);
         let last = Bytes::from(padded(challenges[round], 32));
         match is_last {
-            true if has_sums && !suspects.is_empty() => Verdict::Untraced,
-            _ if !suspects.is_empty() => Verdict::Suspect(suspects),
+            _ if !tied.is_empty() => Verdict::Untraced(tied.concat()),
+            _ if !suspects.is_empty() => Verdict::Suspect(suspects.concat()),
             true if is_inconsistent => Verdict::Inconsistent,
             true => Verdict::Proven(last),
             false => Verdict::Next(vec![last; self.slices as usize]),

@@ -407,7 +407,9 @@ impl Referee {
     /// A worker wrote `bytes` on one link while it served `runs`, of batches that were replayed at most `replays` times.
     pub fn wrote(&mut self, job: JobId, worker: u32, bytes: usize, runs: usize, replays: usize) {
         let per_slice = bytes / runs.max(1);
-        let is_within = per_slice <= SLICE_BYTES_MAX * (1 + replays);
+        // A known issue: if every worker goes wrong, each must try again at its own cost.
+        let are_all_wrong = self.record.workers.keys().all(|worker| self.liars.contains(worker));
+        let is_within = per_slice <= SLICE_BYTES_MAX * if are_all_wrong { 1 + replays } else { 1 };
         self.require(is_within, "P4", || format!("worker {worker} wrote {bytes} bytes for {runs} slices"));
         let record = self.batch_of(job);
         record.bytes_per_slice_max = record.bytes_per_slice_max.max(per_slice);

@@ -117,3 +117,24 @@ fn fleets_of_any_size_want_about_as_many_workers_and_so_many_keep_the_cadence_wi
     assert!(wanted.iter().all(|count| count.abs_diff(followed.summary.wanted) <= 1), "{wanted:?}");
     assert!(wait(&followed, 2) < CADENCE && wait(&smaller, 2) > CADENCE);
 }
+
+/// One worker is slow for a batch, and later all are. The tasks' true costs are fixed, or each size of fleet would draw others.
+#[test]
+fn the_workers_that_are_wanted_keep_the_cadence_and_want_about_as_many_as_they_are() {
+    const CADENCE: f64 = 14.0;
+    let with_workers = |workers| {
+        let mut scenario = with(
+            Scenario::calm(0, 112, workers, Machines { cost_error: 1.0, ..STEADY }, 6),
+            2,
+            0.0,
+            [slow(0, 5.0, CADENCE)],
+        );
+        scenario.config.defaults.cadence = seconds(CADENCE);
+        run(&with(scenario, 4, 0.0, (0..workers).map(|worker| slow(worker, 2.0, 3.0)))).unwrap()
+    };
+    let wanted = [6, 16, 28].map(|workers| with_workers(workers).summary.wanted);
+    let (followed, smaller) = (with_workers(wanted[1]), with_workers(wanted[1] * 3 / 4));
+    assert!(wait(&followed, 1) < CADENCE && wait(&smaller, 1) > CADENCE);
+    let is_steady = wanted.iter().all(|count| count.abs_diff(followed.summary.wanted) <= 2);
+    assert!(is_steady, "{wanted:?}, and then {}", followed.summary.wanted);
+}

@@ -193,7 +193,7 @@ fn cross_checking_survives_a_tie_and_a_lost_key() {
     assert_eq!(run(&Scenario { do_checks_crash: true, ..Scenario::rollups(82_147_621) }).err(), None);
 }
 
-/// While no batch ends for two minutes, a worker with no slice answers probes, and reports 60 keys that it has dropped.
+/// While no batch ends for two minutes, a worker with no slice answers probes, and reports keys.
 #[test]
 #[should_panic(expected = "known issue: an idle worker passes the byte budget")]
 fn a_long_wait_in_which_keys_move_takes_no_worker_past_its_byte_budget() {
@@ -211,9 +211,8 @@ fn a_worker_that_joins_and_fetches_many_keys_stays_in_its_byte_budget() {
     assert_eq!(first_violation(Scenario::churn(90_101_778), 90_101_778..90_101_978), None);
 }
 
-/// A slice's reply is in, and the leader still moves that task from a slow worker to another.
+/// A slice's reply comes while its stand-in, which is silent, has been told to drop that key.
 #[test]
-#[should_panic(expected = "is asked for again")]
 fn no_stand_in_is_asked_for_a_reply_that_the_leader_has() {
     for scenario in [Scenario::zones(90_003_316), Scenario::streams(90_300_128).in_groups()] {
         assert_eq!(run(&scenario).err(), None);

@@ -181,6 +181,16 @@ fn wrong_replies_take_no_worker_past_its_byte_budget() {
     assert!(bytes <= 4096, "{bytes} bytes");
 }
 
+#[test]
+#[should_panic(expected = "known issue: wrong tries pass the byte budget")]
+fn a_lone_worker_that_is_wrong_four_times_keeps_to_its_byte_budget() {
+    let first = tasks(false).replies().iter().next().unwrap();
+    let fault = Fault::Lie { target: Target::Worker(0), lie: Lie::Reply(first), times: 4 };
+    let bytes =
+        with(Scenario::calm(1, 1, 1, Machines::SMALL, 1), [(Duration::ZERO, fault)]).batches[0].bytes_per_slice_max;
+    assert!(bytes <= 4096, "known issue: wrong tries pass the byte budget: {bytes} bytes");
+}
+
 /// No proof can come for a minute, until the workers are restarted. The run itself bounds the replays and their bytes.
 #[test]
 fn while_every_worker_is_wrong_the_batch_waits_and_all_are_quarantined() {

@@ -86,7 +86,7 @@ fn a_machine_that_leaves_costs_little_more_than_its_cores_and_needs_half_its_not
     };
     let calm = total_wait(None);
     for (departure, added_max) in
-        [(Departure::Notice(NOTICE), 0.07), (Departure::Killed, 0.15), (Departure::Silent, 0.15)]
+        [(Departure::Notice(NOTICE), 0.03), (Departure::Killed, 0.15), (Departure::Silent, 0.15)]
     {
         let added = total_wait(Some(departure)) / calm - 1.0;
         assert!(added <= added_max, "{departure:?} adds {added}");

@@ -146,21 +146,6 @@ mod tests {
         }
     }
 
-    #[test]
-    #[should_panic(expected = "known issue: a small budget has no room for the program")]
-    fn every_budget_that_a_worker_accepts_has_room_for_its_program() {
-        /// What a worker usually maps of its program's file.
-        const MAPPED_MIB: usize = 24;
-        let shape = Shape { rows_log2: 16, slices: 4, active: 4, public_inputs: 0 };
-        let footprint = Footprint::typical(&shape);
-        for memory_mib in 0..400 {
-            let Ok(runs) = runs_before_slack::<Bn254>(&shape, footprint, 1, memory_mib) else { continue };
-            let runs_mib = Prover::<Bn254>::memory_bytes_useful(&shape, footprint, runs, 1).start().div_ceil(1 << 20);
-            let fits = runs_mib + PROCESS_MIB + MAPPED_MIB <= memory_mib;
-            assert!(fits, "known issue: a small budget has no room for the program: {runs} runs in {memory_mib} MiB");
-        }
-    }
-
     /// A host with 8 GiB, and these files.
     fn root_with(files: &[(&str, &str)]) -> tempfile::TempDir {
         let root = tempfile::tempdir().unwrap();

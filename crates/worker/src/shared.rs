@@ -201,17 +201,18 @@ impl SharedAgenda {
     pub(crate) fn on_orders(&self, from: &Outbox, orders: impl IntoIterator<Item = Order>) {
         let mut state = self.lock();
         if state.leader.as_ref().is_some_and(|leader| leader.outbox.same_channel(from)) {
-            for order in orders {
+            let orders = Vec::from_iter(orders);
+            for order in &orders {
                 match order {
-                    Order::Batches(ref jobs) => {
+                    Order::Batches(jobs) => {
                         let was_idle = state.agenda.is_idle();
                         state.meter.set_batches(jobs, was_idle);
                     }
                     Order::Reset | Order::Restart => self.keys.unload_all(),
                     _ => {}
                 }
-                state.update(|agenda, reports| agenda.handle(order, reports));
             }
+            state.update(|agenda, reports| agenda.handle_all(orders, reports));
             self.wake_all();
         }
     }

@@ -89,6 +89,27 @@ def two_queues_keep_a_worker_within_its_memory(control):
     return peak <= budget, f"with --memory {budget}, the worker held {peak} MiB, without its executors"
 
 
+def peak_is_within(budget, shape, threads):
+    cluster = Cluster(f"{RANDOM} {shape}").start("--workers-needed 0", workers=0)
+    worker = cluster.start_worker("w0", f"--memory {budget}", threads=threads)
+    cluster.wait_ready(1)
+    cluster.prove()
+    peak = memory_kib(worker.child.pid, "VmHWM") >> 10
+    return peak <= budget, f"with --memory {budget}, the worker held {peak} MiB, without its executors"
+
+
+@case
+def hundreds_of_tiny_slices_keep_a_worker_within_its_memory(control):
+    """The control has as many rows in 8 slices."""
+    return peak_is_within(200, "--slices 8 --rows-log2 16" if control else "--slices 512 --rows-log2 10", threads=2)
+
+
+@case
+def a_worker_keeps_to_a_very_small_memory(control):
+    """The control has room for the program's own pages too."""
+    return peak_is_within(120 if control else 45, "--slices 2 --rows-log2 16", threads=1)
+
+
 def children(node):
     """The ids and names of a node's child processes."""
     for file in Path(f"/proc/{node.child.pid}/task").iterdir():

@@ -1,10 +1,8 @@
 //! SPEC.md's "Finding a slice at fault", after the final verification has failed.
 
-use std::ops::Range;
-
 use ark_ec::short_weierstrass::Projective;
 use ark_ec::{AdditiveGroup, CurveGroup, VariableBaseMSM};
-use tutti_protocol::SliceId;
+use tutti_protocol::{SliceId, Verdict};
 use tutti_verifier::domain::root_of_unity;
 use tutti_verifier::{Point, Weights};
 
@@ -13,38 +11,39 @@ use crate::pieces::{PARTS, weights_in_sum};
 use crate::{Curve, Task};
 
 /// The slices that fail (9), the opening check for one slice, found by bisection. Slices whose errors cancel may be
-/// missed, but then they do the proof no harm. With sums, only all the slices together can be checked, so a fault
-/// gives `None`.
-pub(super) fn culprits<C: Curve>(draft: &Draft<C>) -> Option<Vec<SliceId>> {
-    let all = 0..draft.replies.len();
-    if holds(draft, all.clone()) {
-        return Some(Vec::new());
-    }
-    (!draft.replies.has_sums()).then(|| bisect(draft, all))
+/// missed, but then they do the proof no harm. Slices that share sums can be checked only together, so a fault among those
+/// gives [`Verdict::Untraced`].
+pub(super) fn culprits<C: Curve>(draft: &Draft<C>) -> Result<Vec<SliceId>, Verdict> {
+    let groups = draft.replies.whole_groups();
+    let failing = if holds(draft, &groups) { Vec::new() } else { bisect(draft, &groups) };
+    let (alone, tied): (Vec<_>, Vec<_>) = failing.into_iter().partition(|group| group.len() == 1);
+    if tied.is_empty() { Ok(alone.concat()) } else { Err(Verdict::Untraced(tied.concat())) }
 }
 
-/// The culprits among `slices`, which are known to fail together.
-fn bisect<C: Curve>(draft: &Draft<C>, slices: Range<usize>) -> Vec<SliceId> {
-    if slices.len() == 1 {
-        return vec![slices.start as SliceId];
+/// The culprits among `groups`, which are known to fail together.
+fn bisect<C: Curve>(draft: &Draft<C>, groups: &[Vec<SliceId>]) -> Vec<Vec<SliceId>> {
+    if groups.len() == 1 {
+        return groups.to_vec();
     }
-    let middle = slices.start.midpoint(slices.end);
-    let (left, right) = (slices.start..middle, middle..slices.end);
-    if holds(draft, left.clone()) {
+    let (left, right) = groups.split_at(groups.len() / 2);
+    if holds(draft, left) {
         return bisect(draft, right);
     }
-    let in_right = || if holds(draft, right.clone()) { Vec::new() } else { bisect(draft, right) };
+    let in_right = || if holds(draft, right) { Vec::new() } else { bisect(draft, right) };
     let (in_left, in_right) = rayon::join(|| bisect(draft, left), in_right);
     [in_left, in_right].concat()
 }
 
-/// Whether the sum of (9) over `slices` holds.
-fn holds<C: Curve>(draft: &Draft<C>, slices: Range<usize>) -> bool {
-    let (replies, keys) = (&draft.replies[slices.clone()], &draft.key.slices[slices.clone()]);
+/// Whether the sum of (9) over the slices of these groups holds.
+fn holds<C: Curve>(draft: &Draft<C>, groups: &[Vec<SliceId>]) -> bool {
+    let slices = groups.iter().flatten().map(|&slice| slice as usize);
+    let replies = Vec::from_iter(slices.clone().map(|slice| &draft.replies[slice]));
+    let keys = Vec::from_iter(slices.clone().map(|slice| &draft.key.slices[slice]));
+    let carries = Vec::from_iter(slices.map(|slice| draft.carries[slice]));
     let sum = |task| replies.iter().map(|reply| reply.point(task)).sum::<Projective<C::G1>>();
     let msm = |points: Vec<Point<C>>, scalars: Vec<C::Scalar>| Projective::msm_unchecked(&points, &scalars);
     let constants = |values| msm(keys.iter().map(|[.., r_i]| *r_i).collect(), values);
-    let z = msm(replies.iter().map(|reply| reply.point(Task::Z)).collect(), draft.carries[slices].to_vec());
+    let z = msm(replies.iter().map(|reply| reply.point(Task::Z)).collect(), carries);
 
     let fixed = (0..10).map(|k| keys.iter().map(|points| points[k]).sum());
     let wires = [Task::A, Task::B, Task::C].map(sum);

@@ -5,7 +5,7 @@ use std::ops::Deref;
 use ark_ec::short_weierstrass::Projective;
 use bytes::Bytes;
 use rayon::prelude::*;
-use tutti_protocol::IN_SUM;
+use tutti_protocol::{SliceId, first_of_sum, whole_groups};
 use tutti_verifier::Point;
 use tutti_verifier::encoding::{Reader, WORD_BYTES};
 
@@ -53,9 +53,9 @@ impl<C: Curve> Replies<C> {
         self.sums[task as usize]
     }
 
-    /// Whether some slices' points are known only as a sum.
-    pub fn has_sums(&self) -> bool {
-        self.bytes.iter().any(|of_task| of_task.contains(&IN_SUM))
+    /// The smallest groups of slices whose points' sums are known.
+    pub fn whole_groups(&self) -> Vec<Vec<SliceId>> {
+        whole_groups(self.len() as u32, self.bytes.iter().flat_map(|of_task| (0..).zip(of_task)))
     }
 
     /// Whether these very bytes are what a slice's reply was decoded from.
@@ -81,7 +81,7 @@ impl<C: Curve> Replies<C> {
             }
             _ => {
                 let infinity = vec![0; compressed::point_bytes::<C>()];
-                let is_in_sum = |bytes: &Bytes| task.is_summable() && *bytes == IN_SUM;
+                let is_in_sum = |bytes: &Bytes| task.is_summable() && first_of_sum(bytes).is_some();
                 let bytes =
                     Vec::from_iter(replies.iter().map(|(_, it)| if is_in_sum(it) { &*infinity } else { &**it }));
                 let points: Vec<_> = bytes.par_chunks(JOB_REPLIES).flat_map_iter(compressed::decompress::<C>).collect();

@@ -7,7 +7,7 @@ use ark_ec::{AffineRepr, CurveGroup};
 use bytes::Bytes;
 use proptest::prelude::*;
 use tutti_circuit::random::{Params, Random};
-use tutti_protocol::{EarlyReply, IN_SUM, SliceReplies, Verdict};
+use tutti_protocol::{EarlyReply, SliceReplies, Verdict, in_sum};
 use tutti_prover::compressed::{compress, decompress};
 use tutti_prover::{Bls12_381, Bn254, CoordinatorKey, Curve, Round, Secrets, SliceKey, Task};
 use tutti_testing::{damage, damaged};
@@ -18,6 +18,7 @@ use crate::cluster::Cluster;
 tutti_testing::on_both_curves!(
     a_wrong_point_in_any_reply_is_traced_to_its_slice,
     several_culprits_are_all_found,
+    a_wrong_point_in_a_sum_is_traced_to_the_slices_that_sums_tie_it_to,
     sums_give_the_same_proof_and_put_no_slice_under_suspicion,
     no_verdict_depends_on_what_the_combiner_was_shown_ahead,
     each_wrong_value_is_traced_to_its_slice,
@@ -49,10 +50,11 @@ fn a_wrong_point_in_any_reply_is_traced_to_its_slice<C: Curve>() {
 /// The same replies, as they come from workers that each add up three slices' commitments.
 fn in_groups<C: Curve>(replies: &[SliceReplies]) -> Vec<SliceReplies> {
     let (table, mut replies) = (Task::table::<C>(false), replies.to_vec());
-    for group in replies.chunks_mut(3) {
+    for (first, group) in (0..).step_by(3).zip(replies.chunks_mut(3)) {
         for task in table.summable().iter() {
-            let parts =
-                Vec::from_iter(group.iter_mut().map(|slice| std::mem::replace(&mut slice[task.index()], IN_SUM)));
+            let parts = Vec::from_iter(
+                group.iter_mut().map(|slice| std::mem::replace(&mut slice[task.index()], in_sum(first))),
+            );
             group[0][task.index()] = table.add(&parts).unwrap();
         }
     }
@@ -67,9 +69,21 @@ fn sums_give_the_same_proof_and_put_no_slice_under_suspicion<C: Curve>() {
 
     let spoil = |slice, task, reply| if (slice, task) == (1, Task::R2) { moved::<C>(reply, 1) } else { reply };
     let (wrong, mut combiner) = (cluster.prove_with(spoil).replies, cluster.combiner());
-    assert_eq!(combiner.combine(Round::Opening, &in_groups::<C>(&wrong)), Verdict::Untraced);
+    assert_eq!(combiner.combine(Round::Opening, &in_groups::<C>(&wrong)), Verdict::Untraced(vec![0, 1, 2]));
     assert_eq!(combiner.combine(Round::Opening, &wrong), Verdict::Suspect(vec![1]));
     assert_eq!(combiner.combine(Round::Opening, &honest.replies), honest.verdict);
+}
+
+fn a_wrong_point_in_a_sum_is_traced_to_the_slices_that_sums_tie_it_to<C: Curve>() {
+    let cluster = Cluster::<C>::random(3, 8, false);
+    let spoil = |slice, task, reply| if (slice, task) == (4, Task::A) { moved::<C>(reply, 1) } else { reply };
+    let mut replies = in_groups::<C>(&cluster.prove_with(spoil).replies);
+    assert_eq!(cluster.combiner().combine(Round::Opening, &replies), Verdict::Untraced(vec![3, 4, 5]));
+
+    let b = Task::B as usize;
+    replies[3][b] = Task::table::<C>(false).add(&[replies[3][b].clone(), replies[6][b].clone()]).unwrap();
+    replies[6..].iter_mut().for_each(|slice| slice[b] = in_sum(3));
+    assert_eq!(cluster.combiner().combine(Round::Opening, &replies), Verdict::Untraced(vec![3, 4, 5, 6, 7]));
 }
 
 fn several_culprits_are_all_found<C: Curve>() {

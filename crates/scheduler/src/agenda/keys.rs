@@ -38,6 +38,8 @@ pub(super) struct Keys {
     spares_fetched: usize,
     /// The keys that have come, and wait to share a report.
     unreported: Vec<SliceId>,
+    /// The keys that have been reported twice. The second report may cross an order to drop the key.
+    reported_again: BTreeSet<SliceId>,
     /// How many keys have been reported during the present batch.
     reported: usize,
     pub home_slices: Vec<SliceId>,
@@ -50,6 +52,12 @@ impl Keys {
     /// comes, since other workers' urgent keys may need the store.
     fn has_room_for_spare(&self) -> bool {
         self.fetching.is_disjoint(&self.urgent) && self.fetching.len() <= self.spares_fetched
+    }
+
+    /// An inventory has listed every key.
+    pub fn on_listed(&mut self) {
+        self.unreported.clear();
+        self.reported_again.clear();
     }
 
     fn report(&mut self, srs: SrsId, reports: &mut Vec<Report>) {
@@ -179,12 +187,26 @@ impl<S> Agenda<S> {
 
     /// A key is no longer on disk. The leader will give its slice to others.
     pub fn on_key_lost(&mut self, key: KeyId, reports: &mut Vec<Report>) {
+        self.forget_key(key);
+        reports.push(Report::KeyLost(key));
+    }
+
+    /// The leader has struck the key off already, so a report would mostly just cost bytes.
+    pub(super) fn drop_key(&mut self, key: KeyId, reports: &mut Vec<Report>) {
+        let may_count_on_it = self.runs.iter().any(|run| run.key == key)
+            || self.keys.get(&key.srs).is_some_and(|keys| keys.reported_again.contains(&key.slice));
+        self.to_delete.insert(key);
+        self.forget_key(key);
+        reports.extend(may_count_on_it.then_some(Report::KeyLost(key)));
+    }
+
+    fn forget_key(&mut self, key: KeyId) {
         if let Some(keys) = self.keys.get_mut(&key.srs) {
             keys.on_disk.remove(&key.slice);
+            keys.reported_again.remove(&key.slice);
             keys.unreported.retain(|&slice| slice != key.slice);
         }
         self.runs.iter_mut().filter(|run| run.key == key).for_each(|run| run.wanted = TaskSet::NONE);
-        reports.push(Report::KeyLost(key));
     }
 
     /// The slices whose keys of this SRS are on disk.
@@ -208,6 +230,7 @@ impl<S> Agenda<S> {
         // The leader has no record of a key that it had no use for when the inventory came.
         held.retain(|slice| !keys.unreported.contains(slice));
         keys.unreported.extend(&held);
+        keys.reported_again.extend(&held);
         if !held.is_empty() || keys.to_fetch.is_empty() {
             keys.report(srs, reports);
         }

@@ -169,6 +169,7 @@ impl<S> Agenda<S> {
     /// disturbed.
     pub fn send_inventory(&mut self, reports: &mut Vec<Report>) {
         self.runs.iter_mut().for_each(|run| run.leader = None);
+        self.keys.values_mut().for_each(Keys::on_listed);
         self.expected = None;
         self.is_crowded = false;
         let held_keys = |(&srs, keys): (&SrsId, &Keys)| HeldKeys {
@@ -199,7 +200,17 @@ impl<S> Agenda<S> {
 
     /// Takes an order from the leader that was last sent an inventory.
     pub fn handle(&mut self, order: Order, reports: &mut Vec<Report>) {
+        self.handle_all([order], reports);
+    }
+
+    /// Takes orders that have come together. The kept replies that they ask for can then share sums.
+    pub fn handle_all(&mut self, orders: impl IntoIterator<Item = Order>, reports: &mut Vec<Report>) {
         self.long_hold = Duration::ZERO;
+        orders.into_iter().for_each(|order| self.obey(order, reports));
+        self.send_sums(reports);
+    }
+
+    fn obey(&mut self, order: Order, reports: &mut Vec<Report>) {
         match order {
             Order::KeySets(sets) => self.follow_key_sets(sets),
             Order::Batches(batches) => {
@@ -219,10 +230,7 @@ impl<S> Agenda<S> {
             Order::Keys { srs, fetch, urgent, home_slices } => {
                 self.on_key_orders(srs, fetch, urgent, home_slices, reports)
             }
-            Order::DropKey(key) => {
-                self.to_delete.insert(key);
-                self.on_key_lost(key, reports);
-            }
+            Order::DropKey(key) => self.drop_key(key, reports),
             Order::Probe(number) => {
                 let is_computing = !self.running.is_empty() || !self.runnable().is_empty();
                 reports.push(Report::Echo { number, is_computing });
@@ -232,7 +240,6 @@ impl<S> Agenda<S> {
             Order::Expect(job) => self.expected = job,
             Order::Crowded(is_crowded) => self.is_crowded = is_crowded,
         }
-        self.send_sums(reports);
     }
 
     /// The task that a compute thread should run now, if any. It must be given back to [`Agenda::finish`].

@@ -94,8 +94,14 @@ impl<S> Run<S> {
         let released = were_deferred - deferred;
         let reported = reported - released - resend;
         let to_send = ((self.wanted | released) & self.kept() & table.possible_with(round)) - reported;
-        reports.extend(to_send.iter().map(|task| Report::Done(self.kept_reply(task))));
-        self.leader = Some(LeaderView { generation, round, reported: reported | to_send, deferred, grouping });
+        // Kept replies go into sums too, as in a replay or for a new leader.
+        let to_sum = grouping.map_or(TaskSet::NONE, |_| (to_send & table.summable()) - released - resend);
+        for task in to_send.iter() {
+            let done = self.kept_reply(task);
+            reports.push(Report::Done(if to_sum.contains(task) { Done { reply: Bytes::new(), ..done } } else { done }));
+        }
+        let (reported, deferred) = (reported | to_send, deferred | to_sum);
+        self.leader = Some(LeaderView { generation, round, reported, deferred, grouping });
     }
 
     pub fn grouping(&self) -> Option<Grouping> {

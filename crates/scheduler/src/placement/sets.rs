@@ -34,9 +34,9 @@ impl Placement {
         self.resize(self.sets.values().map(|set| set.slices).max().unwrap_or(0));
     }
 
-    /// Whether a worker has the last copy of a key among the workers that stay, and could use it for one of its sets.
+    /// Whether a worker has the last copy of a key among the workers that stay, and has opened a set that uses it.
     pub fn depends_on(&self, id: WorkerId, workers: &Workers) -> bool {
-        self.sets.iter().filter(|&(&set, _)| !workers[id].is_unable(set)).any(|(&set, sharing)| {
+        self.sets.iter().filter(|&(&set, _)| workers[id].is_able(set)).any(|(&set, sharing)| {
             let is_heir = |&other: &WorkerId| workers[other].is_staying() && workers[other].is_able(set);
             let mut held = self.held_by(id).range(..sharing.slices);
             workers.iter().any(|other| other.is_staying() && !other.is_unable(set))

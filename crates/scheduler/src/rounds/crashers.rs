@@ -1,13 +1,13 @@
 //! The workers on which a valid slice has crashed, as for want of memory. The fault is theirs, and not the batch's.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use tutti_protocol::SliceId;
+use tutti_protocol::{RunId, SliceId};
 
 use super::ProvingBatch;
 use super::findings::Finding;
-use crate::workers::WorkerId;
+use crate::workers::{Control, WorkerId};
 
 impl ProvingBatch {
     /// See [`Tries::shorten_hold`](super::Tries::shorten_hold).
@@ -45,6 +45,20 @@ impl ProvingBatch {
     /// The workers that have crashed on this batch, and have built none of it.
     pub fn workers_that_only_crash(&self) -> BTreeSet<WorkerId> {
         &BTreeSet::from_iter(self.crashes().map(|(_, worker)| worker)) - &self.builders()
+    }
+
+    /// The same workers, each with a slice that it has crashed on.
+    pub fn controls_for_crashers(&self) -> BTreeMap<WorkerId, Control> {
+        let crashers = self.workers_that_only_crash();
+        let control = |(slice, worker): (SliceId, WorkerId)| {
+            let input = self.slices.get(slice as usize)?.input.clone()?;
+            Some((worker, Control { run: RunId { job: self.job, slice }, input, was_sent: false }))
+        };
+        let mut controls =
+            BTreeMap::from_iter(self.crashes().filter(|it| crashers.contains(&it.1)).filter_map(control));
+        // An input may be a window on its batch's body, which must not stay in memory with it.
+        controls.values_mut().for_each(|control| control.input = control.input.to_vec().into());
+        controls
     }
 
     /// The valid slices of which a long try has failed.

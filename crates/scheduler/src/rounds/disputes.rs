@@ -103,7 +103,6 @@ impl ProvingBatch {
             }
             let is_alone = is_traced && authors.len() == 1;
             self.failed_tries.extend(authors.into_iter().map(|author| FailedTry { author, slice, is_alone }));
-            self.slices[slice as usize].drop_replies(given);
             self.note(Note::Disputed { job: self.job, slice });
             // A slice that fails a second time suggests that the batch itself is invalid, so check the whole batch.
             if !self.disputed.insert(slice) {
@@ -112,7 +111,9 @@ impl ProvingBatch {
             }
         }
         // The sums go only now, since their senders are among a slice's authors.
-        self.itemise();
+        self.itemise(slices);
+        (0..).zip(&mut self.slices).for_each(|(slice, state)| state.is_itemised = self.disputed.contains(&slice));
+        slices.iter().for_each(|&slice| self.slices[slice as usize].drop_replies(self.table.replies()));
         if !is_traced {
             self.narrow_down_misfit();
         }

@@ -189,10 +189,12 @@ impl ProvingBatch {
     /// The unbuilt slices that have crashed on a worker and in their checks. The batch fails unless a worker builds them, so
     /// a long try of any other slice would only keep a worker from that. An invalid batch fails without them.
     fn slices_on_trial(&self) -> BTreeSet<SliceId> {
-        let is_on_trial = |&slice: &SliceId| {
-            matches!(self.finding(slice), Finding::OnTrial | Finding::AwaitsSecond) && !self.has_invalid_slice()
-        };
-        self.inquiry.complaints.iter().filter(|it| it.is_crash).map(|it| it.slice).filter(is_on_trial).collect()
+        let crashed = self.inquiry.complaints.iter().filter(|it| it.is_crash).map(|it| it.slice);
+        crashed.filter(|&slice| self.is_on_trial(slice)).collect()
+    }
+
+    pub fn is_on_trial(&self, slice: SliceId) -> bool {
+        matches!(self.finding(slice), Finding::OnTrial | Finding::AwaitsSecond) && !self.has_invalid_slice()
     }
 
     /// A batch that may be invalid gets no more work until it is saved, and can be checked. But while only one worker

@@ -66,8 +66,6 @@ pub(crate) struct ProvingBatch {
     pub slice_doubts: BTreeMap<(SliceId, WorkerId), u32>,
     /// The slices that have failed their equation.
     pub disputed: BTreeSet<SliceId>,
-    /// Whether it takes no more sums, since a fault must be traced to its slice.
-    is_itemised: bool,
     pub tries: Tries,
     pub started_at: Duration,
     /// Whether its tasks have been planned at all.
@@ -158,6 +156,8 @@ pub(crate) enum Effect {
     },
     /// This reply is no longer wanted of any worker.
     Release(SliceId, TaskId),
+    /// This reply is wanted again of its author, if that has kept it. Another worker's might differ, and change every challenge.
+    Recall(WorkerId, SliceId, TaskId),
     /// The worker must drop its run of this slice.
     Discard(WorkerId, SliceId),
     /// The worker has been proven wrong, for this reason.
@@ -361,8 +361,8 @@ impl ProvingBatch {
             Verdict::Malformed(replies) => self.on_malformed(&replies, now),
             Verdict::Suspect(slices) => self.dispute(&slices, true, now),
             Verdict::Inconsistent => self.on_inconsistent(now),
-            Verdict::Untraced => {
-                self.itemise();
+            Verdict::Untraced(slices) => {
+                self.untie(&slices);
                 self.replay(now);
             }
         }

@@ -25,6 +25,8 @@ pub(crate) struct SliceState {
     pub(super) reported: TaskSet,
     /// The replies that have come as part of a sum.
     pub(super) summed: TaskSet,
+    /// Whether it may be in no further sum, since a fault must be traced.
+    pub(super) is_itemised: bool,
     /// Shared with the combiner while a round ends.
     pub(super) replies: Arc<SliceReplies>,
     /// By task: who sent the reply in `replies`.

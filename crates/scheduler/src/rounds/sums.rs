@@ -1,53 +1,94 @@
 //! Replies that each cover a group of slices.
 //!
 //! A sum is taken whole or not at all, and is dropped whole, so each slice counts exactly once in the proof. A sum cannot
-//! show which slice is at fault. So a batch whose proof fails is *itemised*: its sums are dropped, and workers send the
-//! replies that they have kept, one for each slice. From there on the batch is disputed like any other.
+//! show which slice is at fault. So when a proof fails, the slices in doubt are *itemised*: their sums are dropped, and
+//! workers send the replies that they have kept, one for each slice. The other slices go on in groups.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
-use tutti_protocol::{IN_SUM, SliceId, Sum, Tag};
+use bytes::Bytes;
+use tutti_protocol::{SliceId, Sum, Tag, TaskId, first_of_sum, in_sum};
 
 use super::{Effect, ProvingBatch, Sender};
 
 impl ProvingBatch {
     /// Two workers' sums cover different slices, so they cannot be cross-checked.
-    pub fn takes_sums(&self) -> bool {
-        !self.is_itemised && !self.is_cross_checked
+    pub fn takes_sums_of(&self, slice: SliceId) -> bool {
+        !self.slices[slice as usize].is_itemised && !self.is_cross_checked
     }
 
     /// Whether a sum is for the present challenges, and covers only replies that are missing, each once.
     pub fn can_use(&self, sum: &Sum) -> bool {
-        let is_missing = |&slice: &SliceId| self.slices[slice as usize].missing.contains(sum.task);
+        let is_wanted =
+            |&slice: &SliceId| self.takes_sums_of(slice) && self.slices[slice as usize].missing.contains(sum.task);
         let is_group = !sum.slices.is_empty() && sum.slices.is_sorted_by(|a, b| a < b);
-        self.takes_sums() && is_group && self.is_current(sum) && sum.slices.iter().all(is_missing)
+        is_group && self.is_current(sum) && sum.slices.iter().all(is_wanted)
     }
 
     /// Takes a sum that the batch [can use](Self::can_use).
     pub fn on_sum(&mut self, sum: Sum, sender: &Sender, now: Duration) {
+        let mark = in_sum(sum.slices[0]);
         for (index, &slice) in sum.slices.iter().enumerate() {
             self.slices[slice as usize].summed |= sum.task;
-            self.on_reply(slice, sum.task, if index == 0 { sum.reply.clone() } else { IN_SUM }, sender, now);
+            self.on_reply(slice, sum.task, if index == 0 { sum.reply.clone() } else { mark.clone() }, sender, now);
         }
         self.sums.push((sender.author, sum));
     }
 
-    /// Drops every sum, and takes no more. The caller must have the rounds replayed.
-    pub(super) fn itemise(&mut self) {
-        self.is_itemised = true;
-        self.slices.iter_mut().for_each(|slice| slice.drop_replies(slice.summed));
+    /// One of these slices is wrong. Those that two workers have shared tie those workers' groups together, so at first only
+    /// they are itemised. The combiner can then tell whose groups are in doubt. The caller must have the rounds replayed.
+    pub(super) fn untie(&mut self, slices: &[SliceId]) {
+        let is_shared = |&slice: &SliceId| {
+            let state = &self.slices[slice as usize];
+            BTreeSet::from_iter(state.summed.iter().map(|task| state.authors[task.index()])).len() > 1
+        };
+        let shared = Vec::from_iter(slices.iter().copied().filter(is_shared));
+        let is_first_fault = self.slices.iter().all(|slice| !slice.is_itemised);
+        self.itemise(if is_first_fault && !shared.is_empty() { &shared } else { slices });
     }
 
-    /// If the proof failed with sums, and has verified without them though no slice was at fault, then a sum was wrong.
+    /// Drops each sum that covers one of these slices, and takes no more such. The caller must have the rounds replayed.
+    pub(super) fn itemise(&mut self, slices: &[SliceId]) {
+        let dropped = BTreeSet::from_iter(slices.iter().flat_map(|&slice| self.sums_of(slice)));
+        for slice in 0..self.slices.len() as SliceId {
+            for (task, _) in Vec::from_iter(self.sums_of(slice).filter(|sum| dropped.contains(sum))) {
+                let state = &mut self.slices[slice as usize];
+                state.drop_replies(task.into());
+                self.effects.push(Effect::Recall(state.authors[task.index()].worker, slice, task));
+            }
+        }
+        slices.iter().for_each(|&slice| self.slices[slice as usize].is_itemised = true);
+    }
+
+    /// The sums in the proof that cover a slice, each named by its task and its first slice.
+    fn sums_of(&self, slice: SliceId) -> impl Iterator<Item = (TaskId, SliceId)> {
+        let state = &self.slices[slice as usize];
+        state.summed.iter().map(move |task| (task, first_of_sum(&state.replies[task.index()]).unwrap_or(slice)))
+    }
+
+    /// What a sum should be, going by the replies in the proof. `None` if those tie its slices to others.
+    fn right_reply_for(&self, sum: &Sum) -> Option<Bytes> {
+        let covers = |slice| sum.slices.binary_search(&slice).is_ok();
+        let mut parts = Vec::new();
+        for (slice, state) in (0..).zip(&self.slices) {
+            let reply = &state.replies[sum.task.index()];
+            match first_of_sum(reply) {
+                Some(first) if covers(first) != covers(slice) => return None,
+                None if covers(slice) => parts.push(reply.clone()),
+                _ => {}
+            }
+        }
+        self.table.add(&parts)
+    }
+
+    /// If the proof failed, and has verified without some sums though no slice was at fault, then a sum was wrong.
     /// This finds it, which takes a square root for each reply that is looked at.
     pub(super) fn convict_author_of_wrong_sum(&mut self) {
-        if !self.is_itemised || !self.disputed.is_empty() {
+        if self.slices.iter().all(|slice| !slice.is_itemised) || !self.disputed.is_empty() {
             return;
         }
-        let is_wrong = |sum: &Sum| {
-            let parts = sum.slices.iter().map(|&slice| self.slices[slice as usize].replies[sum.task.index()].clone());
-            self.table.add(&Vec::from_iter(parts)).is_some_and(|right| right != sum.reply)
-        };
+        let is_wrong = |sum: &Sum| self.right_reply_for(sum).is_some_and(|right| right != sum.reply);
         if let Some((author, sum)) = self.sums.iter().find(|(_, sum)| self.is_current(sum) && is_wrong(sum)) {
             let reason = format!("its sum of {} for {} slices was wrong", self.table[sum.task].name, sum.slices.len());
             self.effects.push(Effect::Convict(*author, reason));
@@ -96,6 +137,20 @@ mod tests {
         for slices in [&[][..], &[0, 0], &[1, 0], &[1, 2], &[0, 3]] {
             assert!(!batch.can_use(&sum(slices)), "{slices:?}");
         }
+    }
+
+    #[test]
+    fn only_the_sums_in_doubt_are_dropped_and_asked_of_their_author_again() {
+        let mut batch = batch();
+        [&[0, 1][..], &[2]].into_iter().for_each(|slices| batch.on_sum(sum(slices), &sender(), Duration::ZERO));
+        batch.on_verdict(1, Verdict::Untraced(vec![0, 1]), Duration::ZERO);
+        let recalled = |effect: &Effect| if let Effect::Recall(_, slice, _) = effect { Some(*slice) } else { None };
+        assert!(batch.effects.iter().filter_map(recalled).eq([0, 1]) && batch.slices[2].missing.is_empty());
+        assert_eq!([0, 1, 2].map(|slice| batch.takes_sums_of(slice)), [false, false, true]);
+
+        (0..2).for_each(|slice| batch.on_reply(slice, TASK, "r".into(), &sender(), Duration::ZERO));
+        batch.on_verdict(2, Verdict::Suspect(vec![1]), Duration::ZERO);
+        assert_eq!([0, 1, 2].map(|slice| batch.takes_sums_of(slice)), [true, false, true]);
     }
 
     #[test]

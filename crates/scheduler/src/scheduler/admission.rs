@@ -169,7 +169,7 @@ impl Scheduler {
             (short_for < queue.settings.cadence).then(|| (measured as f32 * BRIEF_SHORTAGE_SHARE).ceil() as u32);
         let may_ride_out = short_for < self.config.tuning.growth_time && self.could_prove_in_time(queue, size);
         let least = may_ride_out.then(|| self.workers_up_to(queue, Estimate::Least, size)).flatten();
-        let to_ride_out = least.map(|least| least.saturating_mul(ZONE_LOSS_PERCENT).div_ceil(100));
+        let to_ride_out = least.map(left_after_zone_loss);
         [to_remeasure, if_brief, to_ride_out]
             .into_iter()
             .flatten()
@@ -236,4 +236,8 @@ impl Scheduler {
         let quickest = history.proof_times.into_iter().filter(|time| !time.is_zero()).min().unwrap_or_default();
         (since + quickest).saturating_sub(self.now)
     }
+}
+
+pub(super) fn left_after_zone_loss(workers: u32) -> u32 {
+    workers.saturating_mul(ZONE_LOSS_PERCENT).div_ceil(100)
 }

@@ -147,11 +147,11 @@ impl Scheduler {
     }
 
     /// The size of the largest batch that is being proven, if one more of `size` slices would be late behind it. A rise
-    /// then counts at once, or the backlog would grow for as long as the fleet has to grow.
+    /// then counts at once, unless the fleet has followed the number that is wanted. No other can be expected to grow.
     fn overdue_slices(&self, queue: &Queue, size: u32) -> u32 {
         let sealed = queue.proving_sealed().filter(|batch| batch.set == queue.current_set());
         let largest = sealed.map(|batch| batch.slices.len() as u32).max();
-        largest.filter(|_| !self.could_prove_in_time(queue, size)).unwrap_or(0)
+        largest.filter(|_| !self.is_following_wanted() && !self.could_prove_in_time(queue, size)).unwrap_or(0)
     }
 
     /// The pace that proofs have shown, or the typical worker's if that is quicker: the proofs may have been held back by

@@ -4,7 +4,7 @@
 use std::collections::BTreeMap;
 
 use tutti_protocol::{
-    Ability, Done, HeldKeys, Inventory, JobId, KeyId, KeySetId, Order, Report, RunId, SliceId, SrsId, Sum, Tag, TaskId,
+    Ability, Done, HeldKeys, Inventory, JobId, KeyId, KeySetId, Order, Report, RunId, SliceId, Sum, Tag, TaskId,
     TaskSet,
 };
 
@@ -154,9 +154,10 @@ impl Scheduler {
 
     fn on_done(&mut self, id: WorkerId, done: Done) {
         let Some(run) = self.find_run(id, &done) else {
-            // The task was for a batch that has ended since, or for challenges that have changed.
+            // The task was for a batch that has ended since, for a control, or for challenges that have changed.
             self.catch_up_prediction(id);
             let worker = &mut self.workers[id];
+            worker.pass_control(done.tag);
             let is_repeat = worker.last_stale_report.replace((done.tag, done.task)) == Some((done.tag, done.task));
             if !is_repeat && worker.running.is_some_and(|running| running.task == done.task) {
                 self.on_idle(id);
@@ -164,7 +165,7 @@ impl Scheduler {
             return;
         };
         let batch = self.queues.batch(run.id.job).expect("a report is matched only to a batch that is being proven");
-        let (srs, table) = (batch.srs, batch.table.clone());
+        let table = batch.table.clone();
         let task = &table[done.task];
         let is_deferred = done.reply.is_empty() && table.summable().contains(done.task);
         if task.reply_bytes != done.reply.len() && !is_deferred {
@@ -195,7 +196,7 @@ impl Scheduler {
             self.with_batch(run.id.job, |batch| batch.on_reply(run.id.slice, done.task, done.reply, &sender, now));
             let is_in = |batch: &ProvingBatch| !batch.slices[run.id.slice as usize].missing.contains(done.task);
             if self.queues.batch(run.id.job).is_some_and(is_in) {
-                self.take_from_others(srs, run, done.task);
+                self.take_from_others(run, done.task);
             }
         }
     }
@@ -233,10 +234,9 @@ impl Scheduler {
             // Most likely another worker's reply for one of the slices has come first.
             return ids.for_each(|run| self.assignments.ask_again(id, run, task));
         };
-        let srs = batch.srs;
         for run in runs {
             self.assignments.find(id, run.id).into_iter().for_each(|run| run.release(task.into()));
-            self.take_from_others(srs, run, task);
+            self.take_from_others(run, task);
             let is_timed = self.workers[id].running.is_some_and(|it| (it.run, it.task) == (run.id, task));
             if is_timed && run.wanted.contains(task) {
                 self.restart_timer(id);
@@ -252,11 +252,10 @@ impl Scheduler {
     }
 
     /// A reply has come from this run. It is asked of one worker at a time, and that is nearly always its sender.
-    fn take_from_others(&mut self, srs: SrsId, run: Run, task: TaskId) {
+    /// Any other may have ceased to hold the key since it was asked.
+    fn take_from_others(&mut self, run: Run, task: TaskId) {
         if !run.wanted.contains(task) {
-            for &holder in &self.key_sets.placements[&srs].holders[run.id.slice as usize] {
-                self.assignments.take(holder, run.id, task.into());
-            }
+            self.workers.ids().for_each(|id| self.assignments.take(id, run.id, task.into()));
         }
     }
 
@@ -304,6 +303,9 @@ impl Scheduler {
                 self.queues.set_of(crashed.job).is_some_and(|set| self.workers[id].keeps_crashing(set));
             let ending = if keeps_crashing { Ending::AsEver } else { ending };
             self.with_batch(crashed.job, |batch| batch.on_no_witness(crashed.slice, author, ending, now));
+            if keeps_crashing {
+                self.send_control(id, crashed);
+            }
             // The placement may have to copy this worker's keys.
             self.workers.has_changed = true;
         }

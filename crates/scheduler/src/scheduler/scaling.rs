@@ -8,6 +8,7 @@ use std::time::Duration;
 use tutti_ledger::{LoadRecord, QueueLoad};
 
 use super::Scheduler;
+use super::admission::left_after_zone_loss;
 use super::capacity::{Demand, Estimate, sealed_and_proven_sizes, workers_for_deadlines};
 use crate::Settings;
 use crate::damper::Damper;
@@ -26,6 +27,8 @@ const RECORD_GAP_MIN: Duration = Duration::from_secs(60);
 #[derive(Debug, Default)]
 pub(super) struct Scaling {
     wanted: Damper,
+    /// When the fleet last had all the workers that were wanted, and that number.
+    followed: Option<(Duration, u32)>,
     record: Option<LoadRecord>,
     recorded_at: Duration,
 }
@@ -54,7 +57,17 @@ impl Scheduler {
         self.scaling.recorded_at = self.now;
     }
 
+    /// Whether the fleet had what was wanted until that rose, has not lost most of it, and may still be growing.
+    pub(super) fn is_following_wanted(&self) -> bool {
+        self.scaling.followed.is_some_and(|(at, wanted)| {
+            self.now < at + self.config.tuning.growth_time && self.workers.alive() >= left_after_zone_loss(wanted)
+        })
+    }
+
     pub(super) fn update_workers_wanted(&mut self) {
+        if self.workers.alive() >= self.workers_wanted() {
+            self.scaling.followed = Some((self.now, self.workers_wanted()));
+        }
         let Some(need) = self.workers_for_load().or_else(|| self.workers_without_measurement()) else { return };
         let cadences = self.queues.iter().map(|queue| queue.settings.cadence * WINDOW_CADENCES);
         let workers_wanted = self.scaling.wanted.follow(need, cadences.fold(WINDOW_MAX, Duration::min), self.now);

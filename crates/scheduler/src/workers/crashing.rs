@@ -1,9 +1,10 @@
 //! Noticing a worker whose executors keep dying on valid batches. Each such death costs a batch a check, and may hold it back.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use tutti_protocol::KeySetId;
+use bytes::Bytes;
+use tutti_protocol::{KeySetId, RunId, Tag};
 
 use super::{Worker, WorkerId, Workers};
 
@@ -13,11 +14,20 @@ const BATCHES_MIN: u32 = 3;
 const PASSED_OVER_MAX: Duration = Duration::from_secs(900);
 
 /// The proven batches of one set of keys that a worker has crashed on, since it last built a witness of one.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Debug)]
 pub(crate) struct CrashStreak {
     batches: u32,
     began_at: Duration,
     passed_over_until: Duration,
+    pub control: Control,
+}
+
+/// A slice of a proven batch that a worker has crashed on. If the worker builds it after all, it has been mended.
+#[derive(Clone, Debug)]
+pub(crate) struct Control {
+    pub run: RunId,
+    pub input: Bytes,
+    pub was_sent: bool,
 }
 
 impl Workers {
@@ -26,15 +36,14 @@ impl Workers {
         &mut self,
         set: KeySetId,
         builders: BTreeSet<WorkerId>,
-        crashers: BTreeSet<WorkerId>,
+        crashers: BTreeMap<WorkerId, Control>,
         now: Duration,
     ) {
         builders.into_iter().for_each(|id| _ = self[id].crash_streaks.remove(&set));
-        for id in crashers {
-            let new = CrashStreak { batches: 0, began_at: now, passed_over_until: now };
-            let streak = self[id].crash_streaks.entry(set).or_insert(new);
-            streak.batches = streak.batches.saturating_add(1);
-            streak.passed_over_until = now + (now - streak.began_at).min(PASSED_OVER_MAX);
+        for (id, control) in crashers {
+            let (earlier, began_at) = self[id].crash_streaks.get(&set).map_or((0, now), |it| (it.batches, it.began_at));
+            let (batches, passed_over_until) = (earlier.saturating_add(1), now + (now - began_at).min(PASSED_OVER_MAX));
+            self[id].crash_streaks.insert(set, CrashStreak { batches, began_at, passed_over_until, control });
         }
     }
 }
@@ -42,6 +51,11 @@ impl Workers {
 impl Worker {
     pub fn keeps_crashing(&self, set: KeySetId) -> bool {
         self.crash_streaks.get(&set).is_some_and(|streak| streak.batches >= BATCHES_MIN)
+    }
+
+    /// It has ended a task with this tag. If that was a control's, its streak is over.
+    pub fn pass_control(&mut self, tag: Tag) {
+        self.crash_streaks.retain(|_, streak| Tag::first(streak.control.run) != tag);
     }
 
     /// Whether it gets only those slices of a batch that no other worker can take.

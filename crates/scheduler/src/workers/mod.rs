@@ -16,6 +16,7 @@ use std::time::Duration;
 use rustc_hash::FxHashMap;
 use tutti_protocol::{Hello, Inventory, KeySetId, NamedKeys, Order, SrsId};
 
+pub(crate) use self::crashing::Control;
 use self::departures::Offenders;
 pub(crate) use self::detector::{Activity, TimeScale};
 use self::detector::{Contact, RoundTrips};

@@ -104,13 +104,46 @@ fn the_first_full_batch_calls_the_fleet_back_and_none_is_refused_until_it_could_
     assert!(rollup.wanted() <= 17, "{}", rollup.wanted());
 }
 
-/// A full batch takes the two workers over three cadences.
-#[test]
-fn a_fleet_that_has_yet_to_grow_refuses_the_batches_that_would_be_late() {
+/// A full batch takes the two workers over three cadences. One worker more than the floor is wanted.
+fn two_workers_with_a_short_deadline(workers_min: u32) -> Rollup {
     let mut rollup = Rollup::at_night();
-    rollup.config.defaults.deadline = Some(8 * CADENCE);
+    (rollup.config.defaults.deadline, rollup.config.workers_min) = (Some(8 * CADENCE), workers_min);
     rollup.replace_leader(2);
     rollup.wait(8);
+    assert_eq!(rollup.wanted(), workers_min + 1);
+    rollup
+}
+
+#[test]
+fn a_fleet_that_followed_the_number_refuses_no_late_batch_until_it_could_have_grown() {
+    let mut rollup = two_workers_with_a_short_deadline(1);
+    assert_eq!(rollup.send(2, SMALL) + rollup.send(11, FULL), 0);
+    assert!(rollup.send(8, FULL) > 0, "no worker has come");
+    assert!(rollup.fleet.summary().backlog < rollup.config.defaults.backlog_max);
+}
+
+#[test]
+fn a_fleet_that_followed_the_number_and_lost_half_its_workers_refuses_the_batches_that_would_be_late() {
+    let mut rollup = two_workers_with_a_short_deadline(1);
+    rollup.send(2, SMALL);
+    rollup.shrink_to(1);
+    assert!(rollup.send(4, FULL) >= 2);
+}
+
+#[test]
+#[should_panic(expected = "known issue: a new leader gives a fleet no time to grow")]
+fn a_new_leader_lets_a_growing_fleet_admit_late_batches() {
+    let mut rollup = two_workers_with_a_short_deadline(1);
+    assert_eq!(rollup.send(2, SMALL) + rollup.send(1, FULL), 0);
+    rollup.wait(4);
+    rollup.replace_leader(2);
+    rollup.wait(1);
+    assert!(rollup.send(5, FULL) == 0, "known issue: a new leader gives a fleet no time to grow");
+}
+
+#[test]
+fn a_fleet_that_was_short_already_refuses_the_batches_that_would_be_late() {
+    let mut rollup = two_workers_with_a_short_deadline(2);
     assert_eq!(rollup.send(2, SMALL) + rollup.send(2, FULL), 0);
     for _ in 0..8 {
         rollup.send(1, FULL);

@@ -56,7 +56,7 @@ impl World<'_> {
                 let statement = self.loaded(index, job);
                 let verifies = self.scenario.defect != Some(Defect::NoVerification);
                 let verdict = statement.combine(model::with_seed(id, job), round, &replies, verifies);
-                let has_wrong_reply = matches!(verdict, Verdict::Suspect(_) | Verdict::Untraced);
+                let has_wrong_reply = matches!(verdict, Verdict::Suspect(_) | Verdict::Untraced(_));
                 let is_right = !has_wrong_reply || !self.referee.liars.is_empty();
                 self.referee.require(is_right, "stale work", || format!("nobody lied, and {job:?} is {verdict:?}"));
                 let time = COMBINING_PER_SLICE * statement.slices / statement.table.rounds().len() as u32;

@@ -1,5 +1,6 @@
 //! A fleet in three zones keeps its bounds. It has 24 workers, each as busy as one of 128 with the largest rollup.
 
+use std::ops::Range;
 use std::time::Duration;
 
 use rayon::prelude::*;
@@ -22,6 +23,18 @@ fn a_lost_zone_costs_at_most_two_seconds_more_than_its_cores_and_moves_no_key() 
             assert!(loss.excess <= 2.0 && loss.keys_fetched == 0, "at {share}, with the leader {has_leader}: {loss:?}");
         }
     });
+}
+
+#[test]
+#[should_panic(expected = "known issue: the leader's replies are lost with its zone")]
+fn the_leaders_zone_costs_at_most_two_seconds_more_than_the_rest_of_the_batch_needs() {
+    for (fleet, share) in fleets().into_iter().rev().flat_map(|fleet| [0.9, 0.5, 0.1].map(|share| (fleet, share))) {
+        let loss = fleet.lose_zone(0, share, true).unwrap();
+        assert!(
+            loss.excess_with_lost_replies <= 2.0,
+            "known issue: the leader's replies are lost with its zone: {loss:?}"
+        );
+    }
 }
 
 const LOSSY: SlowPath = SlowPath { loss: 0.2, ..SlowPath::SOUND };
@@ -88,21 +101,45 @@ fn a_new_machine_with_a_full_disk_delays_no_batch() {
     assert!(waits.iter().all(|&wait| wait < 1.05 * waits[0]), "{waits:?}");
 }
 
-/// Two zones can keep up with the peak on the quicker cores, and not on the slower ones. Either way, nothing is refused.
+/// The longest wait of the largest of sixteen rollups, and of any other. Nothing may be refused.
+fn longest_waits_without_the_leaders_zone(core_seconds: f64) -> (f64, f64) {
+    let load = Slots { fleet: Fleet::of(24).steady().with_batch_cost(core_seconds), before_peak: 2 };
+    let scenario = load.with_every_fault(0);
+    let record = run(&scenario).unwrap();
+    assert_eq!((record.refusals, record.terms), (0, 3), "with {core_seconds} core-seconds");
+    let longest =
+        |queues: Range<usize>| queues.flat_map(|queue| slots::waits(&scenario, &record, queue)).fold(0.0, f64::max);
+    (longest(0..1), longest(1..16))
+}
+
+/// Two zones can keep up with the peak on the quicker cores, and not on the slower ones.
 #[test]
 fn sixteen_rollups_lose_the_leaders_zone_at_their_peak_and_only_the_largest_falls_behind() {
     [(4600.0, 22.0, 10.0), (6900.0, 45.0, 15.0)].into_par_iter().for_each(|(core_seconds, largest_max, others_max)| {
-        let load = Slots { fleet: Fleet::of(24).steady().with_batch_cost(core_seconds), before_peak: 2 };
-        let scenario = load.with_every_fault(0);
-        let record = run(&scenario).unwrap();
-        assert_eq!((record.refusals, record.terms), (0, 3), "with {core_seconds} core-seconds");
-        for queue in 0..16 {
-            let waits = slots::waits(&scenario, &record, queue);
-            let wait_max = if queue == 0 { largest_max } else { others_max };
-            assert!(
-                waits.iter().all(|&wait| wait <= wait_max),
-                "queue {queue}, {core_seconds} core-seconds: {waits:?}"
-            );
-        }
+        let (largest, others) = longest_waits_without_the_leaders_zone(core_seconds);
+        assert!(
+            largest <= largest_max && others <= others_max,
+            "{core_seconds} core-seconds: {largest} s, and {others} s"
+        );
     });
+}
+
+#[test]
+#[should_panic(expected = "known issue: sixteen rollups miss the aims")]
+fn sixteen_rollups_on_slower_cores_lose_the_leaders_zone_and_keep_the_aims_for_waits() {
+    let (largest, others) = longest_waits_without_the_leaders_zone(6900.0);
+    assert!(
+        largest <= 22.0 && others <= 10.0,
+        "known issue: sixteen rollups miss the aims: {largest} s, and {others} s"
+    );
+}
+
+/// The number is meant to have a quarter to spare.
+#[test]
+#[should_panic(expected = "known issue: too many workers are wanted")]
+fn sixteen_rollups_want_little_more_than_a_fleet_that_keeps_their_cadences() {
+    let scenario = Slots { fleet: Fleet::of(24).with_batch_cost(6900.0), before_peak: 2 }.calm(0);
+    let record = run(&scenario).unwrap();
+    assert!((0..16).flat_map(|queue| slots::waits(&scenario, &record, queue)).all(|wait| wait < 12.0));
+    assert!(record.summary.wanted <= 30, "known issue: too many workers are wanted: {}", record.summary.wanted);
 }

@@ -100,6 +100,23 @@ async fn a_layout_that_panics_stops_no_worker() {
     cluster.prove(1).await;
 }
 
+/// The worker has memory for two slices of the four, so it must lay some out for each batch.
+#[tokio::test]
+#[should_panic(expected = "known issue: an endless layout hangs its worker")]
+async fn a_layout_that_never_ends_hangs_no_worker() {
+    let mut cluster = Cluster::start_poisoned(&format!("{TINY} --workers 1")).await;
+    cluster.end("worker-0", Signal::KILL).await;
+    cluster.restart("worker-0", &["--memory=38".into(), "--threads=1".into()]);
+    cluster.prove(1).await;
+    std::fs::write(cluster.dir().join("endless-layout"), "").unwrap();
+    cluster.submit(2).await;
+    eventually("the status names the layout", async || {
+        assert!(!cluster.has_problem("hung").await, "known issue: an endless layout hangs its worker");
+        cluster.has_problem("layout").await
+    })
+    .await;
+}
+
 #[tokio::test]
 async fn a_batch_that_deadlocks_fails() {
     fails_and_the_next_is_proven(Poison::Deadlock, "--check-time").await;
