@@ -14,10 +14,11 @@ One failed proof ended all sums for the rest of the batch. Kept replies, as for 
 
 ## Fix
 
-The combiner now checks each set of slices that sums tie together, and only the sets that fail are itemised. Work stealing ties most workers' groups into one, so the shared slices are itemised first.
+The combiner now checks each set of slices that sums tie together, and only the sets that fail are itemised. Work stealing ties most workers' groups into one.
 Once the fault is traced, the other slices go on in groups. Kept replies are summed like new ones. Groups and holds grow with a worker's share. No message has changed.
 
-After the wrong reply, the busiest sound worker now sent 44 to 53 KB in three runs. On a host with five times as much work as cores, which makes the shares uneven, it sent 72 KB in one run, against 128 KB before.
+**Undone: itemising the shared slices first,** to untie the groups. A wrong sum could then be replaced by sums of other slices, and its sender went unpunished in 6 batches of 47.
+These figures had that step, and by count a slice takes up to 500 bytes more without it. After the wrong reply, the busiest sound worker sent 44 to 53 KB in three runs. On a host with five times as much work as cores, which makes the shares uneven, it sent 72 KB in one run, against 128 KB before.
 The last worker of five sent 79 KB.
 
 **A first try made it worse,** with up to 156 KB. A dropped reply could come back from another worker, which was right where the first was wrong. That changed every challenge, and the batch was then cross-checked.
@@ -28,7 +29,7 @@ To refuse batches for the figure's sake would stop a fleet that can prove them.
 
 ## Cost
 
-A wrong commitment may take one more replay of kept replies to trace. A worker with 64 slices or more loses larger groups if it dies, and a pause early in its round is noticed later, by a task's time for each 32 slices. Neither was timed.
+A second wrong commitment may take one more replay of kept replies to trace. A worker with 64 slices or more loses larger groups if it dies, and a pause early in its round is noticed later, by a task's time for each 32 slices. Neither was timed.
 
 ## Test
 

@@ -362,7 +362,7 @@ impl ProvingBatch {
             Verdict::Suspect(slices) => self.dispute(&slices, true, now),
             Verdict::Inconsistent => self.on_inconsistent(now),
             Verdict::Untraced(slices) => {
-                self.untie(&slices);
+                self.itemise(&slices);
                 self.replay(now);
             }
         }

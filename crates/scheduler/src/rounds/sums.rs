@@ -36,18 +36,6 @@ impl ProvingBatch {
         self.sums.push((sender.author, sum));
     }
 
-    /// One of these slices is wrong. Those that two workers have shared tie those workers' groups together, so at first only
-    /// they are itemised. The combiner can then tell whose groups are in doubt. The caller must have the rounds replayed.
-    pub(super) fn untie(&mut self, slices: &[SliceId]) {
-        let is_shared = |&slice: &SliceId| {
-            let state = &self.slices[slice as usize];
-            BTreeSet::from_iter(state.summed.iter().map(|task| state.authors[task.index()])).len() > 1
-        };
-        let shared = Vec::from_iter(slices.iter().copied().filter(is_shared));
-        let is_first_fault = self.slices.iter().all(|slice| !slice.is_itemised);
-        self.itemise(if is_first_fault && !shared.is_empty() { &shared } else { slices });
-    }
-
     /// Drops each sum that covers one of these slices, and takes no more such. The caller must have the rounds replayed.
     pub(super) fn itemise(&mut self, slices: &[SliceId]) {
         let dropped = BTreeSet::from_iter(slices.iter().flat_map(|&slice| self.sums_of(slice)));
