@@ -20,6 +20,7 @@ Crashes and hangs:
 - [A worker's old orders for a proven batch kept it from every other batch](../bugs/old-orders-held-a-workers-memory.md)
 - [A set of keys that a worker could not open kept the next one out](../bugs/unopened-set-kept-its-memory.md)
 - [Two queues took a worker far past `--memory`](../bugs/two-queues-passed-a-workers-memory.md)
+- [Hundreds of tiny slices took a worker past `--memory`](../bugs/tiny-slices-passed-a-workers-memory.md)
 
 Other broken promises:
 

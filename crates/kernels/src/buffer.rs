@@ -19,17 +19,19 @@ const FREED_BYTES_MAX: usize = 4 << 20;
 /// A fixed-length array that starts as zeros, on a cache line. It never holds more memory than its length needs.
 pub(crate) struct Buffer<T> {
     storage: Storage,
+    /// The first item's offset in the storage.
+    start: usize,
     len: usize,
     item: PhantomData<T>,
 }
 
 enum Storage {
     /// The allocator serves small buffers, and reuses their pages without new faults.
-    Heap(Box<[Line]>),
-    Mapped {
-        map: MmapMut,
-        start: usize,
-    },
+    ///
+    /// They are aligned by hand. For an aligned block, glibc looks for a larger hole than that block leaves when it is
+    /// freed, so a heap of equal blocks would fill with holes that nothing reuses.
+    Heap(Box<[u8]>),
+    Mapped(MmapMut),
 }
 
 /// A cache line.
@@ -41,18 +43,20 @@ impl<T: Pod> Buffer<T> {
     /// `len` zeroed items. A large buffer's pages cost nothing until they are touched.
     pub(crate) fn zeroed(len: usize) -> Self {
         let bytes = len.checked_mul(size_of::<T>()).expect("a buffer's size fits in a word");
-        let storage = if bytes < MAPPED_BYTES_MIN {
-            let lines = bytemuck::try_zeroed_slice_box(bytes.div_ceil(size_of::<Line>()));
-            Storage::Heap(lines.unwrap_or_else(|()| out_of_memory(bytes)))
+        let (storage, start) = if bytes < MAPPED_BYTES_MIN {
+            let block = bytemuck::try_zeroed_slice_box::<u8>(bytes + align_of::<Line>() - 1);
+            let block = block.unwrap_or_else(|()| out_of_memory(bytes));
+            let start = block.as_ptr().addr().wrapping_neg() % align_of::<Line>();
+            (Storage::Heap(block), start)
         } else {
             let map = MmapMut::map_anon(bytes + HUGE_PAGE_BYTES).unwrap_or_else(|_| out_of_memory(bytes));
             let start = map.as_ptr().addr().wrapping_neg() % HUGE_PAGE_BYTES;
             // Only advice: where the kernel declines, small pages serve.
             #[cfg(target_os = "linux")]
             let _ = map.advise_range(memmap2::Advice::HugePage, start, bytes);
-            Storage::Mapped { map, start }
+            (Storage::Mapped(map), start)
         };
-        Self { storage, len, item: PhantomData }
+        Self { storage, start, len, item: PhantomData }
     }
 }
 
@@ -167,21 +171,21 @@ impl<T: Pod> Deref for Buffer<T> {
 
     #[inline]
     fn deref(&self) -> &[T] {
-        let bytes = match &self.storage {
-            Storage::Heap(lines) => bytemuck::must_cast_slice(lines),
-            Storage::Mapped { map, start } => &map[*start..],
+        let bytes: &[u8] = match &self.storage {
+            Storage::Heap(block) => block,
+            Storage::Mapped(map) => map,
         };
-        bytemuck::cast_slice::<u8, T>(&bytes[..self.len * size_of::<T>()])
+        bytemuck::cast_slice::<u8, T>(&bytes[self.start..][..self.len * size_of::<T>()])
     }
 }
 
 impl<T: Pod> DerefMut for Buffer<T> {
     #[inline]
     fn deref_mut(&mut self) -> &mut [T] {
-        let bytes = match &mut self.storage {
-            Storage::Heap(lines) => bytemuck::must_cast_slice_mut(lines),
-            Storage::Mapped { map, start } => &mut map[*start..],
+        let bytes: &mut [u8] = match &mut self.storage {
+            Storage::Heap(block) => block,
+            Storage::Mapped(map) => map,
         };
-        bytemuck::cast_slice_mut::<u8, T>(&mut bytes[..self.len * size_of::<T>()])
+        bytemuck::cast_slice_mut::<u8, T>(&mut bytes[self.start..][..self.len * size_of::<T>()])
     }
 }

@@ -98,7 +98,7 @@ def peak_is_within(budget, shape, threads):
     return peak <= budget, f"with --memory {budget}, the worker held {peak} MiB, without its executors"
 
 
-@case
+@fixed
 def hundreds_of_tiny_slices_keep_a_worker_within_its_memory(control):
     """The control has as many rows in 8 slices."""
     return peak_is_within(200, "--slices 8 --rows-log2 16" if control else "--slices 512 --rows-log2 10", threads=2)
