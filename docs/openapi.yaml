@@ -894,7 +894,7 @@ components:
           - string
           - 'null'
         lost:
-          description: True if a restore of the ledger has lost this batch, or what became of it. Its state is `failed` once every earlier batch has its outcome. But it may have been proven, and a receipt that was published for it is still valid. Otherwise this is absent.
+          description: True if a restore of the ledger has lost this batch, or what became of it. Its state is then `failed`, but it may have been proven, and a receipt that was published for it is still valid. Otherwise this is absent.
           type: boolean
         rewinds:
           description: True while a batch that may rewind the chain has no outcome. Its proof can leave earlier proofs on an abandoned branch, so settle none until then. Otherwise this is absent.

@@ -13,6 +13,8 @@ Leaving the failure costs one upload, which the client was told to make. A proof
 Outcome 2 is destroyed, outcome 3 is not, and batch 2 can be proven again. Until it is, the ledger can show 3 before 2, which breaks the promised order. It can call 2 lost, which gives up a saved batch. Or it can hold 3 back, which costs only time.
 It does that. An answer of 503 would hold 3 back just the same, and would end the waits of clients that `accepted` keeps waiting.
 
+A lost id behind a waiting batch reads as `accepted` too, and may yet be proven if a backup turns up. [Calling it lost early](bugs/cancel-of-a-lost-id-left-no-trace.md) either gives that batch up, or gets it proven twice.
+
 ## A lost id while the archive is down
 
 In one history another coordinator has given the archive a second copy of the id's proof, has shown that proof, and has stopped. In the other nobody has the proof. A coordinator that cannot read the archive sees no difference,

@@ -11,6 +11,8 @@ The coordinator's high-water mark already takes such a ledger for the successor.
 
 Giving the new ledger the old id was rejected: the first coordinator to start may be one with a new disk.
 
+**Still open.** A second restore forgets that the first began from nothing. And a coordinator that missed the lost ledger altogether has noted the one before. Each has an expected failure.
+
 **Cost.** One small file on each coordinator, and one hard link for each inherited file. The old folder keeps those files' space until it is deleted.
 
 **Test.** `a_restore_with_neither_archive_nor_backup_finds_the_second_copies`, the test after it, and the case `a_restore_from_nothing_serves_the_coordinators_second_copies`.

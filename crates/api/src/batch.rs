@@ -21,9 +21,8 @@ pub struct Batch {
     /// How far it has got.
     #[serde(flatten)]
     pub state: State,
-    /// True if a restore of the ledger has lost this batch, or what became of it. Its state is `failed` once every earlier
-    /// batch has its outcome. But it may have been proven, and a receipt that was published for it is still valid.
-    /// Otherwise this is absent.
+    /// True if a restore of the ledger has lost this batch, or what became of it. Its state is then `failed`, but it may
+    /// have been proven, and a receipt that was published for it is still valid. Otherwise this is absent.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub lost: bool,
     /// True while a batch that may rewind the chain has no outcome. Its proof can leave earlier proofs on an abandoned

@@ -80,7 +80,7 @@ impl Ledger {
     }
 
     /// Whether the last restore found no batch for this id.
-    pub async fn is_skipped(&self, queue: &str, id: BatchId) -> Result<bool, Error> {
+    pub(crate) async fn is_skipped(&self, queue: &str, id: BatchId) -> Result<bool, Error> {
         Ok(self.record::<Skipped>(&schema::skipped(queue)).await?.is_some_and(|skipped| skipped.contains(id)))
     }
 

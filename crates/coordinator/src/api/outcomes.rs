@@ -53,7 +53,7 @@ pub(super) async fn receipt(call: Call) -> Answer<Json<Receipt>> {
         .map_err(|_| tutti_ledger::Error::Damaged(format!("the outcome of batch {id} cannot be read")))?;
     // A failure's reason can quote the witness, so it is left out too.
     let why_none = match batch.state.is_final() {
-        _ if batch.lost => outcome::LOST,
+        true if batch.lost => outcome::LOST,
         true => "has failed",
         false => "is not proven yet; ask again, with `wait`",
     };
@@ -77,13 +77,8 @@ async fn batch_json(call @ Call { node, queue, .. }: &Call) -> Answer<Bytes> {
         }
         progress = call.read(node.ledger.progress(queue)).await?;
     }
-    let (mut cancelled, mut lost) = (false, false);
-    if id > progress.last_published {
-        match call.read(node.ledger.batch(queue, id)).await? {
-            Some(batch) => cancelled = batch.is_cancelled(),
-            None => lost = call.read(node.ledger.is_skipped(queue, id)).await?,
-        }
-    }
+    let cancelled = id > progress.last_published
+        && call.read(node.ledger.batch(queue, id)).await?.is_some_and(|batch| batch.is_cancelled());
     let rewinds = id > progress.last_published && call.read(node.ledger.may_rewind(queue, id)).await?;
     if rewinds {
         // Its own proof may have moved the chain's end meanwhile.
@@ -95,7 +90,7 @@ async fn batch_json(call @ Call { node, queue, .. }: &Call) -> Answer<Bytes> {
         return Ok(outcome);
     }
     let state = if id == progress.last_published + 1 { api::State::Proving } else { api::State::Accepted };
-    Ok(outcome::to_json(&Batch { batch_id: id, state, lost, rewinds, cancelled, key: None, stats: None }))
+    Ok(outcome::to_json(&Batch { batch_id: id, state, lost: false, rewinds, cancelled, key: None, stats: None }))
 }
 
 pub(super) async fn list(call: Call) -> Answer<Response> {

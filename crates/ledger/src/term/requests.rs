@@ -56,6 +56,8 @@ impl Writer {
         let time_max = if is_optional { archive.patience() / 2 } else { archive.time_until_down() };
         match timeout(time_max, self.read_archived_requests(archive, slot)).await {
             Ok(Ok(())) => Ok(()),
+            // Old entries that cannot be read count as damaged, and the store then has the only copy of their keys.
+            Ok(Err(_)) if archive.check_is_own().await.is_ok() => Ok(()),
             Ok(Err(fault)) => self.go_on_without_archive(&mut *self.head.lock().await, archive, fault).await,
             Err(_) if is_optional => Ok(()),
             // A slow archive ends no term, or no audit would ever get through it.

@@ -208,3 +208,25 @@ async fn a_ledger_that_serves_without_its_archive_calls_no_id_lost_whose_proof_m
     assert!(matches!(ledger.outcome(QUEUE, 1).await, Err(Error::Archive(_))));
     assert_eq!(ledger.outcomes_after(QUEUE, 1, 9).await, Ok(vec![(2, proof(2))]));
 }
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "known issue: the copies are overlooked")]
+async fn a_coordinator_that_missed_a_restore_from_nothing_finds_its_copies_after_the_next() {
+    let (site, keeper) = restored(None).await;
+    drop(site.start().await);
+    crate::restores::restore(&site, None, last_id(80)).await.unwrap();
+    let _term = begin(&keeper).await;
+    assert_eq!(keeper.outcome(QUEUE, 1).await.unwrap(), Some(proof(1)), "known issue: the copies are overlooked");
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "known issue: an earlier ledger's proof shows")]
+async fn a_coordinator_that_missed_a_whole_ledger_gives_its_successor_no_copies() {
+    let (site, keeper) = restored(None).await;
+    lose_all(&site);
+    save(&site.start().await.1, 1).await;
+    lose_all(&site);
+    site.without_archive().restore(None, &last_id(70), lost).await.unwrap();
+    let _term = begin(&keeper).await;
+    assert_eq!(keeper.outcome(QUEUE, 1).await.unwrap(), Some(lost(1)), "known issue: an earlier ledger's proof shows");
+}
