@@ -214,8 +214,14 @@ class Cluster:
             self.start_coordinator(k, f"--workers {max(workers, 1)} {flags}")
         for k in range(workers):
             self.start_worker(f"w{k}", worker_flags)
+        self.wait_for_earlier_release()
         self.wait_ready(workers)
         return self
+
+    def wait_for_earlier_release(self):
+        """Its first leader can say 404 for `default` while it is still adding that queue."""
+        if self.program == EARLIER:
+            wait_for("the queue `default`", lambda: self.call("GET", "/v1/queues/default/status").code == 200)
 
     def start_node(self, role, name, flags):
         words = f"{role} --name {name} --data-dir {name} --credentials credentials {flags}"

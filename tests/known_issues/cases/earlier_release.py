@@ -103,6 +103,7 @@ def a_standby_acknowledges_no_new_key_that_an_earlier_leader_has_dropped(control
     cluster = Cluster(coordinators=2, members=3, program="tutti" if control else EARLIER)
     cluster.start_ledger()
     cluster.start_coordinator(0, "--workers 1 --workers-needed 0")
+    cluster.wait_for_earlier_release()
     cluster.save(body := cluster.generate())
     cluster.program = "tutti"
     cluster.start_coordinator(1, "--workers 1 --workers-needed 0")
