@@ -6,13 +6,11 @@
 
 **Cause.** Such a restore makes a ledger with a new id, and the copies were under the old one. Nothing said whether a folder was the lost ledger's, or that of one which was given up earlier.
 
-**Fix.** Each coordinator notes which ledger it serves, beside its copies (`archive/inherited_copies.rs`). If its next ledger was restored from nothing and has the same keys, that one gets the copies up to its last ids.
-The coordinator's high-water mark already takes such a ledger for the successor. The files are linked, not moved, so they are still there if the old ledger's backup turns up.
+**What failed.** Each coordinator noted which ledger it had served last, and gave that ledger's copies to a next one that was restored from nothing, with the same keys.
+An independent test then had a coordinator stay down for the lost ledger's whole life. It served the proofs of a ledger that had been given up, under the lost one's ids. A wrong proof is worse than a lost one, so that was undone.
 
-Giving the new ledger the old id was rejected: the first coordinator to start may be one with a new disk.
+Giving the new ledger the old id has the same flaw, and the first coordinator to start may be one with a new disk.
 
-**Still open.** A second restore forgets that the first began from nothing. And a coordinator that missed the lost ledger altogether has noted the one before. Each has an expected failure.
+**Still open.** Only the operator knows which ledger the last ids are of, and must rename its folder.
 
-**Cost.** One small file on each coordinator, and one hard link for each inherited file. The old folder keeps those files' space until it is deleted.
-
-**Test.** `a_restore_with_neither_archive_nor_backup_finds_the_second_copies`, the test after it, and the case `a_restore_from_nothing_serves_the_coordinators_second_copies`.
+**Test.** The expected failure `a_restore_with_neither_archive_nor_backup_finds_the_second_copies`. A cure must also pass `a_coordinator_that_missed_a_whole_ledger_gives_its_successor_no_copies`.

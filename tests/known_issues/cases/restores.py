@@ -2,27 +2,7 @@
 
 from pathlib import Path
 
-from rig import Cluster, fixed, need, run, wait_for
-
-
-@fixed
-def a_restore_from_nothing_serves_the_coordinators_second_copies(control: bool) -> tuple[bool, str]:
-    """The members' disks and the archive are lost. The control has a backup from before the first batch."""
-    cluster = Cluster(members=3).start("--keep-outcomes 1")
-    run(f"tutti ledger backup {cluster.ledger} --out backup")
-    body = cluster.generate()
-    proofs = [cluster.prove(body) for _ in range(66)]
-    wait_for("a second copy", lambda: list(Path("c0/pruned-outcomes").glob("*/outcomes/*")))
-    for name in ("c0", "m0", "m1", "m2"):
-        cluster.nodes[name].kill()
-    run("rm -r m0 m1 m2 archive")
-    for name in ("m0", "m1", "m2"):
-        cluster.nodes[name].start()
-    source = "--from backup" if control else ""
-    run(f"tutti ledger restore {cluster.ledger} {source} --last-id 66 --archive archive --new-archive")
-    cluster.nodes["c0"].start()
-    found = cluster.get("/v1/batches/64")
-    return found == proofs[63], f"batch 64 reads as {found['state']}"
+from rig import Cluster, fixed, need, run
 
 
 @fixed

@@ -30,7 +30,6 @@ mod epochs;
 mod found;
 mod health;
 mod history;
-mod inherited_copies;
 mod link;
 mod log;
 pub mod objects;

@@ -120,9 +120,6 @@ impl Scrub {
         archive: &Shelf,
         pruned: &Pruned,
     ) -> Result<Result<Option<SegmentName>, Fault>, Error> {
-        if let Err(fault) = ledger.inherit_second_copies().await? {
-            tracing::debug!("the folder of second copies {fault}");
-        }
         let (archived, copied) = match list_both(archive).await {
             Ok(both) => both,
             Err(fault) => return Ok(Err(fault)),

@@ -10,7 +10,7 @@ use crate::schema::{self, Record, decode};
 use crate::store::Key;
 use crate::{BatchId, QueueName};
 
-pub(super) const FOLDER: &str = "outcomes";
+const FOLDER: &str = "outcomes";
 /// Segment k has the ids from k times this, plus 1. A usual one has 230 kB, and a read of one old outcome fetches it all.
 pub const SEGMENT_IDS: u64 = 64;
 

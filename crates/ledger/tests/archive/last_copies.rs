@@ -91,7 +91,7 @@ async fn the_first_leader_after_a_restore_adds_the_outcomes_of_its_second_copies
     prove(&term, 1, proof(1)).await.unwrap();
     save_and_prove(&term, 2..=64).await;
     term.prune(QUEUE, 64).await.unwrap();
-    until("outcomes are copied", async || second.all().keys().any(|path| path.contains("/outcomes/"))).await;
+    until("outcomes are copied", async || !second.all().is_empty()).await;
     drop(term);
     site.put_disks_back(Vec::new());
     site.objects.all().clear();

@@ -16,7 +16,7 @@ use crate::rig::*;
 
 const SEGMENT_BYTES: u64 = 64 << 20;
 
-/// A disk that checks what it reads, and on which every file of outcomes counts as [`SEGMENT_BYTES`].
+/// A disk that checks what it reads, and on which every object counts as [`SEGMENT_BYTES`].
 struct Disk {
     objects: Arc<MemoryObjects>,
     /// The objects whose reads fail, until they are written again.
@@ -277,7 +277,7 @@ impl Objects for Disk {
 
     async fn space(&self) -> io::Result<Space> {
         let total_bytes = 2 * self.room.load(SeqCst) * SEGMENT_BYTES;
-        let used_bytes = self.segments().len() as u64 * SEGMENT_BYTES;
+        let used_bytes = self.objects.all().len() as u64 * SEGMENT_BYTES;
         Ok(Space { free_bytes: total_bytes.saturating_sub(used_bytes), total_bytes })
     }
 }

@@ -94,19 +94,6 @@ impl Objects for Folder {
         self.run("", tops).await
     }
 
-    /// No file is ever changed in place, so the two folders can share it.
-    async fn copy(&self, from: &str, to: &str, names: Vec<String>) -> io::Result<()> {
-        let from = self.root.join(from);
-        let copy = move |to: &Path| {
-            make_folder(to)?;
-            for name in names {
-                unless(ErrorKind::AlreadyExists, fs::hard_link(from.join(&name), to.join(&name)))?;
-            }
-            File::open(to)?.sync_all()
-        };
-        self.run(to, copy).await
-    }
-
     async fn space(&self) -> io::Result<Space> {
         let measure = |root: &Path| {
             let root = std::path::absolute(root)?;

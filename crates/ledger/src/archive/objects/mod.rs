@@ -50,16 +50,6 @@ pub trait Objects: Send + Sync + 'static {
         Ok(())
     }
 
-    /// Gives the folder `to` each of these objects of the folder `from`, unless it has one of that name.
-    async fn copy(&self, from: &str, to: &str, names: Vec<String>) -> io::Result<()> {
-        for name in names {
-            if let Some(object) = self.get(&format!("{from}/{name}")).await? {
-                self.create(&format!("{to}/{name}"), object).await?;
-            }
-        }
-        Ok(())
-    }
-
     /// The size of the disk, if the store has a limit.
     async fn space(&self) -> io::Result<Space> {
         Ok(Space { free_bytes: u64::MAX, total_bytes: u64::MAX })
