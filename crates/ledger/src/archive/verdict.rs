@@ -93,7 +93,10 @@ impl Ledger {
             }
             Err(fault) if self.can_vouch_for(tail.slot, fault, keys)? => {
                 // A restore that found no sound state has left no binding. An import makes one, from this coordinator's keys.
-                if store.revision.number == 0 && self.has_first_key() && self.get(BINDING).await?.is_none() {
+                if store.revision.number == 0
+                    && self.has_first_key()
+                    && (keys.has(IMPORTING) || self.get(BINDING).await?.is_none())
+                {
                     return Ok(Finding::StoreBehind { tail });
                 }
                 let is_own = archive.shelf_in(tail.top.clone()).is_of(self.id_and_restore().await?.0);

@@ -202,6 +202,12 @@ impl Writer {
     }
 
     pub(super) async fn write_behind_record(&self) -> Result<(), Error> {
+        // A store that has gone back may still have this term's seat. With this record, standbys would answer from it.
+        let seen = self.ledger.high_water.mark();
+        let stored = self.ledger.progress_keys().await?.mark()?;
+        if stored.restore == seen.restore && stored.revision.number < seen.revision.number {
+            return Err(Error::Deposed);
+        }
         let (number, voucher) = (self.times_behind.fetch_add(1, Relaxed), self.ledger.voucher().await?);
         let record = encode(&BehindRecord { epoch: self.epoch, number, voucher });
         self.ledger.commit(&self.fenced().put(ARCHIVE_BEHIND, record)).await?.then_some(()).ok_or(Error::Deposed)

@@ -12,6 +12,7 @@ mod lost_bodies;
 mod lost_records;
 mod objects;
 mod outages;
+mod overlooked;
 mod proving_again;
 mod restores;
 mod rig;
