@@ -26,6 +26,8 @@ pub struct Disk {
     pub error_chance: f64,
     pub is_fenced: bool,
     pub full_until: Instant,
+    /// How often the members have elected a leader, as they do when they start from other disks.
+    pub elections: u64,
     /// By coordinator.
     pub unreachable_until: Vec<Instant>,
     /// Whether a leader has moved the progress after another took its seat.
@@ -40,6 +42,7 @@ impl Disk {
             rng: ChaCha8Rng::seed_from_u64(seed),
             error_chance: 0.0,
             is_fenced: true,
+            elections: 0,
             full_until: Instant::now(),
             unreachable_until: vec![Instant::now(); coordinators],
             was_written_by_deposed: false,
@@ -129,6 +132,10 @@ fn lost() -> StoreError {
 
 #[async_trait]
 impl Store for FaultyStore {
+    async fn election(&self) -> Result<u64, StoreError> {
+        Ok(self.disk.lock().elections)
+    }
+
     async fn read(&self, keys: Range<Key>, limit: usize) -> Result<Vec<(Key, Bytes)>, StoreError> {
         self.travel().await;
         let entries = self.disk.lock().memory.present.scan(keys, limit);

@@ -46,7 +46,7 @@ impl Site {
         self.referee.borrow_mut().uploads.push(batch);
         let named = if self.names_ids { Some(leader.term.last_accepted(QUEUE).await? + 1) } else { None };
         let (body, key) = (Bytes::from(copies::body(batch)), batch.to_string());
-        let state = copies::record(job).into_bytes().try_into().expect("the tag has 32 bytes");
+        let state = copies::record(job, batch).into_bytes().try_into().expect("the tag has 32 bytes");
         let new = NewBatch {
             queue: QUEUE.into(),
             job,

@@ -24,8 +24,8 @@ pub fn seed(job: u64) -> Seed {
 }
 
 /// A batch's record has this as the state that it starts from.
-pub fn record(job: u64) -> String {
-    format!("<<record {job:21}>>")
+pub fn record(job: u64, batch: u64) -> String {
+    format!("<<record {job:10} {batch:10}>>")
 }
 
 /// The placeholder that a restore gives to a lost id.
@@ -93,6 +93,14 @@ impl Copies {
         self
     }
 
+    pub fn without_unsaved_bodies(mut self) -> Copies {
+        let batch_in =
+            |tag: &String| tag.strip_prefix("<<record ")?.strip_suffix(">>")?.rsplit(' ').next()?.parse().ok();
+        let saved = BTreeSet::from_iter(self.0.iter().filter_map(batch_in).map(body));
+        self.0.retain(|tag| !tag.starts_with("<<body ") || saved.contains(tag));
+        self
+    }
+
     pub fn has(&self, tag: &str) -> bool {
         self.0.contains(tag)
     }
@@ -103,6 +111,7 @@ impl Copies {
 
     /// Whether this upload of a batch has an outcome here, or all that it takes to prove it.
     pub fn can_conclude(&self, job: u64, batch: u64) -> bool {
-        self.has_outcome(job) || [KEYS.into(), record(job), body(batch), seed_tag(job)].iter().all(|tag| self.has(tag))
+        self.has_outcome(job)
+            || [KEYS.into(), record(job, batch), body(batch), seed_tag(job)].iter().all(|tag| self.has(tag))
     }
 }

@@ -258,6 +258,7 @@ impl Site {
     }
 
     pub fn replace_disks(&self, entries: Entries) {
+        self.disk.lock().elections += 1;
         self.strike(Harm::DISKS, || self.disk.lock().memory.replace(entries));
     }
 
@@ -292,7 +293,8 @@ impl Site {
     fn damage(&self, file: &Bytes) -> Bytes {
         let mut damaged = file.to_vec();
         if !self.damaged.borrow().contains(file) {
-            damaged[self.up_to(file.len() as u64 - 1) as usize] ^= 1;
+            // A lower bit could turn one batch's body into another's.
+            damaged[self.up_to(file.len() as u64 - 1) as usize] ^= 0x80;
         }
         self.damaged.borrow_mut().insert(damaged.clone().into());
         damaged.into()

@@ -61,7 +61,10 @@ impl Site {
         let before = self.referee.borrow().outcomes_in(&in_backups(&self.backup_files()));
         let taken = command.store.backup_beside(&path, Some(self.open_archive(OPERATOR, &command.life))).await;
         self.trace(|| format!("the backup {:?}: {taken:?}", path.file_name()));
-        let left = in_backups(&self.backup_files()).and(&self.in_cluster());
+        let kept = in_backups(&self.backup_files());
+        let ever = kept.clone().and(&self.referee.borrow().backed_up);
+        self.referee.borrow_mut().backed_up = ever;
+        let left = kept.and(&self.in_cluster());
         let erased = before.iter().find(|(_, tag)| !left.has(tag));
         self.judge(|_| {
             require(erased.is_none(), "loss", || format!("a backup has replaced the last copy of {erased:?}"))
@@ -150,6 +153,7 @@ impl Site {
 
     fn note_restore(&self, sources: &Copies) {
         self.needs_restore.set(false);
+        self.referee.borrow_mut().allow_for_deletions(&self.in_cluster());
         if self.referee.borrow().last_skipped > 0 {
             self.reach("a second restore");
         }
@@ -186,13 +190,18 @@ impl Site {
             lack = format!("{lack}; the coordinators say {}", self.complaints().await);
             self.trace(|| format!("the operator steps in: {lack}"));
             // Old disks may have turned up, with batches that an earlier loss has made to show as lost.
-            if harm.is_of_both_places() || (self.referee.borrow().losses > 0 && lack.contains("WentBack")) {
+            let is_halted = self.referee.borrow().losses > 0 && lack.contains("WentBack");
+            if harm.is_of_both_places() || is_halted {
                 self.restore(self.any_backup().filter(|_| cure == 0)).await;
             } else if harm.disks {
                 self.replay(&self.disk).await;
             }
         }
-        let promise = if lack.contains(ONLY_IN_LOG) { "old log" } else { "stall" };
+        let promise = match () {
+            () if lack.contains(ONLY_IN_LOG) => "old log",
+            () if lack.contains("disagrees with") => "taken back",
+            () => "stall",
+        };
         self.judge(|_| Err((promise, format!("the cluster never became whole after {harm:?}: {lack}"))));
     }
 

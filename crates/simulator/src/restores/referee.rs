@@ -28,10 +28,14 @@ pub struct Referee {
     pub cancels_asked: BTreeSet<BatchId>,
     cancels: BTreeSet<BatchId>,
     pub revoked: BTreeSet<String>,
+    /// All that any backup has held.
+    pub backed_up: Copies,
     /// The jobs for which a leader has begun to publish an outcome.
     pub published: BTreeSet<u64>,
     /// The batches whose outcomes the faults have destroyed.
     lost_outcomes: BTreeSet<u64>,
+    /// The batches that had an upload of which the faults left too little to prove it.
+    incomplete: BTreeSet<u64>,
     /// The jobs whose seeds have been without a copy.
     seedless: BTreeSet<u64>,
     /// How often faults have struck both the ledger's disks and its archive.
@@ -69,8 +73,8 @@ impl Told {
 impl Referee {
     /// A client that asked after so many `losses` is told a batch's id.
     pub fn acknowledged(&mut self, batch: u64, id: BatchId, is_repeat: bool, losses: u32) -> Judgement {
-        // The upload that took the id may have lost its seed before anyone was told.
-        if is_repeat && self.seedless.iter().any(|&job| self.uploads[job as usize] == batch && job != batch) {
+        // The upload that took the id may have lost its body or its seed before anyone was told.
+        if is_repeat && self.incomplete.contains(&batch) {
             self.ids.entry(id).or_insert(Told { batch, outcome: None, state: State::Destroyed });
         }
         self.note(batch, id, losses)?;
@@ -102,6 +106,9 @@ impl Referee {
         if self.ids.get(&id).is_some_and(|told| told.state == State::Destroyed && is_earlier(told)) {
             return Ok(());
         }
+        let is_lost = self.ids.get(&id).is_some_and(|told| told.state == State::Destroyed && told.batch != batch);
+        let was_taken_back = is_lost && self.backed_up.has(&copies::record(job, batch));
+        require(!was_taken_back, "taken back", || format!("a backup has given id {id} to batch {batch}"))?;
         self.note(batch, id, losses)?;
         match verdict {
             Verdict::Proof => {}
@@ -165,6 +172,9 @@ impl Referee {
         self.seedless.extend((0..self.uploads.len() as u64).filter(|&job| !left.has(&copies::seed_tag(job))));
         let lost = self.published.extract_if(.., |&job| !left.has_outcome(job));
         self.lost_outcomes.extend(lost.map(|job| self.uploads[job as usize]));
+        let incomplete =
+            (0..).zip(&self.uploads).filter(|&(job, &batch)| job != batch && !left.can_conclude(job, batch));
+        self.incomplete.extend(incomplete.map(|(_, batch)| batch));
         self.revoked.retain(|name| left.has(name));
         // Neither a cancel nor an idempotency key has a tag, so either may be gone.
         self.cancels.clear();

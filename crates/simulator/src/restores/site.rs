@@ -159,17 +159,23 @@ impl Site {
         archive.with_second_copies(self.machines[owner].second_copies.clone(), "SECOND")
     }
 
+    /// The body of an upload that has no record here is garbage, which any leader deletes.
     pub fn in_store(&self) -> Copies {
-        self.in_files(self.disk.lock().memory.entries())
+        self.in_files(self.disk.lock().memory.entries()).without_unsaved_bodies()
     }
 
-    /// A state is written before its entry of the log, and is no copy until then.
+    /// A state counts only if a sound entry of the log names it. That a restore reads no other is a known issue.
     pub fn in_archive(&self) -> Copies {
         let objects = &self.bucket.lock().objects;
-        let entry_of = |state: &str| Some(state.split_once('.')?.0.replace("/states/", "/log/"));
-        let is_written =
-            |path: &str| !path.contains("/states/") || entry_of(path).is_some_and(|it| objects.get(&it).is_some());
-        self.in_files(objects.entries().into_iter().filter(|(path, _)| is_written(path)))
+        let is_named = |path: &str| {
+            let (slot, digest) = path.split_once('.')?;
+            let entry =
+                objects.get(&slot.replace("/states/", "/log/")).filter(|it| !self.damaged.borrow().contains(it))?;
+            String::from_iter(entry.iter().map(|byte| format!("{byte:02x}"))).contains(digest).then_some(())
+        };
+        self.in_files(
+            objects.entries().into_iter().filter(|(path, _)| !path.contains("/states/") || is_named(path).is_some()),
+        )
     }
 
     pub fn in_second_copies(&self) -> Copies {
