@@ -1,5 +1,6 @@
 //! Neither a backup nor a restore destroys the only copy of anything, and both cope with a ledger of any age.
 
+use crate::both_ways;
 use crate::common;
 
 use std::fs;
@@ -77,7 +78,7 @@ impl Rig {
     }
 
     fn ledger(&self) -> Ledger {
-        Ledger::new(self.store.clone(), Options { takeover_after: None, ..Options::default() })
+        both_ways::open(self.store.clone(), Options { takeover_after: None, ..Options::default() })
     }
 
     async fn term(&self) -> Term {
@@ -93,16 +94,15 @@ impl Rig {
     }
 
     async fn restore(&self, backup: &Path, id: BatchId) -> Result<(), BackupError> {
-        self.ledger().restore(Some(backup), &last_id(id), |_| "lost".into()).await.map(drop)
+        both_ways::restore(&self.ledger(), Some(backup), &last_id(id)).await
     }
 
     fn entries(&self) -> Entries {
-        self.store.store.scan("a".into().."z".into(), usize::MAX)
+        both_ways::snapshot(self.store.clone(), &self.store.store)
     }
 
     fn go_back_to(&self, puts: Entries) {
-        self.store.store.apply(Transaction::default().delete("a".into().."z".into()));
-        self.store.store.apply(Transaction { puts, ..Transaction::default() });
+        both_ways::put_back(self.store.clone(), &self.store.store, puts);
     }
 
     /// Loses one more change, and has a coordinator notice.
@@ -220,7 +220,7 @@ async fn a_restore_erases_nothing_that_its_file_lacks() {
         assert!(rig.entries() == halted, "{change}");
 
         let last_ids = rig.back_up().await.unwrap();
-        rig.ledger().restore(Some(&rig.file()), &last_ids, |_| "lost".into()).await.unwrap();
+        both_ways::restore(&rig.ledger(), Some(&rig.file()), &last_ids).await.unwrap();
     }
 }
 
@@ -258,7 +258,7 @@ async fn a_halted_ledger_that_has_given_out_no_id_takes_any_backup_of_its_keys_o
         rig.ledger().bind(KEY).await.unwrap();
         rig.term().await;
         rig.halt().await;
-        rig.ledger().restore(backup.as_deref(), &last_id(2), |_| "lost".into()).await.unwrap();
+        both_ways::restore(&rig.ledger(), backup.as_deref(), &last_id(2)).await.unwrap();
     }
 }
 
@@ -288,7 +288,7 @@ async fn an_empty_store_is_no_ledger_until_it_is_restored_or_declared_new() {
         if is_new {
             rig.ledger().declare_new().await.unwrap();
         } else {
-            rig.ledger().restore(None, &last_id(5), |_| "lost".into()).await.unwrap();
+            both_ways::restore(&rig.ledger(), None, &last_id(5)).await.unwrap();
         }
         coordinator.bind(KEY).await.unwrap();
         assert_eq!(rig.term().await.accept(batch(1, 10, None)).await, Ok(Accepted::New(if is_new { 1 } else { 6 })));
@@ -345,7 +345,7 @@ async fn a_backup_has_every_idempotency_key_though_they_are_packed_between_its_p
 async fn checking_and_backing_up_take_work_in_proportion_to_the_ledger() {
     const OUTCOMES: usize = 100_000;
     let rig = Rig::empty();
-    rig.ledger().restore(None, &last_id(OUTCOMES as u64), |_| "lost".into()).await.unwrap();
+    both_ways::restore(&rig.ledger(), None, &last_id(OUTCOMES as u64)).await.unwrap();
     rig.ledger().bind(KEY).await.unwrap();
     assert_eq!(rig.ledger().scrub().await, Ok(Vec::new()));
     rig.back_up().await.unwrap();
@@ -383,7 +383,7 @@ async fn only_the_owner_can_read_a_ledger_its_mark_and_its_backup() {
         fs::write(&left, "").unwrap();
         fs::set_permissions(left, fs::Permissions::from_mode(0o644)).unwrap();
     }
-    let ledger = Ledger::embedded(dir.path()).unwrap().with_mark_file(&mark, KEY);
+    let ledger = both_ways::open_embedded(dir.path()).unwrap().with_mark_file(&mark, KEY);
     ledger.bind(KEY).await.unwrap();
     lead(&ledger, "a", "").await.accept(batch(1, 10, None)).await.unwrap();
     ledger.backup(&backup).await.unwrap();
@@ -402,7 +402,7 @@ async fn a_backup_goes_where_a_link_leads() {
     let dir = tempfile::tempdir().unwrap();
     let [link, volume] = ["link", "volume"].map(|name| dir.path().join(name));
     std::os::unix::fs::symlink("volume/backup", &link).unwrap();
-    let ledger = Ledger::new(Arc::new(MemoryStore::default()), Options::default());
+    let ledger = both_ways::open(Arc::new(MemoryStore::default()), Options::default());
     ledger.bind(KEY).await.unwrap();
     let term = lead(&ledger, "a", "").await;
     assert!(ledger.backup(&link).await.is_err(), "the volume is not there");

@@ -1,5 +1,6 @@
 //! A batch that names its id, or the end of its chain.
 
+use crate::both_ways::{self, lead};
 use crate::common;
 
 use std::sync::Arc;
@@ -9,7 +10,7 @@ use tutti_ledger::store::MemoryStore;
 use tutti_ledger::*;
 
 fn ledger() -> Ledger {
-    Ledger::new(Arc::new(MemoryStore::default()), Options::default())
+    both_ways::open(Arc::new(MemoryStore::default()), Options::default())
 }
 
 fn named(id: BatchId, job: u64) -> NewBatch {
@@ -51,7 +52,8 @@ async fn one_of_the_rivals_for_an_id_gets_it() {
 
 #[tokio::test]
 async fn an_id_whose_record_is_gone_is_neither_confirmed_nor_denied() {
-    let term = ledger().campaign("a", "").await;
+    both_ways::no_archive_since("an archive keeps the record of each pruned id");
+    let term = both_ways::bound(ledger()).await.campaign("a", "").await;
     let settings = QueueSettings { keep_outcomes: Some(1), ..QueueSettings::default() };
     term.change_queue(QUEUE, QueueChange::Add { settings, keys: keys("first") }).await.unwrap();
     for id in 1..=2 {

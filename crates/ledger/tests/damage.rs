@@ -1,11 +1,11 @@
 //! Damaged bytes give an error or the right answer: never a panic, and never a wrong answer.
 
+use crate::both_ways;
 use crate::common;
 
 use std::fs;
 use std::sync::Arc;
 
-use bytes::Bytes;
 use common::*;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -14,7 +14,7 @@ use tutti_ledger::*;
 
 fn in_memory() -> (Arc<MemoryStore>, Ledger) {
     let store = Arc::new(MemoryStore::default());
-    (store.clone(), Ledger::new(store, Options { chunk_bytes: 100, ..Options::default() }))
+    (store.clone(), both_ways::open(store, Options { chunk_bytes: 100, ..Options::default() }))
 }
 
 /// Batch 1 is published, and batch 2 waits.
@@ -63,6 +63,8 @@ async fn a_damaged_value_is_noticed() {
             if key.starts_with("revision/") {
                 // Only a coordinator whose mark is that old reads it, so it takes a scrub to notice.
                 assert_eq!(ledger.scrub().await, Ok(vec![Damage { replica: 0, item: Item::Value(key.clone()) }]));
+            } else if both_ways::has_archive() && ["archive-places", "body/"].iter().any(|it| key.starts_with(it)) {
+                check(&ledger).await.expect("no answer depends on the places, and the archive has the body");
             } else {
                 assert!(matches!(check(&ledger).await, Err(Error::Damaged(_) | Error::BodyLost(_, 2))), "{key}");
             }
@@ -83,15 +85,15 @@ async fn a_damaged_backup_restores_nothing() {
         let ((store, ledger), mut bytes) = (in_memory(), whole.clone());
         mutate(&mut bytes, &mut rng);
         fs::write(&path, &bytes).unwrap();
-        assert!(ledger.restore(Some(&path), &last_id(2), |_| Bytes::new()).await.is_err());
+        assert!(both_ways::restore(&ledger, Some(&path), &last_id(2)).await.is_err());
         assert_eq!(store.scan("a".into().."z".into(), 1), []);
 
         // Under a valid hash, the damage reaches the decoder. If that stops the restore, it can be run again.
         bytes.truncate(bytes.len().saturating_sub(32));
         fs::write(&path, [&bytes[..], &digest(&bytes)].concat()).unwrap();
-        if ledger.restore(Some(&path), &last_id(2), |_| Bytes::new()).await.is_err() {
+        if both_ways::restore(&ledger, Some(&path), &last_id(2)).await.is_err() {
             fs::write(&path, &whole).unwrap();
-            ledger.restore(Some(&path), &last_id(2), |_| Bytes::new()).await.unwrap();
+            both_ways::restore(&ledger, Some(&path), &last_id(2)).await.unwrap();
             check(&ledger).await.unwrap();
         }
     }
@@ -100,7 +102,7 @@ async fn a_damaged_backup_restores_nothing() {
 #[tokio::test]
 async fn a_restore_with_no_backup_only_skips_ids() {
     let (_, ledger) = in_memory();
-    ledger.restore(None, &last_id(7), |_| "lost".into()).await.unwrap();
+    both_ways::restore(&ledger, None, &last_id(7)).await.unwrap();
     ledger.bind([1; 32]).await.unwrap();
     assert_eq!(ledger.progress(QUEUE).await, Ok(Progress { last_accepted: 7, last_published: 7 }));
     assert_eq!(ledger.outcomes_after(QUEUE, 0, 9).await.unwrap().len(), 7);
@@ -109,9 +111,9 @@ async fn a_restore_with_no_backup_only_skips_ids() {
 #[tokio::test]
 async fn an_embedded_ledger_resumes_and_a_damaged_one_does_not_lie() {
     let (mut rng, dir) = (ChaCha8Rng::seed_from_u64(1), tempfile::tempdir().unwrap());
-    let first = Ledger::embedded(dir.path()).unwrap();
+    let first = both_ways::open_embedded(dir.path()).unwrap();
     fill(&first).await;
-    assert!(Ledger::embedded(dir.path()).is_err(), "two processes would share the file");
+    assert!(both_ways::open_embedded(dir.path()).is_err(), "two processes would share the file");
     let path = dir.path().join("ledger.redb");
     let whole = fs::read(&path).unwrap(); // As a crash would leave it.
     let in_use: Vec<_> = (0..whole.len()).filter(|&at| whole[at] != 0).collect();
@@ -120,7 +122,7 @@ async fn an_embedded_ledger_resumes_and_a_damaged_one_does_not_lie() {
         bytes[in_use[rng.random_range(0..in_use.len())]] ^= if round == 0 { 0 } else { rng.random() };
         fs::write(copy.path().join("ledger.redb"), bytes).unwrap();
         std::os::unix::fs::symlink(dir.path().join("bodies"), copy.path().join("bodies")).unwrap();
-        let checked = async { check(&Ledger::embedded(copy.path())?).await }.await;
+        let checked = async { check(&both_ways::open_embedded_beside(dir.path(), copy.path())?).await }.await;
         assert!(round > 0 || checked.is_ok());
     }
 }
@@ -130,7 +132,8 @@ async fn an_embedded_ledger_resumes_and_a_damaged_one_does_not_lie() {
 async fn a_cancel_that_is_lost_to_a_bad_bit_in_the_header_is_noticed() {
     let [dir, copy] = [(); 2].map(|()| tempfile::tempdir().unwrap());
     let mark = dir.path().join("mark");
-    let open = |dir| Ledger::embedded(dir).map(|ledger| ledger.with_mark_file(&mark, [1; 32]));
+    let open =
+        |own| both_ways::open_embedded_beside(dir.path(), own).map(|ledger| ledger.with_mark_file(&mark, [1; 32]));
     let ledger = open(dir.path()).unwrap();
     fill(&ledger).await;
     ledger.campaign("a", "").await.cancel(QUEUE, 2).await.unwrap();
@@ -143,12 +146,12 @@ async fn a_cancel_that_is_lost_to_a_bad_bit_in_the_header_is_noticed() {
 #[test]
 fn an_embedded_ledger_is_waited_for_while_its_last_owner_dies() {
     let dir = tempfile::tempdir().unwrap();
-    let dying = Ledger::embedded(dir.path()).unwrap();
+    let dying = both_ways::open_embedded(dir.path()).unwrap();
     std::thread::spawn(move || {
         std::thread::sleep(std::time::Duration::from_millis(100));
         drop(dying);
     });
-    Ledger::embedded(dir.path()).unwrap();
+    both_ways::open_embedded(dir.path()).unwrap();
 }
 
 #[tokio::test(start_paused = true)]
@@ -173,4 +176,17 @@ async fn damage_to_one_queue_stops_no_other_and_costs_it_no_body() {
         store.apply(Transaction { puts: whole, ..Transaction::default() });
         assert_eq!(ledger.body(QUEUE, 2).await, Ok(Some(batch(2, 150, None).body)));
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_queue_that_was_damaged_only_while_a_term_began_is_served_by_the_next() {
+    let (store, ledger) = in_memory();
+    fill(&ledger).await;
+    let key = "batch/default/0000000000000002";
+    let whole = store.scan(only(key), 1);
+    store.apply(Transaction::default().delete(only(key)));
+    let term = ledger.campaign("a", "").await;
+    store.apply(Transaction { puts: whole, ..Transaction::default() });
+    tokio::time::timeout(std::time::Duration::from_secs(60), term.lost()).await.expect("the queue stays stopped");
+    prove(&ledger.campaign("a", "").await, 2, "two".into()).await.unwrap();
 }

@@ -6,11 +6,13 @@ use std::sync::Arc;
 use async_trait::async_trait;
 use bytes::Bytes;
 use tutti_ledger::store::{Key, MemoryStore, Store, StoreError, Transaction};
-use tutti_ledger::{Error, Ledger, Options};
+use tutti_ledger::{Error, Options};
+
+use crate::both_ways;
 
 /// Every replica gets every transaction, and one of them answers.
 struct Replicas {
-    copies: Arc<[MemoryStore; 2]>,
+    copies: [Arc<MemoryStore>; 2],
     asked: usize,
 }
 
@@ -28,9 +30,15 @@ impl Store for Replicas {
 #[tokio::test(start_paused = true)]
 async fn no_damaged_value_lets_a_deposed_leader_write_on_the_replica_that_has_it() {
     for damaged in 0.. {
-        let copies = Arc::<[MemoryStore; 2]>::default();
-        let ledger = |asked| Ledger::new(Arc::new(Replicas { copies: copies.clone(), asked }), Options::default());
-        let old = ledger(1).campaign("old", "").await;
+        let copies = <[Arc<MemoryStore>; 2]>::default();
+        let ledger = |asked| {
+            both_ways::open_beside(
+                copies[0].clone(),
+                Arc::new(Replicas { copies: copies.clone(), asked }),
+                Options::default(),
+            )
+        };
+        let old = both_ways::bound(ledger(1)).await.campaign("old", "").await;
         tokio::time::sleep(std::time::Duration::from_secs(1)).await; // It has written a heartbeat by then.
         let Some((key, _)) = copies[1].scan(String::new().."~".into(), usize::MAX).into_iter().nth(damaged) else {
             break;

@@ -1,5 +1,6 @@
 //! An election ends, however long its winner takes to read what it inherits, and even if the seat is damaged.
 
+use crate::both_ways;
 use crate::common;
 
 use std::ops::Range;
@@ -13,7 +14,7 @@ use futures::FutureExt;
 use futures::future::select_all;
 use tokio::time::{sleep, timeout};
 use tutti_ledger::store::{Key, MemoryStore, Store, StoreError, Transaction, only};
-use tutti_ledger::{Ledger, Options, Term, digest};
+use tutti_ledger::{Options, Term, digest};
 
 const QUEUES: u64 = 10;
 /// On the simulated clock.
@@ -40,7 +41,7 @@ impl Store for SlowBatches {
 /// election, in this order. Returns the first term that begins, and whose it is.
 async fn elect(read_times: &[Duration]) -> (Term, usize) {
     let store = Arc::new(MemoryStore::default());
-    let old = Ledger::new(store.clone(), Options::default()).campaign("old", "").await;
+    let old = both_ways::bound(both_ways::open(store.clone(), Options::default())).await.campaign("old", "").await;
     for job in 0..QUEUES {
         let queue = format!("q{job}");
         old.change_queue(&queue, add(keys("first"))).await.unwrap();
@@ -49,7 +50,8 @@ async fn elect(read_times: &[Duration]) -> (Term, usize) {
     old.resign().await;
 
     let campaign = |(index, &read_time): (usize, &Duration)| {
-        let ledger = Ledger::new(Arc::new(SlowBatches(store.clone(), read_time)), Options::default());
+        let ledger =
+            both_ways::open_beside(store.clone(), Arc::new(SlowBatches(store.clone(), read_time)), Options::default());
         async move { ledger.campaign(&index.to_string(), "").await }.boxed()
     };
     let election = select_all(read_times.iter().enumerate().map(campaign));
@@ -72,12 +74,12 @@ async fn a_winner_that_cannot_read_the_backlog_gives_way() {
 /// Makes this change after two terms, and returns the next term's epoch, if there is one.
 async fn epoch_after(change: Transaction) -> Option<u64> {
     let store = Arc::new(MemoryStore::default());
-    let ledger = Ledger::new(store.clone(), Options::default());
+    let ledger = both_ways::open(store.clone(), Options::default());
     ledger.bind([1; 32]).await.unwrap();
     ledger.campaign("a", "").await.resign().await;
     drop(ledger.campaign("a", "").await);
     store.apply(change);
-    let next = timeout(PATIENCE, Ledger::new(store, Options::default()).campaign("b", "")).await.ok()?;
+    let next = timeout(PATIENCE, both_ways::open(store, Options::default()).campaign("b", "")).await.ok()?;
     Some(next.epoch())
 }
 
@@ -101,7 +103,9 @@ async fn a_seat_that_was_written_with_no_bid_keeps_its_epoch() {
     assert_eq!(epoch_after(resigned.delete(only("seat/epoch"))).await, Some(8));
     // A restore at epoch 9 has skipped no ids, and its seat is damaged.
     let restored = Transaction::default().put("progress/restore", checksummed(&[9, 0])).put("seat", Bytes::new());
-    assert_eq!(epoch_after(restored).await, Some(10));
+    // Joining a restored store with its archive takes an epoch from the clock.
+    let epoch = epoch_after(restored).await.unwrap();
+    assert!(epoch == 10 || (both_ways::has_archive() && epoch > 10), "{epoch}");
 }
 
 fn checksummed(record: &[u8]) -> Bytes {
@@ -132,9 +136,10 @@ impl Store for BusyReader {
 #[tokio::test(flavor = "multi_thread", worker_threads = 1)]
 async fn a_winner_beats_while_it_computes() {
     let store = Arc::new(MemoryStore::default());
-    let old = lead(&Ledger::new(store.clone(), Options::default()), "old", "").await;
+    let old = both_ways::lead(&both_ways::open(store.clone(), Options::default()), "old", "").await;
     old.accept(batch(1, 10, None)).await.unwrap();
     old.resign().await;
-    let busy = Ledger::new(Arc::new(BusyReader(store, Default::default())), Options::default());
+    let busy =
+        both_ways::open_beside(store.clone(), Arc::new(BusyReader(store, Default::default())), Options::default());
     assert_eq!(saved(&busy.campaign("new", "").await).len(), 1);
 }

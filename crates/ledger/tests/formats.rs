@@ -4,6 +4,7 @@
 //! Once a release has written a format, its file never changes. Those below `FORMAT_READ_MIN` are there to be refused.
 //! See "Changing a format" in CONTRIBUTING.md.
 
+use crate::both_ways;
 use crate::common;
 
 use std::collections::BTreeMap;
@@ -33,7 +34,10 @@ const LINK: StateTransition = StateTransition { start: [2; 32], end: [3; 32], re
 type Entries = BTreeMap<String, Bytes>;
 
 fn open(store: &Arc<MemoryStore>) -> Ledger {
-    Ledger::new(store.clone(), Options { chunk_bytes: 100, takeover_after: None, new_id: || ID, ..Options::default() })
+    both_ways::open(
+        store.clone(),
+        Options { chunk_bytes: 100, takeover_after: None, new_id: || ID, ..Options::default() },
+    )
 }
 
 fn store_with(entries: &Entries) -> Arc<MemoryStore> {
@@ -103,6 +107,7 @@ async fn check_history(ledger: &Ledger) {
 // With the clock paused, each write waits for the mark's file, however slow the disk is.
 #[tokio::test(start_paused = true)]
 async fn what_is_written_is_pinned() {
+    both_ways::no_archive_since("an archive adds keys of its own, and raises the format to 4");
     let mut written = write_history().await;
     // No format needs this key: a ledger that lacks it is read, and a release that does not know it leaves it alone.
     assert_eq!(written.remove("seat/epoch").map(hex::encode), Some(format!("01{}", hex::encode(&digest(&[1])[..8]))));
@@ -136,6 +141,7 @@ async fn every_format_is_read_and_restored() {
 
 #[tokio::test]
 async fn an_older_ledger_is_marked_with_the_format_that_is_written_now() {
+    both_ways::no_archive_since("an archive raises the format to 4");
     let store = store_with(&pinned(FORMAT_READ_MIN));
     if FORMAT_READ_MIN == FORMAT_WRITTEN {
         // No older format is read yet. A ledger that names no format is raised in the same way.
@@ -234,6 +240,6 @@ async fn the_file_of_a_refused_embedded_ledger_is_not_written() {
     let before = fs::read(dir.path().join("running/ledger.redb")).unwrap(); // As a crash would leave it.
     let file = dir.path().join("ledger.redb");
     fs::write(&file, &before).unwrap();
-    assert_eq!(Ledger::embedded(dir.path()).err(), Some(Error::OlderFormat));
+    assert_eq!(both_ways::open_embedded(dir.path()).err(), Some(Error::OlderFormat));
     assert!(fs::read(&file).unwrap() == before);
 }

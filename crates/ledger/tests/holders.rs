@@ -1,5 +1,6 @@
 //! Bodies as files on three members, each of which can be cut off, emptied or damaged.
 
+use crate::both_ways::{self, lead};
 use crate::common;
 
 use std::fs;
@@ -137,7 +138,7 @@ impl Replicated {
     }
 
     fn ledger(self: &Arc<Self>) -> Ledger {
-        Ledger::new(self.clone(), options())
+        both_ways::open(self.clone(), options())
     }
 
     fn keeper(self: &Arc<Self>, member: usize) -> Keeper {
@@ -219,7 +220,7 @@ async fn a_file_is_pinned() {
 async fn a_body_that_only_one_member_takes_gets_no_id() {
     for fault in [Health::Down, Health::Paused, Health::FlipsWhatItIsSent, Health::Full] {
         let store = Replicated::new();
-        let hasty = Ledger::new(store.clone(), Options { deadline: Duration::from_millis(100), ..options() });
+        let hasty = both_ways::open(store.clone(), Options { deadline: Duration::from_millis(100), ..options() });
         let term = lead(&hasty, "a", "").await;
         store.members[1..].iter().for_each(|member| member.is(fault));
         let error = term.accept(batch(1, 250, None)).await.unwrap_err();
@@ -277,6 +278,7 @@ async fn disks_that_are_replaced_in_turn_lose_no_body() {
 
 #[tokio::test]
 async fn a_body_is_not_called_lost_while_a_member_that_may_have_it_is_silent() {
+    both_ways::no_archive_since("an archive has one more copy of each body");
     let (store, ledger, term) = leading().await;
     store.save_on_two(&term, 1).await;
     store.members[0].wipe();
@@ -367,9 +369,10 @@ async fn no_body_is_deleted_on_the_word_of_damaged_records() {
 
 #[tokio::test]
 async fn a_ledger_with_bodies_among_its_records_opens_and_its_backups_keep_their_format() {
+    both_ways::no_archive_since("an archive raises the format to 4 before any member does");
     let store = Replicated::new();
     let format_of = |records: &MemoryStore| records.scan(only("progress/format"), 1)[0].1[0];
-    let earlier = Ledger::new(store.records.clone(), Options { chunk_bytes: 30, ..options() });
+    let earlier = both_ways::open(store.records.clone(), Options { chunk_bytes: 30, ..options() });
     earlier.bind([1; 32]).await.unwrap();
     lead(&earlier, "a", "").await.accept(batch(1, 250, None)).await.unwrap();
     assert_eq!(format_of(&store.records), 3);
@@ -381,7 +384,7 @@ async fn a_ledger_with_bodies_among_its_records_opens_and_its_backups_keep_their
     let bodies = [batch(1, 250, None).body, store.save_on_two(&term, 2).await];
     store.catch_up(2).await.unwrap();
     let (dir, records) = (tempfile::tempdir().unwrap(), Arc::<MemoryStore>::default());
-    let (backup, restored) = (dir.path().join("backup"), Ledger::new(records.clone(), options()));
+    let (backup, restored) = (dir.path().join("backup"), both_ways::open(records.clone(), options()));
     ledger.backup(&backup).await.unwrap();
     restored.restore(Some(&backup), &last_id(2), |_| "lost".into()).await.unwrap();
     assert_eq!(format_of(&records), 3);
@@ -396,8 +399,9 @@ async fn a_ledger_with_bodies_among_its_records_opens_and_its_backups_keep_their
 
 #[tokio::test(start_paused = true)]
 async fn a_save_that_overlaps_a_replacement_waits_for_its_second_copy() {
+    both_ways::no_archive_since("an archive has one more copy of each body");
     let (store, _, term) = leading().await;
-    let ledger = Ledger::new(store.clone(), Options { deadline: Duration::from_secs(1), ..options() });
+    let ledger = both_ways::open(store.clone(), Options { deadline: Duration::from_secs(1), ..options() });
     let new = batch(1, 250, None);
     store.members[1..].iter().for_each(|member| member.is(Health::Down));
     let replace = async {
@@ -415,8 +419,9 @@ async fn a_save_that_overlaps_a_replacement_waits_for_its_second_copy() {
 
 #[tokio::test(start_paused = true)]
 async fn a_batch_with_no_copy_left_is_acknowledged_only_once_it_is_published() {
+    both_ways::no_archive_since("an archive has one more copy of each body");
     let (store, _, term) = leading().await;
-    let ledger = Ledger::new(store.clone(), Options { deadline: Duration::from_secs(1), ..options() });
+    let ledger = both_ways::open(store.clone(), Options { deadline: Duration::from_secs(1), ..options() });
     store.save_on_two(&term, 1).await;
     store.members.iter().for_each(|member| member.wipe());
     assert!(matches!(ledger.wait_for_copies(QUEUE, 1).await, Err(Error::Unavailable(_))));

@@ -1,6 +1,7 @@
 //! The tests are one program, since each program compiles the crate's generic and async code again.
 
 mod backups;
+mod both_ways;
 mod common;
 mod conditions;
 mod damage;

@@ -1,5 +1,6 @@
 //! A bad bit in a record's name takes the record from its place, and may put it in another's. Neither may pass unnoticed.
 
+use crate::both_ways;
 use crate::common;
 
 use std::fmt::Debug;
@@ -37,7 +38,7 @@ async fn fill(ledger: &Ledger) -> Term {
 
 async fn in_memory() -> (Arc<MemoryStore>, Ledger) {
     let store = Arc::new(MemoryStore::default());
-    let ledger = Ledger::new(store.clone(), Options { takeover_after: None, ..Options::default() });
+    let ledger = both_ways::open(store.clone(), Options { takeover_after: None, ..Options::default() });
     fill(&ledger).await;
     (store, ledger)
 }
@@ -66,7 +67,7 @@ fn is_right_or_damaged<T: PartialEq + Debug>(answer: Result<T, Error>, right: T,
 #[tokio::test]
 async fn a_bad_bit_in_a_name_of_an_open_embedded_ledger_gives_no_wrong_answer() {
     let dir = tempfile::tempdir().unwrap();
-    let ledger = Ledger::embedded(dir.path()).unwrap();
+    let ledger = both_ways::open_embedded(dir.path()).unwrap();
     let _term = fill(&ledger).await;
     let (path, backup) = (dir.path().join("ledger.redb"), dir.path().join("backup"));
     let (content, file) = (fs::read(&path).unwrap(), File::options().read(true).write(true).open(&path).unwrap());
@@ -102,8 +103,9 @@ async fn a_bad_bit_in_a_name_of_an_open_embedded_ledger_gives_no_wrong_answer() 
 
 #[tokio::test]
 async fn pruning_deletes_no_later_outcome_whose_name_has_a_bad_bit() {
+    both_ways::no_archive_since("with one, so few outcomes are not pruned");
     let dir = tempfile::tempdir().unwrap();
-    let ledger = Ledger::embedded(dir.path()).unwrap();
+    let ledger = both_ways::open_embedded(dir.path()).unwrap();
     let term = fill(&ledger).await;
     let path = dir.path().join("ledger.redb");
     let file = File::options().read(true).write(true).open(&path).unwrap();
@@ -157,9 +159,9 @@ async fn ids_that_were_pruned_or_lost_in_a_restore_are_not_missing() {
     let ((_, original), backup) = (in_memory().await, dir.path().join("backup"));
     original.campaign("a", "").await.prune(QUEUE, 2).await.unwrap();
     original.backup(&backup).await.unwrap();
-    let ledger = Ledger::new(Arc::new(MemoryStore::default()), Options::default());
+    let ledger = both_ways::open(Arc::new(MemoryStore::default()), Options::default());
     let last_ids = LastIds::from([(QUEUE.into(), 600), ("not-added".into(), 3)]);
-    ledger.restore(Some(&backup), &last_ids, |_| "lost".into()).await.unwrap();
+    both_ways::restore(&ledger, Some(&backup), &last_ids).await.unwrap();
     ledger.campaign("a", "").await.accept(batch(1, 10, None)).await.unwrap();
 
     assert_eq!(ledger.campaign("a", "").await.damaged_queues().len(), 0);

@@ -1,5 +1,6 @@
 //! What goes on at the same time in one slow store, on a simulated clock: a flood in another queue, or a backup.
 
+use crate::both_ways::{self, lead};
 use crate::common;
 
 use std::ops::Range;
@@ -42,7 +43,7 @@ impl Store for Slow {
 
 fn open(store: Arc<Slow>) -> Ledger {
     let (chunk_bytes, chunks_in_flight, backlog_bytes_max) = (100, 2, 1_000_000);
-    Ledger::new(
+    both_ways::open(
         store,
         Options { chunk_bytes, chunks_in_flight, backlog_bytes_max, takeover_after: None, ..Options::default() },
     )
@@ -118,7 +119,7 @@ async fn a_backup_of_a_busy_queue_has_the_tip_of_its_last_outcome() {
         let last_ids = ledger.backup(&backup).await.unwrap();
 
         let restored = open(Arc::default());
-        restored.restore(Some(&backup), &last_ids, |_| "lost".into()).await.unwrap();
+        both_ways::restore(&restored, Some(&backup), &last_ids).await.unwrap();
         let Progress { last_accepted, last_published } = restored.progress(QUEUE).await.unwrap();
         let tip = Tip::Proof { id: last_published, end: [last_published as u8; 32] };
         assert_eq!(restored.tips(QUEUE).await, Ok([(keys("").chain, tip)].into()));

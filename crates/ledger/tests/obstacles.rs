@@ -11,6 +11,7 @@ use tutti_ledger::bodies::{Chunk, Holder};
 use tutti_ledger::store::{Key, MemoryStore, Store, StoreError, Transaction};
 use tutti_ledger::{Accepted, Ledger, Options};
 
+use crate::both_ways::{self, lead};
 use crate::common::*;
 
 /// On the simulated clock.
@@ -102,7 +103,7 @@ fn two_coordinators(options: Options) -> [(Ledger, Arc<Paths>); 2] {
     let records = Arc::new(MemoryStore::default());
     [(); 2].map(|()| {
         let paths = Arc::new(Paths { records: records.clone(), ..Paths::default() });
-        let ledger = Ledger::new(paths.clone(), options);
+        let ledger = both_ways::open_beside(records.clone(), paths.clone(), options);
         let probing = ledger.clone();
         tokio::spawn(async move { probing.keep_probing().await });
         (ledger, paths)

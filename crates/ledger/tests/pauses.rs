@@ -1,5 +1,6 @@
 //! A coordinator that is paused in the middle of a call, while the ledger is restored or pruned.
 
+use crate::both_ways;
 use crate::common;
 
 use std::ops::Range;
@@ -87,8 +88,8 @@ struct Rig {
     dir: tempfile::TempDir,
 }
 
-fn open(store: Arc<impl Store>) -> Ledger {
-    Ledger::new(store, Options { takeover_after: None, ..Options::default() })
+fn open(path: Arc<Path>) -> Ledger {
+    both_ways::open_beside(path.store.clone(), path, Options { takeover_after: None, ..Options::default() })
 }
 
 impl Rig {
@@ -107,15 +108,15 @@ impl Rig {
     }
 
     fn other(&self) -> Ledger {
-        open(self.store.clone())
+        open(Path::to(&self.store))
     }
 
     fn lose_the_disks(&self) {
-        self.store.apply(Transaction::default().delete("a".into().."z".into()));
+        both_ways::put_back(self.store.clone(), &self.store, Vec::new());
     }
 
     async fn restore_with(&self, ledger: Ledger, id: BatchId) {
-        ledger.restore(Some(&self.backup()), &last_id(id), |_| "lost".into()).await.unwrap();
+        both_ways::restore(&ledger, Some(&self.backup()), &last_id(id)).await.unwrap();
     }
 
     async fn lose_and_restore(&self, id: BatchId) {
@@ -145,7 +146,8 @@ async fn a_leader_that_wakes_after_a_restore_acknowledges_no_batch_that_was_lost
         };
         let saved = Moment::AfterPut("progress/queue/default".into());
         assert_eq!(rig.path.pausing(saved, term.accept(batch(2, 10, None)), meanwhile).await, Err(Error::Deposed));
-        assert_eq!(rig.sleeper.all_progress().await.is_ok(), last_skipped == 2);
+        // With an archive, no coordinator can have shown an id that the archive never had.
+        assert_eq!(rig.sleeper.all_progress().await.is_ok(), last_skipped == 2 || both_ways::has_archive());
     }
 }
 
@@ -182,6 +184,7 @@ async fn a_read_that_began_with_an_earlier_mark_does_not_pass_a_restore_for_a_la
 
 #[tokio::test(start_paused = true)]
 async fn a_finding_from_before_a_restore_does_not_halt_the_restored_ledger() {
+    both_ways::no_archive_since("with one, a reader that finds the store changed looks again, and has no finding");
     for key in ["progress", "seat", "binding"] {
         let rig = Rig::new().await;
         rig.lose_the_disks();
@@ -200,7 +203,7 @@ async fn no_identity_has_the_id_from_before_a_restore_and_the_epoch_from_after_i
         let before = rig.sleeper.identity().await.unwrap();
         let meanwhile = async {
             rig.lose_the_disks();
-            rig.other().restore(None, &last_id(1), |_| "lost".into()).await.unwrap();
+            both_ways::restore(&rig.other(), None, &last_id(1)).await.unwrap();
             rig.other().bind(KEY).await.unwrap();
         };
         let found = rig.path.pausing(Moment::AfterRead(key.into()), rig.sleeper.identity(), meanwhile).await;
@@ -214,8 +217,11 @@ async fn no_identity_has_the_id_from_before_a_restore_and_the_epoch_from_after_i
 async fn a_ledger_that_is_lost_or_being_restored_does_not_say_that_there_is_no_such_queue() {
     let rig = Rig::new().await;
     let assert_refused = async || {
-        assert_halted(rig.sleeper.queue(QUEUE).await, 1);
-        assert_halted(rig.sleeper.find(QUEUE, "first").await, 1);
+        for answer in [rig.sleeper.queue(QUEUE).await.map(drop), rig.sleeper.find(QUEUE, "first").await.map(drop)] {
+            if !matches!(answer, Err(Error::Archive(_))) {
+                assert_halted(answer, 1);
+            }
+        }
     };
     rig.lose_the_disks();
     assert_refused().await;

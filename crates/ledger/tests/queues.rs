@@ -1,5 +1,6 @@
 //! Queues are added, changed and removed, and each has its own ids, idempotency keys and chains.
 
+use crate::both_ways::{self, lead};
 use crate::common;
 
 use std::sync::Arc;
@@ -11,7 +12,7 @@ use tutti_ledger::*;
 const CHAIN: Digest = [4; 32];
 
 fn new_ledger() -> Ledger {
-    Ledger::new(Arc::new(MemoryStore::default()), Options { takeover_after: None, ..Options::default() })
+    both_ways::open(Arc::new(MemoryStore::default()), Options { takeover_after: None, ..Options::default() })
 }
 
 fn link(start: u8, end: u8) -> StateTransition {
@@ -26,7 +27,7 @@ fn assert_unchanged(answer: Result<QueueRecord, Error>, words: &str) {
 #[tokio::test]
 async fn queues_whose_names_begin_alike_share_nothing() {
     let ledger = new_ledger();
-    let term = ledger.campaign("a", "").await;
+    let term = both_ways::bound(ledger.clone()).await.campaign("a", "").await;
     let names = ["a", "a-b", "a0", "ab"];
     for (job, name) in (1..).zip(names) {
         term.change_queue(name, add(keys("shared"))).await.unwrap();
@@ -147,23 +148,37 @@ async fn each_write_is_reported_once_and_the_next_term_inherits_the_result() {
     assert_eq!(changes(&ledger.campaign("b", "").await), inherited);
 }
 
+/// Proves batches of no chain, so that pruning can end just `later` ids after them. Returns how many there are.
+async fn pad(term: &Term, later: u64) -> u64 {
+    let count = both_ways::pruning_unit().saturating_sub(later);
+    for id in 1..=count {
+        term.accept(batch(100 + id, 10, None)).await.unwrap();
+        prove(term, id, "proof".into()).await.unwrap();
+    }
+    count
+}
+
 #[tokio::test]
 async fn each_chain_keeps_its_tip_when_its_last_proof_is_pruned() {
     let ledger = new_ledger();
     let term = lead(&ledger, "a", "").await;
+    let before = pad(&term, 2).await;
     for change in [KeyChange::Add(KeySetRecord { chain: [5; 32], ..keys("new") }), KeyChange::Switch("new".into())] {
         term.change_queue(QUEUE, QueueChange::Keys(change)).await.unwrap();
     }
     for (id, key_set, is_proof) in [(1, 0, true), (2, 0, false), (3, 1, false)] {
         term.accept(NewBatch { key_set, link: Some(link(9, id as u8)), ..batch(id, 10, None) }).await.unwrap();
-        term.publish(QUEUE, id, "outcome".into(), is_proof, false).await.unwrap();
+        term.publish(QUEUE, before + id, "outcome".into(), is_proof, false).await.unwrap();
     }
-    term.prune(QUEUE, 3).await.unwrap();
+    term.prune(QUEUE, before + 3).await.unwrap();
     assert_eq!(ledger.last_pruned(QUEUE).await, Ok(0), "the first keys' chain may go on");
     term.change_queue(QUEUE, QueueChange::Keys(KeyChange::Remove("first".into()))).await.unwrap();
-    term.prune(QUEUE, 3).await.unwrap();
-    assert_eq!(ledger.last_pruned(QUEUE).await, Ok(2));
-    let tips = [(CHAIN, Tip::Proof { id: 1, end: [1; 32] }), ([5; 32], Tip::Failure { id: 3, end: [3; 32] })];
+    term.prune(QUEUE, before + 3).await.unwrap();
+    assert_eq!(ledger.last_pruned(QUEUE).await, Ok(before + 2));
+    let tips = [
+        (CHAIN, Tip::Proof { id: before + 1, end: [1; 32] }),
+        ([5; 32], Tip::Failure { id: before + 3, end: [3; 32] }),
+    ];
     assert_eq!(ledger.tips(QUEUE).await, Ok(tips.into()));
 }
 
@@ -171,6 +186,7 @@ async fn each_chain_keeps_its_tip_when_its_last_proof_is_pruned() {
 async fn a_name_that_is_added_again_keeps_the_last_proof_of_its_previous_keys() {
     let ledger = new_ledger();
     let term = lead(&ledger, "a", "").await;
+    let before = pad(&term, 1).await;
     let new = KeySetRecord { chain: [5; 32], ..keys("new") };
     for change in [KeyChange::Add(new.clone()), KeyChange::Switch("new".into())] {
         term.change_queue(QUEUE, QueueChange::Keys(change)).await.unwrap();
@@ -179,12 +195,12 @@ async fn a_name_that_is_added_again_keeps_the_last_proof_of_its_previous_keys() 
         term.accept(NewBatch { key_set, link: Some(link(id as u8 - 1, id as u8)), ..batch(id, 10, None) })
             .await
             .unwrap();
-        term.publish(QUEUE, id, "proof".into(), true, false).await.unwrap();
+        term.publish(QUEUE, before + id, "proof".into(), true, false).await.unwrap();
     }
     for change in [QueueChange::Remove, add(new)] {
         term.change_queue(QUEUE, change).await.unwrap();
     }
-    term.prune(QUEUE, 3).await.unwrap();
+    term.prune(QUEUE, before + 3).await.unwrap();
     assert_eq!(ledger.last_pruned(QUEUE).await, Ok(0));
 }
 
@@ -192,8 +208,9 @@ async fn a_name_that_is_added_again_keeps_the_last_proof_of_its_previous_keys() 
 async fn keys_that_are_added_again_keep_their_last_proof_before_the_switch() {
     let ledger = new_ledger();
     let term = lead(&ledger, "a", "").await;
+    let before = pad(&term, 1).await;
     term.accept(NewBatch { link: Some(link(0, 1)), ..batch(1, 10, None) }).await.unwrap();
-    prove(&term, 1, "proof".into()).await.unwrap();
+    prove(&term, before + 1, "proof".into()).await.unwrap();
     for change in [
         KeyChange::Add(KeySetRecord { chain: [5; 32], ..keys("new") }),
         KeyChange::Switch("new".into()),
@@ -203,13 +220,14 @@ async fn keys_that_are_added_again_keep_their_last_proof_before_the_switch() {
         term.change_queue(QUEUE, QueueChange::Keys(change)).await.unwrap();
     }
     term.accept(NewBatch { key_set: 1, ..batch(2, 10, None) }).await.unwrap();
-    prove(&term, 2, "proof".into()).await.unwrap();
+    prove(&term, before + 2, "proof".into()).await.unwrap();
     term.prune(QUEUE, u64::MAX).await.unwrap();
-    assert_eq!(ledger.outcome(QUEUE, 1).await, Ok(Some("proof".into())));
+    assert_eq!(ledger.last_pruned(QUEUE).await, Ok(0));
+    assert_eq!(ledger.outcome(QUEUE, before + 1).await, Ok(Some("proof".into())));
 
     term.change_queue(QUEUE, QueueChange::Keys(KeyChange::Remove("first".into()))).await.unwrap();
     term.prune(QUEUE, u64::MAX).await.unwrap();
-    assert_eq!(ledger.last_pruned(QUEUE).await, Ok(1));
+    assert_eq!(ledger.last_pruned(QUEUE).await, Ok(before + 1));
 }
 
 #[tokio::test]
@@ -251,7 +269,7 @@ async fn a_restore_needs_the_last_id_of_each_queue_in_service() {
     ledger.backup(&backup).await.unwrap();
 
     let ledger = new_ledger();
-    let restore = async |last_ids| ledger.restore(Some(&backup), &last_ids, |_| "lost".into()).await;
+    let restore = async |last_ids| both_ways::restore(&ledger, Some(&backup), &last_ids).await;
     assert!(matches!(restore(last_id(0)).await, Err(BackupError::NoLastId { saved: 1, .. })));
     restore([(QUEUE.into(), 0), ("busy".into(), 3), ("later".into(), 7)].into()).await.unwrap();
     let term = ledger.campaign("a", "").await;
@@ -281,7 +299,7 @@ async fn a_replay_is_not_published_on_the_leaders_word() {
 
 #[tokio::test(start_paused = true)]
 async fn a_repeat_saves_its_new_key_in_a_removed_queue_too() {
-    let ledger = Ledger::new(std::sync::Arc::<store::MemoryStore>::default(), Options::default());
+    let ledger = both_ways::open(std::sync::Arc::<store::MemoryStore>::default(), Options::default());
     let (term, saved) = (lead(&ledger, "a", "").await, batch(1, 10, None));
     let request = (1, request_digest(saved.digest, false));
     term.accept(saved).await.unwrap();

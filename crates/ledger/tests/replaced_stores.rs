@@ -1,4 +1,6 @@
 //! A store that goes back, is made anew or is restored, beside a sound archive. No coordinator remembers anything.
+//!
+//! Each test says itself which handles have the archive, so none goes through `both_ways`.
 
 use crate::common;
 

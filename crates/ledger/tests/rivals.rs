@@ -1,5 +1,6 @@
 //! Rival leaders over a store that does all that the `Store` trait allows, on a simulated clock.
 
+use crate::both_ways;
 use crate::common;
 
 use std::collections::BTreeMap;
@@ -79,8 +80,12 @@ struct History {
     published: BTreeMap<(Name, BatchId), Bytes>,
 }
 
-fn ledger(store: Arc<dyn Store>) -> Ledger {
-    Ledger::new(store, Options { chunk_bytes: 100, backlog_bytes_max: 2000, ..Options::default() })
+fn ledger(store: Arc<MemoryStore>) -> Ledger {
+    ledger_through(store.clone(), store)
+}
+
+fn ledger_through(path: Arc<dyn Store>, store: Arc<MemoryStore>) -> Ledger {
+    both_ways::open_beside(store, path, Options { chunk_bytes: 100, backlog_bytes_max: 2000, ..Options::default() })
 }
 
 async fn coordinate(name: &str, ledger: Ledger, queues: &[Name], history: Arc<Mutex<History>>) {
@@ -170,14 +175,14 @@ fn check_order(changes: Vec<Change>) {
 
 async fn simulate(seed: u64, queues: &'static [Name]) -> History {
     let (store, history) = (Arc::new(MemoryStore::default()), Arc::<Mutex<History>>::default());
-    let first = ledger(store.clone()).campaign("c", "").await;
+    let first = both_ways::bound(ledger(store.clone())).await.campaign("c", "").await;
     for queue in queues {
         first.change_queue(queue, add(keys("k"))).await.unwrap();
     }
     first.resign().await;
     let unruly = Arc::new(Unruly { store: store.clone(), rng: ChaCha8Rng::seed_from_u64(seed).into() });
     // Two of them share a name by mistake.
-    let rival = |name| coordinate(name, ledger(unruly.clone()), queues, history.clone());
+    let rival = |name| coordinate(name, ledger_through(unruly.clone(), store.clone()), queues, history.clone());
     let mut rivals = JoinSet::from_iter(["a", "b", "b"].map(rival));
     assert!(timeout(Duration::from_secs(120), rivals.join_next()).await.is_err(), "seed {seed}");
     rivals.shutdown().await;
@@ -229,7 +234,7 @@ fn a_seed_replays() {
 #[tokio::test(start_paused = true)]
 async fn a_standby_takes_over_from_a_silent_leader_and_from_no_other() {
     let store = Arc::new(MemoryStore::default());
-    let (term, standby) = (ledger(store.clone()).campaign("a", "").await, ledger(store));
+    let (term, standby) = (both_ways::bound(ledger(store.clone())).await.campaign("a", "").await, ledger(store));
     let mut campaign = std::pin::pin!(standby.campaign("b", ""));
     assert!(timeout(Duration::from_secs(600), &mut campaign).await.is_err());
     drop(term);

@@ -1,5 +1,6 @@
 //! A store that goes back, under coordinators that remember more or less of it.
 
+use crate::both_ways::{self, lead};
 use crate::common;
 
 use std::path::Path;
@@ -9,7 +10,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use common::*;
 use tokio::time::{sleep, timeout};
-use tutti_ledger::store::{Key, MemoryStore, Transaction};
+use tutti_ledger::store::{Key, MemoryStore};
 use tutti_ledger::{Accepted, BackupError, Cancellation, Error, Ledger, NewBatch, Options, Progress, StateTransition};
 
 const KEY: [u8; 32] = [1; 32];
@@ -27,12 +28,12 @@ impl Rig {
         let ledger = rig.forgetful();
         ledger.bind(KEY).await.unwrap();
         accept(&ledger, 1).await;
-        rig.old = rig.store.scan("a".into().."z".into(), usize::MAX);
+        rig.old = rig.snapshot();
         rig
     }
 
     fn forgetful(&self) -> Ledger {
-        Ledger::new(self.store.clone(), Options { takeover_after: None, ..Options::default() })
+        both_ways::open(self.store.clone(), Options { takeover_after: None, ..Options::default() })
     }
 
     /// A new process of the coordinator that has a disk.
@@ -40,9 +41,12 @@ impl Rig {
         self.forgetful().with_mark_file(&self.dir.path().join("mark"), KEY)
     }
 
+    fn snapshot(&self) -> Vec<(Key, Bytes)> {
+        both_ways::snapshot(self.store.clone(), &self.store)
+    }
+
     fn replace(&self, puts: Vec<(Key, Bytes)>) {
-        self.store.apply(Transaction::default().delete("a".into().."z".into()));
-        self.store.apply(Transaction { puts, ..Transaction::default() });
+        both_ways::put_back(self.store.clone(), &self.store, puts);
     }
 
     fn go_back(&self) {
@@ -50,7 +54,7 @@ impl Rig {
     }
 
     async fn restore(&self, backup: Option<&Path>, id: u64) -> Result<(), BackupError> {
-        self.forgetful().restore(backup, &last_id(id), |_| "lost".into()).await.map(drop)
+        both_ways::restore(&self.forgetful(), backup, &last_id(id)).await
     }
 }
 
@@ -127,7 +131,7 @@ async fn a_ledger_from_before_the_last_restore_is_refused_though_it_has_every_id
     rig.replace(Vec::new());
     rig.restore(None, 1).await.unwrap();
     rig.restarted().bind(KEY).await.unwrap();
-    rig.old = rig.store.scan("a".into().."z".into(), usize::MAX);
+    rig.old = rig.snapshot();
 
     rig.replace(Vec::new());
     assert_halted(rig.restarted().bind(KEY).await, "it is empty", 1);
@@ -202,7 +206,7 @@ async fn a_lost_queue_is_a_rollback_and_a_restore_must_skip_its_ids_too() {
     assert!(halt.to_string().contains("--last-id default=2 --last-id other=1`"), "{halt}");
     assert!(matches!(rig.restore(Some(&backup), 2).await, Err(BackupError::IdSeen { seen: 1, .. })));
     let Error::WentBack(halt) = halt else { panic!("{halt}") };
-    rig.forgetful().restore(Some(&backup), &halt.last_ids, |_| "lost".into()).await.unwrap();
+    both_ways::restore(&rig.forgetful(), Some(&backup), &halt.last_ids).await.unwrap();
 
     let term = rig.restarted().campaign("a", "").await;
     term.change_queue("other", add(keys("k"))).await.unwrap();
@@ -214,7 +218,7 @@ async fn a_mark_that_has_waited_for_a_slow_disk_is_still_saved() {
     let rig = Rig::new().await;
     let term = rig.restarted().campaign("a", "").await;
     let is_marked = async |id| {
-        let empty = Ledger::new(Arc::new(MemoryStore::default()), Options::default());
+        let empty = both_ways::open(Arc::new(MemoryStore::default()), Options::default());
         let found = empty.with_mark_file(&rig.dir.path().join("mark"), KEY).all_progress().await;
         matches!(found, Err(Error::WentBack(halt)) if halt.last_ids == last_id(id))
     };
@@ -259,7 +263,7 @@ async fn restore_as_advised(rig: &Rig, answer: Result<(), Error>) {
     let Err(Error::WentBack(halt)) = answer else { panic!("{answer:?}") };
     let backup = tempfile::NamedTempFile::new().unwrap();
     rig.forgetful().backup(backup.path()).await.unwrap();
-    rig.forgetful().restore(Some(backup.path()), &halt.last_ids, |_| "lost".into()).await.unwrap();
+    both_ways::restore(&rig.forgetful(), Some(backup.path()), &halt.last_ids).await.unwrap();
 }
 
 #[tokio::test]
@@ -267,7 +271,7 @@ async fn a_cancel_knows_the_restored_ids_of_a_queue_that_is_not_yet_added() {
     let rig = Rig::new().await;
     rig.replace(Vec::new());
     rig.restore(None, 2).await.unwrap();
-    let term = rig.forgetful().campaign("a", "").await;
+    let term = both_ways::bound(rig.forgetful()).await.campaign("a", "").await;
     assert_eq!(term.cancel(QUEUE, 2).await, Ok(Cancellation::HasOutcome));
     assert_eq!(term.cancel(QUEUE, 3).await, Err(Error::NoSuchQueue(QUEUE.into())));
 }
@@ -277,7 +281,7 @@ async fn a_halted_ledger_gives_no_id_for_a_repeated_idempotency_key() {
     let rig = Rig::new().await;
     let ledger = rig.forgetful();
     lead(&ledger, "a", "").await.accept(batch(2, 10, Some("k"))).await.unwrap();
-    let old = rig.store.scan("a".into().."z".into(), usize::MAX);
+    let old = rig.snapshot();
     accept(&ledger, 3).await;
     rig.replace(old);
     // The first remembers batch 3. The second finds the halt that the first has written.
@@ -372,13 +376,14 @@ async fn a_rival_that_waited_in_a_backup_is_in_doubt_and_so_are_those_behind_it(
 /// A body is deleted when its outcome is published, so that batch may well have been proven.
 #[tokio::test]
 async fn the_batches_behind_one_whose_body_a_restore_lacks_are_in_doubt() {
+    both_ways::no_archive_since("an archive has that body");
     let rig = Rig::new().await;
     let observer = rig.forgetful();
     for job in 2..=3 {
         accept(&observer, job).await;
     }
     let bodies = || rig.store.scan("body/".into().."body0".into(), usize::MAX);
-    let (mut old, second_body) = (rig.store.scan("a".into().."z".into(), usize::MAX), bodies().remove(1));
+    let (mut old, second_body) = (rig.snapshot(), bodies().remove(1));
     old.retain(|entry| *entry != second_body);
     lead(&observer, "a", "").await.revoke("worker").await.unwrap();
     rig.replace(old);

@@ -1,5 +1,6 @@
 //! A store that fills up keeps room for the outcomes of the batches that it has taken.
 
+use crate::both_ways::{self, lead};
 use crate::common;
 
 use std::ops::Range;
@@ -65,7 +66,7 @@ impl Store for Small {
 #[tokio::test]
 async fn a_restore_that_has_filled_its_store_can_be_run_again_with_fewer_ids() {
     let store = Arc::new(Small { hides_free_bytes: true, ..Small::default() });
-    let ledger = Ledger::new(store.clone(), Options::default());
+    let ledger = both_ways::open(store.clone(), Options::default());
     let restore = async |id| ledger.restore(None, &last_id(id), |_| vec![0; 100_000].into()).await;
     assert!(matches!(restore(100).await, Err(BackupError::Ledger(Error::Full))));
     // etcd finds that it is full only once it has no room at all.
@@ -78,7 +79,7 @@ async fn a_restore_that_has_filled_its_store_can_be_run_again_with_fewer_ids() {
 #[tokio::test(start_paused = true)]
 async fn a_restore_cannot_go_on_once_another_has_erased_its_entries_to_make_room() {
     let store = Arc::<Small>::default();
-    let ledger = Ledger::new(store.clone(), Options::default());
+    let ledger = both_ways::open(store.clone(), Options::default());
     let restore = async |id| ledger.restore(None, &last_id(id), |_| "lost".into()).await;
     let has_outcomes = || !store.store.scan("outcome/".into().."outcome0".into(), 1).is_empty();
     let mut first = Box::pin(restore(1000));
@@ -98,16 +99,16 @@ async fn a_restore_cannot_go_on_once_another_has_erased_its_entries_to_make_room
 #[tokio::test]
 async fn a_restore_erases_no_halted_ledger_to_make_room() {
     let store = Arc::<Small>::default();
-    let ledger = Ledger::new(store.clone(), Options::default());
+    let ledger = both_ways::open(store.clone(), Options::default());
     ledger.restore(None, &last_id(1), |_| "lost".into()).await.unwrap();
     ledger.bind([1; 32]).await.unwrap();
-    let entries = || store.store.scan("a".into().."z".into(), usize::MAX);
+    let entries = || both_ways::snapshot(store.clone(), &store.store);
     let old = entries();
     lead(&ledger, "a", "").await.revoke("worker").await.unwrap();
-    store.store.apply(Transaction { puts: old, ..Transaction::default() }.delete("a".into().."z".into()));
+    both_ways::put_back(store.clone(), &store.store, old);
     assert!(matches!(ledger.all_progress().await, Err(Error::WentBack(_))));
     let backup = tempfile::NamedTempFile::new().unwrap();
-    Ledger::new(store.clone(), Options::default()).backup(backup.path()).await.unwrap();
+    both_ways::open(store.clone(), Options::default()).backup(backup.path()).await.unwrap();
 
     let halted = entries();
     store.is_alarmed.store(true, Relaxed);
@@ -120,7 +121,7 @@ async fn a_restore_erases_no_halted_ledger_to_make_room() {
 async fn every_batch_that_got_an_id_has_room_for_its_outcome() {
     for (hides_free_bytes, body_bytes) in [(false, 10_000), (false, 700_000), (true, 10_000), (true, 700_000)] {
         let store = Arc::new(Small { hides_free_bytes, ..Small::default() });
-        let ledger = Ledger::new(store.clone(), Options { takeover_after: None, ..Options::default() });
+        let ledger = both_ways::open(store.clone(), Options { takeover_after: None, ..Options::default() });
         let term = lead(&ledger, "a", "").await;
         if hides_free_bytes {
             ledger.note_free_bytes(store.room());
@@ -144,7 +145,7 @@ async fn every_batch_that_got_an_id_has_room_for_its_outcome() {
 async fn store_with_a_margin() -> (Arc<Small>, Ledger, Term) {
     let store = Arc::new(Small { hides_free_bytes: true, ..Small::default() });
     let options = Options { takeover_after: None, chunks_in_flight: 1, ..Options::default() };
-    let ledger = Ledger::new(store.clone(), options);
+    let ledger = both_ways::open(store.clone(), options);
     let term = lead(&ledger, "a", "").await;
     ledger.note_free_bytes(CAPACITY / 4 * 3);
     (store, ledger, term)
@@ -182,7 +183,7 @@ async fn a_late_report_of_free_space_does_not_overfill_the_store() {
 #[tokio::test(start_paused = true)]
 async fn a_late_heartbeat_does_not_end_a_term_in_a_full_store() {
     let store = Arc::new(Small::default());
-    let term = lead(&Ledger::new(store.clone(), Options::default()), "a", "").await;
+    let term = lead(&both_ways::open(store.clone(), Options::default()), "a", "").await;
     tokio::time::sleep(Duration::from_secs(1)).await; // The first sweep is over.
     store.is_alarmed.store(true, Relaxed);
     store.is_late.store(true, Relaxed);

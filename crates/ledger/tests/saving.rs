@@ -1,5 +1,6 @@
 //! One bit flips in a write on its way to the store, and so in every copy.
 
+use crate::both_ways;
 use crate::common;
 
 use std::ops::Range;
@@ -53,7 +54,7 @@ fn flip_in_value((_, value): &mut (Key, Bytes)) {
 
 async fn with_flip_due(start: &'static str, flip: Flip) -> (Ledger, Term, Arc<Flipping>) {
     let store = Arc::new(Flipping::default());
-    let ledger = Ledger::new(store.clone(), Options { takeover_after: None, ..Options::default() });
+    let ledger = both_ways::open(store.clone(), Options { takeover_after: None, ..Options::default() });
     ledger.bind([1; 32]).await.unwrap();
     let term = lead(&ledger, "a", "").await;
     for id in 1..=2 {

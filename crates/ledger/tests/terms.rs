@@ -1,5 +1,6 @@
 //! What a term does for a leader that finds fault with itself.
 
+use crate::both_ways::{self, lead};
 use crate::common;
 
 use std::ops::Range;
@@ -14,7 +15,7 @@ use tutti_ledger::store::{Key, MemoryStore, Store, StoreError, Transaction};
 use tutti_ledger::{Ledger, NewBatch, Options, StateTransition};
 
 fn new_ledger() -> Ledger {
-    Ledger::new(Arc::new(Distant::default()), Options::default())
+    both_ways::open(Arc::new(Distant::default()), Options::default())
 }
 
 #[tokio::test]
@@ -49,7 +50,7 @@ impl Store for Distant {
 
 #[tokio::test(start_paused = true)]
 async fn a_resignation_vacates_the_seat_though_its_caller_is_dropped() {
-    let ledger = new_ledger();
+    let ledger = both_ways::bound(new_ledger()).await;
     let term = ledger.campaign("a", "").await;
     let _ = term.resign().now_or_never();
     // The clock is paused, so this ends when every other task is done.
