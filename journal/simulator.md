@@ -1,6 +1,6 @@
 # The real scheduler runs in a deterministic simulator
 
-*Begun on 2027-01-04, and last changed on 2027-01-08.*
+*Begun on 2027-01-04, and last changed on 2027-01-09.*
 
 **The scheduler and each worker's agenda do no I/O, so a simulator runs that very code, with the ledger's logic, on a virtual
 clock and under faults that are drawn from a seed.** The bugs are where three things go wrong at once, and only millions of faults
@@ -170,7 +170,7 @@ As many ran from 8000000 on the scheduler of `a3831346`, with the referee that w
 This draw gives the ledger its real [archive](archive.md), over a model of an object store. The ledger is a lone coordinator's, or a
 replicated one under two or three. At any instant the store is emptied or put back, with its coordinators dead or running on, and
 workers come back under new names. A *twin*, one more coordinator on a copy of the store, runs beside it. The archive is down, full or slow,
-loses answers, applies writes late or twice, goes back, or has a bit flipped. Clients name their ids in four seeds of ten. One seed in sixty is
+loses answers, applies writes late or twice, goes back, or has a bit flipped. Clients name their ids in four seeds of ten. One seed in 25 is
 long enough to prune, and one in 400 to trim the log. A seed takes about 40 ms of one core; 600 run with the tests.
 
 **The store is no longer the truth,** since a change that the archive lacks may be taken back. So clients read through random coordinators, and no
@@ -229,8 +229,8 @@ The seeds are those of the draft that found each bug, and take other courses now
 | a read does not wait for the archive | 13 of 3,000 |
 | a second writer may take a slot | no reused id in 5,000 |
 
-The last is a blind spot. Workers follow one leader, so a leader and its twin seldom give out an id in the same instant, and the probe
-before each write stops the rest. The ledger's own tests must cover that. Nor do the seeds reach a body of several parts, a restore from a backup, or
+The last is a blind spot of this draw. Workers follow one leader, so a leader and its twin seldom give out an id in the same instant, and the probe
+before each write stops the rest. [`--restores`](#backups-restores-and-faults-of-both-places) finds it. No seed reaches a body of several parts, or
 a listing that is not atomic.
 
 ## Property tests have a fixed seed
@@ -345,3 +345,53 @@ may claim, or on how long something may last. Each says which. Two that were not
 | `--mayhem --groups` | 90600000 | 15,000 | none |
 | `--mayhem --crashing-checks` | 90700000 | 15,000 | `90705276`: as the first, whose cause we have not found |
 | plain | 90800000 | 40,000 | none |
+
+## Backups, restores, and faults of both places
+
+*2027-01-09.*
+
+    cargo run --release -p tutti-simulator -- chaos --restores --seeds 8000
+
+`--disasters` keeps out every pair of faults that can lose data, and most of the ledger's bugs were in those pairs. `--restores` draws them. The disks are lost or go back, before or after the archive is damaged, goes back,
+is unmounted or fails. Pruned outcomes and their second copies rot. A leader is resumed beside a twin, a standby has an old copy of the archive, and a coordinator runs on a trial restore. An operator takes real backups,
+restores with or without one, is cut short, backs up the restored ledger, and restores again. A seed takes about 0.1 s of one core; 400 run with the tests.
+
+**It is a second world, with no fleet.** The first world's referee assumes that nothing is lost, and its workers follow one leader, which hid the planted bug in conditional writes.
+
+**What is real** is the ledger, with its backups and recovery. The coordinator's decisions about the ledger, and those of `tutti ledger`, sit beside sockets and files, so the simulator has a copy of their calls.
+The guard's plan is pure, but decides on etcd's logs, of which the simulator has no model; `guard/src/plan/model.rs` tests it. There is one queue, no chain, no change of keys, and no mark outlasts its process.
+
+**The referee finds sound copies by itself.** Each record, body, seed and outcome carries a tag, and it searches the undamaged bytes of every place for those, before and after each fault. What a client was told must show,
+unchanged, unless faults of both places left no copy. An id belongs to one batch, and each proof has its drawn seed. After faults of both places, any earlier cancel or idempotency key is excused.
+
+The first referee counted more as a copy, and we narrowed it after seeds had failed. These no longer count: a state with no sound entry, which is [a known issue](bugs/restore-overlooks-sound-pieces.md);
+a body in the store with no record there; and a body that was due for deletion when its outcome was destroyed. A list may be refused if one of its ids is gone, and a repeat may show as lost if its first upload was destroyed.
+
+Three planted bugs must be found: an archive with no conditional writes, a proof with zeros for a missing seed, and a restore that ignores its backup.
+
+### 200,000 new seeds
+
+*On `e218c0a0`, with the changes of `7e3bd4c7` and `b33572c4`.* So they did not run on the later changes to recovery or to the scheduler, nor with a strict byte budget.
+
+| Draw | First seed | Seeds | Failures |
+|---|---|---|---|
+| `--disasters` | 320000000 | 35,000 | 2 |
+| plain | 321000000 and 329000000 | 60,000 each | 1 |
+| `--mayhem --crashing-checks` | 322000000 | 15,000 | none |
+| `--restores` | 323000000 | 8,000 | 11 |
+| `--rollups`, `--streams --groups`, `--zones`, `--churn` | 324000000, 325000000, 326000000, 327000000 | 3,000 each | none |
+| `--mayhem --groups` | 328000000 | 10,000 | none |
+
+The causes are read from the traces. The ledger's seeds take other courses after any change to its calls, so its open bugs have tests of their own.
+
+| Seeds | What happened | Now |
+|---|---|---|
+| 320032873 | [A queue stayed stopped.](bugs/mended-queue-stayed-stopped.md) | Fixed |
+| 320007544 | The store went back during an upload, and the archive's copy of that body was then damaged. The ledger said that the body was lost. | Both copies were destroyed, which this draw should keep out. Not pinned |
+| 321033199 | A worker that restarted three times in 12 ms was taken for its own namesake, and got no work. | Open. Not pinned |
+| 323001725, 323002138, 323006496, 323007215 | [Only old entries of the log had a pruned outcome.](bugs/restore-overlooks-sound-pieces.md) | Known issue |
+| 323001427, 323005616, 323005978, 323006076 | [A state had no sound entry.](bugs/restore-overlooks-sound-pieces.md) The second also showed [a stall](bugs/restored-ledger-had-no-binding.md), which is fixed. | Known issue |
+| 323005658 | [A backup brought back a batch that had been taken back.](bugs/restore-overlooks-sound-pieces.md) | Known issue |
+| 323005498, 323006615 | The referee counted a body that was garbage. | The referee is narrowed, as above |
+
+The referee still takes the body of a refused upload for a copy of the same batch's saved one. That fails about one seed in 8,000.

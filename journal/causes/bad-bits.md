@@ -57,3 +57,4 @@ Crashes and hangs:
 - [One record that was damaged on every member ended every term](../bugs/one-damaged-record-ended-every-term.md)
 - [One bad bit in a log, a revision or the seat stopped the ledger](../bugs/one-bad-bit-stopped-the-ledger.md)
 - [One bad record would have aborted each leader in turn](../bugs/bad-record-would-abort-each-leader.md)
+- [A queue that looked damaged as a term began stayed stopped for that whole term](../bugs/mended-queue-stayed-stopped.md)

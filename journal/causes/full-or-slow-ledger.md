@@ -58,3 +58,4 @@ Wrong answers:
 - [A standby said that no leader answered, while the leader waited for its archive](../bugs/standby-gave-up-on-a-slow-leader.md)
 - [Every coordinator was ready while the archive failed all writes](../bugs/standbys-were-ready-with-no-leader.md)
 - [A large ledger got no leader while its archive needed a whole state](../bugs/large-state-deposed-each-leader.md)
+- [With an archive, one queue that crowds the ledger still gets the others refused](../bugs/crowding-beside-an-archive.md)

@@ -74,3 +74,5 @@ Other broken promises:
 - [`last_pruned` counted outcomes that the archive still served](../bugs/served-outcomes-were-counted-as-gone.md)
 - [Many skipped ids behind a waiting batch ended term after term](../bugs/skipped-ids-behind-a-waiting-batch-ended-terms.md)
 - [A trial restore called a busy archive damaged](../bugs/trial-restore-called-a-busy-archive-damaged.md)
+- [Nobody led after a restore from a log whose first state and last entry were damaged](../bugs/restored-ledger-had-no-binding.md)
+- [After faults of both the disks and the archive, a restore can overlook a sound copy, or trust a wrong one](../bugs/restore-overlooks-sound-pieces.md)
