@@ -475,3 +475,6 @@ Tests of the clients and of the operator's tools found six more bugs in that com
 - A list of API tokens that is cut at a line's end passes for whole.
 - While a first archive is rolled out to five coordinators, `restart.yml` may stop half way, since those with no archive yet are not ready.
 - If the example sequencer's empty batch is cancelled, the next block may be settled with no receipt kept.
+- An archive's folder that was just copied is not synced by Tutti. The manual has the operator run `sync`.
+- With no quota in etcd, nothing enforces `--quota-mib` while no member's size is known.
+- Each doubt of an upload gets a new deadline, so terms that keep ending in doubt may hold that upload without limit.

@@ -22,3 +22,4 @@ and another independent test got the file saved twice when the repeat failed too
 
 A rerun also sent the file again if it could not tell whether the first batch stood: a later rewind waited, or an outcome was deleted or lost. With `--rewind`, the second copy abandoned the later proofs.
 The check had two values, and took "unknown" for "void". It now has three, and on "unknown" the command saves nothing, and fails with the first batch's id. A user who does want a second copy must then give an id or a key.
+That run leaves the first run's note, so a later plain run on the same untouched file again speaks of the first batch, and saves nothing.
