@@ -35,3 +35,16 @@ The machine grew quicker from each run to the next, by more than the programs di
 | Three coordinators: median save, ms | 89, 85, 88 | 75, 91, 103 |
 | median wait, s | 4.36, 4.22, 3.94 | 4.32, 3.83, 3.93 |
 | worst wait, s | 4.61, 4.35, 4.07 | 4.60, 3.86, 4.20 |
+
+## With the fixes of lost keys, of sums and of small buffers
+
+`55409c0c` and `3c14ccdb` ran in the same way, with `--slices 16 --batches 7`. **With three coordinators the median wait is 2 to 9% longer in all three turns.** With one it is shorter in two turns and longer in one.
+The processor time for a slice moved by up to 12% between runs, so three turns do not decide it. The saves' own times were not kept, and reads and restores were not timed.
+
+| | Before | After |
+|---|---|---|
+| A lone coordinator: median wait, s | 2.24, 2.12, 2.02 | 2.08, 2.01, 2.25 |
+| worst wait, s | 2.33, 2.29, 2.14 | 2.15, 2.09, 2.34 |
+| Three coordinators: median wait, s | 2.22, 2.16, 2.20 | 2.27, 2.24, 2.39 |
+| worst wait, s | 2.43, 2.34, 2.37 | 2.41, 2.35, 2.51 |
+| Processor time of both, s | 1,006, 957, 935 | 956, 948, 1,029 |

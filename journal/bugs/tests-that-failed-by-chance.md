@@ -35,3 +35,10 @@ Nine of the guard's fault tests later failed in one run, at a load of over 400 o
 **Cost.** None.
 
 **Found by** CI, among other runs.
+
+## A flipped first key, and six saves in five seconds
+
+`a_coordinator_with_a_bad_bit_in_its_first_key_knows_its_ledger_after_an_outage` flipped the key in `coordinator-1`. Once that one led, found the bit in its copy of the queue, and rightly restarted in the middle of the test's read. The test now picks a standby.
+
+`uploads_that_wait_for_an_id_leave_room_for_it` demanded six saves within the five seconds for which an upload waits for the ids before it. On a busy machine each took up to 2 s.
+It now demands that the two uploads which need room are saved before any other gives up. It no longer demands that all of the other four are saved.

@@ -76,3 +76,4 @@ Other broken promises:
 - [A trial restore called a busy archive damaged](../bugs/trial-restore-called-a-busy-archive-damaged.md)
 - [Nobody led after a restore from a log whose first state and last entry were damaged](../bugs/restored-ledger-had-no-binding.md)
 - [After faults of both the disks and the archive, a restore can overlook a sound copy, or trust a wrong one](../bugs/restore-overlooks-sound-pieces.md)
+- [Three fixes of restores and of the archive each left a case open](../bugs/three-rests-of-restores.md)

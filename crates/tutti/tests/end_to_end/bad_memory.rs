@@ -332,21 +332,24 @@ async fn a_standby_with_a_bad_bit_in_its_time_limit_for_uploads_restarts() {
 async fn a_coordinator_with_a_bad_bit_in_its_first_key_knows_its_ledger_after_an_outage() {
     let mut cluster = Cluster::start(&format!("{TINY} --workers 1 --coordinators 3")).await;
     let key = unhex(std::fs::read_to_string(cluster.dir().join("keys/verifying-key.hex")).unwrap().trim());
+    // A leader has the key in its copy of the queue too, and may restart for that, which would mend the bit.
+    let leader = cluster.client.status().await.unwrap().leader;
+    let standby = cluster.names("coordinator").into_iter().find(|name| *name != leader).unwrap();
     let is_ready = async |cluster: &Cluster| {
-        cluster.request("coordinator-1", "GET", "/readyz").send().await.is_ok_and(|answer| answer.status() == 200)
+        cluster.request(&standby, "GET", "/readyz").send().await.is_ok_and(|answer| answer.status() == 200)
     };
     eventually("it has started", async || is_ready(&cluster).await).await;
-    flip_in(&cluster, "coordinator-1", &key);
+    flip_in(&cluster, &standby, &key);
     for member in cluster.names("ledger") {
         cluster.end(&member, Signal::KILL).await;
     }
     // This read fails at its deadline, so those that began before it have failed too.
-    let read = cluster.request("coordinator-1", "GET", "/v1/batches/1").send().await;
+    let read = cluster.request(&standby, "GET", "/v1/batches/1").send().await;
     assert_eq!(read.unwrap().status(), 503);
     eventually("it has lost the ledger", async || !is_ready(&cluster).await).await;
     cluster.names("ledger").iter().for_each(|member| cluster.restart(member, &[]));
     eventually("it is ready again", async || {
-        let log = cluster.log("coordinator-1");
+        let log = cluster.log(&standby);
         assert!(!log.contains("this ledger began with the key"), "it takes the ledger for another cluster's");
         is_ready(&cluster).await
     })

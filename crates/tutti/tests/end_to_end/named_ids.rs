@@ -115,7 +115,14 @@ async fn uploads_that_wait_for_an_id_leave_room_for_it() {
         }
     }
     let answers = join_all(uploads.into_iter().map(Upload::seal)).await;
-    assert_eq!(Vec::from_iter(answers.iter().map(Answer::id)), [6, 5, 4, 3, 2, 1]);
+    // Slow saves may outlast an upload's five seconds of waiting. But none may give up before 1 and 2 have had their room.
+    for (id, answer) in (1..=6).rev().zip(answers) {
+        if answer.status == 409 {
+            assert!((2..id - 1).contains(&answer.body["last_accepted"].as_u64().unwrap()), "{answer:?}");
+        } else {
+            assert_eq!(answer.id(), id);
+        }
+    }
 }
 
 #[tokio::test]
