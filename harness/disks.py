@@ -79,8 +79,8 @@ def run_all(options: argparse.Namespace) -> int:
             command = [sys.executable, *sys.argv, "--one", str(number), str(folder)]
             has_passed = subprocess.run(command, stdout=output, stderr=output, check=False).returncode == 0
         events = record.read(folder / "record.jsonl")
-        verdict = "passed" if has_passed else f"FAILED; see {folder}\n{last_words(folder / 'output')}"
-        print(f"Trial {number}, {fault} with {coordinators}: {verdict}", flush=True)
+        verdict = "passed" if has_passed else f"FAILED; see {folder}\n{last_words(folder / 'output', events)}"
+        print(f"Trial {number}, {fault} with {coordinators}: {verdict}\n", end="", flush=True)
         if has_passed:
             shutil.rmtree(folder)
         return {"trial": number, "fault": fault, "coordinators": coordinators, **totals(events), "passed": has_passed}
@@ -97,9 +97,20 @@ def run_all(options: argparse.Namespace) -> int:
     return 0 if passed == len(trials) else 1
 
 
-def last_words(output: Path) -> str:
+def last_words(output: Path, events: list[dict[str, Any]]) -> str:
+    """Why a trial failed, and what the cluster said by then. CI keeps nothing else of a trial."""
     lines = output.read_text().splitlines()
-    return "\n".join(f"    {line[:300]}" for line in [line for line in lines if "VIOLATION" in line] or lines[-10:])
+    words = [line for line in lines if "VIOLATION" in line][:SHOWN_MAX] or lines[-SHOWN_MAX:]
+    stuck = next((event["line"] for event in events if event["event"] == "demand" and not event["met"]), None)
+    last = lambda is_wanted: [event for event in events[:stuck] if is_wanted(event)][-1:]
+    for event in last(lambda event: event["event"] == "fault"):
+        words.append(f"last step, at {event['at']:.0f} s: {event['fault']} {event.get('said', '')!r}")
+    for event in last(lambda event: event.get("path") == "/v1/status" and event["status"] == 200):
+        shown = {name: event["body"].get(name) for name in ("last_accepted", "last_published", "problems")}
+        words.append(f"last status, at {event['at']:.0f} s: {shown}")
+    for event in last(lambda event: event.get("status") in (429, 503)):
+        words.append(f"last refusal, at {event['at']:.0f} s: {event['body']}")
+    return "\n".join(f"    {line[:400]}" for line in words)
 
 
 def totals(events: list[dict[str, Any]]) -> dict[str, int]:

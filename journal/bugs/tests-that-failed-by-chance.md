@@ -28,7 +28,7 @@ Nine of the guard's fault tests later failed in one run, at a load of over 400 o
 | `the_no_space_alarm_lifts_itself` | It took any error for a full store, even a timeout, and ended the term that sweeps up. The logs do not show which of the two it met. | It uploads until the store has been full, and keeps its term. |
 | `a_recovery_of_five_works_when_three_replacements_have_new_addresses` | Five starved guards took 95 s to agree, and the 120 s of `init` ran out as the members came up. | Unchanged, since a second `init` would only lengthen its limit. At a load of 85, five members are made in 4 to 6 s. |
 
-`.ci/run` ends with the names and messages of what failed.
+`.ci/run` ends with the names and messages of what failed. That summary once left out a failed disk trial, so each step's error now repeats its failed tests, trials and cases, its violations and its exceptions, or else its last lines.
 
 **Test.** Those above, repeated on a crowded machine.
 

@@ -44,7 +44,10 @@ def ends_as_expected(name, options, wrapper):
         code, said = None, f"no end in {SECONDS_MAX} s"
     verdict = {HOLDS: "holds", SHOWS: "shows its bug"}.get(code, "could not be set up")
     is_expected = code == (HOLDS if options.control or name in rig.FIXED else SHOWS)
-    print(f"test {name} {verdict} ({time.monotonic() - began:.0f} s) ... {'ok' if is_expected else 'FAILED'}\n  {said}")
+    result = f"test {name} {verdict} ({time.monotonic() - began:.0f} s) ... {'ok' if is_expected else 'FAILED'}"
+    *details, reason = said.splitlines() or [""]
+    # CI's summary repeats the indented lines, so the reason goes first. One write keeps the cases' lines apart.
+    print("\n".join([result, f"  {reason}", *details, ""]), end="")
     return is_expected
 
 

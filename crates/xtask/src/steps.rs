@@ -20,6 +20,8 @@ const STEP_TIME_MAX: Duration = Duration::from_secs(30 * 60);
 const CORES_FOR_STEP_TIME: u32 = 16;
 /// How much of a killed command's output its error repeats.
 const LAST_LINES: usize = 12;
+/// How many lines an error gives to each failed test, trial or case, and how many to a run's violations.
+const REASON_LINES_MAX: usize = 8;
 
 /// Some work for [`side_by_side`].
 pub type Job<'a> = Box<dyn FnOnce(&Shell) + Send + 'a>;
@@ -100,15 +102,36 @@ pub fn run_quietly(sh: &Shell, command: Cmd) -> Result<()> {
     let status = Command::from(command).stdin(Stdio::null()).stdout(file.try_clone()?).stderr(file).status()?;
     let output = sh.read_binary_file(log)?;
     std::io::stdout().write_all(&output)?;
-    if status.code().is_none() {
-        println!(); // It may have been killed in the middle of a line.
-        bail!("{status}, after this output:\n  | {}", last_words(&String::from_utf8_lossy(&output)).join("\n  | "));
+    if status.success() {
+        return Ok(());
     }
-    ensure!(status.success(), "{status}");
-    Ok(())
+    println!(); // It may have been killed in the middle of a line.
+    let output = String::from_utf8_lossy(&output);
+    let mut lines = failures(&output);
+    if lines.is_empty() || status.code().is_none() {
+        lines.extend(last_words(&output));
+    }
+    bail!("{status}, after this output:\n  | {}", lines.join("\n  | "))
 }
 
-/// The end of a killed command's output, and the tests that it called slow and gave no result for.
+/// Each test, trial or case that failed, with the indented lines under it, then the first violations and exceptions.
+fn failures(output: &str) -> Vec<String> {
+    let lines = Vec::from_iter(output.lines());
+    let indented = |after: usize| lines[after + 1..].iter().take_while(|line| line.starts_with(' ')).count();
+    let (mut failed, mut others) = (Vec::new(), Vec::new());
+    for (at, &line) in lines.iter().enumerate() {
+        if line.contains(" FAILED") && !line.starts_with("test result:") && !line.starts_with(' ') {
+            failed.extend(lines[at..=at + indented(at)].iter().take(REASON_LINES_MAX));
+        } else if line.starts_with("VIOLATION") {
+            others.push(line);
+        } else if line.starts_with("Traceback ") {
+            others.extend(lines.get(at + indented(at) + 1));
+        }
+    }
+    failed.into_iter().chain(others.into_iter().take(REASON_LINES_MAX)).map(str::to_owned).collect()
+}
+
+/// The end of a command's output, and the tests that it called slow and gave no result for.
 fn last_words(output: &str) -> Vec<String> {
     let lines = Vec::from_iter(output.lines());
     let tests = || lines.iter().filter_map(|line| line.strip_prefix("test ")?.split_once(' '));
@@ -150,6 +173,21 @@ mod tests {
                       echo test ab - should panic ... ok; kill -KILL $$";
         let error = run_quietly(&sh, cmd!(sh, "sh -c {script}")).unwrap_err().to_string();
         assert!(error.ends_with("... ok\n  | still running: a"), "{error}");
+    }
+
+    #[test]
+    fn a_failed_programs_error_names_what_failed_and_why() {
+        let sh = Shell::new().unwrap();
+        let repeated = |output: &str| {
+            let command = cmd!(sh, "sh -c 'printenv OUTPUT; exit 1'").env("OUTPUT", output);
+            let error = run_quietly(&sh, command).unwrap_err().to_string();
+            Vec::from_iter(error.split("\n  | ").skip(1).map(str::to_owned)).join("\n")
+        };
+        let trial = "Trial 1, all-kept with 3: FAILED; see there\n    VIOLATION of P8: late";
+        assert_eq!(repeated(&format!("Trial 0: passed\n{trial}\ntest sound holds ... ok\n  as it should")), trial);
+        let run = "Faults: 3\nVIOLATION of P1: lost\nTraceback (most recent call last):\n  File\nKeyError: 1\nEnd";
+        assert_eq!(repeated(run), "VIOLATION of P1: lost\nKeyError: 1");
+        assert!(repeated("no cluster started").ends_with("\nno cluster started"));
     }
 
     #[test]
