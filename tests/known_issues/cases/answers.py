@@ -2,13 +2,14 @@
 
 import json
 import os
+import signal
 import socket
 import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from bucket import Bucket, error
-from rig import Cluster, case, circom, fixed, need, run, until, wait_for
+from rig import PATIENCE, Cluster, case, circom, fixed, need, run, until, wait_for
 
 NO_WORKERS = "--workers-needed 0"
 WIDE_CIRCUIT = """
@@ -80,6 +81,35 @@ def a_standby_gives_the_status_though_the_leaders_archive_is_slow(control):
 
     refused = until(refusal, 30)
     return not refused, f"in one leader's term, the standby's status met these refusals: {refused}"
+
+
+@fixed
+def a_standby_waits_for_its_leader_while_the_members_stall(control: bool) -> tuple[object, str]:
+    """A slow archive keeps a read with the leader, and the members then pause for 4 s, or in the control not at all.
+
+    A read that had not yet found the leader is rightly refused, so there may be more rounds. The bug refuses every one.
+    """
+    slow, quick, answers = Bucket(), Bucket(), []
+    quick.objects, quick.lock = slow.objects, slow.lock
+    cluster = Cluster(coordinators=2, members=3, bucket=slow)
+    start_leader_and_standby(cluster, standbys_env=quick.env)
+    cluster.save(k=1)
+    members = [] if control else [cluster.nodes[f"m{k}"].child.pid for k in range(3)]
+
+    def is_answered() -> bool:
+        leader = int(cluster.status()["leader"].removeprefix("c"))
+        (slow, quick)[leader].fault = lambda *_: time.sleep(1.5)
+        with ThreadPoolExecutor() as pool:
+            read = pool.submit(cluster.call, "GET", "/v1/status", k=1 - leader, seconds=PATIENCE)
+            for pause, number in [(0.5, signal.SIGSTOP), (4, signal.SIGCONT)]:
+                time.sleep(pause)
+                for group in members:
+                    os.killpg(group, number)
+        slow.fault = quick.fault = lambda *_: False
+        answers.append(read.result())
+        return answers[-1].code == 200
+
+    return until(is_answered, 120), f"the reads got {[answer.code for answer in answers]}; the last, {answers[-1]}"
 
 
 class NearlyFullBucket(Bucket):

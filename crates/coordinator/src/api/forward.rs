@@ -125,7 +125,7 @@ pub(super) async fn to_leader(call: Call, _: Request, next: Next) -> Answer<Resp
 /// A leader that waits for a slow archive is not missing. Only it knows how slow its own is, so a standby leaves the limit to it.
 async fn until_overdue(node: &Node, is_with_leader: &AtomicBool) {
     let time_max = || {
-        if is_with_leader.load(Relaxed) && node.leader_contact.is_flawless() && node.contact.is_working() {
+        if is_with_leader.load(Relaxed) && node.leader_contact.is_flawless() {
             RELAY_TIME_MAX
         } else {
             LEADER_WAIT_MAX + ARCHIVE_CALLS_MAX * node.ledger.archive_delay()
