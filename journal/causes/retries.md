@@ -47,6 +47,7 @@ Crashes and hangs:
 - [`tutti outcomes` could not read a long page over a slow link](../bugs/slow-answer-was-broken-off.md)
 - [Over a very slow link, a client sent a copy of its batch to each coordinator](../bugs/very-slow-upload-got-rivals.md)
 - [One paused or crawling coordinator held the clients for minutes](../bugs/clients-went-back-to-a-dead-coordinator.md)
+- [A gateway's 404 passed for the cluster's word that it has no such batch](../bugs/gateways-404-denied-a-batch.md)
 - [A repeat brought no lost body back while a member was down](../bugs/repeat-needed-every-member.md)
 - [The TypeScript client exited in silence behind a proxy](../bugs/typescript-client-exited-in-silence.md)
 - [Uploads got no answer while the archive failed every write](../bugs/uploads-got-no-answer-from-a-failing-archive.md)

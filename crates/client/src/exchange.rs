@@ -25,6 +25,7 @@ const RETRY_AFTER_MAX: Duration = Duration::from_secs(24 * 3600);
 /// One attempt asks again with a newer ticket this often. Each means that another change has come first.
 const TICKETS_MAX: u32 = 8;
 const ANSWER_BYTES_MAX: usize = 64 << 20;
+const NOT_TUTTI: &str = "that is not a Tutti coordinator's answer; check the URL, and any gateway in front of it";
 
 /// How one attempt ended without an answer.
 pub(crate) enum AttemptError {
@@ -163,10 +164,9 @@ async fn read(
         status if status.is_success() && request.has_empty_answer == (status == StatusCode::NO_CONTENT) => {
             Ok(body.into())
         }
-        status if status.is_success() || status.is_redirection() => Err(AttemptError::Rejected {
-            status: status.as_u16(),
-            detail: "that is not a Tutti coordinator's answer; check the URL, and any gateway in front of it".into(),
-        }),
+        status if status.is_success() || status.is_redirection() => {
+            Err(AttemptError::Rejected { status: status.as_u16(), detail: NOT_TUTTI.into() })
+        }
         status @ (StatusCode::TOO_MANY_REQUESTS | StatusCode::SERVICE_UNAVAILABLE) => Err(AttemptError::Refused {
             everywhere: status == StatusCode::TOO_MANY_REQUESTS,
             retry_after: retry_after(&response).unwrap_or_default().clamp(RETRY_PAUSE, RETRY_AFTER_MAX),
@@ -179,6 +179,15 @@ async fn read(
             Err(AttemptError::Failed(format!("{status}: {}", detail(&body))))
         }
         StatusCode::BAD_REQUEST if detail(&body) == UPLOAD_BROKE_OFF => Err(AttemptError::Failed(detail(&body))),
+        // Callers take these for facts about a batch, and a gateway with no route gives them too.
+        status @ (StatusCode::NOT_FOUND
+        | StatusCode::CONFLICT
+        | StatusCode::GONE
+        | StatusCode::UNPROCESSABLE_ENTITY)
+            if serde_json::from_slice::<Problem>(&body).is_err() =>
+        {
+            Err(AttemptError::Failed(format!("{status}: {NOT_TUTTI}")))
+        }
         status => Err(AttemptError::Rejected { status: status.as_u16(), detail: detail(&body) }),
     }
 }

@@ -13,6 +13,8 @@ use tutti_client::{Client, Error, Rewind, State, Url};
 type Seen = Arc<Mutex<Vec<(Instant, String)>>>;
 
 const GAP: (u16, &str) = (409, r#"{"title": "Conflict", "status": 409, "detail": "", "last_accepted": 5}"#);
+const NO_SUCH_BATCH: (u16, &str) = (404, r#"{"title": "Not Found", "status": 404, "detail": ""}"#);
+const PRUNED: (u16, &str) = (410, r#"{"title": "Gone", "status": 410, "detail": ""}"#);
 const SAVED: (u16, &str) = (202, r#"{"batch_id": 7}"#);
 
 /// Gives the answers in turn, and repeats the last. Every answer says `Retry-After: 1`.
@@ -196,8 +198,8 @@ async fn a_follower_stops_if_its_last_outcome_is_gone_or_changed_but_not_if_it_i
     const EMPTY: (u16, &str) = (200, "[]");
     for (script, goes_on) in [
         (&[PAGE, EMPTY, (200, r#"{"batch_id": 1, "state": "failed", "reason": "a"}"#)], true),
-        (&[PAGE, EMPTY, (410, "{}")], true),
-        (&[PAGE, EMPTY, (404, "{}")], false),
+        (&[PAGE, EMPTY, PRUNED], true),
+        (&[PAGE, EMPTY, NO_SUCH_BATCH], false),
         (&[PAGE, EMPTY, (200, r#"{"batch_id": 1, "state": "proving"}"#)], false),
         (&[PAGE, EMPTY, (200, r#"{"batch_id": 1, "state": "failed", "reason": "b"}"#)], false),
     ] {
@@ -253,12 +255,21 @@ async fn a_strangers_page_confirms_no_change() {
     }
 }
 
+#[tokio::test]
+async fn a_gateway_with_no_route_denies_no_batch() {
+    const WAITS: (u16, &str) = (200, r#"{"batch_id": 7, "state": "proving"}"#);
+    let (url, _) = scripted(&[(404, "no route"), (410, ""), (409, "{}"), (422, r#"{"detail": ""}"#), WAITS]).await;
+    assert_eq!(client(&[&url]).batch(7).await.unwrap().batch_id, 7);
+}
+
 /// A copy that was held up could cancel the batch that gets this id later.
 #[tokio::test]
 async fn no_cancel_is_sent_for_an_id_that_has_not_been_given_out() {
     let (url, listener) = silent().await;
-    let answer =
-        async |method: Method| if method == Method::GET { StatusCode::NOT_FOUND } else { StatusCode::CONFLICT };
+    let answer = async |method: Method| {
+        let (status, body) = if method == Method::GET { NO_SUCH_BATCH } else { GAP };
+        (StatusCode::from_u16(status).unwrap(), body)
+    };
     tokio::spawn(axum::serve(listener, axum::Router::new().fallback(answer)).into_future());
     let refusal = client(&[&url]).cancel(7).await;
     assert!(matches!(refusal, Err(Error::Rejected { status: 404, may_have_acted: false, .. })), "{refusal:?}");

@@ -24,16 +24,19 @@ pub async fn settles_after_pruned_outcomes(rollup: &Rollup) {
 async fn pruned_queue(batch: Value, mut status: Value) -> String {
     status["last_pruned"] = 8.into();
     let page = json!([batch]);
+    let gone = (StatusCode::GONE, Json(json!({ "title": "Gone", "status": 410, "detail": "pruned" })));
+    let pruned_batch = get(gone.clone());
     let outcomes = async move |uri: Uri| match uri.query() {
         Some("after=8") => (StatusCode::OK, Json(page)),
         Some("after=9") => (StatusCode::OK, Json(json!([]))),
-        _ => (StatusCode::GONE, Json(json!({ "title": "Gone", "status": 410, "detail": "pruned" }))),
+        _ => gone,
     };
     let routes = Router::new()
         .route("/v1/queues/default/outcomes", get(outcomes))
-        .route("/v1/queues/default/batches/8", get(StatusCode::GONE))
+        .route("/v1/queues/default/batches/8", pruned_batch)
         .route("/v1/queues/default/batches/9", get(Json(batch)))
-        .route("/v1/queues/default/status", get(Json(status)));
+        .route("/v1/queues/default/status", get(Json(status)))
+        .fallback((StatusCode::NOT_FOUND, Json(json!({ "title": "Not Found", "status": 404, "detail": "" }))));
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let url = format!("http://{}", listener.local_addr().unwrap());
     tokio::spawn(axum::serve(listener, routes).into_future());
