@@ -34,3 +34,5 @@ Other broken promises:
 - [The settler logged its node's key](../bugs/settler-logged-its-nodes-key.md)
 - [A settler withdrew a sound batch whose fees another had raised](../bugs/settler-withdrew-anothers-raise.md)
 - [After a stall of its signer, the settler sent a batch that had been abandoned meanwhile](../bugs/slow-signer-sent-an-abandoned-batch.md)
+- [A transaction that the settler's node had dropped was mined in spite of `--hold-after`](../bugs/dropped-transaction-outlived-a-hold.md)
+- [A running settler never saw that a lost batch had got its proof back](../bugs/settler-kept-a-returned-batch-as-lost.md)

@@ -23,6 +23,8 @@ pub struct Backlog {
     /// Each with the time when it was read.
     proofs: BTreeMap<u64, (Proof, Instant)>,
     lost: BTreeSet<u64>,
+    /// Where the next look at the lost batches begins.
+    lost_cursor: u64,
     /// The last batch whose outcome was pruned before it could be read.
     pruned: u64,
     /// The proofs that stand in for lost batches: the operator's, and those that were read before the ledger went back.
@@ -50,6 +52,7 @@ impl Backlog {
             after: 0,
             proofs,
             lost,
+            lost_cursor: 0,
             pruned: 0,
             receipts,
             unusable: None,
@@ -89,7 +92,9 @@ impl Backlog {
         loop {
             match self.follower.next_page().await {
                 Ok(page) if page.is_empty() => {
-                    if self.read_waiting().await? {
+                    if self.has_lost_batch_returned().await? {
+                        self.read_again();
+                    } else if self.read_waiting().await? {
                         break;
                     }
                 }
@@ -121,6 +126,17 @@ impl Backlog {
             self.awaited
         );
         self.unusable.as_ref().map_or(Ok(()), |why| bail!("{why}"))
+    }
+
+    /// A later restore may give a lost batch its outcome back. Each call looks at one page of them, in turn.
+    async fn has_lost_batch_returned(&mut self) -> Result<bool> {
+        let Some(&first) = self.lost.range(self.lost_cursor..).next().or(self.lost.first()) else { return Ok(false) };
+        let page = match self.client.outcomes_after(first - 1).await {
+            Err(Error::Rejected { status: 410, .. }) => Vec::new(),
+            page => page?,
+        };
+        self.lost_cursor = page.last().map_or(first, |batch| batch.batch_id) + 1;
+        Ok(page.iter().any(|batch| !batch.lost && self.lost.contains(&batch.batch_id)))
     }
 
     /// Looks for a rewind among the batches that have no outcome. Returns false if one has got its outcome meanwhile.

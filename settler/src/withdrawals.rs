@@ -51,6 +51,8 @@ struct Withdrawal {
 #[derive(Default)]
 struct Doubt {
     below_nonce: u64,
+    /// As that, but it stays while a hold takes in more and more proofs. Free nonces below it are used up.
+    first_below_nonce: u64,
     /// What was off the route, and the operator's nonce, at the last look.
     off_route: BTreeSet<u64>,
     nonce: u64,
@@ -90,9 +92,18 @@ impl Withdrawals {
         let mut outcome = Ok(());
         // A step that filled a gap would release what waits behind it.
         for nonce in at.nonce..end.max(self.doubt.below_nonce) {
-            outcome = outcome.and(self.tend_nonce(nonce, nonce < next_free, route, offers, at).await);
+            let may_be_taken = nonce < next_free || nonce == next_free && self.may_wait_elsewhere(nonce, route, at);
+            outcome = outcome.and(self.tend_nonce(nonce, may_be_taken, route, offers, at).await);
         }
         outcome
+    }
+
+    /// Whether only a withdrawal would stop another settler's transaction with this nonce, which this node has dropped
+    /// and its peers have not. A step would use the nonce, or leave the state from which an earlier batch starts.
+    fn may_wait_elsewhere(&self, nonce: u64, route: &Route<'_>, at: &Position) -> bool {
+        (at.nonce + route.proofs.len() as u64..self.doubt.first_below_nonce).contains(&nonce)
+            && route.off.last().copied() > route.proofs.last().map(|proof| proof.batch_id)
+            && !route.off.is_subset(&self.sent)
     }
 
     /// Whether a step may take this nonce. If it is free, it may be a gap, behind which a node that hides its pool has an
@@ -125,6 +136,9 @@ impl Withdrawals {
             let in_flight_end = at.nonce.max(doubt.nonce) + self.in_flight_max;
             doubt.below_nonce = self.pool.next_free_nonce().await?.max(in_flight_end).max(doubt.below_nonce);
             doubt.cleared.clear();
+            if route.off.first() != doubt.off_route.first() {
+                doubt.first_below_nonce = doubt.below_nonce;
+            }
         }
         (doubt.off_route, doubt.nonce) = (route.off.clone(), at.nonce);
         Ok(())
@@ -133,7 +147,7 @@ impl Withdrawals {
     async fn tend_nonce(
         &mut self,
         nonce: u64,
-        is_taken: bool,
+        may_be_taken: bool,
         route: &Route<'_>,
         offers: &mut BTreeMap<u64, Offer>,
         at: &Position,
@@ -163,7 +177,7 @@ impl Withdrawals {
                 false
             }
             (None, _) if self.doubt.cleared.contains(&nonce) => false,
-            (None, _) => is_taken && !route.off.is_empty() && nonce < self.doubt.below_nonce,
+            (None, _) => may_be_taken && !route.off.is_empty() && nonce < self.doubt.below_nonce,
         };
         if is_to_withdraw {
             let blobs = own.map_or(0, |own| own.step.blob_count()).max(shown_blobs).max(route.blobs_max);

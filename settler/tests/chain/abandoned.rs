@@ -89,7 +89,7 @@ pub async fn held_back(rollup: &Rollup) {
     let mut settler = stage.settler("");
     let waiting = stage.holds(2).await;
     settler.child.kill().await.unwrap();
-    let settler = stage.settler("--hold-after 1");
+    let settler = stage.settler("--hold-after 1 --in-flight-max 2");
     are_replaced(&stage, &waiting[1..]).await;
     assert_eq!(stage.held()[0], waiting[0]);
     stage.crowd(Node::Geth);
@@ -130,8 +130,9 @@ pub async fn behind_a_lost_batch(rollup: &Rollup) {
     reports(&settler, &[("proven_batch", 2)]).await;
     stage.publish([3, 4], 0);
     reports(&settler, &[("proven_batch", 4)]).await;
-    assert_eq!(stage.chain.pending().await, 0);
     settler.says("has lost batch 3, and no proofs lead").await;
+    let sent = stage.gateway.record().sent.clone();
+    assert!(sent.iter().all(|it| it.input().len() == 4), "it has sent more than withdrawals");
     drop(settler);
 
     let path = stage.folder.path().join("receipt.json");

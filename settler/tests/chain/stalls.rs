@@ -182,3 +182,17 @@ pub async fn old_contract_after_a_new_chain(rollup: &Rollup) {
         assert_eq!(stage.chain.settled().await, [1]);
     }
 }
+
+/// A second restore gives batch 2 its proof back.
+pub async fn a_lost_batch_that_returns(rollup: &Rollup) {
+    let stage = Stage::new(rollup).await;
+    for states in [[0, 1], [1, 2], [2, 3]] {
+        stage.publish(states, 0);
+    }
+    let outcome = stage.lose(2);
+    let settler = stage.settler("");
+    settler.says("has lost batch 2").await;
+    stage.queue().outcomes[1] = outcome;
+    stage.chain.mine_until(3).await;
+    assert_eq!(stage.chain.settled().await, [1, 2, 3]);
+}

@@ -80,6 +80,35 @@ pub async fn held_back_behind_a_gap_that_the_node_hides(rollup: &Rollup) {
     assert_eq!(stage.chain.settled().await, [1]);
 }
 
+/// The node has dropped both transactions, and a peer passes them on later. The hold lets one batch through, or none.
+pub async fn held_back_though_the_node_has_dropped_it(rollup: &Rollup) {
+    for last in [0, 1] {
+        let stage = Stage::new(rollup).await;
+        stage.publish([0, 1], 0);
+        stage.publish([1, 2], 0);
+        let mut settler = stage.settler("");
+        settler.says("sent: settle batch 2").await;
+        settler.child.kill().await.unwrap();
+        stage.chain.ask("anvil_dropAllTransactions", json!([])).await;
+        stage.gateway.record().sent.clear();
+        let settler = stage.settler(&format!("--hold-after {last} --in-flight-max 2"));
+        settler.says("following").await;
+        for _ in 0..3 {
+            stage.turn().await;
+        }
+        let nonces = || Vec::from_iter(stage.gateway.record().sent.iter().map(Transaction::nonce));
+        assert_eq!(nonces(), [0, 1]);
+        stage.chain.mine().await;
+        assert_eq!(stage.chain.settled().await, Vec::from_iter(1..=last));
+
+        // Later proofs under the same hold cost nothing.
+        stage.publish([2, 3], 0);
+        stage.turn().await;
+        stage.turn().await;
+        assert_eq!(nonces(), [0, 1]);
+    }
+}
+
 /// Batch 3 rewinds behind batch 2, and has no proof yet, or has lost it in a restore.
 pub async fn behind_a_rewind_that_waits(rollup: &Rollup) {
     for starts_after_it in [true, false] {

@@ -1,0 +1,14 @@
+# A transaction that the settler's node had dropped was mined in spite of `--hold-after`
+
+**Who found it.** An independent test of the settler, from a lead of an earlier one.
+
+**How it showed.** The node dropped a waiting transaction, and the settler was restarted with `--hold-after`. It sent nothing. Twelve blocks later a peer passed the old bytes on, and the held batch was settled.
+
+**Cause.** A restarted settler withdrew only what its own node had. A signed transaction stays valid until its nonce is used, and a hold leaves no step to use it.
+
+**Fix.** If a batch that this process did not send lies off the route and after its end, the settler uses up the free nonces that an earlier one could have signed. It does that once, however many later proofs the hold takes in.
+After a rewind that has its proof, nothing more is sent, since the new step uses the nonce and leaves the old state.
+
+**Cost.** Up to `--in-flight-max` withdrawals, of about 21,300 gas each, for each start under a hold. The same holds beside a lost batch, or a rewind that waits. Two tests had asserted that no such gas is spent, and now allow withdrawals only.
+
+**Test.** `held_back_though_the_node_has_dropped_it`, in the settler's `each_batch_settles_once_whatever_happens`.
