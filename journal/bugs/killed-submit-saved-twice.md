@@ -23,3 +23,18 @@ and another independent test got the file saved twice when the repeat failed too
 A rerun also sent the file again if it could not tell whether the first batch stood: a later rewind waited, or an outcome was deleted or lost. With `--rewind`, the second copy abandoned the later proofs.
 The check had two values, and took "unknown" for "void". It now has three, and on "unknown" the command saves nothing, and fails with the first batch's id. A user who does want a second copy must then give an id or a key.
 That run leaves the first run's note, so a later plain run on the same untouched file again speaks of the first batch, and saves nothing.
+
+## A run against another cluster deleted the note
+
+**Who found it.** An independent test of the clients, from a lead of an earlier one.
+
+**How it showed.** A `submit --rewind` was killed, and the same file then went to a staging cluster. The first command, run again, saved the batch a second time, and that abandoned a later proof.
+
+**Cause.** The note did not name its cluster, so any run that got an answer deleted it.
+
+**Fix.** The note has a hash of the token that made it. A run with another token takes the key, since the token may have been replaced, but only adds its own hash to the note. Its next run then passes that note over.
+URLs and authorities would not do: both change within one cluster, and two clusters can share either.
+
+**Cost.** A note stays, at about 200 bytes, if its own token is never used again.
+
+**Test.** `a_run_against_another_cluster_leaves_a_killed_submits_key`, and `a_run_with_another_token_takes_a_key_once_and_leaves_it`.

@@ -2,7 +2,7 @@
 
 use std::collections::HashSet;
 use std::fs::{File, TryLockError};
-use std::io::Read;
+use std::io::{Read, Write};
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
 
@@ -19,28 +19,34 @@ pub fn random_key() -> String {
 }
 
 /// It is locked while its command runs, so that a command which runs beside that one makes a batch of its own.
+///
+/// A run with another token may be for the same cluster, or for another. So it takes the key, but leaves the note. The
+/// lines are the key, the hash of the token that made the note, and that of each other token which has had its answer.
 pub struct Note {
     path: PathBuf,
     file: File,
     pub key: String,
     /// Whether an earlier run left the key.
     pub is_inherited: bool,
+    /// This run's line, if another token made the note.
+    guest: Option<String>,
 }
 
 impl Note {
     /// The note for sending `batch`, the contents of `file`. A file that has been written again is another batch, even with
     /// the same bytes. The note is in the user's cache, or else in the temporary folder.
-    pub fn open(file: &Path, batch: &[u8], queue: &str, rewinds: bool) -> Result<Self> {
+    pub fn open(file: &Path, batch: &[u8], queue: &str, rewinds: bool, token: &str) -> Result<Self> {
         let submission = (file.canonicalize()?, file.metadata()?.modified()?, queue, rewinds);
         let name = Hash::of(format!("{submission:?} {}", Hash::of(batch)).as_bytes()).to_string();
+        let holder = Hash::of(format!("{name} {}", token.trim()).as_bytes()).to_string();
         let cache = private_folder::cache().context("this user has no home folder");
-        cache.and_then(|cache| Self::open_in(&cache.join("submit"), &name)).or_else(|_| {
+        cache.and_then(|cache| Self::open_in(&cache.join("submit"), &name, &holder)).or_else(|_| {
             let user = rustix::process::geteuid().as_raw();
-            Self::open_in(&std::env::temp_dir().join(format!("tutti-submit-{user}")), &name)
+            Self::open_in(&std::env::temp_dir().join(format!("tutti-submit-{user}")), &name, &holder)
         })
     }
 
-    fn open_in(folder: &Path, name: &str) -> Result<Self> {
+    fn open_in(folder: &Path, name: &str, holder: &str) -> Result<Self> {
         // The check of a private folder fails if an entry goes meanwhile, so the notes are one level down.
         let folder = private_folder::open(folder)?.join("unfinished");
         std::fs::create_dir_all(&folder)?;
@@ -51,37 +57,43 @@ impl Note {
             match file.try_lock() {
                 // Its command has just finished.
                 Ok(()) if file.metadata()?.nlink() == 0 => {}
-                Ok(()) => return Self::take(path, file),
+                Ok(()) => match Self::take(path, file, holder)? {
+                    Some(note) => return Ok(note),
+                    None => number += 1,
+                },
                 Err(TryLockError::WouldBlock) => number += 1,
                 Err(TryLockError::Error(error)) => return Err(error.into()),
             }
         }
     }
 
-    fn take(path: PathBuf, mut file: File) -> Result<Self> {
-        let mut key = Vec::new();
-        file.read_to_end(&mut key)?;
-        let mut note = Note { path, file, key: String::from_utf8_lossy(&key).into(), is_inherited: true };
-        if key.len() != KEY_CHARS || !key.iter().all(u8::is_ascii_hexdigit) {
-            note.renew()?;
+    /// There is none if `holder` has had its answer under that key. A new key outlasts a power cut.
+    fn take(path: PathBuf, mut file: File, holder: &str) -> Result<Option<Self>> {
+        let mut bytes = Vec::new();
+        file.read_to_end(&mut bytes)?;
+        let text = String::from_utf8_lossy(&bytes);
+        let mut lines = text.lines();
+        if let Some(key) = lines.next().filter(|key| key.len() == KEY_CHARS && hex::decode(key).is_ok()) {
+            let guest = lines.next().is_some_and(|maker| maker != holder).then(|| holder.into());
+            let is_answered = lines.any(|line| line == holder);
+            return Ok((!is_answered).then(|| Note { path, file, key: key.into(), is_inherited: true, guest }));
         }
-        Ok(note)
+        let key = random_key();
+        file.set_len(0)?;
+        file.write_all_at(format!("{key}\n{holder}").as_bytes(), 0)?;
+        file.sync_all()?;
+        tutti_files::sync_folder(path.parent().expect("a note is in a folder"))?;
+        Ok(Some(Note { path, file, key, is_inherited: false, guest: None }))
     }
 
-    /// Takes a new key, which outlasts a power cut.
-    pub fn renew(&mut self) -> Result<()> {
-        (self.key, self.is_inherited) = (random_key(), false);
-        self.file.write_all_at(self.key.as_bytes(), 0)?;
-        self.file.sync_all()?;
-        Ok(tutti_files::sync_folder(self.path.parent().expect("a note is in a folder"))?)
-    }
-
-    /// Call this once the user has the answer. The next run then makes a new batch.
-    pub fn finish(self) {
+    /// Call this once the user has the answer. The next run with this token then makes a new batch.
+    pub fn finish(mut self) -> Result<()> {
         let folder = self.path.parent().expect("a note is in a folder");
-        if let Err(error) = std::fs::remove_file(&self.path).and_then(|()| tutti_files::sync_folder(folder)) {
-            eprintln!("warning: cannot delete {}: {error}", self.path.display());
+        match &self.guest {
+            Some(line) => write!(self.file, "\n{line}").and_then(|()| self.file.sync_all()),
+            None => std::fs::remove_file(&self.path).and_then(|()| tutti_files::sync_folder(folder)),
         }
+        .with_context(|| format!("cannot end the note {}", self.path.display()))
     }
 }
 
@@ -152,14 +164,30 @@ mod tests {
     #[test]
     fn only_a_run_that_has_died_leaves_its_key() {
         let dir = tempfile::tempdir().unwrap();
-        let open = || Note::open_in(&dir.path().join("notes"), "batch").unwrap();
+        let open = || Note::open_in(&dir.path().join("notes"), "batch", "token").unwrap();
         let (killed, beside) = (open(), open());
         assert_ne!(killed.key, beside.key);
         killed.file.unlock().unwrap();
         let again = open();
         assert!(again.is_inherited && again.key == killed.key);
-        again.finish();
+        again.finish().unwrap();
         assert!(!open().is_inherited);
+    }
+
+    #[test]
+    fn a_run_with_another_token_takes_a_key_once_and_leaves_it() {
+        let dir = tempfile::tempdir().unwrap();
+        let open = |token| Note::open_in(&dir.path().join("notes"), "batch", token).unwrap();
+        let killed = open("live");
+        killed.file.unlock().unwrap();
+        for is_first in [true, false] {
+            let other = open("staging");
+            assert_eq!(other.key == killed.key, is_first);
+            let lock = other.file.try_clone().unwrap();
+            other.finish().unwrap();
+            lock.unlock().unwrap();
+        }
+        assert_eq!(open("live").key, killed.key);
     }
 
     #[test]

@@ -109,21 +109,19 @@ impl Options {
                 *note = found.filter(|note| note.key == key);
             }
             client.prefer_leader().await;
-            return Ok(match (self.id, note.as_mut().filter(|_| self.idempotency_key.is_none())) {
-                (Some(id), _) => client.submit_as(id, batch, rewind).await,
-                (None, None) => self.post(client, batch, key).await,
-                (None, Some(note)) => {
-                    if note.is_inherited {
-                        match self.resume(client, batch.clone(), &note.key).await {
-                            Ok((submitted, fate)) if is_to_send_anew(submitted.batch_id, &fate)? => {
-                                note.renew().context("cannot note the batch's new key, so it was not sent")?;
-                            }
-                            resumed => return Ok(resumed.map(|(submitted, _)| submitted)),
-                        }
+            if let Some(id) = self.id {
+                return Ok(client.submit_as(id, batch, rewind).await);
+            }
+            while let Some(earlier) = note.as_ref().filter(|note| note.is_inherited && self.idempotency_key.is_none()) {
+                match self.resume(client, batch.clone(), &earlier.key).await {
+                    Ok((submitted, fate)) if is_to_send_anew(submitted.batch_id, &fate)? => {
+                        note.take().map_or(Ok(()), Note::finish).context("the batch was not sent anew")?;
+                        *note = self.open_note(&batch, key);
                     }
-                    self.post(client, batch, &note.key).await
+                    resumed => return Ok(resumed.map(|(submitted, _)| submitted)),
                 }
-            });
+            }
+            return Ok(self.post(client, batch, note.as_ref().map_or(key, |note| &note.key)).await);
         };
         // The cluster may refuse such a key before the seal, when there is no whole batch to keep.
         if !is_valid_key(key) {
@@ -163,7 +161,7 @@ impl Options {
 
     fn note_for(&self, batch: &[u8]) -> Option<Note> {
         let queue = self.connection.queue.as_deref().unwrap_or(tutti_ledger::DEFAULT_QUEUE);
-        Note::open(&self.file, batch, queue, self.rewind).ok()
+        Note::open(&self.file, batch, queue, self.rewind, &self.connection.token().ok()?).ok()
     }
 
     fn open_note(&self, batch: &[u8], key: &str) -> Option<Note> {
@@ -207,8 +205,8 @@ fn is_to_send_anew(id: u64, fate: &Option<Fate>) -> Result<bool> {
 }
 
 fn finish(note: Option<Note>) {
-    if let Some(note) = note {
-        note.finish();
+    if let Some(Err(error)) = note.map(Note::finish) {
+        eprintln!("warning: {error:#}");
     }
 }
 
