@@ -7,7 +7,7 @@ use std::sync::Arc;
 use anyhow::{Context, Result, bail, ensure};
 use bytes::Bytes;
 use serde_json::json;
-use tutti_client::{Batch, Client, State};
+use tutti_client::{Batch, Client, State, Status};
 use tutti_files::{Ending, Output};
 use tutti_payments::{
     Blobs, CheckpointWords, KIND, PackFiles, Packed, Packing, Rewound, Source, StateFile, Target, UndoLog, pack_files,
@@ -194,7 +194,7 @@ impl Rewind {
         let last = client.status().await?.last_accepted;
         if last > 0 {
             let _spinner = progress::spinner(&format!("Waiting for the outcome of batch {last}"));
-            client.follow(last - 1).wait().await?;
+            client.at_least(last).follow(last - 1).wait().await?;
         }
         let proof = client.last_proof().await?;
         ensure_nothing_lost_after(&client, proof.as_ref().map_or(0, |proof| proof.batch_id)).await?;
@@ -205,15 +205,26 @@ impl Rewind {
     }
 }
 
-/// A proof shows by its end whether it is this state's. A queue with none can show that only by its keys.
+/// A proof shows by its end whether it is this state's. A queue with none can show that only by its keys, and by the
+/// other queues' proofs.
 async fn ensure_queue_is_for(state: &StateFile, client: &Client) -> Result<()> {
     let (curve, chain_id) = state.chain()?;
-    let circuit = client.status().await?.circuit;
+    let Status { circuit, queues, .. } = client.status().await?;
     ensure!(
         circuit.is_some_and(|it| it.kind == KIND && it.curve == curve && it.params["chain_id"] == chain_id),
         "this queue has no proof, and is not for this state's payments, which are on {curve} with the chain id {chain_id}. \
          So the state was not changed. Check --queue and --url, or give --back"
     );
+    for name in queues.into_iter().map(|queue| queue.name) {
+        let proof = client.clone().for_queue(&name).last_proof().await?;
+        if let Some(end) = proof.and_then(|proof| end_of(&proof).ok()) {
+            ensure!(
+                UndoLog::of(state.path()).batches_up_to(end)? == 0,
+                "this queue has no proof, but the queue `{name}` has proven a batch of this state. So the state was not \
+                 changed. Give --queue {name}, or --back"
+            );
+        }
+    }
     eprintln!("The queue has no proof, so the state goes back to its genesis.");
     Ok(())
 }
