@@ -36,3 +36,31 @@ release added is not compared again. The audit makes the check for keys that exi
 **Cost.** `keys add` reads each set's first file of names. A field that is only renamed needs force too.
 
 **Test.** End to end, `keys_that_declare_the_states_fields_in_another_order_need_force` and `keys_whose_fields_come_out_with_other_names_still_pass_their_audit`.
+
+## Flat keys between two sets hid the crossing
+
+**Who found it.** An independent test of the clients, from a lead of an earlier one.
+
+**How it showed.** The keys went from `{balance, count}` to a flat array, and then to `{count, balance}`, with no force. A chain at balance 9 went on from balance 1001.
+
+**Cause.** `keys add` compared the new set only with the current one.
+
+**Fix.** After flat keys, it compares with the chain's latest set that has names.
+
+**Cost.** A change from flat keys to named ones needs force if an earlier set has left the key store.
+
+**Test.** `flat_keys_between_two_sets_hide_no_crossed_fields`.
+
+## With no manifest, nothing was compared
+
+**Who found it.** An independent test of the operator's tools.
+
+**How it showed.** A leader had a new disk, and the present keys' manifest was damaged or replaced. Keys with a longer state were added with no force, and a batch from an arbitrary state was proven.
+
+**Cause.** Every error but an unreachable store passed for keys that are gone, and then every check was skipped.
+
+**Fix.** Only missing or replaced keys count as gone. The chain is compared even then, since the ledger has its digest.
+
+**Cost.** In place of keys that are gone, another kind of circuit, or a state with names, needs force.
+
+**Test.** `keys_begin_no_new_chain_with_no_force_though_the_present_ones_are_gone`.

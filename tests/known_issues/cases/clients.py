@@ -11,10 +11,10 @@ from bucket import Bucket, error
 from rig import (
     PAYMENTS,
     ROOT,
+    TINY,
     Cluster,
     Process,
     attempt,
-    case,
     circom,
     copy_payments,
     fixed,
@@ -199,7 +199,7 @@ def a_repeat_with_a_killed_submits_key_ends_that_run(control):
     cluster.generate()
     kill_a_submit(cluster)
     [note] = Path("cache").rglob("unfinished/*")
-    repeat = "batch" if control else f"batch --idempotency-key {note.read_text()}"
+    repeat = "batch" if control else f"batch --idempotency-key {note.read_text().split()[0]}"
     Path("wrong").write_text("wrong")
     need(attempt(f"tutti submit {repeat} --url {cluster.url} --token-file wrong").code, "a wrong token is taken")
     is_kept, ids = note.exists(), [submitted_id(cluster, repeat), submitted_id(cluster)]
@@ -283,7 +283,7 @@ def rewind_with_no_queue(control, setup):
     return rewind.code or json.loads(rewind.out)["payments_hash"] == proven, f"the rewind says: {rewind.said}"
 
 
-@case
+@fixed
 def a_rewind_that_asks_a_twin_queue_undoes_no_proven_batch(control):
     """As above, but both queues have the same chain id."""
     return rewind_with_no_queue(control, "")
@@ -338,3 +338,63 @@ def a_mistyped_bucket_deletes_no_finished_contribution(control):
     need(contribute.code, "the contribution was uploaded")
     is_kept = any(Path("cache").rglob("record"))
     return is_kept, f"the finished table is kept: {is_kept}. {contribute.said[-300:]}"
+
+
+@fixed
+def flat_keys_between_two_sets_hide_no_crossed_fields(control):
+    """In the control the last set declares the fields as the first did."""
+    step = """template Step() {{ input {0} step_in{1}; signal input x; output {0} step_out{1}; x * x === x;
+        step_out{2} <== step_in{2} - x; step_out{3} <== step_in{3} + 1; }}
+        component main {{public [step_in]}} = Step();"""
+    in_order, crossed = "signal balance; signal count;", "signal count; signal balance;"
+    for name, fields in (("named", in_order), ("last", in_order if control else crossed)):
+        circom(name, f"bus S() {{ {fields} }} " + step.format("S()", "", ".balance", ".count"))
+    circom("flat", step.format("signal", "[2]", "[0]", "[1]"))
+    shape = "--insecure-test-keys --steps 4 --rows-log2 8 --circuit"
+    cluster = Cluster(f"{shape} named.r1cs").start("--workers-needed 0", workers=0)
+    for name in ("flat", "last"):
+        run(f"tutti setup --dir . --keys keys/{name} {shape} {name}.r1cs")
+    for words in ("add flat", "switch flat --force", "remove first"):
+        run(f"tutti keys {words} {cluster.api}")
+    added = attempt(f"tutti keys add last {cluster.api}")
+    return added.code == 0 if control else "would become its `.count`" in added.said, f"`keys add` says: {added.said}"
+
+
+@fixed
+def a_run_against_another_cluster_leaves_a_killed_submits_key(control):
+    """The other cluster has the same keys. The control sends nothing to it."""
+    cluster = Cluster().start("--workers-needed 0", workers=0)
+    cluster.generate()
+    kill_a_submit(cluster)
+    if not control:
+        run(f"tutti setup --dir other-cluster {TINY}")
+        port = free_port()
+        flags = f"--api 127.0.0.1:{port} --listen 127.0.0.1:{free_port()} --keys keys --workers 1 --workers-needed 0"
+        run("tutti ledger init --data-dir other")
+        flags += " --credentials other-cluster/credentials --no-archive"
+        Process("other", f"coordinator --name other --data-dir other {flags}")
+        run(f"tutti submit batch --url http://127.0.0.1:{port} --token-file other-cluster/credentials/token")
+    again = submitted_id(cluster)
+    return again == 1, f"the killed command, run again, has got id {again}"
+
+
+@fixed
+def keys_begin_no_new_chain_with_no_force_though_the_present_ones_are_gone(control):
+    """The leader has a new disk, and the present keys' manifest is cut short, and then missing. In the control it is sound."""
+    step = """template Step() {{ signal input step_in[{0}], x; signal output step_out[{0}]; x * x === x;
+        for (var i = 0; i < {0}; i++) step_out[i] <== step_in[i] + x; }}
+        component main {{public [step_in]}} = Step();"""
+    shape = "--insecure-test-keys --steps 2 --rows-log2 7 --circuit"
+    cluster = Cluster().start("--workers-needed 0", workers=0)
+    for length in (1, 2):
+        circom(f"state{length}", step.format(length))
+    cluster.add_queue("chain", f"{shape} state1.r1cs")
+    run(f"tutti setup --dir . --keys keys/longer {shape} state2.r1cs")
+    said = []
+    for spoil in ("truncate -s 100", "rm"):
+        cluster.nodes["c0"].stop()
+        run("rm -r c0" if control else f"rm -r c0 && {spoil} keys/chain/manifest.json")
+        cluster.nodes["c0"].start()
+        cluster.status()
+        said.append(attempt(f"tutti keys add longer --queue chain {cluster.api}").said)
+    return all("--force" in words for words in said), f"`keys add` says: {said}"

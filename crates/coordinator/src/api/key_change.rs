@@ -34,7 +34,7 @@ pub(super) async fn check_batches_differ(node: &Node, sets: &KeySets, next: &Key
 /// and keys that would leave its chain.
 pub(super) async fn check_may_follow(node: &Node, sets: &KeySets, next: &OpenKeys) -> Answer<()> {
     check_stays_real(sets, &next.record)?;
-    check_keeps_terms(node, &sets[sets.current], next).await
+    check_keeps_terms(node, sets, next).await
 }
 
 pub(super) fn check_stays_real(sets: &KeySets, next: &KeySetRecord) -> Answer<()> {
@@ -48,11 +48,11 @@ pub(super) fn check_stays_real(sets: &KeySets, next: &KeySetRecord) -> Answer<()
     Ok(())
 }
 
-async fn check_keeps_terms(node: &Node, current: &KeySetRecord, next: &OpenKeys) -> Answer<()> {
-    let Some(old) = manifest_of(node, current).await? else { return Ok(()) };
-    let changes = old.terms_changed_by(&next.manifest);
+async fn check_keeps_terms(node: &Node, sets: &KeySets, next: &OpenKeys) -> Answer<()> {
+    let current = &sets[sets.current];
+    let changes = manifest_of(node, current).await?.map_or(Vec::new(), |old| old.terms_changed_by(&next.manifest));
     if changes.is_empty() {
-        return check_keeps_chain(node, current, &next.record).await;
+        return check_keeps_chain(node, sets, &next.record).await;
     }
     Err(Problem::conflict(format!(
         "no batch that is packed for the keys `{}` fits `{}`, which has {}; make the new keys with the old ones' \
@@ -63,10 +63,11 @@ async fn check_keeps_terms(node: &Node, current: &KeySetRecord, next: &OpenKeys)
     )))
 }
 
-async fn check_keeps_chain(node: &Node, current: &KeySetRecord, next: &KeySetRecord) -> Answer<()> {
+async fn check_keeps_chain(node: &Node, sets: &KeySets, next: &KeySetRecord) -> Answer<()> {
+    let current = &sets[sets.current];
     let has_no_state = |keys: Arc<OpenKeys>| keys.proof_system.state_length() == 0;
     if current.chain == next.chain {
-        return check_keeps_fields(node, current, next).await;
+        return check_keeps_fields(node, sets, next).await;
     }
     if node.keyring.open_soon(current).await.is_ok_and(has_no_state) {
         return Ok(());
@@ -78,31 +79,39 @@ async fn check_keeps_chain(node: &Node, current: &KeySetRecord, next: &KeySetRec
     )))
 }
 
-/// A chain compares states value by value, so each place must mean the same under both sets.
-async fn check_keeps_fields(node: &Node, current: &KeySetRecord, next: &KeySetRecord) -> Answer<()> {
-    let unread = |error: anyhow::Error| {
-        Problem::conflict(format!(
-            "cannot compare the states of `{}` and `{}`: {error:#}; mend the key store, or give --force",
-            current.name, next.name
-        ))
+/// A chain compares states value by value, so each place must mean the same under both sets. A flat array names no place,
+/// so the latest set before it that has names counts.
+async fn check_keeps_fields(node: &Node, sets: &KeySets, next: &KeySetRecord) -> Answer<()> {
+    let fields_of = async |set: &KeySetRecord| {
+        node.keyring.state_fields(set).await.map_err(|error| {
+            Problem::conflict(format!(
+                "cannot compare the states of the queue's keys, for lack of `{}`: {error:#}; mend the key store, or give --force",
+                set.name
+            ))
+        })
     };
-    let Some(new) = node.keyring.state_fields(next).await.map_err(unread)? else { return Ok(()) };
-    let Some(old) = node.keyring.state_fields(current).await.map_err(unread)? else { return Ok(()) };
-    let Some((old, new)) = old.iter().zip(&new).find(|(old, new)| old != new) else { return Ok(()) };
-    Err(Problem::conflict(format!(
-        "batches are chained value by value, so the state's `{old}` under `{}` would become its `{new}` under `{}`; \
-         declare the state as before, or give --force if you mean that",
-        current.name, next.name
-    )))
+    let Some(new) = fields_of(next).await? else { return Ok(()) };
+    let before = Vec::from_iter(sets.all.iter().rev().filter(|set| set.first_id.is_some() && set.chain == next.chain));
+    for set in [&sets[sets.current]].into_iter().chain(before) {
+        let Some(old) = fields_of(set).await? else { continue };
+        let Some((old, new)) = old.iter().zip(&new).find(|(old, new)| old != new) else { break };
+        return Err(Problem::conflict(format!(
+            "batches are chained value by value, so the state's `{old}` under `{}` would become its `{new}` under `{}`; \
+             declare the state as before, or give --force if you mean that",
+            set.name, next.name
+        )));
+    }
+    Ok(())
 }
 
 /// `None` for keys that are gone. Those prove nothing, so no change can stop their queue. A restored ledger may name such keys.
 async fn manifest_of(node: &Node, current: &KeySetRecord) -> Answer<Option<Manifest>> {
     match node.keyring.manifest_of(current).await {
-        Err(error @ tutti_keys::Error::Unreachable { .. }) => Err(Problem::conflict(format!(
+        Ok(manifest) => Ok(Some(manifest)),
+        Err(tutti_keys::Error::Missing(_) | tutti_keys::Error::Replaced(_)) => Ok(None),
+        Err(error) => Err(Problem::conflict(format!(
             "cannot compare the new keys with `{}`: {error}; mend the key store, or give --force",
             current.name
         ))),
-        read => Ok(read.ok()),
     }
 }
