@@ -468,10 +468,6 @@ Tests of the clients and of the operator's tools found six more bugs in that com
 - A restored ledger whose archive is lost refuses an older replica at another path.
 - With five members, the voter that stands in for a stuck joiner counts as a lost disk, and a paused move may leave six voters.
 - A lost body's note of absence can outlast the body's return, so a second loss gets less than ten minutes.
-- Keys with a flat state, between two sets with crossed fields, pass `keys add` with no force.
-- In a coordinator's first minute, a former holder of a name may evict a joined worker.
-- With `--hold-after`, a restarted settler leaves a nonce unused if its own node has dropped the abandoned transaction. Another node may still mine that.
-- The note of a killed `tutti submit` does not name its cluster, so a run against another cluster deletes it.
 - A list of API tokens that is cut at a line's end passes for whole.
 - While a first archive is rolled out to five coordinators, `restart.yml` may stop half way, since those with no archive yet are not ready.
 - If the example sequencer's empty batch is cancelled, the next block may be settled with no receipt kept.

@@ -33,3 +33,13 @@ A file of its own would have to be added to every way of copying credentials. No
 
 No fix is possible for a worker that stays silent long enough. A coordinator cannot tell it from a machine that has vanished, whose name promise 225 makes free. A successor may then rightly take that name,
 and promise 132 lets no token take it from the successor. A longer contest only moves the line.
+
+## A former holder takes its name back
+
+**Who found it.** An independent test of the security promises, from a lead of an earlier one.
+
+**How it showed.** A worker was frozen. Its successor took the name in a coordinator's first minute, and kept it. In the first minute after the next restart, the frozen worker woke, and the successor was shut out.
+
+**Cause.** A name that is taken in such a minute keeps its low rank for as long as its link lasts.
+
+**Still open.** No fix was tried. The worker could join again once that minute is over, but a handshake at such a time would have to fit its budget of bytes. The expected failure is `a_former_holder_takes_no_name_back_at_a_later_restart`.

@@ -203,6 +203,22 @@ async fn end_the_contest() {
     tokio::time::resume();
 }
 
+/// Each takes the name in a coordinator's first minute, and the owner keeps it past that minute.
+#[tokio::test]
+#[should_panic(expected = "known issue: the former holder has the name")]
+async fn a_former_holder_takes_no_name_back_at_a_later_restart() {
+    let (mut rig, _) = Rig::new();
+    let (former, owner) = (rig.joiner(), rig.joiner());
+    drop(rig.join(&former, "spot").await.unwrap());
+    rig.restart();
+    let link = rig.join(&owner, "spot").await.unwrap();
+    end_the_contest().await;
+    drop(link);
+    rig.restart();
+    let _link = rig.join(&owner, "spot").await.unwrap();
+    assert!(rig.join(&former, "spot").await.is_err(), "known issue: the former holder has the name");
+}
+
 #[tokio::test]
 async fn a_racer_gains_nothing_by_coming_first_at_every_restart() {
     let (mut rig, _) = Rig::new();
