@@ -17,8 +17,8 @@ One more copy raises the number of faults that this takes, and leaves the limit.
 |---|---|
 | `--no-archive`, or `--serve-without-archive` while the archive is behind | The operator has asked for answers without the archive. The ledger must work with a minority of its members down, so a change may be on a bare majority of the disks |
 | The disks and the archive go back together | Apart from backups, and second copies of pruned outcomes, nothing else stores a change |
-| The disks are lost, and the change's entry in the archive is damaged | Until the archive's next whole state, no other entry has that change |
-| A pack of old idempotency keys is damaged on every disk and in the archive | The batches that had those keys have been pruned |
+| The disks are lost, and the change's entry in the archive is destroyed | Until the archive's next whole state, no other entry has that change |
+| A pack of old idempotency keys is destroyed on every disk and in the archive | The batches that had those keys have been pruned |
 
 ## Nothing remembers an id
 
@@ -36,13 +36,22 @@ After a restore it must take new batches again, so it takes the repeat too. A cl
 
 ## An entry that nobody can read
 
-The archive's last entry is damaged, and the ledger has no record of writing it. In one run, that entry was never acknowledged, or the ledger has its change. In the other it was acknowledged, and the disks
+The archive's last entry is destroyed, and the ledger has no record of writing it. In one run, that entry was never acknowledged, or the ledger has its change. In the other it was acknowledged, and the disks
 then went back to before it. The entry's contents were the only difference. To go on would give an id out twice in the second run, so the cluster stops in both. An operator can ask the clients, and the cluster cannot.
 
 ## A bit that flips before the first hash
 
 A client sends a body with no digest, and one bit flips before the cluster has hashed it. Another client sends that changed body on purpose. The cluster holds the same bytes for both, and must save the second.
 [Hashing sooner only shortens the gap](bugs/bad-bit-before-the-hash-was-saved.md).
+
+## What a review found
+
+An independent review checked each of the seventeen limits against its argument. Ten held as they stood.
+
+- Three said "damaged" and argued "destroyed". [A single bad bit](bugs/one-bad-bit-in-a-last-copy.md) is a bug.
+- The reuse of ids under `--serve-without-archive` is a choice against gaps, and its entry now says so.
+- The batch that eats memory needs a `--check-memory` that the manual advises against. Refusing such a value would remove the case. That was not built, so the limit holds only for those who set it.
+- The two about outcomes that wait after a restore did not hold. [Their page](limits-of-recovery.md) has the rest.
 
 ## Argued elsewhere
 

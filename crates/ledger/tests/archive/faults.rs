@@ -245,6 +245,24 @@ async fn an_archive_with_a_damaged_entry_gives_back_all_that_the_others_hold() {
 }
 
 #[tokio::test(start_paused = true)]
+#[should_panic(expected = "known issue: the revocation is lost")]
+async fn one_bad_bit_in_a_changes_only_copy_does_not_lose_that_change() {
+    let site = Site::new(Kind::Lone);
+    let (_, term) = site.start().await;
+    save_and_prove(&term, [1]).await;
+    term.revoke("thief").await.unwrap();
+    drop(term);
+    let path = site.paths_in("log/").pop().unwrap();
+    let mut entry = site.objects.all()[&path].to_vec();
+    *entry.last_mut().unwrap() ^= 1;
+    site.objects.all().insert(path, entry.into());
+    site.put_disks_back(Vec::new());
+    let (ledger, _) = site.process();
+    ledger.restore_with_archive(None, &last_id(1)).await.unwrap();
+    assert!(ledger.revoked().await.unwrap().contains("thief"), "known issue: the revocation is lost");
+}
+
+#[tokio::test(start_paused = true)]
 async fn no_id_is_skipped_in_a_ledger_that_is_in_use_and_not_too_many_in_any() {
     let site = Site::new(Kind::Replicated);
     let (ledger, term) = site.start().await;
