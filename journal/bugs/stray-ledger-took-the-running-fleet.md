@@ -25,9 +25,16 @@ The count is now only a veto. The ranking is unchanged, but a worker serves nobo
 So it serves a part of what it served before, and workers that count differently cannot split. Staying with the ledger that it had would keep the cluster up, but a worker that started meanwhile has none to stay with.
 An independent test of the veto found that dead coordinators could use it against a second restore, since a worker remembered only each coordinator's last move. Against a later restore, a ledger now needs a coordinator that answers.
 
-That test also found a case that is **still open**. A restore from the archive alone keeps the ledger's whole identity, so workers see one ledger in the live one and in a trial on a copy of its archive.
-They would need to know the store too. Adding the epoch of the store's last import to the identity would do, but coordinators of the release before would name another identity for the same store, and the veto would stop a rolling upgrade.
-So it takes a new message, which has not been tried.
+That test also found that a restore from the archive alone keeps the ledger's whole identity. So workers saw one ledger in the live one and in a trial on a copy of its archive, and followed the trial's higher epoch.
+Each coordinator now names its *store* too, in `Down::Store`. That is etcd's cluster id, which is drawn when members are founded, and comes with every answer. While linked coordinators name two stores for one ledger,
+a worker serves only the store that most of its list are linked to and name. Dead coordinators do not count, so a real restore needs no operator, and two workers cannot find different majorities. A paused coordinator is
+[called anew](paused-coordinator-holds-the-workers.md), and then counts as dead.
+
+| Not chosen | Why |
+|---|---|
+| The store as part of the identity | Coordinators of the release before would name another identity for the same store, and the veto would stop a rolling upgrade |
+| The epoch of the store's last import | It changes when a store merely catches up, and is a new record. The cluster id needs no write |
+| Naming the store only while the ledger works | A coordinator that cannot use its archive would go on naming the lost store |
 
 A lone coordinator is not ready, and says 503 in place of 404 for a batch, until a worker has served it since it started. It still shows the batches that it has.
 With `--workers-needed 0` it must be ready with no worker, so it only denies no id before its first batch or worker. Holding its 404 back after every start would stop the clients that follow an idle cluster.
@@ -47,9 +54,11 @@ There the worker waits, since an id cannot be taken back.
 ## Cost
 
 One such coordinator stops the cluster until it is corrected. After a restore to new members, the workers wait until more coordinators have moved than not, or the rest are stopped.
-A lone coordinator that restarts is not ready until a worker has redialled, which takes under a second. If its workers are down too, a settler waits for them. Workers of the release before still go by age, and its coordinators' ledgers all count as used.
+After a restore from the archive alone, workers wait up to half a minute if half of the coordinators are paused. If half of them answer workers and cannot reach the new members, workers wait until that is mended.
+A lone coordinator that restarts is not ready until a worker has redialled, which takes under a second. If its workers are down too, a settler waits for them. Workers of the release before still go by age, and its coordinators name no store, and their ledgers all count as used.
 
 ## Test
 
 `an_older_ledger_that_was_never_used_takes_no_worker` and `a_stray_ledger_with_ids_of_its_own_denies_no_batch`, in `end_to_end/separate_ledgers.rs`, the unit tests of `worker/src/ledgers.rs`,
-`one_coordinator_on_a_trial_restore_takes_no_running_worker`, `an_older_stray_ledger_with_an_id_takes_no_running_worker`, and `a_stray_ledger_that_needs_no_workers_denies_no_batch`. `a_stray_ledger_that_needs_no_workers_gives_out_no_id` is expected to fail.
+`one_coordinator_on_a_trial_restore_takes_no_running_worker`, `one_coordinator_on_a_trial_from_a_copy_of_the_archive_takes_no_running_worker`,
+`a_paused_coordinator_holds_no_worker_from_a_restore_from_the_archive`, `an_older_stray_ledger_with_an_id_takes_no_running_worker`, and `a_stray_ledger_that_needs_no_workers_denies_no_batch`. `a_stray_ledger_that_needs_no_workers_gives_out_no_id` is expected to fail.

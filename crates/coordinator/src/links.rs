@@ -101,14 +101,19 @@ async fn serve_worker(node: &Node, hello: &Hello, link: Link, admission: &Admiss
         let mut ledger_identity = node.ledger_identity.subscribe();
         let mut keepers = node.ledger_keepers.subscribe();
         let mut unused_ledger = node.unused_ledger.subscribe();
+        let mut store_id = node.ledger.store_id();
         loop {
             let (ledger, count) = (*ledger_identity.borrow_and_update(), *keepers.borrow_and_update());
             let unused = unused_ledger.borrow_and_update().filter(|&it| Some(it) == ledger).map(Down::UnusedLedger);
+            let store = store_id.borrow_and_update().map(Down::Store);
             if let Some(ledger) = ledger {
                 let named = unused.filter(|it| it.is_in_version(version)).unwrap_or(Down::Ledger(ledger));
                 let _ = follower.outbox.send(vec![named]).await;
                 if count > 1 && Down::Keepers(count).is_in_version(version) {
                     let _ = follower.outbox.send(vec![Down::Keepers(count)]).await;
+                }
+                if let Some(store) = store.filter(|it| it.is_in_version(version)) {
+                    let _ = follower.outbox.send(vec![store]).await;
                 }
             }
             let epoch = leadership.borrow_and_update().as_ref().map(|leader| leader.term.epoch());
@@ -118,6 +123,7 @@ async fn serve_worker(node: &Node, hello: &Hello, link: Link, admission: &Admiss
                 _ = ledger_identity.changed() => {}
                 _ = keepers.changed() => {}
                 _ = unused_ledger.changed() => {}
+                Ok(()) = store_id.changed() => {}
             }
         }
     };

@@ -2,6 +2,7 @@
 
 use std::time::{SystemTime, UNIX_EPOCH};
 
+use tokio::sync::watch;
 use tutti_protocol::{LedgerId, LedgerIdentity};
 
 use crate::schema::{BINDING, Binding, LastRestore, RESTORE};
@@ -18,6 +19,12 @@ impl Ledger {
     pub async fn identity(&self) -> Result<LedgerIdentity, Error> {
         let (id, restore) = self.id_and_restore().await?;
         Ok(LedgerIdentity { id, restore_epoch: restore.epoch, is_embedded: self.is_embedded })
+    }
+
+    /// Which members keep it, if it is replicated. Two restores from one archive have the same identity, and differ only in
+    /// this. It is known by the time the identity is, and follows the members' answers even while the ledger is unusable.
+    pub fn store_id(&self) -> watch::Receiver<Option<u64>> {
+        self.store.id()
     }
 
     /// The ledger's id and the restore that filled it, as they were at one moment.

@@ -50,12 +50,15 @@ pub enum Down {
     Keepers(u32),
     /// Takes the place of [`Down::Ledger`] while that ledger has given out no id, and was never restored.
     UnusedLedger(LedgerIdentity),
+    /// The replicated ledger that was just named is kept by the members with this id. A restore from an archive alone
+    /// changes only this.
+    Store(u64),
 }
 
 impl Down {
     /// Whether a link of this version of the protocol can carry the message.
     pub fn is_in_version(&self, version: u32) -> bool {
-        version >= 7 || !matches!(self, Down::Keepers(_) | Down::UnusedLedger(_))
+        version >= 7 || !matches!(self, Down::Keepers(_) | Down::UnusedLedger(_) | Down::Store(_))
     }
 }
 

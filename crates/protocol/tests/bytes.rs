@@ -88,6 +88,7 @@ fn from_a_coordinator() {
         (Down::Ledger(ledger), "0201020301"),
         (Down::Keepers(3), "0403"),
         (Down::UnusedLedger(ledger), "0501020301"),
+        (Down::Store(3), "0603"),
     ]);
 }
 

@@ -13,6 +13,9 @@
 //!    keep another replicated one that has given out ids. Counting only ever stops the service: workers remember different
 //!    things of dead coordinators, so by choosing the larger side they could serve two ledgers. A ledger whose coordinators are
 //!    all down does not stop a later restore.
+//! 5. A restore from an archive alone is the same ledger in another *store*, and nothing says which store is the later.
+//!    So while linked coordinators name two stores, one is served only if most of the list are linked and name it. Dead
+//!    coordinators have no say here, so they stop no real restore, and no two workers find different majorities.
 //!
 //! A ledger that was replaced must not hold the workers for ever. So rule 2 no longer holds for one that a coordinator has
 //! left for a later restore, or for the ledger that most name. Any other move may be a mistake. Nor does the rule hold for a
@@ -23,7 +26,7 @@
 //! With fewer than most, a coordinator that still names the old ledger must answer a new call, or it counts as down.
 
 use std::cmp::Reverse;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use tutti_protocol::{LedgerConflict, LedgerIdentity};
 
@@ -38,6 +41,8 @@ struct Coordinator {
     is_unused: bool,
     /// The most coordinators that it has said keep that ledger.
     keepers: usize,
+    /// The store that it has named for that ledger, on a link that is still open. The release before names none.
+    store: Option<u64>,
     /// The one that it named before that.
     replaced: Option<LedgerIdentity>,
     /// Whether TLS has failed with it. It is then another cluster's, whatever its ledger.
@@ -59,6 +64,7 @@ impl Ledgers {
         if coordinator.ledger != Some(ledger) {
             coordinator.replaced = coordinator.ledger.replace(ledger);
             coordinator.keepers = 1;
+            coordinator.store = None;
         }
         coordinator.is_linked = true;
         coordinator.is_unused = false;
@@ -70,10 +76,15 @@ impl Ledgers {
         self.coordinator(address).is_unused = true;
     }
 
-    /// Whether another coordinator keeps a ledger that was restored later than this one's.
+    pub fn note_store(&mut self, address: &str, store: u64) {
+        self.coordinator(address).store = Some(store);
+    }
+
+    /// Whether another coordinator keeps a ledger that was restored later than this one's, or may have been.
     pub fn is_left_behind(&self, address: &str) -> bool {
         let mut named = self.0.values().filter_map(|coordinator| coordinator.ledger);
-        self.0[address].ledger.is_some_and(|own| named.any(|it| it.restore_epoch > own.restore_epoch))
+        let Some(own) = self.0[address].ledger else { return false };
+        named.any(|it| it.restore_epoch > own.restore_epoch) || self.is_in_two_stores(own)
     }
 
     pub fn note_keepers(&mut self, address: &str, count: u32) {
@@ -88,6 +99,7 @@ impl Ledgers {
     pub fn note_closed_link(&mut self, address: &str) {
         let coordinator = self.coordinator(address);
         coordinator.is_linked = false;
+        coordinator.store = None;
         coordinator.told = None;
     }
 
@@ -130,6 +142,9 @@ impl Ledgers {
             let other = if self.0[address].ledger == Some(chosen) { rival_address } else { chosen_address };
             return Some(LedgerConflict::Awaits(other.into()));
         }
+        if self.0[address].ledger == Some(chosen) && self.is_in_two_stores(chosen) {
+            return self.conflict_of_stores(address, chosen);
+        }
         // Two embedded ledgers are never the same one, even if one began as a copy of the other's file.
         let keeps_chosen = |other: &str| {
             if chosen.is_embedded { other == chosen_address } else { self.0[other].ledger == Some(chosen) }
@@ -139,6 +154,28 @@ impl Ledgers {
         }
         let ignored = self.0.iter().find(|(other, coordinator)| coordinator.is_linked && !keeps_chosen(other));
         ignored.map(|(other, _)| LedgerConflict::Ignores(other.clone()))
+    }
+
+    /// Rule 5, for a coordinator of a ledger that is in two stores.
+    fn conflict_of_stores(&self, address: &str, ledger: LedgerIdentity) -> Option<LedgerConflict> {
+        let own = self.0[address].store;
+        let (other, _) = self.stores_of(ledger).find(|&(_, store)| Some(store) != own)?;
+        let do_most_name = |store| 2 * self.stores_of(ledger).filter(|it| it.1 == store).count() > self.0.len();
+        Some(match self.stores_of(ledger).find(|&(_, store)| do_most_name(store)) {
+            Some((_, store)) if Some(store) == own => LedgerConflict::Ignores(other.into()),
+            Some((served, _)) => LedgerConflict::Serves(served.into()),
+            None => LedgerConflict::Awaits(other.into()),
+        })
+    }
+
+    fn is_in_two_stores(&self, ledger: LedgerIdentity) -> bool {
+        BTreeSet::from_iter(self.stores_of(ledger).map(|(_, store)| store)).len() > 1
+    }
+
+    /// The store that each linked coordinator of this ledger has named, with that coordinator's address.
+    fn stores_of(&self, ledger: LedgerIdentity) -> impl Iterator<Item = (&str, u64)> {
+        let keepers = self.0.iter().filter(move |(_, coordinator)| coordinator.ledger == Some(ledger));
+        keepers.filter_map(|(address, coordinator)| Some((address.as_str(), coordinator.store?)))
     }
 
     /// Whether most coordinators are known either to keep `chosen`, or to keep another ledger.
@@ -340,6 +377,45 @@ mod tests {
         assert_eq!(served(&ledgers), "ab");
         assert_eq!(served(&linked_to([restored, restored, replicated(1)])), "ab", "a new worker chooses the same");
         assert_eq!(served(&linked_to([replicated(2), replicated(2), replicated(1)])), "", "that one is no restore");
+    }
+
+    /// One ledger, whose coordinators name these stores. `None` is a coordinator of the release before.
+    fn in_stores(stores: [Option<u64>; 3]) -> Ledgers {
+        let mut ledgers = linked_to([replicated(1); 3]);
+        for (address, store) in ADDRESSES.into_iter().zip(stores) {
+            store.into_iter().for_each(|store| ledgers.note_store(address, store));
+        }
+        ledgers
+    }
+
+    #[test]
+    fn of_two_stores_with_one_ledger_only_that_of_most_linked_coordinators_is_served() {
+        let mut ledgers = in_stores([1, 1, 2].map(Some));
+        assert_eq!(served(&ledgers), "ab");
+        assert_eq!(ledgers.take_news("a"), Some(Some(LedgerConflict::Ignores("c".into()))));
+        assert_eq!(ledgers.take_news("c"), Some(Some(LedgerConflict::Serves("a".into()))));
+        ledgers.note_closed_link("a");
+        assert_eq!(served(&ledgers), "", "another worker may have seen the first go over");
+        assert_eq!(ledgers.take_news("b"), Some(Some(LedgerConflict::Awaits("c".into()))));
+        ledgers.note_store("c", 1);
+        assert_eq!(served(&ledgers), "bc");
+        assert_eq!(served(&in_stores([None, Some(1), Some(2)])), "");
+    }
+
+    #[test]
+    fn coordinators_that_are_down_or_paused_hold_no_worker_from_a_new_store() {
+        let mut ledgers = in_stores([1, 1, 2].map(Some));
+        ledgers.note_closed_link("a");
+        assert!(ledgers.is_left_behind("b"), "a new call must show whether it is paused");
+        ledgers.note_closed_link("b");
+        assert_eq!((served(&ledgers), ledgers.is_left_behind("c")), ("c".into(), false));
+    }
+
+    #[test]
+    fn a_coordinator_that_names_no_store_is_served_beside_those_that_do() {
+        let mut ledgers = in_stores([None, None, Some(1)]);
+        assert_eq!(served(&ledgers), "abc");
+        assert!(ADDRESSES.into_iter().all(|it| ledgers.take_news(it).is_none() && !ledgers.is_left_behind(it)));
     }
 
     #[test]

@@ -152,6 +152,11 @@ impl SharedAgenda {
         self.lock().ledgers.note_keepers(address, count);
     }
 
+    /// Records which members keep that ledger. It takes effect in the same way.
+    pub fn set_store(&self, address: &str, store: u64) {
+        self.lock().ledgers.note_store(address, store);
+    }
+
     /// Records that the coordinator at `address` and this worker do not trust each other.
     pub fn note_foreign(&self, address: &str) {
         self.lock().ledgers.note_foreign(address);

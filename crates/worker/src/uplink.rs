@@ -21,7 +21,7 @@ const REDIAL_PAUSE: Duration = Duration::from_millis(400);
 const REFUSED_PAUSE: Duration = Duration::from_secs(5);
 /// How often a link's coordinator is compared with the authorities on disk.
 pub(crate) const TRUST_POLL_PERIOD: Duration = Duration::from_secs(2);
-/// How often a coordinator is called anew while it names a ledger that another has left for a restored one.
+/// How often a coordinator is called anew while another may have left its ledger for a restored one.
 const LEFT_BEHIND_POLL_PERIOD: Duration = Duration::from_secs(10);
 /// A message holds at most one large input. A link outlives the sets of keys, so this allows for any circuit's: no
 /// ledger takes a batch so large. A frame takes memory only as its bytes arrive.
@@ -111,6 +111,7 @@ impl Uplink {
                     }
                     Down::UnusedLedger(ledger) => shared.set_unused_ledger(&self.address, ledger),
                     Down::Keepers(count) => shared.set_keepers(&self.address, count),
+                    Down::Store(store) => shared.set_store(&self.address, store),
                     Down::Leads(epoch) => {
                         shared.set_link(&self.address, Some(CoordinatorLink { epoch, outbox: outbox.clone() }));
                     }

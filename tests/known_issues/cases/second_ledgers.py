@@ -3,9 +3,10 @@
 import copy
 import os
 import shutil
+import signal
 
 from bucket import Bucket
-from rig import PATIENCE, Cluster, attempt, case, fixed, free_port, run, wait_for
+from rig import Cluster, attempt, case, fixed, free_port, run, wait_for
 
 PATIENCE_FOR_AN_ID = 40  # The seconds for which a stray ledger must refuse a batch.
 
@@ -60,7 +61,7 @@ def one_coordinator_on_a_trial_restore_takes_no_running_worker(control):
     return redeploy_the_third_coordinator(cluster, trial)
 
 
-@case
+@fixed
 def one_coordinator_on_a_trial_from_a_copy_of_the_archive_takes_no_running_worker(control):
     """The control's restore has --last-id."""
     cluster = Cluster(coordinators=3, members=3).start()
@@ -68,7 +69,21 @@ def one_coordinator_on_a_trial_from_a_copy_of_the_archive_takes_no_running_worke
     wait_for("a copy", lambda: attempt("rm -rf trial-archive && cp -a archive trial-archive").code == 0)
     trial = spare_members(cluster, "trial-archive")
     restore(trial, "--archive trial-archive" + " --last-id 1" * control)
-    return redeploy_the_third_coordinator(cluster, trial, PATIENCE_FOR_AN_ID if control else PATIENCE)
+    return redeploy_the_third_coordinator(cluster, trial)
+
+
+@fixed
+def a_paused_coordinator_holds_no_worker_from_a_restore_from_the_archive(control):
+    """The members lose their disks while one coordinator of two is paused. In the control it runs."""
+    cluster = Cluster(coordinators=2, members=3).start()
+    cluster.prove()
+    if not control:
+        os.killpg(cluster.nodes["c1"].child.pid, signal.SIGSTOP)
+    destroy(cluster, "m0", "m1", "m2")
+    cluster.start_members()
+    restore(cluster, "--archive archive")
+    answer = cluster.submit()
+    return answer.body.get("batch_id") == 2, f"the next batch gets {answer}"
 
 
 @fixed

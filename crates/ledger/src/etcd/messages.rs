@@ -38,6 +38,8 @@ calls! {
 
 #[derive(Clone, Message)]
 pub struct Header {
+    #[prost(uint64, tag = 1)]
+    pub cluster_id: u64,
     #[prost(uint64, tag = 2)]
     pub member_id: u64,
     #[prost(int64, tag = 3)]

@@ -64,6 +64,8 @@ pub struct EtcdStore {
     favourite_doubted_at: Mutex<Option<Instant>>,
     moves_followed_at: Mutex<Option<Instant>>,
     delay: OnceLock<watch::Receiver<Option<Duration>>>,
+    /// The id of the etcd cluster that answered last.
+    cluster_id: watch::Sender<Option<u64>>,
     /// The last term of etcd's in which we looked for its leader.
     raft_term: AtomicU64,
     /// The last that a late call has found, and when one last looked.
@@ -130,6 +132,7 @@ impl EtcdStore {
             moves_followed_at: Mutex::default(),
             delay: OnceLock::new(),
             favourite: Arc::default(),
+            cluster_id: watch::Sender::default(),
             raft_term: AtomicU64::default(),
             election: watch::Sender::default(),
             looked_at: Mutex::default(),
@@ -151,6 +154,8 @@ impl EtcdStore {
         };
         let forms = Vec::from_iter([without_bounds(&txn), Some(txn)].into_iter().rev().flatten());
         let answers = self.send(lane, &forms, wanted, is_suspect).await?;
+        let cluster_id = Some(answers[0].header.cluster_id);
+        self.cluster_id.send_if_modified(|known| std::mem::replace(known, cluster_id) != cluster_id);
         let revision = answers.iter().map(|answer| answer.header.revision).max().expect("there is an answer");
         if revision < known {
             self.revision.store(revision, Relaxed);
@@ -355,6 +360,10 @@ impl Store for EtcdStore {
     async fn election(&self) -> Result<u64, StoreError> {
         let answers = self.send_through_log(&self.small, to_read(&[only(crate::schema::BINDING)], 1), 1).await?;
         Ok(answers[0].header.raft_term)
+    }
+
+    fn id(&self) -> watch::Receiver<Option<u64>> {
+        self.cluster_id.subscribe()
     }
 
     async fn peek(&self, key: &str) -> Result<Option<Bytes>, StoreError> {

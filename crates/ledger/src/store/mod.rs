@@ -23,6 +23,7 @@ use bytes::Bytes;
 pub use embedded::EmbeddedStore;
 pub use etcd::EtcdStore;
 pub use memory::MemoryStore;
+use tokio::sync::watch;
 
 use crate::Digest;
 use crate::bodies::Holder;
@@ -108,6 +109,12 @@ pub trait Store: Send + Sync + 'static {
     /// The number of the replicas' last election. They hold one whenever they have all been stopped.
     async fn election(&self) -> Result<u64, StoreError> {
         Ok(0)
+    }
+
+    /// What sets these replicas apart from others with the same entries, once they have answered. It lasts while any of
+    /// their disks does.
+    fn id(&self) -> watch::Receiver<Option<u64>> {
+        watch::channel(None).1
     }
 }
 
