@@ -43,8 +43,8 @@ struct Coordinator {
     keepers: usize,
     /// The store that it has named for that ledger, on a link that is still open. The release before names none.
     store: Option<u64>,
-    /// The one that it named before that.
-    replaced: Option<LedgerIdentity>,
+    /// The one that it named before that, and the earlier ones that others still name.
+    replaced: Vec<LedgerIdentity>,
     /// Whether TLS has failed with it. It is then another cluster's, whatever its ledger.
     is_foreign: bool,
     /// Whether it has named a ledger on a link that is still open.
@@ -60,9 +60,11 @@ impl Ledgers {
 
     /// Notes that the coordinator at `address` keeps `ledger`.
     pub fn note_ledger(&mut self, address: &str, ledger: LedgerIdentity) {
+        let named = Vec::from_iter(self.0.values().filter_map(|coordinator| coordinator.ledger));
         let coordinator = self.coordinator(address);
         if coordinator.ledger != Some(ledger) {
-            coordinator.replaced = coordinator.ledger.replace(ledger);
+            coordinator.replaced.retain(|it| *it != ledger && named.contains(it));
+            coordinator.replaced.extend(coordinator.ledger.replace(ledger));
             coordinator.keepers = 1;
             coordinator.store = None;
         }
@@ -203,9 +205,9 @@ impl Ledgers {
         })
     }
 
-    /// The ledgers that coordinators have gone over to from this one.
+    /// The ledgers that coordinators have gone over to from this one, in one move or in several.
     fn moves_from(&self, ledger: LedgerIdentity) -> impl Iterator<Item = LedgerIdentity> {
-        self.0.values().filter(move |it| it.replaced == Some(ledger)).filter_map(|it| it.ledger)
+        self.0.values().filter(move |it| it.replaced.contains(&ledger)).filter_map(|it| it.ledger)
     }
 
     fn do_most_name(&self, ledger: LedgerIdentity) -> bool {
@@ -334,6 +336,18 @@ mod tests {
             ledgers.note_ledger("c", LedgerIdentity { restore_epoch, ..replicated(1) });
             assert_eq!(served(&ledgers), "c");
             assert!(ledgers.is_left_behind("a"));
+        }
+    }
+
+    /// A restore from nothing makes a newer ledger, which ranks behind the lost one.
+    #[test]
+    fn a_lost_ledger_stays_replaced_through_further_restores() {
+        let mut ledgers = linked_to([replicated(1); 3]);
+        ["a", "b"].into_iter().for_each(|address| ledgers.note_closed_link(address));
+        for restore_epoch in 1..100 {
+            ledgers.note_ledger("c", LedgerIdentity { restore_epoch, ..replicated(2) });
+            assert_eq!(served(&ledgers), "c");
+            assert!(ledgers.0["c"].replaced.len() <= 2);
         }
     }
 

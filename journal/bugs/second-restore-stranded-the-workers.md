@@ -1,0 +1,16 @@
+# After a second restore from nothing, workers waited for the lost ledger
+
+**Who found it.** An independent test of [the fix for stray ledgers](stray-ledger-took-the-running-fleet.md).
+
+**How it showed.** The members, the archive and one coordinator of two were lost, while a worker ran on. The ledger was restored with `--last-id` alone, started, and restored again with a higher id.
+Every batch then got 503, until the worker was restarted.
+
+**Cause.** A restore from nothing makes a newer ledger, which ranks behind the lost one. The dead coordinator's ledger stops counting once another coordinator has left it for a restore.
+But a worker remembered only each coordinator's last move, so the second restore brought the lost ledger back into the ranking.
+
+**Fix.** A worker also remembers each earlier ledger that a coordinator has left, for as long as another coordinator names it. So the list is no longer than the list of coordinators.
+Dropping every dead ledger beside any later restore would be shorter. But a trial could then take the workers from an address at which the live ledger was never kept.
+
+**Cost.** None.
+
+**Test.** `a_lost_ledger_stays_replaced_through_further_restores`, in `worker/src/ledgers.rs`, and `a_dead_coordinator_holds_no_worker_from_a_second_restore_from_nothing`, on real processes.
