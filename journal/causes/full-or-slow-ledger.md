@@ -42,6 +42,7 @@ Crashes and hangs:
 - [An archive that stalled during a catch-up stopped the ledger](../bugs/stalled-catch-up-stopped-the-ledger.md)
 - [An aged ledger stalled for minutes after its leader's death](../bugs/aged-ledger-stalled-after-its-leaders-death.md)
 - [Uploads whose clients had gone piled up beside a slow archive](../bugs/abandoned-uploads-piled-up.md)
+- [Revocations that were given up piled up ahead of batches](../bugs/abandoned-revocations-piled-up.md)
 - [A damaged page silenced a lone coordinator](../bugs/damaged-page-silenced-a-lone-coordinator.md)
 
 Other broken promises:

@@ -57,3 +57,15 @@ async fn a_resignation_vacates_the_seat_though_its_caller_is_dropped() {
     tokio::time::sleep(Duration::from_secs(1)).await;
     assert_eq!(ledger.leader().await, Ok(None));
 }
+
+#[tokio::test]
+async fn revocations_that_were_given_up_do_not_pile_up_ahead_of_a_batch() {
+    let ledger = new_ledger();
+    let term = lead(&ledger, "a", "").await;
+    for number in 0..20 {
+        assert_eq!(term.revoke(&format!("worker-{number}")).now_or_never(), None);
+    }
+    term.accept(batch(1, 10, None)).await.unwrap();
+    term.revoke("last").await.unwrap();
+    assert_eq!(Vec::from_iter(ledger.revoked().await.unwrap()), ["last", "worker-0"]);
+}

@@ -6,7 +6,8 @@
 //! 1. All that only computes, side by side: the builds, and the tests of the crates in [`ONLY_COMPUTE`]. Each such
 //!    test starts as soon as it is built, on the cores that the builds leave idle.
 //! 2. The end-to-end tests, alone. They run a cluster for each core.
-//! 3. The other tests that start daemons, a few programs at a time. They mostly wait.
+//! 3. The other tests that start daemons, a few programs at a time. They mostly wait. Their files lie in memory, since
+//!    they would otherwise wait for each other's writes (journal/bugs/busy-disk-failed-a-disk-trial.md).
 
 use std::path::{Path, PathBuf};
 use std::sync::OnceLock;
@@ -38,6 +39,9 @@ const ONLY_COMPUTE: [&str; 11] = [
 const CORES_PER_COMPUTATION: usize = 4;
 /// One more program that starts daemons runs beside the others for each this many cores.
 const CORES_PER_DAEMON_TEST: usize = 5;
+
+/// Where the third stage keeps its files, if that has this much room for each core.
+const IN_MEMORY: (&str, u64) = ("/dev/shm", 1 << 30);
 
 const END_TO_END: &str = "tutti/end_to_end";
 /// These mostly wait, for over a minute. Tests start in the order of their names, so in their turn these would end long
@@ -186,6 +190,7 @@ impl Suite {
         ];
         side_by_side(sh, lanes, second_stage);
 
+        let _in_memory = self.has_room_in_memory(sh).then(|| sh.push_env("TMPDIR", IN_MEMORY.0));
         let of_releases = releases.into_iter().flat_map(|releases| self.tests_of_releases(end_to_end, releases));
         // These only compute. But they need the whole build and keep one core busy, so the first stage would wait for them.
         let examples = self.job("examples in documentation", |sh| {
@@ -198,6 +203,24 @@ impl Suite {
         });
         side_by_side(sh, lanes, [soak].into_iter().chain(of_releases).chain([examples]).chain(others));
         Ok(())
+    }
+
+    /// Some tests run programs from their folders, which a container's mount may forbid.
+    fn has_room_in_memory(&self, sh: &Shell) -> bool {
+        let (folder, bytes_per_core) = IN_MEMORY;
+        let mounts =
+            cmd!(sh, "findmnt --noheadings --bytes --output=AVAIL,OPTIONS {folder}").read().unwrap_or_default();
+        let top = mounts.lines().last().and_then(|mount| mount.trim().split_once(' '));
+        let has_room = top.is_some_and(|(free, options)| {
+            free.parse().is_ok_and(|free: u64| free >= bytes_per_core * self.cores as u64)
+                && !options.contains("noexec")
+        });
+        if !has_room {
+            println!(
+                "== {folder} is too small or runs no programs, so the tests share a disk, and may fail if it is slow"
+            );
+        }
+        has_room
     }
 
     fn tests_of_releases<'a>(&'a self, end_to_end: &'a Program, releases: &'a Releases) -> Vec<Job<'a>> {

@@ -58,6 +58,8 @@ const EPOCH_CLAIM_TIME_MAX: std::time::Duration = std::time::Duration::from_secs
 pub struct Term {
     writer: Arc<Writer>,
     changes: Arc<Mutex<Option<UnboundedReceiver<Change>>>>,
+    /// Held for the whole of each revocation.
+    revoking: Arc<tokio::sync::Mutex<()>>,
     _end_on_drop: Arc<DropGuard>,
 }
 
@@ -85,7 +87,8 @@ impl Term {
             Some(ended) = beat_meanwhile.join_next() => return Err(ended.unwrap_or(Error::Deposed)),
         };
         let end_on_drop = Arc::new(writer.over.clone().drop_guard());
-        let term = Self { writer, changes: Arc::new(Mutex::new(Some(changes))), _end_on_drop: end_on_drop };
+        let changes = Arc::new(Mutex::new(Some(changes)));
+        let term = Self { writer, changes, revoking: Arc::default(), _end_on_drop: end_on_drop };
         term.spawn_vital(|writer| async move { Err(writer.end(writer.ledger.beat(&writer.seat, &workers).await)) });
         term.spawn_vital(|writer| async move {
             loop {
@@ -302,9 +305,16 @@ impl Term {
     }
 
     /// Durably adds a worker's name to the revoked ones. Repeating it is harmless.
+    ///
+    /// Revocations take turns, and a call that is dropped before its turn writes nothing. So callers that give up on a
+    /// slow store, and try again, put at most one write ahead of a batch.
     pub async fn revoke(&self, worker: &str) -> Result<(), Error> {
-        let worker = worker.to_owned();
-        self.run(|writer| async move { writer.revoke(&worker).await }).await
+        let (worker, turn) = (worker.to_owned(), self.revoking.clone().lock_owned().await);
+        let revoke = |writer: Arc<Writer>| async move {
+            let _turn = turn;
+            writer.revoke(&worker).await
+        };
+        self.run(revoke).await
     }
 
     /// Leaves a hint for the next leader. It waits for no other change, and its failure does not end the term.
