@@ -1,6 +1,7 @@
 //! `PUT /v1/batches/ID`, `at-least`, and a rewind that names the end of the chain.
 
 use std::process::Stdio;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use futures::future::join_all;
@@ -8,6 +9,7 @@ use rustix::process::Signal;
 use serde_json::Value;
 use tutti_client::{Batch, Error, Rewind, State};
 
+use crate::stalls::Stalls;
 use crate::support::*;
 use crate::upload::{Answer, Upload, uploads_are_open};
 
@@ -100,29 +102,47 @@ async fn of_several_batches_that_race_for_an_id_one_is_saved() {
     }
 }
 
-/// Four uploads of unknown length fill a queue's room, at the standby and at the leader.
+/// Four uploads of unknown length fill a queue's room, at the standby and at the leader. All six must be saved, unless the
+/// machine was seen to stall the cluster. The round then counts only if no upload gave up before the two that needed room
+/// were saved.
 #[tokio::test]
 async fn uploads_that_wait_for_an_id_leave_room_for_it() {
+    /// How long an upload waits for the ids before its own.
+    const WAIT: Duration = Duration::from_secs(5);
     let cluster = Cluster::start(&format!("{TINY} --workers 1 --coordinators 3 {ALWAYS_ADMIT} {LONG_BACKLOG}")).await;
-    let leader = cluster.client.status().await.unwrap().leader;
-    let standby = cluster.names("coordinator").into_iter().find(|name| *name != leader).unwrap();
-    let batch = cluster.generate(1);
-    let mut uploads = Vec::new();
-    for id in (1..=6).rev() {
-        uploads.push(open(&cluster, &standby, id, &batch).await);
-        if id == 3 {
-            uploads_are_open(&cluster, 4).await;
+    let (batch, stalls) = (cluster.generate(1), Stalls::watch(cluster.dir()));
+    eventually("the two that need room are saved before any other gives up", async || {
+        let status = cluster.client.status().await.unwrap();
+        let standby = cluster.names("coordinator").into_iter().find(|name| *name != status.leader).unwrap();
+        let (first, began, mut uploads) = (status.last_accepted + 1, Instant::now(), Vec::new());
+        for id in (first..first + 6).rev() {
+            uploads.push((id, open(&cluster, &standby, id, &batch).await));
+            if uploads.len() == 4 {
+                uploads_are_open(&cluster, 4).await;
+            }
         }
-    }
-    let answers = join_all(uploads.into_iter().map(Upload::seal)).await;
-    // Slow saves may outlast an upload's five seconds of waiting. But none may give up before 1 and 2 have had their room.
-    for (id, answer) in (1..=6).rev().zip(answers) {
-        if answer.status == 409 {
-            assert!((2..id - 1).contains(&answer.body["last_accepted"].as_u64().unwrap()), "{answer:?}");
-        } else {
-            assert_eq!(answer.id(), id);
+        let seal = async |(id, mut upload): (u64, Upload)| {
+            let sealed = Instant::now();
+            upload.send(&[]).await;
+            (id, upload.answer_if_any(PATIENCE).await, sealed.elapsed())
+        };
+        let mut counts = true;
+        for (id, answer, waited) in join_all(uploads.into_iter().map(seal)).await {
+            let is_saved = answer.as_ref().is_some_and(|answer| answer.status == 202);
+            assert!(is_saved || !stalls.around(began).is_zero(), "batch {id}: {answer:?}");
+            match answer {
+                Some(answer) if answer.status == 409 => {
+                    let last_accepted = answer.body["last_accepted"].as_u64().unwrap();
+                    assert!(last_accepted < id - 1 && waited >= WAIT, "batch {id}, after {waited:?}: {answer:?}");
+                    counts &= last_accepted > first;
+                }
+                Some(answer) if answer.status != 503 => assert_eq!(answer.id(), id),
+                _ => counts = false,
+            }
         }
-    }
+        counts
+    })
+    .await;
 }
 
 #[tokio::test]
