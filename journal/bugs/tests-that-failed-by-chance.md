@@ -41,4 +41,20 @@ Nine of the guard's fault tests later failed in one run, at a load of over 400 o
 `a_coordinator_with_a_bad_bit_in_its_first_key_knows_its_ledger_after_an_outage` flipped the key in `coordinator-1`. Once that one led, found the bit in its copy of the queue, and rightly restarted in the middle of the test's read. The test now picks a standby.
 
 `uploads_that_wait_for_an_id_leave_room_for_it` demanded six saves within the five seconds for which an upload waits for the ids before it. On a busy machine each took up to 2 s.
-It now demands that the two uploads which need room are saved before any other gives up. It no longer demands that all of the other four are saved.
+It was first loosened, to demand only that the two uploads which need room are saved before any other gives up. That left the five seconds unchecked, and slower saves or an election still failed it.
+It now demands all six again, unless [the machine was seen to stall](restart-test-excused-a-slow-handover.md). Even then a 409 must come after five seconds, and the test goes on with the next ids until those two are saved in time.
+
+## A database from before the log's snapshot
+
+**How it showed.** In `a_log_that_has_lost_only_its_last_writes_does_not_vouch_for_a_member_that_lags`, a member with its whole log said that "the index of the last applied entry does not fit the log". CI found it.
+
+**Cause.** The test puts an earlier database beside a later log. The guards' probes alone fill etcd's 500 entries in about half a minute, so on a slow machine etcd took a snapshot between the two.
+No crash leaves such a disk, since etcd commits its database before each snapshot. So the guard was right. With a wait for 600 entries before its save, the test failed in just that way.
+
+**Fix.** That test's etcd takes no snapshots, and it then passes with the same wait. So does that of `an_applied_index_that_skips_a_write_in_the_log_is_found_before_etcd_starts`, which used to try up to 19 times for a gap between two.
+
+**Other races of the kind,** found by reading:
+
+- Five set-ups copied a member's files just after sending it `SIGSTOP`, when its threads may still run. Four of them left its guard running, which writes in the same folder, and may wake its etcd. They now wait until every thread of both has stopped, with `tutti_testing::pause`. So do the tests that flip a bit in a coordinator's memory.
+- The end-to-end tests emptied a member's disk once its guard had ended, while its etcd could still write there. They now wait for that etcd too.
+- "Gave up waiting until the cluster is up" did not say why. A failed test now prints the log of `tutti up` too.

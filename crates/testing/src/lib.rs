@@ -13,9 +13,11 @@
 
 mod damage;
 mod overwrite;
+mod pause;
 
 pub use damage::{Damage, damage, damaged};
 pub use overwrite::overwrite_beside;
+pub use pause::pause;
 
 /// Makes a test of each generic function for each curve. The calling crate must depend on `tutti-prover`.
 #[macro_export]

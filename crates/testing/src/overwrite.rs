@@ -1,10 +1,12 @@
 //! Changing bytes in a file that running processes write, such as etcd's database, and no other bytes.
 
-use std::fs::{self, File};
+use std::fs::File;
 use std::os::unix::fs::FileExt;
 use std::path::Path;
 
 use rustix::process::{Pid, Signal, kill_process};
+
+use crate::pause;
 
 /// Puts `new` at each of `offsets` that still holds `old`.
 ///
@@ -15,25 +17,12 @@ pub fn overwrite_beside(writers: &[u32], path: &Path, offsets: &[usize], old: &[
         return;
     }
     let file = File::options().read(true).write(true).open(path).expect("the file is there");
-    let signal_all = |signal| {
-        writers.iter().filter_map(|&pid| Pid::from_raw(pid as i32)).for_each(|pid| _ = kill_process(pid, signal));
-    };
-    signal_all(Signal::STOP);
-    while writers.iter().any(|&pid| has_a_running_thread(pid)) {
-        std::thread::yield_now();
-    }
+    writers.iter().copied().for_each(pause);
     let mut found = vec![0; old.len()];
     for &at in offsets {
         if file.read_exact_at(&mut found, at as u64).is_ok() && found == old {
             file.write_all_at(new, at as u64).expect("the file takes a write");
         }
     }
-    signal_all(Signal::CONT);
-}
-
-fn has_a_running_thread(pid: u32) -> bool {
-    let threads = fs::read_dir(format!("/proc/{pid}/task")).into_iter().flatten().flatten();
-    let mut stats = threads.filter_map(|thread| fs::read_to_string(thread.path().join("stat")).ok());
-    // The state follows the thread's name, which is in brackets.
-    stats.any(|stat| stat.rsplit_once(") ").is_some_and(|(_, rest)| !rest.starts_with(['T', 't', 'Z', 'X'])))
+    writers.iter().filter_map(|&pid| Pid::from_raw(pid as i32)).for_each(|pid| _ = kill_process(pid, Signal::CONT));
 }

@@ -14,7 +14,6 @@ use tutti_ledger::store::{EtcdStore, Store, Transaction, only};
 use crate::disks::{assert_saved, save};
 use crate::load::Load;
 use crate::rig::{PATIENCE, Rig, answer, signal, until};
-use crate::snapshots::pause_with_descendants;
 
 /// An entry of the tests' own, beside the ledger's.
 const KEY: &str = "TEST/entry";
@@ -426,7 +425,7 @@ pub async fn verdict(rig: &mut Rig, member: usize) -> String {
 /// etcd would skip the batch, and might send its database to the other member that starts.
 #[tokio::test]
 async fn an_applied_index_that_skips_a_write_in_the_log_is_found_before_etcd_starts() {
-    let mut rig = with_entry().await;
+    let mut rig = add_entry(Rig::running_with_no_snapshots().await).await;
     let path = database(&rig, 0);
     let earlier = rig.dir.path().join("earlier");
     let applied = |path: &Path| {
@@ -434,26 +433,14 @@ async fn an_applied_index_that_skips_a_write_in_the_log_is_found_before_etcd_sta
         let index = |at: usize| (u64::from_be_bytes(*bytes[at..].first_chunk().unwrap()), at);
         offsets(path, name).into_iter().map(|at| index(at + name.len())).collect::<Vec<_>>()
     };
-    // A database may be behind its log, back to the last snapshot. So try again if there has been another.
-    for job in 1.. {
-        assert!(job < 20, "a snapshot always comes between");
-        rig.healed().await;
-        let snapshot = rig.snapshots(0).pop_last();
-        let paused = pause_with_descendants(rig.etcd_pid(0).unwrap()).await;
-        fs::copy(&path, &earlier).unwrap();
-        paused.into_iter().for_each(|pid| signal("CONT", Some(pid)));
-        save(&rig, job).await;
-        // etcd writes its header after the entries, so the first mark is whole once the second is there.
-        for mark in ["first", "second"].map(|mark| format!("the {mark} mark after {job}")) {
-            commit(&store(&rig), Transaction::default().put("TEST/mark", mark.clone().into())).await;
-            until("the mark is on the disk", async || holds(&path, mark.as_bytes())).await;
-        }
-        rig.kill_all();
-        if rig.snapshots(0).pop_last() == snapshot {
-            break;
-        }
-        rig.start_all();
+    rig.while_paused(0, || fs::copy(&path, &earlier).unwrap());
+    save(&rig, 1).await;
+    // etcd writes its header after the entries, so the first mark is whole once the second is there.
+    for mark in ["the first mark", "the second mark"] {
+        commit(&store(&rig), Transaction::default().put("TEST/mark", mark.into())).await;
+        until("the mark is on the disk", async || holds(&path, mark.as_bytes())).await;
     }
+    rig.kill_all();
     let latest = applied(&path).into_iter().max().unwrap().0;
     let mut bytes = fs::read(&earlier).unwrap();
     fs::write(&path, &bytes).unwrap();

@@ -24,10 +24,7 @@ pub async fn write_to_two(rig: &mut Rig) -> [Vec<u8>; 3] {
     let commands =
         [0, 1, 2].map(|member| fs::read(format!("/proc/{}/cmdline", rig.etcd_pid(member).unwrap())).unwrap());
     rig.kill(2);
-    let pid = rig.etcd_pid(1);
-    signal("STOP", pid);
-    rig.keep_copy(1);
-    signal("CONT", pid);
+    rig.while_paused(1, || rig.keep_copy(1));
     save(rig, 1).await;
     rig.kill_all();
     commands

@@ -151,9 +151,7 @@ async fn two_bad_disks_and_two_lagging_ones_wait_for_the_write() {
     let mut rig = Rig::five_running().await;
     rig.kill(3);
     rig.kill(4);
-    signal("STOP", rig.etcd_pid(1));
-    rig.keep_copy(1);
-    signal("CONT", rig.etcd_pid(1));
+    rig.while_paused(1, || rig.keep_copy(1));
     save(&rig, 1).await;
     rig.kill_all();
     rig.put_back_copy(1);

@@ -7,7 +7,7 @@ use std::path::Path;
 
 use crate::bits::{database, verdict};
 use crate::disks::{assert_saved, save, write_to_two};
-use crate::rig::{Rig, run, signal, until};
+use crate::rig::{Rig, run, until};
 use crate::segments::segment;
 
 /// Member 2 lags, and member 0's disk is lost. So member 1 alone has the batch, after the place where its log is spoilt.
@@ -91,13 +91,11 @@ async fn a_bad_bit_in_a_running_members_log_is_found_and_the_copy_replaced() {
 /// The database is up to 100 ms behind the log, so it does not show that the log's last writes are gone.
 #[tokio::test]
 async fn a_log_that_has_lost_only_its_last_writes_does_not_vouch_for_a_member_that_lags() {
-    let mut rig = Rig::running().await;
+    let mut rig = Rig::running_with_no_snapshots().await;
     until("its guard has seen the log", async || rig.data_dir(1).join("etcd/full-length").exists()).await;
     rig.kill(2);
-    signal("STOP", rig.etcd_pid(1));
-    let (path, _, frames) = segment(&rig, 1);
-    let old_database = fs::read(database(&rig, 1)).unwrap();
-    signal("CONT", rig.etcd_pid(1));
+    let ((path, _, frames), old_database) =
+        rig.while_paused(1, || (segment(&rig, 1), fs::read(database(&rig, 1)).unwrap()));
     until("the log is past that database", async || segment(&rig, 1).2.len() > frames.len() + 20).await;
     let before_the_batch = *segment(&rig, 1).2.last().unwrap();
     save(&rig, 1).await;

@@ -28,7 +28,7 @@ use std::time::Duration;
 use load::Load;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
-use rig::{Rig, signal, until};
+use rig::{Rig, send_signal, signal, until};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio::time::{sleep, timeout};
@@ -79,7 +79,7 @@ async fn storm(seed: u64, rounds: usize) {
 }
 
 async fn pause(pid: Option<u32>) {
-    signal("STOP", pid);
+    send_signal("STOP", pid);
     sleep(Duration::from_secs(2)).await;
     signal("CONT", pid);
 }

@@ -4,8 +4,7 @@ use tutti_ledger::etcd::messages::{Operation, Txn};
 use tutti_ledger::store::{Store, Transaction};
 
 use crate::bits::{FLIPPED, VALUE, assert_whole, commit, make_leader, outgrow_the_log, overwrite, store, with_entry};
-use crate::rig::{PATIENCE, Rig, signal, until};
-use crate::snapshots::pause_with_descendants;
+use crate::rig::{PATIENCE, Rig, pause_with_descendants, signal, until};
 
 fn has_logged(rig: &Rig, member: usize, words: &str) -> bool {
     std::fs::read_to_string(rig.log(member)).unwrap().contains(words)
@@ -38,7 +37,7 @@ async fn a_sound_database_that_etcd_replaces_with_a_damaged_one_mends_both() {
     let mut rig = with_entry().await;
     rig.takes_a_snapshot(1).await;
     make_leader(&rig, 2).await;
-    let paused = pause_with_descendants(rig.guard_pid(1).unwrap()).await;
+    let paused = pause_with_descendants(rig.guard_pid(1).unwrap());
     outgrow_the_log(&store(&rig)).await;
     outgrow_the_log(&store(&rig)).await; // The first entries wait in its sockets.
     overwrite(&rig, 0, VALUE, FLIPPED).await;

@@ -45,9 +45,7 @@ async fn a_write_that_is_left_only_on_a_member_that_does_not_know_of_its_promoti
     let mut rig = Rig::running().await;
     promote_unawares(&mut rig).await;
     save(&rig, 1).await;
-    signal("STOP", rig.etcd_pid(1));
-    rig.keep_copy(1);
-    signal("CONT", rig.etcd_pid(1));
+    rig.while_paused(1, || rig.keep_copy(1));
     save(&rig, 2).await;
     rig.kill_all();
     deliver_late_entries(&rig);

@@ -66,6 +66,14 @@ impl Rig {
         Self::with_ports([2400, 2410, 2420, 2430, 2440]).found().await
     }
 
+    /// As [`Rig::running`], for a test that puts an earlier database beside a later log. No database can be older than the
+    /// log's last snapshot, and the guards' probes alone would bring one every half minute.
+    pub async fn running_with_no_snapshots() -> Self {
+        let rig = Self::on_loopback();
+        rig.intercept("etcd", r#"case $* in *--pre-vote*) set -- "$@" --snapshot-count=1000000;; esac"#);
+        rig.found().await
+    }
+
     /// Nothing runs yet.
     pub fn on_loopback() -> Self {
         Self::with_ports([2400, 2410, 2420])
@@ -185,7 +193,15 @@ impl Rig {
         child_of(self.etcd_pid(member)?)
     }
 
-    /// Copies the disk of a member that is down.
+    /// Runs `read` while nothing changes a member's disk. Its guard writes there too, and may wake its etcd.
+    pub fn while_paused<T>(&self, member: usize, read: impl FnOnce() -> T) -> T {
+        let paused = pause_with_descendants(self.guard_pid(member).unwrap());
+        let found = read();
+        paused.into_iter().rev().for_each(|pid| signal("CONT", Some(pid)));
+        found
+    }
+
+    /// Copies the disk of a member that is down or paused.
     pub fn keep_copy(&self, member: usize) {
         copy(&self.data_dir(member), &self.data_dir(member).with_extension("old"));
     }
@@ -316,17 +332,32 @@ pub fn run(line: &str) {
     assert!(Command::new(words.next().unwrap()).args(words).status().unwrap().success(), "{line}");
 }
 
-/// Sends a signal, unless the process has ended.
+/// Sends a signal, unless the process has ended. After `STOP`, waits until it has stopped.
 pub fn signal(name: &str, pid: Option<u32>) {
+    if name == "STOP" { pid.into_iter().for_each(tutti_testing::pause) } else { send_signal(name, pid) }
+}
+
+/// As [`signal`], with no wait, for a pause that must have a certain length.
+pub fn send_signal(name: &str, pid: Option<u32>) {
     if let Some(pid) = pid {
         Command::new("sh").arg("-c").arg(format!("kill -{name} {pid} 2>/dev/null")).status().unwrap();
     }
 }
 
+/// Returns the processes, once all their threads have stopped.
+pub fn pause_with_descendants(root: u32) -> Vec<u32> {
+    tutti_testing::pause(root);
+    [root].into_iter().chain(children_of(root).into_iter().flat_map(pause_with_descendants)).collect()
+}
+
 fn child_of(pid: u32) -> Option<u32> {
-    let threads = fs::read_dir(format!("/proc/{pid}/task")).ok()?;
+    children_of(pid).first().copied()
+}
+
+fn children_of(pid: u32) -> Vec<u32> {
+    let threads = fs::read_dir(format!("/proc/{pid}/task")).into_iter().flatten();
     let children = threads.filter_map(|thread| fs::read_to_string(thread.ok()?.path().join("children")).ok());
-    children.collect::<String>().split_whitespace().next()?.parse().ok()
+    children.collect::<String>().split_whitespace().map(|child| child.parse().unwrap()).collect()
 }
 
 fn is_alive(pid: u32) -> bool {

@@ -12,7 +12,7 @@ use tutti_ledger::etcd::messages::{Range, Status};
 use tutti_ledger::store::{EtcdStore, Store, StoreError, Transaction};
 
 use crate::bits::make_leader;
-use crate::rig::{Rig, signal, until};
+use crate::rig::{Rig, send_signal, signal, until};
 
 const WRITES_IN_A_ROW: usize = 3;
 
@@ -116,7 +116,7 @@ async fn a_slow_member_gives_up_the_lead() {
     let load = crate::load::Load::start(&rig);
     let stutter = async {
         loop {
-            signal("STOP", rig.etcd_pid(0));
+            send_signal("STOP", rig.etcd_pid(0));
             sleep(Duration::from_millis(330)).await;
             signal("CONT", rig.etcd_pid(0));
             sleep(Duration::from_millis(30)).await;

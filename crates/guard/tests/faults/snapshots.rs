@@ -12,7 +12,7 @@ use tutti_ledger::{Accepted, Address, Ledger};
 
 use crate::bits::make_leader;
 use crate::load::sized_batch;
-use crate::rig::{QUEUE, Rig, answer, signal, until};
+use crate::rig::{QUEUE, Rig, answer, pause_with_descendants, signal, until};
 
 #[tokio::test]
 #[should_panic(expected = "known issue: a member that is resumed from a snapshot votes")]
@@ -22,7 +22,7 @@ async fn a_member_that_is_resumed_from_a_snapshot_does_not_vote_with_its_old_dis
     let commands = command_lines(&rig);
     let mut paused = Vec::new();
     for member in [1, 2] {
-        paused.extend(pause_with_descendants(rig.guard_pid(member).unwrap()).await);
+        paused.extend(pause_with_descendants(rig.guard_pid(member).unwrap()));
     }
     rig.keep_copy(1);
     save_after_the_snapshot(&mut rig, &commands).await;
@@ -51,7 +51,7 @@ async fn a_member_that_has_seen_another_go_back_does_not_vote_with_it() {
     let commands = command_lines(&rig);
     // etcd ends by itself if a leader counts on entries that it lacks. So none that lives on may have led member 1.
     make_leader(&rig, 1).await;
-    let mut paused = pause_with_descendants(rig.guard_pid(1).unwrap()).await;
+    let mut paused = pause_with_descendants(rig.guard_pid(1).unwrap());
     rig.keep_copy(1);
 
     relays.shutdown().await;
@@ -60,7 +60,7 @@ async fn a_member_that_has_seen_another_go_back_does_not_vote_with_it() {
     until("member 1 runs on", async || rig.committing().await[1]).await;
     rig.takes_a_snapshot(2).await;
     make_leader(&rig, 0).await;
-    paused.extend(pause_with_descendants(rig.guard_pid(2).unwrap()).await);
+    paused.extend(pause_with_descendants(rig.guard_pid(2).unwrap()));
     running_on.kill().await.unwrap();
     save_after_the_snapshot(&mut rig, &commands).await;
 
@@ -127,23 +127,6 @@ async fn save_after_the_snapshot(rig: &mut Rig, commands: &[String; 2]) {
     for mut etcd in running {
         etcd.kill().await.unwrap();
     }
-}
-
-/// Returns the processes, once all their threads have stopped.
-pub async fn pause_with_descendants(root: u32) -> Vec<u32> {
-    let (mut paused, mut running) = (Vec::new(), vec![root]);
-    while let Some(pid) = running.pop() {
-        let of_each_thread = |file| {
-            let threads = fs::read_dir(format!("/proc/{pid}/task")).unwrap();
-            threads.filter_map(move |thread| fs::read_to_string(thread.ok()?.path().join(file)).ok())
-        };
-        signal("STOP", Some(pid));
-        until("a process has stopped", async || of_each_thread("stat").all(|stat| stat.contains(") T "))).await;
-        let children = of_each_thread("children").collect::<String>();
-        running.extend(children.split_whitespace().map(|child| child.parse::<u32>().unwrap()));
-        paused.push(pid);
-    }
-    paused
 }
 
 /// Runs a member's etcd with no guard, on this disk and at this address.

@@ -9,7 +9,7 @@ use tutti_ledger::etcd::{barrier, with_checksum};
 use tutti_ledger::store::{Store, StoreError, Transaction, only};
 
 use crate::bits::{commit, database, store};
-use crate::rig::{Rig, signal, until};
+use crate::rig::{Rig, send_signal, signal, until};
 
 const CALL_TIME_MAX: Duration = Duration::from_secs(10);
 
@@ -122,7 +122,7 @@ async fn a_crowded_member_notices_a_pruning_before_its_rest_is_over() {
     };
     let starve = async {
         for _ in 0..100 {
-            signal("STOP", rig.guard_pid(0));
+            send_signal("STOP", rig.guard_pid(0));
             sleep(Duration::from_millis(150)).await;
             signal("CONT", rig.guard_pid(0));
             sleep(Duration::from_millis(5)).await;

@@ -34,7 +34,7 @@ fn flip_where(cluster: &Cluster, node: &str, bytes: &[u8], is_chosen: impl Fn(&[
 /// Flips the lowest bit of the middle byte of `bytes`, wherever a process's memory holds them, and counts those places.
 fn flip_in_process(pid: u32, bytes: &[u8], is_chosen: impl Fn(&[u8]) -> bool) -> anyhow::Result<usize> {
     let process = Pid::from_raw(pid as i32).unwrap();
-    kill_process(process, Signal::STOP)?;
+    tutti_testing::pause(pid);
     let memory = std::fs::File::options().read(true).write(true).open(format!("/proc/{pid}/mem"))?;
     let middle = bytes.len() / 2;
     let mut copies = 0;

@@ -222,12 +222,7 @@ async fn lose_the_disks(cluster: &mut Cluster, machines: &[String]) {
     for node in machines {
         cluster.end(node, Signal::KILL).await;
     }
-    for node in machines {
-        // A guard's etcd ends just after it, and may write until then.
-        let data_dir = cluster.data_dir(node);
-        eventually("the disk is empty", async || std::fs::remove_dir_all(&data_dir).is_ok() || !data_dir.exists())
-            .await;
-    }
+    machines.iter().filter(|node| cluster.data_dir(node).exists()).for_each(|node| cluster.wipe(node));
     MEMBERS.iter().for_each(|member| cluster.restart(member, &[]));
 }
 

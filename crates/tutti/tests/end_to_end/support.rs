@@ -231,11 +231,16 @@ impl Folder {
 impl Drop for Folder {
     fn drop(&mut self) {
         let logs = std::fs::read_dir(self.path().join("logs")).into_iter().flatten().flatten();
+        let logs = logs.map(|log| log.path()).chain([self.path().join("up.log")]);
         for log in logs.filter(|_| std::thread::panicking()) {
-            let text = std::fs::read_to_string(log.path()).unwrap_or_default();
+            let text = std::fs::read_to_string(&log).unwrap_or_default();
             // etcd writes such a line for each attempt to reach a member that is down.
             let lines: Vec<_> = text.lines().filter(|line| !line.contains("grpc: ")).collect();
-            eprintln!("--- {}\n{}", log.file_name().display(), lines[lines.len().saturating_sub(20)..].join("\n"));
+            eprintln!(
+                "--- {}\n{}",
+                log.file_name().unwrap().display(),
+                lines[lines.len().saturating_sub(20)..].join("\n")
+            );
         }
     }
 }
@@ -351,10 +356,12 @@ impl Cluster {
         self.argv(name).iter().find_map(|arg| arg.strip_prefix(flag)?.strip_prefix('=')).unwrap().to_owned()
     }
 
-    /// Signals a node, and waits until it has ended.
+    /// Signals a node, and waits until it has ended. A guard's etcd ends just after it, and may write until then.
     pub async fn end(&self, name: &str, how: Signal) {
+        let mut processes = if name.starts_with("ledger") { self.children(name) } else { Vec::new() };
+        processes.push(self.pid(name));
         signal(self.pid(name), how);
-        eventually(&format!("{name} has ended"), async || has_ended(self.pid(name))).await;
+        eventually(&format!("{name} has ended"), async || processes.iter().copied().all(has_ended)).await;
     }
 
     /// The processes that a node has started, and that have not ended.
@@ -366,11 +373,14 @@ impl Cluster {
             .collect()
     }
 
-    /// Signals a node and the processes that it has started, such as a guard's etcd.
+    /// Signals a node and the processes that it has started, such as a guard's etcd. After `STOP`, waits until they have stopped.
     pub fn signal_with_children(&self, name: &str, how: Signal) {
-        let pid = self.pid(name);
-        self.children(name).into_iter().for_each(|child| signal(child, how));
-        signal(pid, how);
+        let (pid, children) = (self.pid(name), self.children(name));
+        if how == Signal::STOP {
+            [pid].into_iter().chain(children).for_each(tutti_testing::pause);
+        } else {
+            children.into_iter().chain([pid]).for_each(|pid| signal(pid, how));
+        }
     }
 
     pub fn data_dir(&self, name: &str) -> PathBuf {
