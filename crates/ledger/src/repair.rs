@@ -13,7 +13,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures::future::{join_all, try_join_all};
+use futures::future::join_all;
 use tokio::time::{Instant, sleep};
 
 use crate::bodies::Chunk;
@@ -60,14 +60,19 @@ impl fmt::Display for Damage {
 impl Ledger {
     /// Reads every replica's copy of everything, and lists what is damaged or missing. It changes nothing.
     pub async fn scrub(&self) -> Result<Vec<Damage>, Error> {
+        Ok(self.scrub_each().await?.into_iter().collect::<Result<Vec<_>, _>>()?.concat())
+    }
+
+    /// [`Ledger::scrub`] for each replica by itself, so that one which does not answer hides no other's damage.
+    pub async fn scrub_each(&self) -> Result<Vec<Result<Vec<Damage>, Error>>, Error> {
         match self.check_format().await {
             Ok(()) | Err(Error::Damaged(_)) => {} // The damage is listed below.
             Err(error) => return Err(error),
         }
-        let copies = try_join_all((0..self.store.replicas()).map(|replica| self.scrub_replica(replica))).await?;
-        let damages =
-            |(replica, items): (usize, Vec<Item>)| items.into_iter().map(move |item| Damage { replica, item });
-        Ok(copies.into_iter().enumerate().flat_map(damages).collect())
+        let scrub = |replica| async move {
+            Ok(self.scrub_replica(replica).await?.into_iter().map(|item| Damage { replica, item }).collect())
+        };
+        Ok(join_all((0..self.store.replicas()).map(scrub)).await)
     }
 
     async fn scrub_replica(&self, replica: usize) -> Result<Vec<Item>, Error> {
@@ -143,12 +148,16 @@ impl Ledger {
         let Ok(Some(chunks)) = self.held_chunks(queue, record).await else {
             return self.chunks_from_replicas(queue, id, record).await.map(drop);
         };
-        for (index, bytes) in (0..).zip(chunks) {
-            let chunk = &Chunk::new(record.upload.chunk(queue, index), bytes);
-            let holders = Vec::from_iter(self.holders());
-            try_join_all(holders.into_iter().map(|holder| self.retry(move || holder.put(chunk.clone())))).await?;
-        }
-        Ok(())
+        let named = |(index, bytes)| Chunk::new(record.upload.chunk(queue, index), bytes);
+        let chunks = &Vec::from_iter((0..).zip(chunks).map(named));
+        // A holder that does not answer must keep no other from getting all of the body.
+        let puts = Vec::from_iter(self.holders().map(|holder| async move {
+            for chunk in chunks {
+                self.retry(|| holder.put(chunk.clone())).await?;
+            }
+            Ok(())
+        }));
+        join_all(puts).await.into_iter().collect()
     }
 
     /// Replaces each value that fails its checksum by another replica's, if one has it whole.

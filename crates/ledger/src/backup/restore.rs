@@ -76,7 +76,10 @@ impl Ledger {
                     _ => {}
                 }
             }
-            restore.add(item).await?;
+            // A placeholder tells its client to send the batch again, and that must save it.
+            if !matches!(&item, Item::Request { queue, id, .. } if backup.lost_bodies.contains(&(queue.clone(), *id))) {
+                restore.add(item).await?;
+            }
         }
         let mut restored = BTreeMap::new();
         for (name, &last_id) in &last_ids.0 {
@@ -95,6 +98,11 @@ impl Ledger {
         }
         let restored = self.record::<LastRestore>(RESTORE).await?.map(|restore| restore.last_ids);
         Ok(restored.is_some_and(|restored| last_ids.0.iter().all(|(queue, id)| restored.0.get(queue) == Some(id))))
+    }
+
+    /// Whether a restore has left this ledger waiting for the archive that it has had, and it has changed in no way since.
+    pub async fn awaits_archive_since_restore(&self) -> Result<bool, Error> {
+        Ok(self.record(ARCHIVE_SLOT).await? == Some(SLOT_UNKNOWN) && self.get(REVISION).await?.is_none())
     }
 
     /// Checks that this ledger may be erased for the backup, and returns its binding and its seat as they were.

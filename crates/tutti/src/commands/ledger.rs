@@ -141,7 +141,8 @@ impl Command {
             }
             Command::Repair(cluster) => {
                 let ledger = Ledger::etcd(&cluster.members, &cluster.credentials)?;
-                for damage in ledger.scrub().await? {
+                // A member that does not answer may be waiting for this very repair. The check below names it.
+                for damage in ledger.scrub_each().await?.into_iter().flatten().flatten() {
                     if let Err(error) = ledger.repair(&damage.item).await {
                         eprintln!("{error}");
                     }
@@ -256,7 +257,7 @@ async fn restore(
              ledger has had no archive, or that is lost for good, add --new-archive"
         );
     }
-    let restored = restore_backup(&ledger, from, last_ids).await?;
+    let restored = restore_backup(&ledger, from, last_ids, is_new_archive).await?;
     if is_new_archive {
         ledger.forget_archive().await?;
     }
@@ -300,9 +301,14 @@ async fn restore_backup(
     ledger: &Ledger,
     from: Option<&Path>,
     last_ids: &LastIds,
+    is_new_archive: bool,
 ) -> Result<BTreeMap<QueueName, Restored>> {
     let restored = ledger.restore(from, last_ids, lost_in_restore).await;
     if matches!(restored, Err(BackupError::InUse)) && ledger.was_restored_with(last_ids).await? {
+        // That restore may have been cut short before its last step.
+        if is_new_archive && ledger.awaits_archive_since_restore().await? {
+            ledger.forget_archive().await?;
+        }
         bail!(
             "this ledger is in use, and is left as it is: a restore with {last_ids} has filled it, and has ended. If you \
              are repeating that restore, nothing is left to do. Go on with this ledger"
@@ -366,9 +372,13 @@ fn check_members(members: &[tutti_guard::MemberStatus]) -> Result<()> {
 }
 
 async fn check_copies(ledger: &Ledger) -> Result<()> {
-    let damages = ledger.scrub().await.context("cannot check the members' copies")?;
+    let scrubs = ledger.scrub_each().await.context("cannot check the members' copies")?;
+    let damages = Vec::from_iter(scrubs.iter().flatten().flatten());
     damages.iter().for_each(|damage| println!("{damage}"));
     ensure!(damages.is_empty(), "restart no other member until that is mended, or it may copy the damage");
+    for (member, scrub) in scrubs.into_iter().enumerate() {
+        scrub.with_context(|| format!("no damage was found, but member {member}'s copy cannot be checked"))?;
+    }
     println!("No member has a damaged copy.");
     Ok(())
 }
