@@ -58,3 +58,10 @@ No crash leaves such a disk, since etcd commits its database before each snapsho
 - Five set-ups copied a member's files just after sending it `SIGSTOP`, when its threads may still run. Four of them left its guard running, which writes in the same folder, and may wake its etcd. They now wait until every thread of both has stopped, with `tutti_testing::pause`. So do the tests that flip a bit in a coordinator's memory.
 - The end-to-end tests emptied a member's disk once its guard had ended, while its etcd could still write there. They now wait for that etcd too.
 - "Gave up waiting until the cluster is up" did not say why. A failed test now prints the log of `tutti up` too.
+
+It now demands that the two uploads which need room are saved before any other gives up. It no longer demands that all of the other four are saved.
+
+## Two cases of the archive, not explained
+
+At a load of about 360 on 32 cores, `a_folder_that_hung_for_long_catches_up_once_it_is_mounted_afresh` had not caught up within its 20 s, and a batch of
+`an_archive_that_stalls_while_it_catches_up_is_served_without` got no answer within its 15 s. Each failed once, and kept no logs. Both held in one run at a load of about 100, and are unchanged.
