@@ -59,8 +59,6 @@ No crash leaves such a disk, since etcd commits its database before each snapsho
 - The end-to-end tests emptied a member's disk once its guard had ended, while its etcd could still write there. They now wait for that etcd too.
 - "Gave up waiting until the cluster is up" did not say why. A failed test now prints the log of `tutti up` too.
 
-It now demands that the two uploads which need room are saved before any other gives up. It no longer demands that all of the other four are saved.
-
 ## Two cases of the archive, not explained
 
 At a load of about 360 on 32 cores, `a_folder_that_hung_for_long_catches_up_once_it_is_mounted_afresh` had not caught up within its 20 s, and a batch of
