@@ -1,7 +1,7 @@
 //! What the settler uses of the contracts in contracts/.
 
 alloy_sol_types::sol! {
-    #[derive(Copy, Debug, PartialEq)]
+    #[derive(Copy, Debug, PartialEq, Eq, Hash)]
     struct Checkpoint {
         uint256 root;
         uint256 paymentsHash;

@@ -12,6 +12,8 @@ use crate::abi::Checkpoint;
 use crate::proof::Proof;
 use crate::route::{Route, Rules};
 
+const LOOK_TIME_MAX: Duration = Duration::from_secs(2);
+
 /// It holds them all, at about 2.5 KB each, since the last may have rewound behind the first.
 pub struct Backlog {
     client: Client,
@@ -92,7 +94,7 @@ impl Backlog {
         loop {
             match self.follower.next_page().await {
                 Ok(page) if page.is_empty() => {
-                    if self.has_lost_batch_returned().await? {
+                    if self.has_lost_batch_returned().await {
                         self.read_again();
                     } else if self.read_waiting().await? {
                         break;
@@ -129,14 +131,12 @@ impl Backlog {
     }
 
     /// A later restore may give a lost batch its outcome back. Each call looks at one page of them, in turn.
-    async fn has_lost_batch_returned(&mut self) -> Result<bool> {
-        let Some(&first) = self.lost.range(self.lost_cursor..).next().or(self.lost.first()) else { return Ok(false) };
-        let page = match self.client.outcomes_after(first - 1).await {
-            Err(Error::Rejected { status: 410, .. }) => Vec::new(),
-            page => page?,
-        };
+    /// Until one is seen, a batch stays lost, so a look that fails holds nothing up.
+    async fn has_lost_batch_returned(&mut self) -> bool {
+        let Some(&first) = self.lost.range(self.lost_cursor..).next().or(self.lost.first()) else { return false };
+        let page = self.client.clone().with_patience(LOOK_TIME_MAX).outcomes_after(first - 1).await.unwrap_or_default();
         self.lost_cursor = page.last().map_or(first, |batch| batch.batch_id) + 1;
-        Ok(page.iter().any(|batch| !batch.lost && self.lost.contains(&batch.batch_id)))
+        page.iter().any(|batch| !batch.lost && self.lost.contains(&batch.batch_id))
     }
 
     /// Looks for a rewind among the batches that have no outcome. Returns false if one has got its outcome meanwhile.

@@ -3,7 +3,7 @@
 //! A queue's proofs form a tree, since a client may rewind. A proof on a branch that was left would settle too, and the
 //! contract could then never follow the rollup again. So the route is traced backwards from the last proof.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, HashSet};
 
 use anyhow::{Error, Result, anyhow, bail};
 
@@ -16,6 +16,8 @@ pub struct Route<'a> {
     pub proofs: Vec<&'a Proof>,
     /// The other batches after the contract's last that have a proof, or may have had one. None of them may be settled.
     pub off: BTreeSet<u64>,
+    /// The most of `proofs` after which one of those could still be settled, if any could.
+    pub last_fork: Option<usize>,
     /// The most blobs that any of all those batches may have.
     pub blobs_max: usize,
     /// Why nothing can be settled.
@@ -56,6 +58,11 @@ impl<'a> Route<'a> {
                 Some(anyhow!("batch {id} may rewind the queue, so nothing is settled until it has an outcome"));
         }
         let left_out = Vec::from_iter(proofs.iter().filter(|proof| !route.has(proof.batch_id, proof.end)));
+        let starts = HashSet::<Checkpoint>::from_iter(left_out.iter().map(|proof| proof.start));
+        let mut states =
+            Vec::from_iter([state].into_iter().chain(route.proofs.iter().map(|proof| proof.end))).into_iter();
+        let before_lost = lost.last().map(|&id| route.proofs.partition_point(|proof| proof.batch_id < id));
+        route.last_fork = states.rposition(|state| starts.contains(&state)).max(before_lost);
         route.off.extend(left_out.into_iter().map(|proof| proof.batch_id).chain(lost.iter().copied()));
         // A restore may have taken away the proof of a batch that is lost, or held back.
         let are_all_known = lost.is_empty() && rules.hold_after.is_none();
@@ -70,6 +77,7 @@ impl<'a> Route<'a> {
         Route {
             proofs: Vec::new(),
             off: hold_after.and_then(|last| last.checked_add(1)).into_iter().collect(),
+            last_fork: hold_after.map(|_| 0),
             blobs_max: if has_blobs { BLOBS_MAX } else { 0 },
             obstacle: None,
             is_current: false,

@@ -7,6 +7,7 @@ use anyhow::{Context, Result, bail, ensure};
 use tracing::{info, warn};
 
 use crate::backlog::Backlog;
+use crate::blobs::Unusable;
 use crate::contract::{Contract, Position};
 use crate::metrics::Figures;
 use crate::options::Options;
@@ -82,8 +83,10 @@ impl Settler {
             let mut steps = Vec::new();
             let planned = plan(&route.proofs, &mut self.verifiers, &at, self.in_flight_max, &mut steps).await;
             let (ids, blobs_max) = (batch_ids(&route.proofs), route.blobs_max);
-            self.offer(&steps, &ids, blobs_max).await?;
-            planned?;
+            let offered = self.offer(&steps, &ids, blobs_max).await;
+            self.withdrawals.are_steps_stuck =
+                planned.is_err() || offered.as_ref().is_err_and(|it| it.is::<Unusable>());
+            offered.and(planned)?;
         }
         self.done_for = seen;
         Ok(())

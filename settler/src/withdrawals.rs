@@ -34,6 +34,8 @@ pub struct Withdrawals {
     doubt: Doubt,
     /// The batches whose transactions this settler has sent itself.
     sent: BTreeSet<u64>,
+    /// Whether a step lacked its verifier or its blobs at the last try. Whatever else stops a step would stop a withdrawal too.
+    pub are_steps_stuck: bool,
 }
 
 #[derive(Clone, Copy)]
@@ -70,6 +72,7 @@ impl Withdrawals {
             waiting: BTreeMap::new(),
             doubt: Doubt::default(),
             sent: BTreeSet::new(),
+            are_steps_stuck: false,
         }
     }
 
@@ -99,10 +102,14 @@ impl Withdrawals {
     }
 
     /// Whether only a withdrawal would stop another settler's transaction with this nonce, which this node has dropped
-    /// and its peers have not. A step would use the nonce, or leave the state from which an earlier batch starts.
+    /// and its peers have not. A step would use the nonce, or leave the state from which that batch starts.
     fn may_wait_elsewhere(&self, nonce: u64, route: &Route<'_>, at: &Position) -> bool {
-        (at.nonce + route.proofs.len() as u64..self.doubt.first_below_nonce).contains(&nonce)
-            && route.off.last().copied() > route.proofs.last().map(|proof| proof.batch_id)
+        let has_no_step = |fork: usize| match fork == route.proofs.len() {
+            true => nonce >= at.nonce + fork as u64,
+            false => nonce == at.nonce + fork as u64 && self.are_steps_stuck,
+        };
+        route.last_fork.is_some_and(has_no_step)
+            && nonce < self.doubt.first_below_nonce
             && !route.off.is_subset(&self.sent)
     }
 

@@ -51,20 +51,16 @@ pub const PATIENTLY: Duration = Duration::from_secs(600);
 impl Connection {
     /// A client that keeps trying for `patience`, unless --timeout says otherwise.
     pub fn client(&self, patience: Duration) -> Result<Client> {
-        let client = if self.api.url.is_empty() { self.description()?.client()? } else { self.api.client()? };
+        let client = if self.api.url.is_empty() {
+            Description::read(&self.dir.clone().unwrap_or_else(|| ".".into()))?.client()?
+        } else {
+            self.api.client()?
+        };
         let client = match &self.queue {
             Some(queue) => client.for_queue(queue),
             None => client,
         };
         Ok(client.with_patience(self.timeout().unwrap_or(patience)))
-    }
-
-    pub fn token(&self) -> Result<String> {
-        if self.api.url.is_empty() { Ok(self.description()?.token) } else { self.api.token() }
-    }
-
-    fn description(&self) -> Result<Description> {
-        Description::read(&self.dir.clone().unwrap_or_else(|| ".".into()))
     }
 
     pub fn timeout(&self) -> Option<Duration> {

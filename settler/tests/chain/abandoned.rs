@@ -132,7 +132,7 @@ pub async fn behind_a_lost_batch(rollup: &Rollup) {
     reports(&settler, &[("proven_batch", 4)]).await;
     settler.says("has lost batch 3, and no proofs lead").await;
     let sent = stage.gateway.record().sent.clone();
-    assert!(sent.iter().all(|it| it.input().len() == 4), "it has sent more than withdrawals");
+    assert!(sent.len() <= 4 && sent.iter().all(|it| it.input().len() == 4), "it has sent more than four withdrawals");
     drop(settler);
 
     let path = stage.folder.path().join("receipt.json");

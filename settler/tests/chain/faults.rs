@@ -165,13 +165,15 @@ pub async fn troubles(rollup: &Rollup) {
     node.record().error_page = None;
     chain.mine_until(4).await;
     settler.says("cannot settle batch 6: found no allowed verifier").await;
+    // An earlier settler may have signed the batch that it replaces.
+    settler.says("sent a withdrawal").await;
     chain.allow(next_verifier).await;
     chain.mine_until(6).await;
 
     assert_eq!(settler.exit_code().await, Some(0));
     assert!(!settler.log().contains(SECRET));
     assert_eq!(node.record().sent[0].nonce(), 0);
-    rollup.check(&chain).await;
+    rollup.check_with_withdrawals(&chain, 1).await;
 }
 
 pub async fn wrong_settings(rollup: &Rollup) {

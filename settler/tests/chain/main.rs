@@ -52,6 +52,7 @@ async fn each_batch_settles_once_whatever_happens() {
         start(scope, rollup, unseen::held_back_behind_a_gap);
         start(scope, rollup, unseen::held_back_behind_a_gap_that_the_node_hides);
         start(scope, rollup, unseen::held_back_though_the_node_has_dropped_it);
+        start(scope, rollup, unseen::unused_nonces_are_used_up_only_if_a_batch_could_take_them);
         start(scope, rollup, unseen::behind_a_rewind_that_waits);
         start(scope, rollup, stalls::a_signers_token_that_is_replaced);
         start(scope, rollup, stalls::old_contract_after_a_new_chain);
@@ -70,6 +71,7 @@ async fn each_batch_settles_once_whatever_happens() {
         start(scope, rollup, stalls::a_token_that_is_replaced_while_a_coordinator_hangs);
         start(scope, rollup, stalls::a_token_in_utf_16);
         start(scope, rollup, stalls::hung_blobs);
+        start(scope, rollup, stalls::a_lost_batch_that_cannot_be_read_again);
         start(scope, rollup, stalls::a_lost_batch_that_returns);
         start(scope, rollup, stalls::proof_of_another_circuit);
     });

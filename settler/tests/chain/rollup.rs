@@ -88,9 +88,13 @@ impl Rollup {
 
     /// Each batch was settled once, nothing else was paid for, and a stranger rebuilds the last state from the chain's blobs.
     pub async fn check(&self, chain: &Anvil) {
+        self.check_with_withdrawals(chain, 0).await;
+    }
+
+    pub async fn check_with_withdrawals(&self, chain: &Anvil, withdrawals: u64) {
         chain.mine().await;
         assert_eq!(chain.settled().await, TO_SETTLE);
-        assert_eq!(chain.paid_for().await, TRANSACTIONS);
+        assert_eq!(chain.paid_for().await, TRANSACTIONS + withdrawals);
 
         let stranger = tempfile::tempdir().unwrap();
         fs::copy(self.cluster.dir().join("genesis"), stranger.path().join("state")).unwrap();

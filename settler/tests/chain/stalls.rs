@@ -183,6 +183,19 @@ pub async fn old_contract_after_a_new_chain(rollup: &Rollup) {
     }
 }
 
+/// The cluster refuses the lists that span a lost batch, as while its archive is down.
+pub async fn a_lost_batch_that_cannot_be_read_again(rollup: &Rollup) {
+    let stage = Stage::new(rollup).await;
+    stage.publish([0, 9], 0);
+    stage.lose(1);
+    stage.publish([0, 1], 0);
+    let settler = stage.settler("");
+    settler.says("sent: settle batch 2").await;
+    stage.queue().readable_from = 1;
+    stage.publish([1, 2], 0);
+    settler.says("sent: settle batch 3").await;
+}
+
 /// A second restore gives batch 2 its proof back.
 pub async fn a_lost_batch_that_returns(rollup: &Rollup) {
     let stage = Stage::new(rollup).await;

@@ -91,13 +91,10 @@ pub async fn held_back_though_the_node_has_dropped_it(rollup: &Rollup) {
         settler.child.kill().await.unwrap();
         stage.chain.ask("anvil_dropAllTransactions", json!([])).await;
         stage.gateway.record().sent.clear();
-        let settler = stage.settler(&format!("--hold-after {last} --in-flight-max 2"));
-        settler.says("following").await;
-        for _ in 0..3 {
-            stage.turn().await;
-        }
+        let settler = stage.settler(&format!("--hold-after {last}"));
+        settler.says("nonce=3").await;
         let nonces = || Vec::from_iter(stage.gateway.record().sent.iter().map(Transaction::nonce));
-        assert_eq!(nonces(), [0, 1]);
+        assert_eq!(nonces(), [0, 1, 2, 3]);
         stage.chain.mine().await;
         assert_eq!(stage.chain.settled().await, Vec::from_iter(1..=last));
 
@@ -105,7 +102,22 @@ pub async fn held_back_though_the_node_has_dropped_it(rollup: &Rollup) {
         stage.publish([2, 3], 0);
         stage.turn().await;
         stage.turn().await;
-        assert_eq!(nonces(), [0, 1]);
+        assert_eq!(nonces(), [0, 1, 2, 3]);
+    }
+}
+
+/// An earlier settler may have signed batch 1. Batch 2 replaces it and lacks its blobs, or neither starts from the contract's state.
+pub async fn unused_nonces_are_used_up_only_if_a_batch_could_take_them(rollup: &Rollup) {
+    for (start, withdrawals) in [(0, 1), (7, 0)] {
+        let stage = Stage::new(rollup).await;
+        stage.publish([start, 1], 0);
+        let elsewhere = tempfile::tempdir().unwrap();
+        stage.queue().outcomes.push(published(elsewhere.path(), 2, [start, 2], 1));
+        let settler = stage.settler("--in-flight-max 1");
+        settler.says(if start == 0 { "cannot settle batch 2" } else { "no proofs lead" }).await;
+        stage.turn().await;
+        stage.turn().await;
+        assert_eq!(stage.gateway.record().sent.len(), withdrawals);
     }
 }
 
