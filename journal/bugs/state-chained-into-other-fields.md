@@ -45,7 +45,7 @@ release added is not compared again. The audit makes the check for keys that exi
 
 **Cause.** `keys add` compared the new set only with the current one.
 
-**Fix.** After flat keys, it compares with the chain's latest set that has names.
+**Fix.** After flat keys, it compares with every set of the chain that has names. The first fix took the one that was added last, and a second independent test fooled that with keys that had been taken back.
 
 **Cost.** A change from flat keys to named ones needs force if an earlier set has left the key store.
 

@@ -80,7 +80,7 @@ async fn check_keeps_chain(node: &Node, sets: &KeySets, next: &KeySetRecord) -> 
 }
 
 /// A chain compares states value by value, so each place must mean the same under both sets. A flat array names no place,
-/// so the latest set before it that has names counts.
+/// so then every earlier set counts: the ledger does not say in which order those served.
 async fn check_keeps_fields(node: &Node, sets: &KeySets, next: &KeySetRecord) -> Answer<()> {
     let fields_of = async |set: &KeySetRecord| {
         node.keyring.state_fields(set).await.map_err(|error| {
@@ -91,10 +91,14 @@ async fn check_keeps_fields(node: &Node, sets: &KeySets, next: &KeySetRecord) ->
         })
     };
     let Some(new) = fields_of(next).await? else { return Ok(()) };
-    let before = Vec::from_iter(sets.all.iter().rev().filter(|set| set.first_id.is_some() && set.chain == next.chain));
-    for set in [&sets[sets.current]].into_iter().chain(before) {
+    let current = &sets[sets.current];
+    let compared = match fields_of(current).await? {
+        Some(_) => vec![current],
+        None => Vec::from_iter(sets.all.iter().filter(|set| set.first_id.is_some() && set.chain == next.chain)),
+    };
+    for set in compared {
         let Some(old) = fields_of(set).await? else { continue };
-        let Some((old, new)) = old.iter().zip(&new).find(|(old, new)| old != new) else { break };
+        let Some((old, new)) = old.iter().zip(&new).find(|(old, new)| old != new) else { continue };
         return Err(Problem::conflict(format!(
             "batches are chained value by value, so the state's `{old}` under `{}` would become its `{new}` under `{}`; \
              declare the state as before, or give --force if you mean that",
