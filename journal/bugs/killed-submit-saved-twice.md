@@ -32,7 +32,8 @@ That run leaves the first run's note, so a later plain run on the same untouched
 
 **Cause.** The note did not name its cluster, so any run that got an answer deleted it.
 
-**Fix.** The note has a hash of the token that made it. A run with another token takes the key, since the token may have been replaced, but only adds its own hash to the note. Its next run then passes that note over.
+**Fix.** Each token has its own notes. A run with none copies the key of another token's killed run, once, since the token may have been replaced.
+The first fix had the tokens share a note. A second independent test then saved a file twice with two killed runs, and found that reading the token a second time hung on a pipe.
 URLs and authorities would not do: both change within one cluster, and two clusters can share either.
 
 **Cost.** A note stays, at about 200 bytes, if its own token is never used again.

@@ -308,6 +308,11 @@ impl Client {
         Ok(None)
     }
 
+    /// The token that this client shows.
+    pub fn token(&self) -> &str {
+        &self.token
+    }
+
     /// The cluster's health.
     pub async fn status(&self) -> Result<Status, Error> {
         self.get(&self.in_queue("status")).await

@@ -2,7 +2,7 @@
 
 use std::collections::HashSet;
 use std::fs::{File, TryLockError};
-use std::io::{Read, Write};
+use std::io::{ErrorKind, Read, Write};
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
 
@@ -20,16 +20,14 @@ pub fn random_key() -> String {
 
 /// It is locked while its command runs, so that a command which runs beside that one makes a batch of its own.
 ///
-/// A run with another token may be for the same cluster, or for another. So it takes the key, but leaves the note. The
-/// lines are the key, the hash of the token that made the note, and that of each other token which has had its answer.
+/// Each token has its own notes. Another token may be for the same cluster or not, so it *borrows* a killed run's key, once.
+/// A note's lines are its key, and the hash of each token that has had that key.
 pub struct Note {
     path: PathBuf,
-    file: File,
+    _lock: File,
     pub key: String,
     /// Whether an earlier run left the key.
     pub is_inherited: bool,
-    /// This run's line, if another token made the note.
-    guest: Option<String>,
 }
 
 impl Note {
@@ -38,7 +36,7 @@ impl Note {
     pub fn open(file: &Path, batch: &[u8], queue: &str, rewinds: bool, token: &str) -> Result<Self> {
         let submission = (file.canonicalize()?, file.metadata()?.modified()?, queue, rewinds);
         let name = Hash::of(format!("{submission:?} {}", Hash::of(batch)).as_bytes()).to_string();
-        let holder = Hash::of(format!("{name} {}", token.trim()).as_bytes()).to_string();
+        let holder = Hash::of(format!("{name} {token}").as_bytes()).to_string();
         let cache = private_folder::cache().context("this user has no home folder");
         cache.and_then(|cache| Self::open_in(&cache.join("submit"), &name, &holder)).or_else(|_| {
             let user = rustix::process::geteuid().as_raw();
@@ -51,50 +49,72 @@ impl Note {
         let folder = private_folder::open(folder)?.join("unfinished");
         std::fs::create_dir_all(&folder)?;
         let mut number = 0;
-        loop {
-            let path = folder.join(format!("{name}-{number}"));
+        let (path, mut file) = loop {
+            let path = folder.join(format!("{name}-{holder}-{number}"));
             let file = tutti_files::private::open(&path, File::options().read(true).write(true).create(true))?;
             match file.try_lock() {
                 // Its command has just finished.
                 Ok(()) if file.metadata()?.nlink() == 0 => {}
-                Ok(()) => match Self::take(path, file, holder)? {
-                    Some(note) => return Ok(note),
-                    None => number += 1,
-                },
+                Ok(()) => break (path, file),
                 Err(TryLockError::WouldBlock) => number += 1,
                 Err(TryLockError::Error(error)) => return Err(error.into()),
             }
+        };
+        if let Some(text) = read_if_whole(&mut file)? {
+            return Ok(Note { path, _lock: file, key: text[..KEY_CHARS].into(), is_inherited: true });
         }
-    }
-
-    /// There is none if `holder` has had its answer under that key. A new key outlasts a power cut.
-    fn take(path: PathBuf, mut file: File, holder: &str) -> Result<Option<Self>> {
-        let mut bytes = Vec::new();
-        file.read_to_end(&mut bytes)?;
-        let text = String::from_utf8_lossy(&bytes);
-        let mut lines = text.lines();
-        if let Some(key) = lines.next().filter(|key| key.len() == KEY_CHARS && hex::decode(key).is_ok()) {
-            let guest = lines.next().is_some_and(|maker| maker != holder).then(|| holder.into());
-            let is_answered = lines.any(|line| line == holder);
-            return Ok((!is_answered).then(|| Note { path, file, key: key.into(), is_inherited: true, guest }));
-        }
-        let key = random_key();
+        let lender = find_lender(&folder, name, holder)?;
+        let text = lender.as_ref().map_or_else(random_key, |(_, text)| text.clone());
+        // The key must outlast a power cut.
         file.set_len(0)?;
-        file.write_all_at(format!("{key}\n{holder}").as_bytes(), 0)?;
+        file.write_all_at(format!("{text}\n{holder}").as_bytes(), 0)?;
         file.sync_all()?;
-        tutti_files::sync_folder(path.parent().expect("a note is in a folder"))?;
-        Ok(Some(Note { path, file, key, is_inherited: false, guest: None }))
+        tutti_files::sync_folder(&folder)?;
+        let is_inherited = lender.is_some();
+        if let Some((mut lender, _)) = lender {
+            write!(lender, "\n{holder}")?;
+            lender.sync_all()?;
+        }
+        Ok(Note { path, _lock: file, key: text[..KEY_CHARS].into(), is_inherited })
     }
 
     /// Call this once the user has the answer. The next run with this token then makes a new batch.
-    pub fn finish(mut self) -> Result<()> {
+    pub fn finish(self) -> Result<()> {
         let folder = self.path.parent().expect("a note is in a folder");
-        match &self.guest {
-            Some(line) => write!(self.file, "\n{line}").and_then(|()| self.file.sync_all()),
-            None => std::fs::remove_file(&self.path).and_then(|()| tutti_files::sync_folder(folder)),
-        }
-        .with_context(|| format!("cannot end the note {}", self.path.display()))
+        std::fs::remove_file(&self.path)
+            .and_then(|()| tutti_files::sync_folder(folder))
+            .with_context(|| format!("cannot delete {}", self.path.display()))
     }
+}
+
+/// A note's text, if it begins with a whole key.
+fn read_if_whole(file: &mut File) -> Result<Option<String>> {
+    let mut bytes = Vec::new();
+    file.read_to_end(&mut bytes)?;
+    let has_key = bytes.get(..KEY_CHARS).is_some_and(|key| key.iter().all(u8::is_ascii_hexdigit));
+    Ok(has_key.then(|| String::from_utf8_lossy(&bytes).into()))
+}
+
+/// A killed run's note of this `name` whose key `holder` has never had, locked, and its text.
+fn find_lender(folder: &Path, name: &str, holder: &str) -> Result<Option<(File, String)>> {
+    for entry in std::fs::read_dir(folder)? {
+        let entry = entry?;
+        let file_name = entry.file_name().to_string_lossy().into_owned();
+        if !file_name.starts_with(name) || file_name.contains(holder) {
+            continue;
+        }
+        let mut file = match File::options().read(true).append(true).open(entry.path()) {
+            Err(error) if error.kind() == ErrorKind::NotFound => continue,
+            file => file?,
+        };
+        if file.try_lock().is_ok()
+            && file.metadata()?.nlink() > 0
+            && let Some(text) = read_if_whole(&mut file)?.filter(|text| !text.contains(holder))
+        {
+            return Ok(Some((file, text)));
+        }
+    }
+    Ok(None)
 }
 
 /// What has become of an earlier run's batch.
@@ -167,7 +187,7 @@ mod tests {
         let open = || Note::open_in(&dir.path().join("notes"), "batch", "token").unwrap();
         let (killed, beside) = (open(), open());
         assert_ne!(killed.key, beside.key);
-        killed.file.unlock().unwrap();
+        killed._lock.unlock().unwrap();
         let again = open();
         assert!(again.is_inherited && again.key == killed.key);
         again.finish().unwrap();
@@ -178,16 +198,20 @@ mod tests {
     fn a_run_with_another_token_takes_a_key_once_and_leaves_it() {
         let dir = tempfile::tempdir().unwrap();
         let open = |token| Note::open_in(&dir.path().join("notes"), "batch", token).unwrap();
-        let killed = open("live");
-        killed.file.unlock().unwrap();
-        for is_first in [true, false] {
-            let other = open("staging");
-            assert_eq!(other.key == killed.key, is_first);
-            let lock = other.file.try_clone().unwrap();
-            other.finish().unwrap();
-            lock.unlock().unwrap();
+        let kill = |note: Note| note._lock.unlock().map(|()| note.key).unwrap();
+        let key = kill(open("live"));
+        assert_eq!(kill(open("staging")), key);
+        for token in ["live", "staging"] {
+            let again = open(token);
+            assert_eq!(again.key, key);
+            again.finish().unwrap();
+            let next = open(token);
+            assert!(!next.is_inherited);
+            next.finish().unwrap();
         }
-        assert_eq!(open("live").key, killed.key);
+        // These two run side by side, and are both killed.
+        let keys = [open("live"), open("staging")].map(kill);
+        assert_eq!([open("staging").key, open("live").key], [&keys[1], &keys[0]].map(String::clone));
     }
 
     #[test]

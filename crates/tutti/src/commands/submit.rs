@@ -101,10 +101,10 @@ impl Options {
         let Some(mut pipe) = blocking(move || pipes::reader(&path)).await? else {
             let batch = Bytes::from(files::read(&self.file)?);
             if self.id.is_none() && self.idempotency_key.is_none() {
-                *note = self.open_note(&batch, key);
+                *note = self.open_note(client, &batch, key);
             } else if self.id.is_none() {
                 // With an earlier run's key, this run's answer ends that one too.
-                let mut found = self.note_for(&batch);
+                let mut found = self.note_for(client, &batch);
                 finish(found.take_if(|note| !note.is_inherited));
                 *note = found.filter(|note| note.key == key);
             }
@@ -116,7 +116,7 @@ impl Options {
                 match self.resume(client, batch.clone(), &earlier.key).await {
                     Ok((submitted, fate)) if is_to_send_anew(submitted.batch_id, &fate)? => {
                         note.take().map_or(Ok(()), Note::finish).context("the batch was not sent anew")?;
-                        *note = self.open_note(&batch, key);
+                        *note = self.open_note(client, &batch, key);
                     }
                     resumed => return Ok(resumed.map(|(submitted, _)| submitted)),
                 }
@@ -159,13 +159,13 @@ impl Options {
         Ok(submitted)
     }
 
-    fn note_for(&self, batch: &[u8]) -> Option<Note> {
+    fn note_for(&self, client: &Client, batch: &[u8]) -> Option<Note> {
         let queue = self.connection.queue.as_deref().unwrap_or(tutti_ledger::DEFAULT_QUEUE);
-        Note::open(&self.file, batch, queue, self.rewind, &self.connection.token().ok()?).ok()
+        Note::open(&self.file, batch, queue, self.rewind, client.token()).ok()
     }
 
-    fn open_note(&self, batch: &[u8], key: &str) -> Option<Note> {
-        let note = self.note_for(batch);
+    fn open_note(&self, client: &Client, batch: &[u8], key: &str) -> Option<Note> {
+        let note = self.note_for(client, batch);
         if note.is_none() {
             eprintln!(
                 "warning: no note of this run can be kept. If it is killed, repeat it with --idempotency-key {key}"
