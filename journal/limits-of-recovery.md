@@ -11,14 +11,9 @@ Leaving the failure costs one upload, which the client was told to make. A proof
 ## Outcomes behind one that is proven again
 
 Outcome 2 is destroyed, outcome 3 is not, and batch 2 can be proven again. Until it is, the ledger can show 3 before 2, which breaks the promised order. It can call 2 lost, which gives up a saved batch. Or it can hold 3 back, which costs only time.
-It does that. An answer of 503 would hold 3 back just the same, and would end the waits of clients that `accepted` keeps waiting.
+It does that, and reads of both ids get 503. This page once called it unavoidable that they read as waiting. [That was a bug](bugs/published-proof-read-as-accepted.md).
 
 A lost id behind a waiting batch reads as `accepted` too, and may yet be proven if a backup turns up. [Calling it lost early](bugs/cancel-of-a-lost-id-left-no-trace.md) either gives that batch up, or gets it proven twice.
-
-## A lost id while the archive is down
-
-In one history another coordinator has given the archive a second copy of the id's proof, has shown that proof, and has stopped. In the other nobody has the proof. A coordinator that cannot read the archive sees no difference,
-and "lost" is wrong in the first. [That answer was tried](bugs/second-copies-were-joined-by-one-leader.md), and undone. Copying such proofs into the store would not help for long, since they are the oldest and are pruned first. A pruned outcome gets 503 in an outage too, unless a second copy has it.
 
 ## A change that got 503
 

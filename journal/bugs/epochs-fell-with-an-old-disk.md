@@ -16,3 +16,12 @@ A replicated ledger can still bring an epoch back, if every coordinator restarts
 **Cost.** Three calls to the archive at each change of leader. An earlier release ignores the folder.
 
 **Test.** `tutti/tests/end_to_end/epochs.rs`.
+
+## Epochs that began in an outage
+
+An independent test of the core changed leaders during an outage of the archive, under `--serve-without-archive`. The archive came back, and later every node started from an older disk. The epoch fell from 5 to 3.
+A term claimed its epoch once, and only logged a failure.
+
+A term now repeats the claim each second while the archive is level, until it succeeds, and again after each catch-up, since an archive that has gone back may have lost the epoch (`ledger/src/term/epoch.rs`).
+If the archive has a later epoch, the term ends, and the next bid is above that. An equal one is left alone: it may be the term's own, and a slow archive would otherwise end every term.
+That costs one listing for each catch-up. The tests are the last two in `ledger/tests/archive/names.rs`.

@@ -77,4 +77,6 @@ Other broken promises:
 - [Nobody led after a restore from a log whose first state and last entry were damaged](../bugs/restored-ledger-had-no-binding.md)
 - [After faults of both the disks and the archive, a restore can overlook a sound copy, or trust a wrong one](../bugs/restore-overlooks-sound-pieces.md)
 - [Three fixes of restores and of the archive each left a case open](../bugs/three-rests-of-restores.md)
+- [A published proof read as `accepted` after a restore](../bugs/published-proof-read-as-accepted.md)
+- [A lost id gets 503 while the archive is down](../bugs/lost-id-gets-503-in-an-outage.md)
 - [After a second restore from nothing, workers waited for the lost ledger](../bugs/second-restore-stranded-the-workers.md)

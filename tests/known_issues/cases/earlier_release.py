@@ -3,6 +3,7 @@
 import shutil
 from pathlib import Path
 
+from cases.held_outcomes import restore_without_the_first_outcome
 from cases.security import add_token
 from rig import EARLIER, PAYMENTS, TINY, Cluster, case, fixed, need, needs_earlier, run, unpack_earlier_keys, wait_for
 
@@ -49,24 +50,8 @@ def steps_that_an_earlier_release_packed_run_under_no_other_wasm(control):
 @needs_earlier
 def a_step_back_stops_no_queue_whose_lost_outcome_waits_to_be_proven_again(control):
     """In the control, that outcome is proven again before the step back."""
-    cluster = Cluster().start("--workers-needed 0", workers=0)
-    coordinator = cluster.nodes["c0"]
-    cluster.save()
-    coordinator.stop()
-    run(f"tutti ledger backup --out backup {cluster.ledger}")
-    coordinator.start()
-    worker = cluster.start_worker("w0")
-    proof = cluster.outcome(1)["proof"].encode()
-    cluster.prove()
-    wait_for("the bodies to leave", lambda: not any(map(Path.is_file, Path("archive").glob("*/bodies/**/*"))))
-    coordinator.kill()
-    worker.kill()
-    entries = [entry for entry in Path("archive").glob("*/log/*") if proof in entry.read_bytes()]
-    for entry in need(entries, "no entry has the first proof"):
-        entry.write_text("damaged")
-    run(f"rm -r c0 && tutti ledger restore --from backup --last-id 2 --archive archive {cluster.ledger}")
-    coordinator.start()
-    need(cluster.get("/v1/batches/1")["state"] not in ("published", "failed"), "the first batch does not wait")
+    cluster, _ = restore_without_the_first_outcome()
+    coordinator, worker = cluster.nodes["c0"], cluster.nodes["w0"]
     if not control:
         cluster.change_release(EARLIER)
     worker.start()

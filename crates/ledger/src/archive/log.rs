@@ -93,6 +93,24 @@ impl Shelf {
         open(slot, &self.get_bytes(&path(slot)).await?.ok_or_else(|| missing(&path(slot)))?)
     }
 
+    /// The log's true end, if the object in its last `slot` is an earlier entry, whole, with one bad bit in its name.
+    ///
+    /// A real entry that has got another's bytes must not pass for that. So the other's name must be free, and there must
+    /// be a gap before `slot`, which no write leaves.
+    pub(super) async fn tail_before_misnamed(&self, slot: u64) -> Result<Option<Tail>, Fault> {
+        let (object, mut listed) = (self.get_bytes(&path(slot)).await?, self.slots_from(0).await?);
+        listed.retain(|&other| other < slot);
+        let (Some(object), Some(&last_listed)) = (object, listed.last()) else { return Ok(None) };
+        let misnamed = one_bit_away(slot).find_map(|own| Some((own, open(own, &object).ok()?)));
+        let Some((own, entry)) = misnamed else { return Ok(None) };
+        let last = last_listed.max(own);
+        if listed.contains(&own) || last >= slot - 1 {
+            return Ok(None);
+        }
+        let entry = if last == own { entry } else { self.entry(last).await? };
+        Ok(Some(Tail { top: self.top.clone(), slot: last, entry: Ok(entry) }))
+    }
+
     /// Writes a [checksummed](Entry::checksummed) entry. If that succeeds, no other entry has had this slot or a later one.
     pub(crate) async fn append(&self, slot: u64, entry: Bytes) -> Result<(), Fault> {
         if !self.create(&path(slot), entry).await? {
@@ -134,6 +152,16 @@ fn open(slot: u64, object: &Bytes) -> Result<Entry, Fault> {
         FORMAT => Ok(verify_checksum::<(u32, Entry)>(&path(slot), object)?.1),
         _ => Err(Fault::NewerFormat),
     }
+}
+
+/// The slots whose names differ from this one's in one bit.
+fn one_bit_away(slot: u64) -> impl Iterator<Item = u64> {
+    let name = hex(slot).into_bytes();
+    (0..name.len() * 8).filter_map(move |bit| {
+        let mut other = name.clone();
+        other[bit / 8] ^= 1 << (bit % 8);
+        number_in(str::from_utf8(&other).ok()?)
+    })
 }
 
 fn path(slot: u64) -> String {

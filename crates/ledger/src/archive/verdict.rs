@@ -10,7 +10,7 @@
 
 use std::sync::Arc;
 
-use super::{Archive, Entry, FIRST_SLOT_PENDING, Fault, Tail};
+use super::{Archive, Entry, FIRST_SLOT_PENDING, Fault, Tail, within};
 use crate::high_water::Mark;
 use crate::rollback::ProgressKeys;
 use crate::schema::{ARCHIVE_BEHIND, ARCHIVE_SLOT, BINDING, Binding, IMPORTING, RESTORED_FROM};
@@ -62,6 +62,22 @@ impl Ledger {
         }))
     }
 
+    /// Whether `tail` is only an earlier entry under a wrong name, and the store has all that the true log has. A state after
+    /// the false slot then mends the log, and deletes nothing. No write before that slot can succeed meanwhile.
+    async fn has_all_before_misnamed(
+        &self,
+        archive: &Arc<Archive>,
+        keys: &ProgressKeys,
+        tail: &Tail,
+    ) -> Result<bool, Error> {
+        let shelf = archive.shelf_in(tail.top.clone());
+        let Ok(Some(end)) = within(archive.patience(), shelf.tail_before_misnamed(tail.slot)).await else {
+            return Ok(false);
+        };
+        let finding = Box::pin(self.find_verdict(archive, keys, Some(end))).await?;
+        Ok(matches!(finding, Finding::Verdict(Verdict::Level { .. } | Verdict::ArchiveBehind { .. })))
+    }
+
     fn has_first_key(&self) -> bool {
         self.first_key.lock().expect("no holder of the lock panics").is_some()
     }
@@ -101,6 +117,9 @@ impl Ledger {
                 }
                 let is_own = archive.shelf_in(tail.top.clone()).is_of(self.id_and_restore().await?.0);
                 return if is_own { archive_behind(Some(tail)) } else { unusable(Fault::OtherLedger) };
+            }
+            Err(Fault::Damaged(_)) if self.has_all_before_misnamed(archive, keys, &tail).await? => {
+                return archive_behind(Some(tail));
             }
             Err(fault) => return unusable(fault.clone()),
         };

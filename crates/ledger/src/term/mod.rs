@@ -13,6 +13,7 @@ mod arriving;
 mod audit;
 mod conditions;
 mod crowding;
+mod epoch;
 mod export;
 mod filed_outcomes;
 mod head;
@@ -44,12 +45,10 @@ use writer::Writer;
 
 use crate::campaign::BEAT_PERIOD;
 use crate::obstacle::PROBE_PERIOD;
-use crate::schema::{EPOCH, LOAD, SEAT, Seat, encode};
+use crate::schema::{LOAD, SEAT, Seat, encode};
 use crate::{
     Batch, BatchId, Change, Error, Ledger, LoadRecord, QueueChange, QueueName, QueueRecord, Seed, StateTransition,
 };
-
-const EPOCH_CLAIM_TIME_MAX: std::time::Duration = std::time::Duration::from_secs(2);
 
 /// The right to write, until it is [lost](Term::lost). Dropping the last clone ends it, as a crash would.
 ///
@@ -113,19 +112,6 @@ impl Term {
     /// Higher than that of every earlier term.
     pub fn epoch(&self) -> u64 {
         self.writer.epoch
-    }
-
-    /// Notes this term's epoch in the archive. Call it before anyone hears of the epoch. If the store has gone back and
-    /// forgotten later terms, it fails, and the next bid is above theirs. An archive that does not answer stops no election.
-    pub async fn claim_epoch(&self) -> Result<(), Error> {
-        let Some(shelf) = &self.writer.shelf else { return Ok(()) };
-        let Ok(Ok(later)) = tokio::time::timeout(EPOCH_CLAIM_TIME_MAX, shelf.claim_epoch(self.epoch())).await else {
-            tracing::warn!(epoch = self.epoch(), "cannot note this epoch in the archive");
-            return Ok(());
-        };
-        let Some(latest) = later else { return Ok(()) };
-        self.writer.ledger.commit(&self.writer.fenced().put(EPOCH, encode(&latest))).await?;
-        Err(Error::Unavailable(format!("it had forgotten the elections up to epoch {latest}")))
     }
 
     /// Every change that this term makes, in order. What it inherited comes first: for each queue in service, from the

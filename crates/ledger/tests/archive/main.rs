@@ -10,6 +10,7 @@ mod limits;
 mod losses;
 mod lost_bodies;
 mod lost_records;
+mod names;
 mod objects;
 mod outages;
 mod overlooked;

@@ -212,6 +212,19 @@ async fn a_ledger_that_serves_without_its_archive_calls_no_id_lost_whose_proof_m
 }
 
 #[tokio::test(start_paused = true)]
+#[should_panic(expected = "known issue")]
+async fn an_id_whose_proof_nobody_has_shown_reads_as_lost_while_the_archive_is_down() {
+    let site = Site::new(Kind::ServingOn);
+    drop(site.start().await);
+    crate::restores::restore(&site, None, last_id(1)).await.unwrap();
+    let (ledger, term) = site.start().await;
+    assert_eq!(ledger.outcome(QUEUE, 1).await, Ok(Some(lost(1))));
+    site.set(Health::Down);
+    save_and_prove(&term, [2]).await;
+    assert_eq!(ledger.outcome(QUEUE, 1).await, Ok(Some(lost(1))), "known issue: the lost id gets no answer");
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_coordinator_that_missed_a_whole_ledger_gives_its_successor_no_copies() {
     let (site, keeper) = restored(None).await;
     lose_all(&site);
