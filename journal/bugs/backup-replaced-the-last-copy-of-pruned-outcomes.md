@@ -18,3 +18,18 @@ An independent test of the operator's tools found another. Just after `init --ne
 **Cost.** One read of the archive for each 64 outcomes that are dropped. With a bucket and no `--archive`, the kept files pile up until that flag is given.
 
 **Test.** `a_backup_never_replaces_the_file_that_has_outcomes_which_the_archive_has_lost` and the two tests after it.
+
+## After a restore with no archive
+
+**Who found it.** Another independent test of the operator's tools.
+
+**How it showed.** The disk and the archive were lost. Tuesday's backup was restored, and the coordinator went on with `--no-archive`. The next routine backup replaced Monday's file, which had the only proofs of 1 to 40, and said nothing.
+
+**Cause.** A backup says how far each queue has pruned, but not whether into an archive. Only `--new-archive` wrote `archive-lost`, so the restored ledger took all those outcomes for deleted on purpose.
+
+**Fix.** Every restore from a backup alone writes `archive-lost`, in the write that opens the ledger (`backup/restore.rs`).
+To write it only if the backup has had an archive was rejected: a file by `55409c0c` does not say, and neither does one that was taken just after `--new-archive`.
+
+**Cost.** A restored ledger keeps each older file once, as `FILE.kept-DIGEST`, even if `--keep-outcomes` had deleted that file's outcomes on purpose.
+
+**Test.** `a_backup_keeps_a_file_whose_outcomes_were_pruned_into_an_archive_before_a_restore_with_none`.

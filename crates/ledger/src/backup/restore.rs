@@ -16,8 +16,8 @@ use crate::archive::SLOT_UNKNOWN;
 use crate::pruning::Skipped;
 use crate::requests::{Pack, hash_in};
 use crate::schema::{
-    self, ARCHIVE_BEHIND, ARCHIVE_SLOT, BINDING, Binding, FORMAT, HALT, IMPORTING, LastRestore, REPLAYED, RESTORE,
-    RESTORED_FROM, RESTORING, REVISION, Record, SEAT, Seat, Upload, decode, encode,
+    self, ARCHIVE_BEHIND, ARCHIVE_LOST, ARCHIVE_SLOT, BINDING, Binding, FORMAT, HALT, IMPORTING, LastRestore, REPLAYED,
+    RESTORE, RESTORED_FROM, RESTORING, REVISION, Record, SEAT, Seat, Upload, decode, encode,
 };
 use crate::store::{Key, Transaction, only};
 use crate::{BatchId, Cancel, Error, Halt, LastIds, Ledger, Progress, QueueName};
@@ -81,12 +81,13 @@ impl Ledger {
                 restore.add(item).await?;
             }
         }
-        let mut restored = BTreeMap::new();
+        let (mut restored, mut last_pruned) = (BTreeMap::new(), LastIds::default());
         for (name, &last_id) in &last_ids.0 {
             let queue = backup.queues.remove(name).unwrap_or_default();
+            last_pruned.0.insert(name.clone(), queue.last_pruned);
             restored.insert(name.clone(), restore.finish_queue(name, queue, last_id, &lost_outcome).await?);
         }
-        restore.finish(&backup, last_ids).await?;
+        restore.finish(&backup, last_ids, last_pruned).await?;
         Ok(restored)
     }
 
@@ -280,11 +281,13 @@ impl<'a> Restore<'a> {
     }
 
     /// Opens the ledger to coordinators.
-    async fn finish(self, backup: &Backup, last_ids: LastIds) -> Result<(), BackupError> {
+    async fn finish(self, backup: &Backup, last_ids: LastIds, last_pruned: LastIds) -> Result<(), BackupError> {
         let open = self.writes.finish().await.map_err(displaced)?;
         let restore = encode(&LastRestore { epoch: self.epoch, last_ids });
         let open = open.put(FORMAT, encode(&backup.format)).put(RESTORE, restore.clone());
         let open = open.put(RESTORED_FROM, encode(&backup.head.age));
+        // No backup says which of its pruned outcomes were deleted on purpose, and which went into an archive that is lost.
+        let open = open.put(ARCHIVE_LOST, encode(&last_pruned));
         let open = open.delete(only(HALT)).delete(only(REVISION));
         let open = match backup.head.binding {
             Some(binding) => open.put(BINDING, encode(&binding)),

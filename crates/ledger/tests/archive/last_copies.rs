@@ -79,6 +79,34 @@ async fn a_backup_keeps_a_file_that_knows_of_no_archive_if_its_outcomes_were_los
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_backup_keeps_a_file_whose_outcomes_were_pruned_into_an_archive_before_a_restore_with_none() {
+    let (site, folder) = (Site::new(Kind::Lone), tempfile::tempdir().unwrap());
+    let (monday, (ledger, term)) = (folder.path().join("monday"), site.start().await);
+    save_and_prove(&term, 1..=20).await;
+    ledger.backup(&monday).await.unwrap();
+    let earlier = std::fs::read(&monday).unwrap();
+    save_and_prove(&term, 21..=70).await;
+    prune(&ledger, &term).await;
+    drop(term);
+    let tuesday = back_up(&site).await;
+    site.put_disks_back(Vec::new());
+    site.objects.all().clear();
+
+    let command = site.without_archive();
+    command.restore(Some(tuesday.path()), &last_id(70), lost).await.unwrap();
+    let term = begin(&command).await;
+    term.leave_archive_behind().await.unwrap();
+    save_and_prove(&term, [71]).await;
+    command.backup(&monday).await.unwrap();
+    let mut files = folder.path().read_dir().unwrap().map(|file| std::fs::read(file.unwrap().path()).unwrap());
+    assert!(files.any(|file| file == earlier), "the only proofs of 1 to 20 are gone");
+
+    term.prune(QUEUE, 70).await.unwrap();
+    command.backup(&monday).await.unwrap();
+    assert_eq!(folder.path().read_dir().unwrap().count(), 2, "these outcomes were deleted on purpose");
+}
+
+#[tokio::test(start_paused = true)]
 async fn the_first_leader_after_a_restore_adds_the_outcomes_of_its_second_copies() {
     let (site, second) = (Site::new(Kind::Replicated), Arc::<MemoryObjects>::default());
     let open = || {
