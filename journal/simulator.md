@@ -388,7 +388,7 @@ The causes are read from the traces. The ledger's seeds take other courses after
 |---|---|---|
 | 320032873 | [A queue stayed stopped.](bugs/mended-queue-stayed-stopped.md) | Fixed |
 | 320007544 | The store went back during an upload, and the archive's copy of that body was then damaged. The ledger said that the body was lost. | Both copies were destroyed, which this draw should keep out. Not pinned |
-| 321033199 | A worker that restarted three times in 12 ms was taken for its own namesake, and got no work. | Known issue |
+| 321033199 | A worker that restarted three times in 12 ms was taken for its own namesake, and got no work. | [Fixed](bugs/dead-process-kept-its-successors-name.md) |
 | 323001725, 323002138, 323006496, 323007215 | [Only old entries of the log had a pruned outcome.](bugs/restore-overlooks-sound-pieces.md) | Known issue |
 | 323001427, 323005616, 323005978, 323006076 | [A state had no sound entry.](bugs/restore-overlooks-sound-pieces.md) The second also showed [a stall](bugs/restored-ledger-had-no-binding.md), which is fixed. | Known issue |
 | 323005658 | [A backup brought back a batch that had been taken back.](bugs/restore-overlooks-sound-pieces.md) | Known issue |

@@ -106,3 +106,18 @@ fn a_process_that_does_not_answer_keeps_its_name_from_a_live_one_only_for_second
     let summary = churn.summary();
     assert_eq!((summary.alive, summary.problems), (1, Vec::new()));
 }
+
+#[test]
+fn a_dismissed_process_whose_link_stays_open_keeps_its_name_from_a_live_one_only_for_seconds() {
+    let (mut churn, _, later) = with_twins();
+    churn.start("other");
+    churn.drain(later);
+    while !churn.is_dismissed(later) {
+        assert!(churn.now < 100 * SECOND, "it is not dismissed");
+        churn.run(SECOND / 20);
+    }
+    churn.cut_power(later);
+    churn.run(4 * SECOND);
+    let summary = churn.summary();
+    assert_eq!((summary.alive, summary.problems), (2, Vec::new()));
+}

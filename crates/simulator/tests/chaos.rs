@@ -253,12 +253,8 @@ fn a_dead_process_does_not_keep_its_successor_from_work() {
 
 /// A worker is killed three times in 12 ms, and drained meanwhile.
 #[test]
-#[should_panic(expected = "known issue: the worker gets no work")]
 fn a_worker_that_keeps_restarting_is_not_taken_for_its_own_namesake() {
-    if let Err(violation) = run(&Scenario::chaos(321_033_199)) {
-        assert!(violation.what.contains("two processes have this name"), "{violation}");
-        panic!("known issue: the worker gets no work");
-    }
+    assert_eq!(run(&Scenario::chaos(321_033_199)).err(), None);
 }
 
 /// In the first two, a worker refused a slice before its new leader had read the batch, and was never sent the input
