@@ -33,5 +33,5 @@ A second wrong commitment may take one more replay of kept replies to trace. A w
 
 ## Test
 
-`only_the_sums_in_doubt_are_dropped_and_asked_of_their_author_again` and `kept_replies_that_are_asked_for_together_come_as_one_sum` in the scheduler, and `a_wrong_point_in_a_sum_is_traced_to_the_slices_that_sums_tie_it_to` in the prover.
+`only_the_sums_in_doubt_are_dropped_and_asked_of_their_author_again`, `a_wrong_sum_convicts_its_sender_though_workers_have_shared_its_slices` and `kept_replies_that_are_asked_for_together_come_as_one_sum` in the scheduler, and `a_wrong_point_in_a_sum_is_traced_to_the_slices_that_sums_tie_it_to` in the prover.
 `the_last_worker_of_five_sends_at_most_64_kib_for_a_proof` is expected to fail.

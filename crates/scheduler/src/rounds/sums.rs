@@ -95,16 +95,25 @@ mod tests {
 
     use super::*;
     use crate::Workload;
+    use crate::workers::WorkerId;
 
     const JOB: JobId = JobId(1);
     const TASK: TaskId = TaskId(0);
 
     fn batch() -> ProvingBatch {
+        batch_of(1, 3)
+    }
+
+    /// Each reply is one byte, and replies add up as numbers.
+    fn batch_of(tasks: usize, slices: u32) -> ProvingBatch {
         let needs = TaskSet::NONE;
         let task = Task { name: "", round: 0, challenges: 0, needs, needs_key: true, cost: 1.0, reply_bytes: 1 };
         let keys =
             NamedKeys { name: String::new(), manifest: [0; 32], srs: Default::default(), other_folders: Vec::new() };
-        ProvingBatch::new(JOB, Some(1), &keys, &Workload::even(TaskTable::new(vec![""], vec![task]), 3), Duration::ZERO)
+        let table = TaskTable::new(vec![""], vec![task; tasks]);
+        let (all, add) =
+            (table.replies(), |replies: &[Bytes]| Some(vec![replies.iter().map(|it| it[0]).sum::<u8>()].into()));
+        ProvingBatch::new(JOB, Some(1), &keys, &Workload::even(table.with_sums(all, add), slices), Duration::ZERO)
     }
 
     fn sum(slices: &[SliceId]) -> Sum {
@@ -139,6 +148,33 @@ mod tests {
         (0..2).for_each(|slice| batch.on_reply(slice, TASK, "r".into(), &sender(), Duration::ZERO));
         batch.on_verdict(2, Verdict::Suspect(vec![1]), Duration::ZERO);
         assert_eq!([0, 1, 2].map(|slice| batch.takes_sums_of(slice)), [true, false, true]);
+    }
+
+    /// Two workers share the slices 1 and 2. If the others could be summed again, the new sum would straddle the wrong one,
+    /// and the proof would verify with nothing to check that one against.
+    #[test]
+    fn a_wrong_sum_convicts_its_sender_though_workers_have_shared_its_slices() {
+        let (mut batch, now, tasks) = (batch_of(2, 4), Duration::ZERO, [TaskId(0), TaskId(1)]);
+        let [sound, mut liar] = [sender(), sender()];
+        liar.author.worker = WorkerId(1);
+        let sum_of = |task, slices: &[SliceId], byte| Sum { task, reply: vec![byte].into(), ..sum(slices) };
+        batch.on_sum(sum_of(tasks[0], &[0, 1], 9), &liar, now);
+        batch.on_sum(sum_of(tasks[0], &[2, 3], 2), &sound, now);
+        batch.on_sum(sum_of(tasks[1], &[0, 2], 2), &liar, now);
+        batch.on_sum(sum_of(tasks[1], &[1, 3], 2), &sound, now);
+        batch.on_verdict(1, Verdict::Untraced(vec![0, 1, 2, 3]), now);
+
+        for task in tasks {
+            let regrouped = sum_of(task, &[0, 3], 2);
+            if batch.can_use(&regrouped) {
+                batch.on_sum(regrouped, &sound, now);
+            }
+            (0..4).for_each(|slice| batch.on_reply(slice, task, vec![1].into(), &sound, now));
+        }
+        batch.on_verdict(2, Verdict::Proven("p".into()), now);
+        assert!(matches!(batch.effects.last(), Some(Effect::Ended(_))));
+        let convicted = |effect: &Effect| if let Effect::Convict(author, _) = effect { Some(*author) } else { None };
+        assert_eq!(Vec::from_iter(batch.effects.iter().filter_map(convicted)), [liar.author]);
     }
 
     #[test]
