@@ -47,6 +47,7 @@ Crashes and hangs:
 - [A worker in a crash loop kept a new leader from handing out keys](../bugs/crash-loop-kept-a-leader-waiting.md)
 - [Two workers with one certificate took the link from each other](../bugs/twin-workers-fought-for-a-link.md)
 - [A dead process kept a worker's name from the live one](../bugs/dead-process-kept-its-successors-name.md)
+- [A cross-checked batch waited 30 s for a worker that had drained](../bugs/cross-check-waited-for-a-drained-worker.md)
 - [Refused seals starved the scheduler's ticks](../bugs/refused-seals-starved-the-ticks.md)
 - [A leader that could not save kept its seat](../bugs/leader-that-could-not-save-kept-its-seat.md)
 - [A fleet that had shrunk never got some of its keys](../bugs/shrunk-fleet-never-got-its-keys.md)

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use tutti_protocol::{JobId, Order, Report};
-use tutti_scheduler::{Action, Config, Event, LinkId, Note, TaskResult};
+use tutti_scheduler::{Action, Config, Event, LinkId, Note, TaskResult, Work};
 
 use crate::common::fleet::{Fleet, reply_of, right};
 
@@ -248,4 +248,26 @@ fn ten_thousand_names_leave_the_leader_no_larger() {
     }
     assert_eq!(fleet.outcomes.len(), 201);
     assert!(sizes[9] < sizes[2] + 2000, "{sizes:?}");
+}
+
+/// Two tries fail, so the batch is cross-checked. The two workers that are left then disagree, and only a third could settle that.
+#[test]
+fn a_batch_that_is_cross_checked_waits_for_a_worker_that_broke_off_but_not_for_one_that_drained() {
+    for is_drained in [false, true] {
+        let mut fleet = Fleet::new(1, 3, JOB);
+        if is_drained {
+            fleet.handle(Event::Drain("2".into()));
+        }
+        fleet.handle(Event::Left(LinkId(2)));
+        let is_dispute = |action: &&Action| matches!(action, Action::Note(Note::Disputed { .. }));
+        while fleet.actions.iter().filter(is_dispute).count() < 2 {
+            assert!(fleet.now < 60 * SECOND, "the batch is not set back twice");
+            fleet.run(SECOND / 100, |_, work| reply_of(work, 0));
+        }
+        let mut compute = |worker, work: &Work<()>| if worker == 0 { right(work) } else { reply_of(work, 0) };
+        fleet.run(5 * SECOND, &mut compute);
+        assert_eq!(fleet.is_proven(), is_drained);
+        fleet.run(30 * SECOND, &mut compute);
+        assert!(fleet.is_proven());
+    }
 }

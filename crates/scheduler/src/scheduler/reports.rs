@@ -210,8 +210,10 @@ impl Scheduler {
             let now = self.now;
             for ((slice, task), unfit) in replies {
                 let mut others = self.workers.ids().filter(|id| !unfit.contains(id)).map(|id| &self.workers[id]);
-                let may_help =
-                    others.any(|it| !it.is_blamed() && (it.is_alive() || it.may_return(now, &self.config.tuning)));
+                // A worker that drains is given no keys, and leaves on purpose.
+                let may_help = others.any(|it| {
+                    !it.is_blamed() && !it.is_draining && (it.is_alive() || it.may_return(now, &self.config.tuning))
+                });
                 self.with_batch(job, |batch| batch.on_unconfirmable(slice, task, may_help, now));
             }
         }
