@@ -463,14 +463,29 @@ The checker caught 23 of 24 planted faults in one record, and the last in anothe
 
 Tests of the clients and of the operator's tools found six more bugs in that commit.
 
+## Later leads that are settled
+
+| Lead | Result |
+|---|---|
+| A restored ledger whose archive is lost refuses an older replica at another path | True, as a stall. The status says "this is an old copy". `restore --last-id` onto the same disks cures it, and nothing was lost |
+| The example sequencer's empty batch is cancelled, and the next block is settled with no receipt kept | True, and harmless: the contract and the receipts ended in one state. Meanwhile the settler wrongly advised a rewind |
+| A list of API tokens that is cut at a line's end passes for whole | True by the code, and not run. It can only shut tokens out |
+| `restore` takes an archive inside the `--data-dir` | True, and harmless. It writes nothing there, and the coordinator refuses to start until the archive is moved |
+
 ## Leads that nobody has settled
 
-- A restored ledger whose archive is lost refuses an older replica at another path.
 - With five members, the voter that stands in for a stuck joiner counts as a lost disk, and a paused move may leave six voters.
 - A lost body's note of absence can outlast the body's return, so a second loss gets less than ten minutes.
-- A list of API tokens that is cut at a line's end passes for whole.
 - While a first archive is rolled out to five coordinators, `restart.yml` may stop half way, since those with no archive yet are not ready.
-- If the example sequencer's empty batch is cancelled, the next block may be settled with no receipt kept.
 - An archive's folder that was just copied is not synced by Tutti. The manual has the operator run `sync`.
 - With no quota in etcd, nothing enforces `--quota-mib` while no member's size is known.
 - Each doubt of an upload gets a new deadline, so terms that keep ending in doubt may hold that upload without limit.
+- A batch that waits in an old archive, with its body and seed, is not proven again if the backup has pruned its id.
+- A guard deletes an old copy whose outcomes the ledger has since pruned, even if the archive and the second copies have lost them.
+- With no archive, a second `restore` with a later backup and the same last ids adds nothing, though that backup has proofs that show as lost.
+- The manual's Python client dies on a 503 whose `Retry-After` is a date. It and the TypeScript client stop at a gateway's 404.
+- After a change to keys of another chain, `tutti submit` may take a batch that stands for void, and save it again while the old keys are in service.
+- Once a queue's last proof is another circuit's, the settler settles none of the earlier payments, even with `--hold-after`.
+- If a reorg drops a mined withdrawal and the node does not put it back, a held settler may not send it again.
+- The example sequencer's `sealed.json` names no cluster. After a `rewind` that could not cancel, a `run` against another cluster cancels that cluster's batches of those ids.
+- `tutti payments rebuild` replaces undo records with no `.cut` note, so `prune` may then count batches wrongly.

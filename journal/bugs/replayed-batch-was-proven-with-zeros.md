@@ -16,3 +16,9 @@ A read that fails decides nothing.
 **Cost.** One more change for such a batch. The bytes on disk are as before, so an earlier build that leads during a rolling upgrade still has the bug.
 
 **Test.** `a_body_that_turns_up_after_a_replay_is_proven_with_its_drawn_seed` and `a_batch_that_has_zeros_for_its_seed_in_every_copy_gets_a_new_seed_for_good`.
+
+## After a step back
+
+An independent test of the operator's tools saw in the code that `55409c0c` also takes the zeros that this release's replay has stored. On real processes, that build then made another proof than the drawn seed gives.
+It is open: that build writes the same zeros in its own replays, and cannot be changed. A record that it cannot read would stop the queue instead, as for [a batch that waits again](lost-outcome-was-not-proven-again.md). That was not tried.
+The expected failure is `a_step_back_proves_no_batch_with_zeros_for_its_seed`.

@@ -60,3 +60,4 @@ Crashes and hangs:
 - [One bad bit in a log, a revision or the seat stopped the ledger](../bugs/one-bad-bit-stopped-the-ledger.md)
 - [One bad record would have aborted each leader in turn](../bugs/bad-record-would-abort-each-leader.md)
 - [A queue that looked damaged as a term began stayed stopped for that whole term](../bugs/mended-queue-stayed-stopped.md)
+- [A member waited for a repair, and the repair waited for that member](../bugs/repair-needed-every-member.md)

@@ -69,3 +69,4 @@ Other broken promises:
 - [One late batch put off all of its queue's due times](../bugs/late-batch-shifted-the-reservation.md)
 - [The status hid a standby's fault of the archive, and the gauge kept one that was over](../bugs/archive-faults-hidden-or-stale.md)
 - [After one small batch, a fleet that was far too small refused nothing](../bugs/small-batch-held-off-refusals.md)
+- [With `--serve-without-archive`, a leader that alone cannot reach the archive keeps the seat](../bugs/leader-without-its-archive-keeps-the-seat.md)

@@ -101,3 +101,28 @@ def a_standby_acknowledges_no_new_key_that_an_earlier_leader_has_dropped(control
         return not control, f"the repeat gets {repeat}"
     again = cluster.insist("POST", "/v1/batches", body, k=1, key="new")
     return again.body.get("batch_id") == 1, f"the key got id 1, and then {again}"
+
+
+@case
+@needs_earlier
+def a_step_back_proves_no_batch_with_zeros_for_its_seed(control: bool) -> tuple[bool, str]:
+    """The archive's copy of the body is away during a replay, except in the control. Only the drawn seed gives one proof."""
+    cluster = Cluster().start("--workers-needed 0", workers=0)
+    coordinator = cluster.nodes["c0"]
+    cluster.save()
+    coordinator.stop()
+    run("cp -a archive waiting")
+    coordinator.start()
+    worker = cluster.start_worker("w0")
+    proof = need(cluster.outcome(1), "the batch is not proven")["proof"]
+    coordinator.kill()
+    worker.kill()
+    run("rm -r c0 archive && cp -a waiting archive")
+    if not control:
+        run("find archive/*/bodies -type f -delete")
+    run(f"tutti ledger restore --archive archive {cluster.ledger} && cp -a waiting/. archive")
+    cluster.change_release(EARLIER)
+    coordinator.start()
+    worker.start()
+    is_same = need(cluster.outcome(1), "the earlier release gives no outcome").get("proof") == proof
+    return is_same, f"the earlier release makes the proof of the drawn seed: {is_same}"

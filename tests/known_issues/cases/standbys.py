@@ -4,7 +4,7 @@ import json
 import shutil
 from pathlib import Path
 
-from rig import Cluster, fixed, need, run, unpack_earlier_keys, until, wait_for
+from rig import Cluster, case, fixed, need, run, unpack_earlier_keys, until, wait_for
 
 SECONDS_MAX = 120  # Either case takes a few seconds.
 
@@ -51,3 +51,31 @@ def a_standby_that_has_lost_the_archive_closes_a_revoked_workers_link(control):
 
     is_out = until(is_refused, SECONDS_MAX)
     return is_out, f"the standby has closed the link, and refused the next: {is_out}"
+
+
+@case
+def a_leader_that_alone_serves_without_the_archive_gives_way(control: bool) -> tuple[bool, str]:
+    """A file replaces the leader's link to the archive. The control has no flag to serve without it.
+
+    A leader may also change by chance, so three in a row must give way.
+    """
+    cluster = Cluster(coordinators=2, members=3)
+    cluster.start_ledger()
+    Path("archive").mkdir(exist_ok=True)
+    for k in range(2):
+        cluster.archive = f"mount-c{k}"
+        Path(cluster.archive).symlink_to("archive")
+        cluster.start_coordinator(k, "--workers 1" + " --serve-without-archive" * (not control))
+    cluster.start_worker("w0")
+    cluster.prove()
+
+    def gives_way() -> bool:
+        leader = cluster.status()["leader"]
+        run(f"rm mount-{leader} && touch mount-{leader}")
+        cluster.save(k=int(leader == "c0"))
+        has_changed = until(lambda: cluster.status()["leader"] != leader, 20)
+        run(f"rm mount-{leader} && ln -s archive mount-{leader}")
+        return bool(has_changed)
+
+    holds = all(gives_way() for _ in range(3))
+    return holds, f"each leader has given way: {holds}"

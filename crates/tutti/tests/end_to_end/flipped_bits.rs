@@ -126,6 +126,44 @@ async fn the_status_names_a_bad_copy_and_it_is_repaired() {
     eventually("the status succeeds", async || cluster.ledger("status").output().unwrap().status.success()).await;
 }
 
+/// The third member cannot join the others until that repair is done.
+#[tokio::test]
+async fn two_members_are_repaired_while_the_third_is_down() {
+    let mut cluster = start(NO_ARCHIVE).await;
+    cluster.ready().await;
+    let mut proofs = Vec::new();
+    for seed in 0..2 {
+        let id = cluster.client.submit(cluster.generate(seed), &seed.to_string()).await.unwrap().batch_id;
+        let State::Published { proof, .. } = cluster.proof(id).await.state else { unreachable!() };
+        proofs.push(proof);
+    }
+    // A coordinator's read would repair the outcomes too.
+    for name in cluster.names("coordinator") {
+        cluster.end(&name, Signal::KILL).await;
+    }
+    cluster.end("ledger-2", Signal::TERM).await;
+    let guards = ["ledger-0", "ledger-1"];
+    for guard in guards {
+        signal(cluster.pid(guard), Signal::STOP);
+        // A guard pauses its etcd to give way, and the ledger now needs both.
+        cluster.children(guard).into_iter().for_each(|etcd| signal(etcd, Signal::CONT));
+    }
+    for (member, proof) in proofs.iter().enumerate() {
+        flip(&cluster, member, proof.as_bytes()).await;
+    }
+
+    let mut repair = cluster.ledger("repair");
+    eventually("the repair leaves no damage, and names the member that is down", async || {
+        let output = repair.output().unwrap();
+        let words = "no damage was found, but member 2's copy cannot be checked";
+        !output.status.success() && String::from_utf8_lossy(&output.stderr).contains(words)
+    })
+    .await;
+    guards.iter().for_each(|guard| signal(cluster.pid(guard), Signal::CONT));
+    cluster.restart("ledger-2", &[]);
+    eventually("the status succeeds", async || cluster.ledger("status").output().unwrap().status.success()).await;
+}
+
 async fn both_statuses_tell(cluster: &Cluster, member: &str, words: &str) {
     let tells = |line: &str| line.contains(member) && line.contains(words);
     let status_tells = async || cluster.client.status().await.is_ok_and(|s| s.problems.iter().any(|line| tells(line)));
