@@ -30,6 +30,8 @@ Each coordinator now names its *store* too, in `Down::Store`. That is etcd's clu
 a worker serves only the store that most of its list are linked to and name. Dead coordinators do not count, so a real restore needs no operator, and two workers cannot find different majorities. A paused coordinator is
 [called anew](paused-coordinator-holds-the-workers.md), and then counts as dead.
 
+A trial on copies of the members' disks would keep the cluster id. Beside running members, its guards refused to start, since another member still ran in their place. One that is made while the live members are out of reach was not tried.
+
 | Not chosen | Why |
 |---|---|
 | The store as part of the identity | Coordinators of the release before would name another identity for the same store, and the veto would stop a rolling upgrade |
