@@ -11,7 +11,7 @@ use crate::revision::Revision;
 use crate::schema::{REVISION, encode, verify_checksum};
 use crate::store::Key;
 
-/// If more entries than this fail in a row, the whole archive is taken to fail.
+/// If more entries than this fail in a row, the whole archive is taken to fail, unless a later entry can still be read.
 const UNREADABLE_IN_A_ROW_MAX: usize = 8;
 
 /// What the log has up to some slot.
@@ -59,12 +59,18 @@ impl Shelf {
             Unreadable::Fail => (slot, self.entry(slot).await),
         };
         let mut entries = stream::iter(slots.into_iter().rev()).map(read).buffered(CALLS_IN_FLIGHT);
-        let (mut history, mut failures) = (History::default(), 0);
+        let (mut history, mut failures, mut last_read) = (History::default(), 0, None);
         while history.base.is_none()
             && let Some((slot, entry)) = entries.next().await
         {
-            failures = if matches!(entry, Err(Fault::Failing(_))) { failures + 1 } else { 0 };
-            let unreadable = if failures > UNREADABLE_IN_A_ROW_MAX { Unreadable::Fail } else { unreadable };
+            (failures, last_read) = match (&entry, last_read) {
+                (Err(Fault::Failing(_)), _) if failures < UNREADABLE_IN_A_ROW_MAX => (failures + 1, last_read),
+                (Err(Fault::Failing(_)), Some(later)) if !matches!(read(later).await.1, Err(Fault::Failing(_))) => {
+                    (0, last_read)
+                }
+                (Err(fault @ Fault::Failing(_)), _) => return Err(fault.clone()),
+                _ => (0, Some(slot)),
+            };
             if checkpoints.contains(&slot) {
                 let checkpoint = self.checkpoint(slot, entry.as_ref().ok()).await;
                 history.base = history.note(checkpoint, unreadable)?.flatten();

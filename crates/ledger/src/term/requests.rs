@@ -56,8 +56,12 @@ impl Writer {
         let time_max = if is_optional { archive.patience() / 2 } else { archive.time_until_down() };
         match timeout(time_max, self.read_archived_requests(archive, slot)).await {
             Ok(Ok(())) => Ok(()),
-            // Old entries that cannot be read count as damaged, and the store then has the only copy of their keys.
-            Ok(Err(_)) if archive.check_is_own().await.is_ok() => Ok(()),
+            // Only old objects fail. One may have a key that the store has lost, so no key is new until it has been read, or
+            // until a new state has taken its place.
+            Ok(Err(fault)) if archive.check_is_own().await.is_ok() => {
+                archive.watch.known().is_broken = true;
+                if is_optional { Ok(()) } else { Err(archive.error(fault)) }
+            }
             Ok(Err(fault)) => self.go_on_without_archive(&mut *self.head.lock().await, archive, fault).await,
             Err(_) if is_optional => Ok(()),
             // A slow archive ends no term, or no audit would ever get through it.
@@ -82,7 +86,7 @@ impl Writer {
                 known.add(puts.iter().map(|(key, _)| key));
             }
         }
-        is_complete.store(true, SeqCst);
-        Ok(())
+        is_complete.store(history.unread.is_none(), SeqCst);
+        history.unread.map_or(Ok(()), Err)
     }
 }

@@ -3,7 +3,7 @@
 use std::io;
 use std::ops::Range;
 use std::sync::atomic::{AtomicI64, Ordering::SeqCst};
-use std::sync::{Arc, OnceLock};
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use async_trait::async_trait;
@@ -208,8 +208,8 @@ async fn a_leader_that_is_resumed_during_an_upload_deletes_no_acknowledged_body(
 
 /// One process's way to the store and the archive, which spoils one call.
 pub struct Tap {
-    /// An object whose every read fails.
-    pub unreadable: OnceLock<String>,
+    /// Every read fails of the objects whose paths begin with this.
+    pub unreadable: Mutex<Option<String>>,
     site: Site,
     harm: Harm,
     calls_left: AtomicI64,
@@ -232,7 +232,7 @@ impl Tap {
             harm,
             calls_left: sound_calls.into(),
             log_delay,
-            unreadable: OnceLock::new(),
+            unreadable: Mutex::default(),
         });
         (site.without_archive_in(tap.clone()).with_archive(Archive::new(tap.clone(), "ARCHIVE", lost, is_proof)), tap)
     }
@@ -284,7 +284,7 @@ impl Store for Tap {
 #[async_trait]
 impl Objects for Tap {
     async fn get(&self, path: &str) -> io::Result<Option<Bytes>> {
-        if self.unreadable.get().is_some_and(|unreadable| unreadable == path) {
+        if self.unreadable.lock().unwrap().as_ref().is_some_and(|unreadable| path.starts_with(unreadable)) {
             return Err(io::Error::other("bad sector"));
         }
         let spoil = |object: &mut Option<Bytes>| {

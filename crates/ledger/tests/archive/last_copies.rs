@@ -184,7 +184,7 @@ async fn an_old_disk_is_replayed_beside_an_unreadable_file_of_outcomes_and_its_l
     let site = disk_from_before_a_pruning().await;
     let ((ledger, tap), file) = (Tap::sound(&site), site.paths_in("outcomes/").remove(0));
     damage(&site, &file);
-    tap.unreadable.set(file.clone()).unwrap();
+    tap.unreadable.lock().unwrap().replace(file.clone());
     let _term = begin(&ledger).await;
     until("the file is mended", async || site.archived()[&file] != "damaged").await;
     assert_eq!(site.restored().await.outcomes, proofs(1..=70));

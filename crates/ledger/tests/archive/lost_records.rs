@@ -79,11 +79,25 @@ async fn a_value_that_was_damaged_on_its_way_into_a_checkpoint_costs_no_outcome(
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "known issue: it gets a second id")]
 async fn a_lost_key_whose_entry_cannot_be_read_gets_no_second_id() {
     let site = without("request").await;
     let (ledger, tap) = crate::each_call::Tap::sound(&site);
-    tap.unreadable.set(site.paths_in("log/").into_iter().nth_back(1).unwrap()).unwrap();
-    let answer = begin(&ledger).await.accept(numbered(71)).await;
+    tap.unreadable.lock().unwrap().replace(site.paths_in("log/").into_iter().nth_back(1).unwrap());
+    let term = begin(&ledger).await;
+    assert!(matches!(term.accept(numbered(71)).await, Err(Error::Archive(_))));
+    tap.unreadable.lock().unwrap().take();
+    until("the key is back", async || term.accept(numbered(71)).await == Ok(Accepted::Repeat(71))).await;
+    save(&term, 72).await;
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "known issue: it gets a second id")]
+async fn a_lost_key_whose_entry_stays_unreadable_gets_no_second_id() {
+    let site = without("request").await;
+    let (ledger, tap) = crate::each_call::Tap::sound(&site);
+    tap.unreadable.lock().unwrap().replace(site.paths_in("log/").into_iter().nth_back(1).unwrap());
+    let term = begin(&ledger).await;
+    sleep(LONG).await;
+    let answer = term.accept(numbered(71)).await;
     assert!(answer != Ok(Accepted::New(72)), "known issue: it gets a second id");
 }

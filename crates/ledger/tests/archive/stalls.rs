@@ -1,5 +1,6 @@
 //! One object or record that cannot be read stops no ledger that has another copy.
 
+use tokio::time::sleep;
 use tutti_ledger::store::Transaction;
 use tutti_ledger::*;
 
@@ -13,9 +14,29 @@ async fn a_coordinator_that_has_seen_the_last_entry_goes_on_when_that_is_unreada
         let site = Site::new(kind);
         let (ledger, tap) = Tap::sound(&site);
         save_and_prove(&begin(&ledger).await, [1]).await;
-        tap.unreadable.set(site.paths_in("log/").pop().unwrap()).unwrap();
+        tap.unreadable.lock().unwrap().replace(site.paths_in("log/").pop().unwrap());
         save(&begin(&ledger).await, 2).await;
         assert_eq!(site.restored().await, view(&ledger).await);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_term_outlasts_a_long_run_of_unreadable_entries_and_keeps_what_lies_before_them() {
+    for kind in KINDS {
+        let site = Site::new(kind);
+        let (_, term) = site.start().await;
+        term.revoke("thief").await.unwrap();
+        save_and_prove(&term, 1..=20).await;
+        drop(term);
+        site.store.apply(Transaction::default().delete(store::only("revoked/thief")));
+        let (ledger, tap) = Tap::sound(&site);
+        let slot_16 = site.paths_in("log/").remove(15);
+        tap.unreadable.lock().unwrap().replace(slot_16.strip_suffix('0').unwrap().into());
+        let term = begin(&ledger).await;
+        sleep(LONG).await;
+        save(&term, 21).await;
+        assert_eq!(site.restored().await, view(&ledger).await);
+        assert_eq!(view(&ledger).await.revoked, ["thief"]);
     }
 }
 
@@ -29,7 +50,7 @@ async fn an_unreadable_last_entry_that_may_be_anothers_is_not_passed_over() {
     unarchived.start().await.1.accept(batch(9, 50, None)).await.unwrap();
     save(&term, 1).await;
     let (ledger, tap) = Tap::sound(&twin);
-    tap.unreadable.set(site.paths_in("log/").pop().unwrap()).unwrap();
+    tap.unreadable.lock().unwrap().replace(site.paths_in("log/").pop().unwrap());
     assert!(matches!(ledger.bind(KEY).await, Err(Error::Archive(why)) if why.contains("cannot read log/")));
 }
 
