@@ -20,3 +20,12 @@ Stopping at the run would have been quicker, but would have dropped those.
 **Cost.** Changes wait while the leader reads past the run, once.
 
 **Tests.** `a_term_outlasts_a_long_run_of_unreadable_entries_and_keeps_what_lies_before_them`. On real processes, `a_new_leader_saves_though_many_old_entries_cannot_be_read` and `old_entries_that_give_500_end_no_term` now save again after the new state, in the same term.
+
+## A 410 before the id's turn
+
+**Fix.** A `PUT` that names a lost id gets 503 while an earlier batch waits, and 410 once the id shows as lost (`GivenId::answer`). The leader and the standbys share that rule.
+An answer of 202, to match the `accepted` of a `GET`, was rejected: nothing is saved, and the body may be another.
+
+**The same elsewhere.** A cancel of such an id still gets 410 at once, which stays true, since [it leaves a trace](cancel-of-a-lost-id-left-no-trace.md) that stops a later proof.
+
+**Cost.** A client that repeats a lost id waits for the batches before it. **Test.** `a_put_calls_no_id_lost_that_is_then_proven`.

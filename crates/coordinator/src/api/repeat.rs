@@ -180,6 +180,11 @@ fn refusal(unmet: Unmet) -> Problem {
             );
             Problem::new(StatusCode::GONE, detail).with_last_accepted(last_accepted)
         }
+        Unmet::IdMayComeBack { waiting } => Problem::unavailable(format!(
+            "this request saved nothing: its id was given out before a restore, and has no outcome while batch {waiting} \
+             waits; send it again, and not yet under a new id"
+        ))
+        .public(),
         Unmet::ChainMayMove { waiting } => {
             let detail = format!(
                 "batch not saved: rewind-from cannot be checked until batch {waiting} has its outcome; wait for that, \

@@ -4,7 +4,7 @@
 
 use super::Term;
 use super::head::Queue;
-use crate::{Accepted, Batch, BatchId, Digest, Error, KeySetIndex, Ledger, Tip};
+use crate::{Accepted, Batch, BatchId, Digest, Error, KeySetIndex, Ledger, Progress, Tip};
 
 /// A batch is saved only if these hold. The default demands nothing.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -34,6 +34,12 @@ pub enum Unmet {
         /// The queue's last id.
         last_accepted: BatchId,
     },
+    /// A restore has lost the id, but it has not shown as lost, since an earlier batch waits. Until it has, another restore may
+    /// bring its batch back.
+    IdMayComeBack {
+        /// The oldest batch that waits.
+        waiting: BatchId,
+    },
     /// A batch that waits may yet be proven, so nobody knows where the chain will end.
     ChainMayMove {
         /// The last such batch.
@@ -50,7 +56,7 @@ pub enum Unmet {
 #[derive(Clone, Copy, Debug)]
 pub struct GivenId {
     id: BatchId,
-    last_accepted: BatchId,
+    progress: Progress,
     batch: Option<Batch>,
 }
 
@@ -91,12 +97,13 @@ impl GivenId {
 
     /// The answer to a request that names this id, and whose body has this digest.
     pub fn answer(self, digest: Digest, rewinds: bool) -> Accepted {
-        let GivenId { id, last_accepted, batch } = self;
+        let GivenId { id, progress: Progress { last_accepted, last_published }, batch } = self;
         match batch {
             Some(batch) if batch.digest == digest && batch.link.is_none_or(|link| link.rewinds == rewinds) => {
                 Accepted::Repeat(id)
             }
             Some(_) => Accepted::Unmet(Unmet::IdIsTaken { last_accepted }),
+            None if id > last_published => Accepted::Unmet(Unmet::IdMayComeBack { waiting: last_published + 1 }),
             None => Accepted::Unmet(Unmet::IdIsForgotten { last_accepted }),
         }
     }
@@ -105,8 +112,8 @@ impl GivenId {
 impl Ledger {
     /// `None` if the queue has not given this id out. A ledger that has gone back gives an error, as in [`Ledger::progress`].
     pub async fn given_id(&self, queue: &str, id: BatchId) -> Result<Option<GivenId>, Error> {
-        let last_accepted = self.progress(queue).await?.last_accepted;
-        if id > last_accepted {
+        let progress = self.progress(queue).await?;
+        if id > progress.last_accepted {
             return Ok(None);
         }
         let batch = self.batch(queue, id).await?;
@@ -117,7 +124,7 @@ impl Ledger {
         {
             return Err(Error::Unavailable("it changed while it was read".into()));
         }
-        Ok(Some(GivenId { id, last_accepted, batch }))
+        Ok(Some(GivenId { id, progress, batch }))
     }
 }
 
