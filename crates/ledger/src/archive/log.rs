@@ -90,7 +90,11 @@ impl Shelf {
     }
 
     pub(crate) async fn entry(&self, slot: u64) -> Result<Entry, Fault> {
-        open(slot, &self.get_bytes(&path(slot)).await?.ok_or_else(|| missing(&path(slot)))?)
+        self.entry_if_any(slot).await?.ok_or_else(|| missing(&path(slot)))
+    }
+
+    pub(crate) async fn entry_if_any(&self, slot: u64) -> Result<Option<Entry>, Fault> {
+        self.get_bytes(&path(slot)).await?.map(|object| open(slot, &object)).transpose()
     }
 
     /// The log's true end, if the object in its last `slot` is an earlier entry, whole, with one bad bit in its name.

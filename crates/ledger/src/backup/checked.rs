@@ -45,6 +45,13 @@ impl Backup {
         LastIds(self.queues.iter().map(|(name, queue)| (name.clone(), queue.standing.progress.last_accepted)).collect())
     }
 
+    /// Those of the last ids that are yet to get their outcomes.
+    pub fn last_ids_that_wait(&self) -> LastIds {
+        let mut last_ids = self.last_ids();
+        last_ids.0.retain(|name, id| *id > self.queues[name].standing.progress.last_published);
+        last_ids
+    }
+
     /// Goes back to the first item.
     pub fn rewind(&mut self) -> io::Result<()> {
         match &mut self.source {

@@ -124,9 +124,8 @@ impl Item {
     }
 }
 
-/// A backup that is being written beside `path`. Only one can be at a time. It is deleted unless it is installed.
+/// A backup that is being written beside its place. Only one can be at a time. It is deleted unless it is installed.
 pub struct Draft {
-    path: PathBuf,
     partial: PathBuf,
     /// Locked until the draft is dropped, or its process dies.
     file: BufWriter<File>,
@@ -149,7 +148,7 @@ impl Draft {
         }
         file.set_len(0)?;
         let (file, hasher) = (BufWriter::new(file), blake3::Hasher::new());
-        let mut draft = Self { path: path.into(), partial, file, hasher, is_installed: false };
+        let mut draft = Self { partial, file, hasher, is_installed: false };
         let mut title = format!("{TITLE_START}{format}\n").into_bytes();
         title.resize(TITLE_BYTES, 0);
         draft.write(&title)?;
@@ -178,11 +177,11 @@ impl Draft {
         Reader::open(&self.partial)
     }
 
-    /// Puts the finished file in its place.
-    pub fn install(mut self) -> io::Result<()> {
-        fs::rename(&self.partial, &self.path)?;
+    /// Puts the finished file at `path`, which must be in the same folder.
+    pub fn install(mut self, path: &Path) -> io::Result<()> {
+        fs::rename(&self.partial, path)?;
         self.is_installed = true;
-        tutti_files::sync_folder(tutti_files::folder_of(&self.path))
+        tutti_files::sync_folder(tutti_files::folder_of(path))
     }
 }
 

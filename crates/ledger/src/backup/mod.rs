@@ -9,8 +9,10 @@ mod last_ids;
 mod replace;
 mod restore;
 mod take;
+mod unconfirmed;
 
 use std::io;
+use std::path::PathBuf;
 
 pub(crate) use bulk::{BulkWrites, restore_fence};
 pub use restore::Restored;
@@ -37,6 +39,13 @@ pub enum BackupError {
          that file. Otherwise move it aside, or give another --out"
     )]
     FileHoldsMore(String),
+    #[error(
+        "the file is left as it was, since the archive lacks the ledger's last change, batch {id} of `{queue}`, whose id may yet \
+         go to another batch. Let a coordinator lead, and back up again. This backup is kept as {}; restore it only if a \
+         client got that id for that batch",
+        aside.display()
+    )]
+    Unconfirmed { queue: QueueName, id: BatchId, aside: PathBuf },
     #[error(
         "this ledger holds {0}, which the restore would lose; back it up, and restore that file. To go on from this \
          file all the same, restore it to a new ledger"

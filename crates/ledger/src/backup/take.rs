@@ -60,8 +60,8 @@ impl Ledger {
         self.write_backup(path, self).await
     }
 
-    /// As [`Ledger::backup`], for a handle on the store alone. It only looks up pruned outcomes in `archive`, so the
-    /// archive neither holds the backup up nor is replayed.
+    /// As [`Ledger::backup`], for a handle on the store alone. It only looks up pruned outcomes and the last batch in
+    /// `archive`, so the archive need not work, and is not replayed.
     pub async fn backup_beside(&self, path: &Path, archive: Option<Archive>) -> Result<LastIds, BackupError> {
         let archived = archive.map(|archive| self.clone().with_archive(archive));
         self.write_backup(path, archived.as_ref().unwrap_or(self)).await
@@ -86,9 +86,11 @@ impl Ledger {
         for queue in backup.queues.keys() {
             origin.skipped.insert(queue.clone(), self.record(&schema::skipped(queue)).await?.unwrap_or_default());
         }
-        archived.make_way(path, &mut backup, origin).await?;
-        draft.install()?;
-        Ok(backup.last_ids())
+        let unconfirmed = archived.unconfirmed_batch(&backup.last_ids_that_wait()).await?;
+        let path = if unconfirmed.is_some() { path.with_added_extension("unconfirmed") } else { path.clone() };
+        archived.make_way(&path, &mut backup, origin).await?;
+        draft.install(&path)?;
+        unconfirmed.map_or(Ok(backup.last_ids()), |(queue, id)| Err(BackupError::Unconfirmed { queue, id, aside: path }))
     }
 
     pub(super) async fn head(&self) -> Result<Head, BackupError> {

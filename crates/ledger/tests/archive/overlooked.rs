@@ -1,9 +1,14 @@
 //! Restores after faults of both the disks and the archive, as the simulator has found them.
 
+use std::path::Path;
 use std::sync::atomic::Ordering::SeqCst;
+use std::time::Duration;
+
+use tokio::time::sleep;
+use tutti_ledger::*;
 
 use crate::common::*;
-use crate::restores::{back_up, damage, proofs, restore};
+use crate::restores::{damage, proofs, restore};
 use crate::rig::*;
 
 #[tokio::test(start_paused = true)]
@@ -42,16 +47,29 @@ async fn a_restore_reads_a_sound_state_whose_entry_is_damaged() {
     assert!(restore(&site, None, last_id(1)).await.unwrap().is_empty(), "known issue: the state is not read");
 }
 
-#[tokio::test(start_paused = true)]
-#[should_panic(expected = "known issue: the id is another batch's")]
-async fn a_backup_brings_back_no_batch_that_was_taken_back() {
-    let site = Site::new(Kind::Lone);
+/// Has the store hold batch 1, of which nobody was told, as if its leader had died between its two writes.
+async fn with_unconfirmed_batch(kind: Kind) -> Site {
+    let site = Site::new(kind);
     let (_, term) = site.start().await;
     let behind = site.archived();
-    // As if the leader had died between its two writes, so that nobody was told of this batch.
     term.accept(numbered(7)).await.unwrap();
     drop(term);
-    let backup = back_up(&site).await;
+    *site.objects.all() = behind;
+    site
+}
+
+/// As `tutti ledger backup` does.
+async fn back_up_beside(site: &Site, path: &Path) -> Result<LastIds, BackupError> {
+    site.without_archive().backup_beside(path, Some(Archive::new(site.process().1, "ARCHIVE", lost, is_proof))).await
+}
+
+/// Whether id 1 is the unconfirmed batch's, once it has gone to another, that one is lost, and any backup is restored.
+async fn backup_gives_a_wrong_batch(is_archive_up: bool) -> bool {
+    let (site, folder) = (with_unconfirmed_batch(Kind::Lone).await, tempfile::tempdir().unwrap());
+    let (behind, path) = (site.archived(), folder.path().join("backup"));
+    site.set(if is_archive_up { Health::Sound } else { Health::Down });
+    _ = back_up_beside(&site, &path).await;
+    site.set(Health::Sound);
     let lose_all_since = || {
         *site.objects.all() = behind.clone();
         site.put_disks_back(Vec::new());
@@ -59,7 +77,33 @@ async fn a_backup_brings_back_no_batch_that_was_taken_back() {
     lose_all_since();
     save(&site.start().await.1, 1).await;
     lose_all_since();
-    restore(&site, Some(backup.path()), last_id(1)).await.unwrap();
-    let batch = site.start().await.0.batch(QUEUE, 1).await.unwrap();
-    assert!(batch.is_none_or(|batch| batch.job == 1), "known issue: the id is another batch's");
+    restore(&site, path.exists().then_some(&path), last_id(1)).await.unwrap();
+    site.start().await.0.batch(QUEUE, 1).await.unwrap().is_some_and(|batch| batch.job != 1)
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_backup_brings_back_no_batch_that_was_taken_back() {
+    assert!(!backup_gives_a_wrong_batch(true).await);
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "known issue: the id is another batch's")]
+async fn a_backup_that_cannot_read_the_archive_brings_back_no_batch_that_was_taken_back() {
+    assert!(!backup_gives_a_wrong_batch(false).await, "known issue: the id is another batch's");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_backup_keeps_an_unconfirmed_batch_aside_and_waits_for_a_leader_that_archives_it() {
+    for kind in KINDS {
+        let (site, folder) = (with_unconfirmed_batch(kind).await, tempfile::tempdir().unwrap());
+        let path = folder.path().join("backup");
+        let Err(BackupError::Unconfirmed { id: 1, aside, .. }) = back_up_beside(&site, &path).await else { panic!() };
+        let scratch = Site::new(kind).without_archive();
+        assert_eq!(scratch.restore(Some(&aside), &last_id(1), lost).await.unwrap()[QUEUE].waiting, [1]);
+        let lead_soon = async {
+            sleep(Duration::from_secs(1)).await;
+            site.start().await
+        };
+        assert_eq!(tokio::join!(back_up_beside(&site, &path), lead_soon).0.unwrap(), last_id(1));
+    }
 }

@@ -80,7 +80,8 @@ impl Site {
     }
 
     pub fn any_backup(&self) -> Option<PathBuf> {
-        self.backup_files().into_iter().choose(&mut *self.rng.borrow_mut())
+        let is_confirmed = |path: &PathBuf| !path.to_string_lossy().contains(".unconfirmed");
+        self.backup_files().into_iter().filter(is_confirmed).choose(&mut *self.rng.borrow_mut())
     }
 
     /// `tutti ledger restore --archive`
