@@ -1,12 +1,14 @@
 //! Reading all that is sound of the log, back to the last whole state, past any damage.
 
 use std::collections::BTreeSet;
+use std::ops::RangeInclusive;
 
 use bytes::Bytes;
 use futures::{StreamExt, stream};
 
 use super::state::{checkpoint_path, state_path};
 use super::{CALLS_IN_FLIGHT, Content, Entry, Fault, Shelf, missing, within};
+use crate::recovery::Records;
 use crate::revision::Revision;
 use crate::schema::{REVISION, encode, verify_checksum};
 use crate::store::Key;
@@ -23,6 +25,8 @@ pub struct History {
     pub entries: Vec<Entry>,
     /// The last sound entry, which may be that of `base`.
     pub last: Option<Entry>,
+    /// The slot of `last`, or 0.
+    pub last_slot: u64,
     /// The newest entry or state since `base` that is damaged or missing.
     pub damage: Option<Fault>,
     /// The first read that failed, if such reads were [passed over](Unreadable::PassOver).
@@ -59,7 +63,7 @@ impl Shelf {
             Unreadable::Fail => (slot, self.entry(slot).await),
         };
         let mut entries = stream::iter(slots.into_iter().rev()).map(read).buffered(CALLS_IN_FLIGHT);
-        let (mut history, mut failures, mut last_read) = (History::default(), 0, None);
+        let (mut history, mut failures, mut last_read, mut last_sound) = (History::default(), 0, None, None);
         while history.base.is_none()
             && let Some((slot, entry)) = entries.next().await
         {
@@ -75,12 +79,20 @@ impl Shelf {
                 let checkpoint = self.checkpoint(slot, entry.as_ref().ok()).await;
                 history.base = history.note(checkpoint, unreadable)?.flatten();
                 if history.base.is_some() && slot < last {
-                    history.last = history.last.or(entry.ok()); // Nothing needs this entry.
+                    entry.iter().for_each(|entry| history.note_sound(slot, entry)); // Nothing needs this entry.
                     break;
                 }
             }
-            let Some(entry) = history.note(entry, unreadable)? else { continue };
-            history.last.get_or_insert_with(|| entry.clone());
+            let is_damaged = matches!(entry, Err(Fault::Damaged(_)));
+            let Some(entry) = history.note(entry, unreadable)? else {
+                if is_damaged && history.base.is_none() && last_sound == Some(slot + 1) {
+                    let state = self.state_before(slot, history.entries.last().expect("a sound entry was read")).await;
+                    history.base = history.note(state, unreadable)?.flatten();
+                }
+                continue;
+            };
+            history.note_sound(slot, &entry);
+            last_sound = Some(slot);
             if let (Content::State(digest), None) = (&entry.content, &history.base) {
                 let path = state_path(slot, *digest);
                 let state = self.whole_state(&path).await.and_then(|state| state.ok_or_else(|| missing(&path)));
@@ -97,8 +109,33 @@ impl Shelf {
         Ok(history)
     }
 
+    /// A state for `slot` that the `next` entry follows on from. A revision's digest covers all that led to it, so such a
+    /// state needs no entry of its own.
+    async fn state_before(&self, slot: u64, next: &Entry) -> Result<Option<Vec<(Key, Bytes)>>, Fault> {
+        let Content::Change { after, .. } = next.content else { return Ok(None) };
+        let mut states = self.sound_states(slot..=slot).await?.into_iter();
+        let state = states.find(|state| state.position().is_ok_and(|it| it == (next.mark.restore.clone(), after)));
+        Ok(state.map(|state| state.0.into_iter().collect()))
+    }
+
+    /// The sound states for these slots, of whichever history, and whether or not an entry names them.
+    pub(crate) async fn sound_states(&self, slots: RangeInclusive<u64>) -> Result<Vec<Records>, Fault> {
+        let mut states = Vec::new();
+        for path in self.state_paths(slots).await? {
+            let state = match self.whole_state(&path).await {
+                Err(Fault::Damaged(_)) => self.whole_state(&path).await,
+                state => state,
+            };
+            match state {
+                Err(Fault::Damaged(_)) => {}
+                state => states.extend(state?.map(|state| Records(state.into_iter().collect()))),
+            }
+        }
+        Ok(states)
+    }
+
     /// The object's own checksum does not show a value that was damaged in its writer's memory.
-    async fn whole_state(&self, path: &str) -> Result<Option<Vec<(Key, Bytes)>>, Fault> {
+    pub(super) async fn whole_state(&self, path: &str) -> Result<Option<Vec<(Key, Bytes)>>, Fault> {
         let state = self.get::<Vec<(Key, Bytes)>>(path).await?;
         match state.iter().flatten().find(|(key, value)| verify_checksum(key, value).is_err()) {
             Some((key, _)) => Err(Fault::Damaged(format!("{key} in {path} does not match its checksum"))),
@@ -134,6 +171,12 @@ impl History {
 
     fn is_flawless(&self) -> bool {
         self.damage.is_none() && self.unread.is_none()
+    }
+
+    fn note_sound(&mut self, slot: u64, entry: &Entry) {
+        if self.last.is_none() {
+            (self.last, self.last_slot) = (Some(entry.clone()), slot);
+        }
     }
 
     /// What was read, or `None` once the reason has been noted.

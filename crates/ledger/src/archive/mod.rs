@@ -37,6 +37,7 @@ mod old_copy;
 mod outcomes;
 mod places;
 mod redaction;
+mod salvage;
 mod scrub;
 mod second_copies;
 mod segment;

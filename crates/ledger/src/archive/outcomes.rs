@@ -229,6 +229,6 @@ impl Shelf {
     }
 }
 
-fn lost(name: &SegmentName) -> Fault {
+pub(super) fn lost(name: &SegmentName) -> Fault {
     missing(&format!("a sound copy of {}", name.path()))
 }

@@ -10,7 +10,7 @@ use rand::seq::{IteratorRandom, SliceRandom};
 use tokio::time::{Instant, timeout};
 
 use super::segment::{SEGMENT_IDS, Segment, SegmentName};
-use super::{Chore, Fault, Shelf};
+use super::{Chore, Fault, Shelf, outcomes};
 use crate::pruning::Skipped;
 use crate::{BatchId, Error, Ledger, QueueName, schema};
 
@@ -36,6 +36,8 @@ struct Scrub {
     unread: Vec<SegmentName>,
     /// The epoch of the last restore after which the second copies were [shared](Scrub::share_copies).
     shared_after: u64,
+    /// The segments that were looked for in the log since the last survey.
+    salvaged: BTreeSet<SegmentName>,
 }
 
 impl Ledger {
@@ -73,13 +75,21 @@ impl Scrub {
         if has_room_changed || !self.surveyed.as_ref().is_some_and(is_recent) {
             let surveyed = self.survey(ledger, archive, &pruned).await?;
             self.lacks_room = matches!(surveyed, Ok(Some(_)));
+            self.salvaged.retain(|_| surveyed.is_err());
             self.surveyed = surveyed.is_ok().then(|| (Instant::now(), pruned));
             archive.note(Chore::Survey, surveyed.map_or_else(Some, |last| Some(no_room(archive, &last?))));
         }
         let faulty = archive.watch.known().upkeep.segments();
         let retried = faulty.into_iter().choose_multiple(&mut rand::rng(), RETRIES_MAX);
+        let mut lost = BTreeSet::new();
         for name in retried.into_iter().chain(self.unread.pop()) {
-            check(ledger, archive, name).await?;
+            if check(ledger, archive, name.clone()).await? == Some(outcomes::lost(&name)) && !self.salvaged.contains(&name) {
+                lost.insert(name);
+            }
+        }
+        if !lost.is_empty() {
+            ledger.salvage(archive, &lost).await?;
+            self.salvaged.extend(lost);
         }
         Ok(())
     }
@@ -156,11 +166,12 @@ fn has_room_to_spare(spare_bytes: &Result<Option<u64>, Fault>) -> bool {
     matches!(spare_bytes, Ok(Some(SPARE_BYTES_MIN..)))
 }
 
-async fn check(ledger: &Ledger, archive: &Shelf, name: SegmentName) -> Result<(), Error> {
+/// Reconciles a segment, and returns what is still wrong with it.
+async fn check(ledger: &Ledger, archive: &Shelf, name: SegmentName) -> Result<Option<Fault>, Error> {
     let gone = ledger.last_gone(&name.queue).await?;
     let fault = archive.reconcile(&name, &Segment::new()).await.fault(&name, gone);
-    archive.note(Chore::Segment(name), fault);
-    Ok(())
+    archive.note(Chore::Segment(name), fault.clone());
+    Ok(fault)
 }
 
 /// The segments in the archive, and those that have a second copy. Where none are kept, none is lacking.

@@ -3,6 +3,7 @@
 //! The state at any slot follows from the last whole state before it, and the changes since. A checkpoint saves that
 //! work. The two latest are kept, with the log from the older one on, so one damaged checkpoint loses nothing.
 
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -101,6 +102,13 @@ impl Shelf {
             }
         }
         Ok(())
+    }
+
+    /// The paths of the states for these slots.
+    pub(super) async fn state_paths(&self, slots: RangeInclusive<u64>) -> Result<Vec<String>, Fault> {
+        let mut names = self.list(STATES, "").await?;
+        names.retain(|name| number_in(name).is_some_and(|slot| slots.contains(&slot)));
+        Ok(names.iter().map(|name| format!("{STATES}/{name}")).collect())
     }
 
     /// The slots that have a checkpoint, in order.

@@ -7,6 +7,7 @@ use futures::{StreamExt, stream};
 
 use super::plan::{Filed, Order, Sources, Stored, Traces};
 use super::records::{Kind, Records};
+use super::unnamed::unnamed_states;
 use crate::archive::{
     CALLS_IN_FLIGHT, Content, Fault, Found, History, SINGLE_KEYS, SegmentName, Shelf, Tail, Unreadable,
 };
@@ -35,6 +36,9 @@ impl Ledger {
                 return Err(archive.refusal(Fault::OtherLedger));
             }
         }
+        if sources.is_restore()? {
+            sources.unnamed = unnamed_states(archive, &sources.history).await?;
+        }
         sources.filed = read_filed(archive, &sources).await?;
         if sources.is_restore()? {
             sources.traces = self.gather_traces(archive, &sources).await?;
@@ -62,6 +66,7 @@ impl Ledger {
             slot,
             is_tail_sound: true,
             history,
+            unnamed: Vec::new(),
             filed,
             traces: Traces::default(),
             seen: self.high_water.mark(),
@@ -114,7 +119,7 @@ async fn read_filed(archive: &Shelf, sources: &Sources) -> Result<Filed, Error> 
     let mut keys = Vec::from_iter(sources.store.records.0.keys());
     let mut wanted = BTreeSet::new();
     if is_restore {
-        keys.extend(sources.backup().iter().flat_map(|backup| backup.0.keys()));
+        keys.extend(sources.backup().into_iter().chain(&sources.unnamed).flat_map(|source| source.0.keys()));
         keys.extend(sources.history.base.iter().flatten().map(|(key, _)| key));
         for entry in &sources.history.entries {
             if let Content::Change { puts, .. } = &entry.content {

@@ -21,6 +21,7 @@ mod plan;
 mod records;
 mod traces;
 mod union;
+mod unnamed;
 mod waiting;
 
 use std::collections::BTreeMap;
@@ -32,7 +33,7 @@ use futures::FutureExt;
 use futures::future::BoxFuture;
 use install::Install;
 use plan::{Order, Plan, Sources, Target};
-pub(crate) use records::Records;
+pub(crate) use records::{Kind, Records};
 use tokio::time::{Instant, sleep};
 
 use crate::archive::{Archive, Fault, History, Shelf, State, Tail, without_seeds};

@@ -30,6 +30,8 @@ pub struct Sources {
     pub slot: u64,
     pub is_tail_sound: bool,
     pub history: History,
+    /// Only a restore looks for [these](super::unnamed).
+    pub unnamed: Vec<Records>,
     pub filed: Filed,
     pub traces: Traces,
     /// The high-water mark of whoever asks.
@@ -269,7 +271,7 @@ impl Sources {
             Err(what) => return Ok(Plan::Refuse(Fault::Disagrees(what))),
         };
         let mut format = archived.get(FORMAT)?.unwrap_or(FORMAT_WRITTEN);
-        for source in [&self.store.records].into_iter().chain(self.backup()) {
+        for source in [&self.store.records].into_iter().chain(self.backup()).chain(&self.unnamed) {
             format = format.max(source.or_default(FORMAT)?);
         }
         let last_ids = self.last_ids(&union, self.archived().last_ids.raised_to(&self.traces.unlogged_ids))?;
@@ -407,7 +409,17 @@ impl Sources {
             }
             age = age.max(source.age()?);
         }
-        Ok(Ok((union, age)))
+        // If an unnamed state disagrees with any source, none counts: nothing shows which of them is wrong.
+        let mut widened = None;
+        for state in &self.unnamed {
+            let (union, age) = widened.get_or_insert_with(|| (union.clone(), age));
+            if union.join(self.known_in(state)?, state.age()? > *age).is_err() {
+                widened = None;
+                break;
+            }
+            *age = state.age()?.max(*age);
+        }
+        Ok(Ok(widened.unwrap_or((union, age))))
     }
 
     /// What the files of outcomes, the last whole state and each sound change since have held.

@@ -113,6 +113,11 @@ impl Records {
         Ok(self.get(&schema::gone(queue))?.unwrap_or(self.last_pruned(queue)?))
     }
 
+    /// The restore and the revision that this copy is at.
+    pub fn position(&self) -> Result<(LastRestore, Revision), Error> {
+        Ok((self.or_default(RESTORE)?, self.or_default(REVISION)?))
+    }
+
     /// The age of what this copy holds. A restore makes nothing newer.
     pub fn age(&self) -> Result<Age, Error> {
         let age = match self.get::<Revision>(REVISION)? {

@@ -13,7 +13,7 @@ impl Sources {
                 let sets = sets.filter(|sets| sets.in_service().any(|set| set == record.batch.key_set));
                 Ok::<_, Error>(sets.map(|sets| sets[record.batch.key_set].manifest))
             };
-            for source in [archived, &self.store.records].into_iter().chain(self.backup()) {
+            for source in [archived, &self.store.records].into_iter().chain(self.backup()).chain(&self.unnamed) {
                 let own = keys_in(source)?;
                 if source.record_of(&queue, id, &record)?.is_some() && own.is_some() && own != keys_in(planned)? {
                     return Err(Error::Unchanged(format!(

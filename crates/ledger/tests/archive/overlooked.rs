@@ -31,20 +31,66 @@ async fn a_coordinator_that_dies_while_it_binds_a_restored_ledger_stops_no_succe
     }
 }
 
-#[tokio::test(start_paused = true)]
-#[should_panic(expected = "known issue: the state is not read")]
-async fn a_restore_reads_a_sound_state_whose_entry_is_damaged() {
-    let site = Site::new(Kind::Lone);
+/// Makes `changes` that the archive gets only as a new leader's state. Returns that leader, and the state's entry.
+async fn with_state_of(site: &Site, changes: impl AsyncFnOnce(&Term)) -> (Term, String) {
     let (_, term) = site.start().await;
     let behind = site.archived();
-    save_and_prove(&term, [1]).await;
+    changes(&term).await;
     drop(term);
-    *site.objects.all() = behind;
-    drop(site.start().await);
-    assert_eq!(site.restored().await.outcomes, proofs([1]));
-    damage(&site, &site.paths_in("log/").pop().unwrap());
-    site.put_disks_back(Vec::new());
-    assert!(restore(&site, None, last_id(1)).await.unwrap().is_empty(), "known issue: the state is not read");
+    let logs = Vec::from_iter(site.paths_in("log/").into_iter().filter(|path| !behind.contains_key(path)));
+    site.objects.all().retain(|path, _| !logs.contains(path));
+    (site.start().await.1, site.paths_in("log/").pop().unwrap())
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_restore_reads_a_sound_state_whose_entry_is_damaged() {
+    for is_missing in [false, true] {
+        let site = Site::new(Kind::Lone);
+        let changes = async |term: &Term| {
+            save_and_prove(term, [1]).await;
+            save(term, 2).await;
+            save(term, 3).await;
+        };
+        let (_, entry) = with_state_of(&site, changes).await;
+        damage(&site, &entry);
+        site.objects.all().retain(|path, _| !is_missing || *path != entry);
+        site.put_disks_back(Vec::new());
+        // Nothing shows that a client was told of the last batch.
+        assert_eq!(restore(&site, None, last_id(3)).await.unwrap(), [3]);
+        let restored = view(&site.start().await.0).await;
+        assert_eq!(restored.outcomes, proofs([1]));
+        assert!(matches!(&restored.waiting[..], [(batch, Some(_))] if batch.job == 2 && batch.seed.is_some()));
+        assert_eq!(Vec::from_iter(restored.keys.iter().map(Option::is_some)), [true, true, false]);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_state_that_the_next_entry_follows_on_from_needs_no_entry_of_its_own() {
+    let site = Site::new(Kind::Lone);
+    let (term, entry) = with_state_of(&site, async |term| save(term, 1).await).await;
+    save(&term, 2).await;
+    let before = site.restored().await;
+    damage(&site, &entry);
+    assert_eq!(site.restored().await, before);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_state_that_lost_its_slot_gives_no_id_its_batch() {
+    for later in [1, 2] {
+        let site = Site::new(Kind::Lone);
+        let (_, entry) = with_state_of(&site, async |term| _ = term.accept(numbered(7)).await.unwrap()).await;
+        site.objects.all().remove(&entry);
+        site.put_disks_back(Vec::new());
+        let (_, term) = site.start().await;
+        for id in 1..=later {
+            save(&term, id).await;
+        }
+        drop(term);
+        damage(&site, &entry);
+        site.put_disks_back(Vec::new());
+        assert_eq!(restore(&site, None, last_id(later)).await.unwrap(), [1]);
+        assert_eq!(site.start().await.0.find(QUEUE, "key 7").await, Ok(None));
+    }
 }
 
 /// Has the store hold batch 1, of which nobody was told, as if its leader had died between its two writes.

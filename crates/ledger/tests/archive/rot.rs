@@ -104,6 +104,31 @@ async fn a_read_takes_a_pruned_outcome_from_its_second_copy_and_mends_the_archiv
 }
 
 #[tokio::test(start_paused = true)]
+async fn an_outcome_that_has_lost_both_its_files_comes_back_from_the_log_but_not_from_another_history() {
+    for is_own in [true, false] {
+        let (site, other) = (Site::new(Kind::Replicated), Site::new(Kind::Replicated));
+        let leader = Coordinator::of(&site);
+        drop(begin(&leader.ledger).await);
+        other.put_disks_back(site.disks());
+        *other.objects.all() = site.archived();
+        let _term = leader.prune(70).await;
+        let sound = leader.archive.segments();
+        if !is_own {
+            let (_, term) = other.start().await;
+            save(&term, 1).await;
+            prove(&term, 1, proof(99)).await.unwrap();
+            site.objects.all().extend(other.archived().into_iter().filter(|(path, _)| path.contains("/log/")));
+        }
+        leader.archive.spoil(&sound[0].0, Spoil::FlipBit);
+        leader.own.spoil(&sound[0].0, Spoil::Delete);
+        leader.scrub();
+        until("an outcome is back", async || leader.ledger.outcome(QUEUE, 2).await == Ok(Some(proof(2)))).await;
+        assert_eq!(leader.ledger.outcome(QUEUE, 1).await.ok(), is_own.then(|| Some(proof(1))));
+        assert!(!is_own || leader.archive.has(&sound));
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_standby_copies_what_was_pruned_before_it_began_and_mends_either_copy_with_no_reader() {
     let site = Site::new(Kind::Replicated);
     let _term = Coordinator::of(&site).prune(200).await;
