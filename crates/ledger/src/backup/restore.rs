@@ -145,9 +145,17 @@ impl Ledger {
         if let Some((queue, held)) = LastIds::of_standings(&self.standings().await?).first_beyond(&backup.last_ids()) {
             return Err(BackupError::OlderBackup { queue, held });
         }
+        // What the backup has pruned may have gone only into an archive, which this restore has not seen.
+        let is_pruned_on_purpose = !backup.head.has_had_archive;
         let mut cover = Cover::new(backup, Origin::default())?;
         let check = |item| match item {
             Item::Revocation { .. } | Item::VerifyingKey { .. } => Ok(()), // A restore keeps these.
+            Item::Batch { queue, id, record: Some(_), outcome: Some(_) }
+                if !is_pruned_on_purpose && cover.has_pruned(&queue, id) =>
+            {
+                let lack = format!("the outcome of batch {id} of `{queue}`, since pruned into an archive");
+                Err(BackupError::LedgerHoldsMore(lack))
+            }
             item => cover.lack(&item)?.map_or(Ok(()), |lack| Err(BackupError::LedgerHoldsMore(lack))),
         };
         self.list_items(self.head().await?, check).await

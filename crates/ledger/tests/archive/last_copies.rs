@@ -459,3 +459,23 @@ async fn a_later_disk_or_backup_adds_its_change_of_a_queue_after_two_restores_in
         assert_eq!(site.start().await.0.queue(QUEUE).await, changed, "{is_disk}");
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_restore_erases_no_outcome_of_a_halted_ledger_that_its_backup_has_pruned_into_an_archive() {
+    let site = Site::new(Kind::Lone);
+    let (ledger, term) = site.start().await;
+    save_and_prove(&term, 1..=3).await;
+    let old = site.disks();
+    save_and_prove(&term, 4..=70).await;
+    prune(&ledger, &term).await;
+    drop(term);
+    let (backup, store) = (back_up(&site).await, site.without_archive());
+    store.progress(QUEUE).await.unwrap();
+    site.put_disks_back(old);
+    assert!(matches!(store.progress(QUEUE).await, Err(Error::WentBack(_))));
+    let halted = site.disks();
+    let answer = site.without_archive().restore(Some(backup.path()), &last_id(70), lost).await;
+    assert!(matches!(answer, Err(BackupError::LedgerHoldsMore(_))) && site.disks() == halted, "{answer:?}");
+    restore(&site, Some(backup.path()), last_id(70)).await.unwrap();
+    assert_eq!(view(&site.start().await.0).await.outcomes, proofs(1..=70));
+}

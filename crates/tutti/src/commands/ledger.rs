@@ -311,7 +311,8 @@ async fn restore_backup(
         }
         bail!(
             "this ledger is in use, and is left as it is: a restore with {last_ids} has filled it, and has ended. If you \
-             are repeating that restore, nothing is left to do. Go on with this ledger"
+             are repeating that restore, nothing is left to do. Go on with this ledger. Another backup is not added to it: \
+             that takes an --archive, or a new ledger, which lacks whatever this one has saved since"
         );
     }
     Ok(restored?)
