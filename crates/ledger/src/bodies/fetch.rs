@@ -69,7 +69,12 @@ impl Ledger {
         record: Record,
         get: impl Fn(Key) -> F,
     ) -> Result<Option<Vec<Bytes>>, Error> {
-        let gets = stream::iter(0..record.chunks).map(|index| get(record.upload.chunk(queue, index)));
+        // A recovery that found no body has counted no chunks. They may yet turn up, on a disk that is put back.
+        let count = match record.chunks {
+            0 => record.batch.bytes.div_ceil(self.options.chunk_bytes as u64) as u32,
+            count => count,
+        };
+        let gets = stream::iter(0..count).map(|index| get(record.upload.chunk(queue, index)));
         let (mut gets, mut chunks) = (gets.buffered(self.options.chunks_in_flight), Vec::new());
         while let Some(chunk) = gets.try_next().await? {
             let Some(chunk) = chunk else { return Ok(None) };

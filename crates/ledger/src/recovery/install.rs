@@ -53,12 +53,12 @@ impl Install<'_> {
         let held = if erases { &nothing } else { &self.sources.store.records };
 
         let mut records = target.records.clone();
-        for (queue, id, mut record) in records.waiting()? {
-            if !erases {
-                record.upload = Upload { epoch, sequence: id }; // The store may have other chunks under the old name.
-            }
+        for (queue, id, record) in records.waiting()? {
+            // The store may have other chunks under the old name.
+            let upload = if erases { record.upload } else { Upload { epoch, sequence: id } };
             let own = held.record_of(&queue, id, &record)?;
-            records.put(schema::batch(&queue, id), &self.write_body(&fenced, (&queue, id), record, own).await?);
+            let record = self.write_body(&fenced, (&queue, id), record, upload, own).await?;
+            records.put(schema::batch(&queue, id), &record);
         }
         let (mut writes, mut singles) = (BulkWrites::new(self.ledger, fenced), Vec::new());
         for (key, value) in records.0.clone() {
@@ -140,12 +140,13 @@ impl Install<'_> {
         ledger.commit(&claim).await?.then(|| (fence(mine), epoch)).ok_or(Error::Deposed)
     }
 
-    /// Gives the store a waiting batch's body, unless it has that under its `own` record. Returns the record to write.
+    /// Gives the store a waiting batch's body as `upload`, unless it has that under its `own` record. Returns the record to write.
     async fn write_body(
         &self,
         fenced: &Transaction,
         (queue, id): (&str, BatchId),
         mut record: Record,
+        upload: Upload,
         own: Option<Record>,
     ) -> Result<Record, Error> {
         record.batch.seed = record.batch.seed.or(own.and_then(|own| own.batch.seed));
@@ -161,11 +162,13 @@ impl Install<'_> {
         };
         Ok(match (body, own) {
             (Some(body), _) => {
-                Record { chunks: self.ledger.put_body(fenced, queue, record.upload, body).await?, ..record }
+                Record { chunks: self.ledger.put_body(fenced, queue, upload, body).await?, upload, ..record }
             }
             // Whatever the store has of the body stays where it is, so no member has to answer for that.
             (None, Some(own)) => Record { batch: record.batch, ..own },
-            (None, None) => Record { chunks: 0, ..record },
+            // A member's disk that is put back has the body under its old name.
+            (None, None) if self.ledger.has_holders() => Record { chunks: 0, ..record },
+            (None, None) => Record { chunks: 0, upload, ..record },
         })
     }
 }
