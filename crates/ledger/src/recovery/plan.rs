@@ -7,7 +7,7 @@ use tutti_protocol::LedgerId;
 use super::carry::{carry_over, check_replaceable};
 use super::records::{Age, Kind, Records};
 use super::union::{Known, LostOutcome};
-use crate::archive::{Content, Fault, History, SLOT_UNKNOWN, SegmentName};
+use crate::archive::{Content, Fault, History, SEGMENT_IDS, SLOT_UNKNOWN, SegmentName};
 use crate::high_water::Mark;
 use crate::queue::QUEUES_MAX;
 use crate::revision::Revision;
@@ -293,13 +293,15 @@ impl Sources {
                     self.filed.records.has(&schema::outcome(name, id)) || self.filed.damaged.contains(&segment);
                 !is_filed && !queue.outcomes.contains_key(&id)
             };
-            let gone_before = archived.last_gone(name)?;
-            let gone = (archived.last_pruned(name)? + 1..=queue.last_pruned).rfind(is_gone);
-            records.put(schema::gone(name), &gone.unwrap_or(gone_before));
+            let filed_up_to = archived.last_pruned(name)?;
+            let gone = Vec::from_iter((filed_up_to + 1..=queue.last_pruned).filter(is_gone));
+            let unpruned = last_pruned_before_loss(&gone, filed_up_to, queue.last_pruned);
+            let last_gone = gone.last().filter(|_| unpruned.is_none()).copied();
+            records.put(schema::gone(name), &last_gone.unwrap_or(archived.last_gone(name)?));
             let unfiled = queue.outcomes.iter().filter(|&(id, outcome)| filed.get(id) != Some(outcome));
             let unfiled = BTreeSet::from_iter(unfiled.map(|(&id, _)| id));
             let is_needed = |id| unfiled.contains(&id);
-            let mut ids = queue.write((name, last_id), is_needed, self.lost_outcome, &mut records);
+            let mut ids = queue.write((name, last_id), unpruned, is_needed, self.lost_outcome, &mut records);
             ids.retain(|&id| !archived.has(&schema::outcome(name, id)));
             lost.extend((!ids.is_empty()).then(|| (name.clone(), ids)));
         }
@@ -440,6 +442,14 @@ impl Sources {
         }
         Ok(known)
     }
+}
+
+/// Some source has pruned up to `last_pruned`, and no file has the ids that are `gone`. If they are lost with a part of the
+/// archive, they must show as lost, so this gives the id up to which the queue counts as pruned instead.
+fn last_pruned_before_loss(gone: &[BatchId], filed_up_to: BatchId, last_pruned: BatchId) -> Option<BatchId> {
+    let before = filed_up_to.max((gone.first()? - 1) / SEGMENT_IDS * SEGMENT_IDS);
+    // Only a ledger that has left its archive prunes a part of a segment, and it deletes on purpose.
+    (last_pruned.is_multiple_of(SEGMENT_IDS) && last_pruned - before <= SKIPPED_IDS_MAX).then_some(before)
 }
 
 /// The outcomes, with their records, that the last change of this copy cannot have written.

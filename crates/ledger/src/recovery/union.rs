@@ -258,15 +258,17 @@ impl KnownQueue {
     }
 
     /// Writes the queue as it goes on after `last_id`, and returns the ids that got a placeholder. A pruned outcome is
-    /// written only if it `is_needed`.
+    /// written only if it `is_needed`. Any ids after `last_pruned` no longer count as pruned, but keep their idempotency keys.
     pub fn write(
         mut self,
         (name, last_id): (&str, BatchId),
+        last_pruned: Option<BatchId>,
         is_needed: impl Fn(BatchId) -> bool,
         lost_outcome: LostOutcome,
         records: &mut Records,
     ) -> Vec<BatchId> {
         self.drop_lost_batches();
+        self.last_pruned = last_pruned.unwrap_or(self.last_pruned);
         let is_kept = |id: BatchId| id > self.last_pruned || is_needed(id);
         let (mut lost, mut first_waiting) = (Vec::new(), None);
         for id in self.last_pruned + 1..=last_id {

@@ -8,7 +8,7 @@ use tokio::time::sleep;
 use tutti_ledger::*;
 
 use crate::common::*;
-use crate::restores::{damage, proofs, restore};
+use crate::restores::{back_up, damage, proofs, restore};
 use crate::rig::*;
 
 #[tokio::test(start_paused = true)]
@@ -151,5 +151,37 @@ async fn a_backup_keeps_an_unconfirmed_batch_aside_and_waits_for_a_leader_that_a
             site.start().await
         };
         assert_eq!(tokio::join!(back_up_beside(&site, &path), lead_soon).0.unwrap(), last_id(1));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn outcomes_that_a_backup_has_pruned_and_the_archive_has_lost_show_as_lost_until_they_turn_up() {
+    for is_joined_by_a_coordinator in [false, true] {
+        let site = Site::new(Kind::Replicated);
+        let (ledger, term) = site.start().await;
+        save_and_prove(&term, 1..=80).await;
+        prune(&ledger, &term).await;
+        let behind = site.archived();
+        save_and_prove(&term, 81..=100).await;
+        let older = back_up(&site).await;
+        save_and_prove(&term, 101..=210).await;
+        prune(&ledger, &term).await;
+        drop(term);
+        let backup = back_up(&site).await;
+        site.put_disks_back(Vec::new());
+        *site.objects.all() = behind;
+        if is_joined_by_a_coordinator {
+            site.without_archive().restore(Some(backup.path()), &last_id(210), lost).await.unwrap();
+        } else {
+            assert_eq!(restore(&site, Some(backup.path()), last_id(210)).await.unwrap(), Vec::from_iter(81..=192));
+        }
+        let lost_from = |first| [proofs(1..first), Vec::from_iter((first..=192).map(|id| (id, lost(id)))), proofs(193..=210)];
+        let (ledger, term) = site.start().await;
+        assert_eq!((view(&ledger).await.outcomes, ledger.last_gone(QUEUE).await), (lost_from(81).concat(), Ok(0)));
+        assert_eq!(term.accept(numbered(150)).await, Ok(Accepted::Repeat(150)));
+        prune(&ledger, &term).await;
+        drop(term);
+        restore(&site, Some(older.path()), last_id(210)).await.unwrap();
+        assert_eq!(view(&site.start().await.0).await.outcomes, lost_from(101).concat());
     }
 }

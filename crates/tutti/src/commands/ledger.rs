@@ -294,6 +294,11 @@ async fn restore_with_archive(
             println!("Batches {first} to {last}{} have no outcome in {sources}, and show as lost.", of_queue(&queue));
         }
     }
+    for queue in last_ids.0.keys() {
+        if let gone @ 1.. = store.last_gone(queue).await? {
+            println!("The outcomes up to batch {gone}{} count as pruned for good.", of_queue(queue));
+        }
+    }
     print_recovered(store).await
 }
 
