@@ -70,7 +70,7 @@ impl Ledger {
                 let last_lost = backup.lost_bodies.range((queue.clone(), 0)..=(queue.clone(), *id)).next_back();
                 match (last_lost, &mut *record) {
                     (Some((_, lost)), _) if lost == id => (*record, *outcome) = (None, Some(lost_outcome(*id))),
-                    (Some(_), Some(Record { batch, .. })) if !batch.is_cancelled() => {
+                    (Some(_), Some(Record { batch, .. })) if batch.cancel == Cancel::None => {
                         batch.cancel = Cancel::BehindDoubt
                     }
                     _ => {}

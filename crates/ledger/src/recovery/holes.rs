@@ -36,9 +36,10 @@ impl KnownQueue {
             let is_judged = batch.link.is_some() && !batch.is_cancelled();
             if sets.in_service().any(|set| set == batch.key_set) && (!is_judged || on_chain.contains(&id)) {
                 batch.seed = Some(seed);
-                if !batch.is_cancelled() {
-                    batch.cancel = Cancel::Reopened;
-                }
+                batch.cancel = match batch.is_cancelled() {
+                    true => Cancel::ReopenedCancelled { is_in_doubt: batch.is_in_doubt() },
+                    false => Cancel::Reopened,
+                };
                 record.upload.sequence = id; // So it is not concluded. Its body is given a place when it is installed.
                 self.reopened.insert(id);
             }

@@ -283,7 +283,7 @@ impl KnownQueue {
                         (queue.sets, queue.is_removed) = (sets, false);
                     }
                     // The lost batch may have been proven, and this one after it.
-                    if lost.last() == Some(&(id - 1)) && !batch.is_cancelled() {
+                    if lost.last() == Some(&(id - 1)) && batch.cancel == Cancel::None {
                         batch.cancel = Cancel::BehindDoubt;
                     }
                 }

@@ -70,8 +70,15 @@ impl Writer {
         let mut writes = Transaction::default()
             .put(schema::outcome(&name, id), schema::append_checksum(&outcome))
             .delete(upload.until(&name, upload.next()));
-        if batch.cancel == Cancel::Reopened {
-            let batch = Batch { cancel: if is_proof { Cancel::None } else { Cancel::BehindDoubt }, ..batch };
+        let cancel = match batch.cancel {
+            Cancel::Reopened if is_proof => Cancel::None,
+            Cancel::Reopened => Cancel::BehindDoubt,
+            Cancel::ReopenedCancelled { is_in_doubt: true } => Cancel::InDoubt,
+            Cancel::ReopenedCancelled { is_in_doubt: false } => Cancel::Confirmed,
+            cancel => cancel,
+        };
+        if cancel != batch.cancel {
+            let batch = Batch { cancel, ..batch };
             writes = writes.put(schema::batch(&name, id), encode(&Record { batch, upload, chunks: 0 }));
         }
         // A ledger that was lost may have cancelled this batch, and proven a rival. From a batch in doubt on, the chain may
@@ -113,15 +120,20 @@ impl Writer {
             let was_given_out = (1..=queue.standing.progress.last_accepted).contains(&id);
             return Ok(if was_given_out { Cancellation::HasOutcome } else { Cancellation::NoSuchBatch });
         };
-        let mut cancel = record.batch.cancel;
-        if !record.batch.is_cancelled() {
-            cancel = if self.predates_restore(&name, id) { Cancel::InDoubt } else { Cancel::Confirmed };
-            record.batch.cancel = cancel;
+        let was_cancelled = record.batch.is_cancelled();
+        record.batch.cancel = match record.batch.cancel {
+            cancel if was_cancelled => cancel,
+            Cancel::Reopened => Cancel::ReopenedCancelled { is_in_doubt: true },
+            _ if self.predates_restore(&name, id) => Cancel::InDoubt,
+            _ => Cancel::Confirmed,
+        };
+        let is_in_doubt = record.batch.is_in_doubt();
+        if !was_cancelled {
             let writes = Transaction::default().put(schema::batch(&name, id), encode(record));
             self.advance_queue(&mut head, &queue, writes).await?;
             self.report(Change::Cancelled { queue: name, id });
         }
-        Ok(if cancel == Cancel::InDoubt { Cancellation::InDoubt } else { Cancellation::Recorded })
+        Ok(if is_in_doubt { Cancellation::InDoubt } else { Cancellation::Recorded })
     }
 
     pub(super) async fn correct_link(&self, name: &str, id: BatchId, link: StateTransition) -> Result<bool, Error> {

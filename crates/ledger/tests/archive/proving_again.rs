@@ -141,3 +141,34 @@ async fn a_lost_id_behind_a_waiting_batch_waits_again_only_if_it_was_not_cancell
         assert_eq!(prove(&term, 2, proof(2)).await, if is_cancelled { Err(Error::Cancelled) } else { Ok(()) });
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_cancelled_batch_that_waits_again_keeps_an_earlier_release_off_the_later_proofs() {
+    for is_cancelled_late in [false, true] {
+        let site = Site::new(Kind::Lone);
+        let (_, term) = site.start().await;
+        save(&term, 1).await;
+        if !is_cancelled_late {
+            term.cancel(QUEUE, 1).await.unwrap();
+        }
+        let backup = back_up(&site).await;
+        term.publish(QUEUE, 1, "failure".into(), false, false).await.unwrap();
+        let entry = site.paths_in("log/").pop().unwrap();
+        save_and_prove(&term, [2]).await;
+        drop(term);
+        damage(&site, &entry);
+        site.put_disks_back(Vec::new());
+        restore(&site, Some(backup.path()), last_id(2)).await.unwrap();
+        let (ledger, term) = site.start().await;
+        let (answer, settled) = match is_cancelled_late {
+            true => (Cancellation::InDoubt, Cancel::InDoubt),
+            false => (Cancellation::Recorded, Cancel::Confirmed),
+        };
+        assert_eq!(term.cancel(QUEUE, 1).await, Ok(answer));
+        let cancel = async || ledger.batch(QUEUE, 1).await.unwrap().unwrap().cancel;
+        assert_eq!(cancel().await, Cancel::ReopenedCancelled { is_in_doubt: is_cancelled_late });
+        assert_eq!(prove(&term, 1, proof(1)).await, Err(Error::Cancelled));
+        term.publish(QUEUE, 1, "failure".into(), false, false).await.unwrap();
+        assert_eq!((cancel().await, ledger.outcome(QUEUE, 2).await), (settled, Ok(Some(proof(2)))));
+    }
+}
