@@ -277,6 +277,32 @@ async fn disks_that_are_replaced_in_turn_lose_no_body() {
 }
 
 #[tokio::test]
+async fn a_disk_that_is_put_back_gives_the_body_that_a_recovery_did_not_find() {
+    for has_last_id in [false, true] {
+        let (store, objects) = (Replicated::new(), Arc::new(objects::MemoryObjects::default()));
+        let open = || {
+            let archive = Archive::new(objects.clone(), "ARCHIVE", |_| "lost".into(), is_proof);
+            Ledger::new(store.clone(), options()).with_archive(archive)
+        };
+        let first = open();
+        first.bind([1; 32]).await.unwrap();
+        let body = store.save_on_two(&common::lead(&first, "a", "").await, 1).await;
+        let disk = Vec::from_iter(store.members[0].paths().into_iter().map(|path| (fs::read(&path).unwrap(), path)));
+        objects.all().retain(|path, _| !path.contains("/bodies/"));
+        store.records.apply(Transaction::default().delete("a".into().."z".into()));
+        store.members.iter().for_each(|member| member.wipe());
+        let ledger = open();
+        match has_last_id {
+            true => drop(ledger.restore_with_archive(None, &last_id(1)).await.unwrap()),
+            false => ledger.replay_archive().await.unwrap(),
+        }
+        assert_eq!(ledger.batches_without_bodies().await, Ok(vec![(QUEUE.into(), 1)]));
+        disk.iter().for_each(|(bytes, path)| fs::write(path, bytes).unwrap());
+        assert_eq!(ledger.body(QUEUE, 1).await, Ok(Some(body)));
+    }
+}
+
+#[tokio::test]
 async fn a_body_is_not_called_lost_while_a_member_that_may_have_it_is_silent() {
     both_ways::no_archive_since("an archive has one more copy of each body");
     let (store, ledger, term) = leading().await;

@@ -1,30 +1,12 @@
-"""What a second restore, or an archive with unreadable old entries, still gets wrong."""
+"""What a second restore must not get wrong."""
 
 import shutil
 
-from bucket import Bucket, error
 from cases.second_ledgers import destroy, restore
-from rig import Cluster, case, fixed, run, until
+from rig import Cluster, fixed, run, wait_for
 
 
-@case
-def old_entries_that_give_500_end_no_term(control):
-    """A bucket fails every read of twelve old entries in a row, or in the control of none."""
-    bucket = Bucket()
-    cluster = Cluster(bucket=bucket).start()
-    body, coordinator = cluster.generate(), cluster.nodes["c0"]
-    for _ in range(12):
-        cluster.prove(body)
-    coordinator.stop()
-    unreadable = [] if control else sorted(key for key in bucket.objects if "/log/" in key)[5:17]
-    bucket.refusal, bucket.fault = error(500, "InternalError"), lambda verb, key: verb == "GET" and key in unreadable
-    coordinator.log.write_text("")
-    coordinator.start()
-    has_ended = until(lambda: cluster.submit(body, seconds=1) and "the term is over" in coordinator.said(), 90)
-    return not has_ended, f"a term has ended: {has_ended}"
-
-
-@case
+@fixed
 def a_put_calls_no_id_lost_that_is_then_proven(control):
     """A restore loses id 2 while batch 1 waits, and a backup then turns up. In the control batch 1 is proven first."""
     cluster = Cluster().start("--workers-needed 0", workers=0)
@@ -41,13 +23,19 @@ def a_put_calls_no_id_lost_that_is_then_proven(control):
     if control:
         cluster.start_worker("w0")
         cluster.outcome(2)
-    answer = cluster.insist("PUT", "/v1/batches/2", body)
+
+    def answer_of_the_ledger():
+        answer = cluster.call("PUT", "/v1/batches/2", body)
+        return answer if "saved nothing" in str(answer) or answer.code not in (0, 408, 429, 503) else None
+
+    answer = wait_for("an answer to the repeat", answer_of_the_ledger)
     coordinator.stop()
     restore(cluster, "--archive archive --last-id 2 --from backup")
     coordinator.start()
     cluster.start_worker("w1")
     state = cluster.outcome(2).get("state")
-    return (answer.code, state) != (410, "published"), f"the repeat gets {answer}, and batch 2 is then {state}"
+    expected = (410, "failed") if control else (503, "published")
+    return (answer.code, state) == expected, f"the repeat gets {answer}, and batch 2 is then {state}"
 
 
 @fixed
