@@ -5,7 +5,7 @@
 
 use super::records::{Records, requests_in};
 use crate::archive::{History, Shelf};
-use crate::schema::{self, Record};
+use crate::schema::{self, Record, Standing};
 use crate::{Error, format};
 
 /// The unnamed states that are of this `history`, each without what may have been taken back.
@@ -32,7 +32,11 @@ pub async fn unnamed_states(archive: &Shelf, history: &History) -> Result<Vec<Re
 /// Drops each waiting batch that the state's last change may have saved or cancelled, with its idempotency key.
 fn drop_last_changes(state: &mut Records) -> Result<(), Error> {
     for (queue, id, Record { batch, .. }) in state.waiting()? {
-        if id == state.progress(&queue)?.last_accepted || batch.is_cancelled() {
+        let mut standing: Standing = state.or_default(&schema::standing(&queue))?;
+        let is_last = id == standing.progress.last_accepted;
+        if is_last || batch.is_cancelled() {
+            standing.progress.last_accepted -= u64::from(is_last);
+            state.put(schema::standing(&queue), &standing);
             state.0.remove(&schema::batch(&queue, id));
             state.0.retain(|key, value| {
                 let is_loose_key = schema::requests(&queue).contains(key);

@@ -111,7 +111,10 @@ async fn any_damaged_or_missing_object_is_mended_and_never_gives_a_wrong_answer(
             // Nothing shows that the last entry ever was, once both it and the disks are gone.
             if !(is_deleted && path == last_entry) {
                 let (ledger, _) = damaged().process();
-                if ledger.bind(KEY).await.is_ok() {
+                let is_bound = ledger.bind(KEY).await.is_ok();
+                if path == whole.paths_in("log/")[0] {
+                    assert_eq!(view(&ledger).await, before, "the next entry vouches for the state");
+                } else if is_bound {
                     assert_eq!(ledger.progress(QUEUE).await, Ok(before.progress));
                     assert_eq!(ledger.body(QUEUE, 2).await, Err(Error::BodyLost(QUEUE.into(), 2)), "{path}");
                 }

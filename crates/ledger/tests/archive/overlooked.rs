@@ -154,18 +154,23 @@ async fn a_backup_keeps_an_unconfirmed_batch_aside_and_waits_for_a_leader_that_a
     }
 }
 
+async fn prune(ledger: &Ledger, term: &Term, last: BatchId) {
+    let is_pruned = async || term.prune(QUEUE, last).await.is_ok() && ledger.last_pruned(QUEUE).await == Ok(last);
+    until("it is pruned", is_pruned).await;
+}
+
 #[tokio::test(start_paused = true)]
 async fn outcomes_that_a_backup_has_pruned_and_the_archive_has_lost_show_as_lost_until_they_turn_up() {
     for is_joined_by_a_coordinator in [false, true] {
         let site = Site::new(Kind::Replicated);
         let (ledger, term) = site.start().await;
         save_and_prove(&term, 1..=80).await;
-        prune(&ledger, &term).await;
+        prune(&ledger, &term, 64).await;
         let behind = site.archived();
         save_and_prove(&term, 81..=100).await;
         let older = back_up(&site).await;
         save_and_prove(&term, 101..=210).await;
-        prune(&ledger, &term).await;
+        prune(&ledger, &term, 192).await;
         drop(term);
         let backup = back_up(&site).await;
         site.put_disks_back(Vec::new());
@@ -179,7 +184,7 @@ async fn outcomes_that_a_backup_has_pruned_and_the_archive_has_lost_show_as_lost
         let (ledger, term) = site.start().await;
         assert_eq!((view(&ledger).await.outcomes, ledger.last_gone(QUEUE).await), (lost_from(81).concat(), Ok(0)));
         assert_eq!(term.accept(numbered(150)).await, Ok(Accepted::Repeat(150)));
-        prune(&ledger, &term).await;
+        prune(&ledger, &term, 192).await;
         drop(term);
         restore(&site, Some(older.path()), last_id(210)).await.unwrap();
         assert_eq!(view(&site.start().await.0).await.outcomes, lost_from(101).concat());

@@ -148,6 +148,8 @@ async fn a_standby_copies_what_was_pruned_before_it_began_and_mends_either_copy_
 async fn outcomes_whose_every_copy_is_damaged_are_named_and_kept_as_they_are() {
     let leader = Coordinator::of(&Site::new(Kind::Lone));
     let _term = leader.prune(70).await;
+    let has_outcome = |object: &Bytes| object.windows(6).any(|bytes| bytes == b"proof ");
+    leader.archive.objects.all().retain(|path, object| !path.contains("/log/") || !has_outcome(object));
     leader.scrub();
     let (path, sound) = leader.archive.segments().remove(0);
     leader.archive.spoil(&path, Spoil::FlipBit);
