@@ -38,8 +38,11 @@ impl Ledger {
             // Another coordinator's second copy may have a better outcome than a placeholder, or than one that is in doubt.
             for id in name.ids().filter(|&id| rules.worth(&found, id) == Some(Worth::Certain)) {
                 let [batch, outcome] = [schema::batch, schema::outcome].map(|key| key(&name.queue, id));
-                if found.contains_key(&batch) || (archive.is_proof)(&schema::verify_checksum(&outcome, &found[&outcome])?) {
-                    segment.extend([batch, outcome].iter().filter_map(|key| Some((key.clone(), found.get(key)?.clone()))));
+                if found.contains_key(&batch)
+                    || (archive.is_proof)(&schema::verify_checksum(&outcome, &found[&outcome])?)
+                {
+                    segment
+                        .extend([batch, outcome].iter().filter_map(|key| Some((key.clone(), found.get(key)?.clone()))));
                 }
             }
             if !segment.is_empty() {
@@ -57,14 +60,19 @@ impl Shelf {
         let listed = tokio::try_join!(biased; self.slots_from(0), self.state_paths(0..=u64::MAX), self.checkpoints());
         let (slots, states, checkpoints) = listed.map_err(|fault| self.error(fault))?;
         let is_wanted = |(key, _): &(Key, Bytes)| match Kind::of(key) {
-            Ok(Kind::Batch(queue, id @ 1..) | Kind::Outcome(queue, id @ 1..)) => wanted.contains(&SegmentName::of(queue, id)),
+            Ok(Kind::Batch(queue, id @ 1..) | Kind::Outcome(queue, id @ 1..)) => {
+                wanted.contains(&SegmentName::of(queue, id))
+            }
             _ => false,
         };
         let mut pieces = Vec::new();
         for path in states.into_iter().chain(checkpoints.into_iter().map(checkpoint_path)) {
             if let Ok(Some(state)) = self.whole_state(&path).await {
                 let state = Records(state.into_iter().collect());
-                pieces.push(Piece { position: state.position()?, entries: state.0.into_iter().filter(is_wanted).collect() });
+                pieces.push(Piece {
+                    position: state.position()?,
+                    entries: state.0.into_iter().filter(is_wanted).collect(),
+                });
             }
         }
         let read = |slot| within(self.patience(), self.entry(slot));

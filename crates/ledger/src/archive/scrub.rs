@@ -83,7 +83,9 @@ impl Scrub {
         let retried = faulty.into_iter().choose_multiple(&mut rand::rng(), RETRIES_MAX);
         let mut lost = BTreeSet::new();
         for name in retried.into_iter().chain(self.unread.pop()) {
-            if check(ledger, archive, name.clone()).await? == Some(outcomes::lost(&name)) && !self.salvaged.contains(&name) {
+            if check(ledger, archive, name.clone()).await? == Some(outcomes::lost(&name))
+                && !self.salvaged.contains(&name)
+            {
                 lost.insert(name);
             }
         }

@@ -90,7 +90,8 @@ impl Ledger {
         let path = if unconfirmed.is_some() { path.with_added_extension("unconfirmed") } else { path.clone() };
         archived.make_way(&path, &mut backup, origin).await?;
         draft.install(&path)?;
-        unconfirmed.map_or(Ok(backup.last_ids()), |(queue, id)| Err(BackupError::Unconfirmed { queue, id, aside: path }))
+        unconfirmed
+            .map_or(Ok(backup.last_ids()), |(queue, id)| Err(BackupError::Unconfirmed { queue, id, aside: path }))
     }
 
     pub(super) async fn head(&self) -> Result<Head, BackupError> {

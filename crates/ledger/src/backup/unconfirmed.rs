@@ -43,7 +43,8 @@ impl Ledger {
         let (Ok(before), Ok(last)) = tokio::join!(biased; archive.entry(slot - 1), archive.entry_if_any(slot)) else {
             return Ok(None);
         };
-        let is_unarchived = (&before.mark.restore, before.mark.revision.number + 1) == (&own.restore, own.revision.number)
+        let is_unarchived = (&before.mark.restore, before.mark.revision.number + 1)
+            == (&own.restore, own.revision.number)
             && last.is_none_or(|last| last.mark.revision != own.revision);
         Ok(waiting.first_beyond(&before.mark.last_ids).filter(|_| is_unarchived))
     }

@@ -180,7 +180,8 @@ async fn outcomes_that_a_backup_has_pruned_and_the_archive_has_lost_show_as_lost
         } else {
             assert_eq!(restore(&site, Some(backup.path()), last_id(210)).await.unwrap(), Vec::from_iter(81..=192));
         }
-        let lost_from = |first| [proofs(1..first), Vec::from_iter((first..=192).map(|id| (id, lost(id)))), proofs(193..=210)];
+        let lost_from =
+            |first| [proofs(1..first), Vec::from_iter((first..=192).map(|id| (id, lost(id)))), proofs(193..=210)];
         let (ledger, term) = site.start().await;
         assert_eq!((view(&ledger).await.outcomes, ledger.last_gone(QUEUE).await), (lost_from(81).concat(), Ok(0)));
         assert_eq!(term.accept(numbered(150)).await, Ok(Accepted::Repeat(150)));
