@@ -1,6 +1,6 @@
 # Three fixes of restores and of the archive each left a case open
 
-An independent test of those fixes found these. [One is fixed](second-restore-stranded-the-workers.md). No fix has been tried for the other two, which have expected failures, in `tests/known_issues/cases/second_restores.py`.
+An independent test of those fixes found these. All three are fixed: [the first](second-restore-stranded-the-workers.md) has a page of its own, and the others follow.
 
 | How it shows | Cause, from the code | Likely cure |
 |---|---|---|

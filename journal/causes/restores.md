@@ -84,3 +84,7 @@ Other broken promises:
 - [A repeat of `restore --new-archive` left the new archive refused](../bugs/repeated-restore-left-the-new-archive-refused.md)
 - [A replay erases a lone coordinator's only sound copy of a body](../bugs/replay-erased-a-lone-coordinators-body.md)
 - [With no archive, going on from another copy proves a batch that has shown as lost](../bugs/older-copy-proved-a-lost-batch.md)
+- [A disk that was put back after a restore had the only sound body, and nobody read it](../bugs/disk-that-was-put-back-gave-no-body.md)
+- [A restore called lost proofs pruned, in silence](../bugs/restore-called-lost-proofs-pruned.md)
+- [After a restore that reopened a cancelled batch, an earlier release overwrote later proofs](../bugs/cancelled-hole-let-an-earlier-release-in.md)
+- [A restore erased a halted ledger's only copies of proofs that its backup had pruned](../bugs/restore-erased-proofs-that-its-backup-had-pruned.md)

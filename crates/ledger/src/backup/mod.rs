@@ -41,8 +41,8 @@ pub enum BackupError {
     FileHoldsMore(String),
     #[error(
         "the file is left as it was, since the archive lacks the ledger's last change, batch {id} of `{queue}`, whose id may yet \
-         go to another batch. Let a coordinator lead, and back up again. This backup is kept as {}; restore it only if a \
-         client got that id for that batch",
+         go to another batch. Mend the archive if it fails, let a coordinator lead, and back up again. This backup is kept as {}; \
+         restore it only if a client got that id for that batch",
         aside.display()
     )]
     Unconfirmed { queue: QueueName, id: BatchId, aside: PathBuf },

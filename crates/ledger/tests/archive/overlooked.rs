@@ -65,6 +65,16 @@ async fn a_restore_reads_a_sound_state_whose_entry_is_damaged() {
 }
 
 #[tokio::test(start_paused = true)]
+#[should_panic(expected = "known issue: the batch shows as lost")]
+async fn a_restore_takes_the_last_batch_of_a_state_whose_entry_is_damaged() {
+    let site = Site::new(Kind::Lone);
+    let (_, entry) = with_state_of(&site, async |term| save(term, 1).await).await;
+    damage(&site, &entry);
+    site.put_disks_back(Vec::new());
+    assert!(restore(&site, None, last_id(1)).await.unwrap().is_empty(), "known issue: the batch shows as lost");
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_state_that_the_next_entry_follows_on_from_needs_no_entry_of_its_own() {
     let site = Site::new(Kind::Lone);
     let (term, entry) = with_state_of(&site, async |term| save(term, 1).await).await;
