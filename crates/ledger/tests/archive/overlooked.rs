@@ -8,7 +8,7 @@ use tokio::time::sleep;
 use tutti_ledger::*;
 
 use crate::common::*;
-use crate::restores::{back_up, damage, proofs, prune, restore};
+use crate::restores::{back_up, damage, proofs, restore};
 use crate::rig::*;
 
 #[tokio::test(start_paused = true)]
