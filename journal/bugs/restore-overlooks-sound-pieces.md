@@ -26,7 +26,7 @@ Trusting such pieces on their place in the log alone was not tried.
 | has a sound next entry, which follows on from the state's revision | wholly, and with no operator (`archive/history.rs`) |
 | has no later sound entry, and the state has come through the last one | in a restore, unless it disagrees with another source (`recovery/unnamed.rs`) |
 
-In the second case the state's last change may be one that was taken back. So a queue's last batch is left out if it waits, and so is a cancelled one that waits.
+In the second case the state's last change may be one that was taken back. So a queue's last batch is left out if it waits, and a waiting batch's cancel is in doubt. Leaving cancels out was tried, and an independent test then got a cancelled batch proven.
 Keeping that batch's id was tried, and skipped one id too many, since its body then counted as a further batch's.
 
 **Still open:** that last batch may have been confirmed (`a_restore_takes_the_last_batch_of_a_state_whose_entry_is_damaged`). `a_state_that_lost_its_slot_gives_no_id_its_batch` is the other history, with the same files.

@@ -35,6 +35,8 @@ pub struct KnownQueue {
     pub standing: Standing,
     pub batches: BTreeMap<BatchId, Record>,
     requests: BTreeMap<Digest, Request>,
+    /// The ids whose idempotency keys some source holds beside a placeholder, since an earlier restore has kept them.
+    keeps_keys: BTreeSet<BatchId>,
     /// The [holes](super::holes) that are to be proven again.
     pub reopened: BTreeSet<BatchId>,
 }
@@ -42,7 +44,7 @@ pub struct KnownQueue {
 impl Known {
     /// What one source knows. Of two values under one key, the later counts.
     pub fn of<'a>(entries: impl IntoIterator<Item = (&'a Key, &'a Bytes)>, lost: LostOutcome) -> Result<Self, Error> {
-        let mut known = Self::default();
+        let (mut known, mut placeholders) = (Self::default(), BTreeSet::new());
         for (key, value) in entries {
             match Kind::of(key)? {
                 Kind::Batch(queue, id) => {
@@ -51,7 +53,9 @@ impl Known {
                         queue.outcomes.remove(&id); // It is of a history that was given up.
                     }
                 }
-                Kind::Outcome(_, id) if schema::verify_checksum(key, value)? == lost(id) => {}
+                Kind::Outcome(queue, id) if schema::verify_checksum(key, value)? == lost(id) => {
+                    _ = placeholders.insert((queue, id))
+                }
                 Kind::Outcome(queue, id) => _ = known.queue(queue).outcomes.insert(id, value.clone()),
                 Kind::Queue(queue) => known.queue(queue).record = Some(decode(key, value)?),
                 Kind::Standing(queue) => known.queue(queue).standing = decode(key, value)?,
@@ -60,6 +64,10 @@ impl Known {
                 Kind::Permanent => _ = known.permanent.insert(key.clone(), value.clone()),
                 Kind::Other => {}
             }
+        }
+        for (name, queue) in &mut known.queues {
+            let ids = queue.requests.values().map(|&(id, _)| id);
+            queue.keeps_keys = ids.filter(|&id| placeholders.contains(&(&**name, id))).collect();
         }
         Ok(known)
     }
@@ -166,6 +174,7 @@ impl KnownQueue {
         for (id, outcome) in other.outcomes {
             self.outcomes.entry(id).or_insert(outcome);
         }
+        self.keeps_keys.extend(other.keeps_keys);
         // A key whose batch showed as lost may have been sent again. Its client was last told the higher id.
         for (hash, request) in other.requests {
             self.requests.entry(hash).and_modify(|own| *own = request.max(*own)).or_insert(request);
@@ -253,7 +262,10 @@ impl KnownQueue {
         });
         // A placeholder tells its client to send the batch again, and that must save it.
         self.requests.retain(|_, (id, _)| {
-            *id <= self.last_pruned || self.batches.contains_key(id) || self.outcomes.contains_key(id)
+            *id <= self.last_pruned
+                || self.batches.contains_key(id)
+                || self.outcomes.contains_key(id)
+                || self.keeps_keys.contains(id)
         });
     }
 

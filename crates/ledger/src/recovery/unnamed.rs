@@ -5,8 +5,8 @@
 
 use super::records::{Records, requests_in};
 use crate::archive::{History, Shelf};
-use crate::schema::{self, Record, Standing};
-use crate::{Error, format};
+use crate::schema::{self, Standing};
+use crate::{Cancel, Error, format};
 
 /// The unnamed states that are of this `history`, each without what may have been taken back.
 pub async fn unnamed_states(archive: &Shelf, history: &History) -> Result<Vec<Records>, Error> {
@@ -21,7 +21,7 @@ pub async fn unnamed_states(archive: &Shelf, history: &History) -> Result<Vec<Re
         let (restore, revision) = state.position()?;
         if restore == last.restore && !last.revision.is_bypassed_by(revision, &state.0)? {
             if revision != last.revision {
-                drop_last_changes(&mut state)?;
+                doubt_last_change(&mut state)?;
             }
             unnamed.push(state);
         }
@@ -29,13 +29,16 @@ pub async fn unnamed_states(archive: &Shelf, history: &History) -> Result<Vec<Re
     Ok(unnamed)
 }
 
-/// Drops each waiting batch that the state's last change may have saved or cancelled, with its idempotency key.
-fn drop_last_changes(state: &mut Records) -> Result<(), Error> {
-    for (queue, id, Record { batch, .. }) in state.waiting()? {
+/// Drops each waiting batch that the state's last change may have saved, with its idempotency key. A cancel that it may have
+/// made stays, but in doubt.
+fn doubt_last_change(state: &mut Records) -> Result<(), Error> {
+    for (queue, id, mut record) in state.waiting()? {
         let mut standing: Standing = state.or_default(&schema::standing(&queue))?;
-        let is_last = id == standing.progress.last_accepted;
-        if is_last || batch.is_cancelled() {
-            standing.progress.last_accepted -= u64::from(is_last);
+        if record.batch.is_cancelled() {
+            record.batch.cancel = Cancel::InDoubt;
+            state.put(schema::batch(&queue, id), &record);
+        } else if id == standing.progress.last_accepted {
+            standing.progress.last_accepted -= 1;
             state.put(schema::standing(&queue), &standing);
             state.0.remove(&schema::batch(&queue, id));
             state.0.retain(|key, value| {

@@ -75,6 +75,17 @@ async fn a_restore_takes_the_last_batch_of_a_state_whose_entry_is_damaged() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_restore_keeps_the_cancels_of_a_state_whose_entry_is_damaged() {
+    let site = Site::new(Kind::Lone);
+    save(&site.start().await.1, 1).await;
+    let (_, entry) = with_state_of(&site, async |term| _ = term.cancel(QUEUE, 1).await.unwrap()).await;
+    damage(&site, &entry);
+    site.put_disks_back(Vec::new());
+    restore(&site, None, last_id(1)).await.unwrap();
+    assert_eq!(prove(&site.start().await.1, 1, proof(1)).await, Err(Error::Cancelled));
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_state_that_the_next_entry_follows_on_from_needs_no_entry_of_its_own() {
     let site = Site::new(Kind::Lone);
     let (term, entry) = with_state_of(&site, async |term| save(term, 1).await).await;
@@ -194,10 +205,13 @@ async fn outcomes_that_a_backup_has_pruned_and_the_archive_has_lost_show_as_lost
             |first| [proofs(1..first), Vec::from_iter((first..=192).map(|id| (id, lost(id)))), proofs(193..=210)];
         let (ledger, term) = site.start().await;
         assert_eq!((view(&ledger).await.outcomes, ledger.last_gone(QUEUE).await), (lost_from(81).concat(), Ok(0)));
+        drop(term);
+        restore(&site, None, last_id(211)).await.unwrap();
+        let (ledger, term) = site.start().await;
         assert_eq!(term.accept(numbered(150)).await, Ok(Accepted::Repeat(150)));
         prune(&ledger, &term, 192).await;
         drop(term);
         restore(&site, Some(older.path()), last_id(210)).await.unwrap();
-        assert_eq!(view(&site.start().await.0).await.outcomes, lost_from(101).concat());
+        assert_eq!(view(&site.start().await.0).await.outcomes[..210], lost_from(101).concat());
     }
 }
