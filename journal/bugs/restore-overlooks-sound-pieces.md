@@ -16,7 +16,8 @@ When the scrub finds that a segment has no sound copy, it reads all the entries,
 and takes no placeholder and no outcome in doubt. That costs one reading of the log for each survey, and only while a segment is lost.
 The test is `an_outcome_that_has_lost_both_its_files_comes_back_from_the_log_but_not_from_another_history`.
 
-**Still open:** a restore begins the revisions again, so the store vouches for no piece from before it. Three of the simulator's first 4,000 seeds still end so, each after a restore, and its test stays an expected failure.
+**Still open:** a restore begins the revisions again, so the store vouches for no piece from before it. Three of 4,000 seeds of the simulator still ended so, against four before, each after a restore.
+The expected failure was a search of 5,000 seeds, which came to find none as the seeds' courses changed. It now sets that case up directly.
 Trusting such pieces on their place in the log alone was not tried.
 
 ## A state with no entry

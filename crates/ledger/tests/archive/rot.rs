@@ -129,6 +129,23 @@ async fn an_outcome_that_has_lost_both_its_files_comes_back_from_the_log_but_not
 }
 
 #[tokio::test(start_paused = true)]
+#[should_panic(expected = "known issue: the log's copy does not come back")]
+async fn a_pruned_outcome_that_has_lost_both_its_files_comes_back_from_the_log() {
+    let site = Site::new(Kind::Lone);
+    drop(Coordinator::of(&site).prune(70).await);
+    site.put_disks_back(Vec::new());
+    crate::restores::restore(&site, None, last_id(70)).await.unwrap();
+    let leader = Coordinator::of(&site);
+    let _term = begin(&leader.ledger).await;
+    leader.archive.spoil(&leader.archive.segments()[0].0, Spoil::Delete);
+    leader.scrub();
+    tokio::time::sleep(LONG).await;
+    let is_in_log = site.archived().values().any(|object| object.windows(8).any(|bytes| bytes == b"proof 33"));
+    assert!(is_in_log);
+    assert!(leader.ledger.outcome(QUEUE, 33).await.is_ok(), "known issue: the log's copy does not come back");
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_standby_copies_what_was_pruned_before_it_began_and_mends_either_copy_with_no_reader() {
     let site = Site::new(Kind::Replicated);
     let _term = Coordinator::of(&site).prune(200).await;

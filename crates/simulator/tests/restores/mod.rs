@@ -41,15 +41,9 @@ fn nothing_that_has_a_sound_copy_is_lost() {
     }
 }
 
-/// Each is a known issue, with an expected failure: one below, and one among the tests of the archive.
+/// Each is a known issue, with an expected failure among the tests of the archive.
 fn is_known(violation: &Violation) -> bool {
     ["old log", "taken back"].contains(&violation.promise)
-}
-
-#[test]
-#[should_panic(expected = "known issue: the log's copy does not come back")]
-fn a_pruned_outcome_that_has_lost_both_its_files_comes_back_from_the_log() {
-    assert!(!is_caught(None, |it| it.promise == "old log"), "known issue: the log's copy does not come back");
 }
 
 #[test]
