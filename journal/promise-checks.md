@@ -463,6 +463,21 @@ The checker caught 23 of 24 planted faults in one record, and the last in anothe
 
 Tests of the clients and of the operator's tools found six more bugs in that commit.
 
+## On 56ca3a91
+
+An independent test made eight recorded runs on tiny circuits: 86,031 requests, 3,377 batches and 216 faults. They had one, three and five members, a folder, a bucket or no archive, `--serve-without-archive` in four, bad bits and lying workers.
+All 2,830 proofs verified. The checker caught 25 of 25 planted faults in two records, and missed one in each of two others. After the runs, one rule was loosened to allow the documented notice of a replaced copy.
+
+| Result | Promises |
+|---|---|
+| **broken** in the records | none |
+| **broken** only by cases that were aimed at one weakness | 15 and 24, by the epochs of an outage; 25, 72, 73 and 174, by a bad bit in an entry's name |
+| held | 1–8, 10–14, 16, 19, 21, 23, 33, 43, 66, 108, 112–114, 162, 202, B1–B5, B18 |
+| held in the part that was checked, or on few cases | 17, 18, 22, 26–30, 34, 37, 40, 42, 44, 45, 49, 59, 61, 68, 75–77, 82, 83, 86, 90, 91, 96, 97, 104–107, 115, 127, 129, 145, 156, 177, 182, 188, 199, 204–206, 215, 219, 229, 268, B8, B16, B17 |
+| not decided | the rest |
+
+Aimed cases found 18 bugs in that commit: three in the core, eight in the clients and connectors, and seven in the operator's tools.
+
 ## Later leads that are settled
 
 | Lead | Result |
@@ -489,3 +504,12 @@ Tests of the clients and of the operator's tools found six more bugs in that com
 - If a reorg drops a mined withdrawal and the node does not put it back, a held settler may not send it again.
 - The example sequencer's `sealed.json` names no cluster. After a `rewind` that could not cancel, a `run` against another cluster cancels that cluster's batches of those ids.
 - `tutti payments rebuild` replaces undo records with no `.cut` note, so `prune` may then count batches wrongly.
+- A liar whose two errors cancel in a sum may get an honest worker quarantined. About 150 batches did not show it.
+- A restore tells lost outcomes from pruned ones by whether the last pruned id is a multiple of 64, and calls a gap of over 200,000 ids pruned.
+- After a restore from a backup alone, the 410 for outcomes that went with the archive blames `--keep-outcomes`.
+- A coordinator that is cut off from the members across a restore may hold the workers with its old store's id, if another is dead.
+- After a step back, `55409c0c` ends its term for a queue whose cancelled batch waits again, which may stop the other queues too.
+- `tutti payments rewind` still goes to the genesis if the twin that proved its batches was removed. That was seen once.
+- A gateway that replaces the body of a coordinator's own 404 now stops the settler.
+- A 429 counts unsaved uploads as waiting for their proofs. With a slow archive, the status's 503 says that the archive lacks the latest changes.
+- After a restore that skipped 150,000 ids behind a waiting batch, uploads got 503 for the minute that was watched.
