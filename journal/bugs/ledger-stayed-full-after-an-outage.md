@@ -16,3 +16,5 @@
 
 That case failed in 1 run of 12 on a busy machine. A guard counts its entries only in a scrub, and rests 19 times as long as that took, up to a minute. So batches could be refused for a minute after the pruning.
 A guard that is crowded now asks etcd's index for the count every 2 s, and ends its rest once there is room (`a_crowded_member_notices_a_pruning_before_its_rest_is_over`).
+
+The case has failed once more since, with no log kept. Four later runs held, on 32 cores with loads of 130 to 325, and took 73 to 228 s. It gives the last batch 45 s, and each step of its set-up 300 s, so a starved machine can still fail it.

@@ -11,3 +11,8 @@
 **Cost.** The placeholders are in memory together for a moment.
 
 **Test.** `a_leader_that_reads_many_skipped_ids_behind_a_waiting_batch_is_not_taken_for_hung`.
+
+## A lead that is not settled
+
+An independent test later saw a minute of 503 after a restore that skipped 150,000 ids behind a waiting batch, with three members. One more run, on 32 cores with a load of 500 to 770, gave 503 for all 205 s that were watched.
+The restore itself took 197 s there. Two terms ended because the members gave no answer in 5 s. Both machines were starved, and no control has been run, so neither shows a bug or rules one out.
