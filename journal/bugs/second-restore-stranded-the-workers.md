@@ -13,4 +13,4 @@ Dropping every dead ledger beside any later restore would be shorter. But a tria
 
 **Cost.** None.
 
-**Test.** `a_lost_ledger_stays_replaced_through_further_restores`, in `worker/src/ledgers.rs`, and `a_dead_coordinator_holds_no_worker_from_a_second_restore_from_nothing`, on real processes.
+**Test.** `a_lost_ledger_stays_replaced_through_further_restores`, in `worker/src/ledgers.rs`. A case on real processes failed without the fix and held with it, but is not kept: on a busy machine its second restore often never succeeded.

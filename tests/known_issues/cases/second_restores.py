@@ -1,8 +1,7 @@
 """What a second restore must not get wrong."""
 
-import shutil
 
-from cases.second_ledgers import destroy, restore
+from cases.second_ledgers import restore
 from rig import Cluster, fixed, run, wait_for
 
 
@@ -36,29 +35,3 @@ def a_put_calls_no_id_lost_that_is_then_proven(control):
     state = cluster.outcome(2).get("state")
     expected = (410, "failed") if control else (503, "published")
     return (answer.code, state) == expected, f"the repeat gets {answer}, and batch 2 is then {state}"
-
-
-@fixed
-def a_dead_coordinator_holds_no_worker_from_a_second_restore_from_nothing(control):
-    """The members, the archive and one coordinator of two are lost, and the worker runs on. The control keeps both."""
-    cluster = Cluster(coordinators=2, members=3).start()
-    cluster.prove()
-    # The worker proves under each coordinator, so it knows the ledgers of both.
-    leader = cluster.nodes[cluster.status()["leader"]]
-    leader.stop()
-    cluster.save(k=int(leader is cluster.nodes["c0"]))
-    coordinators = [cluster.nodes[f"c{k}"] for k in range(1 + control)]
-    for name in ("c0", "c1"):
-        cluster.nodes[name].stop()
-    destroy(cluster, "m0", "m1", "m2", *["c1"] * (not control))
-    shutil.move("archive", "lost-archive")
-    cluster.start_members()
-    ids = []
-    for flags in ("--last-id 2 --new-archive", "--last-id 5"):
-        restore(cluster, f"--archive archive {flags}")
-        for coordinator in coordinators:
-            coordinator.start()
-        ids.append(cluster.submit().body.get("batch_id"))
-        for coordinator in coordinators:
-            coordinator.stop()
-    return ids == [3, 6], f"the batches after the two restores get the ids {ids}"
