@@ -13,4 +13,7 @@ Dropping every dead ledger beside any later restore would be shorter. But a tria
 
 **Cost.** None.
 
-**Test.** `a_lost_ledger_stays_replaced_through_further_restores`, in `worker/src/ledgers.rs`. A case on real processes failed without the fix and held with it, but is not kept: on a busy machine its second restore often never succeeded.
+**Test.** `a_lost_ledger_stays_replaced_through_further_restores`, in `worker/src/ledgers.rs`. A case on real processes failed without the fix and held with it, but is not kept: on a busy machine it often met the fault below.
+
+**Still open: a 404 just after a restore from nothing.** In 2 runs of 4 on starved cores, the first upload after the first restore got 404, "there is no queue `default`", from a coordinator that had just started.
+The likely cause is that only the first leader makes that queue again, and the coordinator answers before then. The answer should be 503. No fix has been tried, and no test shows it every time.
