@@ -11,7 +11,9 @@ After a rewind that has its proof, nothing more is sent, since the new step uses
 
 A second independent test found two faults in that. A step that could not be sent, as for lack of a verifier, left the nonce free, so such a nonce is now used up too.
 And the first version went by ids alone, so it paid after a rewind behind a settled batch, where no proof can be settled. It now looks at where each proof starts.
-A settler that cannot send an earlier, sound step withdraws nothing behind that gap. Only the hold that the manual asks for, or a mended step, covers that case.
+A third found that a later rewind hid an earlier one, and that a restore could take a held batch's proof away. So every fork now counts, and a hold always makes one.
+
+**Still open.** A settler that cannot send an earlier, sound step withdraws nothing behind that gap. We had it withdraw whenever any step failed. But then a broken signer made every turn fail at the withdrawal, and sound steps paid for one too.
 
 **Cost.** Up to `--in-flight-max` withdrawals, of about 21,300 gas each, for each start under a hold. The same holds beside a lost batch, or a rewind that waits. Three tests had asserted that no such gas is spent. Two now count the withdrawals, and `held_back` limits them with `--in-flight-max`.
 

@@ -16,8 +16,8 @@ pub struct Route<'a> {
     pub proofs: Vec<&'a Proof>,
     /// The other batches after the contract's last that have a proof, or may have had one. None of them may be settled.
     pub off: BTreeSet<u64>,
-    /// The most of `proofs` after which one of those could still be settled, if any could.
-    pub last_fork: Option<usize>,
+    /// Each count of `proofs` after which one of those could be settled.
+    pub forks: BTreeSet<usize>,
     /// The most blobs that any of all those batches may have.
     pub blobs_max: usize,
     /// Why nothing can be settled.
@@ -59,12 +59,12 @@ impl<'a> Route<'a> {
         }
         let left_out = Vec::from_iter(proofs.iter().filter(|proof| !route.has(proof.batch_id, proof.end)));
         let starts = HashSet::<Checkpoint>::from_iter(left_out.iter().map(|proof| proof.start));
-        let mut states =
-            Vec::from_iter([state].into_iter().chain(route.proofs.iter().map(|proof| proof.end))).into_iter();
-        let before_lost = lost.last().map(|&id| route.proofs.partition_point(|proof| proof.batch_id < id));
-        route.last_fork = states.rposition(|state| starts.contains(&state)).max(before_lost);
+        let states = [state].into_iter().chain(route.proofs.iter().map(|proof| proof.end));
+        route.forks = states.enumerate().filter(|(_, state)| starts.contains(state)).map(|(count, _)| count).collect();
+        route.forks.extend(lost.iter().map(|&id| route.proofs.partition_point(|proof| proof.batch_id < id)));
         route.off.extend(left_out.into_iter().map(|proof| proof.batch_id).chain(lost.iter().copied()));
         // A restore may have taken away the proof of a batch that is lost, or held back.
+        route.forks.extend(rules.hold_after.map(|_| route.proofs.len()));
         let are_all_known = lost.is_empty() && rules.hold_after.is_none();
         // Another circuit's inputs may read as any count.
         let known_max = proofs.iter().map(|proof| proof.blob_count().min(BLOBS_MAX)).max().unwrap_or(0);
@@ -77,7 +77,7 @@ impl<'a> Route<'a> {
         Route {
             proofs: Vec::new(),
             off: hold_after.and_then(|last| last.checked_add(1)).into_iter().collect(),
-            last_fork: hold_after.map(|_| 0),
+            forks: hold_after.map(|_| 0).into_iter().collect(),
             blobs_max: if has_blobs { BLOBS_MAX } else { 0 },
             obstacle: None,
             is_current: false,

@@ -84,8 +84,10 @@ impl Settler {
             let planned = plan(&route.proofs, &mut self.verifiers, &at, self.in_flight_max, &mut steps).await;
             let (ids, blobs_max) = (batch_ids(&route.proofs), route.blobs_max);
             let offered = self.offer(&steps, &ids, blobs_max).await;
-            self.withdrawals.are_steps_stuck =
-                planned.is_err() || offered.as_ref().is_err_and(|it| it.is::<Unusable>());
+            self.withdrawals.stuck_from = match &offered {
+                Err(error) if error.is::<Unusable>() => Some(at.nonce),
+                _ => planned.is_err().then_some(at.nonce + steps.len() as u64),
+            };
             offered.and(planned)?;
         }
         self.done_for = seen;

@@ -34,8 +34,9 @@ pub struct Withdrawals {
     doubt: Doubt,
     /// The batches whose transactions this settler has sent itself.
     sent: BTreeSet<u64>,
-    /// Whether a step lacked its verifier or its blobs at the last try. Whatever else stops a step would stop a withdrawal too.
-    pub are_steps_stuck: bool,
+    /// The first nonce whose step may have lacked its verifier or its blobs at the last try. Whatever else stops a step
+    /// would stop a withdrawal too.
+    pub stuck_from: Option<u64>,
 }
 
 #[derive(Clone, Copy)]
@@ -72,7 +73,7 @@ impl Withdrawals {
             waiting: BTreeMap::new(),
             doubt: Doubt::default(),
             sent: BTreeSet::new(),
-            are_steps_stuck: false,
+            stuck_from: None,
         }
     }
 
@@ -106,9 +107,9 @@ impl Withdrawals {
     fn may_wait_elsewhere(&self, nonce: u64, route: &Route<'_>, at: &Position) -> bool {
         let has_no_step = |fork: usize| match fork == route.proofs.len() {
             true => nonce >= at.nonce + fork as u64,
-            false => nonce == at.nonce + fork as u64 && self.are_steps_stuck,
+            false => nonce == at.nonce + fork as u64 && self.stuck_from.is_some_and(|first| first <= nonce),
         };
-        route.last_fork.is_some_and(has_no_step)
+        route.forks.iter().copied().any(has_no_step)
             && nonce < self.doubt.first_below_nonce
             && !route.off.is_subset(&self.sent)
     }

@@ -81,8 +81,9 @@ pub async fn held_back_behind_a_gap_that_the_node_hides(rollup: &Rollup) {
 }
 
 /// The node has dropped both transactions, and a peer passes them on later. The hold lets one batch through, or none.
+/// In the last round a restore has taken the held batch's proof away.
 pub async fn held_back_though_the_node_has_dropped_it(rollup: &Rollup) {
-    for last in [0, 1] {
+    for (last, proofs) in [(0, 2), (1, 2), (1, 1)] {
         let stage = Stage::new(rollup).await;
         stage.publish([0, 1], 0);
         stage.publish([1, 2], 0);
@@ -91,6 +92,7 @@ pub async fn held_back_though_the_node_has_dropped_it(rollup: &Rollup) {
         settler.child.kill().await.unwrap();
         stage.chain.ask("anvil_dropAllTransactions", json!([])).await;
         stage.gateway.record().sent.clear();
+        stage.queue().outcomes.truncate(proofs);
         let settler = stage.settler(&format!("--hold-after {last}"));
         settler.says("nonce=3").await;
         let nonces = || Vec::from_iter(stage.gateway.record().sent.iter().map(Transaction::nonce));
@@ -106,18 +108,25 @@ pub async fn held_back_though_the_node_has_dropped_it(rollup: &Rollup) {
     }
 }
 
-/// An earlier settler may have signed batch 1. Batch 2 replaces it and lacks its blobs, or neither starts from the contract's state.
+/// An earlier settler may have signed any batch. Each row has the batches' states, and the id of the one that lacks its blobs.
 pub async fn unused_nonces_are_used_up_only_if_a_batch_could_take_them(rollup: &Rollup) {
-    for (start, withdrawals) in [(0, 1), (7, 0)] {
-        let stage = Stage::new(rollup).await;
-        stage.publish([start, 1], 0);
-        let elsewhere = tempfile::tempdir().unwrap();
-        stage.queue().outcomes.push(published(elsewhere.path(), 2, [start, 2], 1));
-        let settler = stage.settler("--in-flight-max 1");
-        settler.says(if start == 0 { "cannot settle batch 2" } else { "no proofs lead" }).await;
+    let rows: [(&[[u64; 2]], u64, &str, usize); 4] = [
+        (&[[0, 1], [0, 2]], 2, "cannot settle batch 2", 1),
+        (&[[0, 1], [0, 2], [2, 3], [2, 4]], 2, "cannot settle batch 2", 1),
+        (&[[7, 1], [7, 2]], 2, "no proofs lead", 0),
+        // A known issue: nothing stops batch 2, behind the sound batch 1. Its fix would send a withdrawal.
+        (&[[0, 1], [1, 2], [1, 3]], 1, "cannot settle batch 1", 0),
+    ];
+    for (batches, stuck, words, withdrawals) in rows {
+        let (stage, elsewhere) = (Stage::new(rollup).await, tempfile::tempdir().unwrap());
+        for (id, &states) in (1..).zip(batches) {
+            stage.queue().outcomes.push(published(elsewhere.path(), id, states, (id == stuck).into()));
+        }
+        let settler = stage.settler("");
+        settler.says(words).await;
         stage.turn().await;
         stage.turn().await;
-        assert_eq!(stage.gateway.record().sent.len(), withdrawals);
+        assert_eq!(stage.gateway.record().sent.len(), withdrawals, "{batches:?}");
     }
 }
 
