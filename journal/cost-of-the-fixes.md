@@ -48,3 +48,21 @@ The processor time for a slice moved by up to 12% between runs, so three turns d
 | Three coordinators: median wait, s | 2.22, 2.16, 2.20 | 2.27, 2.24, 2.39 |
 | worst wait, s | 2.43, 2.34, 2.37 | 2.41, 2.35, 2.51 |
 | Processor time of both, s | 1,006, 957, 935 | 956, 948, 1,029 |
+
+## All the fixes together
+
+`55409c0c` and `fb44937e` ran in turns, with `--slices 16 --batches 7`. **The waits show no clear cost:** the median is 5 to 6% longer in the first turn, and 2 to 3% shorter in the other two.
+The processor time for a slice moved as much. A lone coordinator's save takes about 10 to 17 ms longer in two turns, and 8 ms less in the third. Reads and restores were not timed.
+That commit also made two more reads of the store for a batch that waits, which [were undone](bugs/published-proof-read-as-accepted.md).
+
+| | Before | After |
+|---|---|---|
+| A lone coordinator: median save, ms | 22, 26, 38 | 32, 43, 30 |
+| median wait, s | 2.41, 2.37, 2.36 | 2.53, 2.33, 2.32 |
+| worst wait, s | 2.62, 2.48, 2.56 | 2.66, 2.70, 2.38 |
+| Three coordinators: median save, ms | 88, 84, 93 | 84, 95, 86 |
+| median wait, s | 2.44, 2.53, 2.39 | 2.58, 2.44, 2.35 |
+| worst wait, s | 2.53, 2.71, 2.53 | 2.62, 2.56, 2.42 |
+| Processor time of both, s | 1,092, 1,102, 1,061 | 1,125, 1,082, 1,042 |
+
+Four of the twelve medians of saves include the warm-up batch's.
