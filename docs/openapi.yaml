@@ -113,8 +113,7 @@ paths:
           in: query
           description: >-
             Hold the request until the batch has its outcome, for at most this many seconds (600 at most). The answer is
-            503 as soon as this coordinator has not heard from the ledger for 3 s. It is 503 at the end if the batch had
-            an outcome before a restore, which shows only once a lost outcome is proven again.
+            503 as soon as this coordinator has not heard from the ledger for 3 s.
           schema: { type: number, minimum: 0 }
         - $ref: "#/components/parameters/AtLeast"
       responses: &getBatchResponses

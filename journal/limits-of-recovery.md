@@ -11,7 +11,7 @@ Leaving the failure costs one upload, which the client was told to make. A proof
 ## Outcomes behind one that is proven again
 
 Outcome 2 is destroyed, outcome 3 is not, and batch 2 can be proven again. Until it is, the ledger can show 3 before 2, which breaks the promised order. It can call 2 lost, which gives up a saved batch. Or it can hold 3 back, which costs only time.
-It does that, and reads of both ids get 503. This page once called it unavoidable that they read as waiting. [That was a bug](bugs/published-proof-read-as-accepted.md).
+It does that. This page once called it unavoidable that both ids then read as waiting. [That is an open bug](bugs/published-proof-read-as-accepted.md).
 
 A lost id behind a waiting batch reads as `accepted` too, and may yet be proven if a backup turns up. [Calling it lost early](bugs/cancel-of-a-lost-id-left-no-trace.md) either gives that batch up, or gets it proven twice.
 

@@ -51,7 +51,7 @@ An independent review checked each of the seventeen limits against its argument.
 - Three said "damaged" and argued "destroyed". [A single bad bit](bugs/one-bad-bit-in-a-last-copy.md) is a bug.
 - The reuse of ids under `--serve-without-archive` is a choice against gaps, and its entry now says so.
 - The batch that eats memory needs a `--check-memory` that the manual advises against. Refusing such a value would remove the case. That was not built, so the limit holds only for those who set it.
-- Two about reads after a restore did not hold. [A published proof read as `accepted`](bugs/published-proof-read-as-accepted.md), which is fixed. [A lost id gets 503 in an outage](bugs/lost-id-gets-503-in-an-outage.md), which is now an open bug.
+- Two about reads after a restore did not hold. [A published proof read as `accepted`](bugs/published-proof-read-as-accepted.md), and [a lost id gets 503 in an outage](bugs/lost-id-gets-503-in-an-outage.md). Both are now open bugs.
 
 ## Argued elsewhere
 

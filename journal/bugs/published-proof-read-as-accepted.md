@@ -6,13 +6,15 @@
 
 **Cause.** A read called every id after the last published one waiting, though the ledger had a later outcome.
 
-**Fix.** Such a read gets 503 with `Retry-After`, after any `wait`, if the id is known to have been published. That is so if a chain's last proof is at or after the id, or if the first stored outcome from that id on is not a lost one (`Ledger::has_been_published`).
-The progress is read again afterwards, so an outcome that has just come causes no 503.
+**A fix that was undone.** Such a read got 503, if a chain's last proof or a stored outcome showed that the id had been published. A second independent test found three regressions, since clients take every 503 for a coordinator that is down:
+
+- `Client::cancel` reads the batch first, so it never sent its cancel. The example sequencer's abandoned block was then proven, which is worse than the bug.
+- `tutti receipt` and `outcomes --follow` gave up while the workers were down.
+- The settler could not read the queue, so it settled nothing, and did not withdraw an abandoned batch.
 
 To give the held outcome was rejected. It would show 2 before 1, and a settler that finds an outcome beyond the end of its list reads that list again with no pause.
 
-**What the ledger cannot know.** A batch that waits again with no later outcome looks like one that was never proven, and reads as waiting. So does one that only lost ids, and then failures, follow.
+**Still open.** That 503 needs a problem type of its own, with `rewinds`, which each client waits on. Programs that follow today's manual would still give up.
+A batch that waits again with no later outcome looks like one that was never proven, so it would read as waiting even then.
 
-**Cost.** Two more small reads of the store for a batch that waits. Clients treat this 503 as any other, so one whose timeout passes before the batch is proven again gives up, where it used to wait. The settler sends no step meanwhile.
-
-**Tests.** `a_published_batch_does_not_read_as_waiting_after_a_restore` on real processes, and `ids_whose_outcomes_are_held_back_are_known_to_have_been_published`.
+**Test.** `a_published_batch_does_not_read_as_waiting_after_a_restore` is expected to fail.

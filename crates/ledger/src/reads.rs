@@ -13,7 +13,7 @@ use crate::bodies::Lack;
 use crate::census;
 use crate::schema::{self, Record, Standing, decode};
 use crate::store::{Key, only};
-use crate::{Batch, BatchId, Digest, Error, Ledger, Progress, QueueName, QueueRecord, Tip, Tips};
+use crate::{Batch, BatchId, Digest, Error, Ledger, Progress, QueueName, QueueRecord, Tips};
 
 /// A value for each queue, or why it cannot be read. One queue's damage hides nothing of another's.
 pub(crate) type ByQueue<T> = BTreeMap<QueueName, Result<T, Error>>;
@@ -156,23 +156,6 @@ impl Ledger {
     pub async fn outcome(&self, queue: &str, id: BatchId) -> Result<Option<Bytes>, Error> {
         let Some(before) = id.checked_sub(1) else { return self.progress(queue).await.map(|_| None) };
         Ok(self.outcomes_after(queue, before, 1).await?.pop().map(|(_, outcome)| outcome))
-    }
-
-    /// Whether a proof or a verdict is known for this id or a later one. The id has then been published, though after a restore
-    /// its outcome may be held back until an earlier batch is proven again. An outcome that `is_lost` shows nothing.
-    pub async fn has_been_published(
-        &self,
-        queue: &str,
-        id: BatchId,
-        is_lost: impl Fn(&[u8]) -> bool,
-    ) -> Result<bool, Error> {
-        let is_passed = |tip: &Tip| matches!(*tip, Tip::Proof { id: proven, .. } if proven >= id);
-        if self.tips(queue).await?.values().any(is_passed) {
-            return Ok(true);
-        }
-        let keys = schema::outcome(queue, id)..schema::outcome(queue, BatchId::MAX);
-        let Some((key, next)) = self.retry(|| self.store.read(keys.clone(), 1)).await?.pop() else { return Ok(false) };
-        Ok(!is_lost(&schema::verify_checksum(&key, &next)?))
     }
 
     /// The published outcomes after `id`, in order and with no gaps: all of them, or the first `limit`.

@@ -2,7 +2,7 @@
 
 from pathlib import Path
 
-from rig import Cluster, fixed, need, run, wait_for
+from rig import Cluster, case, need, run, wait_for
 
 
 def restore_without_the_first_outcome() -> tuple[Cluster, list[str]]:
@@ -27,7 +27,7 @@ def restore_without_the_first_outcome() -> tuple[Cluster, list[str]]:
     return cluster, proofs
 
 
-@fixed
+@case
 def a_published_batch_does_not_read_as_waiting_after_a_restore(control: bool) -> tuple[bool, str]:
     """In the control, the first batch is proven again before the reads."""
     cluster, proofs = restore_without_the_first_outcome()
@@ -35,10 +35,8 @@ def a_published_batch_does_not_read_as_waiting_after_a_restore(control: bool) ->
     if control:
         cluster.nodes["w0"].start()
         need(cluster.outcome(3), "the batches are not proven")
-    paths = ("1", "2", "2?wait=0.2", "2/receipt", "3")
-    codes = [cluster.call("GET", f"/v1/batches/{path}").code for path in paths]
+    answer = cluster.insist("GET", "/v1/batches/2", seconds=15)
     if not control:
         cluster.nodes["w0"].start()
-    are_back = [cluster.outcome(batch_id).get("proof") for batch_id in (1, 2)] == proofs
-    expected = [200 if control else 503] * 4 + [200]
-    return codes == expected and are_back, f"the reads get {codes}, and the proofs come back: {are_back}"
+    need([cluster.outcome(batch_id).get("proof") for batch_id in (1, 2)] == proofs, "the proofs do not come back")
+    return answer.body.get("state") != "accepted", f"the read of the published batch gets {answer}"

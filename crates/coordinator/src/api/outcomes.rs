@@ -80,23 +80,14 @@ async fn batch_json(call @ Call { node, queue, .. }: &Call) -> Answer<Bytes> {
     let cancelled = id > progress.last_published
         && call.read(node.ledger.batch(queue, id)).await?.is_some_and(|batch| batch.is_cancelled());
     let rewinds = id > progress.last_published && call.read(node.ledger.may_rewind(queue, id)).await?;
-    let is_lost = |json: &[u8]| serde_json::from_slice(json).is_ok_and(|batch: Batch| batch.lost);
-    let was_published =
-        id > progress.last_published && call.read(node.ledger.has_been_published(queue, id, is_lost)).await?;
-    if rewinds || was_published {
-        // Both may be due to its own outcome, if that has come meanwhile.
+    if rewinds {
+        // Its own proof may have moved the chain's end meanwhile.
         progress = call.read(node.ledger.progress(queue)).await?;
     }
     if id <= progress.last_published
         && let Some(outcome) = call.read(node.ledger.outcome(queue, id)).await?
     {
         return Ok(outcome);
-    }
-    if was_published {
-        let waiting = progress.last_published + 1;
-        let detail =
-            format!("batch {id} had an outcome before a restore, and shows one once batch {waiting} is proven again");
-        return Err(Problem::unavailable(detail).public());
     }
     let state = if id == progress.last_published + 1 { api::State::Proving } else { api::State::Accepted };
     Ok(outcome::to_json(&Batch { batch_id: id, state, lost: false, rewinds, cancelled, key: None, stats: None }))

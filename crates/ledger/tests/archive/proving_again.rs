@@ -74,20 +74,6 @@ async fn only_the_lost_batches_wait_again_and_the_chain_keeps_its_end_through_fu
 }
 
 #[tokio::test(start_paused = true)]
-async fn ids_whose_outcomes_are_held_back_are_known_to_have_been_published() {
-    for later in [Proven(1, 2), Failed(9, 9)] {
-        let (site, backup) = lose(&[Proven(0, 1), later], &[1]).await;
-        restore(&site, Some(backup.path()), last_id(3)).await.unwrap();
-        let (ledger, term) = site.start().await;
-        save(&term, 4).await;
-        assert_eq!(ledger.progress(QUEUE).await.unwrap().last_published, 0);
-        for id in 1..=4 {
-            assert_eq!(ledger.has_been_published(QUEUE, id, |outcome| outcome == lost(3)).await, Ok(id <= 2));
-        }
-    }
-}
-
-#[tokio::test(start_paused = true)]
 async fn no_batch_waits_again_that_the_chain_shows_to_have_failed() {
     let cases: [(&[Step], &[BatchId], &[BatchId]); 5] = [
         // A rival came after it, or before it.
