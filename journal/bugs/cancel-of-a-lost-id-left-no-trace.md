@@ -18,5 +18,5 @@ Such an id also had `"lost": true` at once, for a while. An independent test the
 
 ## A backup lacks that cancel
 
-The same tester saw this in the code, and it then showed on real processes. The disks were lost, and the archive went back to before the cancel. A restore from a backup that was taken after the cancel, and then one from a backup with the batch, had that batch proven.
+The same test saw this in the code, and it then showed on real processes. The disks were lost, and the archive went back to before the cancel. A restore from a backup that was taken after the cancel, and then one from a backup with the batch, had that batch proven.
 It is open. The cure is a new kind of item in a backup, which `55409c0c` could not read, so it must wait for a raised format. The expected failure is `a_backup_keeps_the_cancel_of_a_lost_id`.

@@ -63,3 +63,8 @@ No crash leaves such a disk, since etcd commits its database before each snapsho
 
 At a load of about 360 on 32 cores, `a_folder_that_hung_for_long_catches_up_once_it_is_mounted_afresh` had not caught up within its 20 s, and a batch of
 `an_archive_that_stalls_while_it_catches_up_is_served_without` got no answer within its 15 s. Each failed once, and kept no logs. Both held in one run at a load of about 100, and are unchanged.
+
+## A read that was held by the real clock
+
+`a_backup_writes_as_it_reads_and_pruning_may_overtake_it` holds one read of a backup while it prunes 2,000 outcomes. At a load of over 500 that took more than the 5 s that a read gets, and the backup rightly failed.
+The three tests that hold such a read now run on a paused clock, with the same assertions. With a stall of 6 s put in, two of them failed before, and all pass now.

@@ -193,7 +193,7 @@ async fn routine_backups_go_on_after_pruning_and_after_a_restore() {
     assert_eq!(rig.back_up().await.unwrap(), last_id(9));
 }
 
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn two_backups_at_once_leave_a_whole_file() {
     let rig = Rig::new(KEY, 1).await;
     let (hold, slow) = rig.backup_held_at("revoked/worker").await;
@@ -307,7 +307,7 @@ async fn aged(batches: u64) -> Rig {
     rig
 }
 
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn a_backup_writes_as_it_reads_and_pruning_may_overtake_it() {
     let rig = aged(2000).await;
     let (hold, backup) = rig.backup_held_at(&format!("outcome/default/{:016x}", 1000)).await;
@@ -326,7 +326,7 @@ async fn a_backup_writes_as_it_reads_and_pruning_may_overtake_it() {
     assert_eq!(outcomes.last().unwrap().0, 2000);
 }
 
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn a_backup_has_every_idempotency_key_though_they_are_packed_between_its_pages() {
     let rig = aged(1000).await;
     let (hold, backup) = rig.backup_held_at("request-pack/default/f").await;
