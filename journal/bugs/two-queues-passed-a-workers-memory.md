@@ -26,3 +26,7 @@ One `malloc_trim` for each 4 MiB that is given up, and fresh pages for what is a
 ## Test
 
 `two_queues_keep_a_worker_within_its_memory`, in `tests/known_issues/cases/fleet.py`.
+
+## Still open
+
+The first case, run again on `5808047e` beside other work, reached 334 MiB once. Sixteen further runs stayed between 263 and 272 MiB. The cause was not found.
