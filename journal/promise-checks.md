@@ -478,6 +478,27 @@ All 2,830 proofs verified. The checker caught 25 of 25 planted faults in two rec
 
 Aimed cases found 18 bugs in that commit: three in the core, eight in the clients and connectors, and seven in the operator's tools.
 
+## On 5808047e
+
+An independent test made 15 recorded runs on tiny circuits: 151,513 requests, 7,521 batches, 374 faults and 120 backups. No acknowledged batch or proof was lost, and no id was given twice. All 6,203 proofs that it tied to a body verified.
+The runs had an embedded ledger, and three or five members, with a folder, a bucket or no archive, and with restores. Three had `--serve-without-archive`, which an embedded ledger refuses.
+
+Of 32 kinds of planted fault, the checker caught 28, 27 and 26 in three records, and three plantings were not possible. It always misses a needless refusal, a reason that names the wrong slice, an absurd `Retry-After`, and a read that hangs.
+After the runs it was loosened, to allow three documented things after a restore with `--last-id`: 410 for a waiting batch's cancel, `lost` on such a batch, and a removed queue that needs `--new`.
+One complaint of an unjust quarantine was put down to the test's own jump of a clock.
+
+| Result | Count | Promises |
+|---|---|---|
+| **broken** in the records | 2 | 22, 33 |
+| **broken** by a known issue whose expected failure was run | 37 | 1–2, 5, 9, 13–15, 17, 23, 25–26, 41, 46, 49–50, 69, 71–72, 77, 79, 89, 98, 109, 113, 128, 147, 163, 165, 176, 180, 195, 197, 263, B1, B5, B6, B18 |
+| **broken** by a known issue or a limit, by reading | 35 | 3, 6, 8, 11, 16, 19, 21, 24, 28–29, 38, 61, 67, 73, 78, 82, 96, 105, 107, 132, 136, 138–141, 148, 152, 155, 158, 171, 177, 182, 210, 259, B2 |
+| held | 10 | 4, 7, 10, 12, 112, 114, 162, 202, B3, B4 |
+| held in the part that was checked | 45 | 18, 20, 27, 30–31, 34, 37, 40, 42–45, 59, 66, 68, 75–76, 81, 83, 86, 90–91, 104, 106, 108, 115, 127, 129, 145, 156, 175, 184, 188, 194, 199, 204–206, 215, 219, 229, 268, B8, B16, B17 |
+| not decided | 159 | 32, 35–36, 39, 47–48, 51–58, 60, 62–65, 70, 74, 80, 84–85, 87–88, 92–95, 97, 99–103, 110–111, 116–126, 130–131, 133–135, 137, 142–144, 146, 149–151, 153–154, 157, 159–161, 164, 166–170, 172–174, 178–179, 181, 183, 185–187, 189–193, 196, 198, 200–201, 203, 207–209, 211–214, 216–218, 220–228, 230–258, 260–262, 264–267, B7, B9, B10, B11, B12, B13, B14, B15, B19, B20 |
+
+Promise 22 broke by [a backlog that was too low](bugs/restored-ledgers-backlog-was-too-low.md), and 33 by [two exits](bugs/two-exits-that-nobody-asked-for.md). Where the checker has a rule for a promise that a known issue breaks, the records kept it.
+The runs had no settler, payments, upgrade, joined worker or zone, and bear on no speed.
+
 ## Later leads that are settled
 
 | Lead | Result |
@@ -513,3 +534,5 @@ Aimed cases found 18 bugs in that commit: three in the core, eight in the client
 - A gateway that replaces the body of a coordinator's own 404 now stops the settler.
 - A 429 counts unsaved uploads as waiting for their proofs. With a slow archive, the status's 503 says that the archive lacks the latest changes.
 - After a restore that skipped 150,000 ids behind a waiting batch, uploads got 503 for the minute that was watched.
+- A restore with the exact `--last-id` and a whole archive still gives 410 to the cancels of waiting batches.
+- A backup that overlapped a wipe and a restore failed safely. Nobody has shown that none can succeed with parts of two ledgers.
