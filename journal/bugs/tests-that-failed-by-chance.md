@@ -57,7 +57,7 @@ No crash leaves such a disk, since etcd commits its database before each snapsho
 
 - Five set-ups copied a member's files just after sending it `SIGSTOP`, when its threads may still run. Four of them left its guard running, which writes in the same folder, and may wake its etcd. They now wait until every thread of both has stopped, with `tutti_testing::pause`. So do the tests that flip a bit in a coordinator's memory.
 - The end-to-end tests emptied a member's disk once its guard had ended, while its etcd could still write there. They now wait for that etcd too.
-- "Gave up waiting until the cluster is up" did not say why. A failed test now prints the log of `tutti up` too.
+- "Gave up waiting until the cluster is up" did not say why. A failed test now prints the log of `tutti up` too, which showed [a cause in `up`](up-never-found-a-slow-cluster-ready.md).
 
 ## Two cases of the archive, not explained
 

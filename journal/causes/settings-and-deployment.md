@@ -50,6 +50,7 @@ Crashes and hangs:
 Other broken promises:
 
 - [`tutti up` did not resume at once, and could lose a stopped node's port](../bugs/up-loses-its-ports.md)
+- [`tutti up` never found a slow cluster ready](../bugs/up-never-found-a-slow-cluster-ready.md)
 - [`restart.yml` restarted nodes of a cluster that was not whole](../bugs/playbook-restarted-a-cluster-that-was-not-whole.md)
 - [`--queue` made `pack` forget the fleet in the settings](../bugs/queue-flag-dropped-the-fleets-settings.md)
 - [Flags from the settings' file skipped the rules between flags](../bugs/settings-skipped-the-rules-between-flags.md)

@@ -21,7 +21,7 @@ mod process;
 use std::fs::File;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail};
 use launch::Launch;
@@ -39,6 +39,10 @@ use crate::keys::{KEYS, Keys};
 use crate::{Circuits, Fleet, description, files, logs, progress};
 
 const READY_POLL_PERIOD: Duration = Duration::from_millis(50);
+/// A node that ends is noticed only between two looks at the cluster, so a look is short at first. It may take a tenth of
+/// the wait so far, within these bounds, or a cluster that answers slowly would never be found ready.
+const LOOK_TIME_MIN: Duration = Duration::from_secs(1);
+const LOOK_TIME_MAX: Duration = Duration::from_secs(30);
 
 /// A running cluster. Dropping it kills every node with SIGKILL, which they must survive anyway.
 pub struct Cluster {
@@ -145,11 +149,12 @@ impl Cluster {
     /// Waits until every node works and every worker holds its keys, then writes `cluster.json`.
     /// Meanwhile `tell` hears what it waits for.
     pub async fn ready(&mut self, mut tell: impl FnMut(String)) -> Result<()> {
+        let began = Instant::now();
         loop {
             if let Some((node, status)) = self.newly_ended().first() {
                 bail!("{} ended ({status}). The end of {}:\n{}", node.name, node.log.display(), log_tail(&node.log));
             }
-            match self.hindrance().await? {
+            match self.hindrance((began.elapsed() / 10).clamp(LOOK_TIME_MIN, LOOK_TIME_MAX)).await? {
                 Some(hindrance) => tell(hindrance),
                 None => break,
             }
@@ -159,8 +164,8 @@ impl Cluster {
     }
 
     /// Why the cluster is not whole yet. It admits batches with less, but then one fault could stop it.
-    async fn hindrance(&mut self) -> Result<Option<String>> {
-        let client = self.client.clone().with_patience(Duration::from_secs(1));
+    async fn hindrance(&mut self, patience: Duration) -> Result<Option<String>> {
+        let client = self.client.clone().with_patience(patience);
         match client.status_of_any_queue().await {
             Ok(Some(status)) if status.ready && (status.admitting || needs_other_keys(&status.problems)) => {}
             Ok(Some(status)) => {

@@ -104,15 +104,28 @@ fn slow_down(file: PathBuf, spare: PathBuf, delay: Duration) {
     });
 }
 
+/// Each status reads that entry.
+fn slow_down_last_entry(dir: &Path, delay: Duration) {
+    let tops = fs::read_dir(dir.join("archive")).unwrap();
+    let log = tops.flat_map(|top| fs::read_dir(top.unwrap().path().join("log"))).flatten();
+    slow_down(log.map(|entry| entry.unwrap().path()).max().unwrap(), dir.join("pipe"), delay);
+}
+
 #[tokio::test]
 async fn a_slow_archive_does_not_take_the_status_away() {
     let cluster = Cluster::start(&format!("{TINY} --workers 1 --coordinators 1")).await;
     cluster.prove(1).await;
-    let tops = fs::read_dir(cluster.dir().join("archive")).unwrap();
-    let log = tops.flat_map(|top| fs::read_dir(top.unwrap().path().join("log"))).flatten();
-    let last_entry = log.map(|entry| entry.unwrap().path()).max().unwrap();
-    slow_down(last_entry, cluster.dir().join("pipe"), Duration::from_millis(4500));
+    slow_down_last_entry(cluster.dir(), Duration::from_millis(4500));
     for _ in 0..2 {
         assert_eq!(cluster.request("coordinator-0", "GET", "/v1/status").send().await.unwrap().status(), 200);
     }
+}
+
+#[tokio::test]
+async fn a_cluster_whose_status_takes_over_a_second_comes_up() {
+    let cluster = Cluster::start(&format!("{TINY} --workers 1")).await;
+    let first = cluster.prove(1).await;
+    let dir = cluster.stop(Signal::TERM).await;
+    slow_down_last_entry(dir.path(), Duration::from_millis(1200));
+    assert_eq!(Cluster::start_in(dir, "").await.proof(1).await.state, first.state);
 }
