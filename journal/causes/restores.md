@@ -82,7 +82,7 @@ Other broken promises:
 - [After a second restore from nothing, workers waited for the lost ledger](../bugs/second-restore-stranded-the-workers.md)
 - [A batch that showed as lost could not be sent again with its key](../bugs/restore-kept-the-key-of-a-lost-batch.md)
 - [A repeat of `restore --new-archive` left the new archive refused](../bugs/repeated-restore-left-the-new-archive-refused.md)
-- [A replay erases a lone coordinator's only sound copy of a body](../bugs/replay-erased-a-lone-coordinators-body.md)
+- [A replay erased a lone coordinator's only sound copy of a body](../bugs/replay-erased-a-lone-coordinators-body.md)
 - [With no archive, going on from another copy proves a batch that has shown as lost](../bugs/older-copy-proved-a-lost-batch.md)
 - [A disk that was put back after a restore had the only sound body, and nobody read it](../bugs/disk-that-was-put-back-gave-no-body.md)
 - [A restore called lost proofs pruned, in silence](../bugs/restore-called-lost-proofs-pruned.md)

@@ -101,7 +101,7 @@ def with_no_archive_a_batch_that_has_shown_as_lost_gets_no_new_proof(control: bo
     return state == "failed", f"the batch is {state}"
 
 
-@case
+@fixed
 def a_replay_keeps_a_lone_coordinators_only_sound_copy_of_a_body(control: bool) -> tuple[bool, str]:
     """The ledger's file is lost, and its folder of bodies is not. The archive loses the body, except in the control."""
     cluster = Cluster().start("--workers-needed 0", workers=0)
@@ -117,4 +117,9 @@ def a_replay_keeps_a_lone_coordinators_only_sound_copy_of_a_body(control: bool) 
     if not control:
         run("find archive/*/bodies -type f -delete")
     run(f"tutti ledger restore --archive archive {cluster.ledger}")
-    return has_body(), f"the coordinator still has the body: {has_body()}"
+    if not has_body():
+        return False, "the coordinator no longer has the body"
+    coordinator.start()
+    cluster.start_worker("w0")
+    state = cluster.outcome(1).get("state")
+    return state == "published", f"the batch is {state}"

@@ -3,9 +3,9 @@
 use bytes::Bytes;
 
 use super::{Chunk, damaged_in_saving};
-use crate::schema::Record;
-use crate::store::{Key, Transaction};
-use crate::{Error, Ledger};
+use crate::schema::{Record, Upload};
+use crate::store::{Key, Transaction, only};
+use crate::{Error, Ledger, schema};
 
 impl Ledger {
     /// Writes a chunk under the checks of `fenced`.
@@ -32,5 +32,20 @@ impl Ledger {
             }
         };
         Ok(self.gather(queue, record, get).await?.filter(|chunks| record.is_body(chunks)))
+    }
+
+    /// A body, under whichever upload's name. An embedded store's files of chunks can outlast the records that named them.
+    pub(crate) async fn stray_body(&self, queue: &str, record: Record) -> Result<Option<Bytes>, Error> {
+        let (mut upload, mut unseen) = (record.upload, schema::chunks_of(queue));
+        loop {
+            if let Some(chunks) = self.chunks_in_store(queue, Record { upload, ..record }).await? {
+                return Ok(Some(chunks.concat().into()));
+            }
+            let Some((key, _)) = self.retry(|| self.store.read(unseen.clone(), 1)).await?.pop() else {
+                return Ok(None);
+            };
+            upload = Upload::of_chunk(&key).map_or(upload, |(_, next)| next);
+            unseen.start = only(&upload.chunk(queue, u32::MAX).max(key)).end;
+        }
     }
 }

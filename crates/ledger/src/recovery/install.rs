@@ -90,8 +90,10 @@ impl Install<'_> {
 
     async fn store_has_only_copy_of_a_body(&self, records: &Records) -> Result<bool, Error> {
         for (queue, id, record) in records.waiting()? {
-            if self.sources.store.records.record_of(&queue, id, &record)?.is_some()
+            let has_record = self.sources.store.records.record_of(&queue, id, &record)?.is_some();
+            if (has_record || self.ledger.is_embedded)
                 && !matches!(self.archive.sound_body(&queue, &record, self.sources.slot).await?, Some((Some(_), _)))
+                && (has_record || self.ledger.stray_body(&queue, record).await?.is_some())
             {
                 return Ok(true);
             }
@@ -158,6 +160,7 @@ impl Install<'_> {
             (None, Some(backup)) if backup.get(&schema::batch(queue, id)).await?.is_some() => {
                 backup.body(queue, id).await?
             }
+            (None, _) if self.ledger.is_embedded && own.is_none() => self.ledger.stray_body(queue, record).await?,
             (None, _) => None,
         };
         Ok(match (body, own) {

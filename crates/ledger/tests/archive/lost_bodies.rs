@@ -1,5 +1,6 @@
 //! No copy of a waiting batch's body is left, in the store or in the archive.
 
+use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 
 use tokio::time::{Instant, sleep};
@@ -77,4 +78,48 @@ async fn neither_slow_reads_nor_new_leaders_stretch_the_ten_minutes() {
     }
     assert!(is_cancelled(&ledger).await);
     assert_eq!(site.process().0.fails_for_its_body(QUEUE, 1).await, Ok(true));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_lone_coordinators_file_of_a_body_outlasts_its_records_and_a_recovery_that_is_cut_short() {
+    for (is_restore, is_renamed) in [(false, false), (false, true), (true, false), (true, true)] {
+        let whole = Site::new(Kind::Lone);
+        let (_, term) = whole.start().await;
+        for id in 1..=3 {
+            save(&term, id).await;
+        }
+        drop(term);
+        let mut files = whole.disks();
+        files.retain(|(key, _)| key.starts_with("body/"));
+        if is_renamed {
+            // An earlier replay may have given the bodies other names than the archive knows.
+            files.iter_mut().for_each(|(key, _)| *key = key.replacen("/0", "/1", 1));
+        }
+        for writes in 0.. {
+            let site = Site::new(Kind::Lone);
+            site.put_disks_back(files.clone());
+            *site.objects.all() = whole.archived();
+            let is_part_of_second = |path: &str| path.contains(&format!(".{:016x}.", 2)) && !path.ends_with(".list");
+            site.objects.all().retain(|path, _| !is_part_of_second(path));
+            let recover = async |ledger: Ledger| match is_restore {
+                true => ledger.restore_with_archive(None, &last_id(3)).await.is_ok(),
+                false => ledger.replay_archive().await.is_ok(),
+            };
+            let (ledger, process) = site.process();
+            process.writes_left.store(writes, SeqCst);
+            let has_ended = recover(ledger).await;
+            assert!(has_ended || (process.is_dead() && recover(site.process().0).await));
+            let (ledger, term) = site.start().await;
+            assert_eq!(ledger.body(QUEUE, 2).await, Ok(Some(numbered(2).body)), "cut short after {writes} writes");
+            for (id, (batch, body)) in (1..).zip(view(&ledger).await.waiting) {
+                assert_eq!(
+                    (term.seed_of(QUEUE, id, &batch).await, body),
+                    (Ok(numbered(id).seed), Some(numbered(id).body))
+                );
+            }
+            if has_ended {
+                break;
+            }
+        }
+    }
 }
