@@ -54,7 +54,7 @@ def a_restore_that_was_cut_short_gives_up_the_lost_archive_when_it_is_repeated(c
     return answer.code == 202 and is_kept, f"a batch gets {answer}, and the new archive is still expected: {is_kept}"
 
 
-@case
+@fixed
 def a_backup_keeps_the_cancel_of_a_lost_id(control: bool) -> tuple[bool, str]:
     """Batch 1 waits throughout. The archive goes back to before the cancel, except in the control."""
     cluster = Cluster().start("--workers-needed 0", workers=0)

@@ -73,7 +73,7 @@ pub fn convert(mut file: Reader, lost_outcome: impl Fn(BatchId) -> Bytes) -> Res
     let mut items = vec![Item::Head(Head { epoch, ..Head::default() })];
     for (id, outcome) in old.outcomes.into_iter().rev() {
         let outcome = if old.batches.contains_key(&id) { outcome } else { lost_outcome(id) };
-        items.push(Item::Batch { queue: queue(), id, record: None, outcome: Some(outcome) });
+        items.push(Item::Batch { queue: queue(), id, record: None, outcome: Some(outcome), has_cancel: false });
     }
     items.push(Item::Queue {
         name: queue(),

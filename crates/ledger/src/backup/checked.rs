@@ -91,7 +91,7 @@ impl Backup {
             Item::Head(_) | Item::Revocation { .. } | Item::VerifyingKey { .. } => true,
             Item::Body { queue, id, body } => tally.bodies.insert((queue, id), crate::digest(&body)).is_none(),
             Item::LostBody { queue, id } => self.lost_bodies.insert((queue, id)),
-            Item::Batch { queue, id, record, outcome } => {
+            Item::Batch { queue, id, record, outcome, .. } => {
                 let newest = match &tally.ids {
                     None => id,
                     Some((name, newest, oldest)) if *name == queue && oldest.checked_sub(1) == Some(id) => *newest,

@@ -60,11 +60,14 @@ impl<'a> Cover<'a> {
                 None
             }
             // The batch itself is better than the outcome that a restore gave to its id.
-            Item::Batch { queue, id, record: None, outcome } => match self.find(item.place())? {
+            Item::Batch { queue, id, record: None, outcome, has_cancel } => match self.find(item.place())? {
+                Some(own) if *has_cancel && may_yet_be_proven(own) => {
+                    Some(format!("the cancel of batch {id} of `{queue}`"))
+                }
                 Some(Item::Batch { record, outcome: own, .. }) if record.is_some() || own == outcome => None,
                 _ => Some(format!("the outcome of batch {id} of `{queue}`")),
             },
-            Item::Batch { queue, id, record: Some(record), outcome } => {
+            Item::Batch { queue, id, record: Some(record), outcome, .. } => {
                 let part = match self.find(item.place())? {
                     Some(Item::Batch { record: Some(own), outcome: own_outcome, .. }) if own.is_same_batch(record) => {
                         if outcome.is_some() && outcome != own_outcome {
@@ -139,5 +142,13 @@ impl<'a> Cover<'a> {
             self.next = self.backup.item()?;
         }
         Ok(self.next.as_ref().filter(|next| next.place() == place))
+    }
+}
+
+/// Whether this id's batch has no cancel, and waits or may turn up.
+fn may_yet_be_proven(item: &Item) -> bool {
+    match item {
+        Item::Batch { record: Some(record), outcome, .. } => outcome.is_none() && !record.batch.is_cancelled(),
+        _ => matches!(item, Item::Batch { has_cancel: false, .. }),
     }
 }

@@ -6,7 +6,8 @@
 //!        every VerifyingKey
 //! ```
 //!
-//! If the ledger has had an archive, the head has one more byte. Releases that do not know that byte pass over it.
+//! Two items can have one more byte, a *flag*: the head if the ledger has had an archive, and a lost id that has been cancelled.
+//! Releases that do not know a flag pass over it.
 
 use std::cmp::Reverse;
 use std::fs::{self, File, TryLockError};
@@ -25,7 +26,7 @@ use crate::{BatchId, Digest, QueueName, QueueRecord};
 /// The title is this, the format in decimal and a newline, padded with zero bytes.
 const TITLE_START: &str = "tutti ledger ";
 const TITLE_BYTES: usize = 16;
-const HAS_HAD_ARCHIVE: u8 = 1;
+const FLAG: u8 = 1;
 
 #[derive(Clone, Serialize, Deserialize)]
 pub enum Item {
@@ -42,6 +43,9 @@ pub enum Item {
         id: BatchId,
         record: Option<Record>,
         outcome: Option<Bytes>,
+        /// Whether an id with no record has been cancelled, in case its batch turns up.
+        #[serde(skip)]
+        has_cancel: bool,
     },
     Queue {
         name: QueueName,
@@ -157,8 +161,8 @@ impl Draft {
 
     pub fn item(&mut self, item: &Item) -> io::Result<()> {
         let mut bytes = postcard::to_stdvec(item).map_err(io::Error::other)?;
-        if let Item::Head(Head { has_had_archive: true, .. }) = item {
-            bytes.push(HAS_HAD_ARCHIVE);
+        if let Item::Head(Head { has_had_archive: true, .. }) | Item::Batch { has_cancel: true, .. } = item {
+            bytes.push(FLAG);
         }
         self.write(&u32::try_from(bytes.len()).map_err(io::Error::other)?.to_le_bytes())?;
         self.write(&bytes)
@@ -222,10 +226,11 @@ impl Reader {
     }
 
     pub fn item(&mut self) -> Result<Option<Item>, BackupError> {
-        Ok(self.item_of_any_format()?.map(|(item, rest)| match item {
-            Item::Head(head) => Item::Head(Head { has_had_archive: rest.first() == Some(&HAS_HAD_ARCHIVE), ..head }),
-            item => item,
-        }))
+        let Some((mut item, rest)) = self.item_of_any_format()? else { return Ok(None) };
+        if let Item::Head(Head { has_had_archive: flag, .. }) | Item::Batch { has_cancel: flag, .. } = &mut item {
+            *flag = rest.first() == Some(&FLAG);
+        }
+        Ok(Some(item))
     }
 
     /// The next item, with any bytes that follow its last field.

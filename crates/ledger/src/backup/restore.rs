@@ -66,10 +66,13 @@ impl Ledger {
         let mut restore = Restore::begin_with_room(&patient, &mut backup, &last_ids).await?;
         backup.rewind()?;
         while let Some(mut item) = backup.item()? {
-            if let Item::Batch { queue, id, record, outcome: outcome @ None } = &mut item {
+            if let Item::Batch { queue, id, record, outcome: outcome @ None, has_cancel } = &mut item {
                 let last_lost = backup.lost_bodies.range((queue.clone(), 0)..=(queue.clone(), *id)).next_back();
                 match (last_lost, &mut *record) {
-                    (Some((_, lost)), _) if lost == id => (*record, *outcome) = (None, Some(lost_outcome(*id))),
+                    (Some((_, lost)), _) if lost == id => {
+                        *has_cancel = record.take().is_some_and(|record| record.batch.is_cancelled());
+                        *outcome = Some(lost_outcome(*id));
+                    }
                     (Some(_), Some(Record { batch, .. })) if batch.cancel == Cancel::None => {
                         batch.cancel = Cancel::BehindDoubt
                     }
@@ -150,7 +153,7 @@ impl Ledger {
         let mut cover = Cover::new(backup, Origin::default())?;
         let check = |item| match item {
             Item::Revocation { .. } | Item::VerifyingKey { .. } => Ok(()), // A restore keeps these.
-            Item::Batch { queue, id, record: Some(_), outcome: Some(_) }
+            Item::Batch { queue, id, record: Some(_), outcome: Some(_), .. }
                 if !is_pruned_on_purpose && cover.has_pruned(&queue, id) =>
             {
                 let lack = format!("the outcome of batch {id} of `{queue}`, since pruned into an archive");
@@ -231,7 +234,10 @@ impl<'a> Restore<'a> {
                 let chunks = self.ledger.put_body(&self.fenced, &queue, self.upload(id), body).await?;
                 self.chunks.insert((queue, id), chunks);
             }
-            Item::Batch { queue, id, record, outcome } => {
+            Item::Batch { queue, id, record, outcome, has_cancel } => {
+                if has_cancel {
+                    self.put_record(schema::skipped_cancel(&queue, id), &()).await?;
+                }
                 if let Some(record) = record {
                     let chunks = self.chunks.remove(&(queue.clone(), id)).unwrap_or(0);
                     let upload = if record.is_concluded() { record.upload } else { self.upload(id) };

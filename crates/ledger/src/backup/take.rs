@@ -149,6 +149,7 @@ impl Ledger {
         }
         let progress = queue.standing.progress;
         let mut page = Page::default();
+        let cancels = BTreeMap::from_iter(self.read_all(schema::skipped_cancels(name)).await?);
         for id in (queue.last_pruned + 1..=progress.last_accepted).rev() {
             let (record, outcome) = if let Some(record) = waiting.remove(&id) {
                 (Some(record), None)
@@ -165,7 +166,8 @@ impl Ledger {
                 };
                 (page.records.remove(&id), Some(outcome))
             };
-            sink(Item::Batch { queue: name.clone(), id, record, outcome })?;
+            let has_cancel = record.is_none() && cancels.contains_key(&schema::skipped_cancel(name, id));
+            sink(Item::Batch { queue: name.clone(), id, record, outcome, has_cancel })?;
         }
         sink(Item::Queue { name: name.clone(), queue })?;
         Ok(progress.last_accepted)

@@ -158,3 +158,44 @@ async fn a_cancelled_batch_that_waits_again_keeps_an_earlier_release_off_the_lat
         assert_eq!((cancel().await, ledger.outcome(QUEUE, 2).await), (settled, Ok(Some(proof(2)))));
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_backup_keeps_the_cancel_of_a_lost_id_and_gives_way_to_none_that_lacks_it() {
+    for has_archive in [true, false] {
+        let site = Site::new(Kind::Lone);
+        let (_, term) = site.start().await;
+        save(&term, 1).await;
+        let behind = site.archived();
+        for id in 2..=3 {
+            save(&term, id).await;
+        }
+        let with_batches = back_up(&site).await;
+        drop(term);
+        let lose_disks_and_archives_end = || {
+            site.put_disks_back(Vec::new());
+            *site.objects.all() = behind.clone();
+        };
+        lose_disks_and_archives_end();
+        assert_eq!(restore(&site, None, last_id(3)).await.unwrap(), [2, 3]);
+        let (_, term) = site.start().await;
+        let uncancelled = site.twin();
+        term.cancel(QUEUE, 2).await.unwrap();
+        drop(term);
+        let with_cancel = back_up(&site).await;
+        let refusal = uncancelled.without_archive().backup(with_cancel.path()).await;
+        assert!(matches!(refusal, Err(BackupError::FileHoldsMore(what)) if what.contains("the cancel of batch 2")));
+        site.without_archive().backup(with_cancel.path()).await.unwrap();
+
+        lose_disks_and_archives_end();
+        match has_archive {
+            true => drop(restore(&site, Some(with_cancel.path()), last_id(3)).await.unwrap()),
+            false => drop(site.without_archive().restore(Some(with_cancel.path()), &last_id(3), lost).await.unwrap()),
+        }
+        restore(&site, Some(with_batches.path()), last_id(3)).await.unwrap();
+        let (ledger, term) = site.start().await;
+        prove(&term, 1, proof(1)).await.unwrap();
+        assert_eq!(prove(&term, 2, proof(2)).await, Err(Error::Cancelled));
+        assert!(!ledger.batch(QUEUE, 3).await.unwrap().unwrap().is_cancelled());
+        site.without_archive().backup(with_cancel.path()).await.unwrap();
+    }
+}
