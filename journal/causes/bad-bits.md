@@ -25,7 +25,7 @@ Lost data:
 - [One bad bit in a key, on its way to etcd, overwrote or deleted another entry](../bugs/bad-bit-in-a-key-on-its-way.md)
 - [An idempotency key that every member had lost got a second id](../bugs/lost-key-got-a-second-id.md)
 - [A value that was damaged in memory stayed in the archive's checkpoints](../bugs/damaged-value-stayed-in-a-checkpoint.md)
-- [One bad bit in a change's last copy loses that change](../bugs/one-bad-bit-in-a-last-copy.md)
+- [One bad bit in a change's last copy lost that change](../bugs/one-bad-bit-in-a-last-copy.md)
 - [One bad bit in the name of a log entry stopped a sound cluster](../bugs/bad-bit-in-an-entrys-name.md)
 - [One bad bit in the archive lost 64 published proofs](../bugs/pruned-outcomes-had-one-copy.md)
 - [A record that every member had lost stayed lost, though the archive had it](../bugs/lost-record-needed-an-operator.md)

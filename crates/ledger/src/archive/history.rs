@@ -52,6 +52,11 @@ impl Shelf {
         is_sure.then_some(second).ok_or_else(|| Fault::Failing("its log changed while it was read".into()))
     }
 
+    /// The same, with each entry that has only one bad bit.
+    pub(crate) async fn mended_history(&self, last: u64) -> Result<History, Fault> {
+        Shelf { mends_entries: true, ..self.clone() }.history(last, Unreadable::Fail).await
+    }
+
     async fn read_history(&self, last: u64, unreadable: Unreadable) -> Result<History, Fault> {
         let (listed, checkpoints) = tokio::try_join!(biased; self.slots_from(0), self.checkpoints())?;
         // The slot before each that is listed is read too, so that a hole has a name.

@@ -8,6 +8,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tutti_protocol::LedgerId;
 
+use super::bad_bit::without_bad_bit;
 use super::{Fault, Shelf, append_checksum, hex, missing, number_in, verify_checksum, within};
 use crate::Digest;
 use crate::high_water::Mark;
@@ -94,7 +95,8 @@ impl Shelf {
     }
 
     pub(crate) async fn entry_if_any(&self, slot: u64) -> Result<Option<Entry>, Fault> {
-        self.get_bytes(&path(slot)).await?.map(|object| open(slot, &object)).transpose()
+        let mend = |object| if self.mends_entries { without_bad_bit(object) } else { object };
+        self.get_bytes(&path(slot)).await?.map(|object| open(slot, &mend(object))).transpose()
     }
 
     /// The log's true end, if the object in its last `slot` is an earlier entry, whole, with one bad bit in its name.

@@ -21,6 +21,7 @@
 //! `answers` decides what a client may be told, and `health` what the status says and who may lead.
 
 mod answers;
+mod bad_bit;
 mod bodies;
 mod claim;
 mod compare;

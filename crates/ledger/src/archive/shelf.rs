@@ -36,6 +36,8 @@ const RACE_TIME_MAX: Duration = Duration::from_secs(120);
 pub struct Shelf {
     pub archive: Arc<Archive>,
     pub(super) top: Arc<str>,
+    /// Whether an entry with [one bad bit](super::bad_bit) is read as it was written.
+    pub(super) mends_entries: bool,
 }
 
 impl Deref for Shelf {
@@ -52,7 +54,7 @@ impl Archive {
     }
 
     pub(crate) fn shelf_in(self: &Arc<Self>, top: Arc<str>) -> Shelf {
-        Shelf { archive: self.clone(), top }
+        Shelf { archive: self.clone(), top, mends_entries: false }
     }
 
     /// The top folders that are some ledger's.

@@ -36,6 +36,10 @@ impl Ledger {
                 return Err(archive.refusal(Fault::OtherLedger));
             }
         }
+        if sources.is_restore()? && sources.history.damage.is_some() {
+            sources.history = archive.mended_history(tail.slot).await.map_err(|fault| archive.refusal(fault))?;
+            sources.is_tail_sound = sources.history.last_slot == tail.slot;
+        }
         if sources.is_restore()? {
             sources.unnamed = unnamed_states(archive, &sources.history).await?;
         }

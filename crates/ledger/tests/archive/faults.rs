@@ -247,18 +247,53 @@ async fn an_archive_with_a_damaged_entry_gives_back_all_that_the_others_hold() {
     assert_eq!(view(&ledger).await.outcomes, [(1, proof(1)), (2, proof(2)), (3, lost(3)), (4, proof(4))]);
 }
 
+fn flip_a_bit(site: &Site, path: &str, bit: usize) {
+    let mut object = site.objects.all()[path].to_vec();
+    let at = bit / 8 % object.len();
+    object[at] ^= 1 << (bit % 8);
+    site.objects.all().insert(path.into(), object.into());
+}
+
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "known issue: the revocation is lost")]
 async fn one_bad_bit_in_a_changes_only_copy_does_not_lose_that_change() {
-    let site = Site::new(Kind::Lone);
-    let (_, term) = site.start().await;
+    let whole = Site::new(Kind::Lone);
+    let (ledger, term) = whole.start().await;
+    let early = crate::restores::back_up(&whole).await;
     save_and_prove(&term, [1]).await;
     term.revoke("thief").await.unwrap();
+    save(&term, 2).await;
+    let before = view(&ledger).await;
     drop(term);
-    let path = site.paths_in("log/").pop().unwrap();
-    let mut entry = site.objects.all()[&path].to_vec();
-    *entry.last_mut().unwrap() ^= 1;
-    site.objects.all().insert(path, entry.into());
+    for (path, kind) in whole.paths_in("log/").into_iter().flat_map(|path| KINDS.map(|kind| (path.clone(), kind))) {
+        let bits = whole.archived()[&path].len() * 8;
+        for (bit, is_joined_by_a_coordinator) in
+            [(0, false), (bits / 2 + 3, false), (bits / 3, true), (bits - 1, false)]
+        {
+            let site = Site::new(kind);
+            *site.objects.all() = whole.archived();
+            flip_a_bit(&site, &path, bit);
+            if is_joined_by_a_coordinator {
+                site.without_archive().restore(Some(early.path()), &last_id(2), lost).await.unwrap();
+            } else {
+                assert_eq!(site.process().0.restore_with_archive(None, &last_id(2)).await.unwrap(), [].into());
+            }
+            let (ledger, term) = site.start().await;
+            assert_eq!(view(&ledger).await, before, "with bit {bit} of {path}");
+            save(&term, 3).await;
+            assert_eq!(site.restored().await, view(&ledger).await);
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "known issue: the revocation is lost")]
+async fn one_bad_bit_in_the_only_state_does_not_lose_what_that_holds() {
+    let site = Site::new(Kind::Lone);
+    let term = begin(&site.without_archive()).await;
+    term.revoke("thief").await.unwrap();
+    drop(term);
+    save(&site.start().await.1, 1).await;
+    flip_a_bit(&site, &site.paths_in("states/").pop().unwrap(), 999);
     site.put_disks_back(Vec::new());
     let (ledger, _) = site.process();
     ledger.restore_with_archive(None, &last_id(1)).await.unwrap();

@@ -293,8 +293,8 @@ impl Site {
     fn damage(&self, file: &Bytes) -> Bytes {
         let mut damaged = file.to_vec();
         if !self.damaged.borrow().contains(file) {
-            // A lower bit could turn one batch's body into another's.
-            damaged[self.up_to(file.len() as u64 - 1) as usize] ^= 0x80;
+            // A restore would mend a single bit. Without the top one, a batch's body could turn into another's.
+            damaged[self.up_to(file.len() as u64 - 1) as usize] ^= 0xc0;
         }
         self.damaged.borrow_mut().insert(damaged.clone().into());
         damaged.into()
