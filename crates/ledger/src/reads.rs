@@ -11,7 +11,7 @@ use serde::de::DeserializeOwned;
 use crate::archive::{Fault, Freshness};
 use crate::bodies::Lack;
 use crate::census;
-use crate::schema::{self, Record, Standing, decode};
+use crate::schema::{self, LastRestore, RESTORE, Record, Standing, decode};
 use crate::store::{Key, only};
 use crate::{Batch, BatchId, Digest, Error, Ledger, Progress, QueueName, QueueRecord, Tips};
 
@@ -60,6 +60,20 @@ impl Ledger {
             Some(standing) => Ok(standing?.progress),
             None => Ok(self.standing(queue).await?.progress),
         }
+    }
+
+    /// How many batches wait at this `progress`. In a restored ledger, some of the open ids may have their outcomes already.
+    pub async fn count_waiting(&self, queue: &str, progress: Progress) -> Result<u64, Error> {
+        let Progress { last_accepted, last_published } = progress;
+        let restore = self.record::<LastRestore>(RESTORE).await?.unwrap_or_default();
+        let last_restored = restore.last_ids.of(queue).min(last_accepted).max(last_published);
+        let mut records = Vec::new();
+        if last_restored > last_published {
+            let keys = schema::batch(queue, last_published + 1)..only(&schema::batch(queue, last_restored)).end;
+            records = self.read_in_bulk(keys).await?;
+        }
+        records.retain(|(key, value)| !decode(key, value).is_ok_and(|record: Record| record.is_concluded()));
+        Ok(records.len() as u64 + last_accepted.saturating_sub(last_restored))
     }
 
     /// Where the queue's published outcomes have left its chains.

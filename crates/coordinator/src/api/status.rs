@@ -46,7 +46,10 @@ pub(super) async fn status(
     }
     leader.add_own_refusals(&overview, &mut own);
     complete(&node, &leader, &overview, &mut queues).await?;
-    let open_ids = progress.last_accepted - progress.last_published;
+    let backlog = match was_restored(&node) {
+        true => node.ledger.count_waiting(&name, progress).await?,
+        false => progress.last_accepted - progress.last_published,
+    };
     let current = &record.sets[record.sets.current];
     let keys = node.keyring.get(current).and_then(Result::ok);
     let status = Status {
@@ -67,8 +70,7 @@ pub(super) async fn status(
             quarantined: summary.quarantined,
         },
         keys_missing: summary.keys_missing,
-        // The ids that a restore skipped are no batches.
-        backlog: if was_restored(&node) { open_ids.min(own.backlog) } else { open_ids },
+        backlog,
         last_accepted: progress.last_accepted,
         last_published: progress.last_published,
         last_pruned,

@@ -199,3 +199,21 @@ async fn a_backup_keeps_the_cancel_of_a_lost_id_and_gives_way_to_none_that_lacks
         site.without_archive().backup(with_cancel.path()).await.unwrap();
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn the_count_of_waiting_batches_goes_by_the_progress_that_it_is_given() {
+    // Batch 2 waits again, 3 has its outcome, and 4 and 5 are skipped.
+    let (site, backup) = lose(&[Proven(0, 1), Proven(1, 2), Proven(2, 3)], &[2]).await;
+    restore(&site, Some(backup.path()), last_id(5)).await.unwrap();
+    let (ledger, term) = site.start().await;
+    let mut seen = vec![(ledger.progress(QUEUE).await.unwrap(), 1)];
+    save(&term, 6).await;
+    seen.push((ledger.progress(QUEUE).await.unwrap(), 2));
+    for (id, left) in [(2, 1), (6, 0)] {
+        prove(&term, id, proof(id)).await.unwrap();
+        seen.push((ledger.progress(QUEUE).await.unwrap(), left));
+    }
+    for (progress, waiting) in seen {
+        assert_eq!(ledger.count_waiting(QUEUE, progress).await, Ok(waiting), "at {progress:?}");
+    }
+}
