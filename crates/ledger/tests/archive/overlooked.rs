@@ -215,3 +215,33 @@ async fn outcomes_that_a_backup_has_pruned_and_the_archive_has_lost_show_as_lost
         assert_eq!(view(&site.start().await.0).await.outcomes[..210], lost_from(101).concat());
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn outcomes_that_were_deleted_on_purpose_do_not_show_as_lost_after_a_restore() {
+    for source in ["the disks", "a backup", "a restored backup", "a backup of that"] {
+        let site = Site::new(Kind::Lone);
+        drop(site.start().await);
+        let ledger = site.without_archive();
+        let term = begin(&ledger).await;
+        save_and_prove(&term, 1..=70).await;
+        prune(&ledger, &term, 64).await;
+        drop(term);
+        let mut backup = None;
+        if source != "the disks" {
+            backup = Some(back_up(&site).await);
+            site.put_disks_back(Vec::new());
+        }
+        if let Some(first) = backup.take_if(|_| source != "a backup") {
+            site.without_archive().restore(Some(first.path()), &last_id(70), lost).await.unwrap();
+        }
+        if source == "a backup of that" {
+            backup = Some(back_up(&site).await);
+            site.put_disks_back(Vec::new());
+        }
+        let backup = backup.as_ref().map(|file| file.path());
+        assert_eq!(restore(&site, backup, last_id(70)).await.unwrap(), [0; 0], "from {source}");
+        let (ledger, _term) = site.start().await;
+        assert_eq!(ledger.outcome(QUEUE, 30).await, Err(Error::Pruned(64)));
+        assert_eq!(ledger.outcomes_after(QUEUE, 64, 9).await, Ok(proofs(65..=70)));
+    }
+}
