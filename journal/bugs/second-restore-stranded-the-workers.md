@@ -15,5 +15,14 @@ Dropping every dead ledger beside any later restore would be shorter. But a tria
 
 **Test.** `a_lost_ledger_stays_replaced_through_further_restores`, in `worker/src/ledgers.rs`. A case on real processes failed without the fix and held with it, but is not kept: on a busy machine it often met the fault below.
 
-**Still open: a 404 just after a restore from nothing.** In 2 runs of 4 on starved cores, the first upload after the first restore got 404, "there is no queue `default`", from a coordinator that had just started.
-The likely cause is that only the first leader makes that queue again, and the coordinator answers before then. The answer should be 503. No fix has been tried, and no test shows it every time.
+## A 404 just after a restore from nothing
+
+In 2 runs of 4 on starved cores, the first upload after the first restore got 404, "there is no queue `default`", from a coordinator that had just started.
+
+**Cause.** Only the first leader adds that queue. A coordinator waited five seconds for that, and then answered from the ledger as it was. A new ledger with a slow first election had the same fault.
+
+**Fix.** A coordinator that does not lead, and knows of no queue, answers 503 in place of its own 404 for `default`. A leader's 404 stands, since a leader has added the queue if it ever will.
+
+**Cost.** If a restore has left no queue for a leader to add, a standby answers 503 for `default` until the operator adds one. A coordinator that runs across such a restore learns that the queues are gone only at its next reading of them.
+
+**Test.** The case `a_ledger_that_has_had_no_leader_does_not_deny_the_queue_default`.

@@ -99,8 +99,8 @@ pub use crate::outcome::{PUBLIC_INPUTS_MAX, lost_in_restore};
 
 /// How long a coordinator that was asked to stop goes on with the uploads that are near their answer.
 const SHUTDOWN_TIME_MAX: Duration = Duration::from_secs(5);
-/// A new ledger has no queue until its first leader adds `default`. A coordinator waits this long for that, or a client
-/// that came sooner would be told that there is no such queue.
+/// A new ledger has no queue until its first leader adds `default`. A coordinator waits this long for that, before it says
+/// that it is ready.
 const FIRST_QUEUE_WAIT_MAX: Duration = Duration::from_secs(5);
 
 /// Runs a coordinator until SIGINT or SIGTERM. A leader then resigns, so that a standby takes over at once.

@@ -2,7 +2,8 @@
 
 from pathlib import Path
 
-from rig import Cluster, attempt, case, fixed, need, run, wait_for
+from bucket import Bucket
+from rig import PATIENCE, Cluster, attempt, case, fixed, need, run, wait_for
 
 
 def without_archive() -> Cluster:
@@ -123,3 +124,18 @@ def a_replay_keeps_a_lone_coordinators_only_sound_copy_of_a_body(control: bool) 
     cluster.start_worker("w0")
     state = cluster.outcome(1).get("state")
     return state == "published", f"the batch is {state}"
+
+
+@fixed
+def a_ledger_that_has_had_no_leader_does_not_deny_the_queue_default(control: bool) -> tuple[bool, str]:
+    """No term begins while the archive takes no write. In the control it takes them all."""
+    bucket = Bucket()
+    cluster = Cluster(bucket=bucket)
+    run(f"tutti ledger restore --last-id 2 {cluster.ledger}")
+    body, bucket.fault = cluster.generate(), lambda verb, _: verb == "PUT" and not control
+    cluster.start_coordinator(0, "--workers 1 --workers-needed 0")
+    wait_for("the start", lambda: " serving " in cluster.nodes["c0"].said())
+    early = cluster.call("POST", "/v1/batches", body, key="first", seconds=PATIENCE)
+    bucket.fault = lambda *_: False
+    later = cluster.insist("POST", "/v1/batches", body, key="first")
+    return early.code in (202, 503) and later.body.get("batch_id") == 3, f"an upload gets {early}, and then {later}"

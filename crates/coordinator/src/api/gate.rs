@@ -7,6 +7,7 @@ use axum::extract::{Request, State};
 use axum::http::{Method, StatusCode, header};
 use axum::middleware::Next;
 use axum::response::{IntoResponse, Response};
+use tutti_ledger::DEFAULT_QUEUE;
 
 use super::access::{Caller, authorize, split_path};
 use super::call::Answer;
@@ -23,6 +24,9 @@ pub(super) async fn pass(State(node): State<Arc<Node>>, request: Request, next: 
     let is_of_batch =
         split_path(request.uri().path()).is_some_and(|(_, route)| matches!(route[..], ["batches", _, ..]));
     let why_in_doubt = node.workers.why_in_doubt().filter(|_| is_of_batch && request.method() != Method::PUT);
+    let is_of_default =
+        split_path(request.uri().path()).is_some_and(|(queue, _)| queue.is_none_or(|it| it == DEFAULT_QUEUE));
+    let awaits_default = is_of_default && node.leader().is_none() && node.queues.borrow().is_empty();
     let mut response = match (admit(&node, &request), reader) {
         (Ok(()), Some(reader)) => count_memory(next.run(request).await, &reader.share).await.into_response(),
         (Ok(()), None) => next.run(request).await,
@@ -30,6 +34,12 @@ pub(super) async fn pass(State(node): State<Arc<Node>>, request: Request, next: 
     };
     if let Some(why) = why_in_doubt.filter(|_| response.status() == StatusCode::NOT_FOUND) {
         response = Problem::unavailable(why).into_response();
+    }
+    // A 404 that a leader has given comes with no `Problem`, and stands.
+    if awaits_default && response.status() == StatusCode::NOT_FOUND && response.extensions().get::<Problem>().is_some()
+    {
+        let detail = "the ledger has no queue until its first leader adds one; if that lasts, run `tutti status`";
+        response = Problem::no_answer(detail).public().into_response();
     }
     let Some(problem) = response.extensions_mut().remove::<Problem>().filter(|_| is_operator) else { return response };
     let fullness = || node.ledger.is_full().then(|| tutti_ledger::Error::Full.to_string());
