@@ -526,7 +526,6 @@ The runs had no settler, payments, upgrade, joined worker or zone, and bear on n
 - The example sequencer's `sealed.json` names no cluster. After a `rewind` that could not cancel, a `run` against another cluster cancels that cluster's batches of those ids.
 - `tutti payments rebuild` replaces undo records with no `.cut` note, so `prune` may then count batches wrongly.
 - A liar whose two errors cancel in a sum may get an honest worker quarantined. About 150 batches did not show it.
-- A restore tells lost outcomes from pruned ones by whether the last pruned id is a multiple of 64, and calls a gap of over 200,000 ids pruned.
 - After a restore from a backup alone, the 410 for outcomes that went with the archive blames `--keep-outcomes`.
 - A coordinator that is cut off from the members across a restore may hold the workers with its old store's id, if another is dead.
 - After a step back, `55409c0c` ends its term for a queue whose cancelled batch waits again, which may stop the other queues too.

@@ -9,4 +9,7 @@ A client that had sent such a batch again has two proofs of it.
 
 **Not fixed.** The marks would have to keep the ids that each restore has lost, and a restore would have to read them. That changes a format, and was not tried. The procedure now says to cancel such batches before the workers start.
 
+A cure with today's marks was worked out on paper, and rejected. A mark has its restore's last ids, so a coordinator could cancel each waiting batch up to those, in any ledger from another restore.
+But those ids also cover the batches that waited through the first restore, and never showed as lost. To repeat a restore from the same backup would then cancel saved batches, which is worse.
+
 **Test.** The expected failure `with_no_archive_a_batch_that_has_shown_as_lost_gets_no_new_proof`.

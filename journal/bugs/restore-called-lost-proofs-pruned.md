@@ -9,7 +9,23 @@
 **Fix.** The queue counts as pruned only up to the gap, whose ids get placeholders and are named. They keep their idempotency keys, since second copies often bring their outcomes back. So a repeated `POST` gets the lost id again, and needs a new key to be saved.
 At first a second restore dropped those keys, as an independent test showed. It now keeps any key that one source holds beside its id's placeholder.
 
-**What is left.** A backup does not say why it has pruned. A pruning into an archive always ends with a whole segment, so any other end is taken for a deletion on purpose. One such deletion in 64 ends there too, and then shows as lost.
-A gap of over 200,000 ids still counts as pruned. The command now prints how far outcomes count as pruned for good.
-
 **Cost.** The placeholders stay in the store until they are pruned. **Test.** `outcomes_that_a_backup_has_pruned_and_the_archive_has_lost_show_as_lost_until_they_turn_up`.
+
+## The reverse
+
+**Who found it.** An independent test of the core.
+
+**How it showed.** A ledger left its archive with `--no-archive`, and deleted its outcomes up to 64 on purpose. After a restore from its backup, with the old archive, those ids showed as lost, which tells a client to send their batches again.
+
+**Cause.** A backup did not say why it had pruned. A pruning into an archive always ends with a whole segment, so the fix above took only any other end for a deletion on purpose. One such deletion in 64 ends there too.
+
+**Fix.** A queue's item in a backup ends in one more byte if its pruned outcomes are gone for good, which an earlier release passes over. A restore believes that, and likewise disks that have served since their last restore.
+
+**Test.** `outcomes_that_were_deleted_on_purpose_do_not_show_as_lost_after_a_restore`.
+
+## What is left
+
+The guess by 64 remains for an earlier release's backup, and for one whose ledger went back to pruning into its archive afterwards.
+
+A gap of over 200,000 ids still counts as pruned, and the command prints how far. Each lost id needs a placeholder in the store, and a plan is made in memory. The cure is a record of lost ranges that every read consults, which changes a format. It was not tried.
+The expected failure is `a_proof_in_a_gap_of_over_200_000_pruned_ids_shows_as_lost`.

@@ -245,3 +245,21 @@ async fn outcomes_that_were_deleted_on_purpose_do_not_show_as_lost_after_a_resto
         assert_eq!(ledger.outcomes_after(QUEUE, 64, 9).await, Ok(proofs(65..=70)));
     }
 }
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "known issue: it counts as pruned")]
+async fn a_proof_in_a_gap_of_over_200_000_pruned_ids_shows_as_lost() {
+    let site = Site::new(Kind::Lone);
+    drop(site.start().await);
+    let behind = site.archived();
+    restore(&site, None, last_id(200_000)).await.unwrap();
+    let (ledger, term) = site.start().await;
+    save_and_prove(&term, 200_001..=200_070).await;
+    prune(&ledger, &term, 200_064).await;
+    drop(term);
+    let backup = back_up(&site).await;
+    site.put_disks_back(Vec::new());
+    *site.objects.all() = behind;
+    let lost = restore(&site, Some(backup.path()), last_id(200_070)).await.unwrap();
+    assert!(lost.contains(&200_001), "known issue: it counts as pruned");
+}
