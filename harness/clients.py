@@ -9,6 +9,7 @@ import threading
 import time
 import traceback
 from random import Random
+from typing import Any
 
 SENDERS_MAX = 12
 KEYS_ASKS_MAX = 10
@@ -35,6 +36,7 @@ class Clients:
         self.first_keyed = None
         self.proven = set()
         self.meddling = threading.Lock()  # Held by a fault that needs its batch left uncancelled.
+        self.pacing = threading.Lock()  # Held from a look at `sending` until that batch's sender counts as busy.
         self.tail = None  # Where the batch with the id `last_acknowledged` ends.
 
     def start(self, every_s):
@@ -68,11 +70,12 @@ class Clients:
     def pace(self):
         random = self.random()
         while not self.stopped.wait(self.every_s * random.uniform(0.8, 1.2)):
-            if self.sending.is_set() and self.busy() < SENDERS_MAX:
-                if self.supply.last and random.random() < INVALID_SHARE:
-                    self.send(self.supply.invalid(random), "keyed", rewind=True)
-                else:
-                    self.send_next(random.choices(list(HABITS), list(HABITS.values()))[0])
+            with self.pacing:
+                if self.sending.is_set() and self.busy() < SENDERS_MAX:
+                    if self.supply.last and random.random() < INVALID_SHARE:
+                        self.send(self.supply.invalid(random), "keyed", rewind=True)
+                    else:
+                        self.send_next(random.choices(list(HABITS), list(HABITS.values()))[0])
 
     def meddle(self):
         """Cancels batches, and sends ones that break the chain."""
@@ -270,8 +273,15 @@ class Clients:
     def status(self):
         return self.api.ask_any("/v1/status") or {}
 
+    def insist_on_status(self) -> dict[str, Any]:
+        """For a step that needs a status. No coordinator may have one for a few seconds, as during an election."""
+        status: dict[str, Any] = {}
+        self.record.demand("P8", "a coordinator gives the status", lambda: status.update(self.status()) or status, RECOVERY_S_MAX)
+        return status
+
     def quiesce(self, within_s=RECOVERY_S_MAX):
-        self.sending.clear()
+        with self.pacing:
+            self.sending.clear()
         idle = lambda: not self.busy() and self.status().get("backlog") == 0
         return self.record.demand("P1", "every saved batch has its outcome", idle, within_s)
 

@@ -14,6 +14,7 @@ from pathlib import Path
 import network
 
 START_S_MAX = 600
+FREEZE_S_MAX = 120
 FIRST_GROUP = 61000
 FIRST_SPARE_PORT = 9100
 CHECKSUM_BYTES = 4  # At the start of a chunk's file.
@@ -169,11 +170,16 @@ class Node:
             except ProcessLookupError:
                 pass
 
+    def freeze(self) -> None:
+        """Returns once no thread of the node or of its children runs. SIGCONT undoes it."""
+        if self.running():
+            freeze(self.pid)
+
     def keep_copy_of_disk(self):
         """What a snapshot of the machine would hold: the node is frozen meanwhile."""
         shutil.rmtree(self.old_disk, ignore_errors=True)
         self.disk.mkdir(exist_ok=True)
-        self.signal(signal.SIGSTOP)
+        self.freeze()
         subprocess.run(["cp", "-a", "--sparse=always", self.disk, self.old_disk], check=True)
         self.signal(signal.SIGCONT)
 
@@ -230,6 +236,28 @@ def kill(nodes, number=signal.SIGKILL):
     for node in nodes:
         if node.child:
             node.child.wait()
+
+
+def freeze(pid: int) -> None:
+    """A parent goes first: a thread that is starting a child cannot stop while that child is stopped."""
+    deadline = time.monotonic() + FREEZE_S_MAX
+    with suppress(ProcessLookupError):
+        os.kill(pid, signal.SIGSTOP)
+    while any(stat.rpartition(")")[2].split()[0] not in "TtZX" for stat in of_each_thread(pid, "stat")):
+        if time.monotonic() > deadline:
+            raise RuntimeError(f"process {pid} does not stop")
+        time.sleep(0.001)
+    for child in " ".join(of_each_thread(pid, "children")).split():
+        freeze(int(child))
+
+
+def of_each_thread(pid: int, file: str) -> list[str]:
+    texts = []
+    with suppress(FileNotFoundError, ProcessLookupError):
+        for thread in os.listdir(f"/proc/{pid}/task"):
+            with suppress(FileNotFoundError, ProcessLookupError):
+                texts.append(Path(f"/proc/{pid}/task/{thread}/{file}").read_text())
+    return texts
 
 
 def names(nodes):

@@ -59,7 +59,7 @@ class Trial:
         """Takes the snapshots that old disks will hold: of one moment, or each of its own."""
         self.note("snapshots", together=together)
         for node in self.keepers if together else []:
-            node.signal(signal.SIGSTOP)
+            node.freeze()
         for node in self.random.sample(self.keepers, len(self.keepers)):
             node.keep_copy_of_disk()
             time.sleep(0 if together else self.random.uniform(0, 0.3))
@@ -139,23 +139,13 @@ class Trial:
     @contextmanager
     def frozen(self, nodes: list[Node]) -> Iterator[None]:
         """Whatever is done meanwhile happens at one moment for these nodes."""
-        for node in nodes:
-            node.signal(signal.SIGSTOP)
         try:
-            self.demand("the nodes are frozen", lambda: all(map(is_frozen, nodes)), "harness")
+            for node in nodes:
+                node.freeze()
             yield
         finally:
             for node in nodes:
                 node.signal(signal.SIGCONT)
-
-
-def is_frozen(node: Node) -> bool:
-    """A thread that is in a system call stops only after it."""
-    try:
-        stats = [path.read_text() for path in Path(f"/proc/{node.pid}/task").glob("*/stat")]
-    except OSError:
-        return not node.running()
-    return not node.running() or all(stat.rpartition(")")[2].split()[0] == "T" for stat in stats)
 
 
 def lose_all(disk: str, trial: Trial) -> None:
@@ -207,9 +197,9 @@ def resume_with_memory(trial: Trial) -> None:
     A process cannot be copied. So the nodes are frozen, while others at other ports go on from the archive, and die.
     """
     cluster, api, urls = trial.cluster, trial.load.api, trial.load.api.urls
-    originals, members, ports = cluster.nodes, cluster.ledgers, spare_ports(cluster.nodes)
+    originals, members = cluster.nodes, cluster.ledgers
     trial.note("snapshots with memory")
-    with trial.frozen(originals):
+    with spare_ports(originals) as ports, trial.frozen(originals):
         copies = [copy_at_other_ports(node, ports) for node in originals]
         try:
             start(copies)
@@ -224,11 +214,18 @@ def resume_with_memory(trial: Trial) -> None:
         trial.note("every node dies", disks="resumed with memory")
 
 
-def spare_ports(nodes: list[Node]) -> dict[int, int]:
-    """A free port for each that the nodes listen on."""
+@contextmanager
+def spare_ports(nodes: list[Node]) -> Iterator[dict[int, int]]:
+    """A free port for each that the nodes listen on. A socket that never listens holds it, so the kernel gives it to no other."""
     with ExitStack() as stack:
-        draw = lambda: stack.enter_context(socket.create_server(("127.0.0.1", 0))).getsockname()[1]
-        return {port: draw() for node in nodes for port in node.ports}
+
+        def draw() -> int:
+            holder = stack.enter_context(socket.socket())
+            holder.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+            holder.bind(("127.0.0.1", 0))
+            return int(holder.getsockname()[1])
+
+        yield {port: draw() for node in nodes for port in node.ports}
 
 
 def copy_at_other_ports(node: Node, ports: dict[int, int]) -> Node:

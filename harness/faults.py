@@ -465,7 +465,7 @@ def held_batch(dealer):
         for _ in range(HOLD_TRIES_MAX):
             dealer.demand_ready()
             clients.quiesce()
-            batch, newest = clients.supply.valid(), clients.status().get("last_accepted", 0)
+            batch, newest = clients.supply.valid(), clients.insist_on_status()["last_accepted"]
             for worker in workers:
                 worker.signal(signal.SIGSTOP)
             clients.send(batch, "keyed", rewind=True)

@@ -91,7 +91,7 @@ def overload(dealer, backlog_max):
 def outage(dealer):
     """One worker too few. New batches must be refused, old keys honoured, and what was saved proven afterwards."""
     clients, record, dealer.name = dealer.clients, dealer.record, "one-worker-too-few"
-    needed, newest = clients.status()["workers"]["needed"], clients.last_acknowledged
+    needed, newest = clients.insist_on_status()["workers"]["needed"], clients.last_acknowledged
     clients.send_next()
     record.demand("P1", "a batch is acknowledged", lambda: clients.last_acknowledged > newest, RECOVERY_S_MAX)
     victims = dealer.strike(dealer.busy_workers(len(dealer.cluster.workers) - needed + 1))
