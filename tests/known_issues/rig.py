@@ -9,11 +9,15 @@ import shutil
 import signal
 import socket
 import subprocess
+import sys
 import tempfile
 import threading
 import time
 from dataclasses import dataclass
 from pathlib import Path
+
+sys.path.append(str(Path(__file__).resolve().parents[2] / "harness"))
+from cluster import process_groups
 
 ROOT = Path(__file__).resolve().parents[2]
 PAYMENT_FIXTURES = ROOT / "crates/payments/tests/fixtures/bls12-381"
@@ -99,7 +103,7 @@ def scratch(program, earlier):
         try:
             yield
         except Exception:
-            for log in sorted(Path().glob("*.log")):
+            for log in sorted(Path().rglob("*.log")):
                 print(log, *log.read_text(errors="replace").splitlines()[-4:], sep="\n    ")
             raise
         finally:
@@ -164,11 +168,19 @@ class Process:
     def kill(self):
         if self.runs():
             os.killpg(self.child.pid, signal.SIGKILL)
-            self.child.wait()
+        self.wait_for_end()
 
     def stop(self):
         self.child.terminate()
+        self.wait_for_end()
+
+    def wait_for_end(self) -> None:
+        """Its children too must have ended, since they hold ports, and write in its folder."""
         self.child.wait(PATIENCE)
+        deadline = time.monotonic() + PATIENCE
+        while self.child.pid in process_groups().values():
+            need(time.monotonic() < deadline, f"the children of {self.log.stem} do not end")
+            time.sleep(0.005)
 
     def restart(self):
         self.stop()

@@ -35,7 +35,7 @@ def destroy(cluster, *names):
     for name in names:
         cluster.nodes.pop(name).kill()
     for name in names:
-        shutil.move(name, f"lost-{os.urandom(4).hex()}")  # A child that is still dying could foil a deletion.
+        shutil.rmtree(name)
 
 
 def redeploy_the_third_coordinator(cluster, stray, seconds=PATIENCE_FOR_AN_ID):
