@@ -27,6 +27,10 @@ def init(cluster, flags=""):
     wait_for("a ledger", lambda: attempt(line).code == 0)
 
 
+def back_up(cluster: Cluster) -> None:
+    wait_for("a backup", lambda: attempt(f"tutti ledger backup {cluster.ledger} --out backup").code == 0)
+
+
 def restore(cluster, flags):
     wait_for("a restore", lambda: attempt(f"tutti ledger restore {cluster.ledger} {flags}").code == 0)
 
@@ -53,7 +57,7 @@ def one_coordinator_on_a_trial_restore_takes_no_running_worker(control):
     """The trial has an archive of its own. In the control it is an empty ledger, and no restore."""
     cluster = Cluster(coordinators=3, members=3).start()
     cluster.prove()
-    run(f"tutti ledger backup {cluster.ledger} --out backup")
+    back_up(cluster)
     trial = spare_members(cluster, "trial-archive")
     if not control:
         restore(trial, "--from backup --last-id 1")
@@ -106,7 +110,7 @@ def a_coordinator_on_a_trial_restore_leaves_the_live_archive_alone(control):
     flags = "--workers-needed 0"
     cluster = Cluster(members=3).start(flags, workers=0)
     cluster.save()
-    run(f"tutti ledger backup {cluster.ledger} --out backup")
+    back_up(cluster)
     if not control:
         cluster.nodes["c0"].stop()
     trial = spare_members(cluster, cluster.archive)
