@@ -19,7 +19,8 @@ def a_folder_that_hung_for_long_catches_up_once_it_is_mounted_afresh(control):
     wait_for("the archive to be level", lambda: not cluster.is_archive_behind())
     os.mkfifo("pipe")
     os.open("pipe", os.O_RDWR)  # With a writer, a reader gets a descriptor before it hangs.
-    run("cp -a archive sound && for entry in archive/ledger-*/log/*; do ln -f pipe $entry; done")
+    wait_for("a copy", lambda: attempt("rm -rf sound && cp -a archive sound").code == 0)
+    run("for entry in archive/ledger-*/log/*; do ln -f pipe $entry; done")
 
     def hung_calls():
         count = 0

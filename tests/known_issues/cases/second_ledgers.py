@@ -6,7 +6,7 @@ import shutil
 import signal
 
 from bucket import Bucket
-from rig import Cluster, attempt, case, fixed, free_port, run, wait_for
+from rig import Cluster, attempt, case, fixed, free_port, wait_for
 
 PATIENCE_FOR_AN_ID = 40  # The seconds for which a stray ledger must refuse a batch.
 
