@@ -18,6 +18,7 @@ The tests:
 - [Five of the leader's defences could be removed, and no test failed](../bugs/five-defences-had-no-test.md)
 - [Tests failed on a busy machine, with nothing wrong](../bugs/tests-that-failed-by-chance.md)
 - [A neighbour's writes failed a disk trial](../bugs/busy-disk-failed-a-disk-trial.md)
+- [The fault runs and the known issues' cases could fail with nothing wrong](../bugs/races-in-the-fault-runs.md)
 - [Tests were loosened until they could hide a fault](../bugs/tests-that-were-loosened.md)
 - [The test of a rolling restart would have passed a handover that is sometimes slow](../bugs/restart-test-excused-a-slow-handover.md)
 - [A test's cluster could lose its ports while it was stopped](../bugs/tests-lost-a-stopped-clusters-ports.md)
