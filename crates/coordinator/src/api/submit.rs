@@ -254,9 +254,11 @@ async fn pass_on(call: &Call, leader: &LeaderRecord, upload: &Upload) -> Result<
 }
 
 /// Whether an answer settles if an earlier attempt saved the upload. A success does. So does a refusal by a later term,
-/// which has looked the id or the key up, unless it is a 503: that may mean only that the ledger could not be read.
+/// which has looked the id or the key up. But a 503 may mean only that the ledger could not be read, and a 410 says that the
+/// ledger no longer knows which batch had the id.
 fn ends_doubt(answer: &Response, is_later_epoch: bool) -> bool {
-    answer.status().is_success() || (is_later_epoch && answer.status() != StatusCode::SERVICE_UNAVAILABLE)
+    let cannot_tell = matches!(answer.status(), StatusCode::SERVICE_UNAVAILABLE | StatusCode::GONE);
+    answer.status().is_success() || (is_later_epoch && !cannot_tell)
 }
 
 /// Saves an upload only in the term that the standby meant. Otherwise a delayed copy could be saved by a later term
@@ -387,4 +389,19 @@ fn terms(call: &Call) -> Answer<Terms> {
         Options { rewind: false, .. } => Rewind::No,
     };
     Ok(Terms::new(id, key.transpose().map_err(Problem::bad_request)?, rewind, Claim::of(&call.head.headers)?))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_a_later_term_that_knows_the_ids_batch_ends_a_doubt_with_a_refusal() {
+        let answer = |unmet| repeat::answer("q", Accepted::Unmet(unmet)).into_response();
+        let taken = answer(Unmet::IdIsTaken { last_accepted: 7 });
+        assert!(ends_doubt(&taken, true) && !ends_doubt(&taken, false));
+        for unmet in [Unmet::IdIsForgotten { last_accepted: 7 }, Unmet::IdMayComeBack { waiting: 1 }] {
+            assert!(!ends_doubt(&answer(unmet), true), "{unmet:?}");
+        }
+    }
 }
