@@ -44,7 +44,7 @@ impl Term {
 
     /// Call it after [`Error::BodyLost`]. It returns as soon as the body may exist again. If every holder and the archive
     /// keep saying that they have no copy, it cancels the batch, which would otherwise hold its queue for good.
-    /// The time that they have said so adds up over all calls, and all terms.
+    /// The time that they have said so adds up over all calls, and all terms, until [`Term::forget_absence`].
     pub async fn wait_for_lost_body(&self, queue: &str, id: BatchId) -> Result<(), Error> {
         let ledger = &self.writer.ledger;
         let (key, (job, mut absent_for)) = (schema::absence(queue, id), ledger.absence(queue, id).await?);
@@ -57,7 +57,7 @@ impl Term {
                 // An archive that is not mounted has no copy to show either.
                 Err(Error::BodyLost(..)) if ledger.archive_outage().is_none() => {}
                 Err(_) => return Ok(()),
-                Ok(_) => return Ok(ledger.commit(&self.writer.fenced().delete(only(&key))).await.map(drop)?),
+                Ok(_) => return self.forget_absence(queue, id).await,
             }
             absent_for += std::mem::replace(&mut looked_at, Instant::now()).elapsed().min(POLL_TIME_MAX);
             let note = self.writer.fenced().delete(outdated.clone()).put(&key, encode(&(job, absent_for)));
@@ -67,6 +67,16 @@ impl Term {
         }
         tracing::error!(queue, batch = id, "no copy of the body has turned up, so the batch fails");
         self.cancel(queue, id).await.map(drop)
+    }
+
+    /// Call it once a batch's body has been read, so that a later loss gets the whole time. The note of a cancelled batch
+    /// stays, since it may say why that batch fails.
+    pub async fn forget_absence(&self, queue: &str, id: BatchId) -> Result<(), Error> {
+        let (ledger, key) = (&self.writer.ledger, schema::absence(queue, id));
+        if ledger.get(&key).await?.is_some() && ledger.batch(queue, id).await?.is_some_and(|it| !it.is_cancelled()) {
+            ledger.commit(&self.writer.fenced().delete(only(&key))).await?;
+        }
+        Ok(())
     }
 }
 

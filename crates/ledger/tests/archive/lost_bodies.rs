@@ -10,6 +10,11 @@ use tutti_ledger::*;
 use crate::common::*;
 use crate::rig::*;
 
+fn erase_bodies(site: &Site) {
+    site.objects.all().retain(|path, _| !path.contains("/bodies/"));
+    site.store.apply(Transaction::default().delete("body/".into().."body0".into()));
+}
+
 /// Batch 1 has lost its body. If the ledger `is_replayed` after that, it has lost its seed too.
 async fn lose_a_body(kind: Kind, is_replayed: bool) -> (Site, Ledger, Term) {
     let site = Site::new(kind);
@@ -17,8 +22,7 @@ async fn lose_a_body(kind: Kind, is_replayed: bool) -> (Site, Ledger, Term) {
     let old = site.disks();
     save(&term, 1).await;
     drop(term);
-    site.objects.all().retain(|path, _| !path.contains("/bodies/"));
-    site.store.apply(Transaction::default().delete("body/".into().."body0".into()));
+    erase_bodies(&site);
     if is_replayed {
         site.put_disks_back(old);
     }
@@ -122,4 +126,21 @@ async fn a_lone_coordinators_file_of_a_body_outlasts_its_records_and_a_recovery_
             }
         }
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_body_that_came_back_under_another_leader_gets_ten_minutes_at_its_next_loss() {
+    let (site, ledger, term) = lose_a_body(Kind::Replicated, false).await;
+    tokio::time::timeout(Duration::from_secs(570), term.wait_for_lost_body(QUEUE, 1)).await.unwrap_err();
+    let (_, term) = site.start().await;
+    term.save_body_again(QUEUE, 1, numbered(1).body).await.unwrap();
+    term.forget_absence(QUEUE, 1).await.unwrap();
+
+    erase_bodies(&site);
+    let began = Instant::now();
+    term.wait_for_lost_body(QUEUE, 1).await.unwrap();
+    assert!(is_cancelled(&ledger).await);
+    assert_eq!(began.elapsed().as_secs() / 60, 10);
+    term.forget_absence(QUEUE, 1).await.unwrap();
+    assert_eq!(site.process().0.fails_for_its_body(QUEUE, 1).await, Ok(true));
 }
