@@ -4,17 +4,18 @@
 //! Pruning, a read that fails and the [scrub](super::scrub) all take the same step, [`Shelf::reconcile`]: read both
 //! copies, merge them, and write the result wherever it is not yet.
 
+use std::collections::BTreeSet;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use bytes::Bytes;
 
-use super::segment::{Merger, Segment, SegmentName, Worth};
+use super::segment::{Merger, SEGMENT_IDS, Segment, SegmentName, Worth};
 use super::state::without_seeds;
 use super::{Archive, Chore, Fault, Found, Shelf, Tail, append_checksum, missing, within};
 use crate::schema::{self, Record};
 use crate::store::{Key, only};
-use crate::{BatchId, Error, Ledger};
+use crate::{BatchId, Error, Ledger, QueueName};
 
 /// The folder for a copy that had something which its replacement lacks. Nothing there is ever read or deleted.
 const SET_ASIDE: &str = "set-aside";
@@ -59,6 +60,37 @@ impl Ledger {
         filed.map_err(|fault| archive.error(fault))
     }
 
+    /// The ids that were pruned into files. The earlier ones were deleted on purpose, and the store has the later ones.
+    pub(super) async fn filed_ids(&self, queue: &str) -> Result<RangeInclusive<BatchId>, Error> {
+        let pruned = self.last_pruned(queue).await?;
+        Ok(self.last_gone(queue).await? + 1..=pruned)
+    }
+
+    /// For each queue, the runs of pruned ids whose files the archive does not list. It reads no file, and no second copy.
+    pub async fn outcomes_without_files(&self) -> Result<Vec<(QueueName, RangeInclusive<BatchId>)>, Error> {
+        let mut wanted = Vec::new();
+        for queue in self.all_last_pruned().await?.into_keys() {
+            wanted.push((self.filed_ids(&queue).await?, queue));
+        }
+        wanted.retain(|(ids, _)| !ids.is_empty());
+        if wanted.is_empty() {
+            return Ok(Vec::new());
+        }
+        let archive = self.archive()?.shelf(self.id_and_restore().await?.0);
+        let listed = BTreeSet::from_iter(archive.segments().await.map_err(|fault| archive.error(fault))?);
+        let mut runs = Vec::new();
+        for (ids, queue) in wanted {
+            let firsts =
+                (*SegmentName::of(&queue, *ids.start()).ids().start()..=*ids.end()).step_by(SEGMENT_IDS as usize);
+            let missing = Vec::from_iter(firsts.filter(|&first| !listed.contains(&(queue.clone(), first))));
+            for run in missing.chunk_by(|one, next| one + SEGMENT_IDS == *next) {
+                let last = run[run.len() - 1] + SEGMENT_IDS - 1;
+                runs.push((queue.clone(), run[0].max(*ids.start())..=last.min(*ids.end())));
+            }
+        }
+        Ok(runs)
+    }
+
     /// The entries of the segment that has the pruned id `id`, with that id's outcome among them. It is
     /// [`Error::Pruned`] if that was deleted for good.
     pub(crate) async fn pruned_entries(&self, queue: &str, id: BatchId) -> Result<Segment, Error> {
@@ -76,8 +108,9 @@ impl Ledger {
         {
             return Ok(segment);
         }
+        let filed = self.filed_ids(queue).await?;
         let reconciled = archive.reconcile(&name, &Segment::new()).await;
-        archive.note(Chore::Segment(name.clone()), reconciled.fault(&name, gone));
+        archive.note(Chore::Segment(name.clone()), reconciled.fault(&name, filed));
         let Reconciled { mut merged, unread, .. } = reconciled;
         if unread.is_some() {
             // The copy that is unknown may have a better outcome than these.
@@ -131,9 +164,9 @@ impl Ledger {
 }
 
 impl Reconciled {
-    /// What is still wrong with a pruned segment, given that the ids up to `gone` were deleted on purpose.
-    pub fn fault(&self, name: &SegmentName, gone: BatchId) -> Option<Fault> {
-        let lacks = |id| id > gone && !self.merged.contains_key(&schema::outcome(&name.queue, id));
+    /// What is still wrong with a segment, which must have those of its ids that are `filed`.
+    pub fn fault(&self, name: &SegmentName, filed: RangeInclusive<BatchId>) -> Option<Fault> {
+        let lacks = |id| filed.contains(&id) && !self.merged.contains_key(&schema::outcome(&name.queue, id));
         let fault = self.archived.clone().and(self.copied.clone()).err();
         fault.or_else(|| name.ids().any(lacks).then(|| lost(name)))
     }

@@ -170,8 +170,8 @@ fn has_room_to_spare(spare_bytes: &Result<Option<u64>, Fault>) -> bool {
 
 /// Reconciles a segment, and returns what is still wrong with it.
 async fn check(ledger: &Ledger, archive: &Shelf, name: SegmentName) -> Result<Option<Fault>, Error> {
-    let gone = ledger.last_gone(&name.queue).await?;
-    let fault = archive.reconcile(&name, &Segment::new()).await.fault(&name, gone);
+    let filed = ledger.filed_ids(&name.queue).await?;
+    let fault = archive.reconcile(&name, &Segment::new()).await.fault(&name, filed);
     archive.note(Chore::Segment(name), fault.clone());
     Ok(fault)
 }

@@ -299,7 +299,7 @@ async fn restore_with_archive(
             println!("The outcomes up to batch {gone}{} count as pruned for good.", of_queue(queue));
         }
     }
-    print_recovered(store).await
+    print_recovered(archived, store).await
 }
 
 async fn restore_backup(
@@ -325,10 +325,10 @@ async fn restore_backup(
 
 async fn replay(archived: &Ledger, store: &Ledger) -> Result<()> {
     archived.replay_archive().await?;
-    print_recovered(store).await
+    print_recovered(archived, store).await
 }
 
-async fn print_recovered(ledger: &Ledger) -> Result<()> {
+async fn print_recovered(archived: &Ledger, ledger: &Ledger) -> Result<()> {
     let queues = ledger.all_progress().await?; // An error if the ledger is still halted.
     println!("The ledger has all that its archive holds.");
     for (queue, progress) in queues {
@@ -343,6 +343,15 @@ async fn print_recovered(ledger: &Ledger) -> Result<()> {
     for (queue, id) in ledger.batches_without_bodies().await? {
         println!(
             "Batch {id}{} has no outcome, and no copy of its body was found. If this ledger is to serve, cancel it.",
+            of_queue(&queue)
+        );
+    }
+    let missing = archived.outcomes_without_files().await;
+    for (queue, ids) in missing.context("the ledger is ready, but its pruned outcomes could not be checked")? {
+        println!(
+            "The archive's outcomes/ is missing batches {} to {}{}. Keep the coordinators' second copies, and any older backup.",
+            ids.start(),
+            ids.end(),
             of_queue(&queue)
         );
     }
