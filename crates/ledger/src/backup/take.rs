@@ -21,7 +21,8 @@ use crate::recovery::Records;
 use crate::requests::hash_in;
 use crate::revision::Revision;
 use crate::schema::{
-    self, BINDING, Binding, FORMAT, HALT, LastRestore, RESTORE, RESTORED_FROM, REVISION, Record, SEAT, Seat, decode,
+    self, BINDING, Binding, FORMAT, HALT, LastRestore, REPLAYED, RESTORE, RESTORED_FROM, REVISION, Record, SEAT, Seat,
+    decode,
 };
 use crate::store::{Key, only};
 use crate::{Archive, BatchId, Digest, Error, FORMAT_WRITTEN, LastIds, Ledger, QueueName, census, format};
@@ -70,7 +71,9 @@ impl Ledger {
 
     async fn write_backup(&self, path: &Path, archived: &Ledger) -> Result<LastIds, BackupError> {
         self.check_format().await?;
-        let (restore, head) = (self.get(RESTORE).await?, self.head().await?);
+        // A replay of the archive brings a ledger that has gone back to where it was, and leaves only its own note.
+        let recoveries = async || Ok::<_, Error>([self.get(RESTORE).await?, self.get(REPLAYED).await?]);
+        let (before, head) = (recoveries().await?, self.head().await?);
         let format = self.record(FORMAT).await?.unwrap_or(FORMAT_WRITTEN);
         let path = &tutti_files::follow_links(path);
         let mut draft = Draft::create(path, format::of_backup(format))?;
@@ -79,7 +82,7 @@ impl Ledger {
             return Err(Error::Unavailable("its format was raised during the backup".into()).into());
         }
         let now = self.head().await?;
-        if now.binding != head.binding || now.age < head.age || self.get(RESTORE).await? != restore {
+        if now.binding != head.binding || now.age < head.age || recoveries().await? != before {
             return Err(Error::Unavailable("it went back, or was restored, during the backup".into()).into());
         }
         let mut backup = Backup::of_file(draft.finish()?)?;
