@@ -167,9 +167,17 @@ impl KeySets {
         Ok(self)
     }
 
+    /// Keeps a set that has been current in another history of the queue. It does not enter service.
+    pub(crate) fn remember(&mut self, set: KeySetRecord) {
+        match self.all.iter_mut().find(|known| known.manifest == set.manifest) {
+            Some(known) => known.first_id = known.first_id.or(set.first_id),
+            None => self.all.push(set),
+        }
+    }
+
     fn retire_alternate(&mut self) {
         self.alternate = None;
-        self.all.retain(|set| set.first_id.is_some()); // Only the last can have gone unused.
+        self.all.retain(|set| set.first_id.is_some()); // No set that follows an unused one has been in service here.
     }
 
     fn push(&mut self, set: KeySetRecord) -> Result<KeySetIndex, String> {

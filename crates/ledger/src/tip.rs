@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 
-use crate::{BatchId, Digest, Error, Ledger, StateTransition};
+use crate::{Batch, BatchId, Digest, Error, KeySetIndex, Ledger, StateTransition};
 
 /// The end of a chain: where the outcomes so far require the next batch to start.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -35,6 +35,21 @@ pub type Tips = BTreeMap<Digest, Tip>;
 /// Stands for the chain of whichever keys a queue is first added with. A ledger from before there were queues did not
 /// always name its chain.
 pub(crate) const FIRST_KEYS_CHAIN: Digest = [u8::MAX; 32];
+
+/// The sets of keys that a restore has lost, and that their proofs have shown to be of one chain.
+#[derive(Default)]
+pub(crate) struct LostSets(BTreeSet<KeySetIndex>);
+
+impl LostSets {
+    /// Whether the next proof under a lost set is of the chain that ends at `tip`. It is if it starts there, or if an earlier
+    /// proof under its set has followed on, since this one may rewind.
+    pub fn is_of_chain(&mut self, tip: Tip, batch: &Batch) -> bool {
+        if matches!((tip, batch.link), (Tip::Proof { end, .. }, Some(link)) if link.start == end) {
+            self.0.insert(batch.key_set);
+        }
+        self.0.contains(&batch.key_set)
+    }
+}
 
 impl Ledger {
     /// Whether a batch with no outcome may leave a published proof on an abandoned branch. One that a restore has lost may

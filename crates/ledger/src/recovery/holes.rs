@@ -10,15 +10,17 @@ use crate::schema::{self, Record};
 use crate::{BatchId, Cancel, Digest, Error, Seed, StateTransition, Tip};
 
 impl KnownQueue {
+    /// Also those that some source has pruned, since the archive may have lost what was pruned into it.
     pub fn holes(&self) -> impl Iterator<Item = (BatchId, &Record)> {
         let shown = self.batches.range(..=self.last_shown()).map(|(&id, record)| (id, record));
-        shown.filter(|(id, _)| *id > self.last_pruned && !self.outcomes.contains_key(id))
+        shown.filter(|(id, _)| !self.outcomes.contains_key(id))
     }
 
-    /// Has holes wait again. `seeds` has those whose bodies were found.
+    /// Has the holes after `last_pruned` wait again. `seeds` has those whose bodies were found.
     /// One that `shows_as_lost` stays so: its record may have had a cancel, and a cancel of a lost id leaves no trace.
     pub fn reopen(
         &mut self,
+        last_pruned: BatchId,
         seeds: &BTreeMap<BatchId, Seed>,
         shows_as_lost: impl Fn(BatchId) -> bool,
         is_proof: fn(&[u8]) -> bool,
@@ -28,9 +30,11 @@ impl KnownQueue {
         };
         let mut on_chain = BTreeSet::new();
         for set in sets.in_service() {
-            on_chain.extend(self.holes_on_chain(sets[set].chain, is_proof)?);
+            on_chain.extend(self.holes_on_chain(last_pruned, sets[set].chain, is_proof)?);
         }
-        for (&id, &seed) in seeds.iter().filter(|&(id, _)| !self.outcomes.contains_key(id) && !shows_as_lost(*id)) {
+        for (&id, &seed) in
+            seeds.range(last_pruned + 1..).filter(|&(id, _)| !self.outcomes.contains_key(id) && !shows_as_lost(*id))
+        {
             let Some(record) = self.batches.get_mut(&id) else { continue };
             let batch = &mut record.batch;
             let is_judged = batch.link.is_some() && !batch.is_cancelled();
@@ -48,11 +52,16 @@ impl KnownQueue {
     }
 
     /// The holes that followed on from the chain in their turn, and that no later outcome shows to have failed.
-    fn holes_on_chain(&self, chain: Digest, is_proof: fn(&[u8]) -> bool) -> Result<Vec<BatchId>, Error> {
+    fn holes_on_chain(
+        &self,
+        last_pruned: BatchId,
+        chain: Digest,
+        is_proof: fn(&[u8]) -> bool,
+    ) -> Result<Vec<BatchId>, Error> {
         let chain_of = |id, set| Some(self.record.as_ref()?.sets.of_batch(id, set)?.chain);
         // The tip takes each hole in `assumed` for a proof. It is certain only where every outcome before it is known.
-        let (mut tip, mut is_certain) = (Tip::Free, self.last_pruned == 0);
-        let (mut found, mut assumed, mut next_id) = (Vec::new(), Vec::new(), self.last_pruned + 1);
+        let (mut tip, mut is_certain) = (Tip::Free, last_pruned == 0);
+        let (mut found, mut assumed, mut next_id) = (Vec::new(), Vec::new(), last_pruned + 1);
         for (&id, Record { batch, .. }) in self.batches.range(next_id..) {
             is_certain &= std::mem::replace(&mut next_id, id + 1) == id;
             let Some(link) = batch.link.filter(|_| chain_of(id, batch.key_set) == Some(chain)) else { continue };

@@ -18,6 +18,7 @@ mod gather;
 mod holes;
 mod install;
 mod plan;
+mod queue_record;
 mod records;
 mod traces;
 mod union;

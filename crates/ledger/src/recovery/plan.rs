@@ -282,11 +282,6 @@ impl Sources {
             let (mut queue, filed) = (std::mem::take(union.queue(name)), &filed.queue(name).outcomes);
             queue.follow_chains(self.is_proof)?;
             queue.cancel_waiting(|id| records.has(&schema::skipped_cancel(name, id)));
-            if let Some(seeds) = self.traces.seeds.get(name) {
-                let has_served = self.keys.has(REVISION) || self.keys.has(ARCHIVE_BEHIND);
-                let is_shown = |key: Key| archived.has(&key) || (has_served && self.store.records.has(&key));
-                queue.reopen(seeds, |id| is_shown(schema::outcome(name, id)), self.is_proof)?;
-            }
             let is_gone = |&id: &BatchId| {
                 let segment = SegmentName::of(name, id);
                 let is_filed =
@@ -300,6 +295,16 @@ impl Sources {
             let unpruned = last_pruned_before_loss(&gone, filed_up_to, queue.last_pruned).filter(|_| is_loss);
             let last_gone = gone.last().filter(|_| unpruned.is_none()).copied();
             records.put(schema::gone(name), &last_gone.unwrap_or(archived.last_gone(name)?));
+            if let Some(seeds) = self.traces.seeds.get(name) {
+                let has_served = self.keys.has(REVISION) || self.keys.has(ARCHIVE_BEHIND);
+                let is_shown = |key: Key| archived.has(&key) || (has_served && self.store.records.has(&key));
+                queue.reopen(
+                    unpruned.unwrap_or(queue.last_pruned),
+                    seeds,
+                    |id| is_shown(schema::outcome(name, id)),
+                    self.is_proof,
+                )?;
+            }
             let unfiled = queue.outcomes.iter().filter(|&(id, outcome)| filed.get(id) != Some(outcome));
             let unfiled = BTreeSet::from_iter(unfiled.map(|(&id, _)| id));
             let is_needed = |id| unfiled.contains(&id);

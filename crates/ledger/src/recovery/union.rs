@@ -11,7 +11,8 @@ use crate::pruning::Skipped;
 use crate::requests::{Pack, Request};
 use crate::schema::{self, Record, Standing, decode};
 use crate::store::Key;
-use crate::{BatchId, Cancel, Digest, Error, LastIds, Progress, QueueName, QueueRecord, Tip};
+use crate::tip::LostSets;
+use crate::{BatchId, Cancel, Digest, Error, KeySetRecord, LastIds, Progress, QueueName, QueueRecord, Tip};
 
 /// Makes the placeholder for an id.
 pub type LostOutcome = fn(BatchId) -> Bytes;
@@ -30,6 +31,10 @@ pub struct Known {
 pub struct KnownQueue {
     pub record: Option<QueueRecord>,
     pub record_date: Date,
+    /// The date of the record's sets of keys, if those are from another source than the rest of it.
+    pub(super) sets_date: Option<Date>,
+    /// The sets of the records that have given way. Outcomes may name those.
+    pub(super) other_sets: Vec<KeySetRecord>,
     pub last_pruned: BatchId,
     pub outcomes: BTreeMap<BatchId, Bytes>,
     pub standing: Standing,
@@ -84,7 +89,7 @@ impl Known {
     pub fn join(&mut self, other: Known, is_newer: bool) -> Result<(), String> {
         self.permanent.extend(other.permanent);
         for (name, queue) in other.queues {
-            self.queue(&name).join(queue, is_newer).map_err(|id| format!("batch {id} of `{name}`"))?;
+            self.queue(&name).join(queue, is_newer).map_err(|what| format!("{what} of `{name}`"))?;
         }
         Ok(())
     }
@@ -133,35 +138,22 @@ impl KnownQueue {
         self.standing.progress.last_published.max(self.last_concluded())
     }
 
-    /// A set that has been current is never forgotten, so the record with more of those is the later.
-    fn used_sets(&self) -> usize {
-        self.record.iter().flat_map(|record| &record.sets.all).filter(|set| set.first_id.is_some()).count()
-    }
-
-    /// The error is an id that the two disagree on.
-    fn join(&mut self, other: KnownQueue, is_newer: bool) -> Result<(), BatchId> {
-        if let Some(id) = self.first_under_other_keys(&other).or(other.first_under_other_keys(self)) {
-            return Err(id);
-        }
+    /// The error is what the two disagree on.
+    fn join(&mut self, other: KnownQueue, is_newer: bool) -> Result<(), String> {
+        self.join_record(&other)?;
         self.join_standing(&other);
-        let tells_more = other.record.is_some() && (other.record_date.1 || other.record != self.record);
-        if tells_more
-            && (self.record.is_none() || (other.used_sets(), other.record_date) > (self.used_sets(), self.record_date))
-        {
-            (self.record, self.record_date) = (other.record, other.record_date);
-        }
         self.last_pruned = self.last_pruned.max(other.last_pruned);
         for (id, theirs) in other.batches {
             let ours = self.batches.entry(id).or_insert(theirs);
             if !ours.is_same_batch(&theirs) {
-                return Err(id);
+                return Err(format!("batch {id}"));
             }
             let (own, batch) = (ours.batch, theirs.batch);
             let takes_theirs = match (self.outcomes.get(&id), other.outcomes.get(&id)) {
                 // A batch that was proven twice has one proof, but its two outcomes have other timings.
                 (Some(one), Some(another)) if one == another || own.cancel == batch.cancel => false,
                 (Some(_), Some(_)) if own.is_in_doubt() || batch.is_in_doubt() => !batch.is_in_doubt(),
-                (Some(_), Some(_)) => return Err(id),
+                (Some(_), Some(_)) => return Err(format!("batch {id}")),
                 (None, None) => !own.is_cancelled() && (batch.is_cancelled() || is_newer),
                 (_, outcome) => outcome.is_some(),
             };
@@ -180,17 +172,6 @@ impl KnownQueue {
             self.requests.entry(hash).and_modify(|own| *own = request.max(*own)).or_insert(request);
         }
         Ok(())
-    }
-
-    /// A batch whose keys `other` would take for another set, since two histories have each added their own under one index.
-    fn first_under_other_keys(&self, other: &KnownQueue) -> Option<BatchId> {
-        let (own, theirs) = (&self.record.as_ref()?.sets, &other.record.as_ref()?.sets);
-        let is_replaced = (other.used_sets(), other.record_date) > (self.used_sets(), self.record_date);
-        let is_mistaken = |&(&id, Record { batch, .. }): &(&BatchId, &Record)| {
-            let sets = own.of_batch(id, batch.key_set).zip(theirs.of_batch(id, batch.key_set));
-            is_replaced && sets.is_some_and(|(own, theirs)| own.manifest != theirs.manifest)
-        };
-        self.batches.iter().find(is_mistaken).map(|(&id, _)| id)
     }
 
     fn join_standing(&mut self, other: &KnownQueue) {
@@ -233,11 +214,20 @@ impl KnownQueue {
 
     /// Moves each chain's tip past the outcomes that came after the last standing that is known.
     pub fn follow_chains(&mut self, is_proof: fn(&[u8]) -> bool) -> Result<(), Error> {
+        let mut lost_sets = BTreeMap::<Digest, LostSets>::new();
         for (&id, Record { batch, .. }) in self.batches.iter().filter(|(_, record)| record.batch.link.is_some()) {
-            let set = self.record.as_ref().and_then(|queue| queue.sets.of_batch(id, batch.key_set));
-            let Some((set, outcome)) = set.zip(self.outcomes.get(&id)) else { continue };
-            let tip = self.standing.tips.entry(set.chain).or_default();
-            *tip = tip.after(id, batch.link, is_proof(&schema::verify_checksum("an outcome", outcome)?));
+            let Some(outcome) = self.outcomes.get(&id) else { continue };
+            let is_proof = is_proof(&schema::verify_checksum("an outcome", outcome)?);
+            if let Some(set) = self.record.as_ref().and_then(|queue| queue.sets.of_batch(id, batch.key_set)) {
+                let tip = self.standing.tips.entry(set.chain).or_default();
+                *tip = tip.after(id, batch.link, is_proof);
+            } else if is_proof {
+                for (&chain, tip) in &mut self.standing.tips {
+                    if lost_sets.entry(chain).or_default().is_of_chain(*tip, batch) {
+                        *tip = tip.after(id, batch.link, true);
+                    }
+                }
+            }
         }
         Ok(())
     }
@@ -320,7 +310,8 @@ impl KnownQueue {
         let progress = Progress { last_accepted: last_id, last_published };
         records.put(schema::standing(name), &Standing { progress, ..self.standing });
         records.put(schema::pruned(name), &self.last_pruned);
-        if let Some(record) = self.record {
+        if let Some(mut record) = self.record {
+            self.other_sets.into_iter().for_each(|set| record.sets.remember(set));
             records.put(schema::queue(name), &record);
         }
         let mut pack = Pack { requests: self.requests, ..Pack::empty() };

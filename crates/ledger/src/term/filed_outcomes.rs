@@ -21,6 +21,7 @@ use crate::archive::{CALLS_IN_FLIGHT, Segment, SegmentName, Shelf};
 use crate::pruning::Skipped;
 use crate::schema::{self, Record, decode};
 use crate::store::Transaction;
+use crate::tip::LostSets;
 use crate::{BatchId, Digest, Error, KeySetIndex, KeySets, QueueName, Tip};
 
 const LOOK_PERIOD: Duration = Duration::from_secs(10);
@@ -145,13 +146,9 @@ impl Writer {
         let first_ids = record.sets.all.iter().filter(|set| set.chain == chain).filter_map(|set| set.first_id);
         let first = first_ids.min().unwrap_or(BatchId::MAX).max(proven.max(after) + 1);
         let ids = first..=self.restore.last_ids.of(name).min(standing.progress.last_published);
-        let mut followed = tip;
+        let (mut followed, mut lost_sets) = (tip, LostSets::default());
         for (id, Record { batch, .. }) in self.last_proofs(archive, name, ids, (&record.sets, chain)).await? {
-            // A restore may have lost a batch's keys. Its state then shows which chain it is of.
-            let follows_on = |end| batch.link.is_some_and(|link| link.start == end);
-            if record.sets.of_batch(id, batch.key_set).is_some()
-                || matches!(followed, Tip::Proof { end, .. } if follows_on(end))
-            {
+            if record.sets.of_batch(id, batch.key_set).is_some() || lost_sets.is_of_chain(followed, &batch) {
                 followed = Tip::Free.after(id, batch.link, true);
             }
         }

@@ -234,3 +234,51 @@ async fn a_coordinator_that_missed_a_whole_ledger_gives_its_successor_no_copies(
     let _term = begin(&keeper).await;
     assert_eq!(keeper.outcome(QUEUE, 1).await.unwrap(), Some(lost(1)));
 }
+
+/// The archive goes back to before the switch to the keys of the proofs from 3 on, and perhaps to before they were added.
+/// Returns whether the chain ends at the last proof, after a restore that `sees_copies` or leaves those to the leader.
+async fn follows_proofs_under_lost_keys(knows_set: bool, sees_copies: bool, rewinding: BatchId) -> bool {
+    let (site, second) = (Site::new(Kind::Lone), Arc::default());
+    let (term, mut old) = (begin(&keeper(&site, &second)).await, site.archived());
+    for id in 1..=64 {
+        if id == 3 {
+            let before = site.archived();
+            term.change_queue(QUEUE, QueueChange::Keys(KeyChange::Add(keys("v2")))).await.unwrap();
+            old = if knows_set { site.archived() } else { before };
+            term.change_queue(QUEUE, QueueChange::Keys(KeyChange::Switch("v2".into()))).await.unwrap();
+        }
+        let link = link(id)
+            .map(|it| if id == rewinding { StateTransition { start: [1; 32], rewinds: true, ..it } } else { it });
+        term.accept(NewBatch { link, key_set: (id >= 3).into(), ..numbered(id) }).await.unwrap();
+        prove(&term, id, proof(id)).await.unwrap();
+    }
+    term.prune(QUEUE, 64).await.unwrap();
+    drop(term);
+    site.put_disks_back(Vec::new());
+    *site.objects.all() = old;
+    let restorer = if sees_copies { keeper(&site, &second) } else { site.process().0 };
+    restorer.restore_with_archive(None, &last_id(70)).await.unwrap();
+    let ledger = keeper(&site, &second);
+    let _term = begin(&ledger).await;
+    assert_eq!(ledger.outcome(QUEUE, 64).await, Ok(Some(proof(64))));
+    has_last_tip(&ledger).await
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_chain_goes_on_from_the_last_proof_under_keys_whose_switch_is_lost_even_past_a_rewind() {
+    let mut wrong = Vec::new();
+    for (knows_set, sees_copies) in [(true, true), (true, false), (false, true), (false, false)] {
+        for rewinding in [0, 11] {
+            if !follows_proofs_under_lost_keys(knows_set, sees_copies, rewinding).await {
+                wrong.push((knows_set, sees_copies, rewinding));
+            }
+        }
+    }
+    assert_eq!(wrong, []);
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "known issue: the chain stays on its old branch")]
+async fn the_chain_follows_lost_keys_whose_first_proof_rewinds() {
+    assert!(follows_proofs_under_lost_keys(false, false, 3).await, "known issue: the chain stays on its old branch");
+}
