@@ -12,6 +12,7 @@ Lost data:
 - [One unreadable entry of the archive stopped every checkpoint, in silence](../bugs/unreadable-entry-stopped-checkpoints.md)
 - [A restore took an unmounted archive for none](../bugs/restore-took-an-unmounted-archive-for-none.md)
 - [A replay or a resumed leader deleted a body's only copy](../bugs/only-copy-of-a-body-was-deleted.md)
+- [A ledger's first archive was called damaged once a client read a deleted id](../bugs/first-archive-was-called-damaged.md)
 - [A check that could not run counted as passed](../bugs/unchecked-copy-passed-for-sound.md)
 - [A mistyped bucket deleted a finished contribution](../bugs/mistyped-bucket-deleted-a-contribution.md)
 

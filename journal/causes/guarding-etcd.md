@@ -31,6 +31,7 @@ Lost data:
 - [Half a log, or one with a hole, passed for a whole one](../bugs/half-a-log-passed-for-a-whole-one.md)
 - [A bad bit in etcd's note of a compaction had both sound members replaced](../bugs/bad-bit-in-a-compactions-note.md)
 - [A joining member deleted its whole old copy, and kept a database with no log](../bugs/joining-member-deleted-its-whole-copy.md)
+- [A returning member dropped the last copy of pruned outcomes](../bugs/returning-member-dropped-pruned-outcomes.md)
 - [Five guards started a ledger of three from one disk](../bugs/five-guards-over-a-ledger-of-three.md)
 - [A block of zeros amid a log passed for a torn end](../bugs/hole-passed-for-a-torn-end.md)
 - [A log that had lost only its last writes passed for a whole one](../bugs/log-lost-its-last-writes.md)

@@ -33,6 +33,14 @@ Lost data:
 - [A restore ignored the coordinators' second copies](../bugs/restore-ignored-the-second-copies.md)
 - [A step back deleted proofs that a restore had recovered](../bugs/step-back-deleted-recovered-proofs.md)
 - [A restore with a backup or a disk that turned up late lost what that had, or stranded a batch](../bugs/late-sources-were-joined-badly.md)
+- [One damaged entry of `queue add` lost that queue's waiting batches](../bugs/lost-queue-add-lost-its-batches.md)
+- [A restore gave a waiting batch the wrong keys](../bugs/restore-gave-a-waiting-batch-unused-keys.md)
+- [A trial restore passed an archive that had lost its old outcomes](../bugs/trial-passed-an-archive-with-no-outcomes.md)
+- [A backup that overlapped old disks and a replay lacked idempotency keys](../bugs/backup-overlapped-a-replay.md)
+- [After a restore that lost a change of keys, the chain forked](../bugs/lost-keys-hid-the-chains-end.md)
+- [A backup made a restore lose batches that it would have proven without that backup](../bugs/backup-made-a-restore-lose-a-waiting-batch.md)
+- [A backup that turned up undid a queue's later changes](../bugs/late-backup-undid-later-changes.md)
+- [A backup that turned up gave its proofs back, but not their verifying key](../bugs/late-backup-lost-its-verifying-key.md)
 - [A batch whose outcome was lost was not proven again, though its body was at hand](../bugs/lost-outcome-was-not-proven-again.md)
 - [A restore erased a proof whose id had a pruned outcome in doubt](../bugs/restore-erased-a-proof-behind-a-doubt.md)
 - [A restore erased the one change that only the disks had](../bugs/restore-erased-the-disks-last-change.md)

@@ -28,6 +28,7 @@ Wrong answers:
 - [Uploads got their ids in another order than they ended in](../bugs/ids-out-of-order.md)
 - [An upload that had been saved got 408](../bugs/saved-upload-got-408.md)
 - [An untrusted certificate hid that a batch may be saved](../bugs/an-untrusted-certificate-hid-the-doubt.md)
+- [A standby said that a request had saved nothing, though that request had saved the batch](../bugs/forgotten-id-ended-a-doubt.md)
 - [A late copy of a cancel failed a batch that was sent after it](../bugs/late-cancel-failed-a-later-batch.md)
 - [`tutti drain` succeeded for a worker that never heard of it](../bugs/drain-of-a-silent-worker-succeeded.md)
 - [An upload of no stated length was overtaken at its own coordinator](../bugs/chunked-upload-was-overtaken.md)
@@ -35,6 +36,7 @@ Wrong answers:
 - [A key whose own text had quotes shadowed another key](../bugs/escaped-key-shadowed-a-quoted-key.md)
 - [A batch that `submit` called refused was saved by another copy](../bugs/refused-batch-was-saved-by-another-copy.md)
 - [A lost body's ten minutes were longer, began again, and ended as an operator's cancel](../bugs/lost-bodys-ten-minutes-began-again.md)
+- [A body that was lost for a second time did not get its ten minutes](../bugs/second-loss-of-a-body-got-no-time.md)
 - [A repeat with a new key got 404 in a removed queue](../bugs/repeat-got-404-in-a-removed-queue.md)
 - [A `submit` that was killed and run again saved its batch twice](../bugs/killed-submit-saved-twice.md)
 
