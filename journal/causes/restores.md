@@ -96,5 +96,6 @@ Other broken promises:
 - [A restore called lost proofs pruned, in silence](../bugs/restore-called-lost-proofs-pruned.md)
 - [After a restore that reopened a cancelled batch, an earlier release overwrote later proofs](../bugs/cancelled-hole-let-an-earlier-release-in.md)
 - [A restore erased a halted ledger's only copies of proofs that its backup had pruned](../bugs/restore-erased-proofs-that-its-backup-had-pruned.md)
+- [A backup's cancel denies a proof that a lost ledger published](../bugs/backups-cancel-denies-a-lost-proof.md)
 - [Two exits that nobody asked for](../bugs/two-exits-that-nobody-asked-for.md)
 - [After a restore with `--last-id`, the status's `backlog` could be too low](../bugs/restored-ledgers-backlog-was-too-low.md)

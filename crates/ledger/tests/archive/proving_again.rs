@@ -217,3 +217,25 @@ async fn the_count_of_waiting_batches_goes_by_the_progress_that_it_is_given() {
         assert_eq!(ledger.count_waiting(QUEUE, progress).await, Ok(waiting), "at {progress:?}");
     }
 }
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "known issue: its proof is denied")]
+async fn a_cancel_that_only_a_backup_has_denies_no_proof_of_a_ledger_that_was_lost() {
+    let site = Site::new(Kind::Lone);
+    let (_, term) = site.start().await;
+    save(&term, 1).await;
+    let behind = site.archived();
+    term.cancel(QUEUE, 1).await.unwrap();
+    drop(term);
+    let backup = back_up(&site).await;
+    let lose_all_and_restore = async |backup| {
+        site.put_disks_back(Vec::new());
+        *site.objects.all() = behind.clone();
+        restore(&site, backup, last_id(1)).await.unwrap();
+        site.start().await
+    };
+    prove(&lose_all_and_restore(None).await.1, 1, proof(1)).await.unwrap();
+    let (ledger, _term) = lose_all_and_restore(Some(backup.path())).await;
+    let batch = ledger.batch(QUEUE, 1).await.unwrap().unwrap();
+    assert!(!batch.is_cancelled() || batch.is_in_doubt(), "known issue: its proof is denied");
+}
