@@ -322,7 +322,8 @@ impl State {
         self.forecasts.remove(&id);
         self.provers.remove(&id);
         drop(item);
-        if is_lasting && !is_pooled {
+        // A witness counts too: the next batch may be another circuit's, whose larger blocks cannot reuse its pages.
+        if !is_pooled {
             tutti_kernels::note_freed_for_good(bytes);
         }
     }
