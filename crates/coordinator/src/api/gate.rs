@@ -63,9 +63,12 @@ fn admit(node: &Node, request: &Request) -> Answer<()> {
     authorize(request.extensions().get(), request.method(), request.uri().path())?;
     check_origin(request)?;
     let Some((_, route)) = split_path(request.uri().path()) else { return Ok(()) };
-    // These routes can give the first verifying keys without the ledger. They make this check themselves for any others.
-    if !matches!(route[..], ["key" | "verifying-keys"]) {
-        check_started(node)?;
+    match route[..] {
+        // These routes can give the first verifying keys without the ledger. They make the check themselves for any others.
+        ["key" | "verifying-keys"] => return Ok(()),
+        // A coordinator that no worker serves still describes itself, so that an operator can see why.
+        ["status" | "cluster"] => return check_started(node),
+        _ => check_may_answer(node)?,
     }
     let is_direct = request.extensions().get::<Caller>().is_none_or(|caller| caller.via.is_none());
     if is_direct
@@ -74,12 +77,7 @@ fn admit(node: &Node, request: &Request) -> Answer<()> {
     {
         return Err(Problem::unavailable(why));
     }
-    // A coordinator whose ledger no worker serves neither gives out ids nor says what became of one, since the
-    // cluster's ids are another ledger's. It only describes itself, so that an operator can see why.
-    match node.workers.why_unserved() {
-        Some(why) if !matches!(route[..], ["status" | "cluster"]) => Err(Problem::unavailable(why)),
-        _ => Ok(()),
-    }
+    Ok(())
 }
 
 /// A page of another origin may only `GET`. A browser does not see to that: once it may send the token to a URL with
@@ -93,7 +91,14 @@ fn check_origin(request: &Request) -> Answer<()> {
     Err(Problem::new(StatusCode::FORBIDDEN, "a web page of another origin may only send GET"))
 }
 
-pub(super) fn check_started(node: &Node) -> Answer<()> {
+/// Whether this coordinator may answer from its ledger. One whose ledger no worker serves neither gives out ids nor says
+/// what became of one, since the cluster's ids are another ledger's.
+pub(super) fn check_may_answer(node: &Node) -> Answer<()> {
+    check_started(node)?;
+    node.workers.why_unserved().map_or(Ok(()), |why| Err(Problem::unavailable(why)))
+}
+
+fn check_started(node: &Node) -> Answer<()> {
     let detail = "this coordinator is starting, and waits for its ledger or its keys; ask another, and see its log";
     if node.has_started() { Ok(()) } else { Err(Problem::no_answer(detail).public()) }
 }

@@ -11,7 +11,7 @@ use tutti_keys::{INSECURE_WARNING, is_test_key, key_lines};
 use tutti_ledger::{Alternate, DEFAULT_QUEUE, KeptKey, KeyChange, KeySetRecord, QueueChange};
 
 use super::call::{Answer, Call, Force, Leading};
-use super::gate::check_started;
+use super::gate::check_may_answer;
 use super::key_change::{check_batches_differ, check_may_follow, check_stays_real, vet};
 use super::queues::{change, open_folder};
 use crate::outcome::key_digest;
@@ -73,7 +73,7 @@ async fn find_set(call @ Call { node, queue, .. }: &Call, digest: Option<&str>) 
     if **queue == *DEFAULT_QUEUE && digest.is_some_and(|digest| first.key_with(digest).is_some()) {
         return Ok(first);
     }
-    check_started(node)?;
+    check_may_answer(node)?;
     let sets = call.read(node.ledger.confirmed(|| node.ledger.queue(queue))).await?.sets;
     let Some(digest) = digest else { return Ok(SetKeys::in_ledger(&sets[sets.current])) };
     if let Some(set) = sets.all.iter().rfind(|set| key_digest(&set.verifying_key) == digest) {
@@ -91,7 +91,7 @@ async fn find_set(call @ Call { node, queue, .. }: &Call, digest: Option<&str>) 
 
 /// A smaller size's key that one of the queue's outcomes names. The ledger has such a key, whatever has become of its set.
 async fn kept_for_outcomes(call: &Call, digest: &str) -> Answer<Option<SetKeys>> {
-    check_started(&call.node)?;
+    check_may_answer(&call.node)?;
     call.read(call.node.ledger.progress(&call.queue)).await?;
     if digest.len() != key_digest(&[]).len() || !digest.bytes().all(|byte| byte.is_ascii_alphanumeric()) {
         return Ok(None);

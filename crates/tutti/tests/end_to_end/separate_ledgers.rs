@@ -142,6 +142,7 @@ async fn a_new_worker_serves_a_replicated_ledger_only_if_most_of_its_coordinator
     let mut cluster = Cluster::start(&format!("{TINY} --workers 1 --coordinators 3")).await;
     let is_known = async || cluster.client.status().await.unwrap().coordinators.len() == 3;
     eventually("the ledger knows all three coordinators", is_known).await;
+    let first_key = cluster.client.key_sets().await.unwrap().sets[0].key.clone();
     for node in [WORKERS[0], "coordinator-1", "coordinator-2"] {
         cluster.end(node, Signal::KILL).await;
     }
@@ -157,6 +158,13 @@ async fn a_new_worker_serves_a_replicated_ledger_only_if_most_of_its_coordinator
     })
     .await;
     assert_eq!(cluster.request(FIRST, "GET", "/v1/batches/1").send().await.unwrap().status(), 503);
+    // Only the first key, asked for by its digest, is the same whichever ledger is the cluster's.
+    for route in ["/v1/key", "/v1/verifying-keys"] {
+        for (query, status) in [(format!("?digest={first_key}"), 200), ("?digest=0x00".into(), 503), ("".into(), 503)] {
+            let path = format!("{route}{query}");
+            assert_eq!(cluster.request(FIRST, "GET", &path).send().await.unwrap().status(), status, "{path}");
+        }
+    }
 
     // One coordinator of the ledger's own three is enough.
     cluster.end(WORKERS[0], Signal::KILL).await;
