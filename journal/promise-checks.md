@@ -522,7 +522,6 @@ The runs had no settler, payments, upgrade, joined worker or zone, and bear on n
 - The manual's Python client dies on a 503 whose `Retry-After` is a date. It and the TypeScript client stop at a gateway's 404.
 - After a change to keys of another chain, `tutti submit` may take a batch that stands for void, and save it again while the old keys are in service.
 - Once a queue's last proof is another circuit's, the settler settles none of the earlier payments, even with `--hold-after`.
-- If a reorg drops a mined withdrawal and the node does not put it back, a held settler may not send it again.
 - The example sequencer's `sealed.json` names no cluster. After a `rewind` that could not cancel, a `run` against another cluster cancels that cluster's batches of those ids.
 - `tutti payments rebuild` replaces undo records with no `.cut` note, so `prune` may then count batches wrongly.
 - A liar whose two errors cancel in a sum may get an honest worker quarantined. About 150 batches did not show it.

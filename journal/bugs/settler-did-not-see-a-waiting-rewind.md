@@ -23,3 +23,8 @@ A turn makes one more request, and one for each waiting batch. A read of a waiti
 
 ## Test
 `behind_a_rewind_that_waits` in `settler/tests/chain/unseen.rs`, `a_lost_id_behind_a_waiting_batch_may_have_rewound` and `a_batch_that_waits_shows_whether_it_may_rewind`.
+
+## Beside coordinators of the earlier release
+
+An independent test ran this settler against `55409c0c`, with a rewind and no `--hold-after`. The abandoned batch was settled, as that release's own settler would have done. Such a coordinator has no `rewinds`, and its answer looks just like that for a harmless batch.
+The manual's steps, with `--hold-after`, were safe, but it promised the look for a waiting rewind without that condition. It now gives the condition. No code changed: to wait for every saved batch was rejected above.

@@ -35,4 +35,10 @@ Other broken promises:
 - [A settler withdrew a sound batch whose fees another had raised](../bugs/settler-withdrew-anothers-raise.md)
 - [After a stall of its signer, the settler sent a batch that had been abandoned meanwhile](../bugs/slow-signer-sent-an-abandoned-batch.md)
 - [A transaction that the settler's node had dropped was mined in spite of `--hold-after`](../bugs/dropped-transaction-outlived-a-hold.md)
+- [An abandoned batch was settled while its replacement lacked ether or gas](../bugs/abandoned-batch-beat-an-unsendable-replacement.md)
+- [`--hold-after` withdrew nothing if the Ethereum node was catching up](../bugs/hold-missed-a-transaction-behind-a-late-node.md)
+- [A settler did not withdraw its own batch again after a reorg had dropped the withdrawal](../bugs/reorg-dropped-a-withdrawal.md)
+- [Under a hold, a stuck settler paid for four withdrawals at each new proof](../bugs/hold-paid-for-each-new-proof.md)
+- [The settler's own withdrawal filled a gap, and so got a held batch settled](../bugs/withdrawal-released-a-held-batch.md)
+- [An empty batch that rewinds read as harmless at the moment of its publication](../bugs/empty-rewind-hid-at-its-publication.md)
 - [A running settler never saw that a lost batch had got its proof back](../bugs/settler-kept-a-returned-batch-as-lost.md)

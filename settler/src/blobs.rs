@@ -33,20 +33,10 @@ pub struct Opened {
     pub sidecar: Sidecar,
 }
 
-/// What an error of [`open`] begins with.
-#[derive(Debug)]
-pub struct Unusable(PathBuf);
-
-impl std::fmt::Display for Unusable {
-    fn fmt(&self, formatter: &mut std::fmt::Formatter) -> std::fmt::Result {
-        write!(formatter, "cannot use the blobs in {}", self.0.display())
-    }
-}
-
 pub fn open(folder: &Path, proof: &Proof, point: B256) -> Result<Opened> {
     let path = folder.join(format!("{point}.blobs"));
     let read = || open_all(&read_in_time(path.clone())?, proof, point);
-    read().with_context(|| Unusable(path.clone()))
+    read().with_context(|| format!("cannot use the blobs in {}", path.display()))
 }
 
 /// Blobs of zeros. Their commitments and their proofs are all the point at infinity.

@@ -56,6 +56,21 @@ pub enum Pooled {
     Another,
 }
 
+/// What keeps a step out of the pool, and need not keep a withdrawal out: its blobs, its gas, or its price.
+#[derive(Debug)]
+pub struct Unsendable {
+    pub nonce: u64,
+    cause: Error,
+}
+
+impl std::fmt::Display for Unsendable {
+    fn fmt(&self, out: &mut std::fmt::Formatter) -> std::fmt::Result {
+        write!(out, "{:#}", self.cause)
+    }
+}
+
+impl std::error::Error for Unsendable {}
+
 impl Sender {
     pub fn new(pool: Rc<Pool>, options: &Options) -> Sender {
         Sender {
@@ -119,10 +134,12 @@ impl Sender {
         at: &Position,
         last_check: impl Future<Output = Result<()>>,
     ) -> Result<Pooled> {
-        let payload = self.payload(step, nonce).await?;
+        let was_never_taken = !self.offers.get(&nonce).is_some_and(|last| last.was_taken);
+        let unsendable = |cause| if was_never_taken { Unsendable { nonce, cause }.into() } else { cause };
+        let payload = self.payload(step, nonce).await.map_err(unsendable)?;
         // A later step starts from a state that no block has yet. If it reverts, it is the first step next time.
         if nonce == at.nonce {
-            self.pool.contract.rehearse(self.pool.request(&payload, self.gas_limit), at).await?;
+            self.pool.contract.rehearse(self.pool.request(&payload, self.gas_limit), at).await.map_err(unsendable)?;
         }
         let signed = self.pool.sign(&payload, self.gas_limit, nonce, bid).await?;
         last_check.await?;
@@ -130,7 +147,7 @@ impl Sender {
         let was_taken = refusal.is_none();
         match refusal {
             None => info!(nonce, %hash, tip = bid.tip, fee = bid.gas, blob_fee = bid.blob, "sent: {step}"),
-            Some(refusal) => self.put_down_to_another(refusal, step, nonce, bid, at).await?,
+            Some(refusal) => self.put_down_to_another(refusal, step, nonce, bid, at).await.map_err(unsendable)?,
         }
         let same_bid = self.offers.get(&nonce).filter(|last| last.bid == bid);
         if was_taken && same_bid.is_none() && self.caps.is_last(bid) {

@@ -7,14 +7,13 @@ use anyhow::{Context, Result, bail, ensure};
 use tracing::{info, warn};
 
 use crate::backlog::Backlog;
-use crate::blobs::Unusable;
 use crate::contract::{Contract, Position};
 use crate::metrics::Figures;
 use crate::options::Options;
 use crate::pool::Pool;
 use crate::proof::Proof;
 use crate::route::{Route, Rules};
-use crate::sender::{Pooled, Sender};
+use crate::sender::{Pooled, Sender, Unsendable};
 use crate::step::Step;
 use crate::verifiers::Verifiers;
 use crate::withdrawals::Withdrawals;
@@ -84,10 +83,9 @@ impl Settler {
             let planned = plan(&route.proofs, &mut self.verifiers, &at, self.in_flight_max, &mut steps).await;
             let (ids, blobs_max) = (batch_ids(&route.proofs), route.blobs_max);
             let offered = self.offer(&steps, &ids, blobs_max).await;
-            self.withdrawals.stuck_from = match &offered {
-                Err(error) if error.is::<Unusable>() => Some(at.nonce),
-                _ => planned.is_err().then_some(at.nonce + steps.len() as u64),
-            };
+            let unsendable = offered.as_ref().err().and_then(|error| error.downcast_ref::<Unsendable>());
+            let unplanned = planned.is_err().then_some(at.nonce + steps.len() as u64);
+            self.withdrawals.stuck_from = unsendable.map(|it| it.nonce).or(unplanned);
             offered.and(planned)?;
         }
         self.done_for = seen;

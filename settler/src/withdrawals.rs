@@ -34,8 +34,7 @@ pub struct Withdrawals {
     doubt: Doubt,
     /// The batches whose transactions this settler has sent itself.
     sent: BTreeSet<u64>,
-    /// The first nonce whose step may have lacked its verifier or its blobs at the last try. Whatever else stops a step
-    /// would stop a withdrawal too.
+    /// The first nonce whose step lacked its verifier at the last try, or was [`crate::sender::Unsendable`].
     pub stuck_from: Option<u64>,
 }
 
@@ -59,6 +58,8 @@ struct Doubt {
     /// What was off the route, and the operator's nonce, at the last look.
     off_route: BTreeSet<u64>,
     nonce: u64,
+    /// The fewest forks that have lain beyond the steps in flight since the doubt began.
+    far_forks: usize,
     /// The nonces at which the pool has had a sound transaction of this settler's since the doubt began.
     cleared: BTreeSet<u64>,
 }
@@ -93,10 +94,15 @@ impl Withdrawals {
         }
         let next_free = self.pool.next_free_nonce().await?;
         let end = offers.keys().chain(self.waiting.keys()).map(|nonce| nonce + 1).fold(next_free, u64::max);
+        let uses_up_next = self.may_wait_elsewhere(next_free, route, at) && !self.doubt.cleared.contains(&next_free);
         let mut outcome = Ok(());
-        // A step that filled a gap would release what waits behind it.
+        // Whatever filled a gap would release what waits behind it, be it a step or a withdrawal.
         for nonce in at.nonce..end.max(self.doubt.below_nonce) {
-            let may_be_taken = nonce < next_free || nonce == next_free && self.may_wait_elsewhere(nonce, route, at);
+            if nonce == next_free && uses_up_next && self.pool.is_hidden_at(nonce).await {
+                // A pool with the operator's blobs takes none behind a gap. Each that fails has its own turn later.
+                _ = self.use_up_from(nonce + 1, route.blobs_max, at).await;
+            }
+            let may_be_taken = nonce < next_free || nonce == next_free && uses_up_next;
             outcome = outcome.and(self.tend_nonce(nonce, may_be_taken, route, offers, at).await);
         }
         outcome
@@ -117,7 +123,7 @@ impl Withdrawals {
     /// Whether a step may take this nonce. If it is free, it may be a gap, behind which a node that hides its pool has an
     /// earlier settler's transaction for an abandoned batch. Then each nonce in doubt is used up first, the last one first.
     pub async fn make_way(&mut self, nonce: u64, blobs_max: usize, at: &Position) -> Result<bool> {
-        let may_release = nonce + 1 < self.doubt.below_nonce && !self.doubt.off_route.is_subset(&self.sent);
+        let may_release = nonce + 1 < self.doubt.first_below_nonce && !self.doubt.off_route.is_subset(&self.sent);
         if self.has(nonce)
             || !may_release
             || nonce < self.pool.next_free_nonce().await?
@@ -127,26 +133,40 @@ impl Withdrawals {
         }
         // A pool that has the operator's blobs would take no withdrawal behind a gap.
         if nonce == at.nonce {
-            let mut outcome = Ok(());
-            for nonce in (nonce..self.doubt.below_nonce).rev() {
-                outcome = outcome.and(self.withdraw(nonce, blobs_max, at).await);
-            }
-            outcome.context(TOO_LATE)?;
+            self.use_up_from(nonce, blobs_max, at).await.context(TOO_LATE)?;
         }
         Ok(false)
     }
 
-    /// The doubt begins anew when a batch leaves the route, and when a reorg puts transactions back in the pool.
+    /// Withdraws the nonces in doubt from this one on, the last one first.
+    async fn use_up_from(&mut self, first: u64, blobs_max: usize, at: &Position) -> Result<()> {
+        let mut outcome = Ok(());
+        for nonce in (first..self.doubt.first_below_nonce).rev() {
+            outcome = outcome.and(self.withdraw(nonce, blobs_max, at).await);
+        }
+        outcome
+    }
+
+    /// The doubt begins anew when a batch leaves the route, and when a reorg puts transactions back in the pool. It does so
+    /// too when a fork comes near, since the node may have been behind, and an earlier settler already there.
     async fn update_doubt(&mut self, route: &Route<'_>, at: &Position) -> Result<()> {
         let doubt = &mut self.doubt;
-        if !route.off.is_subset(&doubt.off_route) || at.nonce < doubt.nonce {
+        let far_forks = route.forks.range(self.in_flight_max as usize..).count();
+        let has_fork_come_near = route.is_current && far_forks < doubt.far_forks;
+        if has_fork_come_near || !route.off.is_subset(&doubt.off_route) || at.nonce < doubt.nonce {
             // The node's count leaves out what waits behind a gap, or has not reached it yet.
             let in_flight_end = at.nonce.max(doubt.nonce) + self.in_flight_max;
             doubt.below_nonce = self.pool.next_free_nonce().await?.max(in_flight_end).max(doubt.below_nonce);
             doubt.cleared.clear();
-            if route.off.first() != doubt.off_route.first() {
+            doubt.far_forks = if route.is_current { far_forks } else { usize::MAX };
+            let is_one_abandoned = route.off.difference(&doubt.off_route).any(|&id| id <= route.last);
+            if has_fork_come_near || is_one_abandoned || route.off.first() != doubt.off_route.first() {
                 doubt.first_below_nonce = doubt.below_nonce;
             }
+        }
+        // A transaction of this settler's own is valid again too, if the reorg has dropped its withdrawal.
+        if at.nonce < doubt.nonce {
+            self.sent.clear();
         }
         (doubt.off_route, doubt.nonce) = (route.off.clone(), at.nonce);
         Ok(())

@@ -36,7 +36,10 @@ async fn pruned_queue(batch: Value, mut status: Value) -> String {
         .route("/v1/queues/default/batches/8", pruned_batch)
         .route("/v1/queues/default/batches/9", get(Json(batch)))
         .route("/v1/queues/default/status", get(Json(status)))
-        .fallback((StatusCode::NOT_FOUND, Json(json!({ "title": "Not Found", "status": 404, "detail": "" }))));
+        .fallback((
+            StatusCode::NOT_FOUND,
+            Json(json!({ "title": "Not Found", "status": 404, "detail": "no batch has id 10" })),
+        ));
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let url = format!("http://{}", listener.local_addr().unwrap());
     tokio::spawn(axum::serve(listener, routes).into_future());

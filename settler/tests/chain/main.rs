@@ -51,8 +51,13 @@ async fn each_batch_settles_once_whatever_happens() {
         start(scope, rollup, unseen::held_back_while_the_cluster_is_down);
         start(scope, rollup, unseen::held_back_behind_a_gap);
         start(scope, rollup, unseen::held_back_behind_a_gap_that_the_node_hides);
+        start(scope, rollup, unseen::a_withdrawal_fills_a_hidden_gap_last);
         start(scope, rollup, unseen::held_back_though_the_node_has_dropped_it);
         start(scope, rollup, unseen::unused_nonces_are_used_up_only_if_a_batch_could_take_them);
+        start(scope, rollup, unseen::abandoned_while_its_replacement_cannot_be_sent);
+        start(scope, rollup, unseen::held_back_beyond_the_steps_in_flight);
+        start(scope, rollup, unseen::a_hold_pays_once_though_a_sound_batch_is_stuck);
+        start(scope, rollup, unseen::a_withdrawal_that_a_reorg_has_dropped);
         start(scope, rollup, unseen::behind_a_rewind_that_waits);
         start(scope, rollup, stalls::a_signers_token_that_is_replaced);
         start(scope, rollup, stalls::old_contract_after_a_new_chain);
@@ -70,6 +75,7 @@ async fn each_batch_settles_once_whatever_happens() {
         start(scope, rollup, unseen::a_rewind_while_the_signer_stalls);
         start(scope, rollup, stalls::a_token_that_is_replaced_while_a_coordinator_hangs);
         start(scope, rollup, stalls::a_token_in_utf_16);
+        start(scope, rollup, stalls::an_authority_in_utf_16);
         start(scope, rollup, stalls::hung_blobs);
         start(scope, rollup, stalls::a_lost_batch_that_cannot_be_read_again);
         start(scope, rollup, stalls::a_lost_batch_that_returns);

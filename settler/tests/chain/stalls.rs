@@ -143,6 +143,15 @@ pub async fn a_token_in_utf_16(rollup: &Rollup) {
     replace_the_token(rollup, "", b"\xff\xfen\0e\0w\0\r\0\n\0").await;
 }
 
+pub async fn an_authority_in_utf_16(rollup: &Rollup) {
+    let stage = Stage::new(rollup).await;
+    let pem = fs::read_to_string(rollup.cluster.dir().join("credentials/api-ca.pem")).unwrap();
+    let file = stage.folder.path().join("ca.pem");
+    fs::write(&file, Vec::from_iter(format!("\u{feff}{pem}").encode_utf16().flat_map(u16::to_le_bytes))).unwrap();
+    let _settler = stage.settler(&format!("--ca {}", file.display()));
+    stage.chain.mine_until(stage.publish([0, 1], 0)).await;
+}
+
 async fn replace_the_token(rollup: &Rollup, flags: &str, new_file: &[u8]) {
     let stage = Stage::new(rollup).await;
     let file = stage.folder.path().join("token");

@@ -84,8 +84,10 @@ pub struct Queue {
 
 impl Queue {
     fn answer(&self, uri: &Uri, headers: &HeaderMap) -> (StatusCode, Json<Value>) {
-        let problem =
-            |status: StatusCode| (status, Json(json!({ "title": "", "status": status.as_u16(), "detail": "" })));
+        let problem = |status: StatusCode| {
+            let detail = if status == StatusCode::NOT_FOUND { "no batch has id" } else { "" };
+            (status, Json(json!({ "title": "", "status": status.as_u16(), "detail": detail })))
+        };
         if let Some(status) = self.pruned_status.as_ref().filter(|_| uri.path().ends_with("status")) {
             return (StatusCode::OK, Json(status.clone()));
         }

@@ -1,6 +1,7 @@
 //! What a settler withdraws, and what it leaves alone, while it sees only a part of the queue or of the pool.
 
 use alloy_consensus::{SignableTransaction, Transaction};
+use alloy_primitives::U256;
 use serde_json::json;
 
 use crate::abandoned::are_replaced;
@@ -80,6 +81,17 @@ pub async fn held_back_behind_a_gap_that_the_node_hides(rollup: &Rollup) {
     assert_eq!(stage.chain.settled().await, [1]);
 }
 
+/// No step fills the gap here, since the hold lets nothing through. A withdrawal does.
+pub async fn a_withdrawal_fills_a_hidden_gap_last(rollup: &Rollup) {
+    let stage = Stage::new(rollup).await;
+    stage.gateway.record().hides_pool = true;
+    stage.publish([0, 0], 0);
+    stage.publish([0, 1], 0);
+    let settler = stage.settler("--hold-after 0");
+    settler.says("nonce=0").await;
+    assert_eq!(Vec::from_iter(stage.gateway.record().sent.iter().map(Transaction::nonce)), [3, 2, 1, 0]);
+}
+
 /// The node has dropped both transactions, and a peer passes them on later. The hold lets one batch through, or none.
 /// In the last round a restore has taken the held batch's proof away.
 pub async fn held_back_though_the_node_has_dropped_it(rollup: &Rollup) {
@@ -128,6 +140,69 @@ pub async fn unused_nonces_are_used_up_only_if_a_batch_could_take_them(rollup: &
         stage.turn().await;
         assert_eq!(stage.gateway.record().sent.len(), withdrawals, "{batches:?}");
     }
+}
+
+/// Batch 2 replaces batch 1, which an earlier settler may have signed. It lacks gas, or ether, which a withdrawal does not.
+pub async fn abandoned_while_its_replacement_cannot_be_sent(rollup: &Rollup) {
+    for flags in ["--gas-limit 21000", "--gas-limit 16000000"] {
+        let stage = Stage::new(rollup).await;
+        stage.chain.fund(U256::from(5 * 10u64.pow(15))).await;
+        stage.publish([0, 1], 0);
+        stage.publish([0, 2], 0);
+        let settler = stage.settler(flags);
+        settler.says("cannot settle batch 2").await;
+        assert!(settler.says("sent a withdrawal").await.contains("nonce=0"), "{flags}");
+    }
+}
+
+/// The held batch lies beyond the steps in flight at first, as it seems to while the node is catching up.
+pub async fn held_back_beyond_the_steps_in_flight(rollup: &Rollup) {
+    let stage = Stage::new(rollup).await;
+    for states in [[0, 1], [1, 2], [2, 3]] {
+        stage.publish(states, 0);
+    }
+    let settler = stage.settler("--hold-after 2 --in-flight-max 1");
+    settler.says("sent: settle batch 1").await;
+    stage.chain.mine_until(2).await;
+    assert!(settler.says("sent a withdrawal").await.contains("nonce=2"));
+    stage.chain.mine().await;
+    stage.turn().await;
+    stage.turn().await;
+    assert_eq!(settler.log().matches("sent a withdrawal").count(), 1);
+}
+
+/// Batch 1 lacks its blobs, so its nonce stays free, as a gap would be.
+pub async fn a_hold_pays_once_though_a_sound_batch_is_stuck(rollup: &Rollup) {
+    let (stage, elsewhere) = (Stage::new(rollup).await, tempfile::tempdir().unwrap());
+    stage.gateway.record().hides_pool = true;
+    stage.queue().outcomes.push(published(elsewhere.path(), 1, [0, 1], 1));
+    stage.publish([1, 2], 0);
+    let settler = stage.settler("--hold-after 1");
+    settler.says("nonce=0").await;
+    stage.chain.mine().await;
+    settler.says("cannot settle batch 1").await;
+    stage.publish([2, 3], 0);
+    stage.turn().await;
+    stage.turn().await;
+    assert_eq!(settler.log().matches("sent a withdrawal").count(), 4);
+}
+
+/// The settler has withdrawn its own batch 1. The node does not put that withdrawal back after a reorg.
+pub async fn a_withdrawal_that_a_reorg_has_dropped(rollup: &Rollup) {
+    let stage = Stage::new(rollup).await;
+    let before = stage.chain.ask("evm_snapshot", json!([])).await;
+    stage.publish([0, 1], 0);
+    let settler = stage.settler("--in-flight-max 1");
+    settler.says("sent: settle batch 1").await;
+    stage.queue().waiting = vec![json!({ "batch_id": 2, "state": "proving", "rewinds": true })];
+    settler.says("sent a withdrawal").await;
+    stage.chain.mine().await;
+    stage.turn().await;
+    stage.turn().await;
+    stage.chain.ask("evm_revert", json!([before])).await;
+    eventually("the nonce is withdrawn again", async || stage.chain.pending().await == 1).await;
+    stage.chain.mine().await;
+    assert_eq!((stage.chain.settled().await, stage.chain.paid_for().await), (vec![], 1));
 }
 
 /// Batch 3 rewinds behind batch 2, and has no proof yet, or has lost it in a restore.
