@@ -54,10 +54,15 @@ impl LostSets {
 impl Ledger {
     /// Whether a batch with no outcome may leave a published proof on an abandoned branch. One that a restore has lost may
     /// have done so. One that goes on from the chain's end does not, even if its client allowed it to.
+    ///
+    /// One that has got its outcome meanwhile counts too, since the chain's end may then be its own.
     pub async fn may_rewind(&self, queue: &str, id: BatchId) -> Result<bool, Error> {
         let Some(batch) = self.batch(queue, id).await? else { return Ok(true) };
         let Some(link) = batch.link.filter(|link| link.rewinds) else { return Ok(false) };
         let standing = self.standing(queue).await?;
+        if standing.progress.last_published >= id {
+            return Ok(true);
+        }
         let end_of = |tip: &Tip| if let Tip::Proof { end, .. } = tip { Some(*end) } else { None };
         let mut ends = BTreeSet::from_iter(standing.tips.values().filter_map(end_of));
         let backlog = self.backlog(queue, standing.progress).await?;

@@ -64,6 +64,19 @@ async fn an_id_whose_record_is_gone_is_neither_confirmed_nor_denied() {
     assert_eq!(term.accept(named(1, 1)).await, Ok(Accepted::Unmet(Unmet::IdIsForgotten { last_accepted: 2 })));
 }
 
+/// A reader that has seen the batch wait may ask just after its proof, which ends where the batch starts.
+#[tokio::test]
+async fn an_empty_rewind_is_not_cleared_by_its_own_proof() {
+    let ledger = ledger();
+    let term = lead(&ledger, "a", "").await;
+    term.accept(step(0, 1, None)).await.unwrap();
+    prove(&term, 1, "proof".into()).await.unwrap();
+    assert_eq!(term.accept(step(0, 0, Some(1))).await, Ok(Accepted::New(2)));
+    assert_eq!(ledger.may_rewind(QUEUE, 2).await, Ok(true));
+    prove(&term, 2, "proof".into()).await.unwrap();
+    assert_eq!(ledger.may_rewind(QUEUE, 2).await, Ok(true));
+}
+
 #[tokio::test]
 async fn a_rewind_is_saved_only_where_its_client_believes_that_the_chain_ends() {
     let term = lead(&ledger(), "a", "").await;
