@@ -39,3 +39,17 @@ URLs and authorities would not do: both change within one cluster, and two clust
 **Cost.** A note stays, at about 200 bytes, if its own token is never used again.
 
 **Test.** `a_run_against_another_cluster_leaves_a_killed_submits_key`, and `a_run_with_another_token_takes_a_key_once_and_leaves_it`.
+
+## A rerun looked for its note in only one place
+
+**Who found it.** An independent test of the clients.
+
+**How it showed.** A rerun saved the file again if the killed run had found the cache's disk full, or had started beside another run of that file which had since ended.
+
+**Cause.** The killed run's note was in the temporary folder, or had the number 1. The rerun could make a new note in the cache under the number 0, and looked no further.
+
+**Fix.** A run first looks for its token's unlocked notes, of any number, in both folders.
+
+**Cost.** One or two more listings of a small folder. Another token's key is still borrowed only within one folder.
+
+**Test.** `a_run_finds_the_key_of_one_that_was_killed_beside_another_or_in_the_second_folder`.

@@ -38,16 +38,36 @@ impl Note {
         let name = Hash::of(format!("{submission:?} {}", Hash::of(batch)).as_bytes()).to_string();
         let holder = Hash::of(format!("{name} {token}").as_bytes()).to_string();
         let cache = private_folder::cache().context("this user has no home folder");
-        cache.and_then(|cache| Self::open_in(&cache.join("submit"), &name, &holder)).or_else(|_| {
-            let user = rustix::process::geteuid().as_raw();
-            Self::open_in(&std::env::temp_dir().join(format!("tutti-submit-{user}")), &name, &holder)
-        })
+        let temporary = std::env::temp_dir().join(format!("tutti-submit-{}", rustix::process::geteuid().as_raw()));
+        Self::open_in_either(cache.map(|cache| cache.join("submit")), &temporary, &name, &holder)
+    }
+
+    /// The killed run may have had to use the second folder, though this run need not.
+    fn open_in_either(first: Result<PathBuf>, second: &Path, name: &str, holder: &str) -> Result<Self> {
+        if second.exists()
+            && let Ok(Some(note)) = notes_in(second).and_then(|folder| Self::inherit(&folder, name, holder))
+        {
+            return Ok(note);
+        }
+        first.and_then(|first| Self::open_in(&first, name, holder)).or_else(|_| Self::open_in(second, name, holder))
+    }
+
+    /// A killed run's note with this token, whichever runs were beside that one.
+    fn inherit(folder: &Path, name: &str, holder: &str) -> Result<Option<Self>> {
+        let found = find_left(folder, name, |file_name, _| file_name.contains(holder))?;
+        Ok(found.map(|(path, file, text)| Note {
+            path,
+            _lock: file,
+            key: text[..KEY_CHARS].into(),
+            is_inherited: true,
+        }))
     }
 
     fn open_in(folder: &Path, name: &str, holder: &str) -> Result<Self> {
-        // The check of a private folder fails if an entry goes meanwhile, so the notes are one level down.
-        let folder = private_folder::open(folder)?.join("unfinished");
-        std::fs::create_dir_all(&folder)?;
+        let folder = notes_in(folder)?;
+        if let Some(note) = Self::inherit(&folder, name, holder)? {
+            return Ok(note);
+        }
         let mut number = 0;
         let (path, mut file) = loop {
             let path = folder.join(format!("{name}-{holder}-{number}"));
@@ -63,15 +83,15 @@ impl Note {
         if let Some(text) = read_if_whole(&mut file)? {
             return Ok(Note { path, _lock: file, key: text[..KEY_CHARS].into(), is_inherited: true });
         }
-        let lender = find_lender(&folder, name, holder)?;
-        let text = lender.as_ref().map_or_else(random_key, |(_, text)| text.clone());
+        let lender = find_left(&folder, name, |file_name, text| !file_name.contains(holder) && !text.contains(holder))?;
+        let text = lender.as_ref().map_or_else(random_key, |(.., text)| text.clone());
         // The key must outlast a power cut.
         file.set_len(0)?;
         file.write_all_at(format!("{text}\n{holder}").as_bytes(), 0)?;
         file.sync_all()?;
         tutti_files::sync_folder(&folder)?;
         let is_inherited = lender.is_some();
-        if let Some((mut lender, _)) = lender {
+        if let Some((_, mut lender, _)) = lender {
             write!(lender, "\n{holder}")?;
             lender.sync_all()?;
         }
@@ -87,6 +107,13 @@ impl Note {
     }
 }
 
+/// The check of a private folder fails if an entry goes meanwhile, so the notes are one level down.
+fn notes_in(folder: &Path) -> Result<PathBuf> {
+    let folder = private_folder::open(folder)?.join("unfinished");
+    std::fs::create_dir_all(&folder)?;
+    Ok(folder)
+}
+
 /// A note's text, if it begins with a whole key.
 fn read_if_whole(file: &mut File) -> Result<Option<String>> {
     let mut bytes = Vec::new();
@@ -95,12 +122,16 @@ fn read_if_whole(file: &mut File) -> Result<Option<String>> {
     Ok(has_key.then(|| String::from_utf8_lossy(&bytes).into()))
 }
 
-/// A killed run's note of this `name` whose key `holder` has never had, locked, and its text.
-fn find_lender(folder: &Path, name: &str, holder: &str) -> Result<Option<(File, String)>> {
+/// A killed run's note of this `name` that is wanted, by its file's name and its text. It is locked.
+fn find_left(
+    folder: &Path,
+    name: &str,
+    is_wanted: impl Fn(&str, &str) -> bool,
+) -> Result<Option<(PathBuf, File, String)>> {
     for entry in std::fs::read_dir(folder)? {
         let entry = entry?;
         let file_name = entry.file_name().to_string_lossy().into_owned();
-        if !file_name.starts_with(name) || file_name.contains(holder) {
+        if !file_name.starts_with(name) || !is_wanted(&file_name, "") {
             continue;
         }
         let mut file = match File::options().read(true).append(true).open(entry.path()) {
@@ -109,9 +140,9 @@ fn find_lender(folder: &Path, name: &str, holder: &str) -> Result<Option<(File, 
         };
         if file.try_lock().is_ok()
             && file.metadata()?.nlink() > 0
-            && let Some(text) = read_if_whole(&mut file)?.filter(|text| !text.contains(holder))
+            && let Some(text) = read_if_whole(&mut file)?.filter(|text| is_wanted(&file_name, text))
         {
-            return Ok(Some((file, text)));
+            return Ok(Some((entry.path(), file, text)));
         }
     }
     Ok(None)
@@ -192,6 +223,22 @@ mod tests {
         assert!(again.is_inherited && again.key == killed.key);
         again.finish().unwrap();
         assert!(!open().is_inherited);
+    }
+
+    #[test]
+    fn a_run_finds_the_key_of_one_that_was_killed_beside_another_or_in_the_second_folder() {
+        let dir = tempfile::tempdir().unwrap();
+        let open = |first| Note::open_in_either(first, &dir.path().join("second"), "batch", "token").unwrap();
+        let first = || Ok(dir.path().join("first"));
+        let (beside, killed) = (open(first()), open(first()));
+        beside.finish().unwrap();
+        for killed in [killed, open(Err(anyhow::anyhow!("the disk is full")))] {
+            killed._lock.unlock().unwrap();
+            let again = open(first());
+            assert!(again.is_inherited && again.key == killed.key);
+            again.finish().unwrap();
+        }
+        assert!(!open(first()).is_inherited);
     }
 
     #[test]
