@@ -10,6 +10,18 @@ With one such URL among several, `tutti payments rewind` did not wait for a batc
 **Fix.** A 404, 409, 410 or 422 counts only with a coordinator's problem document. Any other is a failed attempt, so the client asks again, and gives up with a message that names the gateway.
 A 400 or 413 stays final, since a gateway's limit on size is no passing fault. `payments rewind` also waits with `at-least`.
 
-**Cost.** A URL that leads to some other server now fails when the client's patience ends, and not at once. A gateway that sends problem documents of its own still passes for a coordinator.
+**Cost.** A URL that leads to some other server now fails when the client's patience ends, and not at once.
 
 **Test.** `a_gateway_with_no_route_denies_no_batch`.
+
+## A gateway's own problem document
+
+**Who found it.** A later independent test of the clients, with a mock gateway that words its 404 by RFC 9457. The sequencer's abandoned block was settled again.
+
+**Cause.** Any problem document passed for a coordinator's. So did a coordinator's "there is no such route".
+
+**Fix.** A 404 for a batch counts only if it begins "no batch has id" or "there is no queue", as every release has worded it. A new field would have shut the earlier release's coordinators out.
+
+**Other places.** A gateway's problem document with 409, 410 or 422 still passes. A gateway with no route gives none of those.
+
+**Test.** The same one. Three mock coordinators now use those words.

@@ -69,3 +69,4 @@ Other broken promises:
 - [`--out -` wrote a file named `-`](../bugs/dash-was-a-file.md)
 - [A file in an open folder was taken for a stream](../bugs/file-in-an-open-folder-was-a-stream.md)
 - [Files in UTF-16 were refused with no word of the cause](../bugs/utf-16-was-refused.md)
+- [The settler and the sequencer trusted nothing in a `--ca` file with a byte order mark](../bugs/ca-file-with-a-mark-trusted-nothing.md)

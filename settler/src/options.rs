@@ -1,6 +1,5 @@
 //! The command line, and the files that it names.
 
-use std::fs;
 use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::time::Duration;
@@ -115,8 +114,10 @@ impl Options {
 
     pub fn cluster(&self) -> Result<Client> {
         let token = tutti_files::text::read(&self.token_file).context("cannot read --token-file")?;
-        let ca = self.ca.as_ref().map(fs::read).transpose().context("cannot read --ca")?;
-        Ok(Client::new(self.url.clone(), &token, ca.as_deref())?.for_queue(&self.queue).with_patience(CLUSTER_PATIENCE))
+        let ca = self.ca.as_deref().map(tutti_files::text::read).transpose().context("cannot read --ca")?;
+        Ok(Client::new(self.url.clone(), &token, ca.as_ref().map(String::as_bytes))?
+            .for_queue(&self.queue)
+            .with_patience(CLUSTER_PATIENCE))
     }
 }
 

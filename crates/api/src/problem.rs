@@ -4,6 +4,8 @@ use serde::{Deserialize, Serialize};
 
 /// The detail of the one 400 that is no fault of its request, as when a proxy has cut the body short.
 pub const UPLOAD_BROKE_OFF: &str = "batch not saved: the upload broke off; send it again";
+/// How the 404 for an id that has not been given out begins. Clients tell it from a gateway's by these words.
+pub const NO_SUCH_BATCH: &str = "no batch has id";
 
 /// The body of every error: a problem document, as RFC 9457 defines one.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

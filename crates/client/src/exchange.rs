@@ -10,7 +10,7 @@ use bytes::Bytes;
 use reqwest::{Method, RequestBuilder, Response, StatusCode, header};
 use rustls::CertificateError;
 use tokio::time::{Instant, sleep, sleep_until};
-use tutti_api::{CONTENT_DIGEST, Problem, TICKET_HEADER, UPLOAD_BROKE_OFF};
+use tutti_api::{CONTENT_DIGEST, NO_SUCH_BATCH, Problem, TICKET_HEADER, UPLOAD_BROKE_OFF};
 
 use crate::progress::{CHUNK_BYTES, Progress};
 use crate::request::{Body, Request};
@@ -25,6 +25,7 @@ const RETRY_AFTER_MAX: Duration = Duration::from_secs(24 * 3600);
 /// One attempt asks again with a newer ticket this often. Each means that another change has come first.
 const TICKETS_MAX: u32 = 8;
 const ANSWER_BYTES_MAX: usize = 64 << 20;
+const NO_SUCH_QUEUE: &str = "there is no queue";
 const NOT_TUTTI: &str = "that is not a Tutti coordinator's answer; check the URL, and any gateway in front of it";
 
 /// How one attempt ended without an answer.
@@ -123,8 +124,23 @@ impl Client {
         };
         tokio::select! {
             biased;
-            result = async { read(request, self.at_least, send(request, http).await?, progress).await } => result,
+            result = async { read(request, self.at_least, send(request, http).await?, progress).await } => {
+                result.map_err(|error| self.doubt_a_denial(request, error))
+            }
             result = too_late => result,
+        }
+    }
+
+    /// A gateway may word its 404 as a problem document too. So only a coordinator's own words deny a batch.
+    fn doubt_a_denial(&self, request: &Request, error: AttemptError) -> AttemptError {
+        let is_of_batch = request.path.starts_with(&self.in_queue("batches")) && !request.path.ends_with("/timeline");
+        match error {
+            AttemptError::Rejected { status: 404, detail }
+                if is_of_batch && ![NO_SUCH_BATCH, NO_SUCH_QUEUE].iter().any(|words| detail.starts_with(words)) =>
+            {
+                AttemptError::Failed(format!("404, {detail}: {NOT_TUTTI}"))
+            }
+            error => error,
         }
     }
 }

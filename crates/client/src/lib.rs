@@ -469,7 +469,10 @@ fn http_client(ca_pem: Option<&[u8]>) -> Result<reqwest::Client, Error> {
             .connect_timeout(CONNECT_TIME_MAX)
     };
     let client = match ca_pem {
-        Some(pem) => reqwest::Certificate::from_pem_bundle(pem).and_then(|ca| builder().tls_certs_only(ca).build()),
+        Some(pem) => match reqwest::Certificate::from_pem_bundle(pem) {
+            Ok(ca) if ca.is_empty() => return Err(Error::Settings("the CA file has no certificate in PEM".into())),
+            ca => ca.and_then(|ca| builder().tls_certs_only(ca).build()),
+        },
         // A machine with no authorities installed can still speak plain HTTP.
         None => builder().build().or_else(|_| builder().tls_certs_only([]).build()),
     };

@@ -13,7 +13,7 @@ use tutti_client::{Client, Error, Rewind, State, Url};
 type Seen = Arc<Mutex<Vec<(Instant, String)>>>;
 
 const GAP: (u16, &str) = (409, r#"{"title": "Conflict", "status": 409, "detail": "", "last_accepted": 5}"#);
-const NO_SUCH_BATCH: (u16, &str) = (404, r#"{"title": "Not Found", "status": 404, "detail": ""}"#);
+const NO_SUCH_BATCH: (u16, &str) = (404, r#"{"title": "Not Found", "status": 404, "detail": "no batch has id 7"}"#);
 const PRUNED: (u16, &str) = (410, r#"{"title": "Gone", "status": 410, "detail": ""}"#);
 const SAVED: (u16, &str) = (202, r#"{"batch_id": 7}"#);
 
@@ -260,6 +260,10 @@ async fn a_gateway_with_no_route_denies_no_batch() {
     const WAITS: (u16, &str) = (200, r#"{"batch_id": 7, "state": "proving"}"#);
     let (url, _) = scripted(&[(404, "no route"), (410, ""), (409, "{}"), (422, r#"{"detail": ""}"#), WAITS]).await;
     assert_eq!(client(&[&url]).batch(7).await.unwrap().batch_id, 7);
+    const NO_ROUTE: &str =
+        r#"{"type": "about:blank", "title": "Not Found", "status": 404, "detail": "No route matches."}"#;
+    let (url, _) = scripted(&[(404, NO_ROUTE), WAITS]).await;
+    assert_eq!(client(&[&url]).batch(7).await.unwrap().batch_id, 7);
 }
 
 /// A copy that was held up could cancel the batch that gets this id later.
@@ -355,4 +359,10 @@ async fn mutated_answers_neither_panic_nor_hang() {
     for _ in 0..10 {
         futures::future::join_all((0..100).map(|_| client.batch(7))).await;
     }
+}
+
+#[test]
+fn a_ca_file_with_no_certificate_is_refused() {
+    let client = Client::new(vec!["https://a:7700".parse().unwrap()], "token", Some(b"not PEM"));
+    assert!(client.is_err_and(|error| error.to_string().contains("has no certificate")));
 }

@@ -1,6 +1,5 @@
 //! How to reach this rollup's queue.
 
-use std::fs;
 use std::path::{PathBuf, absolute};
 
 use anyhow::{Context, Result};
@@ -32,7 +31,7 @@ impl Cluster {
     pub fn client(&self) -> Result<Client> {
         let urls = self.url.iter().map(|url| url.parse()).collect::<Result<_, _>>().context("--url is malformed")?;
         let token = tutti_files::text::read(&self.token_file).context("cannot read --token-file")?;
-        let ca_pem = self.ca.as_ref().map(fs::read).transpose().context("cannot read --ca")?;
-        Ok(Client::new(urls, &token, ca_pem.as_deref())?.for_queue(&self.queue))
+        let ca_pem = self.ca.as_deref().map(tutti_files::text::read).transpose().context("cannot read --ca")?;
+        Ok(Client::new(urls, &token, ca_pem.as_ref().map(String::as_bytes))?.for_queue(&self.queue))
     }
 }

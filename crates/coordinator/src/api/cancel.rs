@@ -3,7 +3,7 @@
 
 use axum::Json;
 use axum::http::StatusCode;
-use tutti_api::{Acknowledgement, Batch, State};
+use tutti_api::{Acknowledgement, Batch, NO_SUCH_BATCH, State};
 use tutti_ledger::{Cancellation, Error};
 
 use super::call::{Answer, Call, Leading};
@@ -36,7 +36,7 @@ pub(super) async fn cancel(call: Call, leader: Leading) -> Answer<Json<Acknowled
                 ))),
             }
         }
-        Ok(Cancellation::NoSuchBatch) => Err(Problem::not_found(format!("no batch has id {id}"))),
+        Ok(Cancellation::NoSuchBatch) => Err(Problem::not_found(format!("{NO_SUCH_BATCH} {id}"))),
         Err(Error::Deposed) => {
             let detail = format!("the leader changed, so batch {id} may or may not be cancelled; ask again");
             Err(Problem::unavailable(detail).public())

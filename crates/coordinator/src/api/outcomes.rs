@@ -10,7 +10,7 @@ use bytes::Bytes;
 use futures::{StreamExt, stream};
 use serde::Deserialize;
 use tokio::time::timeout;
-use tutti_api::{self as api, Batch, Receipt};
+use tutti_api::{self as api, Batch, NO_SUCH_BATCH, Receipt};
 use tutti_ledger::BatchId;
 
 use super::call::{Answer, Call};
@@ -68,7 +68,7 @@ async fn batch_json(call @ Call { node, queue, .. }: &Call) -> Answer<Bytes> {
 
     let mut progress = call.read(node.ledger.progress(queue)).await?;
     if !(1..=progress.last_accepted).contains(&id) {
-        let detail = format!("no batch has id {id}; the last id given out is {}", progress.last_accepted);
+        let detail = format!("{NO_SUCH_BATCH} {id}; the last id given out is {}", progress.last_accepted);
         return Err(Problem::not_found(detail));
     }
     if id > progress.last_published && !wait.is_zero() {
