@@ -205,6 +205,8 @@ impl Withdrawals {
                 false
             }
             (None, _) if self.doubt.cleared.contains(&nonce) => false,
+            // Once the last batch that a hold lets through is settled, nothing sound can wait.
+            (None, _) if at.last_batch >= route.last => may_be_taken,
             (None, _) => may_be_taken && !route.off.is_empty() && nonce < self.doubt.below_nonce,
         };
         if is_to_withdraw {

@@ -52,6 +52,7 @@ async fn each_batch_settles_once_whatever_happens() {
         start(scope, rollup, unseen::held_back_behind_a_gap);
         start(scope, rollup, unseen::held_back_behind_a_gap_that_the_node_hides);
         start(scope, rollup, unseen::a_withdrawal_fills_a_hidden_gap_last);
+        start(scope, rollup, unseen::held_back_though_another_settler_sends_it_later);
         start(scope, rollup, unseen::held_back_though_the_node_has_dropped_it);
         start(scope, rollup, unseen::unused_nonces_are_used_up_only_if_a_batch_could_take_them);
         start(scope, rollup, unseen::abandoned_while_its_replacement_cannot_be_sent);

@@ -92,6 +92,21 @@ pub async fn a_withdrawal_fills_a_hidden_gap_last(rollup: &Rollup) {
     assert_eq!(Vec::from_iter(stage.gateway.record().sent.iter().map(Transaction::nonce)), [3, 2, 1, 0]);
 }
 
+/// The settlers are restarted in turn. One that has no hold yet sends the held batch, past the nonces that were used up.
+pub async fn held_back_though_another_settler_sends_it_later(rollup: &Rollup) {
+    let stage = Stage::new(rollup).await;
+    stage.gateway.record().hides_pool = true;
+    stage.publish([0, 1], 0);
+    let held = stage.settler("--hold-after 0 --in-flight-max 1");
+    held.says("nonce=0").await;
+    stage.chain.mine().await;
+    let other = stage.settler("");
+    held.says("nonce=1").await;
+    drop(other);
+    stage.chain.mine().await;
+    assert!(stage.chain.settled().await.is_empty());
+}
+
 /// The node has dropped both transactions, and a peer passes them on later. The hold lets one batch through, or none.
 /// In the last round a restore has taken the held batch's proof away.
 pub async fn held_back_though_the_node_has_dropped_it(rollup: &Rollup) {
