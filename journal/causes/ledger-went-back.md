@@ -61,6 +61,7 @@ Crashes and hangs:
 - [A damaged mark on a worker's disk shut that worker out for good](../bugs/damaged-mark-shut-a-worker-out.md)
 - [A standby's mark halted a sound ledger after a restore with no backup](../bugs/standby-signed-in-the-old-ledgers-name.md)
 - [A paused coordinator held the workers to a ledger that had been replaced](../bugs/paused-coordinator-holds-the-workers.md)
+- [After a restore, a coordinator that was cut off from the members held the workers](../bugs/cut-off-coordinator-held-the-workers.md)
 
 Other broken promises:
 

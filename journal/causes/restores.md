@@ -33,6 +33,7 @@ Lost data:
 - [A restore ignored the coordinators' second copies](../bugs/restore-ignored-the-second-copies.md)
 - [A step back deleted proofs that a restore had recovered](../bugs/step-back-deleted-recovered-proofs.md)
 - [A restore with a backup or a disk that turned up late lost what that had, or stranded a batch](../bugs/late-sources-were-joined-badly.md)
+- [A backup that turned up was refused for a batch that it did not hold](../bugs/late-backup-was-refused-for-its-keys.md)
 - [One damaged entry of `queue add` lost that queue's waiting batches](../bugs/lost-queue-add-lost-its-batches.md)
 - [A restore gave a waiting batch the wrong keys](../bugs/restore-gave-a-waiting-batch-unused-keys.md)
 - [A trial restore passed an archive that had lost its old outcomes](../bugs/trial-passed-an-archive-with-no-outcomes.md)

@@ -29,6 +29,7 @@ Wrong answers:
 - [An upload that had been saved got 408](../bugs/saved-upload-got-408.md)
 - [An untrusted certificate hid that a batch may be saved](../bugs/an-untrusted-certificate-hid-the-doubt.md)
 - [A standby said that a request had saved nothing, though that request had saved the batch](../bugs/forgotten-id-ended-a-doubt.md)
+- [A deposed leader left a failed upload's body and seed in the archive](../bugs/deposed-leader-left-a-body.md)
 - [A late copy of a cancel failed a batch that was sent after it](../bugs/late-cancel-failed-a-later-batch.md)
 - [`tutti drain` succeeded for a worker that never heard of it](../bugs/drain-of-a-silent-worker-succeeded.md)
 - [An upload of no stated length was overtaken at its own coordinator](../bugs/chunked-upload-was-overtaken.md)

@@ -425,6 +425,15 @@ mod tests {
         assert_eq!((served(&ledgers), ledgers.is_left_behind("c")), ("c".into(), false));
     }
 
+    /// `b` cannot reach the members, so it goes on naming the store that they have lost.
+    #[test]
+    #[should_panic(expected = "known issue: nobody is served")]
+    fn a_coordinator_that_is_cut_off_beside_a_dead_one_holds_no_worker_from_a_new_store() {
+        let mut ledgers = in_stores([1, 1, 2].map(Some));
+        ledgers.note_closed_link("a");
+        assert_eq!(served(&ledgers), "c", "known issue: nobody is served");
+    }
+
     #[test]
     fn a_coordinator_that_names_no_store_is_served_beside_those_that_do() {
         let mut ledgers = in_stores([None, None, Some(1)]);

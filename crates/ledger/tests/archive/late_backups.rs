@@ -108,6 +108,18 @@ async fn the_keys_of_a_late_backups_proofs_come_back_with_them_and_stay() {
 }
 
 #[tokio::test(start_paused = true)]
+#[should_panic(expected = "known issue: the backup is refused")]
+async fn a_late_backup_is_joined_though_only_its_last_change_of_keys_was_repeated() {
+    let (site, backup) = lose_changes_of_keys(&[], &["v2", "v3"]).await;
+    let (_, term) = take_over(&site).await;
+    let key_set = switch_to(&term, "v3").await.sets.current;
+    term.accept(NewBatch { key_set, ..numbered(2) }).await.unwrap();
+    prove(&term, 2, proof(2)).await.unwrap();
+    drop(term);
+    restore(&site, Some(backup.path()), last_id(2)).await.expect("known issue: the backup is refused");
+}
+
+#[tokio::test(start_paused = true)]
 #[should_panic(expected = "known issue: the switch is undone")]
 async fn a_late_backup_with_a_change_of_keys_undoes_no_later_switch_to_earlier_keys() {
     let (site, backup) = lose_changes_of_keys(&["v2"], &["v3"]).await;

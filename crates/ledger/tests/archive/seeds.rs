@@ -1,5 +1,8 @@
-//! A waiting batch's seed, when a replay cannot read its body.
+//! A waiting batch's seed, when a replay cannot read its body, and the seed of an upload that has failed.
 
+use std::time::Duration;
+
+use tokio::time::sleep;
 use tutti_ledger::*;
 
 use crate::common::*;
@@ -63,4 +66,21 @@ async fn a_batch_that_a_lost_ledger_may_have_proven_gets_no_second_seed() {
         assert!(term.seed_of(QUEUE, 1, &record).await.is_err(), "it can be proven a second time");
         assert!(record.is_cancelled() && record.is_in_doubt());
     }
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "known issue: the body stays")]
+async fn what_a_deposed_leader_writes_of_an_upload_leaves_the_archive_within_a_minute() {
+    let site = Site::new(Kind::Lone);
+    let (ledger, process) = site.process();
+    let deposed = begin(&ledger).await;
+    *process.read_time.lock().unwrap() = Some(LONG); // So it does not see its successor.
+    let _next = site.start().await;
+    sleep(Duration::from_secs(2)).await;
+    deposed.accept(batch(1, 100, None)).await.unwrap_err();
+    assert!(!site.paths_in("bodies/").is_empty(), "it has written nothing");
+    sleep(Duration::from_secs(60)).await;
+    let left = site.paths_in("bodies/");
+    until("the next audit has deleted it", async || site.paths_in("bodies/").is_empty()).await;
+    assert!(left.is_empty(), "known issue: the body stays");
 }
