@@ -15,10 +15,16 @@
 
 **What was suspected, and did not show.**
 
-- A lone coordinator that exits just after its broken archive is mended, and so is never started again. None exited in the trials that were aimed at that.
+- A lone coordinator that exits just after its broken archive is mended, and so is never started again. None exited in 58 trials that were aimed at that.
 - An exception in the checks that the hunt for mutants makes on a record that is still growing. None came in 385 beginnings of one record.
 
 **What comes nearest to a limit.** `poison-loop` needs 27 s of processor time, one step after another, and has 120 s. At loads of 250 to 500 on 32 cores it mostly took 50 to 100 s, and once it failed, with a ninth of a core for the leader's check.
+
+The case of two queues came within 2 MiB of its `--memory`. That was [the system's fault](two-queues-passed-a-workers-memory.md#freed-witnesses).
+
+**Tried, and left out.** Linux can share the cores out by session (`sched_autogroup_enabled`). Each node of a fault run has a session, while all the cases and their nodes share one, so on full cores the cases starve.
+At loads of 200 to 500, a whole run of the cases took 28 minutes, and 6 of 100 failed. With a session for each case and each node it took under 6 minutes, and none failed. That probably explains the [two cases of the archive](tests-that-failed-by-chance.md#two-cases-of-the-archive-not-explained).
+But the Rust tests share that one session too, and would get less. CI's cores are seldom full, and neither way was measured there.
 
 **Cost.** None.
 
