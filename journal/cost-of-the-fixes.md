@@ -66,3 +66,18 @@ That commit also made two more reads of the store for a batch that waits, which 
 | Processor time of both, s | 1,092, 1,102, 1,061 | 1,125, 1,082, 1,042 |
 
 Four of the twelve medians of saves include the warm-up batch's.
+
+## With freed witnesses given back to the system
+
+`55409c0c` and `592f793a` ran in the same way. That commit also reads one more record for each batch that the leader loads. **The waits show no cost:** four of the six medians are shorter by 3 to 9%, two are level, and the processor time for a slice moved as much.
+A save is between 5 ms shorter and 9 ms longer. Reads and restores were not timed.
+
+| | Before | After |
+|---|---|---|
+| A lone coordinator: median save, ms | 25, 27, 32 | 32, 36, 27 |
+| median wait, s | 2.41, 2.28, 2.19 | 2.26, 2.29, 2.12 |
+| worst wait, s | 2.45, 2.39, 2.43 | 2.44, 2.33, 2.22 |
+| Three coordinators: median save, ms | 83, 89, 85 | 87, 91, 81 |
+| median wait, s | 2.41, 2.36, 2.38 | 2.32, 2.36, 2.17 |
+| worst wait, s | 2.54, 2.45, 2.53 | 2.41, 2.47, 2.26 |
+| Processor time of both, s | 1,069, 1,024, 1,016 | 1,014, 1,034, 966 |

@@ -1,6 +1,7 @@
 //! Keeps a transaction for each step in the node's pool: sends it, sends it again if it is dropped, and raises its fees.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::path::PathBuf;
 use std::rc::Rc;
 
@@ -59,7 +60,8 @@ pub enum Pooled {
 /// What keeps a step out of the pool, and need not keep a withdrawal out: its blobs, its gas, or its price.
 #[derive(Debug)]
 pub struct Unsendable {
-    pub nonce: u64,
+    /// The nonces that it leaves with no step. The node's word may pass, so that counts only against the step's own.
+    pub nonces: Range<u64>,
     cause: Error,
 }
 
@@ -135,8 +137,9 @@ impl Sender {
         last_check: impl Future<Output = Result<()>>,
     ) -> Result<Pooled> {
         let was_never_taken = !self.offers.get(&nonce).is_some_and(|last| last.was_taken);
-        let unsendable = |cause| if was_never_taken { Unsendable { nonce, cause }.into() } else { cause };
-        let payload = self.payload(step, nonce).await.map_err(unsendable)?;
+        let stops = |nonces, cause| if was_never_taken { Unsendable { nonces, cause }.into() } else { cause };
+        let unsendable = |cause| stops(nonce..nonce + 1, cause);
+        let payload = self.payload(step, nonce).await.map_err(|cause| stops(nonce..u64::MAX, cause))?;
         // A later step starts from a state that no block has yet. If it reverts, it is the first step next time.
         if nonce == at.nonce {
             self.pool.contract.rehearse(self.pool.request(&payload, self.gas_limit), at).await.map_err(unsendable)?;

@@ -5,6 +5,7 @@
 //! of a replacement: with blobs only if the old transaction has them, and for nethermind with at least as many.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 use std::rc::Rc;
 
 use alloy_consensus::Transaction;
@@ -34,8 +35,8 @@ pub struct Withdrawals {
     doubt: Doubt,
     /// The batches whose transactions this settler has sent itself.
     sent: BTreeSet<u64>,
-    /// The first nonce whose step lacked its verifier at the last try, or was [`crate::sender::Unsendable`].
-    pub stuck_from: Option<u64>,
+    /// The nonces that got no step at the last try, since one lacked its verifier or was [`crate::sender::Unsendable`].
+    pub stuck: Range<u64>,
 }
 
 #[derive(Clone, Copy)]
@@ -74,7 +75,7 @@ impl Withdrawals {
             waiting: BTreeMap::new(),
             doubt: Doubt::default(),
             sent: BTreeSet::new(),
-            stuck_from: None,
+            stuck: 0..0,
         }
     }
 
@@ -113,7 +114,7 @@ impl Withdrawals {
     fn may_wait_elsewhere(&self, nonce: u64, route: &Route<'_>, at: &Position) -> bool {
         let has_no_step = |fork: usize| match fork == route.proofs.len() {
             true => nonce >= at.nonce + fork as u64,
-            false => nonce == at.nonce + fork as u64 && self.stuck_from.is_some_and(|first| first <= nonce),
+            false => nonce == at.nonce + fork as u64 && self.stuck.contains(&nonce),
         };
         route.forks.iter().copied().any(has_no_step)
             && nonce < self.doubt.first_below_nonce

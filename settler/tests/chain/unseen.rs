@@ -215,7 +215,9 @@ pub async fn a_withdrawal_that_a_reorg_has_dropped(rollup: &Rollup) {
     stage.turn().await;
     stage.turn().await;
     stage.chain.ask("evm_revert", json!([before])).await;
-    eventually("the nonce is withdrawn again", async || stage.chain.pending().await == 1).await;
+    stage.chain.mine().await; // The new branch's first block.
+    let is_withdrawn = async || stage.chain.pending().await + stage.chain.paid_for().await > 0;
+    eventually("the nonce is withdrawn again", is_withdrawn).await;
     stage.chain.mine().await;
     assert_eq!((stage.chain.settled().await, stage.chain.paid_for().await), (vec![], 1));
 }
