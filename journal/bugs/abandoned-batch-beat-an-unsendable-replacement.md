@@ -9,6 +9,7 @@
 **Fix.** A step is stuck if its payload cannot be made, its rehearsal fails, or the node refuses it, unless the pool has taken an earlier bid of it.
 A failure of the signer, or of the last look at the queue, does not count. The first stops a withdrawal too, and the second is followed by a new plan.
 At first the node's word also counted against the later nonces. A second reader showed that two settlers could then pay for a needless withdrawal, when one's rehearsal met the other's block. It now counts only against the step's own nonce.
+A second independent test then found that one failed request cost a withdrawal, and that a signer which refuses withdrawals stalled the settler for good. A step is now stuck only at its second failure in a row, and is tried again after each withdrawal that fails. Only that test's script shows those two.
 
 **Other places.** None sends a step. A batch behind a stuck, sound one [is still open](dropped-transaction-outlived-a-hold.md).
 

@@ -6,7 +6,7 @@
 
 **Cause.** [Their other files are decoded](utf-16-was-refused.md), but this one was passed on as bytes. The client took a file in which it found no certificate as an order to trust nobody.
 
-**Fix.** Both use the common reader. The client refuses a CA file with no certificate.
+**Fix.** Both decode it as text in which only ASCII counts. The strict reader came first, and refused a comment in Latin-1, as a second test found. The client refuses a CA file with no certificate.
 
 **Other places.** No other program passes a user's file to the client.
 

@@ -20,8 +20,8 @@ A 400 or 413 stays final, since a gateway's limit on size is no passing fault. `
 
 **Cause.** Any problem document passed for a coordinator's. So did a coordinator's "there is no such route".
 
-**Fix.** A 404 for a batch counts only if it begins "no batch has id" or "there is no queue", as every release has worded it. A new field would have shut the earlier release's coordinators out.
+**Fix.** A 404 for a batch counts only if it begins "no batch has id", "there is no queue" or "a queue's name has", as the earlier release words them too. The last was missing at first, and a second test found that a misspelt `--queue` was then retried for minutes. A new field would have shut the earlier release's coordinators out.
 
 **Other places.** A gateway's problem document with 409, 410 or 422 still passes. A gateway with no route gives none of those.
 
-**Test.** The same one. Three mock coordinators now use those words.
+**Test.** The same one, and `a_queue_that_is_unknown_or_misnamed_is_not_asked_for_again`. Three mock coordinators now use those words.

@@ -114,8 +114,9 @@ impl Options {
 
     pub fn cluster(&self) -> Result<Client> {
         let token = tutti_files::text::read(&self.token_file).context("cannot read --token-file")?;
-        let ca = self.ca.as_deref().map(tutti_files::text::read).transpose().context("cannot read --ca")?;
-        Ok(Client::new(self.url.clone(), &token, ca.as_ref().map(String::as_bytes))?
+        let ca = self.ca.as_ref().map(std::fs::read).transpose().context("cannot read --ca")?;
+        let ca = ca.as_deref().map(tutti_files::text::decode);
+        Ok(Client::new(self.url.clone(), &token, ca.as_deref().map(str::as_bytes))?
             .for_queue(&self.queue)
             .with_patience(CLUSTER_PATIENCE))
     }

@@ -85,7 +85,7 @@ impl Settler {
             let offered = self.offer(&steps, &ids, blobs_max).await;
             let unsendable = offered.as_ref().err().and_then(|error| error.downcast_ref::<Unsendable>());
             let unplanned = planned.is_err().then_some(at.nonce + steps.len() as u64..u64::MAX);
-            self.withdrawals.stuck = unsendable.map(|it| it.nonces.clone()).or(unplanned).unwrap_or_default();
+            self.withdrawals.note_try(unsendable.map(|it| it.nonces.clone()).or(unplanned).unwrap_or_default());
             offered.and(planned)?;
         }
         self.done_for = seen;

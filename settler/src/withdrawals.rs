@@ -36,7 +36,9 @@ pub struct Withdrawals {
     /// The batches whose transactions this settler has sent itself.
     sent: BTreeSet<u64>,
     /// The nonces that got no step at the last try, since one lacked its verifier or was [`crate::sender::Unsendable`].
-    pub stuck: Range<u64>,
+    stepless: Range<u64>,
+    /// The same, if the try before that agreed, and until one turn has acted on it. So a failed withdrawal stops no step.
+    stuck: Range<u64>,
 }
 
 #[derive(Clone, Copy)]
@@ -56,9 +58,10 @@ struct Doubt {
     below_nonce: u64,
     /// As that, but it stays while a hold takes in more and more proofs. Free nonces below it are used up.
     first_below_nonce: u64,
-    /// What was off the route, and the operator's nonce, at the last look.
+    /// What was off the route, the operator's nonce, and whether nothing could be settled, at the last look.
     off_route: BTreeSet<u64>,
     nonce: u64,
+    had_obstacle: bool,
     /// The fewest forks that have lain beyond the steps in flight since the doubt began.
     far_forks: usize,
     /// The nonces at which the pool has had a sound transaction of this settler's since the doubt began.
@@ -75,8 +78,14 @@ impl Withdrawals {
             waiting: BTreeMap::new(),
             doubt: Doubt::default(),
             sent: BTreeSet::new(),
+            stepless: 0..0,
             stuck: 0..0,
         }
+    }
+
+    pub fn note_try(&mut self, stepless: Range<u64>) {
+        self.stuck = if stepless == self.stepless { stepless.clone() } else { 0..0 };
+        self.stepless = stepless;
     }
 
     fn has(&self, nonce: u64) -> bool {
@@ -96,6 +105,7 @@ impl Withdrawals {
         let next_free = self.pool.next_free_nonce().await?;
         let end = offers.keys().chain(self.waiting.keys()).map(|nonce| nonce + 1).fold(next_free, u64::max);
         let uses_up_next = self.may_wait_elsewhere(next_free, route, at) && !self.doubt.cleared.contains(&next_free);
+        self.stuck = 0..0;
         let mut outcome = Ok(());
         // Whatever filled a gap would release what waits behind it, be it a step or a withdrawal.
         for nonce in at.nonce..end.max(self.doubt.below_nonce) {
@@ -112,9 +122,11 @@ impl Withdrawals {
     /// Whether only a withdrawal would stop another settler's transaction with this nonce, which this node has dropped
     /// and its peers have not. A step would use the nonce, or leave the state from which that batch starts.
     fn may_wait_elsewhere(&self, nonce: u64, route: &Route<'_>, at: &Position) -> bool {
+        // A step whose nonce a block has used since the last try holds nothing up.
+        let is_stuck = self.stuck.start >= at.nonce && self.stuck.contains(&nonce);
         let has_no_step = |fork: usize| match fork == route.proofs.len() {
             true => nonce >= at.nonce + fork as u64,
-            false => nonce == at.nonce + fork as u64 && self.stuck.contains(&nonce),
+            false => nonce == at.nonce + fork as u64 && is_stuck,
         };
         route.forks.iter().copied().any(has_no_step)
             && nonce < self.doubt.first_below_nonce
@@ -160,7 +172,9 @@ impl Withdrawals {
             doubt.below_nonce = self.pool.next_free_nonce().await?.max(in_flight_end).max(doubt.below_nonce);
             doubt.cleared.clear();
             doubt.far_forks = if route.is_current { far_forks } else { usize::MAX };
-            let is_one_abandoned = route.off.difference(&doubt.off_route).any(|&id| id <= route.last);
+            // No settler sends a proof that comes while an obstacle lasts.
+            let is_one_abandoned = !(doubt.had_obstacle && route.obstacle.is_some())
+                && route.off.difference(&doubt.off_route).any(|&id| id <= route.last);
             if has_fork_come_near || is_one_abandoned || route.off.first() != doubt.off_route.first() {
                 doubt.first_below_nonce = doubt.below_nonce;
             }
@@ -169,7 +183,7 @@ impl Withdrawals {
         if at.nonce < doubt.nonce {
             self.sent.clear();
         }
-        (doubt.off_route, doubt.nonce) = (route.off.clone(), at.nonce);
+        (doubt.off_route, doubt.nonce, doubt.had_obstacle) = (route.off.clone(), at.nonce, route.obstacle.is_some());
         Ok(())
     }
 

@@ -25,7 +25,8 @@ const RETRY_AFTER_MAX: Duration = Duration::from_secs(24 * 3600);
 /// One attempt asks again with a newer ticket this often. Each means that another change has come first.
 const TICKETS_MAX: u32 = 8;
 const ANSWER_BYTES_MAX: usize = 64 << 20;
-const NO_SUCH_QUEUE: &str = "there is no queue";
+/// How a coordinator's 404s for a batch begin.
+const DENIALS: [&str; 3] = [NO_SUCH_BATCH, "there is no queue", "a queue's name has"];
 const NOT_TUTTI: &str = "that is not a Tutti coordinator's answer; check the URL, and any gateway in front of it";
 
 /// How one attempt ended without an answer.
@@ -136,7 +137,7 @@ impl Client {
         let is_of_batch = request.path.starts_with(&self.in_queue("batches")) && !request.path.ends_with("/timeline");
         match error {
             AttemptError::Rejected { status: 404, detail }
-                if is_of_batch && ![NO_SUCH_BATCH, NO_SUCH_QUEUE].iter().any(|words| detail.starts_with(words)) =>
+                if is_of_batch && !DENIALS.iter().any(|words| detail.starts_with(words)) =>
             {
                 AttemptError::Failed(format!("404, {detail}: {NOT_TUTTI}"))
             }

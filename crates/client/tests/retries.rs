@@ -366,3 +366,13 @@ fn a_ca_file_with_no_certificate_is_refused() {
     let client = Client::new(vec!["https://a:7700".parse().unwrap()], "token", Some(b"not PEM"));
     assert!(client.is_err_and(|error| error.to_string().contains("has no certificate")));
 }
+
+#[tokio::test]
+async fn a_queue_that_is_unknown_or_misnamed_is_not_asked_for_again() {
+    const UNKNOWN: &str = r#"{"title": "Not Found", "status": 404, "detail": "there is no queue `a`"}"#;
+    const MISNAMED: &str = r#"{"title": "Not Found", "status": 404, "detail": "a queue's name has 1 to 32 letters"}"#;
+    let (url, _) = scripted(&[(404, UNKNOWN), (404, MISNAMED)]).await;
+    for _ in 0..2 {
+        assert!(matches!(client(&[&url]).batch(7).await, Err(Error::Rejected { status: 404, .. })));
+    }
+}

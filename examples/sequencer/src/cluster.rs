@@ -31,7 +31,8 @@ impl Cluster {
     pub fn client(&self) -> Result<Client> {
         let urls = self.url.iter().map(|url| url.parse()).collect::<Result<_, _>>().context("--url is malformed")?;
         let token = tutti_files::text::read(&self.token_file).context("cannot read --token-file")?;
-        let ca_pem = self.ca.as_deref().map(tutti_files::text::read).transpose().context("cannot read --ca")?;
-        Ok(Client::new(urls, &token, ca_pem.as_ref().map(String::as_bytes))?.for_queue(&self.queue))
+        let ca_pem = self.ca.as_ref().map(std::fs::read).transpose().context("cannot read --ca")?;
+        let ca_pem = ca_pem.as_deref().map(tutti_files::text::decode);
+        Ok(Client::new(urls, &token, ca_pem.as_deref().map(str::as_bytes))?.for_queue(&self.queue))
     }
 }

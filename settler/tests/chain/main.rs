@@ -56,7 +56,9 @@ async fn each_batch_settles_once_whatever_happens() {
         start(scope, rollup, unseen::held_back_though_the_node_has_dropped_it);
         start(scope, rollup, unseen::unused_nonces_are_used_up_only_if_a_batch_could_take_them);
         start(scope, rollup, unseen::abandoned_while_its_replacement_cannot_be_sent);
+        start(scope, rollup, unseen::nothing_is_withdrawn_for_a_step_that_is_stuck_no_more);
         start(scope, rollup, unseen::held_back_beyond_the_steps_in_flight);
+        start(scope, rollup, unseen::proofs_before_a_waiting_rewind_are_paid_for_once);
         start(scope, rollup, unseen::a_hold_pays_once_though_a_sound_batch_is_stuck);
         start(scope, rollup, unseen::a_withdrawal_that_a_reorg_has_dropped);
         start(scope, rollup, unseen::behind_a_rewind_that_waits);

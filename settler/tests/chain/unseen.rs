@@ -2,9 +2,11 @@
 
 use alloy_consensus::{SignableTransaction, Transaction};
 use alloy_primitives::U256;
+use axum::http::StatusCode;
 use serde_json::json;
 
 use crate::abandoned::are_replaced;
+use crate::gateway::Gateway;
 use crate::nodes::Node;
 use crate::rollup::*;
 use crate::stand_in::{Stage, published};
@@ -170,6 +172,28 @@ pub async fn abandoned_while_its_replacement_cannot_be_sent(rollup: &Rollup) {
     }
 }
 
+/// Another settler settles batch 1, at which the first was stuck. Batch 3 can then take the next nonce.
+pub async fn nothing_is_withdrawn_for_a_step_that_is_stuck_no_more(rollup: &Rollup) {
+    let (mut stage, elsewhere) = (Stage::new(rollup).await, tempfile::tempdir().unwrap());
+    stage.queue().outcomes.push(published(elsewhere.path(), 1, [0, 1], 1));
+    stage.publish([1, 2], 0);
+    stage.publish([1, 3], 0);
+    let stuck = stage.settler("");
+    stuck.says("cannot settle batch 1").await;
+    let its_node = std::mem::replace(&mut stage.gateway, Gateway::start(&stage.chain.url).await);
+    its_node.record().error_page = Some(StatusCode::BAD_GATEWAY);
+    stuck.says("HTTP status 502").await;
+
+    published(stage.folder.path(), 1, [0, 1], 1);
+    let mut other = stage.settler("--in-flight-max 1");
+    other.says("sent: settle batch 1").await;
+    other.child.kill().await.unwrap();
+    stage.chain.mine().await;
+    its_node.record().error_page = None;
+    stage.chain.mine_until(3).await;
+    assert_eq!((stage.chain.settled().await, stage.chain.paid_for().await), (vec![1, 3], 2));
+}
+
 /// The held batch lies beyond the steps in flight at first, as it seems to while the node is catching up.
 pub async fn held_back_beyond_the_steps_in_flight(rollup: &Rollup) {
     let stage = Stage::new(rollup).await;
@@ -181,6 +205,28 @@ pub async fn held_back_beyond_the_steps_in_flight(rollup: &Rollup) {
     stage.chain.mine_until(2).await;
     assert!(settler.says("sent a withdrawal").await.contains("nonce=2"));
     stage.chain.mine().await;
+    stage.turn().await;
+    stage.turn().await;
+    assert_eq!(settler.log().matches("sent a withdrawal").count(), 1);
+}
+
+/// A rewind waits behind a backlog, whose proofs come one by one.
+pub async fn proofs_before_a_waiting_rewind_are_paid_for_once(rollup: &Rollup) {
+    let stage = Stage::new(rollup).await;
+    stage.publish([0, 1], 0);
+    stage.queue().waiting = vec![
+        json!({ "batch_id": 2, "state": "proving" }),
+        json!({ "batch_id": 3, "state": "accepted", "rewinds": true }),
+    ];
+    let settler = stage.settler("--in-flight-max 1");
+    settler.says("sent a withdrawal").await;
+    stage.chain.mine().await;
+    stage.turn().await;
+    {
+        let mut queue = stage.queue();
+        queue.waiting.remove(0);
+        queue.outcomes.push(published(stage.folder.path(), 2, [1, 2], 0));
+    }
     stage.turn().await;
     stage.turn().await;
     assert_eq!(settler.log().matches("sent a withdrawal").count(), 1);
