@@ -401,9 +401,9 @@ The referee still takes the body of a refused upload for a copy of the same batc
 Three seeds of `--restores` had failed on an earlier build, and nobody had read them: 3424 with a loss, and 923 and 3352 with stalls. On `d77356d2` the first two pass. That shows no fix, since seeds take other courses after any change to the ledger's calls, and their old traces were not kept.
 
 Seed 3352 still stalled. Old disks came back after a restore, with a batch of which no client had been told, and whose id had since gone to another. The ledger halted, as the manual says, since nothing shows that the batch was never acknowledged.
-The simulator's operator cured a halt only after a loss in both places, and so never ran the restore. It now also cures this halt.
+The simulator's operator cured a halt only after a loss in both places, and so never ran the restore. We had it cure this halt too. A second reader showed that a false halt would then pass, so that is undone, and such a seed fails.
 
-A restore now [corrects one bad bit](bugs/one-bad-bit-in-a-last-copy.md), so a damaged file gets two. With those changes, at `67b1bb51`, two of the seeds below 4,000 fail:
+A restore now [corrects one bad bit](bugs/one-bad-bit-in-a-last-copy.md), so a damaged file gets two. At `67b1bb51`, which still cured that halt, two of the seeds below 4,000 fail:
 
 | Seed | What happened | Now |
 |---|---|---|

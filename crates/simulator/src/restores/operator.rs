@@ -191,9 +191,7 @@ impl Site {
             lack = format!("{lack}; the coordinators say {}", self.complaints().await);
             self.trace(|| format!("the operator steps in: {lack}"));
             // Old disks may have turned up, with batches that an earlier loss has made to show as lost.
-            // Or they have a batch of which no client was told, and which a restore therefore lacked.
-            let is_halted = (self.referee.borrow().losses > 0 && lack.contains("WentBack"))
-                || lack.contains("which a restore of its archive lacked");
+            let is_halted = self.referee.borrow().losses > 0 && lack.contains("WentBack");
             if harm.is_of_both_places() || is_halted {
                 self.restore(self.any_backup().filter(|_| cure == 0)).await;
             } else if harm.disks {
