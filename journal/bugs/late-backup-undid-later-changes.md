@@ -10,7 +10,7 @@
 
 **Rejected.** The later record could win as a whole. But a batch that waits in the backup under the lost keys could then not be proven, and a restored ledger with fewer used sets than its archive would be refused by that archive.
 
-**Cost.** A setting that only the lost history had no longer comes back together with a change of keys, once the ledger has served. The refusal is new where no batch of the served ledger was under its own keys. If those were only added, `tutti keys remove` ends it.
+**Cost.** A setting that only the lost history had no longer comes back together with a change of keys, once the ledger has served. The refusal is new where no batch of the served ledger was under its own keys. If those were only added, `tutti keys remove` ends it. A second independent test met that refusal with keys that only the archive's old copy had added, and its advice lost proofs. It now names the set and that command (`a_late_backup_that_unused_keys_keep_out_says_how_to_go_on`).
 
 **Test.** `a_late_backup_with_a_change_of_keys_undoes_no_later_setting_or_removal` and the test after it.
 

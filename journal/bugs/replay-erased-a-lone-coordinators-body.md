@@ -14,3 +14,12 @@ The search tries every upload of the queue, since an earlier replay may have giv
 **Cost.** A lone coordinator's replay reads each waiting body from the archive twice. No file holds a seed, so a batch whose seed the archive has lost too still gets a new one, or after a restore shows as lost.
 
 **Test.** `a_lone_coordinators_file_of_a_body_outlasts_its_records_and_a_recovery_that_is_cut_short`, and the case `a_replay_keeps_a_lone_coordinators_only_sound_copy_of_a_body`.
+
+## Two faults of that fix
+
+A second independent test found both.
+
+A restore took the body of a batch whose seed was lost. So it named no loss, the first leader published the batch as lost at once, and a backup that had the seed came too late. A restore now takes such a file only if the seed is known.
+The test is `a_restored_batch_with_a_file_of_its_body_but_no_seed_waits_for_a_backup`.
+
+The manual no longer moved `bodies/` aside, and one unreadable file there stops the replay. That is right, since the file may be an only copy. The error now names the file, and the manual says to move it aside. That has no test.

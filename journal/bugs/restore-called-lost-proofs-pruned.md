@@ -19,13 +19,13 @@ At first a second restore dropped those keys, as an independent test showed. It 
 
 **Cause.** A backup did not say why it had pruned. A pruning into an archive always ends with a whole segment, so the fix above took only any other end for a deletion on purpose. One such deletion in 64 ends there too.
 
-**Fix.** A queue's item in a backup ends in one more byte if its pruned outcomes are gone for good, which an earlier release passes over. A restore believes that, and likewise disks that have served since their last restore.
+**A fix that was undone.** A queue's item in a backup ended in one more byte if its pruned outcomes were gone for good. A restore believed that, and likewise disks that had served since their last restore.
+A second independent test restored a backup, served one batch with no archive, and then joined an old copy of the archive. Lost proofs then counted as pruned for good, since the store's record looks the same after a deletion and after such a restore.
+That hides a loss, where this bug only raises a false alarm. The cure needs a new record that only a deletion on purpose writes.
 
-**Test.** `outcomes_that_were_deleted_on_purpose_do_not_show_as_lost_after_a_restore`.
+**Test.** The expected failure `outcomes_that_were_deleted_on_purpose_do_not_show_as_lost_after_a_restore`.
 
 ## What is left
-
-The guess by 64 remains for an earlier release's backup, and for one whose ledger went back to pruning into its archive afterwards.
 
 A gap of over 200,000 ids still counts as pruned, and the command prints how far. Each lost id needs a placeholder in the store, and a plan is made in memory. The cure is a record of lost ranges that every read consults, which changes a format. It was not tried.
 The expected failure is `a_proof_in_a_gap_of_over_200_000_pruned_ids_shows_as_lost`.

@@ -77,7 +77,7 @@ pub fn convert(mut file: Reader, lost_outcome: impl Fn(BatchId) -> Bytes) -> Res
     }
     items.push(Item::Queue {
         name: queue(),
-        queue: SavedQueue { record: None, standing, last_pruned: old.last_pruned, is_pruned_for_good: false },
+        queue: SavedQueue { record: None, standing, last_pruned: old.last_pruned },
     });
     for (hash, (id, body)) in old.requests {
         let rewinds = old.batches.get(&id).and_then(|&(link, _)| link).is_some_and(|link| link.rewinds);

@@ -6,8 +6,8 @@
 //!        every VerifyingKey
 //! ```
 //!
-//! An item can end in one more byte, a *flag*, which stands for its field that serde skips. Releases that do not know a flag
-//! pass over it.
+//! Two items can have one more byte, a *flag*: the head if the ledger has had an archive, and a lost id that has been cancelled.
+//! Releases that do not know a flag pass over it.
 
 use std::cmp::Reverse;
 use std::fs::{self, File, TryLockError};
@@ -93,9 +93,6 @@ pub struct SavedQueue {
     pub record: Option<QueueRecord>,
     pub standing: Standing,
     pub last_pruned: BatchId,
-    /// Whether the ledger has had an archive, and yet counts on none for these pruned outcomes. `false` says nothing.
-    #[serde(skip)]
-    pub is_pruned_for_good: bool,
 }
 
 /// Where an item belongs. The items of a file are in this order.
@@ -164,10 +161,7 @@ impl Draft {
 
     pub fn item(&mut self, item: &Item) -> io::Result<()> {
         let mut bytes = postcard::to_stdvec(item).map_err(io::Error::other)?;
-        if let Item::Head(Head { has_had_archive: true, .. })
-        | Item::Batch { has_cancel: true, .. }
-        | Item::Queue { queue: SavedQueue { is_pruned_for_good: true, .. }, .. } = item
-        {
+        if let Item::Head(Head { has_had_archive: true, .. }) | Item::Batch { has_cancel: true, .. } = item {
             bytes.push(FLAG);
         }
         self.write(&u32::try_from(bytes.len()).map_err(io::Error::other)?.to_le_bytes())?;
@@ -233,10 +227,7 @@ impl Reader {
 
     pub fn item(&mut self) -> Result<Option<Item>, BackupError> {
         let Some((mut item, rest)) = self.item_of_any_format()? else { return Ok(None) };
-        if let Item::Head(Head { has_had_archive: flag, .. })
-        | Item::Batch { has_cancel: flag, .. }
-        | Item::Queue { queue: SavedQueue { is_pruned_for_good: flag, .. }, .. } = &mut item
-        {
+        if let Item::Head(Head { has_had_archive: flag, .. }) | Item::Batch { has_cancel: flag, .. } = &mut item {
             *flag = rest.first() == Some(&FLAG);
         }
         Ok(Some(item))

@@ -268,7 +268,7 @@ impl<'a> Restore<'a> {
     async fn finish_queue(
         &mut self,
         name: &QueueName,
-        SavedQueue { record, mut standing, last_pruned, is_pruned_for_good }: SavedQueue,
+        SavedQueue { record, mut standing, last_pruned }: SavedQueue,
         last_id: BatchId,
         lost_outcome: impl Fn(BatchId) -> Bytes,
     ) -> Result<Restored, BackupError> {
@@ -288,9 +288,6 @@ impl<'a> Restore<'a> {
         standing.progress = Progress { last_accepted: last_id, last_published };
         self.put_record(schema::standing(name), &standing).await?;
         self.put_record(schema::pruned(name), &last_pruned).await?;
-        if is_pruned_for_good {
-            self.put_record(schema::gone(name), &last_pruned).await?;
-        }
         if let Some(record) = record {
             self.put_record(schema::queue(name), &record).await?;
         }

@@ -17,7 +17,6 @@ use super::cover::Origin;
 use super::file::{Draft, Head, Item, SavedQueue};
 use crate::ledger::PAGE_ENTRIES_MAX;
 use crate::pages::Pages;
-use crate::recovery::Records;
 use crate::requests::hash_in;
 use crate::revision::Revision;
 use crate::schema::{
@@ -173,14 +172,6 @@ impl Ledger {
             let has_cancel = record.is_none() && cancels.contains_key(&schema::skipped_cancel(name, id));
             sink(Item::Batch { queue: name.clone(), id, record, outcome, has_cancel })?;
         }
-        if queue.last_pruned > 0 && self.has_had_archive().await? {
-            let mut records = Records::default();
-            // If pruning goes on meanwhile, it is this order that overstates nothing.
-            for key in [schema::pruned(name), REVISION.into(), schema::gone(name)] {
-                records.0.extend(self.get(&key).await?.map(|value| (key, value)));
-            }
-            queue.is_pruned_for_good = records.last_known_gone(name)? >= queue.last_pruned;
-        }
         sink(Item::Queue { name: name.clone(), queue })?;
         Ok(progress.last_accepted)
     }
@@ -238,8 +229,7 @@ impl Ledger {
             let latest = self.page(name, last_published..=last_published).await?;
             let last_pruned = self.last_pruned(name).await?;
             if last_pruned <= last_published.saturating_sub(1) && record == self.record(&schema::queue(name)).await? {
-                let queue = SavedQueue { record, standing, last_pruned, is_pruned_for_good: false };
-                return Ok(Snapshot { queue, waiting, latest });
+                return Ok(Snapshot { queue: SavedQueue { record, standing, last_pruned }, waiting, latest });
             }
         }
         Err(too_busy(name))

@@ -12,7 +12,7 @@ use bytes::Bytes;
 
 use super::plan::{Sources, Target};
 use super::records::Records;
-use crate::archive::{Fault, SINGLE_KEYS, Shelf};
+use crate::archive::{Fault, Found, SINGLE_KEYS, Shelf};
 use crate::backup::{BulkWrites, restore_fence};
 use crate::revision::Revision;
 use crate::rollback::ProgressKeys;
@@ -142,6 +142,16 @@ impl Install<'_> {
         ledger.commit(&claim).await?.then(|| (fence(mine), epoch)).ok_or(Error::Deposed)
     }
 
+    /// Whether a body is all that a waiting batch lacks. With no seed, a restored batch would fail at once. If it lacks its
+    /// body too, it is named, and waits for a backup.
+    async fn can_be_proven(&self, queue: &str, Record { batch, .. }: Record) -> Result<bool, Error> {
+        if batch.seed.is_some() || !self.sources.is_restore()? {
+            return Ok(true);
+        }
+        let seed = self.archive.seed(queue, &batch).await.map_err(|fault| self.archive.error(fault))?;
+        Ok(matches!(seed, Found::Sound(_)))
+    }
+
     /// Gives the store a waiting batch's body as `upload`, unless it has that under its `own` record. Returns the record to write.
     async fn write_body(
         &self,
@@ -160,7 +170,9 @@ impl Install<'_> {
             (None, Some(backup)) if backup.get(&schema::batch(queue, id)).await?.is_some() => {
                 backup.body(queue, id).await?
             }
-            (None, _) if self.ledger.is_embedded && own.is_none() => self.ledger.stray_body(queue, record).await?,
+            (None, _) if self.ledger.is_embedded && own.is_none() && self.can_be_proven(queue, record).await? => {
+                self.ledger.stray_body(queue, record).await?
+            }
             (None, _) => None,
         };
         Ok(match (body, own) {

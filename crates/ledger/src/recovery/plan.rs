@@ -290,9 +290,7 @@ impl Sources {
             };
             let filed_up_to = archived.last_pruned(name)?;
             let gone = Vec::from_iter((filed_up_to + 1..=queue.last_pruned).filter(is_gone));
-            let in_backup = self.backup().map_or(Ok(0), |backup| backup.last_known_gone(name))?;
-            let is_loss = gone.last() > Some(&self.store.records.last_known_gone(name)?.max(in_backup));
-            let unpruned = last_pruned_before_loss(&gone, filed_up_to, queue.last_pruned).filter(|_| is_loss);
+            let unpruned = last_pruned_before_loss(&gone, filed_up_to, queue.last_pruned);
             let last_gone = gone.last().filter(|_| unpruned.is_none()).copied();
             records.put(schema::gone(name), &last_gone.unwrap_or(archived.last_gone(name)?));
             if let Some(seeds) = self.traces.seeds.get(name) {
@@ -455,8 +453,7 @@ impl Sources {
 /// archive, they must show as lost, so this gives the id up to which the queue counts as pruned instead.
 fn last_pruned_before_loss(gone: &[BatchId], filed_up_to: BatchId, last_pruned: BatchId) -> Option<BatchId> {
     let before = filed_up_to.max((gone.first()? - 1) / SEGMENT_IDS * SEGMENT_IDS);
-    // An earlier release's backup does not say why it has pruned.
-    // But only a ledger that has left its archive prunes a part of a segment, and it deletes on purpose.
+    // Only a ledger that has left its archive prunes a part of a segment, and it deletes on purpose.
     (last_pruned.is_multiple_of(SEGMENT_IDS) && last_pruned - before <= SKIPPED_IDS_MAX).then_some(before)
 }
 

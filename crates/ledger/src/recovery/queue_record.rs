@@ -22,8 +22,12 @@ impl KnownQueue {
         {
             // Either choice would undo a change of keys.
             let is_known = |set: &KeySetRecord| record.sets.all.iter().any(|own| own.manifest == set.manifest);
-            if !served.sets.all.iter().all(is_known) {
-                return Err("the keys".into());
+            match served.sets.all.iter().find(|set| !is_known(set)) {
+                Some(KeySetRecord { name, first_id: None, .. }) => {
+                    return Err(format!("the unused keys `{name}` (`tutti keys remove {name}` ends that)"));
+                }
+                Some(_) => return Err("the keys".into()),
+                None => {}
             }
             *record = QueueRecord { sets: record.sets.clone(), ..served.clone() };
             record_date = loser.record_date;

@@ -113,11 +113,6 @@ impl Records {
         Ok(self.get(&schema::gone(queue))?.unwrap_or(self.last_pruned(queue)?))
     }
 
-    /// The same, but 0 if this copy is only a restored backup that did not say.
-    pub fn last_known_gone(&self, queue: &str) -> Result<BatchId, Error> {
-        if self.has(REVISION) { self.last_gone(queue) } else { self.or_default(&schema::gone(queue)) }
-    }
-
     /// The restore and the revision that this copy is at.
     pub fn position(&self) -> Result<(LastRestore, Revision), Error> {
         Ok((self.or_default(RESTORE)?, self.or_default(REVISION)?))

@@ -41,7 +41,10 @@ impl ChunkFiles {
     }
 
     pub fn read(&self, keys: &Range<Key>, limit: usize) -> io::Result<Vec<(Key, Bytes)>> {
-        let read = |key: Key| fs::read(self.path_of(&key)).map(|chunk| (key, chunk.into()));
+        let read = |key: Key| match fs::read(self.path_of(&key)) {
+            Ok(chunk) => Ok((key, chunk.into())),
+            Err(error) => Err(io::Error::new(error.kind(), format!("{}: {error}", self.path_of(&key).display()))),
+        };
         self.list(keys)?.into_iter().take(limit).map(read).collect()
     }
 

@@ -85,6 +85,18 @@ async fn a_late_backup_with_more_changes_of_keys_drops_no_set_that_was_added_sin
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_late_backup_that_unused_keys_keep_out_says_how_to_go_on() {
+    let (site, backup) = lose_changes_of_keys(&[], &["v3"]).await;
+    let change = async |change| take_over(&site).await.1.change_queue(QUEUE, QueueChange::Keys(change)).await.unwrap();
+    change(KeyChange::Add(keys("v2"))).await;
+    let refusal = restore(&site, Some(backup.path()), last_id(1)).await.unwrap_err();
+    assert!(refusal.to_string().contains("`tutti keys remove v2`"), "{refusal}");
+    change(KeyChange::Remove("v2".into())).await;
+    restore(&site, Some(backup.path()), last_id(1)).await.unwrap();
+    assert_eq!(view(&take_over(&site).await.0).await.outcomes[..1], proofs([1]));
+}
+
+#[tokio::test(start_paused = true)]
 async fn the_keys_of_a_late_backups_proofs_come_back_with_them_and_stay() {
     for next in [None, Some("v2"), Some("v4")] {
         let (site, backup) = lose_changes_of_keys(&[], &["v2"]).await;

@@ -144,3 +144,15 @@ async fn a_body_that_came_back_under_another_leader_gets_ten_minutes_at_its_next
     term.forget_absence(QUEUE, 1).await.unwrap();
     assert_eq!(site.process().0.fails_for_its_body(QUEUE, 1).await, Ok(true));
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_restored_batch_with_a_file_of_its_body_but_no_seed_waits_for_a_backup() {
+    let site = Site::new(Kind::Lone);
+    save(&site.start().await.1, 1).await;
+    let mut files = site.disks();
+    files.retain(|(key, _)| key.starts_with("body/"));
+    site.put_disks_back(files);
+    site.objects.all().retain(|path, _| !path.contains("/bodies/"));
+    site.process().0.restore_with_archive(None, &last_id(1)).await.unwrap();
+    assert_eq!(site.start().await.0.body(QUEUE, 1).await, Err(Error::BodyLost(QUEUE.into(), 1)));
+}
