@@ -18,3 +18,9 @@ This is open. A batch that chains waits again only if the next known proof follo
 The first test of the fix showed this. To skip that check would prove a batch that had failed behind an invalid one, since a batch that waits again is not judged against the chain.
 A cure must judge such batches in turn, against the tip of their own time, and the scheduler keeps only the latest tip.
 The expected failure is `a_chained_batch_that_waits_in_an_old_archive_is_proven_though_the_backup_has_pruned_its_id`.
+
+## A cancel that turns up late
+
+This is open, and the fix caused it. A second independent test cancelled the batch before its pruning, and brought the second copies back only after the workers had run. The batch got a proof, where it used to show as lost, and then as cancelled.
+The fix stays. Without it, sound batches are lost for good, and a restore with no backup proves this batch either way. The restore could at least name the ids that it opens again.
+The expected failure is `a_cancelled_batch_that_waits_in_an_old_archive_gets_no_proof_if_the_backup_has_pruned_its_id`.

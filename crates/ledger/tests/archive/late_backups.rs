@@ -142,7 +142,7 @@ async fn a_late_backup_with_a_change_of_keys_undoes_no_later_switch_to_earlier_k
 }
 
 /// Batch 2 waits in the archive, which is an old copy. The backup has pruned the ids up to 64. Returns the ids that are lost.
-async fn restore_from_an_old_archive(site: &Site, is_chained: bool) -> Vec<BatchId> {
+async fn restore_from_an_old_archive(site: &Site, is_chained: bool, is_cancelled: bool) -> Vec<BatchId> {
     let (ledger, term) = site.start().await;
     let link = |id: BatchId| StateTransition { start: [id as u8 - 1; 32], end: [id as u8; 32], rewinds: false };
     let mut old = site.archived();
@@ -150,6 +150,11 @@ async fn restore_from_an_old_archive(site: &Site, is_chained: bool) -> Vec<Batch
         term.accept(NewBatch { link: is_chained.then(|| link(id)), ..numbered(id) }).await.unwrap();
         if id == 2 {
             old = site.archived();
+        }
+        if id == 2 && is_cancelled {
+            term.cancel(QUEUE, id).await.unwrap();
+            term.publish(QUEUE, id, "cancelled".into(), false, false).await.unwrap();
+            continue;
         }
         prove(&term, id, proof(id)).await.unwrap();
     }
@@ -164,7 +169,7 @@ async fn restore_from_an_old_archive(site: &Site, is_chained: bool) -> Vec<Batch
 #[tokio::test(start_paused = true)]
 async fn a_batch_that_waits_in_an_old_archive_is_proven_though_the_backup_has_pruned_its_id() {
     let site = Site::new(Kind::Lone);
-    assert_eq!(restore_from_an_old_archive(&site, false).await, Vec::from_iter(3..=64));
+    assert_eq!(restore_from_an_old_archive(&site, false, false).await, Vec::from_iter(3..=64));
     let (ledger, term) = site.start().await;
     assert_eq!(ledger.batch(QUEUE, 2).await.unwrap().unwrap().seed, Some(numbered(2).seed));
     assert_eq!(ledger.body(QUEUE, 2).await, Ok(Some(numbered(2).body)));
@@ -177,8 +182,18 @@ async fn a_batch_that_waits_in_an_old_archive_is_proven_though_the_backup_has_pr
 #[tokio::test(start_paused = true)]
 #[should_panic(expected = "known issue: the batch shows as lost")]
 async fn a_chained_batch_that_waits_in_an_old_archive_is_proven_though_the_backup_has_pruned_its_id() {
-    let lost_ids = restore_from_an_old_archive(&Site::new(Kind::Lone), true).await;
+    let lost_ids = restore_from_an_old_archive(&Site::new(Kind::Lone), true, false).await;
     assert!(!lost_ids.contains(&2), "known issue: the batch shows as lost");
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "known issue: the cancelled batch gets a proof")]
+async fn a_cancelled_batch_that_waits_in_an_old_archive_gets_no_proof_if_the_backup_has_pruned_its_id() {
+    let site = Site::new(Kind::Lone);
+    restore_from_an_old_archive(&site, false, true).await;
+    let (ledger, term) = site.start().await;
+    _ = prove(&term, 2, proof(2)).await;
+    assert_ne!(ledger.outcome(QUEUE, 2).await, Ok(Some(proof(2))), "known issue: the cancelled batch gets a proof");
 }
 
 /// Each of a backup's reads in turn meets old disks, which are replayed before the next. Returns what the first backup
