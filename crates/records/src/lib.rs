@@ -1,0 +1,1 @@
+//! What the ledger records, and the pure rules by which its state changes.

@@ -1,0 +1,52 @@
+//! Named objects in a folder, a bucket or memory, and calls between the ledger's nodes.
+//!
+//! This crate knows nothing of what the objects and the calls hold.
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+/// The names of the objects that hold batches' bodies begin with this.
+pub const BODIES: &str = "chain/bodies/";
+
+/// A disk refuses a body that would leave less than this free, so that the log can go on and free the bodies that wait.
+pub const RESERVE_BYTES: u64 = 192 << 20;
+
+/// Named objects. A name is a relative path, with `/` between its parts.
+///
+/// A write is atomic, is synced before it returns, and may land again later. A `get` sees every earlier write. Damage never
+/// reads as absence.
+#[async_trait]
+pub trait Store: Send + Sync {
+    /// Writes the object unless its name is taken. False if the name is taken, even by this call's earlier attempt.
+    async fn create(&self, name: &str, bytes: Bytes) -> Result<bool, Fault>;
+    /// Writes the object, in place of any other of that name.
+    async fn put(&self, name: &str, bytes: Bytes) -> Result<(), Fault>;
+    /// The object, if the name is taken.
+    async fn get(&self, name: &str) -> Result<Option<Bytes>, Fault>;
+    /// The whole name of every object at any depth under `prefix`, in order. The prefix is empty, or ends in `/`.
+    async fn list(&self, prefix: &str) -> Result<Vec<String>, Fault>;
+    /// Deletes the object, if there is one.
+    async fn delete(&self, name: &str) -> Result<(), Fault>;
+}
+
+/// Something that answers calls: a mirror or a member, in this process or in another.
+#[async_trait]
+pub trait Endpoint: Send + Sync {
+    /// A call that fails, or is dropped, may still be carried out later. Calls do not wait for each other.
+    async fn call(&self, request: Bytes) -> Result<Bytes, Fault>;
+}
+
+/// Why a call failed. The text never holds an object's name, since bodies' names hold their hashes.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+pub enum Fault {
+    /// The store did not answer, or answered with an error.
+    #[error("{0}")]
+    Down(String),
+    /// The store has no room for the object.
+    #[error("its disk is full")]
+    Full,
+    /// The name is taken, but the object cannot be read.
+    #[error("an object cannot be read")]
+    Damaged,
+}
