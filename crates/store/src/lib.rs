@@ -2,8 +2,11 @@
 //!
 //! This crate knows nothing of what the objects and the calls hold.
 
+mod memory;
+
 use async_trait::async_trait;
 use bytes::Bytes;
+pub use memory::Memory;
 use serde::{Deserialize, Serialize};
 
 /// The names of the objects that hold batches' bodies begin with this.
