@@ -1,13 +1,36 @@
 //! Named objects in a folder, a bucket or memory, and calls between the ledger's nodes.
 //!
 //! This crate knows nothing of what the objects and the calls hold.
+//!
+//! # Example
+//!
+//! ```
+//! use tutti_store::{Memory, Store};
+//!
+//! # #[tokio::main] async fn main() -> Result<(), tutti_store::Fault> {
+//! let store = Memory::default();
+//! assert!(store.create("log/1", "first".into()).await?);
+//! assert!(!store.create("log/1", "second".into()).await?);
+//! assert_eq!(store.get("log/1").await?, Some("first".into()));
+//! # Ok(()) }
+//! ```
 
+mod bucket;
+mod folder;
 mod memory;
+mod place;
+mod race;
+pub mod remote;
 
 use async_trait::async_trait;
 use bytes::Bytes;
-pub use memory::Memory;
 use serde::{Deserialize, Serialize};
+
+pub use self::bucket::Bucket;
+pub use self::folder::Folder;
+pub use self::memory::Memory;
+pub use self::place::{PlaceError, open};
+pub use self::race::{RaceError, race, race_as};
 
 /// The names of the objects that hold batches' bodies begin with this.
 pub const BODIES: &str = "chain/bodies/";
@@ -29,7 +52,7 @@ pub trait Store: Send + Sync {
     async fn get(&self, name: &str) -> Result<Option<Bytes>, Fault>;
     /// The whole name of every object at any depth under `prefix`, in order. The prefix is empty, or ends in `/`.
     async fn list(&self, prefix: &str) -> Result<Vec<String>, Fault>;
-    /// Deletes the object, if there is one.
+    /// Deletes the object, if there is one. A power cut may bring it back.
     async fn delete(&self, name: &str) -> Result<(), Fault>;
 }
 

@@ -23,7 +23,7 @@ pub enum Authority {
     Nodes,
     /// Signs for the API's host names. Each coordinator has its key, and certifies its own names when it starts.
     Api,
-    /// Signs for the ledger's members and their clients. Each member has its key, and certifies its own host.
+    /// Signs the one certificate of the ledger's mirrors, members and commands. Only the operator needs its key.
     Ledger,
 }
 

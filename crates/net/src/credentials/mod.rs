@@ -7,7 +7,7 @@
 //! coordinator/   ca.pem cert.pem key.pem api-ca.key tokens    for coordinators
 //!                join-tokens                                  for coordinators, once there is a join token
 //! ledger/        ca.pem cert.pem key.pem                      for coordinators and the ledger's members
-//!                ca.key                                       for the members
+//!                ca.key                                       for the operator alone
 //! api-ca.pem                                                  for coordinators, and for clients that use TLS
 //! token                                                       the operator's own token for the API
 //! ```
@@ -23,7 +23,7 @@ pub mod rotation;
 mod tokens;
 pub mod workers;
 
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use rcgen::ExtendedKeyUsagePurpose;
@@ -43,7 +43,15 @@ pub use crate::tls::Identity;
 
 /// A coordinator's identity, from the credentials in `dir`.
 pub fn coordinator(dir: &Path) -> Result<Identity, Error> {
-    let path = dir.join("coordinator");
+    identity_in(dir.join("coordinator"))
+}
+
+/// The identity of the ledger's mirrors, members and commands, from the credentials in `dir`.
+pub fn ledger(dir: &Path) -> Result<Identity, Error> {
+    identity_in(dir.join("ledger"))
+}
+
+fn identity_in(path: PathBuf) -> Result<Identity, Error> {
     let read = |file| read_text(&path.join(file));
     let identity = Identity::from_pem(&read("ca.pem")?, &read("cert.pem")?, &read("key.pem")?);
     identity.map_err(|error| Error::Read { path, reason: error.to_string() })

@@ -1,0 +1,85 @@
+//! Objects in a bucket of S3, or of any store that honours `If-None-Match: *`.
+
+use std::sync::Arc;
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use futures::TryStreamExt;
+use object_store::path::Path;
+use object_store::{Error, ObjectStore, ObjectStoreExt, PutMode};
+
+use crate::{Fault, Store};
+
+/// The objects under one prefix of a bucket.
+pub struct Bucket {
+    client: Arc<dyn ObjectStore>,
+    prefix: Path,
+}
+
+impl Bucket {
+    /// The objects under `prefix`. Nothing is sent yet.
+    pub fn new(client: Arc<dyn ObjectStore>, prefix: Path) -> Self {
+        Self { client, prefix }
+    }
+
+    fn path(&self, name: &str) -> Path {
+        self.prefix.parts().chain(name.split_terminator('/').map(Into::into)).collect()
+    }
+}
+
+#[async_trait]
+impl Store for Bucket {
+    async fn create(&self, name: &str, bytes: Bytes) -> Result<bool, Fault> {
+        match self.client.put_opts(&self.path(name), bytes.into(), PutMode::Create.into()).await {
+            Ok(_) => Ok(true),
+            // `object_store` gives this error for a 409 too, which only says that another write was under way.
+            Err(Error::AlreadyExists { source, .. })
+                if matches!(source.downcast_ref(), Some(Error::Precondition { .. } | Error::NotModified { .. })) =>
+            {
+                Ok(false)
+            }
+            Err(Error::AlreadyExists { .. }) => match self.client.head(&self.path(name)).await {
+                Ok(_) => Ok(false),
+                Err(Error::NotFound { .. }) => Err(Fault::Down("the bucket reports a conflict of writes".into())),
+                Err(error) => Err(down(&error, name)),
+            },
+            Err(error) => Err(down(&error, name)),
+        }
+    }
+
+    async fn put(&self, name: &str, bytes: Bytes) -> Result<(), Fault> {
+        self.client.put(&self.path(name), bytes.into()).await.map(drop).map_err(|error| down(&error, name))
+    }
+
+    async fn get(&self, name: &str) -> Result<Option<Bytes>, Fault> {
+        match self.client.get(&self.path(name)).await {
+            Ok(found) => found.bytes().await.map(Some).map_err(|error| down(&error, name)),
+            Err(Error::NotFound { .. }) => Ok(None),
+            Err(error) => Err(down(&error, name)),
+        }
+    }
+
+    async fn list(&self, prefix: &str) -> Result<Vec<String>, Fault> {
+        let listing = self.client.list(Some(&self.path(prefix))).try_collect::<Vec<_>>();
+        let found = listing.await.map_err(|error| down(&error, prefix))?;
+        let below = found.iter().filter_map(|object| object.location.prefix_match(&self.prefix));
+        let mut names = Vec::from_iter(below.map(|parts| Path::from_iter(parts).to_string()));
+        // A console makes an empty object for a folder, and `object_store` drops the slash that ends its name.
+        names.retain(|name| name.len() > prefix.len());
+        names.sort();
+        Ok(names)
+    }
+
+    async fn delete(&self, name: &str) -> Result<(), Fault> {
+        match self.client.delete(&self.path(name)).await {
+            Ok(()) | Err(Error::NotFound { .. }) => Ok(()),
+            Err(error) => Err(down(&error, name)),
+        }
+    }
+}
+
+/// The error, less the object's name, which the client and the server both repeat.
+fn down(error: &Error, name: &str) -> Fault {
+    let spellings = [name.to_owned(), name.replace('/', "%2F")].into_iter().filter(|name| !name.is_empty());
+    Fault::Down(spellings.fold(error.to_string(), |text, name| text.replace(&name, "…")))
+}

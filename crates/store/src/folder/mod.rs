@@ -1,0 +1,93 @@
+//! Objects as files, in a folder that only its owner can read.
+
+mod files;
+mod threads;
+
+use std::io;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use async_trait::async_trait;
+use bytes::Bytes;
+
+use self::files::{Naming, Root, SyncedFolders};
+use self::threads::Threads;
+use crate::{BODIES, Fault, RESERVE_BYTES, Store};
+
+/// A folder on a local disk, or on a network's file system that has hard links.
+pub struct Folder {
+    root: PathBuf,
+    threads: Arc<Threads>,
+    synced: Arc<SyncedFolders>,
+}
+
+impl Folder {
+    /// The objects under `root`. Nothing is read or made yet. While `root` is missing, the store is down: its disk may
+    /// not be mounted.
+    pub fn new(root: impl Into<PathBuf>) -> Self {
+        Self { root: root.into(), threads: Threads::new(), synced: Arc::default() }
+    }
+
+    /// The same, but it makes `root`, and the folders above it, if they are missing. It blocks.
+    pub fn make(root: impl AsRef<Path>) -> io::Result<Self> {
+        files::make_root(&std::path::absolute(&root)?)?;
+        Ok(Self::new(root.as_ref()))
+    }
+
+    /// How much more the folder's disk can take.
+    pub async fn free_bytes(&self) -> Result<u64, Fault> {
+        self.run("", |root, _| root.free_bytes()).await
+    }
+
+    /// Runs `job` off the async threads.
+    async fn run<T: Send + 'static>(
+        &self,
+        name: &str,
+        job: impl FnOnce(&Root, &str) -> io::Result<T> + Send + 'static,
+    ) -> Result<T, Fault> {
+        if name.starts_with('/') || name.split('/').any(|part| part == "..") {
+            return Err(Fault::Down("an object's name leads out of its folder".into()));
+        }
+        let (path, name) = (self.root.clone(), name.to_owned());
+        let done = self.threads.run(move || job(&Root::open(&path)?, &name)).await;
+        done.flatten().map_err(|error| match error.kind() {
+            io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded => Fault::Full,
+            io::ErrorKind::InvalidData => Fault::Damaged,
+            _ => Fault::Down(format!("{}: {error}", self.root.display())),
+        })
+    }
+
+    async fn write(&self, name: &str, bytes: Bytes, naming: Naming) -> Result<bool, Fault> {
+        let synced = self.synced.clone();
+        let write = move |root: &Root, name: &str| {
+            if name.starts_with(BODIES) && root.free_bytes()? < RESERVE_BYTES + bytes.len() as u64 {
+                return Err(io::ErrorKind::StorageFull.into());
+            }
+            root.write(name, &bytes, naming, &synced)
+        };
+        self.run(name, write).await
+    }
+}
+
+#[async_trait]
+impl Store for Folder {
+    async fn create(&self, name: &str, bytes: Bytes) -> Result<bool, Fault> {
+        self.write(name, bytes, Naming::IfFree).await
+    }
+
+    async fn put(&self, name: &str, bytes: Bytes) -> Result<(), Fault> {
+        self.write(name, bytes, Naming::Replace).await.map(drop)
+    }
+
+    async fn get(&self, name: &str) -> Result<Option<Bytes>, Fault> {
+        Ok(self.run(name, Root::read).await?.map(Bytes::from))
+    }
+
+    async fn list(&self, prefix: &str) -> Result<Vec<String>, Fault> {
+        self.run(prefix, Root::list).await
+    }
+
+    async fn delete(&self, name: &str) -> Result<(), Fault> {
+        self.run(name, Root::delete).await
+    }
+}
