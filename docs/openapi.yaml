@@ -993,13 +993,13 @@ components:
           description: The release of Tutti that it runs.
           type: string
         silent_ms:
-          description: How long ago that was, by its clock and the leader's. It checks in every second.
+          description: The age of its last heartbeat. It sends ten a second.
           type: integer
         up:
-          description: Whether it has checked in with the ledger in the last few seconds.
+          description: Whether the leader has heard from it in the last few seconds, and it can serve.
           type: boolean
         url:
-          description: 'Where it serves this API: its `--api-url`. Empty unless the leader has just seen it check in.'
+          description: 'Where it serves this API: its `--api-url`. Empty unless it is up.'
           type: string
         workers_linked:
           description: How many workers were connected to it. Workers connect to standbys too.
@@ -1012,6 +1012,15 @@ components:
       - up
       - silent_ms
       type: object
+    CopyKind:
+      description: The two groups of a ledger's copies.
+      oneOf:
+      - const: archive
+        description: The folder, the bucket or the members.
+        type: string
+      - const: mirror
+        description: A coordinator's disk.
+        type: string
     Credentials:
       description: The cluster's certificates, as the leader sees them.
       properties:
@@ -1191,8 +1200,39 @@ components:
       required:
       - sets
       type: object
+    LedgerCopy:
+      description: One copy of the ledger.
+      properties:
+        confirmed:
+          description: The last entry that a mirror knows to be confirmed, as `ERA/SLOT`.
+          type:
+          - string
+          - 'null'
+        detail:
+          description: What it is doing, and what an operator should do, if anything.
+          type: string
+        kind:
+          $ref: '#/components/schemas/CopyKind'
+          description: Which kind of copy it is.
+        name:
+          description: '`archive`, or the name of a mirror''s coordinator, or its address if the leader has not heard from it.'
+          type: string
+        silent_ms:
+          description: The age of its last answer to the leader. Null if it has given none.
+          type:
+          - integer
+          - 'null'
+        works:
+          description: Whether it has lately answered, and told of no trouble.
+          type: boolean
+      required:
+      - name
+      - kind
+      - works
+      - detail
+      type: object
     LedgerMember:
-      description: One member of the replicated ledger.
+      description: One member of the ledger's archive.
       properties:
         address:
           description: Its host and port.
@@ -1201,9 +1241,14 @@ components:
           description: What it is doing, and what an operator should do, if anything.
           type: string
         release:
-          description: The release of Tutti that its guard runs. Null if the guard does not answer.
+          description: The release of Tutti that it runs, if it has said.
           type:
           - string
+          - 'null'
+        silent_ms:
+          description: The age of its last answer to the leader, which asks every second. Null if it has given none.
+          type:
+          - integer
           - 'null'
         works:
           description: Whether it votes and can commit.
@@ -1428,7 +1473,7 @@ components:
           description: How many of its proofs have ever come after their deadline.
           type: integer
         keep_outcomes:
-          description: How many of its latest outcomes the ledger keeps. Null if it keeps them all.
+          description: Always null, since the ledger keeps every outcome.
           type:
           - integer
           - 'null'
@@ -1625,6 +1670,9 @@ components:
           type:
           - integer
           - 'null'
+        estimated:
+          description: Whether the two times above rest on two clocks that no coordinator could compare, as after a restart of every machine. The batch then counts as late only if this leader alone has had it for longer than its deadline.
+          type: boolean
         from_seal_ms:
           description: From the end of the upload, its seal, to the outcome. For a batch that is sent while it fills, this is the wait.
           type: integer
@@ -1662,7 +1710,7 @@ components:
           description: How many times a further worker was brought to a slice. Hundreds are routine in a large cluster.
           type: integer
         total_ms:
-          description: From the start of the upload to the outcome. After a change of leader it may rest on two machines' clocks.
+          description: From the start of the upload to the outcome.
           type: integer
         upload_ms:
           description: Reading the upload. Like `split_ms` and `save_ms`, it is null if another leader took the batch.
@@ -1694,9 +1742,14 @@ components:
           - type: 'null'
           description: What the queue proves. Null while the leader cannot open its keys.
         coordinators:
-          description: The coordinators that have been up in the last day, by name.
+          description: The coordinators that the leader has heard from since it started, by name.
           items:
             $ref: '#/components/schemas/Coordinator'
+          type: array
+        copies:
+          description: 'The ledger''s copies: its archive, and then each coordinator''s mirror.'
+          items:
+            $ref: '#/components/schemas/LedgerCopy'
           type: array
         credentials:
           anyOf:
@@ -1727,7 +1780,7 @@ components:
           description: The last id given out.
           type: integer
         last_pruned:
-          description: The last id whose outcome has been deleted, by `--keep-outcomes`; 0 if none has.
+          description: The last id whose outcome was deleted before this ledger was imported; 0 if none was.
           type: integer
         last_published:
           description: The last id that has an outcome.
@@ -1736,15 +1789,18 @@ components:
           description: The coordinator that leads.
           type: string
         ledger:
-          description: The members of the replicated ledger, as they were a moment ago. An embedded ledger has none.
+          description: The members that keep the ledger's archive, as they were a moment ago. A folder or a bucket has none.
           items:
             $ref: '#/components/schemas/LedgerMember'
           type: array
+        ledger_id:
+          description: The ledger's id, as the header `Tutti-Ledger` takes it.
+          type: string
         name:
           description: The coordinator that was asked.
           type: string
         notices:
-          description: The risks that the operator has chosen, such as `--serve-without-archive`.
+          description: The risks that the operator has chosen. No setting adds one at present.
           items:
             type: string
           type: array

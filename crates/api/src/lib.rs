@@ -45,3 +45,6 @@ pub use timeline::*;
 
 /// The header with which a change is made only if no other has come before it. docs/openapi.yaml describes it.
 pub const TICKET_HEADER: &str = "tutti-ticket";
+
+/// The header with a ledger's id. Every answer under `/v1` has it, and a request that has it is answered by no other ledger.
+pub const LEDGER_HEADER: &str = "tutti-ledger";

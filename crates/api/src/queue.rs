@@ -18,7 +18,7 @@ pub struct Queue {
     pub deadline_s: Option<u32>,
     /// With this many batches waiting for their proofs, new ones are refused.
     pub backlog_max: u32,
-    /// How many of its latest outcomes the ledger keeps. Null if it keeps them all.
+    /// Always null, since the ledger keeps every outcome.
     pub keep_outcomes: Option<u64>,
     /// Whether a new batch would be taken now. If only the smaller sizes would, `problems` says so.
     pub admitting: bool,

@@ -7,10 +7,14 @@ use serde::{Deserialize, Serialize};
 #[cfg_attr(test, derive(schemars::JsonSchema))]
 #[serde(default)]
 pub struct Stats {
-    /// From the start of the upload to the outcome. After a change of leader it may rest on two machines' clocks.
+    /// From the start of the upload to the outcome.
     pub total_ms: u64,
     /// From the end of the upload, its seal, to the outcome. For a batch that is sent while it fills, this is the wait.
     pub from_seal_ms: u64,
+    /// Whether the two times above rest on two clocks that no coordinator could compare, as after a restart of every
+    /// machine. The batch then counts as late only if this leader alone has had it for longer than its deadline.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub estimated: bool,
     /// When the batch came to its outcome, in milliseconds since 1970, by that leader's clock.
     pub ended_unix_ms: Option<u64>,
     /// The coordinator that gave the batch its outcome.

@@ -30,7 +30,7 @@ pub struct Status {
     pub last_accepted: u64,
     /// The last id that has an outcome.
     pub last_published: u64,
-    /// The last id whose outcome has been deleted, by `--keep-outcomes`; 0 if none has.
+    /// The last id whose outcome was deleted before this ledger was imported; 0 if none was.
     pub last_pruned: u64,
     /// The wait that operators want batches to stay under; 0 for a background queue.
     pub deadline_ms: u64,
@@ -38,7 +38,7 @@ pub struct Status {
     pub deadlines_missed: u64,
     /// What is wrong, and what to do about it.
     pub problems: Vec<String>,
-    /// The risks that the operator has chosen, such as `--serve-without-archive`.
+    /// The risks that the operator has chosen. No setting adds one at present.
     #[serde(default)]
     pub notices: Vec<String>,
     /// Who could forge proofs. Null while the leader cannot open the queue's keys.
@@ -51,10 +51,45 @@ pub struct Status {
     pub circuit: Option<Circuit>,
     /// Every queue that the caller's token is for, the oldest first.
     pub queues: Vec<Queue>,
-    /// The coordinators that have been up in the last day, by name.
+    /// The coordinators that the leader has heard from since it started, by name.
     pub coordinators: Vec<Coordinator>,
-    /// The members of the replicated ledger, as they were a moment ago. An embedded ledger has none.
+    /// The members that keep the ledger's archive, as they were a moment ago. A folder or a bucket has none.
     pub ledger: Vec<LedgerMember>,
+    /// The ledger's id, as the header `Tutti-Ledger` takes it.
+    #[serde(default)]
+    pub ledger_id: String,
+    /// The ledger's copies: its archive, and then each coordinator's mirror.
+    #[serde(default)]
+    pub copies: Vec<LedgerCopy>,
+}
+
+/// One copy of the ledger.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(test, derive(schemars::JsonSchema))]
+pub struct LedgerCopy {
+    /// `archive`, or the name of a mirror's coordinator, or its address if the leader has not heard from it.
+    pub name: String,
+    /// Which kind of copy it is.
+    pub kind: CopyKind,
+    /// Whether it has lately answered, and told of no trouble.
+    pub works: bool,
+    /// The age of its last answer to the leader. Null if it has given none.
+    pub silent_ms: Option<u64>,
+    /// The last entry that a mirror knows to be confirmed, as `ERA/SLOT`.
+    pub confirmed: Option<String>,
+    /// What it is doing, and what an operator should do, if anything.
+    pub detail: String,
+}
+
+/// The two groups of a ledger's copies.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(test, derive(schemars::JsonSchema))]
+#[serde(rename_all = "snake_case")]
+pub enum CopyKind {
+    /// The folder, the bucket or the members.
+    Archive,
+    /// A coordinator's disk.
+    Mirror,
 }
 
 /// One coordinator.
@@ -63,28 +98,31 @@ pub struct Status {
 pub struct Coordinator {
     /// Its name.
     pub name: String,
-    /// Where it serves this API: its `--api-url`. Empty unless the leader has just seen it check in.
+    /// Where it serves this API: its `--api-url`. Empty unless it is up.
     pub url: String,
     /// The release of Tutti that it runs.
     pub release: String,
     /// How many workers were connected to it. Workers connect to standbys too.
     pub workers_linked: u32,
-    /// Whether it has checked in with the ledger in the last few seconds.
+    /// Whether the leader has heard from it in the last few seconds, and it can serve.
     pub up: bool,
-    /// How long ago that was, by its clock and the leader's. It checks in every second.
+    /// The age of its last heartbeat. It sends ten a second.
     pub silent_ms: u64,
 }
 
-/// One member of the replicated ledger.
+/// One member of the ledger's archive.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[cfg_attr(test, derive(schemars::JsonSchema))]
 pub struct LedgerMember {
     /// Its host and port.
     pub address: String,
-    /// The release of Tutti that its guard runs. Null if the guard does not answer.
+    /// The release of Tutti that it runs, if it has said.
     pub release: Option<String>,
     /// Whether it votes and can commit.
     pub works: bool,
+    /// The age of its last answer to the leader, which asks every second. Null if it has given none.
+    #[serde(default)]
+    pub silent_ms: Option<u64>,
     /// What it is doing, and what an operator should do, if anything.
     pub detail: String,
 }

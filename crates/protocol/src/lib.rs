@@ -38,7 +38,7 @@ pub use crate::bundle::Bundle;
 pub use crate::delta::{Delta, KnownTag, RecentReplies};
 pub use crate::group::{AddReplies, Grouping, Sum, first_of_sum, in_sum, whole_groups};
 pub use crate::keys::{KeyId, KeySetId, NamedKeys, SrsId};
-pub use crate::ledger::{LedgerConflict, LedgerId, LedgerIdentity};
+pub use crate::ledger::LedgerId;
 pub use crate::message::*;
 pub use crate::seed::Seed;
 pub use crate::task::{Reuse, Task, TaskId, TaskSet, TaskTable};

@@ -7,8 +7,8 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Bundle, Delta, Grouping, JobId, KeyId, KeySetId, KnownTag, LedgerConflict, LedgerIdentity, NamedKeys, RunId,
-    SliceId, SrsId, Sum, TaskId, TaskSet,
+    Bundle, Delta, Grouping, JobId, KeyId, KeySetId, KnownTag, LedgerId, NamedKeys, RunId, SliceId, SrsId, Sum, TaskId,
+    TaskSet,
 };
 
 /// A worker's first message to any coordinator. The worker's newest protocol version goes before it, in its own frame.
@@ -42,24 +42,9 @@ pub enum Down {
     Leads(Option<u64>),
     /// This coordinator keeps this ledger. It is sent before each word of who leads, unless the coordinator has not yet
     /// been able to use any. A worker follows only the coordinators of one ledger.
-    Ledger(LedgerIdentity),
+    Ledger(LedgerId),
     /// Some [`Order::Assign`]s in fewer bytes.
     Bundle(Bundle),
-    /// This many coordinators are known to keep the ledger that was just named. It is sent only if there are several.
-    /// It is `u32::MAX` for a ledger that has come back from its archive, which does not say how many there were.
-    Keepers(u32),
-    /// Takes the place of [`Down::Ledger`] while that ledger has given out no id, and was never restored.
-    UnusedLedger(LedgerIdentity),
-    /// The replicated ledger that was just named is kept by the members with this id. A restore from an archive alone
-    /// changes only this.
-    Store(u64),
-}
-
-impl Down {
-    /// Whether a link of this version of the protocol can carry the message.
-    pub fn is_in_version(&self, version: u32) -> bool {
-        version >= 7 || !matches!(self, Down::Keepers(_) | Down::UnusedLedger(_) | Down::Store(_))
-    }
 }
 
 /// A message that goes up a link: from a worker to a coordinator.
@@ -72,9 +57,6 @@ pub enum Up {
     /// The epoch of the leader that the worker follows, on any link. A coordinator assumes `None` on a new link, and this
     /// is sent only when it changes. Standbys use it to notice a leader that is cut off from the workers.
     LedIn(Option<u64>),
-    /// Whether the worker's coordinators may keep different ledgers. A coordinator assumes `None` on a new link, and
-    /// this is sent only when it changes.
-    LedgerConflict(Option<LedgerConflict>),
     /// A [`Report::Done`] in fewer bytes.
     Delta(Delta),
     /// A [`Report::Done`] whose tag has lately been sent on this link.
@@ -189,16 +171,6 @@ pub enum Report {
     Sum(Sum),
     /// As [`Report::Crashed`], but the machine ended the witness, as by a kill from outside. That says nothing about the input.
     Interrupted(RunId),
-}
-
-impl Report {
-    /// The nearest report that a link of this version of the protocol can carry.
-    pub fn for_version(self, version: u32) -> Report {
-        match self {
-            Report::Interrupted(run) if version < 7 => Report::Crashed(run),
-            report => report,
-        }
-    }
 }
 
 /// What a worker has and what it has done: its first report to a leader.

@@ -28,7 +28,7 @@ fn tasks() -> TaskSet {
 
 #[test]
 fn the_version_and_the_hello() {
-    assert_eq!(PROTOCOL_VERSION, 7);
+    assert_eq!(PROTOCOL_VERSION, 8);
     let hello = Hello {
         name: "w".into(),
         host: "h".into(),
@@ -65,7 +65,7 @@ fn from_a_coordinator() {
         "07ac02010101010101010103000109020000820405011001090203",
     ];
     check(&[(Down::Bundle(bundle), &format!("0303{}", entries.concat()))]);
-    let ledger = LedgerIdentity { id: LedgerId { made_ms: 1, random: 2 }, restore_epoch: 3, is_embedded: true };
+    let ledger = LedgerId { made_ms: 1, random: 2 };
     let keys = NamedKeys { name: "n".into(), other_folders: vec!["o".into()], manifest: [1; 32], srs: SrsId(6) };
     check(&[
         (Down::Order(Order::KeySets(vec![keys])), &format!("000001016e01016f{}06", "01".repeat(32))),
@@ -85,10 +85,7 @@ fn from_a_coordinator() {
         (Down::Order(Order::Drain), "000b"),
         (Down::Order(Order::Crowded(true)), "000c01"),
         (Down::Leads(Some(4)), "010104"),
-        (Down::Ledger(ledger), "0201020301"),
-        (Down::Keepers(3), "0403"),
-        (Down::UnusedLedger(ledger), "0501020301"),
-        (Down::Store(3), "0603"),
+        (Down::Ledger(ledger), "020102"),
     ]);
 }
 
@@ -127,14 +124,10 @@ fn from_a_worker() {
         (Up::Report(Report::Problems(vec![(set(), "p".into())])), "00090101010101010101010170"),
         (Up::Report(Report::Crashed(RUN)), "000a07ac02"),
         (Up::Report(Report::Sum(sum)), "000b07010205ac02c5387297d6503a470172"),
-        (Up::Report(Report::Interrupted(RUN).for_version(7)), "000c07ac02"),
-        (Up::Report(Report::Interrupted(RUN).for_version(6)), "000a07ac02"),
+        (Up::Report(Report::Interrupted(RUN)), "000c07ac02"),
         (Up::Follows(4), "0104"),
         (Up::LedIn(Some(4)), "020104"),
-        (Up::LedgerConflict(Some(LedgerConflict::Ignores("a".into()))), "0301000161"),
-        (Up::LedgerConflict(Some(LedgerConflict::Serves("a".into()))), "0301010161"),
-        (Up::LedgerConflict(Some(LedgerConflict::Awaits("a".into()))), "0301020161"),
-        (Up::Delta(delta), "0497836e46abc2fe1401020172010304050607070707"),
-        (Up::KnownTag(known_tag), "050901020172"),
+        (Up::Delta(delta), "0397836e46abc2fe1401020172010304050607070707"),
+        (Up::KnownTag(known_tag), "040901020172"),
     ]);
 }

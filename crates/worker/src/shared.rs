@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use tokio::sync::{Notify, mpsc};
 use tracing::{info, warn};
-use tutti_protocol::{JobId, LedgerIdentity, Order, Report, Up};
+use tutti_protocol::{JobId, LedgerId, Order, Report, Up};
 use tutti_scheduler::TaskResult;
 
 use crate::ledgers::Ledgers;
@@ -133,40 +133,8 @@ impl SharedAgenda {
     }
 
     /// Records which ledger the coordinator at `address` keeps. It takes effect with the [`Self::set_link`] that follows.
-    pub fn set_ledger(&self, address: &str, ledger: LedgerIdentity) {
-        self.lock().ledgers.note_ledger(address, ledger);
-    }
-
-    /// The same, for a ledger that has given out no id.
-    pub fn set_unused_ledger(&self, address: &str, ledger: LedgerIdentity) {
-        self.lock().ledgers.note_unused_ledger(address, ledger);
-    }
-
-    /// See [`Ledgers::is_left_behind`].
-    pub(crate) fn is_left_behind(&self, address: &str) -> bool {
-        self.lock().ledgers.is_left_behind(address)
-    }
-
-    /// Records how many coordinators keep that ledger, by the same one's word. It takes effect in the same way.
-    pub fn set_keepers(&self, address: &str, count: u32) {
-        self.lock().ledgers.note_keepers(address, count);
-    }
-
-    /// Records which members keep that ledger. It takes effect in the same way.
-    pub fn set_store(&self, address: &str, store: u64) {
-        self.lock().ledgers.note_store(address, store);
-    }
-
-    /// Records that the coordinator at `address` and this worker do not trust each other.
-    pub fn note_foreign(&self, address: &str) {
-        self.lock().ledgers.note_foreign(address);
-        self.set_link(address, None);
-    }
-
-    /// Forgets which ledger the coordinator at `address` keeps. Its link must be closed.
-    pub fn forget_ledger(&self, address: &str) {
-        self.lock().ledgers.forget(address);
-        self.set_link(address, None);
+    pub(crate) fn set_ledger(&self, address: &str, ledger: LedgerId) {
+        self.lock().ledgers.note(address, ledger);
     }
 
     /// Records the new state of the link to `address`, or `None` if it has closed. Then follows the connected leader
@@ -174,11 +142,12 @@ impl SharedAgenda {
     pub(crate) fn set_link(&self, address: &str, link: Option<CoordinatorLink>) {
         let mut state = self.lock();
         let is_new = state.links.remove(address).is_none();
-        match link {
-            Some(link) => _ = state.links.insert(address.to_owned(), link),
-            None => state.ledgers.note_closed_link(address),
+        if let Some(link) = link {
+            if link.epoch.is_some() && !state.ledgers.is_served(address) {
+                warn!(coordinator = address, "not following this leader until most of --coordinators name its ledger");
+            }
+            state.links.insert(address.to_owned(), link);
         }
-        state.report_ledger_conflicts();
         let served = state.links.iter().filter(|(address, _)| state.ledgers.is_served(address));
         let leaders = served.map(|(_, link)| link).filter(|link| link.epoch.is_some());
         let best = leaders.max_by_key(|link| link.epoch).cloned();
@@ -239,16 +208,6 @@ impl SharedAgenda {
 }
 
 impl State {
-    fn report_ledger_conflicts(&mut self) {
-        for (coordinator, link) in &self.links {
-            let Some(news) = self.ledgers.take_news(coordinator) else { continue };
-            if let Some(conflict) = &news {
-                warn!(coordinator, ?conflict, "the coordinators may not share one ledger; see `tutti status`");
-            }
-            let _ = link.outbox.send(Up::LedgerConflict(news));
-        }
-    }
-
     /// Reports are queued under the lock, so they leave in the order in which they were made.
     fn update<T>(&mut self, change: impl FnOnce(&mut Agenda, &mut Vec<Report>) -> T) -> T {
         let mut reports = Vec::new();

@@ -21,8 +21,6 @@ const REDIAL_PAUSE: Duration = Duration::from_millis(400);
 const REFUSED_PAUSE: Duration = Duration::from_secs(5);
 /// How often a link's coordinator is compared with the authorities on disk.
 pub(crate) const TRUST_POLL_PERIOD: Duration = Duration::from_secs(2);
-/// How often a coordinator is called anew while another may have left its ledger for a restored one.
-const LEFT_BEHIND_POLL_PERIOD: Duration = Duration::from_secs(10);
 /// A message holds at most one large input. A link outlives the sets of keys, so this allows for any circuit's: no
 /// ledger takes a batch so large. A frame takes memory only as its bytes arrive.
 const FRAME_BYTES_MAX: usize = 4 << 30;
@@ -58,17 +56,11 @@ impl Uplink {
         // An earlier task may have panicked with its link open.
         shared.set_link(coordinator, None);
         let mut last_error = String::new();
-        let mut last_peer = None;
         loop {
-            // Otherwise a stolen coordinator's ledger would keep the worker from serving any other.
-            if last_peer.take_if(|(peer, at)| workers::has_stopped_trusting(&self.credentials, peer, *at)).is_some() {
-                shared.forget_ledger(coordinator);
-            }
             let mut pause = REDIAL_PAUSE;
             match self.dialler.dial(coordinator, &self.hello).await {
                 Ok(link) => {
                     info!(coordinator, "connected");
-                    last_peer = Some((link.peer.clone(), SystemTime::now()));
                     let Err(error) = self.converse(link, &shared).await;
                     shared.set_link(coordinator, None);
                     warn!(coordinator, %error, "disconnected");
@@ -80,7 +72,6 @@ impl Uplink {
                 }
                 Err(Error::Io(error)) if error.kind() == std::io::ErrorKind::InvalidData => {
                     error!(coordinator, %error, "TLS failed; check that --credentials are this cluster's, and have not expired");
-                    shared.note_foreign(coordinator);
                     pause = REFUSED_PAUSE;
                 }
                 Err(error) if error.to_string() == last_error => {}
@@ -95,23 +86,14 @@ impl Uplink {
 
     async fn converse(
         &self,
-        Link { mut sender, mut receiver, peer, version, .. }: Link,
+        Link { mut sender, mut receiver, peer, .. }: Link,
         shared: &SharedAgenda,
     ) -> Result<Infallible, Error> {
         let (outbox, mut queue) = mpsc::unbounded_channel();
         let read = async {
             loop {
                 match receiver.receive().await? {
-                    Down::Ledger(ledger) => {
-                        shared.set_ledger(&self.address, ledger);
-                        // A coordinator of the release before cannot say, and is trusted as its own workers trust it.
-                        if !Down::Keepers(0).is_in_version(version) {
-                            shared.set_keepers(&self.address, u32::MAX);
-                        }
-                    }
-                    Down::UnusedLedger(ledger) => shared.set_unused_ledger(&self.address, ledger),
-                    Down::Keepers(count) => shared.set_keepers(&self.address, count),
-                    Down::Store(store) => shared.set_store(&self.address, store),
+                    Down::Ledger(ledger) => shared.set_ledger(&self.address, ledger),
                     Down::Leads(epoch) => {
                         shared.set_link(&self.address, Some(CoordinatorLink { epoch, outbox: outbox.clone() }));
                     }
@@ -150,7 +132,7 @@ impl Uplink {
                 flush_at = hold.map(|hold| now + hold).into_iter().chain(flush_at).min();
                 for message in messages.drain(..) {
                     match message {
-                        Up::Report(report) => sender.queue(&recent_replies.encode(report.for_version(version)))?,
+                        Up::Report(report) => sender.queue(&recent_replies.encode(report))?,
                         other => sender.queue(&other)?,
                     }
                 }
@@ -163,20 +145,6 @@ impl Uplink {
             ended = read => ended,
             ended = write => ended,
             () = self.until_distrusted(&peer) => Err(std::io::Error::other("its authority is no longer trusted").into()),
-            error = self.until_left_behind_and_silent(shared) => Err(error),
-        }
-    }
-
-    /// A paused coordinator's kernel keeps its links open, so only a new call shows whether it still keeps a ledger that
-    /// others have left.
-    async fn until_left_behind_and_silent(&self, shared: &SharedAgenda) -> Error {
-        loop {
-            tokio::time::sleep(LEFT_BEHIND_POLL_PERIOD).await;
-            if shared.is_left_behind(&self.address)
-                && let Err(error @ Error::Timeout) = self.dialler.dial(&self.address, &self.hello).await
-            {
-                return error;
-            }
         }
     }
 

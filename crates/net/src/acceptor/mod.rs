@@ -1,7 +1,8 @@
 //! A coordinator's side of the handshake.
 //!
-//! The caller's ALPN chooses one of three TLS configurations, and each trusts its own authority. So a certificate that
-//! was got with a join token can only be a joined worker's, whatever it says.
+//! The caller's ALPN chooses one of four TLS configurations, and each trusts its own authority. So a certificate that
+//! was got with a join token can only be a joined worker's, whatever it says. And no worker's or coordinator's certificate
+//! reaches the ledger's mirror.
 
 use std::sync::Arc;
 
@@ -35,6 +36,8 @@ pub enum Caller {
     Coordinator(Box<Stream>),
     /// A machine with a join token. It has been given a certificate, and will dial again as a worker.
     Certified,
+    /// A holder of the ledger's certificate, which calls this coordinator's mirror.
+    Mirror(Box<Stream>),
 }
 
 /// What a caller had to show in the handshake. This follows from the configuration that was used, and must not be read
@@ -42,6 +45,7 @@ pub enum Caller {
 enum Shown {
     NodeCertificate,
     JoinedCertificate,
+    LedgerCertificate,
     Nothing,
 }
 
@@ -51,6 +55,7 @@ pub struct Acceptor {
     for_nodes: Arc<ServerConfig>,
     for_joining: Arc<ServerConfig>,
     for_joined: Arc<ServerConfig>,
+    for_mirror: Option<Arc<ServerConfig>>,
     join_authority: Arc<JoinAuthority>,
     claims: Claims,
     admissions: Arc<Admissions>,
@@ -69,6 +74,7 @@ impl Acceptor {
             for_nodes: offering(&[], identity.server_config()?),
             for_joining: offering(&[ALPN_JOIN_WITH_CLAIMS, ALPN_JOIN], identity.server_config_for_anyone()?),
             for_joined: offering(&[ALPN_JOINED], identity.trusting_only(&join_authority.pem())?.server_config()?),
+            for_mirror: None,
             join_authority: join_authority.into(),
             claims: Claims::new(identity),
             admissions,
@@ -81,11 +87,18 @@ impl Acceptor {
         Acceptor { claims: self.claims.of_coordinator(name), ..self }
     }
 
+    /// The same acceptor, which uses `config` for a caller whose first offer in ALPN is one of its protocols.
+    #[must_use]
+    pub fn with_mirror(self, config: Arc<ServerConfig>) -> Self {
+        Acceptor { for_mirror: Some(config), ..self }
+    }
+
     /// Learns who is calling. A stranger gets no further than the TLS handshake, or the refusal of its join token.
     pub async fn accept(&self, stream: TcpStream) -> Result<Caller, Error> {
         let (stream, shown) = in_time(HANDSHAKE_TIME_MAX, self.shake_hands(stream)).await?;
         let has_joined = match shown {
             Shown::Nothing => return in_time(HANDSHAKE_TIME_MAX, self.certify(stream)).await,
+            Shown::LedgerCertificate => return Ok(Caller::Mirror(Box::new(stream))),
             Shown::NodeCertificate if is_coordinator(&stream) => return Ok(Caller::Coordinator(Box::new(stream))),
             Shown::NodeCertificate => false,
             Shown::JoinedCertificate => true,
@@ -103,6 +116,12 @@ impl Acceptor {
         let (config, shown) = match begun.client_hello().alpn().and_then(|mut offered| offered.next()) {
             Some(ALPN_JOIN) => (&self.for_joining, Shown::Nothing),
             Some(ALPN_JOINED) => (&self.for_joined, Shown::JoinedCertificate),
+            Some(offer)
+                if let Some(config) = &self.for_mirror
+                    && config.alpn_protocols.iter().any(|protocol| protocol == offer) =>
+            {
+                (config, Shown::LedgerCertificate)
+            }
             _ => (&self.for_nodes, Shown::NodeCertificate),
         };
         Ok((begun.into_stream(config.clone()).await?.into(), shown))

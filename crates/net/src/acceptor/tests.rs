@@ -102,7 +102,7 @@ impl Rig {
                 match self.acceptor.accept(self.listener.accept().await?.0).await {
                     Ok(Caller::Worker(hello, _, admission)) => return Ok(Accepted { hello, admission, connections }),
                     Ok(Caller::Coordinator(_)) => panic!("taken for a coordinator"),
-                    Ok(Caller::Certified) | Err(_) => {}
+                    Ok(Caller::Certified | Caller::Mirror(_)) | Err(_) => {}
                 }
             }
         };
