@@ -1,0 +1,43 @@
+//! What returns from the entries that a restore has abandoned: proofs, the keys that verify them, revocations and idempotency
+//! keys. Settings, sets of keys and the ends of chains never do.
+
+use bytes::Bytes;
+
+use crate::earlier::Earlier;
+use crate::edit::{Edit, Subject};
+use crate::state::State;
+
+/// The edits that repeat what the ledger lacks of an abandoned, attested edit of this era.
+pub(crate) fn salvage(state: &State, earlier: &Earlier, era: u64, edit: &Edit) -> Vec<Edit> {
+    if let Edit::Revoke(worker) = edit {
+        return Vec::from_iter((!state.revoked().contains(worker)).then(|| edit.clone()));
+    }
+    if let Some((queue, keys)) = edit.verifying_keys() {
+        let is_lacking =
+            |key: &&[u8]| state.standing(queue).is_some() && state.verifying_keys(queue).all(|it| it != *key);
+        let keep = |key| Edit::VerifyingKey { queue: queue.clone(), key: Bytes::copy_from_slice(key) };
+        return keys.into_iter().filter(is_lacking).map(keep).collect();
+    }
+    Vec::from_iter(salvage_of_id(state, earlier, era, edit))
+}
+
+fn salvage_of_id(state: &State, earlier: &Earlier, era: u64, edit: &Edit) -> Option<Edit> {
+    let (queue, id) = edit.id()?;
+    // Only the restore that abandoned the edit counts. An id beyond its last may have gone to another batch since, even if a
+    // later restore has lost that one too.
+    let restore = state.restores().iter().find(|restore| restore.era > era)?;
+    if id > restore.last_ids.get(queue) {
+        return None;
+    }
+    let known = state.given_id(earlier, queue, id)?.batch;
+    if let Some((hash, (_, request))) = edit.key() {
+        let is_unused = !earlier.0.contains_key(&Subject::Key { queue: queue.clone(), hash });
+        let is_same_batch = known.is_none_or(|known| known.matches(request));
+        return (is_unused && is_same_batch).then(|| Edit::Key { queue: queue.clone(), hash, id, request });
+    }
+    let (.., outcome) = edit.proof()?;
+    let batch = edit.fingerprint().or(known);
+    let is_lost = state.outcome(earlier, queue, id)?.is_lost();
+    let is_same_batch = known.is_none() || known == batch;
+    (is_lost && is_same_batch).then(|| Edit::Found { queue: queue.clone(), id, batch, outcome: outcome.clone() })
+}
