@@ -31,7 +31,6 @@ jobs:
       - uses: actions/checkout@v4
         with:
           persist-credentials: false
-          fetch-depth: 0 # The earlier release is built from the history.
       - run: git config --global --add safe.directory "$GITHUB_WORKSPACE" # The container's user does not own the checkout.
       - run: rustup component add clippy rustfmt
       - uses: Swatinem/rust-cache@v2

@@ -17,12 +17,10 @@ pub enum Release {
     Named(&'static str),
 }
 
-/// Debian 13, for etcd 3.5.16. That program also runs on Debian 12.
+/// Debian 13, for the etcd 3.5 of a test's Kubernetes. That program also runs on Debian 12.
 pub const WITH_ETCD: Release = Release::Named("trixie");
 /// Debian 13, for containerd 1.7. That program also runs on Debian 12.
 pub const WITH_CONTAINERD: Release = Release::Named("trixie");
-/// Debian 12, for etcd 3.4.
-pub const WITH_OLD_ETCD: Release = Release::Named("bookworm");
 
 /// The program that runs a command as root.
 pub fn as_root(sh: &Shell) -> Result<&'static str> {

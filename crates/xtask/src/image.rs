@@ -9,13 +9,11 @@ use crate::debian::{self, Release};
 use crate::dist::{self, OUT, VERSION};
 use crate::tools::{self, Tool};
 
-/// Each Debian package, and the files taken from it. The ledger's guard starts etcd through setpriv and sh.
-const PACKAGES: [(&str, &[&str]); 8] = [
+/// Each Debian package, and the files taken from it.
+const PACKAGES: [(&str, &[&str]); 6] = [
     ("libc6", &["*/ld-linux*", "*/libc.so.6", "*/libm.so.6"]),
     ("libgcc-s1", &["*/libgcc_s.so.1"]),
     ("gcc-12-base", &[]), // For libgcc's licence.
-    ("util-linux", &["*/bin/setpriv"]),
-    ("libcap-ng0", &["*/libcap-ng.so.*"]),
     ("dash", &["*/bin/dash", "*/bin/sh"]),
     ("coreutils", &["*/bin/cat", "*/bin/rm"]), // To copy a backup into or out of a pod.
     ("ca-certificates", &[]),
@@ -24,13 +22,13 @@ const PACKAGES: [(&str, &[&str]); 8] = [
 /// Writes the image to [`OUT`] as an OCI archive, and returns its path.
 pub fn build(sh: &Shell) -> Result<PathBuf> {
     let out = sh.create_dir(OUT)?.join(format!("tutti-{VERSION}-{}-image.tar", std::env::consts::ARCH));
-    pack(sh, &dist::program(sh)?, debian::WITH_ETCD, &out)?;
+    pack(sh, &dist::program(sh)?, &out)?;
     println!("The image is {}.", out.display());
     Ok(out)
 }
 
-/// Writes an image of `program` to `out`, with the etcd of the Debian release `with_etcd`.
-pub fn pack(sh: &Shell, program: &Path, with_etcd: Release, out: &Path) -> Result<()> {
+/// Writes an image of `program` to `out`.
+pub fn pack(sh: &Shell, program: &Path, out: &Path) -> Result<()> {
     tools::install(sh, &[Tool::Buildah])?;
     let scratch = sh.create_temp_dir()?;
     let root = sh.create_dir(scratch.path().join("root"))?;
@@ -38,9 +36,8 @@ pub fn pack(sh: &Shell, program: &Path, with_etcd: Release, out: &Path) -> Resul
     cmd!(sh, "install -D --mode=644 LICENSE {root}/usr/share/doc/tutti/copyright").run()?;
     debian::update_package_lists(sh)?;
     for (package, patterns) in PACKAGES {
-        take(sh, Release::ThisMachine, package, patterns, &scratch.path().join(package), &root)?;
+        take(sh, package, patterns, &scratch.path().join(package), &root)?;
     }
-    take(sh, with_etcd, "etcd-server", &["*/bin/etcd"], &scratch.path().join("etcd-server"), &root)?;
     // From the package, and not this machine's own list, which may trust more.
     let authorities = sh.read_dir(scratch.path().join("ca-certificates/files/usr/share/ca-certificates/mozilla"))?;
     let bundle = authorities.iter().map(|file| sh.read_file(file)).collect::<Result<Vec<_>, _>>()?;
@@ -58,8 +55,8 @@ pub fn pack(sh: &Shell, program: &Path, with_etcd: Release, out: &Path) -> Resul
 }
 
 /// Copies the files that match `patterns` into `root`, with the package's licence and the record that scanners look for.
-fn take(sh: &Shell, release: Release, package: &str, patterns: &[&str], scratch: &Path, root: &Path) -> Result<()> {
-    let archive = debian::unpack(sh, release, package, scratch)?;
+fn take(sh: &Shell, package: &str, patterns: &[&str], scratch: &Path, root: &Path) -> Result<()> {
+    let archive = debian::unpack(sh, Release::ThisMachine, package, scratch)?;
     let record = cmd!(sh, "dpkg-deb --field {archive}").read()?;
     sh.write_file(root.join("var/lib/dpkg/status.d").join(package), format!("{record}\n"))?;
 

@@ -24,9 +24,9 @@ const RUST: Language = Language {
 const PYTHON: Language =
     Language { folders: &["tests/known_issues/cases"], extension: "py", mark: "\n@case\n", keyword: "def " };
 
-/// The command that runs the cases of tests/known_issues on `program`. Some of them need the `earlier` release's too.
-pub fn cases<'a>(sh: &'a Shell, program: &Path, earlier: &Path) -> Cmd<'a> {
-    cmd!(sh, ".venv/bin/python3 -B tests/known_issues/run.py --tutti {program} --earlier {earlier}")
+/// The command that runs the cases of tests/known_issues on `program`.
+pub fn cases<'a>(sh: &'a Shell, program: &Path) -> Cmd<'a> {
+    cmd!(sh, ".venv/bin/python3 -B tests/known_issues/run.py --tutti {program}")
 }
 
 pub fn check(sh: &Shell) -> Result<()> {

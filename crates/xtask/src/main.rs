@@ -2,18 +2,21 @@
 //!
 //! This crate knows nothing of Tutti's code: it runs other programs, and reads the imports.
 
+mod choice;
 mod debian;
 mod deploy_test;
 mod dist;
-mod earlier_release;
 mod image;
 mod known_issues;
+mod lints;
 mod mutants;
 mod needs;
-mod next_release;
 mod pages;
+mod pool;
+mod processes;
 mod programs;
 mod python;
+mod schedule;
 mod settler;
 mod steps;
 mod suite;
@@ -24,22 +27,26 @@ mod variant;
 mod watchdog;
 
 use std::os::unix::process::CommandExt;
-use std::path::{Path, PathBuf};
+use std::path::Path;
 use std::process::Command;
 
 use anyhow::{Result, bail};
 use xshell::{Shell, cmd};
 
+use crate::choice::Choice;
+use crate::pool::Job;
+use crate::programs::Programs;
 use crate::steps::Steps;
 use crate::tools::Tool;
 
 const USAGE: &str = "\
-usage: cargo xtask test [ARGS]   install what the tests need, then run them all; ARGS, such as -p CRATE, go to `cargo test`
+usage: cargo xtask ci [--list] [--unfinished] [STEP...] [--skip STEP]...
+                                 the lints and all the tests, or only the steps whose names contain a STEP, with what they need;
+                                 --unfinished leaves out the steps that have passed since the last whole run began
+       cargo xtask test [ARGS]   install what the tests need, then run them all; ARGS, such as -p CRATE, go to `cargo test`
        cargo xtask faults [ARGS] the fault harness's long run; ARGS go to harness/run.py
        cargo xtask known-issues [ARGS]
                                  show the open bugs on the real program; ARGS go to tests/known_issues/run.py
-       cargo xtask upgrade-test [OLD_TUTTI]
-                                 upgrade a running cluster from the earlier release and to a made-up next one, or from OLD_TUTTI
        cargo xtask mutants [ARGS]
                                  show that the fault harness notices missing defences; ARGS go to harness/mutants.py
        cargo xtask settler-test  the settler's tests, between a cluster and a local Ethereum node
@@ -49,11 +56,11 @@ usage: cargo xtask test [ARGS]   install what the tests need, then run them all;
        cargo xtask lint          `tidy`, rustfmt, clippy with and without the optional features, ruff and mypy
        cargo xtask tidy          check that modules do not import each other in a circle, that pages' commands are in sh blocks,
                                  that every file of tests runs, that the known issues name each expected failure,
-                                 and that the mutants and the made-up next release still fit the source
+                                 and that the mutants still fit the source
        cargo xtask deny [CHECKS] cargo-deny's checks: advisories, bans, licenses and sources [default: all]
        cargo xtask dist          build the release archive and the Debian package, in target/dist
        cargo xtask image         build the container image, in target/dist
-       cargo xtask deploy-test [playbook | chart [--tutti PROGRAM] [--earlier-tutti PROGRAM] [STORY...]]
+       cargo xtask deploy-test [playbook | chart [--tutti PROGRAM] [STORY...]]
                                  run the Helm chart on a real Kubernetes, and the Ansible playbooks on test hosts";
 
 fn main() -> Result<()> {
@@ -62,19 +69,18 @@ fn main() -> Result<()> {
     sh.change_dir(Path::new(env!("CARGO_MANIFEST_DIR")).join("../..").canonicalize()?);
     let args: Vec<String> = std::env::args().skip(1).collect();
     match args.split_first().map(|(chore, rest)| (chore.as_str(), rest)) {
-        Some(("test", [])) => suite::run(&sh),
+        Some(("ci", rest)) => run_steps(&sh, lints::jobs(), true, &Choice::parse(rest)?),
+        Some(("test", [])) => run_steps(&sh, Vec::new(), true, &Choice::default()),
         Some(("test", rest)) => some_tests(&sh, rest),
-        Some(("faults", rest)) => tools::install(&sh, &needs::EVERYTHING).and_then(|()| faults(&sh, rest)),
+        Some(("faults", rest)) => faults(&sh, rest),
         Some(("known-issues", rest)) => show_known_issues(&sh, rest),
-        Some(("upgrade-test", [])) => rehearse_upgrade(&sh),
-        Some(("upgrade-test", [old])) => upgrade_test(&sh, &std::path::absolute(old)?, &this_release(&sh)),
         Some(("mutants", rest)) => hunt_mutants(&sh, rest),
         Some(("settler-test", [])) => settler_test(&sh),
         Some(("emulated", [])) => emulated(&sh),
         Some(("soundness", [])) => soundness(&sh),
         Some(("tools", [])) => tools::install(&sh, &needs::EVERYTHING),
-        Some(("lint", [])) => lint(&sh),
-        Some(("tidy", [])) => tidy(&sh),
+        Some(("lint", [])) => run_steps(&sh, lints::jobs(), false, &Choice::default()),
+        Some(("tidy", [])) => lints::tidy(&sh),
         Some(("deny", checks)) => deny(&sh, checks),
         Some(("dist", [])) => dist::build(&sh).map(drop),
         Some(("image", [])) => image::build(&sh).map(drop),
@@ -100,35 +106,39 @@ fn shed_package_variables() -> Result<()> {
     Err(again.args(std::env::args_os().skip(1)).exec().into())
 }
 
+fn run_steps(sh: &Shell, lints: Vec<Job<'static>>, with_tests: bool, choice: &Choice) -> Result<()> {
+    tools::put_on_path(sh)?;
+    let programs = Programs::of_workspace(sh)?;
+    let checked_kernels = programs.checked_kernels();
+    let mut jobs = if with_tests { suite::jobs(sh, &programs, &checked_kernels) } else { Vec::new() };
+    jobs.extend(lints);
+    let jobs = choice.select(sh, jobs)?;
+    if choice.only_lists {
+        jobs.iter()
+            .for_each(|Job { step, .. }| println!("{:9} {:2}  {}", format!("{:?}", step.kind), step.cores, step.name));
+        return Ok(());
+    }
+    [&programs, &checked_kernels].iter().for_each(|programs| programs.build_only_for(&jobs));
+    let steps = Steps::begin();
+    pool::run(sh, jobs, &steps)?;
+    choice.remember(sh, steps.passed())?;
+    steps.finish()
+}
+
 fn some_tests(sh: &Shell, args: &[String]) -> Result<()> {
     tools::install(sh, &needs::of_tests(args))?;
     Ok(cmd!(sh, "cargo test --release --locked --no-fail-fast {args...}").run()?)
 }
 
 fn show_known_issues(sh: &Shell, args: &[String]) -> Result<()> {
-    tools::install(sh, &[Tool::Python, Tool::JavaScript, Tool::Network, Tool::Etcd, Tool::FakeTime])?;
-    Ok(known_issues::cases(sh, &dist::program(sh)?, &earlier_release::build(sh)?).args(args).run()?)
-}
-
-fn rehearse_upgrade(sh: &Shell) -> Result<()> {
-    upgrade_test(sh, &earlier_release::build(sh)?, &this_release(sh))?;
-    upgrade_test(sh, &this_release(sh), &next_release::build(sh)?)
+    tools::install(sh, &[Tool::Python, Tool::JavaScript, Tool::Utilities, Tool::Network, Tool::Nginx, Tool::FakeTime])?;
+    Ok(known_issues::cases(sh, &dist::program(sh)?).args(args).run()?)
 }
 
 fn hunt_mutants(sh: &Shell, args: &[String]) -> Result<()> {
-    tools::install(sh, &[Tool::Python, Tool::Network, Tool::Etcd])?;
-    Ok(mutants::hunt(sh, &mutants::build(sh)?).args(args).run()?)
-}
-
-/// Where the end-to-end tests build the program.
-fn this_release(sh: &Shell) -> PathBuf {
-    dist::target_dir(sh).join("release/tutti")
-}
-
-fn upgrade_test(sh: &Shell, old: &Path, new: &Path) -> Result<()> {
-    tools::install(sh, &[Tool::Etcd])?;
-    let test = cmd!(sh, "cargo test --release --locked --test end_to_end --").args(suite::UPGRADE_TEST);
-    Ok(test.env("OLD_RELEASE", old).env("NEW_RELEASE", new).run()?)
+    tools::install(sh, &[Tool::Python, Tool::Network])?;
+    mutants::build(sh, &dist::target_dir(sh))?;
+    Ok(mutants::hunt(sh).args(args).run()?)
 }
 
 fn settler_test(sh: &Shell) -> Result<()> {
@@ -159,29 +169,9 @@ fn soundness(sh: &Shell) -> Result<()> {
 }
 
 fn faults(sh: &Shell, args: &[String]) -> Result<()> {
-    cmd!(sh, "cargo build --release --locked").run()?;
+    tools::install(sh, &[Tool::Python, Tool::Network])?;
+    cmd!(sh, "cargo build --release --locked --package tutti").run()?;
     Ok(cmd!(sh, ".venv/bin/python3 harness/run.py {args...}").run()?)
-}
-
-fn tidy(sh: &Shell) -> Result<()> {
-    tidy::check(&sh.current_dir().join("crates"))?;
-    known_issues::check(sh)?;
-    test_lists::check(sh)?;
-    mutants::changed_source(&sh.current_dir())?;
-    next_release::changed_source(&sh.current_dir())?;
-    pages::check(sh)
-}
-
-fn lint(sh: &Shell) -> Result<()> {
-    let clippy = |args: &[&str]| Ok(cmd!(sh, "cargo clippy --release --locked {args...} -- --deny warnings").run()?);
-    let steps = Steps::begin();
-    steps.run("tidy", || tidy(sh));
-    steps.run("rustfmt", || Ok(cmd!(sh, "cargo fmt --all --check").run()?));
-    steps.run("clippy", || clippy(&["--workspace", "--all-targets"]));
-    steps.run("clippy, without the optional features", || clippy(&["--package=tutti", "--no-default-features"]));
-    steps.run("rustfmt and clippy, on the settler", || settler::lint(sh));
-    steps.run("ruff and mypy", || python::check(sh));
-    steps.finish()
 }
 
 /// Of the checks, only `advisories` needs more than the crates themselves: it fetches the RustSec database.

@@ -8,31 +8,21 @@ use std::path::{Path, PathBuf};
 use anyhow::{Result, ensure};
 use xshell::{Cmd, Shell, cmd};
 
-use crate::variant::{Source, Variant};
+use crate::dist;
+use crate::steps::run_quietly;
+use crate::variant::{self, Source};
 
-const VARIANT: Variant = Variant { name: "mutants", command_line_level: 1, lock_flag: "--locked" };
-
-struct Mutation {
-    name: &'static str,
+pub struct Mutation {
+    pub name: &'static str,
     /// The file, under `crates/`.
-    file: &'static str,
+    pub file: &'static str,
     /// Some code that occurs once in that file.
-    code: &'static str,
+    pub code: &'static str,
     /// What takes its place. `$code` stands for that code, and `$on` for whether the mutation is on.
-    mutated: &'static str,
+    pub mutated: &'static str,
 }
 
-const MUTATIONS: [Mutation; 9] = [
-    // A cancel is answered and saved, but its own term takes no notice of it.
-    Mutation {
-        name: "cancel",
-        file: "ledger/src/term/outcomes.rs",
-        code: "let writes = Transaction::default().put(schema::batch(&name, id), encode(record));",
-        mutated: "$code if $on { self.advance(&mut head, writes, Default::default()).await?; \
-                  return Ok(Cancellation::Recorded); }",
-    },
-    // Every batch may start anywhere.
-    Mutation { name: "chain", file: "ledger/src/tip.rs", code: "_ if link.rewinds", mutated: "$code || $on" },
+const MUTATIONS: &[Mutation] = &[
     // The combiner does not verify its proof.
     Mutation {
         name: "combiner-check",
@@ -47,37 +37,6 @@ const MUTATIONS: [Mutation; 9] = [
         code: "verify_bytes(key,",
         mutated: "!$on && $code",
     },
-    // Batches and outcomes are written without checking the leader's epoch.
-    Mutation {
-        name: "epoch-check",
-        file: "ledger/src/term/writer.rs",
-        code: "fn fenced(&self) -> Transaction {",
-        mutated: "$code if $on { return Transaction::default(); }",
-    },
-    // Nor is the ledger's revision checked.
-    Mutation {
-        name: "revision-check",
-        file: "ledger/src/term/writer.rs",
-        code: "let unchanged = self.fenced().check(REVISION, head.revision.as_ref().map(encode));",
-        mutated: "$code let unchanged = if $on { self.fenced() } else { unchanged };",
-    },
-    // A leader's heartbeat does not tell it that it is deposed.
-    Mutation {
-        name: "beat-check",
-        file: "ledger/src/campaign.rs",
-        code: "Ok(false) => return Error::Deposed,",
-        mutated: "Ok(false) if $on => sleep(BEAT_PERIOD).await, $code",
-    },
-    // A ledger member trusts whatever its disk holds, as etcd does when left alone.
-    Mutation {
-        name: "guard",
-        file: "guard/src/guard.rs",
-        code: "let way_in = ",
-        mutated: "if $on && has_log { \
-                  self.report.send_modify(|report| report.state = State::Voting); \
-                  let trusting = self.spawn(&Birth::join_all(&self.options), &Detour::default()).await?; \
-                  return self.tend(etcd.insert(trusting)).await; } $code",
-    },
     // A worker answers a batch that is sent again from its earlier work, without comparing the inputs.
     Mutation {
         name: "stale-work",
@@ -87,22 +46,36 @@ const MUTATIONS: [Mutation; 9] = [
     },
 ];
 
-/// Builds the program, and returns its path.
-pub fn build(sh: &Shell) -> Result<PathBuf> {
-    VARIANT.build(sh, &changed_source(&sh.current_dir())?)
+/// Builds the program with the switches. `seed` is cargo's folder for the shipped program.
+pub fn build(sh: &Shell, seed: &Path) -> Result<()> {
+    let (source, sh) = (changed_source(&sh.current_dir())?, &sh.clone());
+    run_quietly(sh, variant::build(sh, &source, &folder(sh), seed)?.args(["--workspace", "--bin=tutti"]))
 }
 
-/// The command that runs the fault harness on the mutants of `program`.
-pub fn hunt<'a>(sh: &'a Shell, program: &Path) -> Cmd<'a> {
+fn folder(sh: &Shell) -> PathBuf {
+    dist::target_dir(sh).join("mutants")
+}
+
+/// The command that runs the fault harness on the mutants.
+pub fn hunt(sh: &Shell) -> Cmd<'_> {
+    let program = folder(sh).join("release/tutti");
     cmd!(sh, ".venv/bin/python3 -B harness/mutants.py --tutti {program}")
 }
 
 pub fn changed_source(root: &Path) -> Result<Source> {
+    plant(root, MUTATIONS)
+}
+
+/// The checkout's source, with a switch for each mutation.
+pub fn plant(root: &Path, mutations: &[Mutation]) -> Result<Source> {
     let mut source = Source::of_checkout(root)?;
-    for Mutation { name, file, code, mutated } in MUTATIONS {
+    for Mutation { name, file, code, mutated } in mutations {
         let path = format!("crates/{file}");
         let count = source.text(&path)?.matches(code).count();
-        ensure!(count == 1, "{path} has `{code}` {count} times; make `{name}` in {} follow that change", file!());
+        ensure!(
+            count == 1,
+            "{path} has `{code}` {count} times; make the mutant `{name}` in crates/xtask/src follow that change"
+        );
         let is_on = format!("std::env::var(\"MUTATIONS\").is_ok_and(|all| all.split(',').any(|it| it == {name:?}))");
         source.replace(&path, code, &mutated.replace("$on", &is_on).replace("$code", code))?;
     }

@@ -4,7 +4,7 @@ use crate::tools::Tool::{self, *};
 
 /// What the whole suite needs. The end-to-end tests, in the crate `tutti`, use nearly all of it.
 pub const EVERYTHING: [Tool; 10] =
-    [Python, JavaScript, Browser, Network, Etcd, OldEtcd, Seaweed, Promtool, Valgrind, FakeTime];
+    [Python, JavaScript, Browser, Utilities, Network, Seaweed, Nginx, Promtool, Valgrind, FakeTime];
 
 /// The tools that `cargo test ARGS` needs.
 pub fn of_tests(args: &[String]) -> Vec<Tool> {
@@ -16,14 +16,13 @@ pub fn of_tests(args: &[String]) -> Vec<Tool> {
     EVERYTHING.into_iter().filter(is_needed).collect()
 }
 
-fn of_package(package: &str) -> &'static [Tool] {
+pub fn of_package(package: &str) -> &'static [Tool] {
     match package {
-        "sequencer" => &[JavaScript, Etcd],
+        "sequencer" => &[JavaScript, Utilities],
         "tutti" => &EVERYTHING,
         "tutti-ceremony" => &[Python],
         "tutti-circom" => &[JavaScript],
-        "tutti-guard" => &[Network, Etcd, OldEtcd],
-        "tutti-ledger" => &[Etcd, Seaweed],
+        "tutti-import" | "tutti-ledger" | "tutti-members" | "tutti-store" => &[Seaweed],
         "tutti-solidity" => &[Python, JavaScript],
         pattern if pattern.contains(['*', '?', '[', '@']) => &EVERYTHING,
         _ => &[],
@@ -52,7 +51,7 @@ mod tests {
     fn only_the_named_packages_count() {
         let cases: [(&str, &[Tool]); 7] = [
             ("-p tutti-kernels", &[]),
-            ("--package=tutti-ledger -ptutti-guard", &[Network, Etcd, OldEtcd, Seaweed]),
+            ("--package=tutti-store -ptutti-ceremony", &[Python, Seaweed]),
             ("--package tutti-circom -- -p tutti", &[JavaScript]),
             ("-p tutti", &EVERYTHING),
             ("-p tutti-*", &EVERYTHING),

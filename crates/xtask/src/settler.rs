@@ -6,16 +6,17 @@ use anyhow::Result;
 use xshell::{Cmd, Shell, cmd};
 
 use crate::dist;
+use crate::steps::run_quietly;
 
 pub const MANIFEST: &str = "--manifest-path=settler/Cargo.toml";
 
 pub fn lint(sh: &Shell) -> Result<()> {
-    cmd!(sh, "cargo fmt {MANIFEST} --check").run()?;
-    Ok(cargo(sh, "clippy").args(["--quiet", "--all-targets", "--", "--deny", "warnings"]).run()?)
+    run_quietly(sh, cmd!(sh, "cargo fmt {MANIFEST} --check"))?;
+    run_quietly(sh, cargo(sh, "clippy").args(["--quiet", "--all-targets", "--", "--deny", "warnings"]))
 }
 
 pub fn build_tests(sh: &Shell) -> Result<()> {
-    Ok(cargo(sh, "test").args(["--quiet", "--no-run"]).run()?)
+    run_quietly(sh, cargo(sh, "test").args(["--quiet", "--no-run"]))
 }
 
 /// Runs the tests, with clusters of the program `tutti`.

@@ -1,16 +1,17 @@
-//! Runs the steps of a long chore, some of them side by side, and says how long each took.
+//! Runs one step of a long chore, and keeps the record of how each went.
 
 use std::fs::File;
 use std::io::Write;
 use std::process::{Command, Stdio};
 use std::sync::Mutex;
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::thread;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail, ensure};
 use xshell::{Cmd, Shell};
 
-use crate::watchdog;
+use crate::{processes, watchdog};
 
 /// The closing table leaves out the steps that passed in less time.
 const NOTABLE: Duration = Duration::from_secs(10);
@@ -23,20 +24,19 @@ const LAST_LINES: usize = 12;
 /// How many lines an error gives to each failed test, trial or case, and how many to a run's violations.
 const REASON_LINES_MAX: usize = 8;
 
-/// Some work for [`side_by_side`].
-pub type Job<'a> = Box<dyn FnOnce(&Shell) + Send + 'a>;
-
 /// The record of a chore's steps. A step that fails does not end the chore.
 pub struct Steps {
     began: Instant,
     step_time_max: Duration,
     ended: Mutex<Vec<Step>>,
+    left_out: AtomicUsize,
 }
 
 struct Step {
     name: String,
     start: Duration,
     took: Duration,
+    cpu_seconds: u64,
     passed: bool,
 }
 
@@ -44,7 +44,7 @@ impl Steps {
     pub fn begin() -> Self {
         let cores = thread::available_parallelism().map_or(1, |cores| cores.get() as u32);
         let step_time_max = STEP_TIME_MAX * CORES_FOR_STEP_TIME / cores.min(CORES_FOR_STEP_TIME);
-        Self { began: Instant::now(), step_time_max, ended: Mutex::default() }
+        Self { began: Instant::now(), step_time_max, ended: Mutex::default(), left_out: AtomicUsize::new(0) }
     }
 
     /// Does a step, and returns its result if it passes. A step that hangs is killed, and fails.
@@ -57,39 +57,42 @@ impl Steps {
             Ok(_) => println!("== {name}: passed in {} s", took.as_secs()),
             Err(error) => println!("== {name}: FAILED in {} s: {error:#}", took.as_secs()),
         }
-        let step = Step { name: name.to_owned(), start, took, passed: result.is_ok() };
+        let step =
+            Step { name: name.to_owned(), start, took, cpu_seconds: processes::cpu_seconds(), passed: result.is_ok() };
         self.ended.lock().expect("no step panics").push(step);
         result.ok()
     }
 
-    /// Prints the table of times, and fails if any step has.
+    pub fn leave_out(&self, name: &str, lack: &str) {
+        println!("== {name}: could not run without `{lack}`");
+        self.left_out.fetch_add(1, Ordering::Relaxed);
+    }
+
+    pub fn passed(&self) -> Vec<String> {
+        let ended = self.ended.lock().expect("no step panics");
+        ended.iter().filter(|step| step.passed).map(|step| step.name.clone()).collect()
+    }
+
+    /// Prints the table of times, and fails unless every step has passed.
     pub fn finish(self) -> Result<()> {
         let mut steps = self.ended.into_inner().expect("no step panics");
         steps.sort_by_key(|step| step.start);
-        println!("== {} s in all. The longer steps:\nbegan  took", self.began.elapsed().as_secs());
-        for Step { name, start, took, passed } in steps.iter().filter(|step| step.took >= NOTABLE || !step.passed) {
-            println!("{:5} {:5}  {name}{}", start.as_secs(), took.as_secs(), if *passed { "" } else { "  FAILED" });
+        println!("== {} s in all. The longer steps:\nbegan  took   CPU", self.began.elapsed().as_secs());
+        for step in steps.iter().filter(|step| step.took >= NOTABLE || !step.passed) {
+            let Step { name, start, took, cpu_seconds, passed } = step;
+            let verdict = if *passed { "" } else { "  FAILED" };
+            println!("{:5} {:5} {cpu_seconds:5}  {name}{verdict}", start.as_secs(), took.as_secs());
         }
-        let failed: Vec<_> = steps.iter().filter(|step| !step.passed).map(|step| step.name.as_str()).collect();
-        ensure!(failed.is_empty(), "these steps failed, as their output above shows: {}", failed.join("; "));
+        let mut failed: Vec<_> = steps.iter().filter(|step| !step.passed).map(|step| step.name.as_str()).collect();
+        failed.sort_unstable();
+        let left_out = self.left_out.into_inner();
+        ensure!(
+            failed.is_empty() && left_out == 0,
+            "these steps failed, as their output above shows: {}. Steps that could not run: {left_out}",
+            failed.join("; ")
+        );
         Ok(())
     }
-}
-
-/// Does the jobs in order, up to `lanes` at once. `jobs` may block until its next job is ready.
-pub fn side_by_side<'a>(sh: &Shell, lanes: usize, jobs: impl IntoIterator<Item = Job<'a>, IntoIter: Send>) {
-    let waiting = Mutex::new(jobs.into_iter().fuse());
-    let take_next = || waiting.lock().expect("taking a job cannot panic").next();
-    thread::scope(|scope| {
-        for _ in 0..lanes {
-            let sh = sh.clone();
-            scope.spawn(move || {
-                while let Some(job) = take_next() {
-                    job(&sh);
-                }
-            });
-        }
-    });
 }
 
 /// Runs a command, and prints its output in one piece once it has ended, so that no neighbour's output breaks its lines.
@@ -99,7 +102,8 @@ pub fn run_quietly(sh: &Shell, command: Cmd) -> Result<()> {
     let log = scratch.path().join("log");
     let mut file = File::options().create(true).append(true).open(&log)?;
     writeln!(file, "$ {command}")?;
-    let status = Command::from(command).stdin(Stdio::null()).stdout(file.try_clone()?).stderr(file).status()?;
+    let child = Command::from(command).stdin(Stdio::null()).stdout(file.try_clone()?).stderr(file).spawn()?;
+    let status = processes::wait(child)?;
     let output = sh.read_binary_file(log)?;
     std::io::stdout().write_all(&output)?;
     if status.success() {
@@ -143,8 +147,6 @@ fn last_words(output: &str) -> Vec<String> {
 
 #[cfg(test)]
 mod tests {
-    use std::sync::{Barrier, mpsc};
-
     use xshell::cmd;
 
     use super::*;
@@ -154,7 +156,7 @@ mod tests {
         let (sh, steps) = (Shell::new().unwrap(), Steps::begin());
         assert_eq!(steps.run("first", || run_quietly(&sh, cmd!(sh, "false"))), None);
         assert_eq!(steps.run("second", || run_quietly(&sh, cmd!(sh, "true"))), Some(()));
-        assert!(steps.finish().unwrap_err().to_string().ends_with(": first"));
+        assert!(steps.finish().unwrap_err().to_string().contains(": first."));
     }
 
     #[test]
@@ -191,29 +193,10 @@ mod tests {
     }
 
     #[test]
-    fn a_job_runs_before_the_next_is_ready() {
-        let (done, results) = mpsc::channel();
-        let jobs = (0..3).map(move |number| -> Job {
-            if number > 0 {
-                assert_eq!(results.recv_timeout(Duration::from_secs(240)), Ok(number - 1));
-            }
-            let done = done.clone();
-            Box::new(move |_| _ = done.send(number))
-        });
-        side_by_side(&Shell::new().unwrap(), 2, jobs);
-    }
-
-    #[test]
-    fn every_job_runs_and_the_lanes_run_at_once() {
-        let (both, done) = (&Barrier::new(2), &Mutex::new(Vec::new()));
-        let job = |number| -> Job {
-            Box::new(move |_| {
-                both.wait();
-                done.lock().unwrap().push(number);
-            })
-        };
-        side_by_side(&Shell::new().unwrap(), 2, (0..4).map(job));
-        done.lock().unwrap().sort_unstable();
-        assert_eq!(*done.lock().unwrap(), [0, 1, 2, 3]);
+    fn a_steps_time_counts_its_grandchildren() {
+        let sh = Shell::new().unwrap();
+        // The kernel ends the loop once that has had two seconds of a processor.
+        run_quietly(&sh, cmd!(sh, "sh -c '(ulimit -t 2; while :; do :; done); true'")).unwrap();
+        assert!(processes::cpu_seconds() >= 1);
     }
 }

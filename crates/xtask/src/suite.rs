@@ -1,281 +1,243 @@
-//! Runs every test, and keeps a large machine busy. A small machine does one thing at a time.
+//! Lists the steps that build and run the tests, with the cores that each takes and what it waits for.
 //!
-//! Daemons have real timeouts, and workers prove at the lowest priority, so a busy neighbour is a fault that a test did
-//! not ask for. Hence three stages (journal/build-time.md):
-//!
-//! 1. All that only computes, side by side: the builds, and the tests of the crates in [`ONLY_COMPUTE`]. Each such
-//!    test starts as soon as it is built, on the cores that the builds leave idle.
-//! 2. The end-to-end tests, alone. They run a cluster for each core.
-//! 3. The other tests that start daemons, a few programs at a time. They mostly wait. Their files lie in memory, since
-//!    they would otherwise wait for each other's writes (journal/bugs/busy-disk-failed-a-disk-trial.md).
+//! A pair such as `(4, 120)` is a step's cores, and roughly its seconds. The table at the end of a run shows both.
 
 use std::path::{Path, PathBuf};
-use std::sync::OnceLock;
-use std::sync::mpsc::{self, Receiver, Sender};
-use std::thread;
 
-use anyhow::{Context, Result};
+use anyhow::{Result, ensure};
 use xshell::{Shell, cmd};
 
-use crate::programs::{self, Program};
-use crate::steps::{Job, Steps, run_quietly, side_by_side};
-use crate::{dist, earlier_release, known_issues, mutants, needs, next_release, settler, tools, variant};
+use crate::pool::{Job, Turn};
+use crate::programs::{Program, Programs};
+use crate::schedule::Kind::{self, Build, Computing, Timed};
+use crate::steps::run_quietly;
+use crate::{dist, known_issues, mutants, needs, settler, tools};
 
-/// The folders of the crates whose tests only compute, and start no other program of the workspace.
-const ONLY_COMPUTE: [&str; 11] = [
-    "ceremony",
-    "circom",
-    "circuit",
-    "files",
-    "kernels",
-    "payments",
-    "prover",
-    "scheduler",
-    "simulator",
-    "solidity",
-    "verifier",
+const TOOLS: &str = "tools";
+const TESTS: &str = "build the tests";
+const SHIPPED: &str = "build the shipped program";
+const MUTANTS: &str = "build the mutants";
+const SETTLER: &str = "build the settler";
+
+/// How test programs share the machine, by the starts of their names. The first row that fits counts.
+/// A program that computes must depend on no timeout. Any that has no row is timed.
+const PROGRAMS: &[(&str, Kind, (usize, u32))] = &[
+    ("ceremony/", Computing, (4, 40)),
+    ("checked kernels/", Computing, (4, 120)),
+    ("circom/", Computing, (4, 40)),
+    ("circuit/", Computing, (2, 20)),
+    ("files/", Computing, (1, 5)),
+    ("import/", Computing, (4, 60)),
+    ("kernels/", Computing, (4, 80)),
+    ("ledger/", Computing, (8, 150)),
+    ("members/simulation", Computing, (8, 150)),
+    ("members/", Timed, (3, 60)),
+    ("payments/", Computing, (4, 40)),
+    ("prover/", Computing, (4, 50)),
+    ("records/", Computing, (2, 20)),
+    ("scheduler/", Computing, (4, 120)),
+    ("sequencer/cluster", Timed, (4, 70)),
+    ("simulator/", Computing, (6, 150)),
+    ("solidity/", Computing, (4, 200)),
+    ("store/", Timed, (2, 40)),
+    ("verifier/", Computing, (2, 10)),
 ];
-/// One more build, or program that only computes, runs beside the others for each this many cores.
-const CORES_PER_COMPUTATION: usize = 4;
-/// One more program that starts daemons runs beside the others for each this many cores.
-const CORES_PER_DAEMON_TEST: usize = 5;
-
-/// Where the third stage keeps its files, if that has this much room for each core.
-const IN_MEMORY: (&str, u64) = ("/dev/shm", 1 << 30);
+const ANY_OTHER_PROGRAM: (Kind, (usize, u32)) = (Timed, (2, 10));
+/// Timed tests mostly wait.
+const TIMED_TESTS_PER_CORE: usize = 4;
 
 const END_TO_END: &str = "tutti/end_to_end";
+/// The end-to-end tests run a cluster for each core. They are dealt into parts, so that they need not wait for a whole machine.
+const END_TO_END_PARTS: usize = 5;
 /// These mostly wait, for over a minute. Tests start in the order of their names, so in their turn these would end long
-/// after the others. They start at once, in a process of their own.
+/// after the others. They make a part of their own.
 const SLOW_END_TO_END: [&str; 3] = [
     "pages::every_block_works_when_it_is_pasted",
     "queues::a_leader_whose_folder_stays_missing_gives_way",
     "splitting::a_standby_waits_for_the_answer_to_an_upload_that_hangs",
 ];
-/// These start before the other crates' programs.
-const SLOW_WITH_DAEMONS: [&str; 4] = ["guard/faults", "guard/tutti_guard", "ledger/ledger", "sequencer/cluster"];
 
-/// The fault harness's runs. The second needs nodes that misbehave, and the first runs on the very program that users get.
-/// In the third, no archive hides what the ledger loses. The fourth has each fault of all disks once, on each kind of ledger.
-const FAULT_RUNS: [(&str, &str); 6] = [
-    ("faults", "run.py --short"),
+/// The fault harness's runs, on the very program that users get. The second needs nodes that misbehave.
+const FAULT_RUNS: &[(&str, (usize, u32), &str)] = &[
+    ("faults", (3, 160), "run.py --short"),
     (
         "misbehaviour and churn",
+        (3, 130),
         "run.py --short --trials 0 --spot-percent 50 --faults \
          workers-refuse-renamed rack-hang rack-nearly-there poison-* spot-all-replaced zone-faded",
     ),
-    (
-        "faults with no archive",
-        "run.py --short --no-archive --trials 0 --faults \
-         ledger-outvote-old ledger-two-old-disks ledger-flipped-bit leader-depose cut-leader-in everything-empty-disk",
-    ),
-    (
-        "partial faults",
-        "run.py --short --bucket --trials 0 --faults \
-         cut-leader-to-two-members-refused cut-leader-to-guards-dropped bucket-hangs bucket-read-errors \
-         bucket-write-errors disk-leader-very-slow disk-member-fills fleet-scales-down",
-    ),
-    ("lost disks", "disks.py --trials 28 --jobs 4"),
-    // The same seeds as the trials of resumed machines and of a broken archive in the run above.
-    ("serving without the archive", "disks.py --first 14 --trials 14 --jobs 4 --serve-without-archive"),
 ];
 
-/// The program that has the soaks of three guards and of five, and their seed. Its ordinary tests have the seed 1.
-const SOAK: (&str, &str) = ("guard/faults", "2");
+/// Where timed steps keep their files, if that has this much room for each core. On a disk they would wait for the
+/// others' writes (journal/bugs/busy-disk-failed-a-disk-trial.md).
+const IN_MEMORY: (&str, u64) = ("/dev/shm", 1 << 30);
 
-const KERNEL_ASSERTIONS: &str = "profile.release.package.tutti-kernels.debug-assertions=true";
+const KERNEL_ASSERTIONS: &str = "--config=profile.release.package.tutti-kernels.debug-assertions=true";
 
-struct Suite {
-    steps: Steps,
-    cores: usize,
-}
+type WithProgram = Box<dyn FnOnce(&Turn, &Path) -> Result<()> + Send>;
 
-/// The program as users build it, and its variants. A variant that could not be built is missing.
-#[derive(Default)]
-struct Releases {
-    shipped: PathBuf,
-    earlier: OnceLock<PathBuf>,
-    next: OnceLock<PathBuf>,
-    mutants: OnceLock<PathBuf>,
-}
-
-/// Installs the tools, and runs all the tests, even after one has failed.
-pub fn run(sh: &Shell) -> Result<()> {
-    tools::put_on_path(sh)?;
-    let suite = Suite { steps: Steps::begin(), cores: thread::available_parallelism()?.get() };
-    let (with_daemons, installed, releases) = (OnceLock::new(), OnceLock::new(), OnceLock::new());
-    let (built, to_compute) = mpsc::channel();
-    let first_stage: [Job; 5] = [
-        // The second job waits for the first, so with one lane they must come in this order.
-        Box::new(|sh| _ = with_daemons.set(suite.build_tests(sh, built))),
-        Box::new(|sh| _ = installed.set(suite.compute(sh, to_compute))),
-        Box::new(|sh| _ = releases.set(suite.build_releases(sh))),
-        Box::new(|sh| suite.check_kernels(sh)),
-        suite.job("build the settler", settler::build_tests),
+/// `checked` are the kernels' tests again, with the debug assertions that check each lazy reduction against its bounds.
+pub fn jobs<'a>(sh: &Shell, programs: &'a Programs, checked: &'a Programs) -> Vec<Job<'a>> {
+    let in_memory = has_room_in_memory(sh);
+    let checked_dir = format!("--target-dir={}", dist::target_dir(sh).join("checked-kernels").display());
+    let build = |name, size, programs: &'a Programs, args: Vec<String>| {
+        let mut job = Job::new(name, Build, size, move |turn| programs.build(turn, &args));
+        job.step.products = programs.products();
+        job
+    };
+    let checked_args = vec!["--package=tutti-kernels".into(), KERNEL_ASSERTIONS.into(), checked_dir];
+    let mut jobs = vec![
+        Job::new(TOOLS, Build, (1, 140), |turn| tools::install(&turn.sh, &needs::EVERYTHING)),
+        build(TESTS, (14, 400), programs, vec!["--workspace".into()]),
+        build("build the checked kernels", (4, 250), checked, checked_args),
+        Job::new("the harness's checks", Computing, (1, 20), |turn| {
+            run_quietly(&turn.sh, cmd!(turn.sh, ".venv/bin/python3 -B harness/test_promises.py"))
+        })
+        .after([TOOLS]),
+        Job::new("examples in documentation", Computing, (2, 110), |turn| {
+            run_quietly(&turn.sh, cmd!(turn.sh, "cargo test --release --locked --no-fail-fast --doc"))
+        })
+        .after([TESTS]),
     ];
-    side_by_side(sh, suite.lanes(CORES_PER_COMPUTATION), first_stage);
-    if let (Some(Some(programs)), Some(Some(()))) = (with_daemons.get(), installed.get()) {
-        suite.test_daemons(sh, programs, releases.get().and_then(Option::as_ref))?;
+    for (programs, program) in [programs, checked].into_iter().flat_map(|all| all.list.iter().map(move |it| (all, it)))
+    {
+        match program.name.as_str() {
+            END_TO_END => jobs.extend(end_to_end(programs, program)),
+            _ => jobs.push(test(programs, program, in_memory)),
+        }
     }
-    suite.steps.finish()
+    jobs.extend(of_the_shipped_program(in_memory));
+    jobs
 }
 
-impl Suite {
-    fn lanes(&self, cores_per_lane: usize) -> usize {
-        (self.cores / cores_per_lane).max(1)
-    }
-
-    /// Builds the tests, and sends each that only computes to `computing`. Returns the others.
-    fn build_tests(&self, sh: &Shell, computing: Sender<Program>) -> Option<Vec<Program>> {
-        let mut with_daemons = Vec::new();
-        let sort = |program: Program| match only_computes(&program.name) {
-            true => _ = computing.send(program), // Nobody listens if the step `tools` has failed.
-            false => with_daemons.push(program),
-        };
-        self.steps.run("build the tests", || programs::build(sh, &[], sort))?;
-        with_daemons.sort_by_key(|it| (!SLOW_WITH_DAEMONS.contains(&it.name.as_str()), it.name.clone()));
-        Some(with_daemons)
-    }
-
-    /// Installs the tools, and then runs the programs as they come.
-    fn compute(&self, sh: &Shell, programs: Receiver<Program>) -> Option<()> {
-        self.steps.run("tools", || tools::install(sh, &needs::EVERYTHING))?;
-        let checks = self
-            .job("the harness's checks", |sh| run_quietly(sh, cmd!(sh, ".venv/bin/python3 harness/test_promises.py")));
-        let tests = programs.into_iter().map(|program| self.background_test(program));
-        side_by_side(sh, self.lanes(CORES_PER_COMPUTATION), [checks].into_iter().chain(tests));
-        Some(())
-    }
-
-    /// The tests turn on features that must never ship, such as proofs without masks, and their dependencies turn on
-    /// others in the arithmetic. So nearly every crate is built again, in a folder of its own, since cargo locks the one
-    /// that it builds in.
-    fn build_releases(&self, sh: &Shell) -> Option<Releases> {
-        let target = &variant::shipped_dir(sh);
-        self.steps.run("build the shipped program", || {
-            let programs = ["--workspace", "--bin=tutti", "--bin=tutti-poisoned"];
-            Ok(cmd!(sh, "cargo build --quiet --release --locked --target-dir {target} {programs...}").run()?)
-        })?;
-        let releases = Releases { shipped: target.join("release/tutti"), ..Releases::default() };
-        let variants = [
-            self.job("build the earlier release", |sh| {
-                earlier_release::build(sh).map(|it| _ = releases.earlier.set(it))
-            }),
-            self.job("build the mutants", |sh| mutants::build(sh).map(|it| _ = releases.mutants.set(it))),
-            self.job("build the next release", |sh| next_release::build(sh).map(|it| _ = releases.next.set(it))),
-        ];
-        side_by_side(sh, self.lanes(CORES_PER_COMPUTATION), variants);
-        Some(releases)
-    }
-
-    /// The kernels' tests run a second time, with the debug assertions that check each lazy reduction against its bounds.
-    fn check_kernels(&self, sh: &Shell) {
-        let target = format!("--target-dir={}", dist::target_dir(sh).join("checked-kernels").display());
-        let args = ["--quiet", "--package=tutti-kernels", "--config", KERNEL_ASSERTIONS, &target];
-        let mut tests = Vec::new();
-        let keep = |mut program: Program| {
-            program.name.insert_str(0, "checked ");
-            tests.push(self.background_test(program));
-        };
-        self.steps.run("build the checked kernels", || programs::build(sh, &args, keep));
-        side_by_side(sh, self.lanes(CORES_PER_COMPUTATION), tests);
-    }
-
-    fn test_daemons(&self, sh: &Shell, programs: &[Program], releases: Option<&Releases>) -> Result<()> {
-        let lanes = self.lanes(CORES_PER_DAEMON_TEST);
-        let end_to_end = programs.iter().find(|it| it.name == END_TO_END).context("there are no end-to-end tests")?;
-        let but_the_slow = SLOW_END_TO_END.map(|name| format!("--skip={name}"));
-        let second_stage = [
-            self.job("the slow end-to-end tests", |sh| run_quietly(sh, end_to_end.command(sh).args(SLOW_END_TO_END))),
-            self.job(END_TO_END, |sh| run_quietly(sh, end_to_end.command(sh).args(but_the_slow))),
-        ];
-        side_by_side(sh, lanes, second_stage);
-
-        let _in_memory = self.has_room_in_memory(sh).then(|| sh.push_env("TMPDIR", IN_MEMORY.0));
-        let of_releases = releases.into_iter().flat_map(|releases| self.tests_of_releases(end_to_end, releases));
-        // These only compute. But they need the whole build and keep one core busy, so the first stage would wait for them.
-        let examples = self.job("examples in documentation", |sh| {
-            run_quietly(sh, cmd!(sh, "cargo test --release --locked --no-fail-fast --doc"))
-        });
-        let others = programs.iter().filter(|it| it.name != END_TO_END).map(|program| self.test(program));
-        let guards = programs.iter().find(|it| it.name == SOAK.0).context("there are no tests of the guards")?;
-        let soak = self.job("the guards' soaks", |sh| {
-            run_quietly(sh, guards.command(sh).args(["--ignored", "soak"]).env("SEED", SOAK.1))
-        });
-        side_by_side(sh, lanes, [soak].into_iter().chain(of_releases).chain([examples]).chain(others));
-        Ok(())
-    }
-
-    /// Some tests run programs from their folders, which a container's mount may forbid.
-    fn has_room_in_memory(&self, sh: &Shell) -> bool {
-        let (folder, bytes_per_core) = IN_MEMORY;
-        let mounts =
-            cmd!(sh, "findmnt --noheadings --bytes --output=AVAIL,OPTIONS {folder}").read().unwrap_or_default();
-        let top = mounts.lines().last().and_then(|mount| mount.trim().split_once(' '));
-        let has_room = top.is_some_and(|(free, options)| {
-            free.parse().is_ok_and(|free: u64| free >= bytes_per_core * self.cores as u64)
-                && !options.contains("noexec")
-        });
-        if !has_room {
-            println!(
-                "== {folder} is too small or runs no programs, so the tests share a disk, and may fail if it is slow"
-            );
+fn test<'a>(programs: &'a Programs, program: &'a Program, in_memory: bool) -> Job<'a> {
+    let row = PROGRAMS.iter().find(|(start, ..)| program.name.starts_with(start));
+    let (kind, size) = row.map_or(ANY_OTHER_PROGRAM, |&(_, kind, size)| (kind, size));
+    let job = Job::new(&program.name, kind, size, move |Turn { sh, cores, .. }| {
+        if kind == Timed {
+            keep_files(sh, in_memory);
+            sh.set_var("RUST_TEST_THREADS", (cores * TIMED_TESTS_PER_CORE).to_string());
         }
-        has_room
-    }
+        run_quietly(sh, programs.command(sh, program))
+    });
+    job.after(&program.needs).after((!needs::of_package(&program.package).is_empty()).then_some(TOOLS))
+}
 
-    fn tests_of_releases<'a>(&'a self, end_to_end: &'a Program, releases: &'a Releases) -> Vec<Job<'a>> {
-        let Releases { shipped, earlier, next, mutants } = releases;
-        let mut jobs = Vec::from_iter(FAULT_RUNS.map(|(name, args)| self.job(name, |sh| faults(sh, shipped, args))));
-        let upgrade = |name, old: &'a Path, new: &'a Path| {
-            self.job(name, move |sh| {
-                run_quietly(
-                    sh,
-                    end_to_end.command(sh).args(UPGRADE_TEST).env("OLD_RELEASE", old).env("NEW_RELEASE", new),
-                )
-            })
+fn end_to_end<'a>(programs: &'a Programs, program: &'a Program) -> Vec<Job<'a>> {
+    let part = |name: &str, size, part: Option<usize>| {
+        Job::new(&format!("{END_TO_END}, {name}"), Timed, size, move |Turn { sh, cores, .. }| {
+            let list = programs.command(sh, program).args(["--list", "--format=terse"]).read()?;
+            let tests = deal(&list, part);
+            ensure!(!tests.is_empty(), "this part has no tests; bring the lists in {} up to date", file!());
+            let threads = format!("--test-threads={cores}");
+            run_quietly(sh, programs.command(sh, program).args(["--exact", &threads]).args(tests))
+        })
+    };
+    let mut jobs = vec![part("the slow ones", (SLOW_END_TO_END.len(), 210), None)];
+    jobs.extend((0..END_TO_END_PARTS).map(|index| part(&format!("part {}", index + 1), (5, 200), Some(index))));
+    // Whether the shipped program branches on a secret can be seen only in its own machine code.
+    let constant_time = Job::new("constant time, as shipped", Computing, (2, 40), move |Turn { sh, .. }| {
+        sh.set_var("SHIPPED_PROGRAM", shipped_dir(sh).join("release/tutti"));
+        run_quietly(sh, programs.command(sh, program).arg("constant_time::"))
+    });
+    jobs.push(constant_time.after([SHIPPED]));
+    jobs.into_iter().map(|job| job.after(&program.needs).after([TOOLS])).collect()
+}
+
+/// The names in a program's list of tests that belong to one part, or with no part, the slow ones.
+fn deal(list: &str, part: Option<usize>) -> Vec<&str> {
+    let names = list.lines().filter_map(|line| line.strip_suffix(": test"));
+    let (slow, others): (Vec<_>, Vec<_>) = names.partition(|name| SLOW_END_TO_END.contains(name));
+    part.map_or(slow, |part| others.into_iter().skip(part).step_by(END_TO_END_PARTS).collect())
+}
+
+/// The tests turn on features that must never ship, such as proofs without masks and a clock that can be paused. So the
+/// program is built a second time, as users build it.
+fn of_the_shipped_program(in_memory: bool) -> Vec<Job<'static>> {
+    let timed = |name, size, work: WithProgram| {
+        let work = move |turn: &Turn| {
+            keep_files(&turn.sh, in_memory);
+            work(turn, &shipped_dir(&turn.sh).join("release/tutti"))
         };
-        if let Some(program) = mutants.get() {
-            jobs.insert(0, self.job("mutants", move |sh| run_quietly(sh, mutants::hunt(sh, program))));
-        }
-        if let Some(earlier) = earlier.get() {
-            jobs.insert(
-                0,
-                self.job("known issues", move |sh| run_quietly(sh, known_issues::cases(sh, shipped, earlier))),
-            );
-            jobs.push(upgrade("upgrade from the earlier release", earlier, shipped));
-        }
-        jobs.extend(next.get().map(|next| upgrade("upgrade to the next release", shipped, next)));
-        jobs.push(self.job("settler", move |sh| run_quietly(sh, settler::tests(sh, shipped))));
-        // Whether the shipped program branches on a secret can be seen only in its own machine code.
-        jobs.push(self.job("constant time, as shipped", move |sh| {
-            run_quietly(sh, end_to_end.command(sh).arg("constant_time::").env("SHIPPED_PROGRAM", shipped))
-        }));
-        jobs
-    }
+        Job::new(name, Timed, size, work).after([SHIPPED, TOOLS])
+    };
+    let mut jobs = vec![
+        Job::new(SHIPPED, Build, (12, 300), |Turn { sh, .. }| {
+            let (target, programs) = (shipped_dir(sh), ["--workspace", "--bin=tutti", "--bin=tutti-poisoned"]);
+            run_quietly(sh, cmd!(sh, "cargo build --quiet --release --locked --target-dir {target} {programs...}"))
+        }),
+        Job::new(MUTANTS, Build, (6, 150), |turn| mutants::build(&turn.sh, &shipped_dir(&turn.sh))).after([SHIPPED]),
+        Job::new(SETTLER, Build, (4, 80), |turn| settler::build_tests(&turn.sh)),
+        timed("mutants", (5, 100), Box::new(|turn, _| run_quietly(&turn.sh, mutants::hunt(&turn.sh)))).after([MUTANTS]),
+        timed("settler", (3, 120), Box::new(|turn, tutti| run_quietly(&turn.sh, settler::tests(&turn.sh, tutti))))
+            .after([SETTLER]),
+        timed(
+            "known issues",
+            (5, 250),
+            Box::new(|turn, tutti| run_quietly(&turn.sh, known_issues::cases(&turn.sh, tutti))),
+        ),
+    ];
+    jobs.extend(FAULT_RUNS.iter().map(|&(name, size, line)| {
+        let (script, args) = line.split_once(' ').expect("a script, and its arguments");
+        let run = move |Turn { sh, .. }: &Turn, tutti: &Path| {
+            run_quietly(sh, cmd!(sh, ".venv/bin/python3 -B harness/{script} --tutti {tutti}").args(args.split(' ')))
+        };
+        timed(name, size, Box::new(run))
+    }));
+    jobs
+}
 
-    fn test<'a>(&'a self, program: &'a Program) -> Job<'a> {
-        self.job(&program.name, |sh| run_quietly(sh, program.command(sh)))
-    }
+/// Cargo locks the folder that it builds in, so the shipped program has one of its own.
+fn shipped_dir(sh: &Shell) -> PathBuf {
+    dist::target_dir(sh).join("shipped")
+}
 
-    fn background_test(&self, program: Program) -> Job<'_> {
-        Box::new(move |sh| self.job(&program.name, |sh| run_quietly(sh, program.background_command(sh)))(sh))
-    }
-
-    /// A step with a shell of its own, which it may move.
-    fn job<'a>(&'a self, name: &'a str, work: impl FnOnce(&Shell) -> Result<()> + Send + 'a) -> Job<'a> {
-        Box::new(move |sh| _ = self.steps.run(name, || work(&sh.clone())))
+fn keep_files(sh: &Shell, in_memory: bool) {
+    if in_memory {
+        sh.set_var("TMPDIR", IN_MEMORY.0);
     }
 }
 
-fn only_computes(program: &str) -> bool {
-    program.split_once('/').is_some_and(|(folder, _)| ONLY_COMPUTE.contains(&folder))
+/// Some tests run programs from their folders, which a container's mount may forbid.
+fn has_room_in_memory(sh: &Shell) -> bool {
+    let (folder, bytes_per_core) = IN_MEMORY;
+    let cores = std::thread::available_parallelism().map_or(1, usize::from) as u64;
+    let mounts = cmd!(sh, "findmnt --noheadings --bytes --output=AVAIL,OPTIONS {folder}").read().unwrap_or_default();
+    let top = mounts.lines().last().and_then(|mount| mount.trim().split_once(' '));
+    let has_room = top.is_some_and(|(free, options)| {
+        free.parse().is_ok_and(|free: u64| free >= bytes_per_core * cores) && !options.contains("noexec")
+    });
+    if !has_room {
+        println!("== {folder} is too small or runs no programs, so the tests share a disk, and may fail if it is slow");
+    }
+    has_room
 }
 
-/// What selects the upgrade's tests among the end-to-end tests.
-pub const UPGRADE_TEST: [&str; 3] = ["--ignored", "--nocapture", "two_releases::"];
+#[cfg(test)]
+mod tests {
+    use super::*;
 
-fn faults(sh: &Shell, program: &Path, args: &str) -> Result<()> {
-    let (script, args) = args.split_once(' ').expect("a script, and its arguments");
-    let args = args.split(' ');
-    run_quietly(sh, cmd!(sh, ".venv/bin/python3 harness/{script} --tutti {program} {args...}"))
+    #[test]
+    fn each_end_to_end_test_is_in_exactly_one_part() {
+        let mut names = Vec::from_iter((0..23).map(|number| format!("module::test_{number}")));
+        names.insert(7, SLOW_END_TO_END[1].into());
+        let list = String::from_iter(names.iter().map(|name| format!("{name}: test\n")));
+        let parts = (0..END_TO_END_PARTS).map(Some).chain([None]);
+        let mut dealt = Vec::from_iter(parts.flat_map(|part| deal(&list, part)));
+        dealt.sort_unstable();
+        names.sort_unstable();
+        assert_eq!(dealt, names);
+    }
+
+    #[test]
+    fn some_step_gives_each_thing_that_another_needs_and_no_two_have_one_name() {
+        let sh = Shell::new().unwrap();
+        let programs = Programs::of_workspace(&sh).unwrap();
+        let checked = programs.checked_kernels();
+        let steps = Vec::from_iter(jobs(&sh, &programs, &checked).into_iter().map(|job| job.step));
+        for step in &steps {
+            assert_eq!(steps.iter().filter(|other| other.name == step.name).count(), 1, "{}", step.name);
+            assert!(step.needs.iter().all(|need| steps.iter().any(|other| other.gives(need))), "{step:?}");
+        }
+    }
 }

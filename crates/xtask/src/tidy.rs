@@ -17,7 +17,7 @@ type Name = Vec<String>;
 const REEXPORTS_MAX: usize = 8;
 
 /// The crates that are held to this. Most of the others still have a few modules whose types refer to each other.
-const CHECKED: [&str; 3] = ["coordinator", "net", "tutti"];
+const CHECKED: [&str; 8] = ["coordinator", "import", "ledger", "members", "net", "records", "store", "tutti"];
 
 /// Checks the crates in [`CHECKED`], which are in the folder `crates`.
 pub fn check(crates: &Path) -> Result<()> {

@@ -1,68 +1,38 @@
-//! Builds the program from another source than the checkout's: the next release, the earlier one, or the mutants'.
+//! Builds from a changed copy of the source, for the mutants.
 //!
-//! Each variant has a folder of its own, so that all can be built at once. That folder begins as a copy of the shipped
-//! program's, so no dependency is compiled again.
+//! Each variant has a folder of its own, since cargo locks the one that it builds in. That folder begins as a copy of
+//! another build's, so no dependency is compiled again.
 
 use std::collections::BTreeMap;
 use std::fs;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
-use xshell::{Shell, cmd};
-
-use crate::dist;
+use xshell::{Cmd, Shell, cmd};
 
 /// What a build reads.
 const COPIED: [&str; 4] = ["Cargo.toml", "Cargo.lock", "crates", "examples"];
-pub const KERNELS: &str = "crates/kernels";
-
-pub struct Variant {
-    /// Its folder, inside cargo's.
-    pub name: &'static str,
-    /// How far the crate `tutti` is optimised.
-    pub command_line_level: u8,
-    /// `--locked`, or `--offline` if the crates' own versions differ from the lock file's.
-    pub lock_flag: &'static str,
-}
+const KERNELS: &str = "crates/kernels";
 
 /// Each file's bytes, by its path from the root.
 pub struct Source(BTreeMap<PathBuf, Vec<u8>>);
 
-/// Cargo's folder for the program as users build it.
-pub fn shipped_dir(sh: &Shell) -> PathBuf {
-    dist::target_dir(sh).join("shipped")
-}
-
-impl Variant {
-    /// Builds the program, and returns its path.
-    pub fn build(&self, sh: &Shell, source: &Source) -> Result<PathBuf> {
-        let target = dist::target_dir(sh).join(self.name);
-        let copy = target.join("source");
-        let seed = [shipped_dir(sh), dist::target_dir(sh)].map(|dir| dir.join("release"));
-        let seed = seed.iter().find(|dir| dir.exists() && !target.join("release").exists());
-        source.write(&copy)?;
-        if let Some(seed) = seed {
-            cmd!(sh, "cp --archive --reflink=auto {seed} {target}").run()?;
-            source.date_unchanged_kernels(&copy, &sh.current_dir())?;
-        }
-
-        let _inside = sh.push_dir(copy);
-        // Our own crates are optimised less, for a shorter build. The others are not built again, since they keep their
-        // profile and, with the whole workspace selected, their features.
-        let quick = source.packages()?.into_iter().map(|name| {
-            let level = match name.as_str() {
-                "tutti" => self.command_line_level,
-                "tutti-kernels" => 3, // As in the shipped program.
-                _ => 1,
-            };
-            format!("--config=profile.release.package.{name}.opt-level={level}")
-        });
-        let lock = self.lock_flag;
-        cmd!(sh, "cargo build --quiet --release {lock} --workspace --bin tutti --target-dir {target} {quick...}")
-            .quiet()
-            .run()?;
-        Ok(target.join("release/tutti"))
+/// Writes `source` into the folder `target`, and moves the shell there. Returns the command that builds it, to which the
+/// caller adds cargo's packages and targets. `seed` is the folder of a build with the same features, if there has been one.
+pub fn build<'a>(sh: &'a Shell, source: &Source, target: &Path, seed: &Path) -> Result<Cmd<'a>> {
+    let (copy, seed) = (target.join("source"), seed.join("release"));
+    source.write(&copy)?;
+    if seed.exists() && !target.join("release").exists() {
+        cmd!(sh, "cp --archive --reflink=auto {seed} {target}").run()?;
+        source.date_unchanged_kernels(&copy, &sh.current_dir())?;
     }
+
+    sh.change_dir(copy);
+    // Our own crates are optimised less, for a shorter build. The others are not built again, since they keep their
+    // profile.
+    let quick = source.packages()?.into_iter().filter(|name| name != "tutti-kernels");
+    let quick = quick.map(|name| format!("--config=profile.release.package.{name}.opt-level=1"));
+    Ok(cmd!(sh, "cargo build --quiet --release --locked --target-dir {target} {quick...}"))
 }
 
 impl Source {
@@ -122,7 +92,7 @@ impl Source {
     }
 
     /// What lies between `start` and the next `end`.
-    pub fn between(&self, path: &str, start: &str, end: &str) -> Result<String> {
+    fn between(&self, path: &str, start: &str, end: &str) -> Result<String> {
         let text = self.text(path)?;
         let found = text.split_once(start).and_then(|(_, rest)| rest.split_once(end));
         Ok(found.with_context(|| moved(path, start))?.0.into())
@@ -141,7 +111,5 @@ impl Source {
 }
 
 fn moved(path: &str, what: &str) -> String {
-    format!(
-        "cannot find `{what}` in {path}; make next_release.rs or mutants.rs, in crates/xtask/src, follow that change"
-    )
+    format!("cannot find `{what}` in {path}; make the mutants in crates/xtask/src follow that change")
 }

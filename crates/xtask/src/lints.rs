@@ -1,0 +1,42 @@
+//! The steps that only read the source.
+
+use anyhow::Result;
+use xshell::{Shell, cmd};
+
+use crate::pool::Job;
+use crate::schedule::Kind::Computing;
+use crate::steps::run_quietly;
+use crate::{dist, known_issues, mutants, pages, python, settler, test_lists, tidy};
+
+pub fn jobs() -> Vec<Job<'static>> {
+    vec![
+        Job::new("tidy", Computing, (1, 5), |turn| tidy(&turn.sh)),
+        Job::new("rustfmt", Computing, (1, 5), |turn| run_quietly(&turn.sh, cmd!(turn.sh, "cargo fmt --all --check"))),
+        Job::new("clippy", Computing, (6, 180), |turn| clippy(&turn.sh, &["--workspace", "--all-targets"])),
+        Job::new("clippy, without the optional features", Computing, (3, 70), |turn| {
+            clippy(&turn.sh, &["--package=tutti", "--no-default-features"])
+        }),
+        Job::new("rustfmt and clippy, on the settler", Computing, (3, 60), |turn| settler::lint(&apart(&turn.sh))),
+        Job::new("ruff and mypy", Computing, (1, 40), |turn| python::check(&turn.sh)),
+    ]
+}
+
+pub fn tidy(sh: &Shell) -> Result<()> {
+    tidy::check(&sh.current_dir().join("crates"))?;
+    known_issues::check(sh)?;
+    test_lists::check(sh)?;
+    mutants::changed_source(&sh.current_dir())?;
+    pages::check(sh)
+}
+
+fn clippy(sh: &Shell, args: &[&str]) -> Result<()> {
+    let sh = &apart(sh);
+    run_quietly(sh, cmd!(sh, "cargo clippy --quiet --release --locked --keep-going {args...} -- --deny warnings"))
+}
+
+/// Cargo locks the folder that it builds in, so the lints have one of their own.
+fn apart(sh: &Shell) -> Shell {
+    let apart = sh.clone();
+    apart.set_var("CARGO_TARGET_DIR", dist::target_dir(sh).join("lint"));
+    apart
+}
