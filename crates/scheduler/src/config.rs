@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use tutti_ledger::{Digest, QueueSettings};
+use tutti_records::{Digest, QueueSettings};
 
 use crate::Tuning;
 
@@ -34,26 +34,20 @@ pub struct Settings {
     pub deadline: Option<Duration>,
     /// With this many batches unpublished, new ones are refused.
     pub backlog_max: u32,
-    /// How many of the latest outcomes the ledger keeps; `None` for all.
-    pub keep_outcomes: Option<u64>,
 }
 
 impl Config {
     /// The default settings for a cluster of `workers`.
     pub fn new(workers: u32) -> Config {
-        let defaults = Settings {
-            cadence: Duration::from_secs(90),
-            deadline: Some(Duration::from_secs(60)),
-            backlog_max: 16,
-            keep_outcomes: None,
-        };
+        let defaults =
+            Settings { cadence: Duration::from_secs(90), deadline: Some(Duration::from_secs(60)), backlog_max: 16 };
         let upload_time_max = Duration::from_secs(600);
         Config { workers_expected: workers, workers_min: 1, upload_time_max, defaults, tuning: Tuning::default() }
     }
 
     /// Kept beside a copy that lies long in memory, it shows whether that has been damaged.
     pub fn checksum(&self) -> Digest {
-        tutti_ledger::digest(format!("{self:?}").as_bytes())
+        tutti_records::digest(format!("{self:?}").as_bytes())
     }
 
     /// The settings of a queue that was given these.
@@ -63,7 +57,6 @@ impl Config {
             cadence: given.cadence_s.map_or(self.defaults.cadence, seconds),
             deadline: given.deadline_s.map(seconds).or(self.defaults.deadline).filter(|_| !given.is_background),
             backlog_max: given.backlog_max.unwrap_or(self.defaults.backlog_max),
-            keep_outcomes: given.keep_outcomes.or(self.defaults.keep_outcomes),
         }
     }
 

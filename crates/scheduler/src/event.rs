@@ -4,8 +4,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use tutti_ledger::{BatchId, Change, QueueName};
 use tutti_protocol::{EarlyReply, Hello, JobId, KeySetId, NamedKeys, Order, Report, SliceId, SliceReplies, Verdict};
+use tutti_records::{BatchId, Change, QueueName};
 
 use crate::workers::Worker;
 use crate::{Note, Refusal, Stats, Workload};
@@ -89,8 +89,6 @@ pub enum Action {
     /// Write an outcome to the ledger, which answers with a [`Change`]. Each queue's come in id order, one at a time.
     /// If the ledger refuses a proof because the batch has just been cancelled, a failure follows in its place.
     Publish(Box<Publication>),
-    /// Delete a queue's outcomes up to `last`. If that fails, a later action makes up for it.
-    Prune { queue: QueueName, last: BatchId },
     /// A worker has deferred a reply. So this batch is not at a standstill, though it may be long until a slice is done.
     Moved { job: JobId },
     /// End the term, for this reason, so that another coordinator or a new process takes over.

@@ -8,8 +8,8 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use common::fleet::{Fleet, right};
-use tutti_ledger::{Change, Tips};
 use tutti_protocol::{Done, JobId, Order, Report, RunId, Tag, TaskId};
+use tutti_records::{Change, Tips};
 use tutti_scheduler::{Action, Config, EARLIER_IDS_WAIT_MAX, Event, LinkId, Refusal, Refused, Scheduler, Shortage};
 
 #[test]

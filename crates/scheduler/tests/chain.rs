@@ -8,8 +8,8 @@ use std::time::Duration;
 use bytes::Bytes;
 use proptest::collection::vec;
 use proptest::prelude::*;
-use tutti_ledger::{Batch, BatchId, Cancel, StateTransition, Tip, Tips};
 use tutti_protocol::{JobId, Usage, Verdict};
+use tutti_records::{Batch, BatchId, Cancel, StateTransition, Tip, Tips};
 use tutti_scheduler::{Action, Agenda, Event, Failure, LinkId, Outcome, Publication, Scheduler, TaskResult};
 
 const LINK: LinkId = LinkId(0);
@@ -58,7 +58,7 @@ impl Cluster {
     fn save(&mut self, link: StateTransition, is_valid: bool, is_cancelled: bool) {
         let id = FIRST_ID + self.batches.len() as u64;
         self.batches.push((link, is_valid));
-        let cancel = if is_cancelled { Cancel::Confirmed } else { Cancel::None };
+        let cancel = is_cancelled.then_some(Cancel::Asked);
         self.handle(common::saved(id, Batch { link: Some(link), cancel, ..common::record(JobId(id)) }));
     }
 
@@ -177,8 +177,26 @@ fn a_replay_is_judged_before_the_proof_that_it_already_has_can_go_out() {
 #[test]
 fn a_gap_in_the_ids_is_stepped_over_as_after_a_restore() {
     let mut cluster = Cluster::new(Tip::Free);
-    cluster.handle(common::saved(20, Batch { cancel: Cancel::Confirmed, ..common::record(JobId(20)) }));
+    cluster.handle(common::saved(20, Batch { cancel: Some(Cancel::Asked), ..common::record(JobId(20)) }));
     assert_eq!(cluster.publishing.unwrap().id, 20);
+}
+
+#[test]
+fn a_proof_that_waits_behind_lost_ids_goes_out_only_if_its_batch_rewinds() {
+    let mut cluster = Cluster::new(PROVEN_TO_0);
+    cluster.save(link(0, 1), true, false);
+    cluster.batches.push((link(1, 2), true)); // Batch 12 is lost.
+    cluster.save(link(1, 3), true, false);
+    cluster.save(StateTransition { rewinds: true, ..link(2, 4) }, true, false);
+    assert_eq!(cluster.proven[..2], [11, 13]);
+
+    cluster.outcomes = vec![cluster.publishing.take().unwrap().outcome; 2];
+    cluster.tip = Tip::Unknown { last_lost: 12 };
+    cluster.handle(common::published(12, cluster.tips()));
+    while cluster.write_outcome() {}
+    let Outcome::Failure(Failure::BreaksChain(why)) = &cluster.outcomes[2] else { panic!("batch 13 has a proof") };
+    assert!(why.contains("lost batch 12") && why.contains("with rewind"), "{why}");
+    assert_eq!(cluster.proofs_sent_out, [11, 14]);
 }
 
 /// A batch's link, whether it is valid, whether it is cancelled, and how many outcomes are written once it is saved.

@@ -6,8 +6,8 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use bytes::Bytes;
-use tutti_ledger::Tips;
 use tutti_protocol::{Ability, HeldKeys, Inventory, JobId, Order, Report, RunId, Usage, Verdict};
+use tutti_records::Tips;
 use tutti_scheduler::{Action, Agenda, Event, LinkId, Scheduler, TaskResult, Work};
 
 const SLICES: u32 = 4;

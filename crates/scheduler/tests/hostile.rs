@@ -10,8 +10,8 @@ use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-use tutti_ledger::Tips;
 use tutti_protocol::{JobId, Report, Usage, Verdict};
+use tutti_records::Tips;
 use tutti_scheduler::{Action, Agenda, Event, LinkId, TaskResult};
 
 const SLICES: u32 = 3;

@@ -4,8 +4,8 @@ use crate::common;
 
 use std::time::Duration;
 
-use tutti_ledger::{Alternate, Change, KeySetRecord, KeySets, QueueRecord, QueueSettings, Tips};
 use tutti_protocol::{Ability, JobId, KeySetId, Report};
+use tutti_records::{Alternate, Change, KeySetRecord, KeySets, QueueRecord, QueueSettings, Tips};
 use tutti_scheduler::{Event, LinkId, Workload};
 
 use crate::common::fleet::{Fleet, right};

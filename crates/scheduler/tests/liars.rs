@@ -9,8 +9,8 @@ use bytes::Bytes;
 use rand::seq::{IndexedRandom, IteratorRandom};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
-use tutti_ledger::Tips;
 use tutti_protocol::*;
+use tutti_records::Tips;
 use tutti_scheduler::*;
 
 use crate::common::{REPLY_BYTES, ROUNDS};
@@ -282,7 +282,7 @@ impl Game {
                 Action::StopCheck { .. } => {}
                 Action::Save { job } => self.offered.push(job),
                 Action::Refuse { why, .. } => assert!(matches!(why, tutti_scheduler::Refusal::Shortage(_))),
-                Action::OpenKeys(_) | Action::Prune { .. } | Action::Disconnect(_) | Action::Note(_) => {}
+                Action::OpenKeys(_) | Action::Disconnect(_) | Action::Note(_) => {}
             }
         }
     }

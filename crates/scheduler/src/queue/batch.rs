@@ -13,8 +13,8 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use tutti_ledger::{BatchId, Digest, StateTransition};
 use tutti_protocol::{JobId, KeySetId, SliceId};
+use tutti_records::{BatchId, Digest, StateTransition};
 
 use crate::event::Outbox;
 use crate::rounds::ProvingBatch;

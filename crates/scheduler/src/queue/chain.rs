@@ -1,6 +1,6 @@
 //! The chain: where a circuit carries a state, a batch must start where the last proof ended, unless it rewinds.
 
-use tutti_ledger::{StateTransition, Tip};
+use tutti_records::{StateTransition, Tip};
 
 /// Why a batch may not follow this end of the chain, if it may not.
 pub fn why_chain_is_broken(tip: Tip, link: StateTransition) -> Option<String> {
@@ -13,6 +13,10 @@ pub fn why_chain_is_broken(tip: Tip, link: StateTransition) -> Option<String> {
         Tip::Failure { id, .. } => Some(format!(
             "it starts where batch {id} would have ended, and that batch failed; \
              pack it again from the first state, since there is no proof yet"
+        )),
+        Tip::Unknown { last_lost } => Some(format!(
+            "a restore of the ledger lost batch {last_lost}, which may have been proven, so the chain's end is not known; \
+             find the state that the last proof ended at, and submit a batch from there with rewind"
         )),
         Tip::Free => None,
     }

@@ -13,8 +13,8 @@ mod queues;
 use std::time::Duration;
 
 use bytes::Bytes;
-use tutti_ledger::{BatchId, KeySetIndex, QueueName, QueueRecord, Tip, Tips};
 use tutti_protocol::{JobId, KeySetId, SliceId};
+use tutti_records::{BatchId, KeySetIndex, QueueName, QueueRecord, Tips};
 
 use self::batch::{Batch, Saved, Stage};
 pub use self::chain::why_chain_is_broken;
@@ -219,7 +219,7 @@ impl Queue {
         out.note(Note::Sealed { job });
     }
 
-    fn on_saved(&mut self, id: BatchId, record: &tutti_ledger::Batch, now: Duration, out: &mut Outbox) {
+    fn on_saved(&mut self, id: BatchId, record: &tutti_records::Batch, now: Duration, out: &mut Outbox) {
         let job = JobId(record.job);
         let mut batch = match self.batches.iter().position(|batch| batch.job == job) {
             Some(index) => self.batches.remove(index),
@@ -292,7 +292,6 @@ impl Queue {
         self.last_published = last_published;
         self.tips = tips;
         self.reject_doomed(now, out);
-        self.prune(out);
     }
 
     /// Fails the batches that were cancelled, and those that break the chain. A batch is judged by the chain only once
@@ -307,7 +306,7 @@ impl Queue {
             if is_cancelled {
                 batch.reject(Failure::Cancelled, out);
             } else if let (Some(tip), Some(link)) = (&tip, link)
-                && let Some(why) = why_chain_is_broken(tip.before(id), link)
+                && let Some(why) = why_chain_is_broken(**tip, link)
             {
                 batch.reject(Failure::BreaksChain(why), out);
             }
@@ -380,20 +379,5 @@ impl Queue {
             outcome: outcome.clone(),
             stats: Stats::clone(stats),
         })));
-    }
-
-    /// Has all but the latest outcomes deleted. The last proof of each chain that may go on is kept however old it is,
-    /// so that a sequencer can always read where it must start.
-    fn prune(&self, out: &mut Outbox) {
-        let Some(keep) = self.settings.keep_outcomes else { return };
-        let mut last = self.last_published.saturating_sub(keep);
-        for index in self.record.sets.in_service() {
-            if let Some(Tip::Proof { id, .. }) = self.tips.get(&self.record.sets[index].chain) {
-                last = last.min(id - 1);
-            }
-        }
-        if last > 0 {
-            out.push(Action::Prune { queue: self.name().clone(), last });
-        }
     }
 }

@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
-use tutti_ledger::{Change, QueueName};
 use tutti_protocol::{JobId, KeySetId};
+use tutti_records::{Change, QueueName};
 
 use super::Queue;
 use super::batch::Batch;
@@ -99,7 +99,6 @@ impl Queues {
                 queue.tips = tips;
                 queue.deadlines_missed = deadlines_missed;
                 let forgotten = queue.on_record(record, config, now, out);
-                queue.prune(out);
                 self.forgotten_saves.extend(forgotten.into_iter().map(|job| (name.clone(), job)));
                 self.list.retain(|queue| !queue.record.is_removed);
                 self.list.sort_by_key(|queue| queue.record.rank);

@@ -12,8 +12,8 @@ use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 
 use tutti_api::Fit;
-use tutti_ledger::{KeySetRecord, QueueSettings};
 use tutti_protocol::{NamedKeys, SrsId};
+use tutti_records::{KeySetRecord, QueueSettings};
 
 use super::Scheduler;
 use crate::costs::Costs;

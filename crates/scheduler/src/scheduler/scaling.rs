@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use tutti_ledger::{LoadRecord, QueueLoad};
+use tutti_records::{LoadRecord, QueueLoad};
 
 use super::Scheduler;
 use super::admission::left_after_zone_loss;

@@ -12,8 +12,8 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use tutti_ledger::BatchId;
 use tutti_protocol::JobId;
+use tutti_records::BatchId;
 
 use super::Scheduler;
 use crate::{Action, Refusal, Shortage};

@@ -4,8 +4,8 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use tutti_api::{BatchView, FetchProgress, SliceView, Snapshot, Summary, Usage, WorkerState, WorkerView};
-use tutti_ledger::QueueName;
 use tutti_protocol::{Ability, KeySetId, SliceId, SrsId};
+use tutti_records::QueueName;
 
 use super::capacity::{ANY_SIZE, Estimate};
 use super::{Scheduler, Startup};
@@ -132,7 +132,7 @@ impl Scheduler {
             cadence_s: settings.cadence.as_secs() as u32,
             deadline_s: settings.deadline.map(|deadline| deadline.as_secs() as u32),
             backlog_max: settings.backlog_max,
-            keep_outcomes: settings.keep_outcomes,
+            keep_outcomes: None,
             admitting: self.admission(queue.name(), set).is_ok(),
             backlog: queue.backlog() as u64,
             open: queue.open() as u32,

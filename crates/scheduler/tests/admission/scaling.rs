@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use tutti_ledger::Tips;
 use tutti_protocol::JobId;
+use tutti_records::Tips;
 use tutti_scheduler::{Action, Config, Event, LinkId, Scheduler, Workload};
 
 use crate::common;

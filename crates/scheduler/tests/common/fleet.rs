@@ -6,8 +6,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use tutti_ledger::Tips;
 use tutti_protocol::{Hello, JobId, Report, SliceId, SliceReplies, Usage, Verdict};
+use tutti_records::Tips;
 use tutti_scheduler::{Action, Agenda, Config, Event, LinkId, Outcome, Refused, Scheduler, Summary, TaskResult, Work};
 
 const STEP: Duration = Duration::from_millis(10);

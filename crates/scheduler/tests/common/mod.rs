@@ -9,10 +9,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use tutti_ledger::{Batch, BatchId, Cancel, Change, KeySetRecord, KeySets, QueueRecord, QueueSettings, Seed, Tips};
 use tutti_protocol::{
     Hello, JobId, KeyId, KeySetId, NamedKeys, Order, Report, SliceId, SrsId, Task, TaskId, TaskSet, TaskTable,
 };
+use tutti_records::{Batch, BatchId, Change, KeySetRecord, KeySets, QueueRecord, QueueSettings, Tips};
 use tutti_scheduler::{Agenda, Config, Event, LinkId, Machine, Scheduler, Workload};
 
 pub const QUEUE: &str = "rollup";
@@ -95,17 +95,16 @@ pub fn all_inputs(job: JobId, inputs: Vec<Bytes>) -> Event {
 
 /// The ledger's record of a batch.
 pub fn record(job: JobId) -> Batch {
-    let (digest, seed) = ([0; 32], Some(Seed::insecure([1; 32])));
     Batch {
         job: job.0,
-        digest,
+        digest: [0; 32],
         bytes: 0,
         accepted_at_ms: 0,
         sealed_at_ms: 0,
         link: None,
-        cancel: Cancel::None,
+        cancel: None,
         key_set: 0,
-        seed,
+        is_in_doubt: false,
     }
 }
 
