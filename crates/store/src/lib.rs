@@ -27,7 +27,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 pub use self::bucket::Bucket;
-pub use self::folder::Folder;
+pub use self::folder::{Folder, Space};
 pub use self::memory::Memory;
 pub use self::place::{PlaceError, open};
 pub use self::race::{RaceError, race, race_as};

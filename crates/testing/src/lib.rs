@@ -1,4 +1,4 @@
-//! What several crates' tests share. It depends on none of those crates.
+//! What several crates' tests share. It depends on none of those crates, but for the trait that the feature `store` tests.
 //!
 //! # Example
 //!
@@ -14,10 +14,16 @@
 mod damage;
 mod overwrite;
 mod pause;
+mod ports;
+mod seaweed;
+#[cfg(feature = "store")]
+pub mod store;
 
 pub use damage::{Damage, damage, damaged};
 pub use overwrite::overwrite_beside;
 pub use pause::pause;
+pub use ports::{free_port, is_taken};
+pub use seaweed::Seaweed;
 
 /// Makes a test of each generic function for each curve. The calling crate must depend on `tutti-prover`.
 #[macro_export]

@@ -24,6 +24,15 @@ const ATTEMPTS_MAX: usize = 64;
 /// Each upload has a folder, so the folders that are remembered need a bound. Forgetting one costs a sync.
 const SYNCED_FOLDERS_MAX: usize = 1024;
 
+/// The size of a disk.
+#[derive(Clone, Copy, Debug)]
+pub struct Space {
+    /// How much more can be written.
+    pub free_bytes: u64,
+    /// How much the disk holds when it is full.
+    pub total_bytes: u64,
+}
+
 /// What a write does about a name that is taken.
 #[derive(Clone, Copy)]
 pub enum Naming {
@@ -43,9 +52,10 @@ impl Root {
         Ok(Self(rustix::fs::open(path, OFlags::DIRECTORY | OFlags::CLOEXEC, Mode::empty())?.into()))
     }
 
-    pub fn free_bytes(&self) -> io::Result<u64> {
+    pub fn space(&self) -> io::Result<Space> {
         let disk = rustix::fs::fstatvfs(&self.0)?;
-        Ok(disk.f_bavail.saturating_mul(disk.f_frsize))
+        let [free_bytes, total_bytes] = [disk.f_bavail, disk.f_blocks].map(|it| it.saturating_mul(disk.f_frsize));
+        Ok(Space { free_bytes, total_bytes })
     }
 
     /// Fails with [`ErrorKind::InvalidData`] if the name is taken by something that cannot be read.

@@ -10,6 +10,7 @@ use std::sync::Arc;
 use async_trait::async_trait;
 use bytes::Bytes;
 
+pub use self::files::Space;
 use self::files::{Naming, Root, SyncedFolders};
 use self::threads::Threads;
 use crate::{BODIES, Fault, RESERVE_BYTES, Store};
@@ -36,7 +37,12 @@ impl Folder {
 
     /// How much more the folder's disk can take.
     pub async fn free_bytes(&self) -> Result<u64, Fault> {
-        self.run("", |root, _| root.free_bytes()).await
+        Ok(self.space().await?.free_bytes)
+    }
+
+    /// The size of the folder's disk.
+    pub async fn space(&self) -> Result<Space, Fault> {
+        self.run("", |root, _| root.space()).await
     }
 
     /// Runs `job` off the async threads.
@@ -60,7 +66,7 @@ impl Folder {
     async fn write(&self, name: &str, bytes: Bytes, naming: Naming) -> Result<bool, Fault> {
         let synced = self.synced.clone();
         let write = move |root: &Root, name: &str| {
-            if name.starts_with(BODIES) && root.free_bytes()? < RESERVE_BYTES + bytes.len() as u64 {
+            if name.starts_with(BODIES) && root.space()?.free_bytes < RESERVE_BYTES + bytes.len() as u64 {
                 return Err(io::ErrorKind::StorageFull.into());
             }
             root.write(name, &bytes, naming, &synced)

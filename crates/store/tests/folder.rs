@@ -1,0 +1,116 @@
+//! What only a folder can get wrong.
+
+use std::fs::{self, File};
+use std::os::unix::fs::{PermissionsExt, symlink};
+use std::time::{Duration, SystemTime};
+
+use bytes::Bytes;
+use tutti_store::{Fault, Folder, Store};
+
+fn folder() -> (tempfile::TempDir, Folder) {
+    let dir = tempfile::tempdir().unwrap();
+    let folder = Folder::new(dir.path());
+    (dir, folder)
+}
+
+#[tokio::test]
+async fn a_folder_passes_the_suite_and_is_left_with_no_subfolder() {
+    let (dir, folder) = folder();
+    tutti_testing::store::check(&folder).await;
+    assert_eq!(dir.path().read_dir().unwrap().count(), 0);
+}
+
+#[tokio::test]
+async fn a_missing_root_is_down_and_no_write_makes_it() {
+    let (dir, _) = folder();
+    let (root, name) = (dir.path().join("not/mounted"), "chain/bodies/1-1/secret");
+    let folder = Folder::new(&root);
+    for fault in [
+        folder.get(name).await.unwrap_err(),
+        folder.list("chain/").await.unwrap_err(),
+        folder.create(name, Bytes::new()).await.unwrap_err(),
+        folder.put(name, Bytes::new()).await.unwrap_err(),
+        folder.delete(name).await.unwrap_err(),
+    ] {
+        assert!(matches!(&fault, Fault::Down(text) if text.contains("not/mounted") && !text.contains("secret")));
+    }
+    assert!(!dir.path().join("not").exists());
+
+    Folder::make(&root).unwrap();
+    folder.put(name, Bytes::new()).await.unwrap();
+    for (depth, path) in root.join(name).ancestors().take(6).enumerate() {
+        let mode = path.metadata().unwrap().permissions().mode() & 0o777;
+        assert_eq!(mode, if depth == 0 { 0o600 } else { 0o700 }, "{path:?}");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_object_never_looks_absent_while_its_root_comes_and_goes() {
+    let (dir, _) = folder();
+    let (root, away) = (dir.path().join("root"), dir.path().join("away"));
+    let folder = Folder::make(&root).unwrap();
+    folder.put("chain/log/0/0", Bytes::new()).await.unwrap();
+    let mover = std::thread::spawn(move || {
+        (0..5000).try_for_each(|_| fs::rename(&root, &away).and_then(|()| fs::rename(&away, &root)))
+    });
+    while !mover.is_finished() {
+        assert_ne!(folder.get("chain/log/0/0").await, Ok(None));
+        assert_ne!(folder.list("chain/").await, Ok(Vec::new()));
+    }
+    mover.join().unwrap().unwrap();
+}
+
+#[tokio::test]
+async fn damage_never_reads_as_absence() {
+    let (dir, folder) = folder();
+    fs::create_dir(dir.path().join("a-folder")).unwrap();
+    symlink("nowhere", dir.path().join("a-broken-link")).unwrap();
+    symlink("/proc/self/mem", dir.path().join("an-io-error")).unwrap();
+    for name in ["a-folder", "a-broken-link", "an-io-error"] {
+        assert_eq!(folder.get(name).await, Err(Fault::Damaged), "{name}");
+        assert_eq!(folder.create(name, Bytes::new()).await, Ok(false), "{name}");
+    }
+    fs::write(dir.path().join("log"), "").unwrap();
+    assert!(folder.get("log/0").await.is_err() && folder.list("log/").await.is_err());
+}
+
+#[tokio::test]
+async fn a_partial_file_is_never_listed_and_goes_once_it_is_stale() {
+    let (dir, folder) = folder();
+    let upload = dir.path().join("chain/bodies/1-1");
+    fs::create_dir_all(&upload).unwrap();
+    let partial = File::create(upload.join(".tutti-partial-0")).unwrap();
+    assert!(folder.list("").await.unwrap().is_empty() && upload.join(".tutti-partial-0").exists());
+    partial.set_modified(SystemTime::now() - Duration::from_secs(301)).unwrap();
+    assert!(folder.list("").await.unwrap().is_empty() && !upload.exists());
+}
+
+#[tokio::test]
+async fn no_name_leads_out_of_the_folder() {
+    let (dir, _) = folder();
+    let folder = Folder::make(dir.path().join("root")).unwrap();
+    for name in ["../outside", "chain/../../outside", dir.path().join("outside").to_str().unwrap()] {
+        assert!(folder.put(name, Bytes::new()).await.is_err() && !dir.path().join("outside").exists());
+    }
+}
+
+/// It runs itself again, in a namespace that has a small disk.
+#[tokio::test]
+async fn a_disk_keeps_its_reserve_from_bodies_and_then_says_that_it_is_full() {
+    let Some(disk) = std::env::var_os("SMALL_DISK") else {
+        let (dir, _) = folder();
+        let mut again = std::process::Command::new("unshare");
+        let script = r#"mount -t tmpfs -o size=196m tmpfs "$SMALL_DISK" && exec "$0" a_disk_keeps_its_reserve"#;
+        again.args(["--map-root-user", "--mount", "sh", "-c", script]).arg(std::env::current_exe().unwrap());
+        let output = again.env("SMALL_DISK", dir.path()).output().unwrap();
+        return assert!(String::from_utf8_lossy(&output.stdout).contains("ok. 1 passed"), "{output:?}");
+    };
+    let (folder, mib) = (Folder::new(disk), |count: usize| Bytes::from(vec![1; count << 20]));
+    assert_eq!(folder.create("chain/bodies/1-1/0", mib(3)).await, Ok(true));
+    assert_eq!(folder.create("chain/bodies/1-1/1", mib(3)).await, Err(Fault::Full));
+    assert_eq!(folder.create("chain/log/0/0", mib(3)).await, Ok(true));
+    let free_bytes = folder.free_bytes().await.unwrap();
+    assert_eq!(folder.put("chain/log/0/0", mib(191)).await, Err(Fault::Full));
+    assert_eq!(folder.free_bytes().await, Ok(free_bytes));
+    assert!(folder.get("chain/log/0/0").await == Ok(Some(mib(3))));
+}

@@ -1,0 +1,83 @@
+//! The one suite that every [`Store`] passes.
+
+use bytes::Bytes;
+use futures::future::join_all;
+use tutti_store::{Store, race};
+
+/// Panics unless `store`, which must be empty, keeps the trait's promises. It leaves the store empty.
+pub async fn check(store: &dyn Store) {
+    assert_eq!(store.list("").await.unwrap(), [""; 0]);
+    a_name_is_created_once_and_is_free_again_when_deleted(store).await;
+    objects_of_any_size_read_back(store).await;
+    lists_have_whole_names_at_any_depth_in_order(store).await;
+    one_of_many_creates_wins(store).await;
+    writes_outlast_their_neighbours_deletes(store).await;
+    race(store).await.unwrap();
+    assert_eq!(store.list("").await.unwrap(), [""; 0]);
+}
+
+async fn a_name_is_created_once_and_is_free_again_when_deleted(store: &dyn Store) {
+    for name in ["top", "chain/label", "chain/log/0/0", "chain/bodies/1-1/seal"] {
+        assert_eq!(store.get(name).await, Ok(None));
+        store.delete(name).await.unwrap();
+        assert_eq!(store.create(name, "first".into()).await, Ok(true));
+        assert_eq!(store.create(name, "first".into()).await, Ok(false));
+        assert_eq!(store.create(name, "second".into()).await, Ok(false));
+        assert_eq!(store.get(name).await, Ok(Some("first".into())));
+        store.put(name, "third".into()).await.unwrap();
+        assert_eq!(store.get(name).await, Ok(Some("third".into())));
+        store.delete(name).await.unwrap();
+        assert_eq!(store.get(name).await, Ok(None));
+        assert_eq!(store.create(name, "fourth".into()).await, Ok(true));
+        store.delete(name).await.unwrap();
+    }
+}
+
+async fn objects_of_any_size_read_back(store: &dyn Store) {
+    for length in [0, 1, 1 << 20, (9 << 20) + 1] {
+        let bytes = Bytes::from_iter((0..length).map(|at: u32| (at % 251) as u8));
+        store.put("chain/packs/0/0.entries", bytes.clone()).await.unwrap();
+        assert!(store.get("chain/packs/0/0.entries").await == Ok(Some(bytes)), "{length}");
+        assert_eq!(store.create("chain/packs/0/0.entries", Bytes::new()).await, Ok(false));
+        store.delete("chain/packs/0/0.entries").await.unwrap();
+    }
+}
+
+async fn lists_have_whole_names_at_any_depth_in_order(store: &dyn Store) {
+    let names = ["chain/log-book", "chain/log/1/10", "chain/log/1/9", "chain/log/10/0", "chain/logs/0", "old/log/1"];
+    for name in names.iter().rev() {
+        store.put(name, Bytes::new()).await.unwrap();
+    }
+    assert_eq!(store.list("").await.unwrap(), names);
+    assert_eq!(store.list("chain/").await.unwrap(), names[..5]);
+    assert_eq!(store.list("chain/log/").await.unwrap(), names[1..4]);
+    assert_eq!(store.list("chain/log/1/").await.unwrap(), names[1..3]);
+    assert_eq!(store.list("chain/log/2/").await.unwrap(), [""; 0]);
+    for name in names {
+        store.delete(name).await.unwrap();
+    }
+}
+
+async fn one_of_many_creates_wins(store: &dyn Store) {
+    for round in 0..20 {
+        let name = format!("chain/log/{round}/0");
+        let answers = join_all((0..8).map(|rival| store.create(&name, vec![rival; 5000].into()))).await;
+        let winners = Vec::from_iter((0..8).filter(|&rival| answers[usize::from(rival)].clone().unwrap()));
+        assert_eq!(winners.len(), 1);
+        assert!(store.get(&name).await == Ok(Some(vec![winners[0]; 5000].into())));
+        store.delete(&name).await.unwrap();
+    }
+}
+
+/// A store that has folders removes the empty ones.
+async fn writes_outlast_their_neighbours_deletes(store: &dyn Store) {
+    let writer = async |number| {
+        for round in 0..25 {
+            let name = format!("chain/bodies/1-1/{number}-{round}");
+            assert_eq!(store.create(&name, "chunk".into()).await, Ok(true));
+            assert!(store.list("chain/bodies/").await.unwrap().contains(&name));
+            store.delete(&name).await.unwrap();
+        }
+    };
+    join_all((0..3).map(writer)).await;
+}
