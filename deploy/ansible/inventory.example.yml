@@ -7,8 +7,10 @@ all:
     tutti_keys: http://keys.internal:8000
 
     # The ledger's archive: in S3, or a folder that all the coordinators have mounted. It is as secret as the batches.
-    # The cluster stops while it is down, so it must outlast a zone: docs/archive.md.
+    # The cluster stops while it is down, so it must outlast a zone. Or write `members`, and the coordinators' machines keep it.
     tutti_archive: s3://quillmark-ledger/archive
+    # A bucket or a folder that is kept a few seconds behind the ledger. With members, no other copy outlasts those machines.
+    # tutti_backup: s3://quillmark-backup/ledger
     # Variables for S3, unless the machines have roles. Keep secrets in ansible-vault. A worker's must not open the archive.
     tutti_coordinator_environment: { AWS_REGION: us-east-1 }
     # tutti_worker_environment: { AWS_REGION: us-east-1 }
@@ -23,7 +25,7 @@ all:
     #   archive: { background: true }
 
   children:
-    # Three or five. Each also runs a member of the ledger, whose place is its place in this list: never reorder them.
+    # One, three or five. Each keeps a mirror of the ledger, whose number is its place in this list: never reorder them.
     coordinators:
       hosts:
         coordinator-0:

@@ -1,7 +1,7 @@
 # Restarts a running cluster: the coordinators one by one, then the workers a rack at a time. It stops nothing while
 # something else is down, and ends at the first failure. See docs/ansible.md.
 
-- name: Restart the coordinators and their ledger members
+- name: Restart the coordinators and what runs beside them
   hosts: coordinators
   become: true
   gather_facts: false
@@ -18,7 +18,8 @@
         use_proxy: false
       loop: "{{ groups.coordinators | difference([inventory_hostname]) }}"
 
-    - name: Restart the ledger member
+    - name: Restart the archive's member
+      when: tutti_archive == 'members'
       ansible.builtin.systemd_service:
         name: tutti-ledger
         state: restarted
@@ -40,6 +41,13 @@
       retries: "{{ (tutti_wait_seconds | default(600) | int) // 2 }}"
       delay: 2
 
+    - name: Restart the backup
+      when: tutti_backup is defined and inventory_hostname == groups.coordinators[0]
+      ansible.builtin.systemd_service:
+        name: tutti-backup
+        state: restarted
+
+    - ansible.builtin.import_tasks: tasks/wait-for-ledger.yml
     - ansible.builtin.import_tasks: tasks/wait-for-workers.yml
 
 - name: Restart the workers

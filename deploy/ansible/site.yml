@@ -1,5 +1,15 @@
 # Installs Tutti, and starts whatever is not running. It restarts nothing: restart.yml does. See docs/ansible.md.
 
+- name: Check the inventory and the machines
+  hosts: coordinators:workers
+  become: true
+  gather_facts: false
+  tasks:
+    - ansible.builtin.import_tasks: tasks/check-inventory.yml
+
+    - when: earlier_backup is not defined
+      ansible.builtin.import_tasks: tasks/refuse-earlier.yml
+
 - name: Install Tutti
   hosts: coordinators:workers
   become: true
@@ -11,20 +21,6 @@
       {{ (coordinator_parts if inventory_hostname in groups.coordinators else [])
          + (worker_parts if inventory_hostname in groups.workers else []) }}
   tasks:
-    - name: Check the inventory
-      run_once: true
-      ansible.builtin.assert:
-        that: groups.coordinators | length in [3, 5]
-        fail_msg: The group `coordinators` must have three or five hosts.
-        quiet: true
-
-    - name: Check that there is an archive
-      run_once: true
-      ansible.builtin.assert:
-        that: tutti_archive is defined and (tutti_archive is false or tutti_archive is match('/|s3://'))
-        fail_msg: Set `tutti_archive` to s3://BUCKET/PREFIX or to a shared folder's path, or to false to go without an archive.
-        quiet: true
-
     - name: Find each worker's name
       ansible.builtin.set_fact:
         worker_name: "{{ tutti_worker_name | default(inventory_hostname) }}"
@@ -73,8 +69,10 @@
         state: directory
         mode: "755"
 
-    # Not all of worker/: if Ansible runs on a worker, that worker's own key may be in it.
+    # Not all of worker/: if Ansible runs on a worker, that worker's own key may be in it. Nor the ledger's authority's key.
     - name: Copy only the credentials that this machine needs
+      vars:
+        some_files: { worker: [worker/ca.pem], ledger: [ledger/ca.pem, ledger/cert.pem, ledger/key.pem] }
       ansible.builtin.copy:
         src: "{{ tutti_credentials }}/{{ item }}"
         dest: "{{ ('/etc/tutti/credentials/' ~ item) | dirname }}/"
@@ -82,7 +80,7 @@
         mode: "600"
         directory_mode: "700"
       diff: false
-      loop: "{{ credential_parts | map('regex_replace', '^worker$', 'worker/ca.pem') | list }}"
+      loop: "{{ credential_parts | reject('in', some_files) | list + credential_parts | select('in', some_files) | map('extract', some_files) | flatten }}"
 
     # Ansible may run on this machine. No playbook copies these parts, so they show that the folder may be the only one.
     - name: See whether the operator's own credentials are there
@@ -96,7 +94,7 @@
       ansible.builtin.file:
         path: /etc/tutti/credentials/{{ item }}
         state: absent
-      loop: "{{ (coordinator_parts + worker_parts) | reject('in', credential_parts) | list }}"
+      loop: "{{ (coordinator_parts + worker_parts) | reject('in', credential_parts) | list + ['ledger/ca.key'] }}"
 
     - name: Give each worker its own certificate
       when: inventory_hostname in groups.workers and certificate is exists
@@ -135,23 +133,11 @@
         # The program refuses a file that names a flag it lacks.
         validate: tutti --config %s --version
 
-- name: Start the ledger and the coordinators
+- name: Start the coordinators, and what runs beside them
   hosts: coordinators
   become: true
   gather_facts: false
   tasks:
-    - name: Mask Debian's etcd service, since only Tutti's guard may start etcd
-      ansible.builtin.file:
-        path: /etc/systemd/system/etcd.service
-        src: /dev/null
-        state: link
-
-    - name: Install etcd
-      ansible.builtin.apt:
-        name: etcd-server
-        install_recommends: false
-        update_cache: true
-
     - name: Make room for a large fleet among the kernel's neighbours
       ansible.builtin.copy:
         src: ../sysctl.conf
@@ -163,17 +149,23 @@
       when: neighbours is changed
       ansible.builtin.command: /lib/systemd/systemd-sysctl --prefix=/net/ipv4/neigh/default --prefix=/net/ipv6/neigh/default
 
-    - name: Make the folder for the coordinator's overrides
+    - name: Make the folders for the services' overrides
       ansible.builtin.file:
-        path: /etc/systemd/system/tutti-coordinator.service.d
+        path: /etc/systemd/system/{{ item }}.service.d
         state: directory
         mode: "755"
+      loop: [tutti-coordinator, tutti-backup]
 
-    - name: Let the coordinator write to an archive that is a folder
+    - name: Let each write to its place, if that is a folder
+      vars:
+        place: "{{ item.value }}"
       ansible.builtin.template:
         src: archive.conf.j2
-        dest: /etc/systemd/system/tutti-coordinator.service.d/archive.conf
+        dest: /etc/systemd/system/{{ item.key }}.service.d/archive.conf
         mode: "644"
+      loop:
+        - { key: tutti-coordinator, value: "{{ tutti_archive }}" }
+        - { key: tutti-backup, value: "{{ tutti_backup | default('') }}" }
       register: override
 
     - name: Start the services
@@ -182,20 +174,24 @@
         enabled: true
         state: started
         daemon_reload: "{{ override is changed }}"
-      loop: [tutti-ledger, tutti-coordinator]
+      loop: >-
+        {{ (['tutti-ledger'] if tutti_archive == 'members' else []) + ['tutti-coordinator']
+           + (['tutti-backup'] if inventory_hostname == groups.coordinators[0] and tutti_backup is defined else []) }}
 
-    # Only when asked: three empty disks may mean a new cluster or a lost ledger, and only the operator knows which.
-    # So tutti_new_cluster and tutti_restore are off. Each saves a command by hand: turn the first on for a cluster's first
-    # run, and the second after losing the ledger. There is no gain to measure: journal/deployment.md, "Who creates the ledger".
-    - name: Create or restore the ledger
-      when: is_restore | bool or tutti_new_cluster | default(false) | bool
+    # Only when asked: empty disks may mean a new cluster or a lost ledger, and only the operator knows which. So
+    # tutti_new_cluster is off. It saves a command by hand: turn it on for a cluster's first run. There is no gain to
+    # measure: journal/deployment.md, "Who creates the ledger". import.yml sets earlier_backup.
+    - name: Create or import the ledger
+      when: (earlier_backup is defined or tutti_new_cluster | default(false) | bool) and inventory_hostname == groups.coordinators[0]
+      any_errors_fatal: true
       vars:
-        is_restore: "{{ tutti_restore | default(false) }}"
-      run_once: true
-      # As the coordinator's user and with its environment, since this writes to the archive.
+        sources: "{{ [earlier_backup | default(''), tutti_earlier_archive | default('')] | select if earlier_backup is defined else [] }}"
+      # As the coordinator's user and with its environment, since this writes to the archive. In the data folder, the
+      # command looks for signs of an earlier ledger.
       ansible.builtin.command: >-
-        systemd-run --wait --pipe --quiet --collect --uid=tutti --property=EnvironmentFile=/etc/tutti/coordinator.env
-        tutti ledger {{ 'restore' if is_restore | bool else 'init' }} --config /etc/tutti/tutti.toml
+        systemd-run --wait --pipe --quiet --collect --uid=tutti --property=EnvironmentFile=-/etc/tutti/coordinator.env
+        tutti ledger init --config /etc/tutti/tutti.toml --data-dir /var/lib/tutti-coordinator
+        {{ sources | map('quote') | map('regex_replace', '^', '--from=') | join(' ') }}
       register: init
       until: init is succeeded
       retries: 10

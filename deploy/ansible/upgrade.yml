@@ -1,5 +1,5 @@
-# Moves a running cluster to the release in `tutti_package`, which may be the next or the one before. It can be run again
-# if it is cut short. See docs/upgrading.md.
+# Moves a running cluster to the release in `tutti_package`, with no stop. It can be run again if it is cut short. It
+# refuses a cluster whose ledger is on etcd, which needs import.yml. See docs/upgrading.md.
 
 - name: Check that at most two releases will meet
   hosts: coordinators[0]
@@ -7,6 +7,7 @@
   gather_facts: false
   any_errors_fatal: true
   tasks:
+    - ansible.builtin.import_tasks: tasks/refuse-earlier.yml
     - ansible.builtin.import_tasks: tasks/copy-package.yml
 
     - name: Read the package's release
@@ -59,7 +60,9 @@
         dpkg-deb --fsys-tarfile /var/cache/tutti.deb | tar --extract --to-stdout ./usr/bin/tutti
         | cmp - "/proc/$(systemctl show --property=MainPID --value {{ item }})/exe"
       loop: >-
-        {{ (['tutti-ledger', 'tutti-coordinator'] if inventory_hostname in groups.coordinators else [])
+        {{ (['tutti-coordinator'] if inventory_hostname in groups.coordinators else [])
+           + (['tutti-ledger'] if inventory_hostname in groups.coordinators and tutti_archive == 'members' else [])
+           + (['tutti-backup'] if inventory_hostname == groups.coordinators[0] and tutti_backup is defined else [])
            + (['tutti-worker'] if inventory_hostname in groups.workers else []) }}
       changed_when: false
       register: program

@@ -153,16 +153,49 @@ tests:
       - { expr: 'count(ALERTS{alertname="TuttiBatchFailed"})', eval_time: 25m, exp_samples: [{ labels: "{}", value: 1 }] }
       - { expr: 'count(ALERTS{alertname="TuttiBatchFailed"})', eval_time: 55m, exp_samples: [] }
 
-  - name: an archive that stays behind is noticed, and one that soon catches up is not
+  - name: a halt pages at once, though only one coordinator has seen it
     interval: 1m
     input_series:
-      - { series: 'tutti_archive_behind{job="tutti", instance="leader"}', values: "0 1x2 0x5 1x10" }
-      - { series: 'tutti_archive_behind{job="tutti", instance="standby"}', values: "0x20" }
+      - { series: 'tutti_ledger_halted{job="tutti", instance="a"}', values: "0x4 1x5" }
+      - { series: 'tutti_ledger_halted{job="tutti", instance="b"}', values: "0x10" }
+    promql_expr_test:
+      - { expr: "count(ALERTS)", eval_time: 4m, exp_samples: [] }
+      - expr: count by (alertname, severity) (ALERTS{alertstate="firing"})
+        eval_time: 5m
+        exp_samples: [{ labels: '{alertname="TuttiLedgerHalted", severity="page"}', value: 1 }]
+
+  - name: a coordinator that stays without the archive is named, and a short silence is not
+    interval: 1m
+    input_series:
+      - { series: 'tutti_archive_silence_seconds{job="tutti", instance="a"}', values: "0 45 0x8 30+60x10" }
+      - { series: 'tutti_archive_silence_seconds{job="tutti", instance="b"}', values: "0.5x20" }
+    promql_expr_test:
+      - { expr: 'count_over_time(ALERTS{alertstate="firing"}[1h])', eval_time: 10m, exp_samples: [] }
+      - expr: count by (alertname, instance) (ALERTS{alertstate="firing"})
+        eval_time: 13m
+        exp_samples: [{ labels: '{alertname="TuttiArchiveDown", instance="a"}', value: 1 }]
+
+  - name: a mirror that stays down pages, and one that restarts does not
+    interval: 1m
+    input_series:
+      - { series: 'tutti_mirrors_down{job="tutti", instance="a"}', values: "0 1x2 0x5 1x10" }
+      - { series: 'tutti_mirrors_down{job="tutti", instance="b"}', values: "0x20" }
+    promql_expr_test:
+      - { expr: 'count_over_time(ALERTS{alertstate="firing"}[1h])', eval_time: 10m, exp_samples: [] }
+      - expr: count by (alertname, severity) (ALERTS{alertstate="firing"})
+        eval_time: 17m
+        exp_samples: [{ labels: '{alertname="TuttiMirrorDown", severity="page"}', value: 1 }]
+
+  - name: a warning of the ledger's that stays is noticed, and one that soon passes is not
+    interval: 1m
+    input_series:
+      - { series: 'tutti_ledger_warnings{job="tutti", instance="leader"}', values: "0x20" }
+      - { series: 'tutti_ledger_warnings{job="tutti", instance="standby"}', values: "0 1x2 0x5 2x10" }
     promql_expr_test:
       - { expr: 'count_over_time(ALERTS{alertstate="firing"}[1h])', eval_time: 10m, exp_samples: [] }
       - expr: count by (alertname) (ALERTS{alertstate="firing"})
         eval_time: 17m
-        exp_samples: [{ labels: '{alertname="TuttiArchiveBehind"}', value: 1 }]
+        exp_samples: [{ labels: '{alertname="TuttiLedgerWarning"}', value: 1 }]
 
   - name: a ledger is noticed from 70% full
     interval: 1m

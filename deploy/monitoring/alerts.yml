@@ -136,28 +136,50 @@ groups:
           summary: "{{ $labels.instance }} keeps restarting. Its log says why."
           runbook_url: docs/runbook.md#tutticoordinatorrestarting
 
+      - alert: TuttiLedgerHalted
+        expr: max by (job) (tutti_ledger_halted) == 1
+        labels: { severity: page }
+        annotations:
+          summary: The ledger has halted, since its copies lack changes that were confirmed. Keep every disk, and run `tutti ledger status`.
+          runbook_url: docs/runbook.md#tuttiledgerhalted
+
+      - alert: TuttiArchiveDown
+        expr: tutti_archive_silence_seconds > 60
+        labels: { severity: page }
+        annotations:
+          summary: "{{ $labels.instance }} cannot use the archive. While no coordinator can, the cluster has stopped. `tutti status` says why."
+          runbook_url: docs/runbook.md#tuttiarchivedown
+
+      - alert: TuttiMirrorDown
+        expr: max by (job) (tutti_mirrors_down) > 0
+        for: 5m
+        labels: { severity: page }
+        annotations:
+          summary: A coordinator's mirror is down, and a cluster of three cannot spare another. Run `tutti ledger status`.
+          runbook_url: docs/runbook.md#tuttimirrordown
+
       - alert: TuttiLedgerMemberDown
         expr: max by (job) (tutti_ledger_members_down) > 0
         for: 5m
         labels: { severity: page }
         annotations:
-          summary: A ledger member is down, and a ledger of three cannot spare another. Run `tutti ledger status`.
+          summary: A member of the archive is down, and an archive of three cannot spare another. Run `tutti ledger status`.
           runbook_url: docs/runbook.md#tuttiledgermemberdown
 
-      - alert: TuttiArchiveBehind
-        expr: max by (job) (tutti_archive_behind) == 1
+      - alert: TuttiLedgerWarning
+        expr: max by (job) (tutti_ledger_warnings) > 0
         for: 5m
         labels: { severity: ticket }
         annotations:
-          summary: The archive lacks the ledger's latest changes, or cannot be reached, which can stop the cluster. `tutti status` says why.
-          runbook_url: docs/runbook.md#tuttiarchivebehind
+          summary: The ledger works, but has met damage, a repair or an archive that lags. `tutti status` says which.
+          runbook_url: docs/runbook.md#tuttiledgerwarning
 
       - alert: TuttiLedgerFilling
         expr: max by (job) (tutti_ledger_fill_ratio) >= 0.7
         for: 5m
         labels: { severity: ticket }
         annotations:
-          summary: The ledger is {{ $value | humanizePercentage }} full, and a full ledger refuses every batch. Prune it, or give it room.
+          summary: A disk of the ledger's is {{ $value | humanizePercentage }} full, and full disks refuse batches. Give it room.
           runbook_url: docs/runbook.md#tuttiledgerfilling
 
       - alert: TuttiLeaderUnsteady

@@ -18,7 +18,8 @@ FILES = ["tutti", "image", "earlier_tutti", "earlier_image", "earlier_chart"]
 # The last one leaves a node dead.
 STORIES = {
     "install": chart_install.install,
-    "upgrade": chart_upgrade.from_the_earlier_chart,
+    "upgrade": chart_upgrade.with_an_archive,
+    "upgrade-to-members": chart_upgrade.with_no_archive,
     "rollout": chart_fleet.rollout,
     "scaling": chart_fleet.scaling,
     "disks": chart_faults.disks,
@@ -40,7 +41,7 @@ class World:
 
     def release(self, namespace, program="tutti"):
         """`program` makes its keys and credentials."""
-        return Release(namespace, lab.Rollup(self.files[program], self.work / namespace, port=0))
+        return Release(namespace, lab.Rollup(self.files[program], self.work / namespace))
 
 
 def main():

@@ -10,7 +10,7 @@ from release import IMAGE, NEXT_IMAGE
 
 def rollout(world):
     release, count = world.release("rollout"), world.workers
-    release.install(f"workers.replicas={count},workers.disk.size=100Mi")
+    release.install(f"workers.replicas={count},workers.disk.size=100Mi", members=3)
     release.settle(workers=count)
     with release.rollup.load(release.urls):
         began = time.monotonic()

@@ -17,7 +17,7 @@ def install(world):
     run("kubectl", "create", "priorityclass", "tutti", "--value=1000")
     # No pod has this label, so only the chart's own rules let the scaler in.
     closed = "networkPolicy.apiFrom[0].podSelector.matchLabels.role=client"
-    release.install("coordinators.priorityClassName=tutti,ledger.priorityClassName=tutti")
+    release.install("coordinators.priorityClassName=tutti,ledger.priorityClassName=tutti", members=5)
     release.settle(workers=6)
     run(*release.in_coordinator("tutti", "status", "--wait-ready"), input="")
     release.rollup.prove([release.api])
@@ -26,7 +26,8 @@ def install(world):
     check_zones(release, world.cluster)
     check_policies(release, world.cluster)
     check_rights(release)
-    release.refuses("ledger.members=3", "has 5 members")
+    release.refuses("archive.members=3", "The archive is 5 members")
+    release.refuses("archive.members=0,archive.url=s3://ledger/archive", "changing it takes a stop")
     check_monitoring(release)
     add_queue(release)
 

@@ -119,6 +119,7 @@ class Kubernetes:
             apply(*node.volumes())
         default = {"name": "local", "annotations": {"storageclass.kubernetes.io/is-default-class": "true"}}
         binding = {"provisioner": "kubernetes.io/no-provisioner", "volumeBindingMode": "WaitForFirstConsumer"}
+        binding["allowVolumeExpansion"] = True  # A claim may then ask for more, though no volume here grows.
         apply({"apiVersion": "storage.k8s.io/v1", "kind": "StorageClass", "metadata": default} | binding)
         alive = {node.name for node in self.live_nodes()}
         eventually("the nodes are ready", lambda: alive <= ready_nodes())

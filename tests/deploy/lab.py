@@ -18,8 +18,6 @@ REPOSITORY = pathlib.Path(__file__).resolve().parents[2]
 # The network exists only inside the test's own network namespace, and has no way out.
 OWN_ADDRESS = "172.29.0.1"
 KEYS_HOST = "keys.internal"
-KEYS_PORT = 8000
-KEYS_URL = f"http://{KEYS_HOST}:{KEYS_PORT}"
 WAIT_MAX_S = 120
 ROLLOUT_MAX_S = 900
 BATCHES_MAX = 10000
@@ -35,7 +33,7 @@ def run(*argv, **options):
 
 
 def works(*argv):
-    return subprocess.run([str(word) for word in argv], capture_output=True, timeout=WAIT_MAX_S).returncode == 0
+    return subprocess.run([str(word) for word in argv], input=b"", capture_output=True, timeout=WAIT_MAX_S).returncode == 0
 
 
 def eventually(what, condition, seconds=WAIT_MAX_S):
@@ -43,6 +41,11 @@ def eventually(what, condition, seconds=WAIT_MAX_S):
     while not condition():
         assert time.monotonic() < deadline, f"waited {seconds} s until {what}"
         time.sleep(0.5)
+
+
+def has_outcomes(status, last_id):
+    """Whether `tutti ledger status --json` shows an outcome for each batch of the queue `default`, up to that id."""
+    raise NotImplementedError
 
 
 def say(text):
@@ -113,7 +116,7 @@ class QuietHandler(http.server.SimpleHTTPRequestHandler):
 class Rollup:
     """Makes real keys and credentials, serves the keys at `keys_url`, and sends batches."""
 
-    def __init__(self, tutti, work, port=KEYS_PORT):
+    def __init__(self, tutti, work):
         self.tutti = tutti
         self.dir = work / "rollup"
         self.credentials = self.dir / "credentials"
@@ -122,7 +125,7 @@ class Rollup:
         self.failures = []
         run(tutti, "setup", "--dir", self.dir, *"--curve bn254 --circuit random --slices 4 --rows-log2 12".split())
         handler = functools.partial(QuietHandler, directory=self.dir / "keys")
-        server = http.server.ThreadingHTTPServer((OWN_ADDRESS, port), handler)
+        server = http.server.ThreadingHTTPServer((OWN_ADDRESS, 0), handler)
         self.keys_url = f"http://{KEYS_HOST}:{server.server_port}"
         threading.Thread(target=server.serve_forever, daemon=True).start()
 

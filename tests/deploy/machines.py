@@ -12,7 +12,8 @@ SYSTEM = REPOSITORY / "target/deploy-test/bookworm"
 PACKAGES = "systemd,systemd-sysv,dbus,openssh-server,python3,python3-apt,ca-certificates,adduser"
 # Where every machine has the test's folder `shared`, as it would have one from NFS.
 SHARED = "/srv/shared"
-# The machines have no way out, so their only source of packages is a folder that holds Debian's etcd.
+# The machines have no way out, so their only source of packages is a folder that holds Debian's etcd, for the
+# earlier release.
 LOCAL_SOURCE = r"""
 set -e
 mkdir /srv/packages && cd /srv/packages
@@ -48,10 +49,10 @@ class Machine:
         self.root = self.dir / "root"
         self.ssh_key = ssh_key
         self.install()
-        network.add(name, [name])
+        self.address = network.add(name, [name])
         self.hosts_file = network.hosts_file
         self.ssh = ["ssh", "-F", "none", "-i", ssh_key, "-oStrictHostKeyChecking=no", "-oUserKnownHostsFile=/dev/null", f"root@{name}"]
-        self.cgroups = [own / f"{work.name}-{name}" for own in own_cgroups()]
+        self.cgroups = [own / f"{work.parent.name}-{name}" for own in own_cgroups()]
 
     def install(self):
         for part in ["root", "upper", "work"]:

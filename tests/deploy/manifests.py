@@ -8,24 +8,27 @@ import shutil
 import subprocess
 import sys
 import tempfile
+import tomllib
 
 import yaml
 from lab import REPOSITORY, WAIT_MAX_S, run, say
 from release import CHART
 
-REQUIRED = "image.name=tutti,keys=https://keys.example,archive.claim=archive,ledger.members=5"
+REQUIRED = "image.name=tutti,keys=https://keys.example,archive.claim=archive"
 S3_ARCHIVE = "archive.claim=,archive.url=s3://ledger/archive"
+MEMBERS = "archive.claim=,archive.members=5"
 VARIANTS = [
     "networkPolicy.enabled=true",
     "queues[0].name=inkwell,queues[0].deadline=60,queues[1].name=archive,queues[1].background=true",
-    "workers.autoscaling.enabled=true,keysSecret=s3,ledger.disk.storageClass=fast,coordinators.apiNames={a.example}",
-    "networkPolicy.enabled=false,ledger.members=3,workers.extraArgs={--nice=1},workers.maxUnavailable=2",
+    "workers.autoscaling.enabled=true,keysSecret=s3,coordinators.apiNames={a.example}",
+    "networkPolicy.enabled=false,coordinators.replicas=1,workers.extraArgs={--nice=1},workers.maxUnavailable=2",
     f"{S3_ARCHIVE},archive.secret=ledger,workers.serviceAccountName=keys,coordinators.serviceAccountName=ledger",
-    "archive.claim=,archive.none=true",
+    f"{MEMBERS},ledger.disk.storageClass=fast,ledger.podLabels.a=b,coordinators.replicas=5,backup.url=s3://backup/a",
+    "archive.claim=,archive.members=3,networkPolicy.enabled=false,backup.claim=backup",
     "workers.autoscaling.external=true,workers.disk.storageClass=fast,workers.maxUnavailable=0",
-    "workers.podAnnotations.a=b,ledger.podLabels.a=b,coordinators.priorityClassName=high,workers.replicas=0",
+    "workers.podAnnotations.a=b,coordinators.priorityClassName=high,workers.replicas=0",
 ]
-KUBERNETES_RELEASES = ["1.28", "1.35"]
+KUBERNETES_RELEASES = ["1.28", "1.35", "1.37"]
 
 
 def check_all():
@@ -37,7 +40,14 @@ def check_all():
         mistakes_are_refused,
         the_alerts_are_those_of_the_plain_file,
         coordinators_alone_get_the_archive,
-        an_archive_is_declined_only_by_name,
+        removed_values_are_refused_with_advice,
+        there_is_exactly_one_archive,
+        every_pod_has_the_same_list_of_copies,
+        no_readiness_depends_on_another_pod,
+        a_copy_waits_for_the_others_before_it_stops,
+        no_pod_has_the_key_of_the_ledgers_authority,
+        init_looks_for_an_earlier_ledger,
+        the_backup_follows,
         each_role_has_its_own_account,
         a_rollout_waits_without_min_ready_seconds,
     ]:
@@ -81,14 +91,16 @@ def is_valid():
 
 
 def no_manifest_makes_a_ledger():
-    """Helm applies any stored manifest again on a rollback, so the only `tutti ledger` in one is a member's."""
+    """Helm applies any stored manifest again on a rollback, so each `tutti ledger` in one is a member or a backup."""
     for settings in VARIANTS:
         for resource in render(settings):
             spec = resource.get("spec", {}).get("template", {}).get("spec", {})
             for each in spec.get("initContainers", []) + spec.get("containers", []):
                 assert "command" not in each, f"a shell could run anything: {each}"
                 command = each["args"]
-                assert command[0] != "ledger" or all(word.startswith("--") for word in command[1:]), command
+                words = [word for word in command if not word.startswith("--")]
+                assert words[0] != "ledger" or words in (["ledger"], ["ledger", "backup"]), command
+                assert "init" not in str([each.get(it) for it in ["lifecycle", "livenessProbe", "startupProbe"]]), each
 
 
 def no_manifest_sets_the_number_of_workers():
@@ -107,17 +119,44 @@ def no_volume_outlasts_a_worker():
     assert container("worker", "")["resources"]["requests"]["ephemeral-storage"] == "10Gi"
 
 
+def refusal(settings):
+    done = subprocess.run(template(settings), check=False, capture_output=True, text=True, timeout=WAIT_MAX_S)
+    assert done.returncode != 0, settings
+    return done.stderr
+
+
 def mistakes_are_refused():
     following = "workers.autoscaling.enabled=true"
     for settings, words in [
-        ("ledger.members=auto", "cannot see whether a ledger exists"),
-        ("ledger.members=4", "must be 3, 5 or auto"),
+        ("archive.claim=,archive.members=4", "must be 3 or 5"),
+        ("archive.claim=,archive.members=1", "must be 3 or 5"),
+        ("coordinators.replicas=2", "add a third"),
+        ("coordinators.replicas=4", "must be 1, 3 or 5"),
+        ("coordinators.disk.size=1Gi", "at least 10Gi"),
+        ("coordinators.disk.size=10239Mi", "at least 10Gi"),
+        ("coordinators.disk.size=large", "no size of a disk"),
+        ("backup.url=/a", "backup.claim"),
+        ("backup.url=s3://a,backup.claim=a", "at most one"),
+        ("backup.claim=archive", "another place"),
         (f"{following},workers.autoscaling.maxReplicas=3", "cannot exceed"),
         (f"{following},workers.autoscaling.external=true", "at most one"),
         (f"{following},workers.autoscaling.targetPercent=50", "sparePercent"),
     ]:
-        done = subprocess.run(template(settings), check=False, capture_output=True, text=True, timeout=WAIT_MAX_S)
-        assert done.returncode != 0 and words in done.stderr, (settings, done.stderr)
+        assert words in refusal(settings), (settings, refusal(settings))
+    for size in ["10240Mi", "11G", "0.5Ti", "10737418240"]:
+        render(f"coordinators.disk.size={size}")
+
+
+def removed_values_are_refused_with_advice():
+    for settings, words in [
+        ("archive.claim=,archive.none=true", "set archive.members"),
+        ("archive.serveWithout=true", "backup.url"),
+        ("ledger.members=5", "ledger.members=null"),
+        ("coordinators.extraArgs={--keep-outcomes=9}", "--keep-outcomes is gone"),
+        (f"{MEMBERS},ledger.extraArgs={{--memory-mib=2048}}", "--memory-mib is gone"),
+        ("queues[0].name=inkwell,queues[0].keep-outcomes=9", "the queue inkwell"),
+    ]:
+        assert words in refusal(settings), (settings, refusal(settings))
 
 
 def the_alerts_are_those_of_the_plain_file():
@@ -141,29 +180,86 @@ def coordinators_alone_get_the_archive():
         "keys",
         "archive",
     ]
-    for component in ["worker", "ledger"]:
-        assert "archive" not in str([pod(component, settings), pod(component, "")]), component
+    for other in [settings, ""]:
+        assert "archive" not in str(pod("worker", other))
+    assert "archive" not in str(pod("ledger", f"{MEMBERS},archive.secret=archive"))
 
 
-def an_archive_is_declined_only_by_name():
+def there_is_exactly_one_archive():
     for settings in [
         "archive.claim=",
         "archive=null",
-        "archive.none=true",
+        "archive.members=3",
         "archive.url=s3://a",
         "archive.claim=,archive.url=/a",
     ]:
-        done = subprocess.run(template(settings), check=False, capture_output=True, text=True, timeout=WAIT_MAX_S)
-        assert done.returncode != 0 and "archive.claim" in done.stderr, (settings, done.stderr)
-    assert "--no-archive" not in container("coordinator", "")["args"]
-    assert "--no-archive" in container("coordinator", "archive.claim=,archive.none=true")["args"]
-    assert "--serve-without-archive" not in container("coordinator", "")["args"]
-    assert "--serve-without-archive" in container("coordinator", "archive.serveWithout=true")["args"]
-    assert "TUTTI_ARCHIVE" not in variables("coordinator", "archive.claim=,archive.none=true")
+        assert "archive.claim" in refusal(settings), (settings, refusal(settings))
+    for settings in ["", S3_ARCHIVE]:
+        assert "proofs-ledger" not in str(render(settings)), "a bucket or a folder needs no members"
+    assert "TUTTI_ARCHIVE" not in variables("coordinator", MEMBERS)
+
+
+def every_pod_has_the_same_list_of_copies():
+    settings = f"{MEMBERS},backup.claim=backup"
+    mirrors = ",".join(f"proofs-coordinator-{k}.proofs-coordinator.rollup.svc:7701" for k in range(3))
+    members = ",".join(f"proofs-ledger-{k}.proofs-ledger.rollup.svc:7702" for k in range(5))
+    for component in ["coordinator", "backup"]:
+        assert variables(component, settings)["TUTTI_COORDINATORS"] == mirrors
+    for component in ["coordinator", "backup", "ledger"]:
+        assert variables(component, settings)["TUTTI_MEMBERS"] == members
+    assert f"--coordinators={mirrors}" in container("worker", settings)["args"]
+    flags = {f"--ledger={members}", "--advertise=$(POD_NAME).proofs-coordinator.rollup.svc:7701"}
+    assert flags <= set(container("coordinator", settings)["args"])
+    assert workload("ledger", settings)["replicas"] == 5
+
+
+def no_readiness_depends_on_another_pod():
+    """From Kubernetes 1.37, a rollout deletes at once every old pod of a Parallel set that is not ready."""
+    assert container("coordinator", MEMBERS)["readinessProbe"]["httpGet"]["path"] == "/healthz/disk"
+    probe = container("ledger", MEMBERS)["readinessProbe"]["exec"]["command"]
+    assert probe == ["tutti", "ledger", "probe", "127.0.0.1:7702"], probe
+
+
+def a_copy_waits_for_the_others_before_it_stops():
+    """Runs each hook in the second pod's environment, with a `tutti` that prints its arguments."""
+    with tempfile.TemporaryDirectory() as work:
+        pathlib.Path(work, "tutti").write_text('#!/bin/sh\necho "$@"\n')
+        pathlib.Path(work, "tutti").chmod(0o755)
+        for component, copies in [("coordinator", "TUTTI_COORDINATORS"), ("ledger", "TUTTI_MEMBERS")]:
+            known = variables(component, MEMBERS)
+            own = {"POD_NAME": f"proofs-{component}-1", "POD_INDEX": "1"}
+            env = {name: value for name, value in own.items() if name in known} | {"PATH": f"{work}:/bin"}
+            called = run(*container(component, MEMBERS)["lifecycle"]["preStop"]["exec"]["command"], env=env)
+            assert called.split() == ["ledger", "await-others", known[copies].split(",")[1], "--timeout=120"], called
+            assert pod(component, MEMBERS)["terminationGracePeriodSeconds"] >= 120 + 30
+
+
+def no_pod_has_the_key_of_the_ledgers_authority():
+    assert "ledger/ca.key" not in str(render(f"{MEMBERS},backup.claim=backup"))
+
+
+def init_looks_for_an_earlier_ledger():
+    (settings,) = [it["data"]["tutti.toml"] for it in render("") if it["kind"] == "ConfigMap"]
+    folder = tomllib.loads(settings)["ledger"]["init"]["data-dir"]
+    assert f"--data-dir={folder}" in container("coordinator", "")["args"]
+    mount = {"name": "settings", "mountPath": "/etc/tutti/settings", "readOnly": True}
+    assert mount in container("coordinator", "")["volumeMounts"]
+    assert variables("coordinator", "")["TUTTI_CONFIG"] == "/etc/tutti/settings/tutti.toml"
+
+
+def the_backup_follows():
+    assert "proofs-backup" not in [it["metadata"]["name"] for it in render(MEMBERS)]
+    in_s3 = container("backup", f"{MEMBERS},backup.url=s3://backup/a,archive.secret=buckets")
+    assert in_s3["args"] == ["ledger", "backup", "--follow", "--out=s3://backup/a"]
+    assert in_s3["envFrom"] == [{"secretRef": {"name": "buckets"}}]
+    assert "--out=/mnt/tutti-backup" in container("backup", "backup.claim=backup")["args"]
+    for component in ["backup", "coordinator"]:
+        mounts = container(component, "backup.claim=backup")["volumeMounts"]
+        assert {"/mnt/tutti-archive", "/mnt/tutti-backup"} <= {mount["mountPath"] for mount in mounts}
 
 
 def each_role_has_its_own_account():
-    settings = "workers.serviceAccountName=keys,coordinators.serviceAccountName=archive"
+    settings = f"{MEMBERS},workers.serviceAccountName=keys,coordinators.serviceAccountName=archive"
     accounts = [pod(component, settings).get("serviceAccountName") for component in ["worker", "coordinator", "ledger"]]
     assert accounts == ["keys", "archive", "proofs-ledger"], accounts
     made = [
@@ -186,7 +282,7 @@ def new_values_may_be_missing(earlier_chart):
     with tempfile.TemporaryDirectory() as work:
         reused = shutil.copytree(CHART, pathlib.Path(work, "tutti"))
         shutil.copy(earlier_values, reused)
-        for settings in VARIANTS[:3]:
+        for settings in [f"{variant},coordinators.disk.size=10Gi" for variant in VARIANTS]:
             with_reused_values = [reused if word == CHART else word for word in template(settings)]
             assert run(*with_reused_values) == run(*template(settings, "--values", earlier_values)), settings
     say("new values may be missing")

@@ -1,17 +1,15 @@
 """Runs the Ansible playbooks over SSH, on three coordinators and three racks of workers that boot systemd.
 
-usage: playbook.py TUTTI DEBIAN_PACKAGE NEXT_DEBIAN_PACKAGE
+usage: playbook.py TUTTI DEBIAN_PACKAGE NEXT_DEBIAN_PACKAGE EARLIER_TUTTI EARLIER_SOURCE [STORY...]
 """
 
 import contextlib
-import http.client
 import json
 import os
+import pathlib
 import re
-import ssl
 import subprocess
 import sys
-import time
 
 import lab
 import templates
@@ -23,49 +21,120 @@ RACKS = {"a": ["worker-a1", "worker-a2"], "b": ["worker-b1", "worker-b2"], "c": 
 WORKERS = sum(RACKS.values(), [])
 SERVICES = [(host, service) for host in COORDINATORS for service in ["tutti-ledger", "tutti-coordinator"]]
 SERVICES += [(host, "tutti-worker") for host in WORKERS]
+TUTTI = "tutti {} --config /etc/tutti/tutti.toml"
 URLS = [f"https://{host}:7700" for host in COORDINATORS]
 PLAYBOOK_MAX_S = 900
 
 
-def main(tutti, package, next_package):
-    templates.check_all()
+def main(tutti, package, next_package, earlier_tutti, earlier_source, *stories):
+    if not stories:
+        templates.check_all()
     build_system()
     lab.isolate()
-    with lab.folder() as work, contextlib.ExitStack() as cleanup:
+    with lab.folder() as work:
         network = lab.Network(work)
         run("ssh-keygen", "-q", "-t", "ed25519", "-N", "", "-f", work / "key")
-        (work / "shared/archive").mkdir(parents=True)
-        (work / "shared/archive").chmod(0o777)  # The user `tutti` does not exist yet.
+        if "life" in (stories or ["life"]):
+            with fleet(network, work / "life", tutti, package, "members") as (ansible, machines, rollup, boot):
+                life(ansible, machines, rollup, boot, package, next_package)
+        earlier_package = with_earlier_files(package, earlier_tutti, earlier_source, work)
+        for story, archive in [("import-to-a-folder", f"{SHARED}/archive"), ("import-to-members", False)]:
+            if story in (stories or [story]):
+                with fleet(network, work / story, earlier_tutti, earlier_package, archive) as (ansible, machines, rollup, _):
+                    imports(ansible, machines, rollup, earlier_source, tutti, package)
+                    if archive:
+                        refills_from_the_archive(ansible, machines, rollup)
+
+
+@contextlib.contextmanager
+def fleet(network, work, tutti, package, archive):
+    """New machines, with keys and credentials that `tutti` has made."""
+    for folder in ["archive", "backup"]:
+        (work / "shared" / folder).mkdir(parents=True)
+        (work / "shared" / folder).chmod(0o777)  # The user `tutti` does not exist yet.
+    with contextlib.ExitStack() as cleanup:
 
         def boot(name):
-            machine = Machine(name, network, work, work / "key")
+            machine = Machine(name, network, work, work.parent / "key")
+            cleanup.callback(network.remove, name, machine.address)
             machine.boot()
             cleanup.callback(machine.remove)
             return machine
 
         machines = {name: boot(name) for name in COORDINATORS + WORKERS}
         rollup = lab.Rollup(tutti, work)
-        ansible = Ansible(work, package, rollup)
         eventually("the machines are up", lambda: all(machine.is_up() for machine in machines.values()))
+        yield Ansible(work, package, rollup, archive), machines, rollup, boot
 
-        installs(ansible, machines, rollup)
-        takes_back_another_roles_credentials(ansible, machines)
-        spares_the_operators_credentials(ansible, machines, rollup)
-        gives_no_worker_anothers_key(ansible, machines, rollup)
-        moves_to_release(ansible, machines, rollup, next_package)
-        moves_to_release(ansible, machines, rollup, package)
-        moves_to_another_build(ansible, machines, rollup, package)
-        keeps_a_rack_that_cannot_be_spared(ansible, machines)
-        stops_nothing_while_a_member_is_down(ansible, machines, rollup)
-        stops_nothing_while_another_role_is_down(ansible, machines)
-        checks_the_workers_with_no_time_to_wait(ansible, machines)
-        replaces_and_adds_machines(ansible, machines, rollup, boot("worker-c2"))
-        rotates_and_revokes(ansible, machines, rollup)
-        restores_from_the_archive(ansible, machines, rollup)
-        removes_the_package(machines["worker-c1"])
-        goes_on_without_a_worker(ansible, machines, rollup, RACKS | {"c": ["worker-c2"]})
-        cures_a_full_ledger(ansible, machines, rollup)
-        adds_a_queue_where_there_is_none(ansible, machines)
+
+def life(ansible, machines, rollup, boot, package, next_package):
+    ansible.set(tutti_backup=f"{SHARED}/backup")
+    installs(ansible, machines, rollup)
+    takes_back_another_roles_credentials(ansible, machines)
+    spares_the_operators_credentials(ansible, machines, rollup)
+    gives_no_worker_anothers_key(ansible, machines, rollup)
+    moves_to_release(ansible, machines, rollup, next_package)
+    moves_to_release(ansible, machines, rollup, package)
+    moves_to_another_build(ansible, machines, rollup, package)
+    keeps_a_rack_that_cannot_be_spared(ansible, machines)
+    stops_nothing_while_a_member_is_down(ansible, machines, rollup)
+    stops_nothing_while_another_role_is_down(ansible, machines)
+    checks_the_workers_with_no_time_to_wait(ansible, machines)
+    replaces_and_adds_machines(ansible, machines, rollup, boot("worker-c2"))
+    rotates_and_revokes(ansible, machines, rollup)
+    restores_from_the_backup(ansible, machines, rollup)
+    removes_the_package(machines["worker-c1"])
+    goes_on_without_a_worker(ansible, machines, rollup, RACKS | {"c": ["worker-c2"]})
+    cures_a_cluster_that_refuses_batches(ansible, machines)
+    adds_a_queue_where_there_is_none(ansible, machines)
+
+
+def with_earlier_files(package, earlier_tutti, earlier_source, work):
+    """Makes the earlier release's package: today's, with the earlier program and units."""
+    files, earlier = work / "earlier", work / "earlier.deb"
+    run("dpkg-deb", "--raw-extract", package, files)
+    run("install", earlier_tutti, files / "usr/bin/tutti")
+    run("rm", "--recursive", files / "lib/systemd/system")
+    run("cp", "--recursive", f"{earlier_source}/deploy/systemd", files / "lib/systemd/system")
+    run("install", f"{earlier_source}/deploy/debian/prerm", files / "DEBIAN")
+    run("dpkg-deb", "--build", "--root-owner-group", "-Znone", files, earlier)
+    return str(earlier)
+
+
+def imports(ansible, machines, rollup, earlier_source, tutti, package):
+    ansible.succeeds("site.yml", "-e", "tutti_new_cluster=true", playbooks=pathlib.Path(earlier_source, "deploy/ansible"))
+    for _ in range(3):
+        rollup.prove(URLS)
+
+    before = outages(machines)
+    ansible.set(tutti_package=package, tutti_program=tutti)
+    if not ansible.variables["tutti_archive"]:
+        ansible.refuses("set it to `members`", "import.yml")
+        ansible.set(tutti_archive="members")
+    for args in [["upgrade.yml"], ["site.yml", "-e", "tutti_new_cluster=true"], ["site.yml", "--limit=workers"]]:
+        ansible.refuses("Run import.yml", *args)
+    ansible.refuses("with no --limit", "import.yml", "--limit=coordinator-0")
+    assert outages(machines) == before, "a refusal has stopped something"
+    rollup.prove(URLS)
+    say("after each refusal, the earlier release still proves")
+
+    # A setting that no program knows ends the run after the stop and the install, and before the import.
+    ansible.refuses("failed to validate", "import.yml", "-e", json.dumps({"tutti_coordinator_settings": {"unknown": 1}}))
+    ansible.refuses("Run import.yml", "site.yml", "-e", "tutti_new_cluster=true")
+    rollup.tutti = tutti
+    ansible.succeeds("import.yml")
+    rollup.prove(URLS)
+    rollup.check_outcomes(URLS)
+    assert "ca.key" not in machines["coordinator-1"].run("ls /etc/tutti/credentials/ledger")
+    say("an import that was cut short is finished, and the ids and the proofs go on")
+
+    before = outages(machines)
+    for playbook in ["import.yml", "site.yml"]:
+        ansible.succeeds(playbook)
+    assert outages(machines) == before, "a second run has stopped something"
+    rollup.prove(URLS)
+    rollup.check_outcomes(URLS)
+    say("a second import changes nothing")
 
 
 def installs(ansible, machines, rollup):
@@ -73,8 +142,8 @@ def installs(ansible, machines, rollup):
     rollup.prove(URLS)
     assert machines["worker-a1"].run("cd /etc/tutti/credentials && ls */*").split() == ["worker/ca.pem", "worker/own.pem"]
     assert machines["coordinator-0"].run("ls /etc/tutti/credentials").split() == ["api-ca.pem", "coordinator", "ledger", "token"]
-    assert machines["coordinator-0"].run("systemctl is-active etcd || true") == "inactive"
-    assert any((ansible.work / "shared/archive").iterdir()), "nothing is archived"
+    assert machines["coordinator-0"].run("ls /etc/tutti/credentials/ledger").split() == ["ca.pem", "cert.pem", "key.pem"]
+    eventually("the backup has begun", (ansible.work / "shared/backup/chain/label").exists)
     assert "gc_thresh3" in machines["coordinator-0"].run("cat /etc/sysctl.d/30-tutti.conf")
     for host, role in [("coordinator-0", "coordinator"), ("worker-a1", "worker")]:
         environment = machines[host].run(f"cat /proc/$(systemctl show --value --property MainPID tutti-{role})/environ")
@@ -139,8 +208,8 @@ def moves_to_release(ansible, machines, rollup, package):
         assert back < min(after[service][0] for service in next_turn), f"{next_turn} stopped before {turn} was back"
 
     release = run("dpkg-deb", "--field", package, "Version").strip()
-    releases = json.loads(machines["coordinator-1"].run("tutti status --json --config /etc/tutti/tutti.toml"))["releases"]
-    assert list(releases) == [release] and len(releases[release]) == len(SERVICES), releases
+    for host, machine in machines.items():
+        assert machine.run("dpkg-query --show --showformat='${Version}' tutti") == release, host
     say(f"every service was restarted, each in its turn, and runs {release}")
 
 
@@ -246,7 +315,7 @@ def rotates_and_revokes(ansible, machines, rollup):
     say("the authorities are rotated, and a revoked worker's machine is back under a new name")
 
 
-def restores_from_the_archive(ansible, machines, rollup):
+def lose_every_coordinator(machines):
     lost = [machines[host] for host in COORDINATORS]
     for machine in lost:
         machine.cut_power()
@@ -254,10 +323,30 @@ def restores_from_the_archive(ansible, machines, rollup):
         machine.wipe()
         machine.boot()
     eventually("the new machines are up", lambda: all(machine.is_up() for machine in lost))
-    ansible.succeeds("site.yml", "-e", "tutti_restore=true")
+
+
+def refills_from_the_archive(ansible, machines, rollup):
+    lose_every_coordinator(machines)
+    ansible.succeeds("site.yml")
     rollup.prove(URLS)
     rollup.check_outcomes(URLS)
     say("with every coordinator's disk lost, the ids and the proofs come back from the archive")
+
+
+def restores_from_the_backup(ansible, machines, rollup):
+    def as_tutti(command):
+        return machines["coordinator-0"].run("systemd-run --wait --pipe --quiet --uid=tutti " + TUTTI.format(command))
+
+    last_id = len(rollup.proofs)
+    eventually("the backup has every proof", lambda: lab.has_outcomes(as_tutti(f"ledger status --json --from {SHARED}/backup"), last_id))
+    lose_every_coordinator(machines)
+    ansible.refuses("Wait until the archive and every mirror work", "site.yml", "-e", "tutti_wait_seconds=4")
+    assert not machines["coordinator-0"].run("find /var/lib/tutti-coordinator -name label"), "a ledger has made itself"
+    as_tutti(f"ledger restore --from {SHARED}/backup --last-id default={last_id} --last-id inkwell=0 --yes")
+    ansible.succeeds("site.yml")
+    rollup.prove(URLS)
+    rollup.check_outcomes(URLS)
+    say("with every member and mirror lost, no ledger makes itself, and the ids and the proofs come back from the backup")
 
 
 def removes_the_package(worker):
@@ -276,30 +365,18 @@ def goes_on_without_a_worker(ansible, machines, rollup, racks_left):
     say("a worker that is gone for good has left the inventory, and is no longer expected")
 
 
-def cures_a_full_ledger(ansible, machines, rollup):
-    def status():
-        return json.loads(machines["coordinator-0"].run("tutti status --json --config /etc/tutti/tutti.toml || true"))
+def cures_a_cluster_that_refuses_batches(ansible, machines):
+    def is_admitting():
+        return json.loads(machines["coordinator-0"].run(TUTTI.format("status --json") + " || true"))["admitting"]
 
-    def upload():
-        trust = ssl.create_default_context(cafile=rollup.credentials / "api-ca.pem")
-        headers = {"Authorization": "Bearer " + (rollup.credentials / "token").read_text().strip()}
-        with contextlib.closing(http.client.HTTPSConnection("coordinator-0", 7700, context=trust, timeout=lab.WAIT_MAX_S)) as api:
-            api.request("POST", "/v1/batches", (rollup.dir / "batch").read_bytes(), headers)
-            return api.getresponse().read().decode()
-
-    # The least memory that a member may have holds a few hundred batches. The inventory still gives it more.
+    # The inventory still asks for three.
     for host in COORDINATORS:
-        machines[host].run(r"sed -i 's/^\[ledger\]$/&\nmemory-mib = 257/' /etc/tutti/tutti.toml && systemctl restart tutti-ledger")
-        eventually("the member is back", lambda: lab.works(*machines[host].ssh, "tutti ledger status --config /etc/tutti/tutti.toml"))
-    deadline = time.monotonic() + PLAYBOOK_MAX_S
-    while "the ledger is full" not in upload():
-        assert time.monotonic() < deadline, "the ledger did not fill"
-        time.sleep(0.05)
-    eventually("the backlog is empty", lambda: status()["backlog"] == 0)
-    assert not status()["admitting"]
+        machines[host].run("sed -i 's/^workers-needed = 3$/workers-needed = 9/' /etc/tutti/tutti.toml && systemctl restart tutti-coordinator")
+        eventually("the coordinator is back", lambda: lab.works(*machines[host].ssh, TUTTI.format("ledger status")))
+    assert not is_admitting()
     ansible.succeeds("upgrade.yml", "--limit=coordinators")
-    eventually("batches are admitted", lambda: status()["admitting"])
-    say("a full ledger is given more memory")
+    eventually("batches are admitted", is_admitting)
+    say("a cluster that refuses batches is given the setting that cures it")
 
 
 def adds_a_queue_where_there_is_none(ansible, machines):
@@ -329,17 +406,17 @@ def outages(machines):
 
 
 class Ansible:
-    def __init__(self, work, package, rollup):
+    def __init__(self, work, package, rollup, archive):
         self.work = work
         self.variables = {
             "ansible_user": "root",
-            "ansible_ssh_private_key_file": str(work / "key"),
+            "ansible_ssh_private_key_file": str(work.parent / "key"),
             "ansible_ssh_common_args": "-F none -oStrictHostKeyChecking=no -oUserKnownHostsFile=/dev/null",
             "tutti_package": package,
             "tutti_program": str(rollup.tutti),
             "tutti_credentials": str(rollup.credentials),
-            "tutti_keys": lab.KEYS_URL,
-            "tutti_archive": f"{SHARED}/archive",
+            "tutti_keys": rollup.keys_url,
+            "tutti_archive": archive,
             "tutti_coordinator_environment": {"AWS_REGION": "coordinators-region"},
             "tutti_worker_environment": {"AWS_REGION": "workers-region"},
             "tutti_coordinator_settings": {"workers-needed": 3},
@@ -349,6 +426,10 @@ class Ansible:
         }
         self.write_inventory(RACKS)
 
+    def set(self, **variables):
+        self.variables |= variables
+        self.write_inventory(RACKS)
+
     def write_inventory(self, racks):
         groups = {
             "coordinators": {"hosts": {host: None for host in COORDINATORS}},
@@ -356,17 +437,21 @@ class Ansible:
         }
         (self.work / "inventory.json").write_text(json.dumps({"all": {"vars": self.variables, "children": groups}}))
 
-    def run(self, *args):
+    def run(self, *args, playbooks=lab.REPOSITORY / "deploy/ansible"):
         argv = ["ansible-playbook", "--inventory", self.work / "inventory.json", *args]
         env = os.environ | {"ANSIBLE_HOME": str(self.work / "ansible"), "LC_ALL": "C.UTF-8"}
         pipes = {"stdin": subprocess.DEVNULL, "stdout": subprocess.PIPE, "stderr": subprocess.STDOUT}
-        done = subprocess.run(argv, cwd=lab.REPOSITORY / "deploy/ansible", env=env, text=True, timeout=PLAYBOOK_MAX_S, **pipes)
+        done = subprocess.run(argv, cwd=playbooks, env=env, text=True, timeout=PLAYBOOK_MAX_S, **pipes)
         with (self.work / "ansible.log").open("a") as log:
             log.write(done.stdout)
         return done
 
-    def succeeds(self, *args):
+    def refuses(self, words, *args):
         done = self.run(*args)
+        assert done.returncode != 0 and words in done.stdout, done.stdout
+
+    def succeeds(self, *args, **options):
+        done = self.run(*args, **options)
         assert done.returncode == 0, done.stdout
         return done.stdout
 

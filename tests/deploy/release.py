@@ -26,12 +26,16 @@ class Release:
         run("kubectl", "create", "namespace", namespace)
         run("kubectl", "label", "namespace", namespace, "pod-security.kubernetes.io/enforce=restricted")
 
-    def install(self, settings, has_archive=True):
+    def install(self, settings, members=0):
+        """With no members, the archive is a folder."""
+        self.put_secrets()
+        self.upgrade(joined(f"archive.members={members}" if members else self.make_claim("archive"), settings))
+        self.start_ledger("init")
+
+    def put_secrets(self, ledger=("ledger/ca.pem", "ledger/cert.pem", "ledger/key.pem")):
         self.add_join_token()
         self.put_secret("api", "token", "api-ca.pem")
-        self.put_secret("ledger", "ledger")
-        self.upgrade(joined(self.make_archive() if has_archive else "archive.none=true", settings))
-        self.start_ledger("init")
+        self.put_secret("ledger", *ledger)
 
     def add_join_token(self):
         token = run(self.rollup.tutti, "credentials", "add-join-token", "--dir", self.rollup.dir)
@@ -44,39 +48,39 @@ class Release:
         create = ["create", "secret", "generic", f"tutti-{role}", *sources, "--dry-run=client", "--output=json"]
         kubernetes.apply(json.loads(self.kubectl(*create)))
 
-    def make_archive(self):
-        """Makes a volume that all nodes share, and returns the setting that names it."""
-        folder = self.rollup.dir / "archive"
+    def make_claim(self, name):
+        """Makes a volume that all nodes share, for the archive or the backup, and returns the setting that names it."""
+        folder, volume_name = self.rollup.dir / name, f"{self.namespace}-{name}"
         run("install", "--directory", "--owner=65532", folder)
         shared = {"accessModes": ["ReadWriteMany"], "storageClassName": ""}
         volume = shared | {"capacity": {"storage": "1Gi"}, "hostPath": {"path": str(folder)}}
-        claim = shared | {"resources": {"requests": {"storage": "1Gi"}}, "volumeName": self.namespace}
-        name = {"name": "archive", "namespace": self.namespace}
+        claim = shared | {"resources": {"requests": {"storage": "1Gi"}}, "volumeName": volume_name}
+        metadata = {"name": name, "namespace": self.namespace}
         kubernetes.apply(
-            {"apiVersion": "v1", "kind": "PersistentVolume", "metadata": {"name": self.namespace}, "spec": volume},
-            {"apiVersion": "v1", "kind": "PersistentVolumeClaim", "metadata": name, "spec": claim},
+            {"apiVersion": "v1", "kind": "PersistentVolume", "metadata": {"name": volume_name}, "spec": volume},
+            {"apiVersion": "v1", "kind": "PersistentVolumeClaim", "metadata": metadata, "spec": claim},
         )
-        return "archive.claim=archive"
+        return f"{name}.claim={name}"
 
-    def start_ledger(self, *command, backup=None):
-        """Runs `tutti ledger COMMAND` in a coordinator, as the chart's notes say to. No pod may be ready before that."""
+    def await_copies(self):
+        """The coordinators and the members become ready, whether or not there is a ledger."""
+        for name in self.kubectl("get", "statefulsets", "--output=name").split():
+            self.kubectl("rollout", "status", name, timeout=lab.ROLLOUT_MAX_S)
 
-        def have_started(component):
-            count = self.get(f"statefulset/proofs-{component}")["spec"]["replicas"]
-            statuses = [it for pod in self.pods(component) for it in pod["status"].get("containerStatuses", [])]
-            return sum(status["started"] for status in statuses) == count
-
-        eventually("the pods run", lambda: have_started("ledger") and have_started("coordinator"))
-        # A pod that has just started is not ready anyway, so each member must also say that it has found no ledger.
-        for member in [pod["metadata"]["name"] for pod in self.pods("ledger")]:
-            eventually(f"{member} waits for a ledger", lambda it=member: "ledger init" in self.kubectl("logs", it))
-        assert self.working_members("proofs-ledger-0") == 0, "a ledger has made itself"
-        assert not any(map(kubernetes.is_ready, self.pods("ledger") + self.pods("coordinator"))), "ready with no ledger"
-        if backup:
-            with backup.open("rb") as file:
-                run(*self.in_coordinator("sh", "-c", "cat > /scratch/backup"), stdin=file)
+    def start_ledger(self, *command):
+        """Runs `tutti ledger COMMAND` in a coordinator, as the chart's notes say to."""
+        self.await_copies()
+        assert not self.copies_work(), "a ledger has made itself"
         run(*self.in_coordinator("tutti", "ledger", *command), input="")
         self.settle()
+
+    def copies_work(self):
+        return lab.works(*self.in_coordinator("tutti", "ledger", "status"))
+
+    def stop(self, *components):
+        for component in components:
+            delete = ["delete", "statefulset", f"proofs-{component}", "--cascade=foreground"]
+            self.kubectl(*delete, timeout=lab.ROLLOUT_MAX_S)
 
     def upgrade(self, settings, *flags):
         done = self.try_upgrade(settings, *flags)
@@ -127,10 +131,8 @@ class Release:
         assert done.stdout, done.stderr
         return json.loads(done.stdout)
 
-    def working_members(self, pod):
-        """Asks the members themselves, from `pod`. What the leader's status says of them is some seconds old."""
-        report = self.kubectl("exec", pod, "--", "sh", "-c", "tutti ledger status --quick || true")
-        return sum(line.endswith(", works") for line in report.splitlines())
+    def working_members(self):
+        return sum(member["works"] for member in self.status()["ledger"])
 
     def in_coordinator(self, *argv):
         return ["kubectl", "exec", "--stdin", f"--namespace={self.namespace}", "proofs-coordinator-0", "--", *argv]

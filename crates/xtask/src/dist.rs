@@ -13,9 +13,10 @@ const ARCHIVED: [&str; 8] =
     ["ARCHITECTURE.md", "CHANGELOG.md", "LICENSE", "README.md", "SECURITY.md", "contracts", "deploy", "docs"];
 
 /// The package's files that come from the repository, and where each goes.
-const PACKAGED: [(&str, &str); 8] = [
+const PACKAGED: [(&str, &str); 9] = [
     ("deploy/debian/postinst", "DEBIAN/postinst"),
     ("deploy/debian/prerm", "DEBIAN/prerm"),
+    ("deploy/systemd/tutti-backup.service", "lib/systemd/system/tutti-backup.service"),
     ("deploy/systemd/tutti-coordinator.service", "lib/systemd/system/tutti-coordinator.service"),
     ("deploy/systemd/tutti-ledger.service", "lib/systemd/system/tutti-ledger.service"),
     ("deploy/systemd/tutti-worker.service", "lib/systemd/system/tutti-worker.service"),

@@ -9,34 +9,38 @@ use crate::debian::{self, Release};
 use crate::dist::{self, OUT, VERSION};
 use crate::tools::{self, Tool};
 
-/// Each Debian package, and the files taken from it.
+/// A Debian package, its release, and the files that are taken from it.
+pub type Part = (Release, &'static str, &'static [&'static str]);
+
+/// Each Debian package of this machine's release, and the files taken from it.
 const PACKAGES: [(&str, &[&str]); 6] = [
     ("libc6", &["*/ld-linux*", "*/libc.so.6", "*/libm.so.6"]),
     ("libgcc-s1", &["*/libgcc_s.so.1"]),
     ("gcc-12-base", &[]), // For libgcc's licence.
-    ("dash", &["*/bin/dash", "*/bin/sh"]),
-    ("coreutils", &["*/bin/cat", "*/bin/rm"]), // To copy a backup into or out of a pod.
+    ("dash", &["*/bin/dash", "*/bin/sh"]), // For the chart's probes and hooks.
+    ("coreutils", &["*/bin/cat", "*/bin/rm"]), // To copy an earlier ledger's backup into a pod.
     ("ca-certificates", &[]),
 ];
 
 /// Writes the image to [`OUT`] as an OCI archive, and returns its path.
 pub fn build(sh: &Shell) -> Result<PathBuf> {
     let out = sh.create_dir(OUT)?.join(format!("tutti-{VERSION}-{}-image.tar", std::env::consts::ARCH));
-    pack(sh, &dist::program(sh)?, &out)?;
+    pack(sh, &dist::program(sh)?, &[], &out)?;
     println!("The image is {}.", out.display());
     Ok(out)
 }
 
-/// Writes an image of `program` to `out`.
-pub fn pack(sh: &Shell, program: &Path, out: &Path) -> Result<()> {
+/// Writes an image of `program` to `out`, with the `extra` parts too.
+pub fn pack(sh: &Shell, program: &Path, extra: &[Part], out: &Path) -> Result<()> {
     tools::install(sh, &[Tool::Buildah])?;
     let scratch = sh.create_temp_dir()?;
     let root = sh.create_dir(scratch.path().join("root"))?;
     cmd!(sh, "install -D {program} {root}/usr/bin/tutti").run()?;
     cmd!(sh, "install -D --mode=644 LICENSE {root}/usr/share/doc/tutti/copyright").run()?;
     debian::update_package_lists(sh)?;
-    for (package, patterns) in PACKAGES {
-        take(sh, package, patterns, &scratch.path().join(package), &root)?;
+    let usual = PACKAGES.map(|(package, patterns)| (Release::ThisMachine, package, patterns));
+    for &(release, package, patterns) in usual.iter().chain(extra) {
+        take(sh, release, package, patterns, &scratch.path().join(package), &root)?;
     }
     // From the package, and not this machine's own list, which may trust more.
     let authorities = sh.read_dir(scratch.path().join("ca-certificates/files/usr/share/ca-certificates/mozilla"))?;
@@ -55,8 +59,8 @@ pub fn pack(sh: &Shell, program: &Path, out: &Path) -> Result<()> {
 }
 
 /// Copies the files that match `patterns` into `root`, with the package's licence and the record that scanners look for.
-fn take(sh: &Shell, package: &str, patterns: &[&str], scratch: &Path, root: &Path) -> Result<()> {
-    let archive = debian::unpack(sh, Release::ThisMachine, package, scratch)?;
+fn take(sh: &Shell, release: Release, package: &str, patterns: &[&str], scratch: &Path, root: &Path) -> Result<()> {
+    let archive = debian::unpack(sh, release, package, scratch)?;
     let record = cmd!(sh, "dpkg-deb --field {archive}").read()?;
     sh.write_file(root.join("var/lib/dpkg/status.d").join(package), format!("{record}\n"))?;
 

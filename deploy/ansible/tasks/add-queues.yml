@@ -19,7 +19,7 @@
 - name: See whether a queue has changed
   vars:
     before: "{{ listed.stdout | regex_findall(setting) }}"
-    setting: '"(?:name|cadence_s|deadline_s|backlog_max|keep_outcomes)": .*'
+    setting: '"(?:name|cadence_s|deadline_s|backlog_max)": .*'
   ansible.builtin.command: tutti queue list --json --config /etc/tutti/tutti.toml
   register: relisted
   changed_when: relisted.stdout | regex_findall(setting) != before

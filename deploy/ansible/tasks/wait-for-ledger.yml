@@ -1,5 +1,8 @@
-- name: Wait until all the ledger's members work, and no copy is damaged
-  ansible.builtin.command: tutti ledger status --config /etc/tutti/tutti.toml
+- name: Wait until the archive and every mirror work
+  # With the coordinator's environment, which opens a bucket.
+  ansible.builtin.command: >-
+    systemd-run --wait --pipe --quiet --collect --uid=tutti --property=EnvironmentFile=-/etc/tutti/coordinator.env
+    tutti ledger status --config /etc/tutti/tutti.toml
   changed_when: false
   register: ledger
   until: ledger is succeeded

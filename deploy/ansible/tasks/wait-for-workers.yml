@@ -2,7 +2,7 @@
 # ready. So the inventory's number of workers will do too. Such a worker may also still run, and make up the number for a
 # dead one. So each of the inventory's workers must be alive under its own name.
 #
-# The exit code of `tutti status` is no guide: it also fails while a whole cluster refuses batches, as with a full ledger,
+# The exit code of `tutti status` is no guide: it also fails while a whole cluster refuses batches, as with a full backlog,
 # and the cure for that may be the very setting that waits to be applied. The condition belongs in `failed_when`: if that
 # is simply false, a task succeeds even when its retries run out.
 - vars:

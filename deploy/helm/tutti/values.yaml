@@ -10,21 +10,24 @@ keys: ""
 # A Secret whose entries become environment variables of coordinators and workers, such as AWS_ACCESS_KEY_ID.
 keysSecret: ""
 
-# The ledger's archive, from which a ledger that has lost its disks is restored. Set one of url, claim and none.
+# The archive, which puts the ledger's changes in order. The cluster stops while it is down, so it must outlast a zone.
+# Set one of url, claim and members.
 archive:
   # s3://BUCKET/PREFIX. The archive is as secret as the batches, so keep it out of the key store's bucket.
   url: ""
   # Or the name of a ReadWriteMany PersistentVolumeClaim. Make it yourself, so that it outlasts the release.
   claim: ""
-  # Or go without. That saves a bucket and a write for each change, but a ledger that loses most of its disks then loses
-  # batches. So it is off. Turn it on only for a trial: journal/archive.md.
-  none: false
-  # Takes batches while the archive is down. It is off, since a loss of the ledger's disks in that time loses those batches,
-  # and can give their ids out again. Turn it on where a stop costs more than that risk: journal/archive-outages.md.
-  serveWithout: false
-  # A Secret whose entries become environment variables of the coordinators alone. They override those of keysSecret,
-  # so they must give access to the key store too.
+  # Or 3 or 5 pods, each on a node of its own: see `ledger` below. Five go on working if one is dead and another restarts.
+  members: 0
+  # A Secret whose entries become environment variables of the coordinators and the backup's pod alone. They override
+  # those of keysSecret, so they must give access to the key store too.
   secret: ""
+
+# A pod that keeps a copy of the ledger a few seconds behind. With archive.members, no other copy outlasts the
+# release's disks. Set at most one of url and claim, as for the archive.
+backup:
+  url: ""
+  claim: ""
 
 # The Secrets with the credentials are named PREFIX-api, PREFIX-coordinator, PREFIX-ledger and PREFIX-join.
 credentialsPrefix: tutti
@@ -69,7 +72,7 @@ workers:
   # role. That role must not give access to the archive.
   serviceAccountName: ""
   serviceAccountAnnotations: {}
-  # Keep it below the coordinators' and the ledger's, so that a growing fleet pushes neither out.
+  # Keep it below the coordinators' and the members', so that a growing fleet pushes neither out.
   priorityClassName: ""
   podAnnotations: {}
   podLabels: {}
@@ -78,6 +81,7 @@ workers:
   tolerations: []
 
 coordinators:
+  # 1, 3 or 5. Each keeps a mirror of the ledger, and most of them must run. To change the number, see docs/kubernetes.md.
   replicas: 3
   # How often a batch is expected, in seconds, in each queue that has no cadence of its own.
   cadence: 90
@@ -87,9 +91,8 @@ coordinators:
   serviceAnnotations: {}
   resources:
     requests: { cpu: 4, memory: 8Gi }
-  # For the high-water mark, by which a ledger that has gone back is noticed, and the second copies of old outcomes.
-  # Those take 4 kB for each batch, and up to half of the disk: 1Gi holds about 130,000 (docs/archive.md).
-  disk: { size: 1Gi, storageClass: "" }
+  # For the mirror: up to 2 GiB of waiting batches, and 4 kB for each proven one. It must sync quickly, and have 10Gi or more.
+  disk: { size: 10Gi, storageClass: "" }
   # As for the workers. Here web identity takes the place of archive.secret too.
   serviceAccountName: ""
   serviceAccountAnnotations: {}
@@ -100,14 +103,11 @@ coordinators:
   nodeSelector: {}
   tolerations: []
 
+# The pods of archive.members.
 ledger:
-  # 3 or 5, each on a node of its own. Five go on working if one is dead and another restarts. `auto` is 5 for a new
-  # ledger, and keeps the number of one that exists. A tool that only renders the chart, as Argo CD does, needs a number.
-  members: auto
-  # A member keeps to 1 GiB, unless --memory-mib is in extraArgs: see docs/ledger.md.
   resources:
     requests: { cpu: 1, memory: 2Gi }
-  # It must sync quickly.
+  # As for the coordinators, but a member keeps every proven batch's 4 kB for ever.
   disk: { size: 20Gi, storageClass: "" }
   serviceAccountName: ""
   serviceAccountAnnotations: {}

@@ -20,24 +20,19 @@ labels:
   app.kubernetes.io/managed-by: {{ $root.Release.Service }}
 {{- end }}
 
-{{/* A StatefulSet's metadata. The list goes on with the component's values. */}}
-{{- define "tutti.setMetadata" -}}
-{{ include "tutti.metadata" . }}
-# For _refusals.tpl.
-annotations:
-  tutti/chart: {{ (index . 0).Chart.Version | quote }}
-  # Kubernetes respells a claim's size, as 1024Mi to 1Gi, and a template cannot compare the two.
-  tutti/disk-size: {{ (index . 2).disk.size | quote }}
-  # For earlier-revisions.yaml, if the upgrade from chart 0.2 fails before its hooks have run.
-  tutti/earlier-revisions: {{ include "tutti.earlierRevisions" (index . 0) | quote }}
+{{/* A quantity, such as 10Gi, in bytes. */}}
+{{- define "tutti.bytes" -}}
+{{- $number := regexFind "^[0-9.]+(e[+]?[0-9]+)?" (toString .) -}}
+{{- $units := dict "" 1 "k" 1e3 "M" 1e6 "G" 1e9 "T" 1e12 "Ki" 0x400 "Mi" 0x100000 "Gi" 0x40000000 "Ti" 0x10000000000 -}}
+{{- $unit := get $units (trimPrefix $number (toString .)) -}}
+{{- if not (and $number $unit) }}{{ fail (printf "%v is no size of a disk, such as 10Gi" .) }}{{ end -}}
+{{ mulf $number $unit | int64 }}
 {{- end }}
 
-{{/* The release's last revision of chart 0.2, or 0. Only that chart has its workers in a StatefulSet. */}}
-{{- define "tutti.earlierRevisions" -}}
-{{- if lookup "apps/v1" "StatefulSet" .Release.Namespace (printf "%s-worker" .Release.Name) }}{{ sub .Release.Revision 1 }}
-{{- else }}
-{{- $ledger := lookup "apps/v1" "StatefulSet" .Release.Namespace (printf "%s-ledger" .Release.Name) }}
-{{- dig "metadata" "annotations" "tutti/earlier-revisions" "0" $ledger }}
+{{/* Not empty if `lookup` reaches an API server. A namespace that is yet to be made has no account. */}}
+{{- define "tutti.canLookUp" -}}
+{{- if lookup "v1" "ServiceAccount" .Release.Namespace "default" }}yes
+{{- else if lookup "v1" "Namespace" "" "kube-system" }}yes
 {{- end }}
 {{- end }}
 
@@ -58,6 +53,10 @@ annotations:
 
 {{- define "tutti.urls" -}}
 {{ include "tutti.addresses" (list . "coordinator" .Values.coordinators.replicas "https://%s:7700") }}
+{{- end }}
+
+{{- define "tutti.coordinators" -}}
+{{ include "tutti.addresses" (list . "coordinator" .Values.coordinators.replicas "%s:7701") }}
 {{- end }}
 
 {{/* The fleet at its largest. */}}
@@ -134,9 +133,10 @@ securityContext:
 {{ printf "--keys=%s" (required "set keys to the key store's URL" .Values.keys) | quote }}
 {{- end }}
 
+{{/* The credentials, and the volume of the given name as the data folder. */}}
 {{- define "tutti.mounts" -}}
 - { name: credentials, mountPath: /etc/tutti/credentials, readOnly: true }
-- { name: data, mountPath: /var/lib/tutti }
+- { name: {{ . }}, mountPath: /var/lib/tutti }
 {{- end }}
 
 {{/* Puts a Secret's files into a folder of the credentials. The list is the context, that folder, and the files. */}}
@@ -158,10 +158,10 @@ storageClassName: {{ . | quote }}
 {{- end }}
 {{- end }}
 
-{{/* A StatefulSet's claims. */}}
+{{/* A StatefulSet's claims. The list is their name, and the component's `disk`. */}}
 {{- define "tutti.disk" -}}
-- metadata: { name: data }
-  spec: {{- include "tutti.claim" . | nindent 4 }}
+- metadata: { name: {{ index . 0 }} }
+  spec: {{- include "tutti.claim" (index . 1) | nindent 4 }}
 {{- end }}
 
 {{/* A component's pods spread evenly over the zones that have room. */}}

@@ -1,47 +1,56 @@
-{{/* How many members the ledger has. A ledger cannot change that number, so one that exists decides it. */}}
+{{/* Where the ledger's copies are, and how their pods take turns to stop. */}}
 
-{{/* Not empty if `lookup` reaches an API server. A namespace that is yet to be made has no account. */}}
-{{- define "tutti.canLookUp" -}}
-{{- if lookup "v1" "ServiceAccount" .Release.Namespace "default" }}yes
-{{- else if lookup "v1" "Namespace" "" "kube-system" }}yes
-{{- end }}
-{{- end }}
-
-{{/* The members of the ledger that exists, by its StatefulSet, or else by the disks that outlast it. Empty if none does. */}}
-{{- define "tutti.existingMemberCount" -}}
-{{- $name := printf "%s-ledger" .Release.Name -}}
-{{- $count := "" -}}
-{{- with lookup "apps/v1" "StatefulSet" .Release.Namespace $name -}}
-  {{- /* Not by `replicas`, which is 0 while a ledger is stopped. */ -}}
-  {{- range (first .spec.template.spec.containers).env -}}
-    {{- if eq .name "TUTTI_MEMBERS" }}{{ $count = len (splitList "," .value) }}{{ end -}}
-  {{- end -}}
-{{- else -}}
-  {{- range $member := until 5 -}}
-    {{- if lookup "v1" "PersistentVolumeClaim" $.Release.Namespace (printf "data-%s-%d" $name $member) -}}
-      {{- $count = ternary 3 5 (lt $member 3) -}}
-    {{- end -}}
-  {{- end -}}
-{{- end -}}
-{{ $count }}
-{{- end }}
-
-{{- define "tutti.memberCount" -}}
-{{- $existing := include "tutti.existingMemberCount" . -}}
-{{- $count := toString .Values.ledger.members -}}
-{{- if not (has $count (list "auto" "3" "5")) -}}
-  {{- fail "ledger.members must be 3, 5 or auto" -}}
-{{- else if eq $count "auto" -}}
-  {{- if not (include "tutti.canLookUp" .) -}}
-    {{- fail "A tool that only renders the chart cannot see whether a ledger exists. Set ledger.members: to 5 for a new ledger, or to the number that yours has. An earlier chart's default was 3." -}}
-  {{- end -}}
-  {{- $count = $existing | default "5" -}}
-{{- else if and $existing (ne $existing $count) -}}
-  {{- fail (printf "ledger.members is %s, but this release's ledger has %s members, which no upgrade can change. Nothing was changed. Set ledger.members=auto, or see \"Go from three members to five\" in docs/kubernetes.md." $count $existing) -}}
-{{- end -}}
-{{ $count }}
-{{- end }}
-
+{{/* Every member, with commas between. Empty if the archive is a bucket or a folder. */}}
 {{- define "tutti.members" -}}
-{{ include "tutti.addresses" (list . "ledger" (include "tutti.memberCount" .) "%s:7702") }}
+{{ include "tutti.addresses" (list . "ledger" (.Values.archive).members "%s:7702") }}
+{{- end }}
+
+{{/* Differs between any two archives. */}}
+{{- define "tutti.archiveName" -}}
+{{- with .Values.archive -}}
+{{ if .url }}{{ .url }}{{ else if .claim }}the claim {{ .claim }}{{ else }}{{ int .members }} members{{ end }}
+{{- end -}}
+{{- end }}
+
+{{/* The variables that name the archive and the mirrors. */}}
+{{- define "tutti.copies" -}}
+- { name: TUTTI_COORDINATORS, value: {{ include "tutti.coordinators" . | quote }} }
+{{- if (.Values.archive).members }}
+- { name: TUTTI_MEMBERS, value: {{ include "tutti.members" . | quote }} }
+{{- else }}
+- { name: TUTTI_ARCHIVE, value: {{ (.Values.archive).url | default "/mnt/tutti-archive" | quote }} }
+{{- end }}
+{{- end }}
+
+{{/* The `envFrom`, as JSON, of a pod that uses the archive or the backup. */}}
+{{- define "tutti.archiveSecrets" -}}
+{{- $sources := list -}}
+{{- range compact (list .Values.keysSecret (.Values.archive).secret) -}}
+{{- $sources = append $sources (dict "secretRef" (dict "name" .)) -}}
+{{- end -}}
+{{ toJson $sources }}
+{{- end }}
+
+{{/* The claims of the archive and the backup, as JSON, by their volumes' names. Each is mounted at /mnt/tutti-NAME. */}}
+{{- define "tutti.sharedClaims" -}}
+{{- $claims := dict -}}
+{{- with (.Values.archive).claim }}{{ $_ := set $claims "archive" . }}{{ end -}}
+{{- with (.Values.backup).claim }}{{ $_ := set $claims "backup" . }}{{ end -}}
+{{ toJson $claims }}
+{{- end }}
+
+{{/*
+From Kubernetes 1.37, a rollout deletes at once every old pod of a Parallel set that is not ready. So no pod's readiness
+may depend on another pod, and a rollout goes on as soon as a new pod's own disk and port work. The next pod therefore
+waits, for up to two minutes, until the other copies have caught up. The argument is the pod's own address. It takes a
+shell, since Kubernetes expands no variables in a hook.
+*/}}
+{{- define "tutti.waitToStop" -}}
+preStop:
+  exec: { command: [sh, -c, "exec tutti ledger await-others {{ . }} --timeout=120"] }
+{{- end }}
+
+{{/* That wait, and the usual half a minute. */}}
+{{- define "tutti.timeToStop" -}}
+terminationGracePeriodSeconds: 150
 {{- end }}

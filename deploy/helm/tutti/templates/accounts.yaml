@@ -1,5 +1,5 @@
 {{- range $component, $values := dict "coordinator" .Values.coordinators "ledger" .Values.ledger "worker" .Values.workers }}
-{{- if not $values.serviceAccountName }}
+{{- if and (not $values.serviceAccountName) (or (ne $component "ledger") ($.Values.archive).members) }}
 ---
 # It has no rights in Kubernetes. Each role has its own, so that a cloud can open the archive to coordinators alone.
 apiVersion: v1

@@ -3,18 +3,11 @@
 {{- $ownName := printf "$(POD_NAME).%s" (include "tutti.domain" $coordinator) -}}
 {{- $api := printf "%s-api" .Release.Name -}}
 {{- $apiNames := list $ownName $api (printf "%s.%s" $api .Release.Namespace) (printf "%s.%s.svc" $api .Release.Namespace) -}}
-{{- $archive := .Values.archive | default dict -}}
-{{- if ne 1 (len (compact (list $archive.url $archive.claim $archive.none))) -}}
-{{- fail "set one of archive.url and archive.claim, or archive.none=true to go without an archive" -}}
-{{- end -}}
-{{- if and $archive.url (not (hasPrefix "s3://" $archive.url)) -}}
-{{- fail "archive.url must begin with s3://; for a folder, set archive.claim" -}}
-{{- end -}}
-{{- $members := include "tutti.members" . -}}
-{{- $archiveFolder := "/mnt/tutti-archive" -}}
 apiVersion: apps/v1
 kind: StatefulSet
-metadata: {{- include "tutti.setMetadata" (append $coordinator $values) | nindent 2 }}
+metadata: {{- include "tutti.metadata" $coordinator | nindent 2 }}
+  # For _refusals.tpl.
+  annotations: { tutti/archive: {{ include "tutti.archiveName" . | quote }} }
 spec:
   replicas: {{ $values.replicas }}
   serviceName: {{ .Release.Name }}-coordinator
@@ -24,31 +17,28 @@ spec:
   minReadySeconds: 10
   selector:
     matchLabels: {{- include "tutti.selector" $coordinator | nindent 6 }}
-  volumeClaimTemplates: {{- include "tutti.disk" $values.disk | nindent 4 }}
+  volumeClaimTemplates: {{- include "tutti.disk" (list "data" $values.disk) | nindent 4 }}
   template:
     metadata: {{- include "tutti.podMetadata" (append $coordinator $values) | nindent 6 }}
     spec:
       {{- include "tutti.pod" (list . $values) | nindent 6 }}
       serviceAccountName: {{ include "tutti.account" (append $coordinator $values) }}
       {{- include "tutti.apart" $coordinator | nindent 6 }}
+      {{- include "tutti.timeToStop" . | nindent 6 }}
       containers:
         - {{- include "tutti.container" (list . $values) | nindent 10 }}
           args:
             - coordinator
             - {{ include "tutti.keys" . }}
             - --data-dir=/var/lib/tutti
-            - --ledger={{ $members }}
+            {{- with include "tutti.members" . }}
+            - --ledger={{ . }}
+            {{- end }}
             - --advertise={{ $ownName }}:7701
             - --api-tls
             - --api-name={{ concat $apiNames $values.apiNames | join "," }}
             - --workers={{ max 1 (include "tutti.workersMax" .) }}
             - --cadence={{ int $values.cadence }}
-            {{- if $archive.none }}
-            - --no-archive
-            {{- end }}
-            {{- if $archive.serveWithout }}
-            - --serve-without-archive
-            {{- end }}
             {{- range $values.extraArgs }}
             - {{ . | quote }}
             {{- end }}
@@ -59,17 +49,10 @@ spec:
             - { name: TUTTI_URL, value: {{ include "tutti.urls" . | quote }} }
             - { name: TUTTI_TOKEN_FILE, value: /etc/tutti/credentials/token }
             - { name: TUTTI_CA, value: /etc/tutti/credentials/api-ca.pem }
-            # For `kubectl exec … tutti ledger init` and `restore`, which so get the coordinator's own archive.
-            - { name: TUTTI_MEMBERS, value: {{ $members | quote }} }
-            {{- if not $archive.none }}
-            - { name: TUTTI_ARCHIVE, value: {{ $archive.url | default $archiveFolder | quote }} }
-            {{- end }}
-          {{- with compact (list .Values.keysSecret $archive.secret) }}
-          envFrom:
-            {{- range . }}
-            - secretRef: { name: {{ . | quote }} }
-            {{- end }}
-          {{- end }}
+            # For the coordinator, and for `kubectl exec … tutti ledger`, which so reaches the same copies.
+            {{- include "tutti.copies" . | nindent 12 }}
+            - { name: TUTTI_CONFIG, value: /etc/tutti/settings/tutti.toml }
+          envFrom: {{ include "tutti.archiveSecrets" . }}
           ports:
             - { name: api, containerPort: 7700 }
             - { name: nodes, containerPort: 7701 }
@@ -83,22 +66,26 @@ spec:
             periodSeconds: 10
             timeoutSeconds: 5
             failureThreshold: 6
+          # Not /readyz, which depends on other pods: _ledger.tpl says why.
           readinessProbe:
-            httpGet: { scheme: HTTPS, port: api, path: /readyz }
+            httpGet: { scheme: HTTPS, port: api, path: /healthz/disk }
             initialDelaySeconds: 10
             periodSeconds: 2
             timeoutSeconds: 2
             failureThreshold: 2
-          volumeMounts: {{- include "tutti.mounts" . | nindent 12 }}
+          lifecycle: {{- include "tutti.waitToStop" (printf "${POD_NAME}.%s:7701" (include "tutti.domain" $coordinator)) | nindent 12 }}
+          volumeMounts: {{- include "tutti.mounts" "data" | nindent 12 }}
+            - { name: settings, mountPath: /etc/tutti/settings, readOnly: true }
             - { name: scratch, mountPath: /scratch }
-            {{- if $archive.claim }}
-            - { name: archive, mountPath: {{ $archiveFolder }} }
+            {{- range $name, $claim := include "tutti.sharedClaims" . | fromJson }}
+            - { name: {{ $name }}, mountPath: /mnt/tutti-{{ $name }} }
             {{- end }}
       volumes:
-        # For a backup on its way into or out of the pod.
+        - { name: settings, configMap: { name: {{ .Release.Name }}-coordinator } }
+        # For an earlier ledger's backup, on its way in.
         - { name: scratch, emptyDir: {} }
-        {{- with $archive.claim }}
-        - { name: archive, persistentVolumeClaim: { claimName: {{ . | quote }} } }
+        {{- range $name, $claim := include "tutti.sharedClaims" . | fromJson }}
+        - { name: {{ $name }}, persistentVolumeClaim: { claimName: {{ $claim | quote }} } }
         {{- end }}
         - name: credentials
           projected:
@@ -112,10 +99,24 @@ spec:
                     - { key: token, path: token }
                     - { key: api-ca.pem, path: api-ca.pem }
 ---
+# Shows `tutti ledger init` where an earlier ledger may be, so that it makes no empty one beside that.
+apiVersion: v1
+kind: ConfigMap
+metadata: {{- include "tutti.metadata" $coordinator | nindent 2 }}
+data:
+  tutti.toml: |
+    [ledger.init]
+    data-dir = "/var/lib/tutti"
+    {{- if include "tutti.hasEarlierDisks" . }}
+    from = "/scratch/earlier.backup"
+    {{- end }}
+---
 # Names each coordinator, for the workers and for the other coordinators.
 apiVersion: v1
 kind: Service
 metadata: {{- include "tutti.metadata" $coordinator | nindent 2 }}
+  # For _earlier.tpl. A Service outlasts the stop, which deletes the StatefulSets.
+  annotations: { tutti/earlier-revisions: {{ include "tutti.earlierRevisions" . | quote }} }
 spec:
   clusterIP: None
   publishNotReadyAddresses: true
@@ -124,7 +125,7 @@ spec:
     - { name: api, port: 7700 }
     - { name: nodes, port: 7701 }
 ---
-# For clients: any coordinator that can use the ledger.
+# For clients: any coordinator that runs. One that cannot use the ledger answers 503.
 apiVersion: v1
 kind: Service
 metadata: {{- include "tutti.metadata" (list . "api") | nindent 2 }}

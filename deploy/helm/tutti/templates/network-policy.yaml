@@ -25,8 +25,11 @@ spec:
             matchLabels: {{- include "tutti.selector" $coordinator | nindent 14 }}
     - ports: [{ port: 7701 }]
       from:
+        {{- range list "worker" "backup" }}
         - podSelector:
-            matchLabels: {{- include "tutti.selector" $worker | nindent 14 }}
+            matchLabels: {{- include "tutti.selector" (list $ .) | nindent 14 }}
+        {{- end }}
+{{- if (.Values.archive).members }}
 ---
 apiVersion: networking.k8s.io/v1
 kind: NetworkPolicy
@@ -36,14 +39,13 @@ spec:
     matchLabels: {{- include "tutti.selector" $ledger | nindent 6 }}
   policyTypes: [Ingress]
   ingress:
-    - ports: [{ port: 7702 }, { port: 7703 }, { port: 7704 }]
+    - ports: [{ port: 7702 }]
       from:
+        {{- range list "ledger" "coordinator" "backup" }}
         - podSelector:
-            matchLabels: {{- include "tutti.selector" $ledger | nindent 14 }}
-    - ports: [{ port: 7702 }, { port: 7704 }]
-      from:
-        - podSelector:
-            matchLabels: {{- include "tutti.selector" $coordinator | nindent 14 }}
+            matchLabels: {{- include "tutti.selector" (list $ .) | nindent 14 }}
+        {{- end }}
+{{- end }}
 ---
 apiVersion: networking.k8s.io/v1
 kind: NetworkPolicy

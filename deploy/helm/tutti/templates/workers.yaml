@@ -33,7 +33,7 @@ spec:
             - worker
             - {{ include "tutti.keys" . }}
             - --data-dir=/var/lib/tutti
-            - --coordinators={{ include "tutti.addresses" (list . "coordinator" .Values.coordinators.replicas "%s:7701") }}
+            - --coordinators={{ include "tutti.coordinators" . }}
             - --join-token-file=/etc/tutti/credentials/join-token
             - --host=$(NODE_NAME)
             - --zone=$(NODE_ZONE)
@@ -59,7 +59,7 @@ spec:
             periodSeconds: 3
             timeoutSeconds: 10
             failureThreshold: 1200
-          volumeMounts: {{- include "tutti.mounts" . | nindent 12 }}
+          volumeMounts: {{- include "tutti.mounts" "data" | nindent 12 }}
             - { name: run, mountPath: {{ dir $readyFile }} }
       volumes:
         - { name: run, emptyDir: {} }
