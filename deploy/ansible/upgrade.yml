@@ -10,8 +10,9 @@
     - ansible.builtin.import_tasks: tasks/refuse-earlier.yml
     - ansible.builtin.import_tasks: tasks/copy-package.yml
 
+    # A version such as 0.3.0+local is another package of the release 0.3.0.
     - name: Read the package's release
-      ansible.builtin.command: dpkg-deb --field /var/cache/tutti.deb Version
+      ansible.builtin.shell: dpkg-deb --field /var/cache/tutti.deb Version | cut -d+ -f1
       changed_when: false
       register: wanted
 

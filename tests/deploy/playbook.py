@@ -210,6 +210,8 @@ def moves_to_release(ansible, machines, rollup, package):
     release = run("dpkg-deb", "--field", package, "Version").strip()
     for host, machine in machines.items():
         assert machine.run("dpkg-query --show --showformat='${Version}' tutti") == release, host
+    releases = json.loads(machines["coordinator-1"].run(TUTTI.format("status --json")))["releases"]
+    assert list(releases) == [release.split("+")[0]], releases
     say(f"every service was restarted, each in its turn, and runs {release}")
 
 

@@ -47,7 +47,16 @@ def render(template, host, **variables):
 
 
 def the_syntax_is_right():
-    run("ansible-playbook", INVENTORY, "--syntax-check", "site.yml", "restart.yml", "upgrade.yml", "import.yml", **OPTIONS)
+    run(
+        "ansible-playbook",
+        INVENTORY,
+        "--syntax-check",
+        "site.yml",
+        "restart.yml",
+        "upgrade.yml",
+        "import.yml",
+        **OPTIONS,
+    )
 
 
 def coordinators_alone_get_the_archive():

@@ -16,8 +16,8 @@ pub type Part = (Release, &'static str, &'static [&'static str]);
 const PACKAGES: [(&str, &[&str]); 6] = [
     ("libc6", &["*/ld-linux*", "*/libc.so.6", "*/libm.so.6"]),
     ("libgcc-s1", &["*/libgcc_s.so.1"]),
-    ("gcc-12-base", &[]), // For libgcc's licence.
-    ("dash", &["*/bin/dash", "*/bin/sh"]), // For the chart's probes and hooks.
+    ("gcc-12-base", &[]),                      // For libgcc's licence.
+    ("dash", &["*/bin/dash", "*/bin/sh"]),     // For the chart's probes and hooks.
     ("coreutils", &["*/bin/cat", "*/bin/rm"]), // To copy an earlier ledger's backup into a pod.
     ("ca-certificates", &[]),
 ];

@@ -60,7 +60,7 @@ usage: cargo xtask ci [--list] [--unfinished] [STEP...] [--skip STEP]...
        cargo xtask deny [CHECKS] cargo-deny's checks: advisories, bans, licenses and sources [default: all]
        cargo xtask dist          build the release archive and the Debian package, in target/dist
        cargo xtask image         build the container image, in target/dist
-       cargo xtask deploy-test [playbook | chart [--tutti PROGRAM] [STORY...]]
+       cargo xtask deploy-test [playbook | chart [--tutti PROGRAM] [--earlier-tutti PROGRAM] [STORY...]]
                                  run the Helm chart on a real Kubernetes, and the Ansible playbooks on test hosts";
 
 fn main() -> Result<()> {
