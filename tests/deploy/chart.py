@@ -14,7 +14,7 @@ import sandbox
 from lab import run, say
 from release import EARLIER_IMAGE, IMAGE, NEXT_IMAGE, Release
 
-FILES = ["tutti", "image", "earlier_tutti", "earlier_image", "earlier_chart"]
+FILES = ["tutti", "image", "earlier_tutti", "earlier_image", "earlier_source"]
 # The last one leaves a node dead.
 STORIES = {
     "install": chart_install.install,

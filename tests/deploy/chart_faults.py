@@ -108,7 +108,7 @@ def backup(world):
     for _ in range(2):
         release.rollup.prove(release.urls)
     status = release.in_coordinator("tutti", "ledger", "status", "--json", "--from=/mnt/tutti-backup")
-    eventually("the backup has both proofs", lambda: lab.works(*status) and lab.has_outcomes(run(*status, input=""), 2))
+    eventually("the backup has both proofs", lambda: lab.backup_has_proofs(status, 2))
 
     uninstall_with_disks(release)
     release.helm("rollback", "proofs", "1")

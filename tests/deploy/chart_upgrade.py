@@ -30,7 +30,7 @@ def with_no_archive(world):
 def install_earlier(world, namespace, has_archive):
     release = world.release(namespace, "earlier_tutti")
     release.put_secrets(ledger=["ledger"])
-    release.chart = world.files["earlier_chart"]
+    release.chart = world.files["earlier_source"] / "deploy/helm/tutti"
     archive = release.make_claim("archive") if has_archive else "archive.none=true"
     release.upgrade(f"image.name={EARLIER_IMAGE},ledger.members=3,{archive}")
     init = release.in_coordinator("tutti", "ledger", "init")
@@ -47,6 +47,7 @@ def upgrade(world, release, archive):
     release.refuses(archive, "ledger.members is gone")
     values = joined(archive, "ledger.members=null")
     release.refuses(f"{values},coordinators.disk.size=1Gi", "at least 10Gi")
+    release.refuses(f"{values},credentialsPrefix=other", "add-join-token")
     obey(release.refuses(values, "too small for their mirrors"))
     release.refuses(values, "image.name is still")
     values += f",image.name={IMAGE}"

@@ -43,9 +43,10 @@ def eventually(what, condition, seconds=WAIT_MAX_S):
         time.sleep(0.5)
 
 
-def has_outcomes(status, last_id):
-    """Whether `tutti ledger status --json` shows an outcome for each batch of the queue `default`, up to that id."""
-    raise NotImplementedError
+def backup_has_proofs(status, last_id):
+    """Whether the command `status`, a `tutti ledger status --json --from`, shows the outcomes up to that id."""
+    done = subprocess.run([str(word) for word in status], input="", capture_output=True, text=True, timeout=WAIT_MAX_S)
+    return done.returncode == 0 and json.loads(done.stdout)["queues"].get("default", {}).get("last_published") == last_id
 
 
 def say(text):

@@ -336,15 +336,14 @@ def refills_from_the_archive(ansible, machines, rollup):
 
 
 def restores_from_the_backup(ansible, machines, rollup):
-    def as_tutti(command):
-        return machines["coordinator-0"].run("systemd-run --wait --pipe --quiet --uid=tutti " + TUTTI.format(command))
-
     last_id = len(rollup.proofs)
-    eventually("the backup has every proof", lambda: lab.has_outcomes(as_tutti(f"ledger status --json --from {SHARED}/backup"), last_id))
+    status = [*machines["coordinator-0"].ssh, TUTTI.format(f"ledger status --json --from {SHARED}/backup")]
+    eventually("the backup has every proof", lambda: lab.backup_has_proofs(status, last_id))
     lose_every_coordinator(machines)
     ansible.refuses("Wait until the archive and every mirror work", "site.yml", "-e", "tutti_wait_seconds=4")
     assert not machines["coordinator-0"].run("find /var/lib/tutti-coordinator -name label"), "a ledger has made itself"
-    as_tutti(f"ledger restore --from {SHARED}/backup --last-id default={last_id} --last-id inkwell=0 --yes")
+    restore = f"ledger restore --from {SHARED}/backup --last-id default={last_id} --last-id inkwell=0 --yes"
+    machines["coordinator-0"].run("systemd-run --wait --pipe --quiet --uid=tutti " + TUTTI.format(restore))
     ansible.succeeds("site.yml")
     rollup.prove(URLS)
     rollup.check_outcomes(URLS)

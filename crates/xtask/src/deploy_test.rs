@@ -34,7 +34,7 @@ pub fn chart(sh: &Shell, args: &[String]) -> Result<()> {
     let [image, earlier_image] = ["image.tar", "earlier-image.tar"].map(|name| folder.join(name));
     image::pack(sh, &program, &[], &image)?;
     image::pack(sh, &earlier_program, &EARLIER_PARTS, &earlier_image)?;
-    let files = [program, image, earlier_program, earlier_image, earlier_chart];
+    let files = [program, image, earlier_program, earlier_image, earlier_source];
     run_as_root(sh, "tests/deploy/chart.py", files.into_iter().chain(args.into_iter().map(PathBuf::from)))
 }
 

@@ -1,0 +1,36 @@
+# Deploying the one log
+
+**A pod is ready when its own disk and port work, and it waits for the other copies before it stops. The upgrade imports a backup that the earlier program takes at the stop.**
+
+## Taking turns in Kubernetes
+
+From Kubernetes 1.37, a rollout deletes at once every old pod of a `Parallel` StatefulSet that is not ready (its pull requests 137666 and 139466, read and not run).
+The earlier chart's members were all unready while one was down, so the first step of a rollout would have stopped them all.
+
+| Option | Verdict |
+|---|---|
+| Keep "ready while all work", with `OrderedReady` | After a stop of all, the first member waits for the others, which never start |
+| `OnDelete`, and steps by hand | `helm upgrade` would change no pod, and say that it had |
+| **Own readiness, and a `preStop` hook that waits for the others** | Chosen. The hook also covers evictions. It holds a bad image for only two minutes a pod, and the API's Service may pick a coordinator that answers 503 |
+
+## What the upgrade imports
+
+| Source | Verdict |
+|---|---|
+| The earlier archive alone | A cluster with none, or one that served on without it, needs a second procedure |
+| A member's etcd file | It needs every coordinator's mark too, and those lie on other pods' disks |
+| **A backup by the earlier program, after its coordinators have stopped** | Chosen. One procedure serves every cluster. The earlier archive adds its pruned outcomes |
+
+The chart cannot run that, since a hook would need `kubectl` and the right to delete StatefulSets. So the chart refuses, and names the steps. `import.yml` does it all.
+
+## No empty ledger beside earlier data
+
+`init` always gets its coordinator's data folder, where an earlier mark refuses an empty ledger. In the chart it also gets `--from` while any earlier member's claim is left, from a ConfigMap, so that
+deleting those claims restarts no pod. The new members' claims have another name. That leaves the earlier disks untouched, and frees the number of members. `site.yml` refuses a machine that has the earlier
+program, or earlier data and no mirror.
+
+## Not solved
+
+- A worker on the node's own disk counts all its free space. A cure needs a flag that bounds the key cache. A storage class avoids the fault.
+- Kubernetes ignores zones when it shrinks the fleet. A cure needs a scaler that may annotate pods.
+- No alert watches the pod or the service that follows with a backup, since it serves no metrics.
