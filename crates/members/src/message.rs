@@ -1,0 +1,128 @@
+//! What members and clients send each other.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use openraft::raft::{
+    AppendEntriesRequest, SnapshotResponse, StreamAppendError, TransferLeaderRequest, TransferLeaderResponse,
+    VoteRequest, VoteResponse,
+};
+use serde::{Deserialize, Serialize};
+use tutti_store::{Endpoint, Fault};
+
+use crate::catalogue::{Blob, Catalogue, LogId, Types, Writer};
+use crate::journal::Log;
+use crate::status::Standing;
+
+/// The first byte of every request.
+const VERSION: u8 = 1;
+
+/// The slowest link or disk that a call's time limit allows for.
+const BYTES_PER_SECOND_MIN: u64 = 1 << 20;
+
+/// A request, and who the sender takes both ends to be. Addresses may change hands, and numbers may not.
+#[derive(Serialize, Deserialize)]
+pub struct Envelope {
+    /// How many members there are.
+    pub members: u8,
+    /// `None` for a client.
+    pub from: Option<u8>,
+    /// The receiver.
+    pub to: u8,
+    /// What is asked.
+    pub request: Request,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+#[expect(missing_docs, reason = "only the simulation sees it")]
+pub enum Request {
+    // From anyone.
+    Standing,
+    // From a client, to the leader.
+    Write { name: String, bytes: Bytes, is_inline: bool, writer: Writer },
+    Delete(String),
+    Get(String),
+    List { prefix: String, after: Option<String> },
+    // Raft's own.
+    Append(AppendEntriesRequest<Types>),
+    Vote(VoteRequest<Types>),
+    PreVote(VoteRequest<Types>),
+    Snapshot(crate::catalogue::Vote, Catalogue),
+    Transfer(TransferLeaderRequest<Types>),
+    // The start check's.
+    Join,
+    Report,
+    // Blobs.
+    Push { blob: Blob, bytes: Bytes, is_body: bool },
+    Fetch(Blob),
+}
+
+#[derive(Serialize, Deserialize)]
+#[expect(missing_docs, reason = "only the simulation sees it")]
+pub enum Reply {
+    Standing(Standing),
+    /// The member does not lead, has not passed its start check, or could not do what was asked. Ask again.
+    NotNow,
+    Done(bool),
+    Full,
+    /// The bytes of an object or a file. They are damaged if no sound ones were at hand.
+    Bytes(Bytes),
+    /// The catalogue lacks the name, or has buried the blob.
+    Absent,
+    /// The bytes cannot be read.
+    Lost,
+    Names {
+        names: Vec<String>,
+        has_more: bool,
+    },
+    Append(Result<Option<LogId>, StreamAppendError<Types>>),
+    Vote(VoteResponse<Types>),
+    Snapshot(SnapshotResponse<Types>),
+    Transfer(TransferLeaderResponse<Types>),
+    Joined {
+        catalogue: Catalogue,
+        term: u64,
+    },
+    Report {
+        boot: u64,
+        log: Log,
+    },
+}
+
+impl Request {
+    /// How long the reply is worth waiting for.
+    pub(crate) fn time_max(&self) -> Duration {
+        let moving = |bytes: u64| Duration::from_secs(5 + bytes / BYTES_PER_SECOND_MIN);
+        match self {
+            // Raft sends no heartbeat while the last one is unanswered.
+            Self::Append(append) if append.entries.is_empty() => Duration::from_secs(1),
+            Self::Vote(_) | Self::PreVote(_) | Self::Transfer(_) => Duration::from_secs(1),
+            Self::Standing => Duration::from_secs(2),
+            Self::Append(_) | Self::Delete(_) | Self::List { .. } => moving(0),
+            Self::Write { bytes, .. } => moving(bytes.len() as u64) * 2,
+            Self::Push { blob, .. } | Self::Fetch(blob) => moving(blob.length),
+            Self::Get(_) | Self::Snapshot(..) | Self::Join | Self::Report => moving(8 << 20),
+        }
+    }
+}
+
+impl Envelope {
+    pub(crate) async fn send(self, endpoint: &dyn Endpoint) -> Result<Reply, Fault> {
+        let time_max = self.request.time_max();
+        let reply = tokio::time::timeout(time_max, endpoint.call(encode(&(VERSION, self)))).await;
+        let reply = reply.map_err(|_| Fault::Down(format!("it gave no answer in {} s", time_max.as_secs())))??;
+        postcard::from_bytes(&reply).map_err(|_| Fault::Down("its answer is not a member's".into()))
+    }
+
+    /// Reads a request.
+    pub fn open(bytes: &[u8]) -> Result<Self, Fault> {
+        let envelope = bytes.strip_prefix(&[VERSION]).and_then(|rest| postcard::from_bytes(rest).ok());
+        envelope.ok_or_else(|| {
+            Fault::Down("it is a member, and cannot read the request: check the port and the version".into())
+        })
+    }
+}
+
+pub fn encode(message: &impl Serialize) -> Bytes {
+    postcard::to_stdvec(message).expect("every message has a known length").into()
+}

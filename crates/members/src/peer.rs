@@ -1,0 +1,109 @@
+//! Calls to the other members, and openraft's network on top of them.
+
+use std::sync::Arc;
+
+use openraft::errors::{RPCError, ReplicationClosed, StreamingError, Unreachable};
+use openraft::impls::EmptyNode;
+use openraft::network::v2::RaftNetworkV2;
+use openraft::network::{RPCOption, RaftNetworkFactory};
+use openraft::raft::{
+    AppendEntriesRequest, AppendResult, SnapshotResponse, TransferLeaderRequest, TransferLeaderResponse, VoteRequest,
+    VoteResponse,
+};
+use openraft::type_config::alias::SnapshotOf;
+
+use crate::boot::Boot;
+use crate::catalogue::{Catalogue, Types, Vote};
+use crate::message::{Envelope, Reply, Request};
+
+/// `None` is a failure or a timeout. A reply belongs to one call, and so never reaches a later boot.
+pub async fn call(boot: &Boot, to: u8, request: Request) -> Option<Reply> {
+    let envelope = Envelope { members: boot.members, from: Some(boot.number), to, request };
+    let reply = boot.fenced(envelope.send(boot.machine.peer(to))).await?;
+    reply.inspect_err(|fault| tracing::debug!(to, %fault, "a call to a member failed")).ok()
+}
+
+pub struct Network(pub Arc<Boot>);
+
+impl RaftNetworkFactory<Types> for Network {
+    type Network = Peer;
+
+    async fn new_client(&mut self, to: u8, _: &EmptyNode) -> Peer {
+        Peer { boot: self.0.clone(), to }
+    }
+}
+
+pub struct Peer {
+    boot: Arc<Boot>,
+    to: u8,
+}
+
+impl Peer {
+    async fn call(&self, request: Request) -> Option<Reply> {
+        if self.boot.disk.is_hung() { None } else { call(&self.boot, self.to, request).await }
+    }
+
+    async fn ask_for_vote(&self, request: Request) -> Result<VoteResponse<Types>, RPCError<Types>> {
+        let Some(Reply::Vote(mut reply)) = self.call(request).await else { return Err(unreachable()) };
+        // A refusal may carry a vote for this member, from a campaign that it forgot with its disk. openraft would adopt
+        // that vote without ending its present campaign, and panic on winning. So only the term is passed on.
+        if !reply.vote_granted && reply.vote.leader_id.voted_for == self.boot.number {
+            reply.vote = Vote::new(reply.vote.leader_id.term, self.to);
+        }
+        Ok(reply)
+    }
+}
+
+fn unreachable<E: From<Unreachable<Types>>>() -> E {
+    Unreachable::new(&std::io::Error::other("the member did not answer")).into()
+}
+
+impl RaftNetworkV2<Types> for Peer {
+    type SnapshotData = Catalogue;
+
+    async fn append_entries(
+        &mut self,
+        append: AppendEntriesRequest<Types>,
+        _: RPCOption,
+    ) -> Result<AppendResult<Types>, RPCError<Types>> {
+        let Some(Reply::Append(reply)) = self.call(Request::Append(append)).await else { return Err(unreachable()) };
+        Ok(reply.map_err(Into::into))
+    }
+
+    async fn vote(&mut self, vote: VoteRequest<Types>, _: RPCOption) -> Result<VoteResponse<Types>, RPCError<Types>> {
+        self.ask_for_vote(Request::Vote(vote)).await
+    }
+
+    /// openraft's default grants every pre-vote without asking.
+    async fn pre_vote(
+        &mut self,
+        vote: VoteRequest<Types>,
+        _: RPCOption,
+    ) -> Result<VoteResponse<Types>, RPCError<Types>> {
+        self.ask_for_vote(Request::PreVote(vote)).await
+    }
+
+    async fn transfer_leader(
+        &mut self,
+        transfer: TransferLeaderRequest<Types>,
+        _: RPCOption,
+    ) -> Result<TransferLeaderResponse<Types>, RPCError<Types>> {
+        let Some(Reply::Transfer(reply)) = self.call(Request::Transfer(transfer)).await else {
+            return Err(unreachable());
+        };
+        Ok(reply)
+    }
+
+    async fn full_snapshot(
+        &mut self,
+        vote: Vote,
+        snapshot: SnapshotOf<Types, Catalogue>,
+        _: impl Future<Output = ReplicationClosed> + Send + 'static,
+        _: RPCOption,
+    ) -> Result<SnapshotResponse<Types>, StreamingError<Types>> {
+        let Some(Reply::Snapshot(reply)) = self.call(Request::Snapshot(vote, snapshot.snapshot)).await else {
+            return Err(unreachable());
+        };
+        Ok(reply)
+    }
+}

@@ -1,0 +1,8 @@
+//! The members, on real sockets and files and in a simulation.
+
+mod real;
+
+#[test]
+fn the_runtime_passes_openrafts_suite() {
+    openraft_rt::testing::Suite::<tutti_members::parts::Orderly>::test_all();
+}

@@ -1,0 +1,304 @@
+//! Members on real sockets and files.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use tempfile::TempDir;
+use tokio::runtime::Runtime;
+use tutti_members::parts::Blob;
+use tutti_members::{Client, Error, Options, Role, Status, probe, run};
+use tutti_store::remote::Tls;
+use tutti_store::{Fault, Store};
+
+/// Each member has a runtime of its own, so that a kill ends all its tasks and sockets at once.
+struct Cluster {
+    running: Vec<Option<Runtime>>,
+    addresses: Vec<String>,
+    dir: TempDir,
+}
+
+fn new_addresses(count: usize) -> Vec<String> {
+    (0..count).map(|_| format!("127.0.0.1:{}", tutti_testing::free_port())).collect()
+}
+
+fn block_on(test: impl Future<Output = ()>) {
+    Runtime::new().unwrap().block_on(async { tokio::time::timeout(Duration::from_secs(300), test).await.unwrap() });
+}
+
+async fn until(mut has_happened: impl AsyncFnMut() -> bool) {
+    while !has_happened().await {
+        tokio::time::sleep(Duration::from_millis(20)).await;
+    }
+}
+
+impl Cluster {
+    fn stopped(count: usize) -> Self {
+        let dir = tempfile::tempdir().unwrap();
+        tutti_net::credentials::create(&dir.path().join("credentials")).unwrap();
+        Self { running: (0..count).map(|_| None).collect(), addresses: new_addresses(count), dir }
+    }
+
+    async fn started(count: usize) -> Self {
+        let mut cluster = Self::stopped(count);
+        (0..count).for_each(|k| cluster.start(k));
+        cluster.until(Status::can_spare_one).await;
+        cluster
+    }
+
+    fn options(&self, k: usize) -> Options {
+        Options {
+            number: k as u8,
+            members: self.addresses.clone(),
+            listen: self.addresses[k].parse().unwrap(),
+            data_dir: self.dir.path().join(k.to_string()),
+            credentials: self.dir.path().join("credentials"),
+        }
+    }
+
+    fn start(&mut self, k: usize) {
+        let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(2).enable_all().build().unwrap();
+        let options = self.options(k);
+        runtime.spawn(async move { panic!("{}", run(options).await.unwrap_err()) });
+        self.running[k] = Some(runtime);
+    }
+
+    fn kill(&mut self, k: usize) {
+        tokio::task::block_in_place(|| self.running[k] = None);
+    }
+
+    fn tls(&self) -> Tls {
+        Tls::load(&self.dir.path().join("credentials")).unwrap()
+    }
+
+    fn client(&self) -> Patient {
+        Patient(Client::new(self.addresses.clone(), self.tls()))
+    }
+
+    async fn until(&self, holds: impl Fn(&Status) -> bool) -> Status {
+        let (client, mut last) = (self.client().0, None);
+        until(async || holds(last.insert(client.status().await))).await;
+        last.unwrap()
+    }
+
+    fn folder(&self, k: usize) -> PathBuf {
+        self.options(k).data_dir.join("member")
+    }
+
+    /// The blobs' files, with whether each is sound.
+    fn blobs(&self, k: usize) -> Vec<(PathBuf, bool)> {
+        let check = |path: PathBuf| {
+            let blob = Blob::in_file(path.file_name()?.to_str()?)?;
+            Some((path.clone(), blob.matches(&fs::read(path).ok()?)))
+        };
+        fs::read_dir(self.folder(k)).unwrap().filter_map(|entry| check(entry.unwrap().path())).collect()
+    }
+}
+
+impl Drop for Cluster {
+    fn drop(&mut self) {
+        (0..self.running.len()).for_each(|k| self.kill(k));
+    }
+}
+
+/// Waits out the elections and start checks that a crowded machine causes.
+struct Patient(Client);
+
+async fn patiently<T, F: Future<Output = Result<T, Fault>>>(call: impl Fn() -> F) -> Result<T, Fault> {
+    loop {
+        match call().await {
+            Err(Fault::Down(why)) => eprintln!("{why}"),
+            result => return result,
+        }
+    }
+}
+
+#[async_trait]
+impl Store for Patient {
+    async fn create(&self, name: &str, bytes: Bytes) -> Result<bool, Fault> {
+        patiently(|| self.0.create(name, bytes.clone())).await
+    }
+    async fn put(&self, name: &str, bytes: Bytes) -> Result<(), Fault> {
+        patiently(|| self.0.put(name, bytes.clone())).await
+    }
+    async fn get(&self, name: &str) -> Result<Option<Bytes>, Fault> {
+        patiently(|| self.0.get(name)).await
+    }
+    async fn list(&self, prefix: &str) -> Result<Vec<String>, Fault> {
+        patiently(|| self.0.list(prefix)).await
+    }
+    async fn delete(&self, name: &str) -> Result<(), Fault> {
+        patiently(|| self.0.delete(name)).await
+    }
+}
+
+/// A slot and a blob.
+fn objects(round: usize) -> [(String, Bytes); 2] {
+    let bytes = |length| Bytes::from(vec![round as u8; length]);
+    [(format!("chain/log/0/{round}"), bytes(4000)), (format!("chain/bodies/1-{round}/0"), bytes(300_000))]
+}
+
+async fn write(store: &Patient, round: usize) {
+    for (name, bytes) in objects(round) {
+        store.create(&name, bytes).await.unwrap();
+    }
+}
+
+async fn expect_rounds(store: &Patient, rounds: usize) {
+    for (name, bytes) in (0..rounds).flat_map(objects) {
+        assert!(store.get(&name).await == Ok(Some(bytes)), "{name}");
+    }
+}
+
+fn flip_a_bit(path: &Path) {
+    let mut bytes = fs::read(path).unwrap();
+    let middle = bytes.len() / 2;
+    bytes[middle] ^= 1;
+    fs::write(path, bytes).unwrap();
+}
+
+#[test]
+fn three_and_five_members_pass_the_suite_of_every_store_and_keep_no_file_of_it() {
+    block_on(async {
+        for count in [3, 5] {
+            let cluster = Cluster::started(count).await;
+            tutti_testing::store::check(&cluster.client()).await;
+            until(async || (0..count).all(|k| cluster.blobs(k).is_empty())).await;
+        }
+    });
+}
+
+#[test]
+fn writes_go_on_and_are_kept_while_each_leader_is_killed_and_loses_its_disk() {
+    block_on(async {
+        let mut cluster = Cluster::started(3).await;
+        let client = cluster.client();
+        for round in 0..4 {
+            let status = cluster.until(Status::can_spare_one).await;
+            let leader = status.members.iter().position(|member| member.role == Role::Leader).unwrap();
+            cluster.kill(leader);
+            write(&client, round).await;
+            let status = cluster.until(Status::works).await;
+            assert_eq!(status.members[leader].role, Role::Silent);
+            assert!(!status.can_spare_one() && status.can_spare(leader as u8), "{status}");
+            assert!(status.problems().iter().any(|it| it.starts_with(&format!("member {leader} at "))), "{status}");
+
+            fs::remove_dir_all(cluster.options(leader).data_dir).unwrap();
+            cluster.start(leader);
+            cluster.until(Status::can_spare_one).await;
+            assert!(cluster.blobs(leader).iter().filter(|(_, is_sound)| *is_sound).count() > round);
+        }
+        expect_rounds(&client, 4).await;
+    });
+}
+
+#[test]
+fn members_that_all_stop_move_to_new_addresses_and_mend_a_damaged_disk() {
+    block_on(async {
+        let mut cluster = Cluster::started(3).await;
+        for round in 0..3 {
+            write(&cluster.client(), round).await;
+        }
+        until(async || cluster.blobs(1).len() >= 3).await;
+        (0..3).for_each(|k| cluster.kill(k));
+        flip_a_bit(&cluster.folder(1).join("journal"));
+        cluster.blobs(1).iter().for_each(|(path, _)| flip_a_bit(path));
+        fs::write(cluster.options(1).data_dir.join("another programs file"), "kept").unwrap();
+
+        // Two members swap addresses, and the third takes a new one.
+        cluster.addresses.swap(0, 1);
+        cluster.addresses[2] = new_addresses(1).remove(0);
+        (0..3).for_each(|k| cluster.start(k));
+        cluster.until(Status::can_spare_one).await;
+        assert!(cluster.blobs(1).iter().filter(|(_, is_sound)| *is_sound).count() >= 3);
+        expect_rounds(&cluster.client(), 3).await;
+        assert!(cluster.options(1).data_dir.join("another programs file").exists());
+    });
+}
+
+#[test]
+fn a_member_whose_folder_is_deleted_while_it_runs_fills_it_again() {
+    block_on(async {
+        let cluster = Cluster::started(3).await;
+        write(&cluster.client(), 0).await;
+        fs::rename(cluster.folder(2), cluster.dir.path().join("gone")).unwrap();
+        until(async || cluster.folder(2).join("journal").exists()).await;
+        assert!(cluster.blobs(2).iter().any(|(_, is_sound)| *is_sound));
+        cluster.until(Status::can_spare_one).await;
+    });
+}
+
+#[test]
+fn a_member_is_ready_by_itself_and_answers_only_the_ledgers_certificate() {
+    block_on(async {
+        let mut cluster = Cluster::stopped(3);
+        assert!(probe(cluster.addresses[0].clone(), cluster.tls()).await.is_err());
+        cluster.start(0);
+        until(async || probe(cluster.addresses[0].clone(), cluster.tls()).await.is_ok()).await;
+        let status = cluster.until(|status| status.members[0].role != Role::Silent).await;
+        assert_eq!(status.members[0].role, Role::Checking);
+        assert!(!status.works());
+        assert!(matches!(cluster.client().0.get("chain/label").await, Err(Fault::Down(_))));
+
+        let (own, other) = (cluster.dir.path().join("credentials"), cluster.dir.path().join("other"));
+        fs::create_dir_all(other.join("ledger")).unwrap();
+        fs::copy(own.join("ledger/ca.pem"), other.join("ledger/ca.pem")).unwrap();
+        tutti_net::credentials::workers::issue(&own, &["w".into()]).unwrap();
+        for (role, certificate, key) in [
+            ("worker", "workers/w.pem", "workers/w.pem"),
+            ("coordinator", "coordinator/cert.pem", "coordinator/key.pem"),
+            ("ledger", "ledger/cert.pem", "ledger/key.pem"),
+        ] {
+            fs::copy(own.join(certificate), other.join("ledger/cert.pem")).unwrap();
+            fs::copy(own.join(key), other.join("ledger/key.pem")).unwrap();
+            let ask = async || probe(cluster.addresses[0].clone(), Tls::load(&other).unwrap()).await;
+            match role {
+                "ledger" => until(async || ask().await.is_ok()).await,
+                _ => assert!(ask().await.is_err(), "{role}"),
+            }
+        }
+    });
+}
+
+#[test]
+fn a_list_in_another_order_or_of_another_length_is_refused() {
+    block_on(async {
+        let cluster = Cluster::started(3).await;
+        let [a, b, c] = <[String; 3]>::try_from(cluster.addresses.clone()).unwrap();
+        for list in [vec![b.clone(), c.clone(), a.clone()], [vec![a, b, c], new_addresses(2)].concat()] {
+            let client = Client::new(list, cluster.tls());
+            assert!(matches!(client.put("chain/label", "stray".into()).await, Err(Fault::Down(_))));
+            until(async || client.status().await.problems()[0].contains("the same list of members")).await;
+        }
+        assert_eq!(cluster.client().get("chain/label").await, Ok(None));
+    });
+}
+
+#[test]
+fn bad_options_and_a_later_releases_journal_stop_a_member_with_a_reason() {
+    block_on(async {
+        let mut cluster = Cluster::stopped(3);
+        let with = |change: fn(&mut Options)| {
+            let mut options = cluster.options(0);
+            change(&mut options);
+            run(options)
+        };
+        assert!(matches!(with(|it| it.members.truncate(2)).await, Err(Error::Count(2))));
+        assert!(matches!(with(|it| it.number = 3).await, Err(Error::Number { .. })));
+        assert!(matches!(with(|it| it.members[2] = it.members[0].clone()).await, Err(Error::Repeated(_))));
+        assert!(matches!(with(|it| it.credentials.push("absent")).await, Err(Error::Credentials(_))));
+
+        let journal = [b"tuttimem", &[2, !2][..]].concat();
+        fs::create_dir_all(cluster.folder(0)).unwrap();
+        fs::write(cluster.folder(0).join("journal"), &journal).unwrap();
+        assert!(with(|_| ()).await.unwrap_err().to_string().contains("a later release"));
+        assert_eq!(fs::read(cluster.folder(0).join("journal")).unwrap(), journal);
+
+        cluster.start(1);
+        cluster.until(|status| status.members[1].role == Role::Checking).await;
+        let second = Options { data_dir: cluster.options(1).data_dir, ..cluster.options(2) };
+        assert!(matches!(run(second).await, Err(Error::InUse(_))));
+    });
+}
