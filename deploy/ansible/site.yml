@@ -197,6 +197,13 @@
       retries: 10
       delay: 2
 
+    # If the new ledger were lost, a second import would give its ids out again.
+    - name: Put the earlier backup out of a later run's way
+      when: earlier_backup is defined and inventory_hostname == groups.coordinators[0]
+      ansible.builtin.command:
+        argv: [mv, "{{ earlier_backup }}", "{{ earlier_backup }}.imported"]
+        removes: "{{ earlier_backup }}"
+
 - name: Start the workers
   hosts: workers
   become: true

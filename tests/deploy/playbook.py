@@ -126,6 +126,7 @@ def imports(ansible, machines, rollup, earlier_source, tutti, package):
     rollup.prove(URLS)
     rollup.check_outcomes(URLS)
     assert "ca.key" not in machines["coordinator-1"].run("ls /etc/tutti/credentials/ledger")
+    assert machines["coordinator-0"].run("cd /var/lib/tutti-ledger && echo earlier*") == "earlier.backup.imported"
     say("an import that was cut short is finished, and the ids and the proofs go on")
 
     before = outages(machines)
