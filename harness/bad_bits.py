@@ -1,56 +1,73 @@
-"""One bad bit amid other faults: in a ledger member's database, or in the leader's memory. See also `bits.py`."""
+"""Damage amid other faults: on the disk of one of the ledger's copies, or in the leader's memory. See also `bits.py`."""
 
-import os
 import re
 import signal
-from contextlib import suppress
 from pathlib import Path
 
-import database
+import copies
 from batches import Batch
 from clients import RECOVERY_S_MAX
-from cluster import Node, kill, start
+from cluster import kill, start
 
 WINDOW_BYTES = 32
 
 
-def flip_in_database(member, random):
-    """Flips one bit in one entry's key or value. Each kind of entry is as likely as any other. Returns the key."""
-    member.signal(signal.SIGSTOP)
-    with open(member.disk / "etcd/member/snap/db", "r+b", buffering=0) as file:
-        content = file.read()
-        entries = database.live_entries(content)
-        kind = random.choice(sorted({entry.kind for entry in entries}))
-        entry = random.choice([entry for entry in entries if entry.kind == kind])
-        at = file.seek(random.choice(entry.parts[random.choice(["key", "value"])]))
-        file.write(bytes([content[at] ^ 1 << random.randrange(8)]))
-    member.signal(signal.SIGCONT)
-    return entry.key.decode(errors="replace")
+def kind_of(path):
+    """A file's path without its numbers and hashes."""
+    return re.sub(r"\b[0-9a-f]{8,}\b|\d+", "*", str(path))
 
 
-def flip_in_file(path: Path, at: int, bit: int) -> None:
-    with open(path, "r+b", buffering=0) as file:
-        os.pwrite(file.fileno(), bytes([os.pread(file.fileno(), 1, at)[0] ^ 1 << bit]), at)
+def flip_on_disk(folder, choose_kind, random):
+    """Flips one bit in a file of the chosen kind. Returns that kind, the file, and what it then holds."""
+    files = {path: content for path, content in sorted(copies.contents(folder).items()) if content}
+    kind = choose_kind(sorted({kind_of(path.relative_to(folder)) for path in files}))
+    path = random.choice([path for path in files if kind_of(path.relative_to(folder)) == kind])
+    damaged, at, mask = bytearray(files[path]), random.randrange(len(files[path])), 1 << random.randrange(8)
+    damaged[at] ^= mask
+    copies.flip(path, at, bytes([mask]))
+    return kind, path, bytes(damaged)
 
 
-def flip_in_body(member: Node, body: bytes) -> None:
-    """Leaves a member with no sound copy of this body."""
-    for path in member.chunks_of(body):
-        with suppress(FileNotFoundError):  # It was from a try that got no id.
-            flip_in_file(path, path.stat().st_size // 2, 0)
-
-
-def in_ledger(dealer):
-    """With the guards awake and no repair, the members are then restarted in any order, at once or after some batches."""
-    cluster, random = dealer.cluster, dealer.random
-    [member] = dealer.member()
-    dealer.strike([member], key=flip_in_database(member, random))
+def on_disk(group, dealer):
+    """Each kind of file is as likely. With no operator, the group is then restarted in any order, at once or later."""
+    cluster, random, nodes = dealer.cluster, dealer.random, group(dealer)
+    victim = random.choice(nodes)
+    dealer.strike([victim], kind=flip_on_disk(victim.disk, random.choice, random)[0])
     if random.random() < 0.5:
-        dealer.clients.demand_progress("bits", f"with a bad bit on {member.name}")
-    for node in random.sample(cluster.ledgers, len(cluster.ledgers)):
+        dealer.clients.demand_progress("bits", f"with a bad bit on {victim.name}")
+    for node in random.sample(nodes, len(nodes)):
         kill([node], signal.SIGTERM)
         node.start()
         dealer.record.demand("bits", "the ledger is whole with no operator", cluster.ledger_is_whole, RECOVERY_S_MAX)
+
+
+def demand_copies(dealer, batch):
+    """A copy that was not among the first to save a body must get it too. Returns some bytes by which to find the body."""
+    at = dealer.random.choice(batch.distinctive_offsets())
+    text = batch.body[at : at + WINDOW_BYTES]
+    all_have_it = lambda: all(copies.places_of(text, disk) for disk in dealer.cluster.disks())
+    dealer.record.demand("copies", "every copy has the waiting body", all_have_it, RECOVERY_S_MAX)
+    return text
+
+
+def in_bodies(held_batch, dealer):
+    """A waiting body is ruined in every copy but one, and each copy has a turn. Then one bit flips in them all.
+
+    The coordinators and workers are dead meanwhile, so the body has to be read from a disk. A ruined copy that the next
+    leader prefers must not hide the sound one.
+    """
+    cluster, clients = dealer.cluster, dealer.clients
+    dealer.strike(cluster.coordinators + cluster.ledgers)
+    for spared in [*cluster.disks(), None]:
+        with held_batch(dealer) as (batch, batch_id):
+            text = demand_copies(dealer, batch)
+            kill(cluster.coordinators + cluster.workers)
+            for disk in set(cluster.disks()) - {spared}:
+                for path, at in copies.places_of(text, disk):
+                    copies.flip(path, at, b"\x5a" * WINDOW_BYTES if spared else b"\x01")
+            start(cluster.coordinators + cluster.workers)
+            what = f"batch {batch_id} is proven " + (f"from the copy in {spared.name}" if spared else "with a bad bit")
+            dealer.record.demand("copies", what, lambda: batch_id in clients.proven, RECOVERY_S_MAX)
 
 
 def flip_in_memory(node, text, random):

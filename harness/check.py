@@ -88,9 +88,6 @@ def report(history):
         print(f"Proofs by key, through {len(events['key-switch'])} switches:", tally(Counter(names)))
     if len(history.by_digest) > len(history.key_sets):
         print("Sizes' keys that proofs name:", len({history.outcomes[batch_id]["key"] for batch_id in proofs}))
-    if history.pruned.ever():
-        print(f"Pruned: {history.pruned.ever()} ids; {sum(call['status'] == 410 for call in history.http)} answers of 410")
-        print(f"Each pruned outcome was read again with at least {least_age_when_last_read(history)} others after it")
     cancels = (call for calls in history.cancels.values() for call in calls)
     print("Cancels:", tally(Counter(str(call["status"] or "unanswered") for call in cancels)))
     print("Epochs of leadership:", history.epoch.ever())
@@ -123,14 +120,6 @@ def report(history):
             f"Host: {history.run['cores']} cores, median load {statistics.median(event['load'] for event in events['usage']):.0f}"
         )
     report_waits(history)
-
-
-def least_age_when_last_read(history):
-    ages = defaultdict(int)
-    for call in history.lists:
-        for batch_id in (outcome["batch_id"] for outcome in call["body"]):
-            ages[batch_id] = max(ages[batch_id], history.done.before(call["began"])[0] - batch_id)
-    return min(ages[batch_id] for batch_id in range(1, history.pruned.ever() + 1))
 
 
 def report_waits(history):

@@ -180,11 +180,9 @@ class Clients:
             self.first_keyed = self.first_keyed or (batch, key, rewind)
 
     def await_outcome(self, batch_id, at):
-        """Returns "published", "failed" or "pruned", or None if the clients are stopped first."""
+        """Returns "published" or "failed", or None if the clients are stopped first."""
         while not self.stopped.is_set():
             answer = self.api.get(at, f"/v1/batches/{batch_id}?wait=2")
-            if answer.status == 410:
-                return "pruned"
             if answer.status != 200:
                 at += 1
                 self.stopped.wait(0.1 if answer.status != 404 else 1)
@@ -221,12 +219,11 @@ class Clients:
                 self.api.get(at, f"/v1/key?digest={self.key_digest}")
 
     def reread(self):
-        """Reads all unpruned outcomes again and again, since the last audit comes too late for those that are pruned."""
+        """Reads all outcomes again and again, so that old ones are also read while copies are damaged or being packed."""
         for at in itertools.count():
             if self.stopped.wait(REREAD_EVERY_S):
                 return
-            if status := self.status():
-                self.api.get(at, f"/v1/outcomes?after={status.get('last_pruned') or 0}")
+            self.api.get(at, "/v1/outcomes?after=0")
 
     def follow(self):
         after = 0
@@ -294,7 +291,7 @@ class Clients:
         """Demands progress of the healed cluster, then reads all of its history from each coordinator."""
         if self.quiesce(within_s) and self.send_next():
             self.quiesce(within_s)
-        if self.first_keyed:  # Its outcome may have been pruned, and its key must not have been.
+        if self.first_keyed:  # The oldest key must still be known.
             self.api.post(0, *self.first_keyed)
         self.stopped.set()
         for thread in self.senders + self.helpers:
@@ -309,8 +306,6 @@ class Clients:
             answer = self.api.get(at, f"/v1/outcomes?after={after}")
             if answer.status != 200:
                 tries -= 1
-                if answer.status == 410:
-                    after = self.status().get("last_pruned") or after
                 time.sleep(0.5)
             elif answer.body and answer.body[-1]["batch_id"] > after:
                 after = answer.body[-1]["batch_id"]

@@ -7,25 +7,25 @@ import shutil
 import signal
 import subprocess
 import time
-from contextlib import suppress
-from itertools import islice
+from contextlib import contextmanager, suppress
 from pathlib import Path
 
+import copies
 import network
 
 START_S_MAX = 600
 FREEZE_S_MAX = 120
 FIRST_GROUP = 61000
-FIRST_SPARE_PORT = 9100
-CHECKSUM_BYTES = 4  # At the start of a chunk's file.
 
 
 class Cluster:
+    """Its archive is a folder, unless `flags` ask for members or it is moved to a bucket."""
+
     def __init__(self, tutti, folder, flags, record, isolated):
         self.tutti, self.folder, self.record, self.isolated, self.nodes = tutti, folder, record, isolated, []
         self.credentials, self.token_name = folder / "credentials", "admin"
         self.archive = folder / "archive"
-        self.bucket = None  # The S3 server that has the archive, unless that is a folder.
+        self.bucket = None  # The S3 server that has the archive, if one does.
         self.key_sets = ["first", "second"]  # The current one comes first.
         self.tenants = {}  # The clients of each queue but the first.
         self.strangers = {}  # For each queue with blobs, the one who rebuilds its state.
@@ -34,7 +34,7 @@ class Cluster:
         with open(self.up_log, "w") as log:
             self.up = subprocess.Popen([tutti, "up", f"--dir={folder}", "--curve=bn254", *flags], stdout=log, stderr=log)
 
-    def adopt(self, members):
+    def adopt(self, bucket=None):
         """Starts each node again as our own child, in a Unix group of its own that the firewall can tell apart."""
         path, deadline = self.folder / "cluster.json", time.monotonic() + START_S_MAX
         while not path.exists():
@@ -49,32 +49,26 @@ class Cluster:
             [node for node in self.nodes if node.role == role] for role in ("worker", "coordinator", "ledger")
         )
         kill(self.nodes)
-        is_new = members != len(self.ledgers)
-        if is_new:
-            self.widen_ledger(members)
+        if bucket:
+            self.move_archive(bucket)
         network.mark_connections(node.group for node in self.nodes if self.isolated)
         start(self.nodes)
-        if is_new:
-            self.record.demand("P8", "the ledger is made", lambda: self.ledger("init").returncode == 0, START_S_MAX)
 
-    def widen_ledger(self, members):
-        """`tutti up` makes three members. This adds more, and empties the disks that knew of only three."""
-        model, taken = self.ledgers[0], {port for node in self.nodes for port in node.ports}
-        free = (str(port) for port in range(FIRST_SPARE_PORT, 32768) if port not in taken)
-        more = ["127.0.0.1:" + "/".join(islice(free, 3)) for _ in range(members - len(self.ledgers))]
-        addresses = ",".join([model.flag("members"), *more])
-        for node in self.ledgers + self.coordinators:
-            node.swap_disk("empty")
-            node.set_flag("members" if node.role == "ledger" else "ledger", addresses)
-        shutil.rmtree(self.archive, ignore_errors=True)  # It holds the ledger of three.
-        for member in range(len(self.ledgers), members):
-            name = f"ledger-{member}"
-            argv = [word.replace("ledger-0", name).replace("--member=0", f"--member={member}") for word in model.argv]
-            paths = {"data_dir": model.disk.with_name(name), "log": model.log.with_stem(name)}
-            zone = self.coordinators[member % len(self.coordinators)].zone
-            process = {"role": "ledger", "name": name, "pid": None, "argv": argv, "zone": zone} | paths
-            self.ledgers.append(Node(process, FIRST_GROUP + len(self.nodes) if self.isolated else None, self.record))
-            self.nodes.append(self.ledgers[-1])
+    def move_archive(self, bucket):
+        """Every copy has the same layout."""
+        self.bucket = bucket
+        for path, content in copies.contents(self.archive).items():
+            bucket.objects[f"tutti/{path.relative_to(self.archive)}"] = content
+        shutil.rmtree(self.archive)
+        for node in self.coordinators:
+            node.set_flag("archive", "s3://bucket/tutti")
+
+    def has_folder(self):
+        return not self.ledgers and not self.bucket
+
+    def disks(self):
+        """Each folder that has a copy of the ledger."""
+        return [node.disk for node in self.coordinators + self.ledgers] + [self.archive] * self.has_folder()
 
     def command(self, *words):
         """Runs `tutti`, which must succeed, and returns what it prints."""
@@ -84,11 +78,25 @@ class Cluster:
         return done.stdout
 
     def ledger_is_whole(self):
-        return not self.ledgers or self.ledger("status").returncode == 0
+        return self.ledger("status").returncode == 0
 
-    def ledger(self, *words):
-        flags = [flag for flag in self.ledgers[0].argv if flag.startswith(("--members=", "--credentials="))]
-        return subprocess.run([self.tutti, "ledger", *words, *flags], capture_output=True, text=True)
+    def demand_level(self, when, within_s):
+        """One group of copies may forget only once each copy has all that the others have. Members show no such files."""
+        lacking = copies.become_level([node.disk for node in self.coordinators] + [self.archive] * self.has_folder())
+        is_level = lambda: not lacking() and self.ledger_is_whole()
+        if not (is_met := self.record.demand("refill", f"every copy has all that another has {when}", is_level, within_s)):
+            self.record.say(f"some copy lacks {sorted(map(str, lacking()))[:8]}; {self.ledger('status').stdout}")
+        return is_met
+
+    def ledger(self, *words, stopped=False):
+        """Runs `tutti ledger`. It reaches the mirrors through their coordinators, unless those are `stopped`."""
+        first = self.coordinators[0]
+        archive = f"--members={first.flag('ledger')}" if self.ledgers else f"--archive={first.flag('archive')}"
+        mirrors = [f"--coordinators={first.flag('coordinators') or first.flag('listen')}"]
+        if stopped:
+            mirrors = [f"--data-dir={node.disk}" for node in self.coordinators]
+        command = [self.tutti, "ledger", *words, archive, *mirrors, f"--credentials={self.credentials}"]
+        return subprocess.run(command, stdin=subprocess.DEVNULL, capture_output=True, text=True)
 
     def certify(self, worker):
         """Makes a certificate for a worker of this name, and returns the file that holds it and its key."""
@@ -113,11 +121,10 @@ class Node:
         self.disk, self.log = Path(process["data_dir"]), Path(process["log"])
         self.zone = process.get("zone")
         self.old_disk = self.disk.with_name(self.name + ".old")
-        self.disk_aside = self.disk.with_name(self.name + ".aside")
         self.group, self.record, self.child, self.asked_to_exit = group, record, None, False
         # A worker only dials. Each address among the others' flags that is their own is a port that they listen on.
         own = self.flag("members").split(",")[int(self.flag("member"))] if self.role == "ledger" else ""
-        self.ports = [int(port) for port in re.findall(r"[:/](\d+)", f"{own} {self.flag('api')} {self.flag('listen')}")]
+        self.ports = [int(port) for port in re.findall(r":(\d+)", own or f"{self.flag('api')} {self.flag('listen')}")]
 
     def flag(self, name):
         return next((word.split("=", 1)[1] for word in self.argv if word.startswith(f"--{name}=")), "")
@@ -175,41 +182,21 @@ class Node:
         if self.running():
             freeze(self.pid)
 
-    def keep_copy_of_disk(self):
+    def keep_copy_of_disk(self, wakes=True):
         """What a snapshot of the machine would hold: the node is frozen meanwhile."""
         shutil.rmtree(self.old_disk, ignore_errors=True)
         self.disk.mkdir(exist_ok=True)
         self.freeze()
         subprocess.run(["cp", "-a", "--sparse=always", self.disk, self.old_disk], check=True)
-        self.signal(signal.SIGCONT)
-
-    def chunks(self) -> dict[Path, bytes]:
-        """The files in which a member keeps bodies, each with what it holds."""
-        files = {}
-        for path in sorted(self.disk.glob("bodies/body.*")):
-            with suppress(FileNotFoundError):
-                files[path] = path.read_bytes()
-        return files
-
-    def chunks_of(self, body: bytes) -> list[Path]:
-        """The files in which a member has this body whole, if it has."""
-        uploads: dict[str, dict[Path, bytes]] = {}
-        for path, content in self.chunks().items():
-            uploads.setdefault(path.stem, {})[path] = content[CHECKSUM_BYTES:]
-        return [path for files in uploads.values() if b"".join(files.values()) == body for path in files]
-
-    def set_disk_aside(self):
-        shutil.rmtree(self.disk_aside, ignore_errors=True)
-        self.disk.rename(self.disk_aside)
+        if wakes:
+            self.signal(signal.SIGCONT)
 
     def swap_disk(self, disk):
-        """`disk` is "kept", "empty", "old" or "set aside". The node must be dead."""
+        """`disk` is "kept", "empty" or "old". The node must be dead."""
         if disk != "kept":
             shutil.rmtree(self.disk, ignore_errors=True)
         if disk == "old":
             subprocess.run(["cp", "-a", "--sparse=always", self.old_disk, self.disk], check=True)
-        if disk == "set aside":
-            self.disk_aside.rename(self.disk)
         self.record.write("node", node=self.name, did=f"{disk} disk")
 
 
@@ -236,6 +223,18 @@ def kill(nodes, number=signal.SIGKILL):
     for node in nodes:
         if node.child:
             node.child.wait()
+
+
+@contextmanager
+def frozen(nodes):
+    """Whatever is done meanwhile happens at one moment for these nodes."""
+    try:
+        for node in nodes:
+            node.freeze()
+        yield
+    finally:
+        for node in nodes:
+            node.signal(signal.SIGCONT)
 
 
 def freeze(pid: int) -> None:

@@ -31,6 +31,7 @@ class Upload:
     batch: Batch
     key: str | None = None
     named: int | None = None
+    batch_id: int | None = None
 
 
 class Load:
@@ -43,6 +44,7 @@ class Load:
         self.last_id = self.last_outcome = self.revocations = 0
 
     def start(self) -> None:
+        self.stopped.clear()
         self.uploading.set()
         for n, kind in enumerate([*self.kinds, *self.kinds]):
             random = Random(f"{self.seed}/client {n}")
@@ -109,6 +111,7 @@ class Load:
                 return
         if answer.status == 202:
             with self.lock:
+                upload.batch_id = answer.body["batch_id"]
                 self.saved.append(upload)
                 self.last_id = max(self.last_id, answer.body["batch_id"])
 
@@ -124,6 +127,10 @@ class Load:
         inputs = ["0x" + batch.body[at : at + INPUT_BYTES].hex() for at in PUBLIC_INPUTS_AT]
         self.record.write("batch", name=batch.name, kind="valid", public_inputs=inputs)
         return batch
+
+    def saved_up_to(self, last_id: int) -> list[Upload]:
+        with self.lock:
+            return [upload for upload in self.saved if upload.batch_id <= last_id]
 
     def any_coordinator(self, random: Random) -> int:
         return random.randrange(len(self.api.urls))

@@ -1,6 +1,6 @@
-"""The faults of the disk trials: every node's disk is lost or rolled back at once, or else the archive is broken.
+"""The faults of the disk trials. Every mirror forgets at once, or the archive does, or the power goes.
 
-No fault breaks both. The operator does only what docs/ledger.md asks for, and never gives a `--last-id`.
+The operator does only what the manual asks for. Only the faults `both-*` go beyond the fault model, and need a `--last-id`.
 """
 
 import copy
@@ -11,18 +11,20 @@ import socket
 import subprocess
 import time
 from collections.abc import Callable, Iterator
-from contextlib import ExitStack, contextmanager, suppress
+from contextlib import ExitStack, contextmanager
 from functools import partial
 from pathlib import Path
 from random import Random
 
-from api import TIMEOUT_S
-from cluster import Cluster, Node, kill, start
+import copies
+from cluster import Cluster, Node, frozen, kill, start
 from disk_clients import Load
 
 CIRCUIT = ["--circuit=random", "--slices=2", "--rows-log2=4", "--workers=2", "--threads=1"]
 # How long a broken archive stays broken at least, which is longer than a leader takes to be replaced.
 BROKEN_S = (0.3, 1, 4)
+# More ids than the clients can have been given with no answer.
+SPARE_IDS = 20
 
 
 class Stuck(Exception):
@@ -30,12 +32,12 @@ class Stuck(Exception):
 
 
 class Trial:
-    def __init__(self, cluster: Cluster, load: Load, random: Random, patience_s: float, serves_on: bool) -> None:
+    def __init__(self, cluster: Cluster, load: Load, random: Random, patience_s: float) -> None:
         self.cluster, self.load, self.random, self.patience_s = cluster, load, random, patience_s
         self.record, self.archive = cluster.record, cluster.archive
-        self.keepers: list[Node] = cluster.coordinators + cluster.ledgers
-        self.is_replicated, self.losses = bool(cluster.ledgers), 0
-        self.serves_on = serves_on and self.is_replicated
+        self.mirrors: list[Node] = cluster.coordinators
+        self.members: list[Node] = cluster.ledgers
+        self.losses = 0
 
     def demand(self, what: str, condition: Callable[[], object], promise: str = "P8") -> None:
         if not self.record.demand(promise, what, condition, self.patience_s):
@@ -55,14 +57,36 @@ class Trial:
         self.grow(when)
         self.demand(f"the ledger is whole {when}", self.cluster.ledger_is_whole)
 
+    def level(self, when: str) -> None:
+        """After this, the other group may forget."""
+        self.settle(when)
+        if not self.cluster.demand_level(when, self.patience_s):
+            raise Stuck
+
     def copy_disks(self, together: bool) -> None:
         """Takes the snapshots that old disks will hold: of one moment, or each of its own."""
         self.note("snapshots", together=together)
-        for node in self.keepers if together else []:
-            node.freeze()
-        for node in self.random.sample(self.keepers, len(self.keepers)):
-            node.keep_copy_of_disk()
-            time.sleep(0 if together else self.random.uniform(0, 0.3))
+        keepers = self.mirrors + self.members
+        with frozen(keepers if together else []):
+            if self.cluster.has_folder():
+                with frozen([] if together else self.mirrors):
+                    shutil.rmtree(self.archive.with_suffix(".old"), ignore_errors=True)
+                    subprocess.run(["cp", "-a", self.archive, self.archive.with_suffix(".old")], check=True)
+            for node in self.random.sample(keepers, len(keepers)):
+                node.keep_copy_of_disk(wakes=not together)
+                time.sleep(0 if together else self.random.uniform(0, 0.3))
+
+    def swap_archive(self, disk: str) -> None:
+        """Gives the whole archive an "old" or an "empty" disk. Members die, and must be started again."""
+        self.note(f"the archive is {disk}")
+        kill(self.members)
+        for member in self.members:
+            member.swap_disk(disk)
+        if not self.members:
+            shutil.rmtree(self.archive)
+            if disk == "old":
+                self.archive.with_suffix(".old").rename(self.archive)
+            self.archive.mkdir(exist_ok=True)
 
     def run_on(self) -> None:
         """Makes the last changes before a fault. They may be only cancels and revocations, or leave batches waiting."""
@@ -80,86 +104,56 @@ class Trial:
             self.demand("batches wait", lambda: load.last_id >= load.last_outcome + 4)
 
     def lose(self, disks: list[str]) -> None:
-        """Kills every node. Each keeper gets one of `disks`, and each worker an empty disk and a new name."""
-        self.note("every node dies", disks=dict(zip((node.name for node in self.keepers), disks)))
+        """Kills every node. Each mirror gets one of `disks`, and each worker an empty disk and a new name."""
+        self.note("every node dies", disks=dict(zip((node.name for node in self.mirrors), disks)))
         kill(self.cluster.nodes)
         self.losses += 1
-        for node, disk in zip(self.keepers, disks):
+        for node, disk in zip(self.mirrors, disks):
             node.swap_disk(disk)
         for n, worker in enumerate(self.cluster.workers):
             worker.swap_disk("empty")
             worker.rename(f"new-{self.losses}-{n}")
         self.load.uploading.set()
 
-    def bring_back(self, members_lost: int) -> None:
-        """Starts the nodes in any order. The operator acts only if most members' disks are empty."""
-        late = self.cluster.coordinators if self.is_replicated and self.random.random() < 0.3 else []
+    def bring_back(self) -> None:
+        """Starts the nodes in any order."""
         for node in self.random.sample(self.cluster.nodes, len(self.cluster.nodes)):
-            if node not in late:
-                node.start()
-                time.sleep(self.random.uniform(0, 0.1))
-        if members_lost == 3:
-            self.operate(self.random.choice(["restore", "restore", "init"]), f"--archive={self.archive}")
-        elif members_lost == 2:
-            self.operate("recover")
-        start(late)
+            node.start()
+            time.sleep(self.random.uniform(0, 0.1))
 
-    def operate(self, *words: str) -> None:
-        """Runs `tutti ledger`, and again while it fails, as it may while the members are starting."""
+    def operate(self, *words: str, stopped: bool = False) -> None:
+        """Runs `tutti ledger`, and again while it fails, as it may while the nodes are starting."""
 
         def succeeds() -> bool:
-            done = self.cluster.ledger(*words)
+            done = self.cluster.ledger(*words, stopped=stopped)
             self.note(f"tutti ledger {words[0]}", code=done.returncode, said=(done.stdout + done.stderr)[-400:])
             return bool(done.returncode == 0)
 
         self.demand(f"tutti ledger {words[0]} succeeds", succeeds)
 
-    def lose_and_bring_back(self, disks: list[str]) -> None:
+    def lose_mirrors(self, disks: list[str]) -> None:
+        """The first coordinator's whole machine goes, so its member gets the same disk. The members must hide that."""
         self.lose(disks)
-        self.bring_back(disks[len(self.cluster.coordinators) :].count("empty"))
+        for member in self.members[:1]:
+            member.swap_disk(disks[0])
+        self.bring_back()
 
-    def is_archive_behind(self) -> bool | None:
-        """By the leader's gauge, or None if no leader answers."""
-        leader = (self.load.api.ask_any("/v1/status") or {}).get("leader")
-        for at, node in enumerate(self.cluster.coordinators):
-            if node.name == leader:
-                connection = self.load.api.connect(at, TIMEOUT_S)
-                try:
-                    connection.request("GET", "/metrics")
-                    lines = connection.getresponse().read().decode().splitlines()
-                except OSError:
-                    return None
-                finally:
-                    connection.close()
-                return {"tutti_archive_behind 0": False, "tutti_archive_behind 1": True}.get(
-                    next((line for line in lines if line.startswith("tutti_archive_behind ")), "")
-                )
-        return None
-
-    @contextmanager
-    def frozen(self, nodes: list[Node]) -> Iterator[None]:
-        """Whatever is done meanwhile happens at one moment for these nodes."""
-        try:
-            for node in nodes:
-                node.freeze()
-            yield
-        finally:
-            for node in nodes:
-                node.signal(signal.SIGCONT)
+    def lose_all_mirrors_alike(self) -> None:
+        self.lose_mirrors([self.random.choice(["empty", "old"])] * len(self.mirrors))
 
 
 def lose_all(disk: str, trial: Trial) -> None:
     if disk == "old":
         trial.copy_disks(together=True)
     trial.run_on()
-    trial.lose_and_bring_back([disk] * len(trial.keepers))
+    trial.lose_mirrors([disk] * len(trial.mirrors))
 
 
 def lose_unevenly(trial: Trial) -> None:
     """Each disk is empty, or from a moment of its own."""
     trial.copy_disks(together=False)
     trial.run_on()
-    trial.lose_and_bring_back([trial.random.choice(["empty", "old", "old"]) for _ in trial.keepers])
+    trial.lose_mirrors([trial.random.choice(["empty", "old", "old"]) for _ in trial.mirrors])
 
 
 def lose_twice(trial: Trial) -> None:
@@ -167,7 +161,7 @@ def lose_twice(trial: Trial) -> None:
     trial.copy_disks(together=True)
     for when in ("after the first loss", "after the second loss"):
         trial.run_on()
-        trial.lose_and_bring_back([trial.random.choice(["empty", "old"])] * len(trial.keepers))
+        trial.lose_all_mirrors_alike()
         trial.settle(when)
 
 
@@ -176,41 +170,91 @@ def lose_while_coming_back(trial: Trial) -> None:
     trial.copy_disks(together=True)
     trial.run_on()
     for _ in range(3):
-        trial.lose_and_bring_back([trial.random.choice(["empty", "old"])] * len(trial.keepers))
-        time.sleep(trial.random.uniform(0, 3 if trial.is_replicated else 0.3))
+        trial.lose_all_mirrors_alike()
+        time.sleep(trial.random.uniform(0, trial.random.choice([0.3, 3])))
 
 
-def lose_after_pruning(trial: Trial) -> None:
-    """Old disks are from before the pruning. The archive takes pruned outcomes 64 at a time."""
-    trial.copy_disks(together=True)
-    for _ in range(2):
-        goal = trial.load.last_outcome + 70
-        while trial.load.last_outcome < goal:
-            trial.grow("while outcomes are pruned")
+def lose_after_packing(trial: Trial) -> None:
+    """Each group in turn goes back to before a pack, whose slots the other group has freed since."""
+    count_packs = lambda: len(list(trial.mirrors[0].disk.glob("chain/packs/*/*.index")))
+    for group in trial.random.sample(["mirrors", "archive"], 2):
+        trial.copy_disks(together=True)
+        packs = count_packs()
+        trial.demand("the log gets another pack", lambda packs=packs: count_packs() > packs)
+        trial.level("after the pack")
         trial.run_on()
-        trial.lose_and_bring_back([trial.random.choice(["empty", "old"])] * len(trial.keepers))
+        if group == "mirrors":
+            trial.lose_all_mirrors_alike()
+        else:
+            trial.lose(["kept"] * len(trial.mirrors))
+            trial.swap_archive("old")
+            trial.bring_back()
+        trial.level(f"after the loss of the {group}")
+
+
+def damage_mirrors(trial: Trial) -> None:
+    trial.run_on()
+    trial.lose(["kept"] * len(trial.mirrors))
+    for node in trial.mirrors:
+        damage_files(trial, node.disk)
+    trial.bring_back()
+
+
+def damage_files(trial: Trial, folder: Path) -> None:
+    """A few files get a bad bit, are cut short or go: the newest, the oldest or any."""
+    files = [path for path in folder.rglob("*") if path.is_file() and path.stat().st_size]
+    files.sort(key=lambda path: path.stat().st_mtime_ns)
+    for victim in sorted({trial.random.choice([files[0], files[-1], trial.random.choice(files)]) for _ in range(3)}):
+        good = victim.read_bytes()
+        at = trial.random.randrange(len(good))
+        bad = trial.random.choice([good[:at], good[:at] + bytes([good[at] ^ 4]) + good[at + 1 :], None])
+        if bad is None and victim.name != "label":  # With no label an archive is empty, which needs an operator.
+            victim.unlink()
+        else:
+            victim.write_bytes(bad or b"")
+        trial.note("a file is damaged", file=str(victim.relative_to(folder.parent)), bytes=bad and len(bad))
+
+
+def cut_power(trial: Trial) -> None:
+    """Every disk loses all that was not synced, at one moment. Afterwards one group forgets, so the other must be whole."""
+    disks = trial.cluster.disks()
+    trial.lose(["kept"] * len(trial.mirrors))
+    with copies.on_disks_of_their_own(disks):
+        for _ in range(2):
+            trial.bring_back()
+            trial.settle("with the power on")
+            trial.run_on()
+            with frozen(trial.cluster.nodes):
+                for disk in disks:
+                    copies.cut_power(disk)
+                trial.lose(["kept"] * len(trial.mirrors))
+            for disk in disks:
+                copies.restore_power(disk)
+    if has_archive := trial.random.random() < 0.5:
+        trial.lose(["empty"] * len(trial.mirrors))
+    else:
+        trial.swap_archive("empty")
+    trial.bring_back()
+    if not has_archive:
+        trial.operate("init", "--new-archive")
 
 
 def resume_with_memory(trial: Trial) -> None:
-    """Every machine is resumed from a snapshot with its memory, so no node has restarted, and none knows that it is old.
+    """Every coordinator and worker is resumed from a snapshot with its memory, so none knows that it is old.
 
     A process cannot be copied. So the nodes are frozen, while others at other ports go on from the archive, and die.
     """
-    cluster, api, urls = trial.cluster, trial.load.api, trial.load.api.urls
-    originals, members = cluster.nodes, cluster.ledgers
+    api, urls, originals = trial.load.api, trial.load.api.urls, trial.mirrors + trial.cluster.workers
     trial.note("snapshots with memory")
-    with spare_ports(originals) as ports, trial.frozen(originals):
-        copies = [copy_at_other_ports(node, ports) for node in originals]
+    with spare_ports(originals) as ports, frozen(originals):
+        others = [copy_at_other_ports(node, ports) for node in originals]
         try:
-            start(copies)
-            if trial.is_replicated:
-                cluster.ledgers = [node for node in copies if node.role == "ledger"]
-                trial.operate("restore", f"--archive={trial.archive}")
+            start(others)
             api.urls = [url._replace(netloc=f"{url.hostname}:{ports[url.port]}") for url in urls]
             trial.grow("after the snapshots")
         finally:
-            kill(copies)
-            api.urls, cluster.ledgers = urls, members
+            kill(others)
+            api.urls = urls
         trial.note("every node dies", disks="resumed with memory")
 
 
@@ -231,68 +275,60 @@ def spare_ports(nodes: list[Node]) -> Iterator[dict[int, int]]:
 def copy_at_other_ports(node: Node, ports: dict[int, int]) -> Node:
     other = copy.copy(node)
     other.child, other.disk, other.log = None, node.disk.with_suffix(".copy"), node.log.with_suffix(".copy.log")
-    for flag in ("api", "listen", "ledger", "members", "coordinators"):
-        other.set_flag(flag, re.sub(r"(?<=[:/])\d+", lambda port: str(ports[int(port[0])]), node.flag(flag)))
+    for flag in ("api", "listen", "advertise", "coordinators"):
+        other.set_flag(flag, re.sub(r"(?<=:)\d+", lambda port: str(ports[int(port[0])]), node.flag(flag)))
     other.set_flag("data-dir", other.disk)
     if node.role == "worker":
         other.rename(f"other-{node.name}")
     return other
 
 
-def endure(trial: Trial, is_unusable: bool) -> None:
-    """While the archive is broken, a ledger with --serve-without-archive serves on. Any other may refuse.
-
-    Coordinators that all start before the ledger has noted the fault may refuse too: their ledger could have gone back.
-    """
+def endure(trial: Trial) -> None:
+    """While the archive is broken, the cluster may refuse. Its coordinators may restart meanwhile."""
     restart = trial.random.choice(["never", "never", "at once", "later"])
     if restart == "at once":
         restart_coordinators(trial)
     time.sleep(trial.random.choice(BROKEN_S))
-    if trial.serves_on and restart != "at once":
-        demand_service(trial, is_unusable)
     if restart == "later":
         restart_coordinators(trial)
         time.sleep(trial.random.choice(BROKEN_S))
-        if trial.serves_on:
-            demand_service(trial, is_unusable)
 
 
 def restart_coordinators(trial: Trial) -> None:
     trial.note("the coordinators restart")
-    kill(trial.cluster.coordinators)
-    start(trial.cluster.coordinators)
-    trial.cluster.coordinators[0].asked_to_exit = not trial.is_replicated
+    kill(trial.mirrors)
+    start(trial.mirrors)
 
 
-def demand_service(trial: Trial, is_unusable: bool) -> None:
-    trial.grow("while the archive is broken")
-    if is_unusable:
-        problems = lambda: (trial.load.api.ask_any("/v1/status") or {}).get("problems", [])
-        trial.demand("the status names the archive", lambda: "archive" in str(problems()), "archive")
-        trial.demand("the gauge says that the archive is behind", trial.is_archive_behind, "archive")
+def demand_published_outcomes(trial: Trial, last_known: int) -> None:
+    """These need no archive."""
+    for at in range(len(trial.mirrors)):
+        is_served = lambda at=at: trial.load.api.get(at, f"/v1/batches/{last_known}").status == 200
+        trial.demand(f"coordinator {at} serves outcome {last_known} with no archive", is_served, "archive")
 
 
 def show_archive_is_whole(trial: Trial) -> None:
-    """Once the gauge says that the archive has caught up, it must be enough by itself."""
-    start(trial.cluster.coordinators)
-    trial.settle("once the archive is mended")
-    trial.demand("the archive catches up", lambda: trial.is_archive_behind() is False, "archive")
+    """Once the copies are level, the archive must be enough by itself."""
+    trial.level("once the archive is mended")
     lose_all("empty", trial)
 
 
 def replace_archive(make_stand_in: Callable[[Trial], Path | None], trial: Trial) -> None:
     """The archive is away for a while, and something else or nothing is in its place. That must be left alone."""
     stand_in, aside = make_stand_in(trial), trial.archive.with_name("archive.aside")
-    with trial.frozen(trial.cluster.coordinators):
+    published = trial.load.last_outcome
+    trial.level("before the archive goes")
+    with frozen(trial.mirrors):
         trial.archive.rename(aside)
         if stand_in:
             stand_in.rename(trial.archive)
-        before = contents(trial.archive)
+        before = copies.contents(trial.archive)
         trial.note("the archive is away")
     time.sleep(BROKEN_S[0])
     demand_untouched(trial, before)
-    endure(trial, is_unusable=True)
-    with trial.frozen(trial.cluster.coordinators):
+    endure(trial)
+    demand_published_outcomes(trial, published)
+    with frozen(trial.mirrors):
         demand_untouched(trial, before)
         trial.note("the archive is back")
         shutil.rmtree(trial.archive, ignore_errors=True)
@@ -300,9 +336,9 @@ def replace_archive(make_stand_in: Callable[[Trial], Path | None], trial: Trial)
     show_archive_is_whole(trial)
 
 
-def demand_untouched(trial: Trial, before: dict[str, bytes]) -> None:
-    after = contents(trial.archive)
-    changed = sorted(name for name in before | after if before.get(name) != after.get(name))
+def demand_untouched(trial: Trial, before: dict[Path, bytes]) -> None:
+    after = copies.contents(trial.archive)
+    changed = sorted(str(name) for name in before | after if before.get(name) != after.get(name))
     if not trial.record.demand("archive", f"nothing is written in the archive's place: {changed}", lambda: not changed, 0):
         raise Stuck
 
@@ -328,17 +364,19 @@ def archive_of_another_ledger(trial: Trial) -> Path:
     return folder / "archive"
 
 
-def roll_archive_back(trial: Trial) -> None:
-    """Nobody mends this: the ledger has all that the archive lacks."""
-    old = trial.archive.with_name("archive.old")
-    with trial.frozen(trial.cluster.coordinators):
-        subprocess.run(["cp", "-a", trial.archive, old], check=True)
-    trial.grow("after the archive's snapshot")
-    with trial.frozen(trial.cluster.coordinators):
-        shutil.rmtree(trial.archive)
-        old.rename(trial.archive)
-        trial.note("the archive is rolled back")
-    endure(trial, is_unusable=False)
+def lose_archive(disk: str, trial: Trial) -> None:
+    """The mirrors refill an old archive by themselves, and an empty one once the operator has said so."""
+    trial.copy_disks(together=True)
+    trial.level("after the snapshots")
+    trial.run_on()
+    with frozen(trial.mirrors):
+        trial.swap_archive(disk)
+    for node in trial.cluster.workers:
+        node.signal(signal.SIGCONT)
+    start(trial.members)
+    endure(trial)
+    if disk == "empty":
+        trial.operate("init", "--new-archive")
     show_archive_is_whole(trial)
 
 
@@ -346,59 +384,89 @@ def fill_archive(trial: Trial) -> None:
     """Its disk has no room but what the coordinators free, so writes fail now and then, and at any step."""
     aside = trial.archive.with_name("archive.aside")
     mount = lambda options: subprocess.run(["mount", "-t", "tmpfs", "-o", options, "full", trial.archive], check=True)
-    with trial.frozen(trial.cluster.coordinators):
+    with frozen(trial.mirrors):
         trial.archive.rename(aside)
         trial.archive.mkdir()
         mount("mode=700")
         shutil.copytree(aside, trial.archive, dirs_exist_ok=True)
         mount(f"remount,size={shutil.disk_usage(trial.archive).used}")
         trial.note("the archive's disk is full")
-    endure(trial, is_unusable=False)
+    endure(trial)
     mount("remount,size=1g")
     trial.note("the archive's disk has room")
     show_archive_is_whole(trial)
 
 
 def damage_archive(trial: Trial) -> None:
-    """A bit flips in a file, or it is cut short: the newest, the oldest or any. Unless it is replaced, it is put back."""
-    with trial.frozen(trial.cluster.coordinators):
-        files = [path for path in trial.archive.rglob("*") if path.is_file() and path.stat().st_size]
-        files.sort(key=lambda path: path.stat().st_mtime_ns)
-        victim = trial.random.choice([files[0], files[-1], files[-1], trial.random.choice(files)])
-        good = victim.read_bytes()
-        at = trial.random.randrange(len(good))
-        bad = trial.random.choice([good[:at], good[:at] + bytes([good[at] ^ 4]) + good[at + 1 :]])
-        victim.write_bytes(bad)
-        trial.note("a file of the archive is damaged", file=str(victim.relative_to(trial.archive)), bytes=len(bad))
-    endure(trial, is_unusable=False)
-    with trial.frozen(trial.cluster.coordinators):
-        if victim.exists() and victim.read_bytes() == bad:
-            victim.write_bytes(good)
-            trial.note("the good file is put back")
-    show_archive_is_whole(trial)
+    """Nobody mends this but Tutti. A folder has no other copy, and each member gets damage of its own."""
+    trial.level("before the damage")
+    with frozen(trial.mirrors + trial.members):
+        before = copies.contents(trial.archive)
+        for folder in [member.disk for member in trial.members] or [trial.archive]:
+            damage_files(trial, folder)
+        bad = {path: content for path, content in copies.contents(trial.archive).items() if content != before[path]}
+        kill(trial.members)
+    start(trial.members)
+    endure(trial)
+    trial.level("after the damage")
+    if not trial.members:
+        # Copies are read through slowly, and a new leader reads the archive's loose entries at once.
+        restart_coordinators(trial)
+        trial.demand("the damage is mended", lambda: not bad.items() & copies.contents(trial.archive).items(), "refill")
+        show_archive_is_whole(trial)
 
 
-def contents(folder: Path) -> dict[str, bytes]:
-    found = {}
-    for path in folder.rglob("*"):
-        with suppress(FileNotFoundError, IsADirectoryError):
-            found[str(path.relative_to(folder))] = path.read_bytes()
-    return found
+def lose_both(disk: str, trial: Trial) -> None:
+    """The mirrors and the archive go back to one moment, or are lost with only a backup left.
+
+    The clients stop first, so that the operator knows the last id. They repeat only what was safe by that moment.
+    """
+    load, backup = trial.load, trial.cluster.folder / "backup"
+    last_safe, safe, snapshot_at = load.last_outcome, load.saved_up_to(load.last_outcome), trial.record.now()
+    trial.level("before the snapshots")
+    if disk == "old":
+        trial.copy_disks(together=True)
+    else:
+        trial.operate("backup", f"--out={backup}")
+    trial.run_on()
+    load.stop()
+    trial.lose([disk] * len(trial.mirrors))
+    trial.swap_archive(disk)
+    load.saved, load.last_id = safe, load.last_id + SPARE_IDS
+    trial.record.write("restore", snapshot_at=snapshot_at, last_safe=last_safe, last_id=load.last_id)
+    start(trial.members)
+    words = [f"--last-id={load.last_id}", "--waiting=lose", "--yes", *[f"--from={backup}"] * (disk == "empty")]
+    for node in trial.mirrors:
+        node.disk.mkdir(exist_ok=True)
+    trial.operate("restore", *words, stopped=True)
+    trial.bring_back()
+    load.start()
+    trial.level("after the restore")
+    lose_all("empty", trial)
 
 
-FAULTS: dict[str, Callable[[Trial], None]] = {
-    "all-kept": partial(lose_all, "kept"),  # Needs no archive, so it shows that the checks pass what is right.
-    "all-old": partial(lose_all, "old"),
-    "all-empty": partial(lose_all, "empty"),
-    "all-uneven": lose_unevenly,
-    "all-twice": lose_twice,
-    "all-while-coming-back": lose_while_coming_back,
-    "all-pruned": lose_after_pruning,
-    "all-resumed": resume_with_memory,
+# Members cannot have these.
+FOLDER_FAULTS: dict[str, Callable[[Trial], None]] = {
     "archive-away": partial(replace_archive, lambda _: None),
     "archive-unmounted": partial(replace_archive, empty_folder),
     "archive-foreign": partial(replace_archive, archive_of_another_ledger),
-    "archive-old": roll_archive_back,
     "archive-full": fill_archive,
+}
+FAULTS: dict[str, Callable[[Trial], None]] = {
+    "each-packed": lose_after_packing,
+    "all-kept": partial(lose_all, "kept"),  # Nothing forgets, so it shows that the checks pass what is right.
+    "power-cut": cut_power,
+    "mirrors-old": partial(lose_all, "old"),
+    "mirrors-empty": partial(lose_all, "empty"),
+    "mirrors-uneven": lose_unevenly,
+    "mirrors-damaged": damage_mirrors,
+    "mirrors-twice": lose_twice,
+    "mirrors-while-coming-back": lose_while_coming_back,
+    "mirrors-resumed": resume_with_memory,
+    "archive-old": partial(lose_archive, "old"),
+    "archive-empty": partial(lose_archive, "empty"),
     "archive-damaged": damage_archive,
+    **FOLDER_FAULTS,
+    "both-old": partial(lose_both, "old"),
+    "both-empty": partial(lose_both, "empty"),
 }

@@ -1,5 +1,6 @@
 """The checks of a disk trial's record: those of the long run that need no payments, and those of named ids."""
 
+import re
 from collections.abc import Iterator
 from typing import Any
 
@@ -11,8 +12,28 @@ Event = dict[str, Any]
 Violation = tuple[str, Event, str]
 
 
+def without_what_was_given_up(events: list[Event]) -> list[Event]:
+    """A restore from a snapshot may show the ids as lost that had no outcome then, and forget later revocations.
+
+    It may show nothing else of those ids that differs from before, and may give none of them out again.
+    """
+
+    def is_excused(event: Event, restore: Event) -> bool:
+        may_be_lost = range(restore["last_safe"] + 1, restore["last_id"] + 1)
+        if event["event"] == "revoked":
+            return bool(restore["snapshot_at"] <= event["at"] <= restore["at"])
+        if event["at"] < restore["at"]:
+            return False
+        if event["event"] == "outcome":
+            return bool(event["outcome"].get("lost")) and event["outcome"]["batch_id"] in may_be_lost
+        named = re.match(r"/v1/batches/(\d+)", event.get("path", ""))
+        return event.get("status") == 410 and named is not None and int(named[1]) in may_be_lost
+
+    restores = [event for event in events if event["event"] == "restore"]
+    return [event for event in events if not any(is_excused(event, restore) for restore in restores)]
+
+
 def no_outcome_is_forgotten(history: History) -> Iterator[Violation]:
-    """With an archive, even a pruned outcome is served."""
     for call in history.http:
         if call["status"] == 410:
             yield "P1", call, f"{call['path']} got 410: {call['body']}"
@@ -61,6 +82,7 @@ CHECKS = [
     promises.cancels_tell_the_truth,
     promises.outcomes_are_ordered_and_final,
     promises.no_answer_is_stale,
+    promises.deposed_leaders_do_nothing,
     promises.answers_keep_to_the_interface,
     promises.nodes_behave,
     operation_promises.a_revoked_name_stays_out,

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Loses or rolls back every disk of a cluster at once, or breaks its archive, under load: on many small clusters.
+"""Makes all mirrors or the whole archive forget, or both, or cuts the power, under load: on many small clusters.
 
 Each cluster's clients are recorded, and the record is judged. Exits 0 only if every trial passes.
 """
@@ -22,6 +22,7 @@ from typing import Any
 
 import batches
 import check
+import copies
 import disk_clients
 import disk_promises
 import network
@@ -29,64 +30,70 @@ import record
 from api import Api
 from clients import RECOVERY_S_MAX
 from cluster import Cluster
-from disk_faults import CIRCUIT, FAULTS, Stuck, Trial
+from disk_faults import CIRCUIT, FAULTS, FOLDER_FAULTS, Stuck, Trial
 from history import History
 
 ROOT = Path(__file__).resolve().parent.parent
 SHOWN_MAX = 3
+SHAPES = {"lone": ["--coordinators=1"], "folder": ["--coordinators=3"], "members": ["--coordinators=3", "--members=3"]}
 
 
 def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("--trials", type=int, default=200)
+    parser.add_argument("--trials", type=int, help="[default: one for each fault and shape]")
     parser.add_argument("--first", type=int, default=0, help="the first trial's number, which is its seed")
     parser.add_argument("--jobs", type=int, default=max(1, len(os.sched_getaffinity(0)) // 3), help="trials at once")
     parser.add_argument("--faults", nargs="+", default=["*"], metavar="PATTERN", help=f"of {', '.join(FAULTS)}")
-    parser.add_argument("--coordinators", nargs="+", type=int, choices=(1, 3), default=[1, 3])
-    parser.add_argument("--serve-without-archive", action="store_true", help="give that flag to replicated ledgers")
+    parser.add_argument("--shapes", nargs="+", choices=SHAPES, default=list(SHAPES))
     parser.add_argument("--clients", nargs="+", choices=disk_clients.KINDS, default=disk_clients.KINDS)
     parser.add_argument("--patience", type=float, default=RECOVERY_S_MAX, metavar="SECONDS", help="for each recovery")
     parser.add_argument("--tutti", type=Path, default=ROOT / "target/release/tutti")
     parser.add_argument("--out", type=Path, help="for trials.tsv, and the records and logs of trials that fail")
-    parser.add_argument("--one", nargs=2, metavar=("NUMBER", "FOLDER"), help=argparse.SUPPRESS)
+    parser.add_argument("--one", nargs=4, metavar=("NUMBER", "FAULT", "SHAPE", "FOLDER"), help=argparse.SUPPRESS)
     options = parser.parse_args()
     signal.signal(signal.SIGTERM, lambda *_: sys.exit("terminated"))
-    if not options.one and not network.can_isolate():
-        print("SKIPPING archive-full: it needs root, unshare, ip and nft")
+    if options.one:
+        return run_one(options, int(options.one[0]), *options.one[1:3], Path(options.one[3]))
+    if skipped := beyond_this_user():
+        print(f"SKIPPING {', '.join(skipped)}: that needs root, unshare, ip, nft and, to cut the power, loop devices")
     if not cases(options):
         parser.error("no fault has such a name")
-    return run_one(options, int(options.one[0]), Path(options.one[1])) if options.one else run_all(options)
+    return run_all(options)
 
 
-def cases(options: argparse.Namespace) -> list[tuple[str, int]]:
-    """Each fault with each number of coordinators. The trials take these in turn."""
+def beyond_this_user() -> list[str]:
+    if not network.can_isolate():
+        return ["archive-full", "power-cut"]
+    return [] if copies.can_cut_power() else ["power-cut"]
+
+
+def cases(options: argparse.Namespace) -> list[tuple[str, str]]:
+    """Each fault with each shape of cluster that can have it. The trials take these in turn."""
     faults = [name for name in FAULTS if any(fnmatch(name, pattern) for pattern in options.faults)]
-    faults = [name for name in faults if name != "archive-full" or network.can_isolate()]
-    return [(fault, coordinators) for fault in faults for coordinators in options.coordinators]
-
-
-def case_of(options: argparse.Namespace, number: int) -> tuple[str, int]:
-    return cases(options)[number % len(cases(options))]
+    faults = [name for name in faults if name not in beyond_this_user()]
+    fits = lambda fault, shape: shape != "members" or fault not in FOLDER_FAULTS
+    return [(fault, shape) for fault in faults for shape in options.shapes if fits(fault, shape)]
 
 
 def run_all(options: argparse.Namespace) -> int:
     out = (options.out or Path(tempfile.mkdtemp(prefix="tutti-disks-"))).resolve()
+    turns = cases(options)
 
     def run(number: int) -> dict[str, Any]:
-        folder, (fault, coordinators) = out / str(number), case_of(options, number)
+        folder, (fault, shape) = out / str(number), turns[number % len(turns)]
         folder.mkdir(parents=True)
         with open(folder / "output", "w") as output:
-            command = [sys.executable, *sys.argv, "--one", str(number), str(folder)]
+            command = [sys.executable, *sys.argv, "--one", str(number), fault, shape, str(folder)]
             has_passed = subprocess.run(command, stdout=output, stderr=output, check=False).returncode == 0
         events = record.read(folder / "record.jsonl")
         verdict = "passed" if has_passed else f"FAILED; see {folder}\n{last_words(folder / 'output', events)}"
-        print(f"Trial {number}, {fault} with {coordinators}: {verdict}\n", end="", flush=True)
+        print(f"Trial {number}, {fault}, {shape}: {verdict}\n", end="", flush=True)
         if has_passed:
             shutil.rmtree(folder)
-        return {"trial": number, "fault": fault, "coordinators": coordinators, **totals(events), "passed": has_passed}
+        return {"trial": number, "fault": fault, "shape": shape, **totals(events), "passed": has_passed}
 
     with ThreadPoolExecutor(options.jobs) as pool:
-        trials = list(pool.map(run, range(options.first, options.first + options.trials)))
+        trials = list(pool.map(run, range(options.first, options.first + (options.trials or len(turns)))))
     lines = [list(trials[0]), *(list(trial.values()) for trial in trials)]
     (out / "trials.tsv").write_text("".join("\t".join(map(str, line)) + "\n" for line in lines))
     print(", ".join(f"{sum(trial[column] for trial in trials)} {column}" for column in totals([])))
@@ -128,26 +135,21 @@ def totals(events: list[dict[str, Any]]) -> dict[str, int]:
     }
 
 
-def run_one(options: argparse.Namespace, number: int, folder: Path) -> int:
+def run_one(options: argparse.Namespace, number: int, fault: str, shape: str, folder: Path) -> int:
     network.isolate()  # Where that is allowed, no other cluster can take a port while its node restarts.
-    fault, coordinators = case_of(options, number)
     notes = record.Record(folder / "record.jsonl")
     # Batches are saved while the workers are frozen, so that some wait when the disks go.
-    flags = [*CIRCUIT, f"--coordinators={coordinators}", "--coordinator-flag=--workers-needed=0"]
-    if coordinators > 1 and options.serve_without_archive:
-        flags.append("--coordinator-flag=--serve-without-archive")
-    if fault == "all-pruned":
-        flags.append("--coordinator-flag=--keep-outcomes=2")
+    flags = [*CIRCUIT, *SHAPES[shape], "--coordinator-flag=--workers-needed=0"]
     cluster = Cluster(options.tutti.resolve(), folder / "cluster", flags, notes, isolated=False)
     try:
-        cluster.adopt(members=0 if coordinators == 1 else coordinators)
+        cluster.adopt()
         exercise(cluster, fault, number, options)
         for node in cluster.nodes:
             node.note_exit()
     finally:
         cluster.stop()
         shutil.rmtree(cluster.folder / "data", ignore_errors=True)
-    history = History(record.read(folder / "record.jsonl"))
+    history = History(disk_promises.without_what_was_given_up(record.read(folder / "record.jsonl")))
     violations = [violation for promise in disk_promises.CHECKS for violation in promise(history)]
     violations += rejected_receipts(history, cluster)
     shown: Counter[str] = Counter()
@@ -164,7 +166,7 @@ def exercise(cluster: Cluster, fault: str, seed: int, options: argparse.Namespac
     notes.write("run", seed=seed, fault=fault, key=(keys / "verifying-key.hex").read_text().strip(), local=True)
     bodies = batches.generated(cluster.tutti, cluster.folder, keys, seed + 1)
     load = disk_clients.Load(Api(cluster.urls, cluster.token, notes), bodies, notes, seed, options.clients)
-    trial = Trial(cluster, load, Random(seed), options.patience, options.serve_without_archive)
+    trial = Trial(cluster, load, Random(seed), options.patience)
     load.start()
     with suppress(Stuck):
         trial.settle("at the start")

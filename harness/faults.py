@@ -1,12 +1,13 @@
 """The faults. Each is a function that breaks something, waits, and mends it.
 
 Three decks are dealt at once, each shuffled by the seed: one for the workers, one for the queues, and one for all else.
-Only the last touches the ledger, and it waits for every member to work after each fault. So at most one ledger disk of three is ever bad,
-or two of five, except in `go_back`, after which the archive is replayed, or the good disks are put back.
+Only the last touches the ledger, and it waits for every copy to work after each fault. Any number of mirrors may forget, and one
+member of three or two of five, which the members must hide. The archive itself forgets only in `ARCHIVE_FAULTS`, before and after which
+the copies must be level.
 """
 
-import os
 import re
+import shutil
 import signal
 import subprocess
 import threading
@@ -25,7 +26,7 @@ import strangers
 import streams
 import trials
 from clients import RECOVERY_S_MAX, REWIND
-from cluster import kill, names, start
+from cluster import frozen, kill, names, start
 
 # The documents say 3 s. The short run allows twice that, since it must pass on any machine, however crowded.
 SILENCE_S_PROMISED, SILENCE_S_MAX = 3, 6
@@ -67,12 +68,16 @@ class Dealer:
             self.record.write("mended", fault=name, recovered=not self.record.stuck)
             return not self.record.stuck
         else:
+            if name in ARCHIVE_FAULTS:
+                self.cluster.demand_level(f"before {name}", RECOVERY_S_MAX)
             (OTHER_FAULTS | OPERATIONS)[name](self)
             start(self.cluster.coordinators + self.cluster.ledgers)
             recovered = self.record.demand(
                 "P8", f"the ledger is whole after {name}", self.cluster.ledger_is_whole, RECOVERY_S_MAX
             )
         recovered = recovered and self.clients.demand_progress("P8", f"after {name}") and not self.record.stuck
+        if name in ARCHIVE_FAULTS:
+            recovered = recovered and self.cluster.demand_level(f"after {name}", RECOVERY_S_MAX)
         self.record.write("mended", fault=name, recovered=recovered)
         return recovered
 
@@ -120,8 +125,20 @@ class Dealer:
     def coordinators(self):
         return self.cluster.coordinators
 
+    def two_coordinators(self):
+        return self.random.sample(self.cluster.coordinators, 2)
+
+    def standby(self):
+        leader = self.leader()
+        return self.random.sample([node for node in self.cluster.coordinators if node not in leader], 1)
+
+    def keepers(self):
+        """The nodes without most of which no coordinator can use the ledger."""
+        return self.cluster.ledgers or self.cluster.coordinators
+
     def member(self):
-        return self.random.sample(self.cluster.ledgers, 1)
+        """One, unless there are none."""
+        return self.random.sample(self.cluster.ledgers, min(1, len(self.cluster.ledgers)))
 
     def two_members(self):
         return self.random.sample(self.cluster.ledgers, 2)
@@ -386,11 +403,11 @@ def lose_most_workers(dealer):
 
 
 def lose_everything(disk, dealer):
-    """Every node dies at once. They come back in any order, one ledger member on a `disk`."""
+    """Every node dies at once. They come back in any order, one member and some mirrors on a `disk`."""
     with dealer.workers_lock:
         nodes = dealer.strike(dealer.cluster.nodes)
         kill(nodes)
-        for node in dealer.member() if dealer.cluster.ledgers else []:
+        for node in dealer.member() + dealer.random.sample(dealer.coordinators(), dealer.random.randint(1, 3)):
             node.swap_disk(disk)
         for node in dealer.random.sample(nodes, len(nodes)):
             node.start()
@@ -398,9 +415,9 @@ def lose_everything(disk, dealer):
         dealer.demand_ready()
 
 
-def outvote_the_witness(disk, dealer):
-    """Only two members hold a write. Both die, and one returns without it: with the third, it is a majority."""
-    witness, forgetful, lagging = dealer.strike(dealer.random.sample(dealer.cluster.ledgers, 3))
+def outvote_the_witness(group, disk, dealer):
+    """Only two of a group hold a write. Both die, and one returns without it: with the third, it is a majority."""
+    witness, forgetful, lagging = dealer.strike(dealer.random.sample(group(dealer), 3))
     forgetful.keep_copy_of_disk()
     if dealer.cluster.isolated:
         network.cut([witness, forgetful], [lagging])
@@ -410,6 +427,8 @@ def outvote_the_witness(disk, dealer):
     progress(dealer)
     kill([witness, forgetful])
     forgetful.swap_disk(disk)
+    if witness.role == "ledger":
+        empty_the_mirrors(dealer)
     start([forgetful, lagging])
     if dealer.cluster.isolated:
         dealer.record.write("healed", packets_lost=network.heal())
@@ -417,11 +436,16 @@ def outvote_the_witness(disk, dealer):
     witness.start()
 
 
-def go_back(dealer):
-    """The only two members that hold some batches return with old disks, and the leader with an empty one.
+def empty_the_mirrors(dealer):
+    """So that they cannot hide a write that the members lose."""
+    kill(dealer.coordinators())
+    for node in dealer.coordinators():
+        node.swap_disk("empty")
+    start(dealer.coordinators())
 
-    Returns the third member, and then those two. Their good disks are set aside.
-    """
+
+def go_back(dealer):
+    """The only two members that hold some batches return with old disks, so the archive forgets. The leader restarts too."""
     members = dealer.strike(dealer.random.sample(dealer.cluster.ledgers, 3))
     lagging, *pair = members
     kill([lagging])
@@ -431,30 +455,28 @@ def go_back(dealer):
     progress(dealer)
     [leader] = dealer.leader()
     kill([leader, *pair])
-    leader.swap_disk("empty")
     for member in pair:
-        member.set_disk_aside()
         member.swap_disk("old")
     start([leader, *members])
-    return members
 
 
-def roll_back(dealer):
-    """The ledger goes back and has no archive, so every coordinator must refuse it.
+def put_folder_back(restarts, dealer):
+    """The archive's folder goes back to a snapshot, under coordinators that run on or that restart."""
+    archive, coordinators = dealer.cluster.archive, dealer.strike(dealer.coordinators())
+    with frozen(coordinators):
+        subprocess.run(["cp", "-a", archive, archive.with_suffix(".old")], check=True)
+    progress(dealer)
+    progress(dealer)
+    with frozen(coordinators):
+        shutil.rmtree(archive)
+        archive.with_suffix(".old").rename(archive)
+        kill(coordinators if restarts else [])
 
-    Then the good disks are put back: nothing was lost, and all the other checks hold as they are.
-    """
-    clients, members = dealer.clients, go_back(dealer)
-    lagging, *pair = members
-    for at, coordinator in enumerate(dealer.cluster.coordinators):
-        says_so = lambda: "gone back" in str(clients.api.get(at, "/v1/status").body)
-        dealer.record.demand("rollback", f"{coordinator.name} says that the ledger has gone back", says_so, RECOVERY_S_MAX)
-    time.sleep(3)  # The clients go on asking.
-    kill(members)
-    lagging.swap_disk("empty")
-    for member in pair:
-        member.swap_disk("set aside")
-    start(members)
+
+def lose_machine(disk, dealer):
+    """The leader's machine, which has a member too, comes back on a `disk`."""
+    [leader] = dealer.leader()
+    restart(lambda _: [leader, dealer.members()[dealer.coordinators().index(leader)]], disk, dealer)
 
 
 @contextmanager
@@ -484,45 +506,6 @@ def held_batch(dealer):
         clients.sending.set()
 
 
-def demand_copies(dealer: Dealer, body: bytes) -> bool:
-    """A member that was not among the first to save a body must get it too."""
-    all_have_it = lambda: all(member.chunks_of(body) for member in dealer.cluster.ledgers)
-    return dealer.record.demand("copies", "every member has the waiting body", all_have_it, RECOVERY_S_MAX)
-
-
-def flip_bit(dealer):
-    """A bit flips in one member's copy of a waiting batch, and the status must tell of it. Each member has a turn.
-
-    Then the bit flips again and the coordinators die, so that the copy has to be read. The other guards sleep at first, so
-    the bad copy is the only one on offer, and cannot be replaced. Then its own guard sleeps, until the batch is proven.
-    """
-    cluster, demand = dealer.cluster, partial(dealer.record.demand, "copies", within_s=RECOVERY_S_MAX)
-    for member in dealer.strike(cluster.ledgers):
-        others = [other for other in cluster.ledgers if other is not member]
-        with held_batch(dealer) as (batch, batch_id):
-            finding = f"replaced a damaged copy (the body of batch {batch_id} "
-
-            def is_named() -> bool:
-                bad_bits.flip_in_body(member, batch.body)  # Each time, since a late chunk from the leader may undo it.
-                return any(member.name in line and finding in line for line in cluster.ledger("status").stdout.splitlines())
-
-            demand(f"the ledger's status says that {member.name} {finding}…)", is_named)
-            demand_copies(dealer, batch.body)
-            for other in others:
-                os.kill(other.pid, signal.SIGSTOP)
-            bad_bits.flip_in_body(member, batch.body)
-            kill(cluster.coordinators)
-            start(cluster.coordinators)
-            demand("a new leader answers", dealer.clients.status)
-        time.sleep(2)  # The workers are awake, and need their inputs.
-        os.kill(member.pid, signal.SIGSTOP)
-        for other in others:
-            os.kill(other.pid, signal.SIGCONT)
-        demand(f"batch {batch_id} is proven from the good copies", lambda: dealer.clients.last_finished >= batch_id)
-        os.kill(member.pid, signal.SIGCONT)
-        demand("no copy is damaged any more", cluster.ledger_is_whole)
-
-
 def flip_point(dealer):
     """A bit flips in the leader's copies of a saved batch's point. The circuit takes any point, so no witness shows it."""
     inkwell = Dealer(dealer.cluster, dealer.cluster.tenants["inkwell"], dealer.random)
@@ -540,8 +523,9 @@ def cut_off_while_waiting(choose, dealer, timed=False):
         waiters = [dealer.clients.spawn(api.hold_open, at, path) for path in paths]
         time.sleep(1)
         demand("the stream and the wait are open", lambda: all(waiter.is_alive() for waiter in waiters), 0)
-        network.cut([victim], dealer.cluster.ledgers)
-        network.cut(dealer.cluster.ledgers, [victim])
+        others = [node for node in dealer.keepers() if node is not victim]
+        network.cut([victim], others)
+        network.cut(others, [victim])
         due = time.monotonic() + SILENCE_S_PROMISED
     have_ended = lambda: not any(waiter.is_alive() for waiter in waiters)
     is_unready = lambda: api.get(at, "/readyz").status == 503
@@ -557,15 +541,16 @@ def cut_off_while_waiting(choose, dealer, timed=False):
     demand(f"{victim.name} is ready again", lambda: api.get(at, "/readyz").status == 200, RECOVERY_S_MAX)
 
 
-def interrupt_rejoin(disk, dealer):
-    """While one member is catching up from a bad disk, it and others are killed, again and again."""
-    [member] = dealer.strike(dealer.member())
-    kill([member])
-    member.swap_disk(disk)
+def interrupt_rejoin(group, disk, dealer):
+    """While one of a group is catching up from a bad disk, it and others are killed, again and again."""
+    nodes = group(dealer)
+    [victim] = dealer.strike(dealer.random.sample(nodes, 1))
+    kill([victim])
+    victim.swap_disk(disk)
     for _ in range(4):
-        start(dealer.cluster.ledgers)
+        start(nodes)
         time.sleep(dealer.random.uniform(0, 1.5))
-        kill(dealer.random.sample(dealer.cluster.ledgers, dealer.random.randint(1, 3)))
+        kill(dealer.random.sample(nodes, dealer.random.randint(1, 3)))
 
 
 def overload(dealer):
@@ -637,6 +622,7 @@ def outvote_three_witnesses(dealer):
     kill([witness, *forgetful])
     for member in forgetful:
         member.swap_disk("old")
+    empty_the_mirrors(dealer)
     start(others)
     time.sleep(10)
 
@@ -698,7 +684,15 @@ WORKER_FAULTS = {
     "rack-pause": partial(pause, Dealer.rack),
     **{f"spot-{how}": partial(fleet.leave, how) for how in ("notice", "killed", "vanishes")},
 }
+ARCHIVE_FAULTS = {
+    "ledger-two-old-disks": go_back,
+    "folder-old": partial(put_folder_back, False),
+    "folder-old-restarted": partial(put_folder_back, True),
+    "bodies-damaged": partial(bad_bits.in_bodies, held_batch),
+}
+GROUPS = {"ledger": Dealer.members, "mirror": Dealer.coordinators}
 OTHER_FAULTS = {
+    **ARCHIVE_FAULTS,
     **{f"leader-{disk}-disk": partial(restart, Dealer.leader, disk) for disk in DISKS},
     "leader-terminate": partial(restart, Dealer.leader, "kept", number=signal.SIGTERM),
     "leader-pause": partial(pause, Dealer.leader, meanwhile=progress),
@@ -706,19 +700,20 @@ OTHER_FAULTS = {
     "leader-depose-idle": partial(depose, False),
     "leader-slow": partial(slow, Dealer.leader),
     "coordinator-pause": partial(pause, Dealer.coordinator),
-    "coordinators-kill": partial(restart, Dealer.coordinators, "empty"),
+    **{f"mirrors-{disk}-disks": partial(restart, Dealer.coordinators, disk) for disk in DISKS},
+    "mirror-full-disk": partial(fill_disk, Dealer.coordinator),
+    "mirror-pause-two": partial(pause, Dealer.two_coordinators),
+    "mirror-kill-two": partial(restart, Dealer.two_coordinators, "kept"),
     **{f"ledger-{disk}-disk": partial(restart, Dealer.member, disk) for disk in DISKS},
     "ledger-full-disk": partial(fill_disk, Dealer.member),
     "ledger-pause": partial(pause, Dealer.member),
     "ledger-slow": partial(slow, Dealer.member),
     "ledger-pause-two": partial(pause, Dealer.two_members),
     "ledger-kill-two": partial(restart, Dealer.two_members, "kept"),
-    **{f"ledger-outvote-{disk}": partial(outvote_the_witness, disk) for disk in ("empty", "old")},
-    **{f"ledger-interrupted-{disk}": partial(interrupt_rejoin, disk) for disk in DISKS},
-    "ledger-two-old-disks": roll_back,
-    "ledger-two-old-disks-replayed": go_back,
-    "ledger-flipped-bit": flip_bit,
-    "ledger-bad-bit": bad_bits.in_ledger,
+    **{f"ledger-machine-{disk}-disk": partial(lose_machine, disk) for disk in DISKS},
+    **{f"{it}-outvote-{disk}": partial(outvote_the_witness, GROUPS[it], disk) for it in GROUPS for disk in DISKS[1:]},
+    **{f"{it}-interrupted-{disk}": partial(interrupt_rejoin, GROUPS[it], disk) for it in GROUPS for disk in DISKS},
+    **{f"{it}-bad-bit": partial(bad_bits.on_disk, GROUPS[it]) for it in GROUPS},
     "leader-bad-bit": partial(bad_bits.in_leader, held_batch),
     "queue-leader-bad-point": flip_point,
     "open-abandoned": streams.abandon_one,
@@ -732,11 +727,11 @@ OTHER_FAULTS = {
     **{f"cut-leader-{way}": partial(partition, Dealer.leader, everyone, way) for way in WAYS},
     **{f"cut-member-{way}": partial(partition, Dealer.member, everyone, way) for way in WAYS},
     **{f"cut-rack-{way}": partial(partition, Dealer.rack, everyone, way) for way in WAYS},
-    "cut-leader-from-ledger": partial(partition, Dealer.leader, Dealer.members, "both"),
+    "cut-leader-from-members": partial(partition, Dealer.leader, Dealer.members, "both"),
     "cut-waiting-leader": partial(cut_off_while_waiting, Dealer.leader),
     "cut-waiting-leader-timed": partial(cut_off_while_waiting, Dealer.leader, timed=True),
     "cut-waiting-coordinator": partial(cut_off_while_waiting, Dealer.coordinator, timed=True),
-    "cut-ledger-answers": partial(partition, Dealer.leader, Dealer.members, "in"),
+    "cut-ledger-answers": partial(partition, Dealer.leader, Dealer.keepers, "in"),
     "cut-leader-from-workers": partial(partition, Dealer.leader, workers, "both"),
     "cut-leader-from-standbys": partial(partition, Dealer.leader, Dealer.coordinators, "both"),
     "cut-answers-to-clients": partial(partition, Dealer.coordinator, lambda _: [network.CLIENTS], "out"),
@@ -770,15 +765,20 @@ OPERATIONS = {
 def can_play(name, cluster):
     if name.startswith(("spot-", "zone-")) and not fleet.spot_workers(cluster):
         return False
+    if (name.startswith("ledger-") or "member" in name) and not cluster.ledgers:
+        return False
     if name.startswith("bucket-"):
         return bool(cluster.bucket)
+    if name.startswith("folder-"):
+        return cluster.has_folder()
+    if name == "bodies-damaged":
+        return not cluster.bucket
     if name.startswith(("cut-", "zone-cut", "disk-")) or name.endswith("full-disk"):
         return cluster.isolated
     if name.startswith(("queue-", "neighbour-")):
         return bool(cluster.tenants)
     if name.startswith("five-"):
         return len(cluster.ledgers) == 5
-    if name.startswith("ledger-two-old-disks"):
-        has_archive = bool(cluster.coordinators[0].flag("archive"))
-        return len(cluster.ledgers) == 3 and has_archive == name.endswith("-replayed")
+    if name == "ledger-two-old-disks":
+        return len(cluster.ledgers) == 3
     return True

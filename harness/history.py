@@ -57,7 +57,6 @@ class History:
         self.saved = HighWater((call, max(saved, done)) for call, saved, done in facts)
         self.done = HighWater((call, done) for call, _, done in facts)
         self.epoch = HighWater((call, call["body"].get("epoch", 0)) for call in self.statuses)
-        self.pruned = HighWater((call, call["body"].get("last_pruned") or 0) for call in self.statuses)
 
     def key_set_of(self, outcome):
         """The pinned set of keys that an outcome names, with the `key` of that size, or an empty one."""

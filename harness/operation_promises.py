@@ -1,12 +1,8 @@
-"""The checks of a change of keys, of revocations and of pruning. They are like those in promises.py."""
+"""The checks of a change of keys, and of revocations. They are like those in promises.py."""
 
 import math
-from bisect import bisect_left
 
 from promises import check
-
-# The leader prunes now and then, and keeps the last proof of a chain with the failures after it.
-PRUNING_LAG_MAX = 100
 
 
 def reigns(history):
@@ -73,27 +69,3 @@ def a_revoked_name_stays_out(history):
         for call in filter(is_later, history.statuses):
             if name not in call["body"]["credentials"]["revoked"]:
                 yield "revocation", call, f"the status has forgotten that line {revoked['line']} revoked {name}"
-
-
-@check
-def only_old_outcomes_are_pruned(history):
-    kept = history.run.get("keep_outcomes")
-    statuses = sorted(history.statuses, key=lambda call: call["began"])
-    starts = [call["began"] for call in statuses]
-    for call in statuses:
-        pruned, done = call["body"].get("last_pruned") or 0, call["body"]["last_published"]
-        if history.run["local"] and pruned > max(0, done - kept if kept else 0):
-            yield "pruning", call, f"ids up to {pruned} are pruned, of {done}"
-    for call in history.http:
-        first = call["id"] or call["route"] == "/v1/outcomes" and int(call["query"].get("after", 0)) + 1
-        if call["route"].endswith("/cancel") and call["status"] == 410:
-            first = int(call["route"].split("/")[3])
-        pruned, line = history.pruned.before(call["began"])
-        if first and call["status"] in (200, 404) and first <= pruned:
-            yield "stale", call, f"id {first} gets {call['status']}, after line {line} had shown it pruned"
-        later = statuses[bisect_left(starts, call["at"]) :][:1] if first and call["status"] == 410 else []
-        for status in later:
-            if first > (status["body"].get("last_pruned") or 0):
-                yield "pruning", call, f"id {first} gets 410, and line {status['line']} shows that it is not pruned"
-    if kept and history.pruned.ever() < history.done.ever() - kept - PRUNING_LAG_MAX:
-        yield "pruning", history.run, f"only ids up to {history.pruned.ever()} were pruned, of {history.done.ever()}"

@@ -25,6 +25,7 @@ if TYPE_CHECKING:
 __all__ = ["FAULTS", "Bucket"]
 
 Links = Callable[["Dealer"], tuple[list[Node], list[Any]]]
+DISK_OWNERS = ("leader", "standby", "member")
 # What strace does to a node's calls. Its logs are written with `write`, which is left alone.
 DISK_FAULTS = {
     "slow": ("fsync,fdatasync", "delay_enter=400ms"),
@@ -53,17 +54,13 @@ def any_port(dealer: "Dealer") -> tuple[list[Node], list[Any]]:
 
 
 def any_link(dealer: "Dealer") -> tuple[list[Node], list[Any]]:
-    first, second = dealer.two_members()
-    return [dealer.random.choice([first, *dealer.cluster.coordinators])], [second]
+    first, second = dealer.random.sample(dealer.keepers(), 2)
+    return [dealer.random.choice([node for node in (first, *dealer.coordinators()) if node is not second])], [second]
 
 
-def leader_to_port(index: int, dealer: "Dealer") -> tuple[list[Node], list[Any]]:
-    return dealer.leader(), only_port(index, dealer.members())
-
-
-def standby_to_leader(dealer: "Dealer") -> tuple[list[Node], list[Any]]:
+def leader_to_mirrors(dealer: "Dealer") -> tuple[list[Node], list[Any]]:
     leader = dealer.leader()
-    return [dealer.random.choice([node for node in dealer.coordinators() if node not in leader])], leader
+    return leader, only_port(1, [node for node in dealer.coordinators() if node not in leader])
 
 
 def block(links: Links, how: str, dealer: "Dealer") -> None:
@@ -76,7 +73,7 @@ def block(links: Links, how: str, dealer: "Dealer") -> None:
 
 def trouble_disk(role: str, how: str, dealer: "Dealer") -> None:
     """The node goes on running, unlike one that comes back on a full disk."""
-    [node] = dealer.strike(dealer.leader() if role == "leader" else dealer.member())
+    [node] = dealer.strike(getattr(dealer, role)())
     calls, fault = DISK_FAULTS[how]
     pids = [f"--attach={pid}" for pid, group in process_groups().items() if group == node.pid]
     command = ["strace", "-f", "-qq", "-o/dev/null", f"--trace={calls}", f"--inject={calls}:{fault}", *pids]
@@ -118,13 +115,14 @@ LINKS: dict[str, Links] = {
     "one-link": any_link,
     "one-port": any_port,
     "leader-to-two-members": lambda dealer: (dealer.leader(), dealer.two_members()),
-    "leader-to-etcd": partial(leader_to_port, 0),
-    "leader-to-guards": partial(leader_to_port, 2),
-    "standby-to-leader": standby_to_leader,
+    "leader-to-members": lambda dealer: (dealer.leader(), dealer.members()),
+    "leader-to-mirrors": leader_to_mirrors,
+    "leader-to-standby": lambda dealer: (dealer.leader(), dealer.standby()),
+    "standby-to-leader": lambda dealer: (dealer.standby(), dealer.leader()),
 }
 FAULTS: dict[str, Callable[["Dealer"], None]] = {
     **{f"cut-{name}-{how}": partial(block, LINKS[name], how) for name in LINKS for how in ("dropped", "refused")},
-    **{f"disk-{role}-{how}": partial(trouble_disk, role, how) for role in ("leader", "member") for how in DISK_FAULTS},
+    **{f"disk-{role}-{how}": partial(trouble_disk, role, how) for role in DISK_OWNERS for how in DISK_FAULTS},
     **{
         f"bucket-{how}": partial(trouble_bucket, how)
         for how in ("hangs", "slow", "read-errors", "write-errors", "some-errors")

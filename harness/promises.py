@@ -18,7 +18,7 @@ CONNECT_S_MAX = 15
 OPEN_UPLOADS_MAX, SILENT_UPLOAD_S_MAX = 4, 10
 FLOOD_PER_S_MIN = 7500
 MEMORY_MIB_MAX = {"coordinator": 512, "ledger": 1024}
-DISK_MIB_MAX = {"coordinator": 16, "ledger": 1024}
+DISK_MIB_MAX = {"coordinator": 64, "ledger": 1024}
 REFUSED_WITH = {"malformed": {400}, "foreign": {422}, "oversized": {413}, "miscounted": {400, 413}}
 CHECKS = []
 
@@ -55,8 +55,6 @@ def nothing_saved_is_lost(history):
                 yield "P8", audit, f"coordinator {audit['to']} does not list the outcomes of the healed cluster"
         elif audit["last_id"] != history.saved.ever():
             yield "P1", audit, f"{history.saved.ever()} ids were given out, and outcomes end at {audit['last_id']}"
-    if unseen := sorted(set(range(1, history.pruned.ever() + 1)) - history.outcomes.keys()):
-        yield "P1", history.run, f"ids {unseen[:8]} were pruned before any client saw their outcomes"
 
 
 @check
@@ -283,9 +281,8 @@ def statuses_in_service(history, call):
         return {408, 429, 503} | (set() if call.get("too_few_workers") else usual)
     if call["route"].startswith("/v1/queues/"):
         return {204, 409, 503} if call["method"] == "DELETE" else {200, 503}
-    pruned = {410} if history.pruned.ever() else set()
     if call["route"].endswith("/cancel"):
-        return {200, 404, 409, 503} | pruned
+        return {200, 404, 409, 503}
     if call["route"] == "/readyz":
         return {200, 503}
     if call["route"].endswith("/drain"):
@@ -295,9 +292,9 @@ def statuses_in_service(history, call):
     if call["route"].startswith("/v1/keys/"):
         return {204, 503} | ({409} if call["route"].endswith("/remove") else set())
     if call["id"] or call["route"].endswith("/timeline"):
-        return {200, 404, 503} | pruned
+        return {200, 404, 503}
     if call["route"] == "/v1/outcomes":
-        return {200, 503} | pruned
+        return {200, 503}
     # Only the ledger knows which key is current. The first key, asked for by its digest, needs no ledger.
     needs_no_ledger = call["route"] == "/v1/key" and "digest" in call["query"] and not history.queue
     return {200, 503} if call["route"].startswith("/v1/") and not needs_no_ledger else {200}

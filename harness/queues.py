@@ -30,7 +30,7 @@ QUEUES = {
 WATCHED_PROOFS = 3
 
 
-def add_all(dealer, circuit, keep_outcomes):
+def add_all(dealer, circuit):
     """Makes each queue's keys and token, adds it, and starts its clients."""
     cluster, record, tokens = dealer.cluster, dealer.record, {}
     credentials = f"--credentials={cluster.credentials}"
@@ -45,7 +45,7 @@ def add_all(dealer, circuit, keep_outcomes):
         state.mkdir()
         part.write(
             "run", seed=dealer.clients.seed, key=(keys / "verifying-key.hex").read_text().strip(), local=True,
-            backlog_max=queue["backlog_max"], deadline_s=DEADLINE_S, keep_outcomes=keep_outcomes,
+            backlog_max=queue["backlog_max"], deadline_s=DEADLINE_S,
         )  # fmt: skip
         bodies, has_blobs = batches.generated(cluster.tutti, state, keys, dealer.clients.seed), "--blobs" in queue["flags"]
         if has_blobs:
@@ -57,8 +57,7 @@ def add_all(dealer, circuit, keep_outcomes):
         add(dealer, name)
         clients.start(PACE * dealer.clients.every_s)
         part.write("pace", every_s=clients.every_s)
-        if keep_outcomes:
-            clients.helpers.append(clients.spawn(clients.reread))
+        clients.helpers.append(clients.spawn(clients.reread))
         clients.send_next()
         clients.demand_progress("queues", "at first")
 

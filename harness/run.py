@@ -36,7 +36,6 @@ LONG = {
     "workers": 16,
     "worker_memory": 191,
     "backlog_max": 8,
-    "keep_outcomes": 200,
     "members": 3,
     "spot_percent": 50,
     "trials": 5,
@@ -47,11 +46,11 @@ LONG = {
 }
 SHORT = {
     "slices": 2, "rows_log2": 15, "workers": 4, "backlog_max": 3, "trials": 1, "batches": [3, 0, 0],
-    "keep_outcomes": 0, "members": 3, "worker_memory": 130, "queues": False, "streams": False, "spot_percent": 0,
+    "members": 3, "worker_memory": 130, "queues": False, "streams": False, "spot_percent": 0,
     "faults": [
         "worker-empty-disk", "worker-flip", "workers-all-stale", "worker-damaged-keys",
-        "leader-depose", "cut-leader-in", "ledger-outvote-old", "ledger-two-old-disks*",
-        "ledger-flipped-bit", "cut-waiting-leader", "everything-empty-disk", "strangers",
+        "leader-depose", "cut-leader-in", "ledger-outvote-old", "ledger-two-old-disks",
+        "bodies-damaged", "cut-waiting-leader", "everything-empty-disk", "strangers",
     ],
 }  # fmt: skip
 
@@ -74,13 +73,10 @@ def main():
     flags += ["--threads=1", "--coordinators=3", f"--coordinator-flag=--backlog-max={options.backlog_max}"]
     # So small a job keeps its cadence on one worker. Without a floor, only the loss of all would bring refusals.
     flags.append(f"--coordinator-flag=--workers-needed={math.ceil(options.workers * 3 / 4)}")
-    if options.keep_outcomes:
-        flags.append(f"--coordinator-flag=--keep-outcomes={options.keep_outcomes}")
-    if not options.archive:
-        flags.append("--coordinator-flag=--no-archive")
+    if options.members:
+        flags.append(f"--members={options.members}")
     if bucket := options.bucket and partial_faults.Bucket():
         os.environ.update(bucket.env)
-        flags.append("--coordinator-flag=--archive=s3://bucket/tutti")
     tutti = options.tutti.resolve()
     poisons = [*faults.POISONS, *(queues.POISONS if options.queues else [])]
     if any(fnmatch(name, pattern) for name in poisons for pattern in options.faults):
@@ -88,9 +84,8 @@ def main():
         flags.append("--coordinator-flag=--check-time=5")
     cluster = Cluster(tutti, out / "cluster", flags, record, isolated)
     cluster.tutti = options.tutti.resolve()  # Only the nodes need the poisoned program, which writes no blobs.
-    cluster.bucket = bucket
     try:
-        cluster.adopt(options.members)
+        cluster.adopt(bucket)
         exercise(cluster, options)
     finally:
         cluster.stop()
@@ -123,31 +118,28 @@ def parse():
     )
     parser.add_argument("--worker-memory", type=int, metavar="MIB", help="tight, so that passing it would show")
     parser.add_argument("--queues", action=argparse.BooleanOptionalAction, help="three more queues (see queues.py)")
-    parser.add_argument(
-        "--no-archive", dest="archive", action="store_false", help="so that no replay hides what the ledger itself loses"
-    )
+    parser.add_argument("--members", type=int, choices=(0, 3, 5), help="with 0, the archive is a folder")
     parser.add_argument("--bucket", action="store_true", help="keep the archive in an S3 server, as 'bucket-*' needs")
     parser.add_argument("--streams", action=argparse.BooleanOptionalAction, help="slow uploads too (see streams.py)")
     parser.add_argument("--spot-percent", type=int, help="of the workers join by token, as 'spot-*' and 'zone-*' need")
     parser.add_argument("--sizes", type=int, default=1, help="of the first keys; with several, batches differ in size")
-    for name in ("payments", "slices", "rows-log2", "workers", "backlog-max", "keep-outcomes", "members", "trials"):
+    for name in ("payments", "slices", "rows-log2", "workers", "backlog-max", "trials"):
         parser.add_argument(f"--{name}", type=int)
     parser.set_defaults(**SHORT if "--short" in sys.argv else LONG)
     options = parser.parse_args()
     if bool(options.slices) != bool(options.rows_log2):
         parser.error("give both --slices and --rows-log2, or neither")
-    if options.bucket and (options.members != 3 or not options.archive):
-        parser.error("--bucket needs an archive, and three members")
+    if options.bucket:
+        options.members = 0
     return options
 
 
 def exercise(cluster, options):
     record, keys = cluster.record, cluster.folder / "keys"
-    outcomes_served = 0 if options.archive else options.keep_outcomes  # 0 is all: an archive serves the pruned ones.
     record.write(
         "run", seed=options.seed, urls=cluster.urls, key=(keys / "verifying-keys.txt").read_text().strip(), local=True,
         backlog_max=options.backlog_max, cores=len(os.sched_getaffinity(0)), argv=sys.argv[1:], short=options.short,
-        worker_memory_mib=int(cluster.workers[0].flag("memory")), keep_outcomes=outcomes_served,
+        worker_memory_mib=int(cluster.workers[0].flag("memory")),
         workers_needed=int(cluster.coordinators[0].flag("workers-needed")),
     )  # fmt: skip
     capacity = json.loads((keys / "manifest.json").read_text())["params"]["capacity"]
@@ -167,11 +159,10 @@ def exercise(cluster, options):
             supply.slices_min = min(supply.slices_min, slices)
         clients.start(every_s=1)
         clients.spawn(meter.watch_usage, cluster, clients.stopped)
-        if options.keep_outcomes:
-            clients.helpers.append(clients.spawn(clients.reread))
+        clients.helpers.append(clients.spawn(clients.reread))
         run_trials(dealers[0], options)
         if options.queues:
-            queues.add_all(dealers[2], clients.status()["circuit"]["params"], outcomes_served)
+            queues.add_all(dealers[2], clients.status()["circuit"]["params"])
         for each in [clients, *cluster.tenants.values()] if options.streams else []:
             each.helpers.append(each.spawn(streams.keep_streaming, each))
         run_storm(*dealers, options)

@@ -23,8 +23,6 @@ OPENINGS = [
     b"\xff" * 16,
 ]
 REQUESTS = [
-    b'POST /v3/kv/range HTTP/1.1\r\nHost: x\r\nContent-Length: 33\r\n\r\n{"key":"AA==","range_end":"AA=="}',
-    b"GET /members HTTP/1.1\r\nHost: x\r\n\r\n",
     b"GET /v1/outcomes HTTP/1.1\r\nHost: x\r\n\r\n",
 ]
 

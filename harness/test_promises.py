@@ -3,6 +3,7 @@
 import faulthandler
 import unittest
 
+import disk_promises
 import fleet_promises
 import operation_promises
 import promises
@@ -67,6 +68,18 @@ class Fleet(unittest.TestCase):
         check = fleet_promises.the_signal_asks_for_enough_workers_to_admit
         statuses = (answer("/v1/status", workers={"wanted": wanted}) for wanted in (3, 2))
         self.assertEqual(broken(check, *statuses, workers_needed=3), ["signal"])
+
+
+class Restores(unittest.TestCase):
+    def test_only_the_skipped_ids_may_show_as_lost_and_only_afterwards(self):
+        def judge(batch_id, at):
+            restore = {"event": "restore", "at": 10, "snapshot_at": 5, "last_safe": 3, "last_id": 6}
+            lost = {"event": "outcome", "at": at, "outcome": {"batch_id": batch_id, "lost": True}}
+            events = disk_promises.without_what_was_given_up([restore, lost])
+            return broken(disk_promises.no_outcome_is_forgotten, *events)
+
+        self.assertEqual(judge(4, at=11) + judge(6, at=11), [])
+        self.assertEqual(judge(3, at=11) + judge(7, at=11) + judge(4, at=9), ["P1"] * 3)
 
 
 class Readiness(unittest.TestCase):

@@ -66,6 +66,26 @@ const FAULT_RUNS: &[(&str, (usize, u32), &str)] = &[
         "run.py --short --trials 0 --spot-percent 50 --faults \
          workers-refuse-renamed rack-hang rack-nearly-there poison-* spot-all-replaced zone-faded",
     ),
+    (
+        "faults, with a folder",
+        (2, 130),
+        "run.py --short --members 0 --trials 0 --faults mirror-outvote-old folder-old* bodies-damaged \
+         leader-depose cut-leader-in cut-waiting-leader everything-empty-disk",
+    ),
+    (
+        "partial faults, with a bucket",
+        (2, 170),
+        "run.py --short --bucket --trials 0 --faults cut-leader-to-mirrors-dropped bucket-hangs bucket-read-errors \
+         bucket-write-errors disk-leader-very-slow disk-standby-fills fleet-scales-down",
+    ),
+    (
+        "partial faults, with members",
+        (2, 100),
+        "run.py --short --trials 0 --faults cut-leader-to-two-members-refused cut-leader-to-members-dropped \
+         disk-member-fills ledger-machine-old-disk",
+    ),
+    ("lost disks, with a folder", (4, 170), "disks.py --shapes lone folder --jobs 4"),
+    ("lost disks, with members", (3, 170), "disks.py --shapes members --jobs 2"),
 ];
 
 /// Where timed steps keep their files, if that has this much room for each core. On a disk they would wait for the

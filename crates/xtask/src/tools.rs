@@ -22,7 +22,7 @@ pub enum Tool {
     Browser,
     /// What the manual's examples and the tests' scripts call, and a bare Debian lacks.
     Utilities,
-    /// `ip` and `nft`, to make test hosts and cut them off.
+    /// `ip` and `nft`, to make test hosts and cut them off, and what it takes to break their disks.
     Network,
     /// SeaweedFS, as the program `weed`: a real S3 server.
     Seaweed,
@@ -75,9 +75,12 @@ impl Tool {
             Self::Browser => &[(&["chromium", "--version"], "chromium")],
             Self::Valgrind => &[(&["valgrind", "--version"], "valgrind")],
             Self::FakeTime => &[(&["faketime", "--version"], "faketime")],
-            Self::Network => {
-                &[(&["nft", "--version"], "nftables"), (&["ip", "-V"], "iproute2"), (&["strace", "-V"], "strace")]
-            }
+            Self::Network => &[
+                (&["nft", "--version"], "nftables"),
+                (&["ip", "-V"], "iproute2"),
+                (&["strace", "-V"], "strace"),
+                (&["mkfs.ext4", "-V"], "e2fsprogs"),
+            ],
             Self::Emulator => &[
                 (&["qemu-aarch64", "--version"], "qemu-user"),
                 (&["aarch64-linux-gnu-gcc", "--version"], "gcc-aarch64-linux-gnu"),
