@@ -18,9 +18,12 @@ class Bucket(http.server.ThreadingHTTPServer):
 
     request_queue_size = 128
 
-    def __init__(self):
+    def __init__(self, twin=None):
+        """A `twin` has the same objects, and is another way to them."""
         super().__init__(("127.0.0.1", 0), Handler)
         self.objects, self.lock, self.fault = {}, threading.Lock(), lambda verb, key: False
+        if twin:
+            self.objects, self.lock = twin.objects, twin.lock
         self.refusal = error(403, "AccessDenied")
         self.env = {
             "AWS_ENDPOINT": f"http://127.0.0.1:{self.server_port}",

@@ -23,10 +23,10 @@ ROOT = Path(__file__).resolve().parents[2]
 PAYMENT_FIXTURES = ROOT / "crates/payments/tests/fixtures/bls12-381"
 TINY = "--insecure-test-keys --curve bn254 --circuit random-plain --slices 2 --rows-log2 6"
 PAYMENTS = "--insecure-test-keys --curve bn254 --accounts-max 1000 --rows-log2 15"
-EARLIER = "tutti-earlier"  # The earlier release's program, in a case that is marked `@needs_earlier`.
+NO_WORKERS = "--workers-needed 0"
 PATIENCE = 300  # The seconds that any step of setting up may take.
 
-CASES, FIXED, NEED_ROOT, NEED_EARLIER = {}, set(), set(), set()
+CASES, FIXED, NEED_ROOT = {}, set(), set()
 processes, ports = [], set()
 
 
@@ -47,11 +47,6 @@ def fixed(function):
 
 def needs_root(function):
     NEED_ROOT.add(function.__name__)
-    return function
-
-
-def needs_earlier(function):
-    NEED_EARLIER.add(function.__name__)
     return function
 
 
@@ -88,16 +83,15 @@ def free_port():
 
 
 @contextlib.contextmanager
-def scratch(program, earlier):
+def scratch(program):
     """Works in an empty folder, with `program` as `tutti`, and ends every process afterwards."""
-    programs = {name: path.resolve(strict=True) for name, path in (("tutti", program), (EARLIER, earlier)) if path}
+    program = program.resolve(strict=True)
     for name in list(os.environ):
         if name.startswith(("AWS_", "TUTTI", "RUST_LOG")) or name.lower().endswith("_proxy"):
             del os.environ[name]
     with tempfile.TemporaryDirectory(ignore_cleanup_errors=True) as home, contextlib.chdir(home):
         Path("bin").mkdir()
-        for name, path in programs.items():
-            Path("bin", name).symlink_to(path)
+        Path("bin/tutti").symlink_to(program)
         os.environ["XDG_CACHE_HOME"] = f"{home}/cache"
         os.environ["PATH"] = f"{home}/bin:{ROOT}/bin:{ROOT}/.venv/bin:{os.environ['PATH']}"
         try:
@@ -131,6 +125,12 @@ def run(line):
     return ended
 
 
+def ruin(files):
+    """More damage than a checksum can mend."""
+    for file in need([file for file in files if file.is_file()], "there is no such file"):
+        file.write_bytes(bytes(byte ^ 0x5A for byte in file.read_bytes()))
+
+
 def circom(name, source):
     Path(f"{name}.circom").write_text(f"pragma circom 2.1.0;\n{source}\n")
     compiler = ROOT / "tests/js/node_modules/circom2/cli.js"
@@ -143,24 +143,21 @@ def copy_payments():
     return json.loads((PAYMENT_FIXTURES / "payments.json").read_text())
 
 
-def unpack_earlier_keys(name):
-    """Brings in an earlier release's keys for circom's steps, and makes the set `name` the cluster's."""
-    run(f"tar --no-same-owner -xzf '{ROOT}/crates/tutti/tests/end_to_end/stored/55409c0c-circom.tar.gz'")
-    run(f"rm -r keys && cp -r {name} keys")
-
-
 class Process:
     """A `tutti` in the background."""
 
-    def __init__(self, name, words, env=None, program="tutti"):
-        self.program, self.words, self.env, self.log = program, words, env or {}, Path(f"{name}.log")
+    def __init__(self, name, words, env=None):
+        self.words, self.env, self.log = words, env or {}, Path(f"{name}.log")
         self.start()
         processes.append(self)
 
     def start(self):
         with self.log.open("a") as log:
-            command = [self.program, *self.words.split()]
+            command = ["tutti", *self.words.split()]
             self.child = subprocess.Popen(command, stdout=log, stderr=log, env=os.environ | self.env, process_group=0)
+
+    def signal(self, number):
+        os.killpg(self.child.pid, number)
 
     def runs(self):
         return self.child.poll() is None
@@ -200,25 +197,36 @@ class Answer:
 
 
 class Cluster:
-    """Makes keys, and a ledger that is embedded unless it has members. Its archive is a folder, or the bucket.
+    """Makes keys, and runs the nodes `c0`, `m0`, `w0` and so on. Its archive is a folder, the bucket or the members."""
 
-    Commands and new nodes run `program`, which a case may change.
-    """
-
-    def __init__(self, setup=TINY, coordinators=1, members=0, bucket=None, program="tutti"):
-        self.program = program
-        run(f"{program} setup --dir . {setup}")
+    def __init__(self, setup=TINY, coordinators=1, members=0, bucket=None):
+        run(f"tutti setup --dir . {setup}")
         self.token, self.seed = Path("credentials/token").read_text().strip(), 0
         self.apis = [free_port() for _ in range(coordinators)]
         self.links = [free_port() for _ in range(coordinators)]
-        self.members = [f"127.0.0.1:{free_port()}/{free_port()}/{free_port()}" for _ in range(members)]
+        self.mirrors = [f"127.0.0.1:{port}" for port in self.links]
+        self.members = [f"127.0.0.1:{free_port()}" for _ in range(members)]
         self.archive = "s3://bucket/tutti" if bucket else "archive"
         self.nodes = {}
         self.url = f"http://127.0.0.1:{self.apis[0]}"
-        # The flags with which commands find the API and the ledger.
-        self.api = f"--url {self.url} --token-file credentials/token"
-        self.ledger = f"--members {','.join(self.members)} --credentials credentials" if members else "--data-dir c0"
+        self.api = f"--url {self.url} --token-file credentials/token"  # How commands find the API.
         os.environ.update(bucket.env if bucket else {})
+
+    @property
+    def ledger(self):
+        """How commands find the archive, and the mirrors: through their coordinators, or else in their folders."""
+        archive = f"--members {','.join(self.members)}" if self.members else f"--archive {self.archive}"
+        flags = f"{archive} --credentials credentials --coordinators {','.join(self.mirrors)}"
+        names = [f"c{self.links.index(int(mirror.split(':')[1]))}" for mirror in self.mirrors]
+        stopped = [name for name in names if Path(name).exists() and not (name in self.nodes and self.nodes[name].runs())]
+        return " ".join([flags, *(f"--data-dir {name}" for name in stopped)])
+
+    def operate(self, words):
+        """Runs `tutti ledger`, and again while it fails, as it may while nodes are starting."""
+        tries = []
+        until(lambda: tries.append(attempt(f"tutti ledger {words} {self.ledger}")) or not tries[-1].code, PATIENCE / 5)
+        need(not tries[-1].code, f"tutti ledger {words}: {tries[-1].said}")
+        return tries[-1]
 
     def start(self, flags="", workers=1, worker_flags="--memory 600"):
         self.start_ledger()
@@ -226,46 +234,54 @@ class Cluster:
             self.start_coordinator(k, f"--workers {max(workers, 1)} {flags}")
         for k in range(workers):
             self.start_worker(f"w{k}", worker_flags)
-        self.wait_for_earlier_release()
         self.wait_ready(workers)
         return self
 
-    def wait_for_earlier_release(self):
-        """Its first leader can say 404 for `default` while it is still adding that queue."""
-        if self.program == EARLIER:
-            wait_for("the queue `default`", lambda: self.call("GET", "/v1/queues/default/status").code == 200)
-
     def start_node(self, role, name, flags):
-        words = f"{role} --name {name} --data-dir {name} --credentials credentials {flags}"
-        self.nodes[name] = Process(name, words, program=self.program)
+        self.nodes[name] = Process(name, f"{role} --name {name} --data-dir {name} --credentials credentials {flags}")
         return self.nodes[name]
 
-    def change_release(self, program):
-        """Kills every node that runs, and starts each again with this program."""
-        self.program = program
-        running = [node for node in self.nodes.values() if node.runs()]
-        for node in self.nodes.values():
-            node.kill()
-            node.program = program
-        for node in running:
-            node.start()
-
-    def start_members(self, flags=""):
+    def start_members(self):
         for k in range(len(self.members)):
             if f"m{k}" not in self.nodes:
-                self.start_node("ledger", f"m{k}", f"--member {k} --members {','.join(self.members)} {flags}")
+                self.start_node("ledger", f"m{k}", f"--member {k} --members {','.join(self.members)}")
 
-    def start_ledger(self):
+    def start_ledger(self, flags=""):
         self.start_members()
-        archive = f"--archive {self.archive}" if self.archive else ""
-        wait_for("a ledger", lambda: attempt(f"{self.program} ledger init {self.ledger} {archive}").code == 0)
+        self.operate(f"init {flags}")
 
-    def start_coordinator(self, k, flags, keys="keys"):
-        if self.members:
-            flags += f" --ledger {','.join(self.members)}"
-        addresses = f"--api 127.0.0.1:{self.apis[k]} --listen 127.0.0.1:{self.links[k]}"
-        archive = f"--archive {self.archive}" if self.archive else "--no-archive"
-        self.start_node("coordinator", f"c{k}", f"{addresses} --keys {keys} {archive} {flags}")
+    def start_coordinator(self, k, flags="--workers 1", keys="keys"):
+        own = f"127.0.0.1:{self.links[k]}"
+        flags += f" --ledger {','.join(self.members)}" if self.members else f" --archive {self.archive}"
+        if len(self.mirrors) > 1:
+            flags += f" --coordinators {','.join(self.mirrors)} --advertise {self.mirrors[k]}"
+        return self.start_node("coordinator", f"c{k}", f"--api 127.0.0.1:{self.apis[k]} --listen {own} --keys {keys} {flags}")
+
+    def coordinators(self):
+        return [node for name, node in self.nodes.items() if name.startswith("c")]
+
+    def leader(self):
+        return int(self.status()["leader"].removeprefix("c"))
+
+    def give_the_lead_to(self, k):
+        """Stops each other leader until somebody else leads."""
+
+        def leads():
+            if (leader := self.insist("GET", "/v1/status", k=k).body["leader"]) != f"c{k}":
+                self.nodes[leader].stop()
+                wait_for("a successor", lambda: self.insist("GET", "/v1/status", k=k).body["leader"] != leader)
+                self.nodes[leader].start()
+                self.insist("GET", "/v1/status", k=int(leader.removeprefix("c")))
+            return leader == f"c{k}"
+
+        wait_for(f"c{k} to lead", leads)
+
+    def destroy(self, *names):
+        """Kills these nodes, and deletes their disks."""
+        for name in names:
+            self.nodes[name].kill()
+        for name in names:
+            shutil.rmtree(name)
 
     def start_worker(self, name, flags="--memory 600", keys="keys", links=None, threads=1):
         links = ",".join(f"127.0.0.1:{port}" for port in links or self.links)
@@ -281,8 +297,8 @@ class Cluster:
         wait_for(f"`{queue}` to be ready with {workers} workers", is_ready)
 
     def add_queue(self, name, setup, flags=""):
-        run(f"{self.program} setup --dir . --keys keys/{name} {setup}")
-        run(f"{self.program} queue add {name} --force {flags} {self.api}")
+        run(f"tutti setup --dir . --keys keys/{name} {setup}")
+        run(f"tutti queue add {name} --force {flags} {self.api}")
 
     def call(self, method, path, body=None, k=0, token=None, key=None, host="127.0.0.1", seconds=15):
         headers = {"Authorization": f"Bearer {token or self.token}"} | ({"Idempotency-Key": key} if key else {})
@@ -314,15 +330,12 @@ class Cluster:
     def worker_states(self):
         return {worker["name"]: worker["state"] for worker in self.get("/v1/cluster")["workers"]}
 
-    def is_archive_behind(self):
-        return "\ntutti_archive_behind 0" not in self.get("/metrics")["detail"]
-
     def generate(self, queue="default", flags=""):
         """Writes the queue's next batch to the file `batch`, and returns it."""
         self.seed += 1
         keys = "keys" if queue == "default" else f"keys/{queue}"
         Path("batch").unlink(missing_ok=True)
-        run(f"{self.program} generate --dir . --keys {keys} --queue {queue} --seed {self.seed} --out batch {flags}")
+        run(f"tutti generate --dir . --keys {keys} --queue {queue} --seed {self.seed} --out batch {flags}")
         return Path("batch").read_bytes()
 
     def submit(self, body=None, queue="default", **how):

@@ -25,7 +25,6 @@ ALONE = ["unshare", "--net", "--pid", "--mount-proc", "--kill-child", "sh", "-c"
 def parse_options():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--tutti", type=Path, default=rig.ROOT / "target/release/tutti")
-    parser.add_argument("--earlier", type=Path, help="the earlier release's program, which some cases need")
     parser.add_argument("--jobs", type=int, default=6, help="how many cases run at once; they mostly wait")
     parser.add_argument("--control", action="store_true", help="leave each trigger out: every case must then hold")
     parser.add_argument("--inside", help=argparse.SUPPRESS)
@@ -36,7 +35,7 @@ def parse_options():
 def ends_as_expected(name, options, wrapper):
     began = time.monotonic()
     command = [*wrapper, sys.executable, "-B", __file__, f"--tutti={options.tutti}", f"--inside={name}"]
-    command += ["--control"] * options.control + [f"--earlier={options.earlier}"] * bool(options.earlier)
+    command += ["--control"] * options.control
     try:
         done = subprocess.run(command, input="", capture_output=True, text=True, timeout=SECONDS_MAX, check=False)
         code, said = done.returncode, (done.stdout + done.stderr).strip()
@@ -57,7 +56,7 @@ def main():
     for file in sorted(Path(__file__).parent.glob("cases/*.py")):
         importlib.import_module(f"cases.{file.stem}")
     if options.inside:
-        with rig.scratch(options.tutti, options.earlier):
+        with rig.scratch(options.tutti):
             holds, seen = rig.CASES[options.inside](options.control)
         print(" ".join(seen.split())[:600])
         return HOLDS if holds else SHOWS
@@ -66,11 +65,9 @@ def main():
     if not names:
         return "no case has such a name"
     can_isolate = os.geteuid() == 0 and subprocess.run([*ALONE, "true"], check=False).returncode == 0
-    needs = (("root and namespaces", can_isolate, rig.NEED_ROOT), ("--earlier", options.earlier, rig.NEED_EARLIER))
-    for what, is_at_hand, needy in needs:
-        if not is_at_hand and (left_out := needy.intersection(names)):
-            print(f"SKIPPING what needs {what}:", *sorted(left_out))
-            names = [name for name in names if name not in left_out]
+    if not can_isolate and (left_out := rig.NEED_ROOT.intersection(names)):
+        print("SKIPPING what needs root and namespaces:", *sorted(left_out))
+        names = [name for name in names if name not in left_out]
     with ThreadPoolExecutor(options.jobs) as pool:
         results = list(pool.map(lambda name: ends_as_expected(name, options, ALONE * can_isolate), names))
     print(f"{sum(results)} of {len(results)} cases ended as expected")

@@ -22,7 +22,7 @@ pub fn of_package(package: &str) -> &'static [Tool] {
         "tutti" => &EVERYTHING,
         "tutti-ceremony" => &[Python],
         "tutti-circom" => &[JavaScript],
-        "tutti-import" | "tutti-ledger" | "tutti-members" | "tutti-store" => &[Seaweed],
+        "tutti-import" | "tutti-ledger" | "tutti-members" | "tutti-store" => &[Utilities, Seaweed],
         "tutti-solidity" => &[Python, JavaScript],
         pattern if pattern.contains(['*', '?', '[', '@']) => &EVERYTHING,
         _ => &[],
@@ -51,7 +51,7 @@ mod tests {
     fn only_the_named_packages_count() {
         let cases: [(&str, &[Tool]); 7] = [
             ("-p tutti-kernels", &[]),
-            ("--package=tutti-store -ptutti-ceremony", &[Python, Seaweed]),
+            ("--package=tutti-store -ptutti-ceremony", &[Python, Utilities, Seaweed]),
             ("--package tutti-circom -- -p tutti", &[JavaScript]),
             ("-p tutti", &EVERYTHING),
             ("-p tutti-*", &EVERYTHING),

@@ -2,16 +2,14 @@
 
 import json
 import os
-import signal
 import socket
 import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from bucket import Bucket, error
-from rig import PATIENCE, Cluster, case, circom, fixed, need, run, until, wait_for
+from rig import NO_WORKERS, PATIENCE, Cluster, case, circom, fixed, need, run, until, wait_for
 
-NO_WORKERS = "--workers-needed 0"
 WIDE_CIRCUIT = """
 template Wide(n) {
     signal input x[n];
@@ -24,58 +22,40 @@ component main = Wide(40000);
 """
 
 
-def start_leader_and_standby(cluster, leaders_flags="", standbys_env=()):
-    """The first coordinator leads."""
+def start_with_a_way_each() -> tuple[Cluster, list[Bucket]]:
+    """Three coordinators, each with a way of its own to one bucket."""
+    ways = [Bucket()]
+    ways += [Bucket(ways[0]), Bucket(ways[0])]
+    cluster = Cluster(coordinators=3, bucket=ways[0])
     cluster.start_ledger()
-    cluster.start_coordinator(0, f"--workers 1 {NO_WORKERS} {leaders_flags}")
+    for k, way in enumerate(ways):
+        os.environ.update(way.env)
+        cluster.start_coordinator(k, f"--workers 1 {NO_WORKERS}")
     cluster.wait_ready(0)
-    os.environ.update(standbys_env)
-    cluster.start_coordinator(1, f"--workers 1 {NO_WORKERS}")
+    return cluster, ways
 
 
-@case
-def a_replicated_ledgers_epoch_does_not_fall_with_old_disks(control):
-    """Every node goes back to an old disk, with no archive. The control has an archive."""
-    cluster = Cluster(members=3)
-    cluster.archive = cluster.archive if control else None
-    cluster.start(NO_WORKERS, workers=0).save()
-
-    def with_all_stopped(line):
-        for node in reversed(cluster.nodes.values()):
-            node.stop()
-        run(line)
-        for node in cluster.nodes.values():
-            node.start()
-        return cluster.status()["epoch"]
-
-    with_all_stopped("mkdir old && cp -a c0 m0 m1 m2 old")
-    for _ in range(6):
-        cluster.nodes["c0"].restart()
-        before = cluster.status()["epoch"]
-    after = with_all_stopped("rm -r c0 m0 m1 m2 && mv old/* .")
-    return after >= before, f"the epoch went from {before} to {after}"
+def mend(ways: list[Bucket]) -> None:
+    for way in ways:
+        way.fault = lambda *_: False
 
 
 @fixed
 def a_standby_gives_the_status_though_the_leaders_archive_is_slow(control):
     """A batch is being saved. Each of the leader's calls takes 1.5 s. The control has no delay."""
-    slow, quick = Bucket(), Bucket()
-    quick.objects, quick.lock = slow.objects, slow.lock
-    cluster = Cluster(coordinators=2, members=3, bucket=slow)
-    start_leader_and_standby(cluster, standbys_env=quick.env)
+    cluster, ways = start_with_a_way_each()
     cluster.save(body := cluster.generate(), k=1)
 
     def refusal():
         before = cluster.status()
-        for name, bucket in [("c0", slow), ("c1", quick)]:  # On a busy machine the lead can move.
-            delay = 1.5 if name == before["leader"] and not control else 0
-            bucket.fault = lambda *_, delay=delay: time.sleep(delay)
+        leader = int(before["leader"].removeprefix("c"))
+        ways[leader].fault = lambda *_: time.sleep(0 if control else 1.5)
         with ThreadPoolExecutor(16) as pool:
             upload, reads = pool.submit(cluster.submit, body, seconds=0), []
             while not upload.done():
-                reads.append(pool.submit(cluster.call, "GET", "/v1/status", k=int(before["leader"] == "c0")))
+                reads.append(pool.submit(cluster.call, "GET", "/v1/status", k=(leader + 1) % 3))
                 time.sleep(0.5)
-        slow.fault = quick.fault = lambda *_: False
+        mend(ways)
         refusals = [str(read.result()) for read in reads if "no leader answers" in str(read.result())]
         return cluster.status()["epoch"] == before["epoch"] and refusals[:1]
 
@@ -84,28 +64,23 @@ def a_standby_gives_the_status_though_the_leaders_archive_is_slow(control):
 
 
 @fixed
-def a_standby_waits_for_its_leader_while_the_members_stall(control: bool) -> tuple[object, str]:
-    """A slow archive keeps a read with the leader, and the members then pause for 4 s, or in the control not at all.
+def a_standby_waits_for_its_leader_while_its_own_archive_stalls(control: bool) -> tuple[object, str]:
+    """A slow archive keeps a read with the leader, and the standby's calls then hang for 4 s, or in the control not at all.
 
     A read that had not yet found the leader is rightly refused, so there may be more rounds. The bug refuses every one.
     """
-    slow, quick, answers = Bucket(), Bucket(), []
-    quick.objects, quick.lock = slow.objects, slow.lock
-    cluster = Cluster(coordinators=2, members=3, bucket=slow)
-    start_leader_and_standby(cluster, standbys_env=quick.env)
+    (cluster, ways), answers = start_with_a_way_each(), []
     cluster.save(k=1)
-    members = [] if control else [cluster.nodes[f"m{k}"].child.pid for k in range(3)]
 
     def is_answered() -> bool:
-        leader = int(cluster.status()["leader"].removeprefix("c"))
-        (slow, quick)[leader].fault = lambda *_: time.sleep(1.5)
+        standby = ((leader := cluster.leader()) + 1) % 3
+        ways[leader].fault = lambda *_: time.sleep(1.5)
         with ThreadPoolExecutor() as pool:
-            read = pool.submit(cluster.call, "GET", "/v1/status", k=1 - leader, seconds=PATIENCE)
-            for pause, number in [(0.5, signal.SIGSTOP), (4, signal.SIGCONT)]:
-                time.sleep(pause)
-                for group in members:
-                    os.killpg(group, number)
-        slow.fault = quick.fault = lambda *_: False
+            read = pool.submit(cluster.call, "GET", "/v1/status", k=standby, seconds=PATIENCE)
+            time.sleep(0.5)
+            mended_at = time.monotonic() + (0 if control else 4)
+            ways[standby].fault = lambda *_: time.sleep(max(0, mended_at - time.monotonic()))
+        mend(ways)
         answers.append(read.result())
         return answers[-1].code == 200
 
@@ -168,7 +143,7 @@ def the_status_does_not_admit_while_a_quota_has_no_room_for_a_body(control):
 def a_successor_does_not_admit_while_a_quota_has_no_room_for_a_body(control):
     """The refusal makes the leader give way. The control has no standby."""
     bucket = NearlyFullBucket()
-    cluster, body = start_with_large_batches(bucket, coordinators=1 if control else 3, members=3)
+    cluster, body = start_with_large_batches(bucket, coordinators=1 if control else 3)
     bucket.room = bucket.used() + (1100 << 10)
 
     def refuse_an_upload():
@@ -186,10 +161,15 @@ def a_successor_does_not_admit_while_a_quota_has_no_room_for_a_body(control):
 @case
 def a_repeat_with_a_new_key_gets_its_id_from_a_standby_that_is_cut_off(control):
     """The leader advertises a port that refuses every call. In the control the repeat has its first key."""
-    cluster = Cluster(coordinators=2, members=3)
+    cluster = Cluster(coordinators=3)
     with socket.socket() as closed:
         closed.bind(("127.0.0.1", 0))
-        start_leader_and_standby(cluster, f"--advertise 127.0.0.1:{closed.getsockname()[1]}")
+        cluster.start_ledger()
+        for k in (1, 2):
+            cluster.start_coordinator(k, f"--workers 1 {NO_WORKERS}")
+        cluster.mirrors[0] = f"127.0.0.1:{closed.getsockname()[1]}"
+        cluster.start_coordinator(0, f"--workers 1 {NO_WORKERS}")
+        cluster.give_the_lead_to(0)
         upload = ("PUT", "/v1/batches/1", cluster.generate())
         for k in range(2):
             need((answer := cluster.insist(*upload, k=k, key="first")).code == 202, f"the batch gets {answer}")

@@ -1,114 +1,26 @@
-"""An archive that hangs, or comes back after an outage."""
+"""An archive that fails, is slow, or has lost a body."""
 
-import contextlib
-import os
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from bucket import Bucket, error
-from rig import PATIENCE, Cluster, attempt, fixed, need, run, until, wait_for
+from rig import NO_WORKERS, PATIENCE, Cluster, fixed, need, ruin, run, wait_for
 
 
 @fixed
-def a_folder_that_hung_for_long_catches_up_once_it_is_mounted_afresh(control):
-    """A named pipe stands for the old mount, on which 64 calls never return. In the control only two do not."""
-    cluster = Cluster(members=3).start("--serve-without-archive --workers-needed 0", workers=0)
-    cluster.save()
-    wait_for("the archive to be level", lambda: not cluster.is_archive_behind())
-    os.mkfifo("pipe")
-    os.open("pipe", os.O_RDWR)  # With a writer, a reader gets a descriptor before it hangs.
-    wait_for("a copy", lambda: attempt("rm -rf sound && cp -a archive sound").code == 0)
-    run("for entry in archive/ledger-*/log/*; do ln -f pipe $entry; done")
-
-    def hung_calls():
-        count = 0
-        for descriptor in Path(f"/proc/{cluster.nodes['c0'].child.pid}/fd").iterdir():
-            with contextlib.suppress(OSError):
-                count += descriptor.samefile("pipe")
-        return count
-
-    wait_for("the calls to hang", lambda: hung_calls() >= (2 if control else 64))
-    run("mv archive hung && mv sound archive")
-    cluster.save()
-    has_caught_up = until(lambda: not cluster.is_archive_behind(), 20)
-    return has_caught_up, f"with the sound folder back, the status names {cluster.status()['problems']}"
-
-
-@fixed
-def a_full_ledger_takes_batches_again_once_its_archive_is_mended(control):
-    """The control restarts the coordinator too."""
-    cluster = Cluster(members=3)
-    cluster.start_members("--memory-mib 257")
-    # These ids stand for the outcomes that other queues keep, so that the ledger fills sooner.
-    restore = f"tutti ledger restore --last-id default=0 --last-id other=700 {cluster.ledger}"
-    wait_for("a ledger", lambda: attempt(restore).code == 0)
-    cluster.start("--serve-without-archive --keep-outcomes 2").prove(body := cluster.generate())
-    archive = Path("archive")
-    away = archive.rename("away")
-    archive.touch()  # Every call to the archive fails.
-
-    def is_full():
-        return "ledger is full" in str(cluster.submit(body, seconds=0))
-
-    def stays_full_when_idle():
-        return cluster.outcome(cluster.status()["last_accepted"]) and not until(lambda: not is_full(), 5)
-
-    with ThreadPoolExecutor(8) as pool:
-        list(pool.map(lambda _: wait_for("a full ledger", is_full), range(8)))
-    wait_for("the last proof, and the pruning that follows it", stays_full_when_idle)
-    archive.unlink()
-    away.rename(archive)
-    wait_for("the archive to catch up", lambda: not cluster.is_archive_behind())
-    if control:
-        cluster.nodes["c0"].restart()
-    answer = cluster.submit(body, seconds=45)  # The control takes about 25 s.
-    return answer.code == 202, f"after the archive has caught up, a batch gets {answer}"
-
-
-@fixed
-def an_archive_that_stalls_while_it_catches_up_is_served_without(control):
-    """Each read of a body hangs until a new batch has had its answer. The control stalls only once it has caught up."""
-    bucket, refusals = Bucket(), []
-    cluster = Cluster(members=3, bucket=bucket)
-    cluster.start("--serve-without-archive --workers-needed 0 --backlog-max 1000", workers=0)
-    cluster.save(body := cluster.generate())
-    bucket.fault = lambda *_: True
-    cluster.save(body)
-    wait_for("the archive to fall behind", cluster.is_archive_behind)
-
-    def send_a_batch():
-        if (answer := cluster.submit(body, seconds=14)).code != 202:
-            refusals.append(str(answer))
-
-    def hold_reads(verb, key):
-        if verb == "GET" and "/bodies/" in key and not control:
-            send_a_batch()
-
-    bucket.fault = hold_reads
-    wait_for("the catch-up", lambda: refusals or not cluster.is_archive_behind())
-    if not refusals:
-        bucket.fault = lambda *_: time.sleep(PATIENCE)
-        send_a_batch()
-    return not refusals, f"with the archive stalled, batches met these refusals: {refusals}"
-
-
-@fixed
-def a_repeat_brings_back_a_lost_body_while_a_member_is_down(control):
-    """Every copy of the body is damaged. In the control all members are up."""
-    cluster = Cluster(members=3).start("--workers-needed 0", workers=0)
+def a_repeat_brings_back_a_lost_body_while_a_mirror_is_down(control):
+    """Every copy of the body is ruined. In the control all coordinators are up."""
+    cluster = Cluster(coordinators=3).start(NO_WORKERS, workers=0)
     upload = ("POST", "/v1/batches", cluster.generate())
     need(cluster.insist(*upload, key="first").code == 202, "the batch is not saved")
-    wait_for("each member's copy", lambda: all(list(Path(f"m{k}").glob("bodies/body.*")) for k in range(3)))
-    cluster.nodes["c0"].kill()
-    if not control:
-        cluster.nodes["m2"].kill()
-    for file in filter(Path.is_file, [*Path().glob("m?/bodies/body.*"), *Path().glob("archive/*/bodies/**/*")]):
-        damaged = bytearray(file.read_bytes())
-        damaged[len(damaged) // 2] ^= 1
-        file.write_bytes(damaged)
-    cluster.nodes["c0"].start()
+    wait_for("each mirror's copy", lambda: all(list(Path(f"c{k}").glob("chain/bodies/*/0*")) for k in range(3)))
+    for node in cluster.coordinators():
+        node.kill()
+    ruin(Path().glob("*/chain/bodies/*/0*"))
+    for node in cluster.coordinators()[: 2 + control]:
+        node.start()
     cluster.start_worker("w0")
     cluster.save()
     answer = cluster.insist(*upload, key="first", seconds=20)
@@ -117,10 +29,93 @@ def a_repeat_brings_back_a_lost_body_while_a_member_is_down(control):
 
 
 @fixed
-def uploads_are_refused_while_the_archive_fails_every_write(control):
-    """The first upload's failure ends the term, while the later ones still wait for the archive."""
+def a_lone_coordinators_only_sound_copy_of_a_body_is_kept(control):
+    """Its mirror loses the log, and keeps the body. The archive loses the body, except in the control."""
+    cluster = Cluster().start(NO_WORKERS, workers=0)
+    cluster.save()
+    cluster.nodes["c0"].stop()
+    run("rm -r c0/chain/log c0/cache.redb" + ("" if control else " archive/chain/bodies"))
+    cluster.nodes["c0"].start()
+    cluster.start_worker("w0")
+    state = cluster.outcome(1).get("state")
+    return state == "published", f"the batch is {state}"
+
+
+@fixed
+def one_bad_bit_in_each_object_of_the_last_copy_loses_nothing(control):
+    """The mirror is lost, with one batch proven and one waiting. The control damages nothing."""
+    cluster = Cluster().start(NO_WORKERS)
+    proof = cluster.prove()["proof"]
+    cluster.nodes["w0"].kill()
+    cluster.save()
+    cluster.destroy("c0")
+    for file in [] if control else filter(Path.is_file, Path("archive").rglob("*")):
+        if damaged := bytearray(file.read_bytes()):
+            damaged[len(damaged) // 2] ^= 1
+            file.write_bytes(damaged)
+    for node in cluster.nodes.values():
+        node.start()
+    first, second = cluster.outcome(1), cluster.outcome(2)
+    return first.get("proof") == proof and "proof" in second, f"they are {first.get('state')} and {second.get('state')}"
+
+
+def outlasts_unreadable_entries(cluster, body):
+    """Starts the coordinator, and has one term save and prove two batches."""
+    cluster.nodes["c0"].start()
+    epoch = cluster.status()["epoch"]
+    cluster.prove(body)
+    cluster.prove(body)
+    return cluster.status()["epoch"] == epoch, f"the epoch went from {epoch} to {cluster.status()['epoch']}"
+
+
+@fixed
+def a_new_leader_saves_though_many_old_entries_cannot_be_read(control):
+    """A folder under each of twelve names stands for an error of the disk. The control has one."""
+    cluster = Cluster().start()
+    body = cluster.generate()
+    for _ in range(10):
+        cluster.prove(body)
+    cluster.nodes["c0"].stop()
+    for entry in sorted(Path("archive").glob("chain/log/*/*"))[3 : 4 if control else 15]:
+        entry.unlink()
+        entry.mkdir()
+    return outlasts_unreadable_entries(cluster, body)
+
+
+@fixed
+def old_entries_that_give_500_end_no_term(control):
+    """A bucket fails every read of twelve old entries in a row, or in the control of one."""
     bucket = Bucket()
-    cluster = Cluster(coordinators=3, members=3, bucket=bucket).start("--workers-needed 0", workers=0)
+    cluster = Cluster(bucket=bucket).start()
+    body = cluster.generate()
+    for _ in range(12):
+        cluster.prove(body)
+    cluster.nodes["c0"].stop()
+    unreadable = sorted(key for key in list(bucket.objects) if "/log/" in key)[5 : 6 if control else 17]
+    bucket.refusal, bucket.fault = error(500, "InternalError"), lambda verb, key: verb == "GET" and key in unreadable
+    return outlasts_unreadable_entries(cluster, body)
+
+
+@fixed
+def a_ledger_that_has_had_no_leader_does_not_deny_the_queue_default(control):
+    """No term begins while the archive takes no write. In the control it takes them all."""
+    bucket = Bucket()
+    cluster = Cluster(bucket=bucket)
+    cluster.start_ledger("--last-id 2")
+    body, bucket.fault = cluster.generate(), lambda verb, _: verb == "PUT" and not control
+    cluster.start_coordinator(0, f"--workers 1 {NO_WORKERS}")
+    wait_for("the start", lambda: " serving " in cluster.nodes["c0"].said())
+    early = cluster.call("POST", "/v1/batches", body, key="first", seconds=PATIENCE)
+    bucket.fault = lambda *_: False
+    later = cluster.insist("POST", "/v1/batches", body, key="first")
+    return early.code in (202, 503) and later.body.get("batch_id") == 3, f"an upload gets {early}, and then {later}"
+
+
+@fixed
+def uploads_are_refused_while_the_archive_fails_every_write(control):
+    """Each coordinator gets two, a second apart."""
+    bucket = Bucket()
+    cluster = Cluster(coordinators=3, bucket=bucket).start(NO_WORKERS, workers=0)
     body = cluster.generate()
     wait_for("every coordinator", lambda: all(cluster.call("GET", "/readyz", k=k).code == 200 for k in range(3)))
     bucket.refusal, bucket.fault = error(500, "InternalError"), lambda verb, _: verb == "PUT" and not control
@@ -140,20 +135,20 @@ def uploads_are_refused_while_the_archive_fails_every_write(control):
 def an_upload_that_a_dead_leader_has_not_saved_is_refused_though_the_archive_fails(control):
     """The leader dies while it writes the body. In the control the archive then works."""
     bucket = Bucket()
-    cluster = Cluster(coordinators=2, members=3, bucket=bucket).start("--workers-needed 0", workers=0)
+    cluster = Cluster(coordinators=3, bucket=bucket).start(NO_WORKERS, workers=0)
     body = cluster.generate()
-    wait_for("every coordinator", lambda: all(cluster.call("GET", "/readyz", k=k).code == 200 for k in range(2)))
-    leader = int(cluster.status()["leader"].removeprefix("c"))
+    wait_for("every coordinator", lambda: all(cluster.call("GET", "/readyz", k=k).code == 200 for k in range(3)))
+    leader = cluster.leader()
 
     def kill_the_leader(verb, key):
-        if verb == "PUT" and "/bodies/default." in key:
+        if verb == "PUT" and "/bodies/" in key:
             with bucket.lock:
                 cluster.nodes[f"c{leader}"].kill()
             return not control
         return False
 
     bucket.fault = kill_the_leader
-    answer = cluster.call("POST", "/v1/batches", body, k=1 - leader, seconds=PATIENCE)
+    answer = cluster.call("POST", "/v1/batches", body, k=(leader + 1) % 3, seconds=PATIENCE)
     need(not cluster.nodes[f"c{leader}"].runs(), "the leader has not died")
     return answer.code == (202 if control else 503), f"the upload gets {answer}"
 
@@ -166,7 +161,7 @@ def an_upload_does_not_wait_for_those_whose_clients_gave_up(control):
     upload = ("POST", "/v1/batches", cluster.generate())
 
     def hold_bodies(verb, key):
-        if verb == "PUT" and "/bodies/default." in key:
+        if verb == "PUT" and "/bodies/" in key:
             is_saving.set()
             may_save.wait()
             time.sleep(0.3)

@@ -177,22 +177,6 @@ def a_submit_that_is_run_again_beside_a_waiting_rewind_saves_nothing(control):
 
 
 @fixed
-def a_submit_that_is_run_again_after_its_outcome_is_deleted_saves_nothing(control):
-    """In the control every outcome is kept."""
-    cluster = Cluster()
-    cluster.archive = None
-    cluster.start("--workers-needed 0" + " --keep-outcomes 1" * (not control), workers=0)
-    later = cluster.generate()
-    cluster.generate()
-    kill_a_submit(cluster)
-    cluster.start_worker("w0")
-    wait_for("pruning", lambda: cluster.prove(later) and (control or cluster.status()["last_pruned"]))
-    before = cluster.status()["last_accepted"]
-    again, saved = attempt(f"tutti submit batch {cluster.api}"), cluster.status()["last_accepted"]
-    return saved == before and (again.code == 0) == control, f"{saved - before} more are saved: {again.said}"
-
-
-@fixed
 def a_repeat_with_a_killed_submits_key_ends_that_run(control):
     """But only once it has an answer, so here at its second try. In the control the repeat names no key."""
     cluster = Cluster().start("--workers-needed 0", workers=0)
@@ -314,15 +298,15 @@ def payments_that_are_cut_again_get_no_proven_batch_pruned(control):
 @fixed
 def a_lost_id_behind_a_waiting_batch_may_have_rewound(control):
     """The backup has batch 1, which waits, and the restore skips id 2. The control asks about batch 1."""
-    cluster = Cluster()
-    cluster.archive = None
-    cluster.start("--workers-needed 0", workers=0).save()
-    cluster.nodes["c0"].stop()
-    run(f"tutti ledger backup {cluster.ledger} --out backup && rm -r c0")
-    run(f"tutti ledger restore {cluster.ledger} --from backup --last-id 2")
+    cluster = Cluster().start("--workers-needed 0", workers=0)
+    cluster.save()
+    cluster.operate("backup --out backup")
+    cluster.destroy("c0")
+    run("rm -r archive")
+    cluster.operate("restore --yes --waiting prove --from backup --last-id 2")
     cluster.nodes["c0"].start()
     batch = cluster.get(f"/v1/batches/{1 if control else 2}")
-    return batch.get("rewinds", False) != control, f"it reads as {batch}"
+    return bool(batch.get("rewinds") or batch.get("lost")) != control, f"it reads as {batch}"
 
 
 @fixed
@@ -370,8 +354,8 @@ def a_run_against_another_cluster_leaves_a_killed_submits_key(control):
         run(f"tutti setup --dir other-cluster {TINY}")
         port = free_port()
         flags = f"--api 127.0.0.1:{port} --listen 127.0.0.1:{free_port()} --keys keys --workers 1 --workers-needed 0"
-        run("tutti ledger init --data-dir other")
-        flags += " --credentials other-cluster/credentials --no-archive"
+        run("tutti ledger init --archive other-archive --credentials other-cluster/credentials")
+        flags += " --credentials other-cluster/credentials --archive other-archive"
         Process("other", f"coordinator --name other --data-dir other {flags}")
         run(f"tutti submit batch --url http://127.0.0.1:{port} --token-file other-cluster/credentials/token")
     again = submitted_id(cluster)

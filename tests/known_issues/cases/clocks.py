@@ -20,17 +20,17 @@ def restart_with_clock(node, clock, control):
 
 @fixed
 def the_status_lists_a_standby_whose_clock_is_a_day_behind(control):
-    cluster = Cluster(coordinators=2, members=3).start()
-    k = 1 - int(cluster.status()["leader"].removeprefix("c"))
+    cluster = Cluster(coordinators=3).start()
+    k = (cluster.leader() + 1) % 3
 
     def lacks_one():
-        return len(cluster.status()["coordinators"]) < 2
+        return len(cluster.status()["coordinators"]) < 3
 
-    wait_for("both to be listed", lambda: not lacks_one())
+    wait_for("all to be listed", lambda: not lacks_one())
     restart_with_clock(cluster.nodes[f"c{k}"], "-25h", control)
     cluster.save(k=k)
     is_hidden = until(lacks_one, 60)
-    return not is_hidden, f"both coordinators serve, and the status leaves one out: {is_hidden}"
+    return not is_hidden, f"all coordinators serve, and the status leaves one out: {is_hidden}"
 
 
 @fixed

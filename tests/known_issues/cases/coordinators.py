@@ -2,18 +2,17 @@
 
 import signal
 
-from rig import Cluster, case, fixed, need, run, wait_for
+from cases.second_ledgers import alone
+from rig import NO_WORKERS, Cluster, case, fixed, need, run, wait_for
 
 
 def start_stray_ledger(control):
-    """A second coordinator has an embedded ledger of its own. In the control it lacks --workers-needed 0."""
-    cluster = Cluster(coordinators=2)
-    cluster.start_ledger()
-    cluster.start_coordinator(0, "--workers 1 --workers-needed 0")
+    """A second coordinator has a ledger of its own. In the control it lacks --workers-needed 0."""
+    cluster = Cluster().start(NO_WORKERS, workers=0)
     cluster.save()
-    run("tutti ledger init --data-dir c1")
-    cluster.archive = None
-    cluster.start_coordinator(1, "--workers 1" + " --workers-needed 0" * (not control))
+    stray = alone(cluster, 1, "second-archive")
+    stray.start_ledger()
+    stray.start_coordinator(1, "--workers 1" + f" {NO_WORKERS}" * (not control))
     wait_for("the stray to lead", lambda: "leading" in cluster.nodes["c1"].said())
     return cluster
 
@@ -33,33 +32,37 @@ def a_stray_ledger_that_needs_no_workers_gives_out_no_id(control):
 @case
 def a_post_overtakes_none_that_ended_before_it(control):
     """The first goes to a standby that is paused, except in the control, where it has had its answer."""
-    cluster = Cluster(coordinators=2, members=3).start("--workers-needed 0", workers=0)
-    leader = int(cluster.status()["leader"].removeprefix("c"))
-    standby, first = cluster.nodes[f"c{1 - leader}"].child, cluster.generate()
-    next_id = cluster.save(k=1 - leader) + 1
+    cluster = Cluster(coordinators=3).start(NO_WORKERS, workers=0)
+    leader = cluster.leader()
+    other = (leader + 1) % 3
+    standby, first = cluster.nodes[f"c{other}"].child, cluster.generate()
+    next_id = cluster.save(k=other) + 1
     if control:
-        cluster.save(first, k=1 - leader)
+        cluster.save(first, k=other)
     else:
         standby.send_signal(signal.SIGSTOP)
-        need(not cluster.submit(first, k=1 - leader, seconds=0).code, "a paused coordinator has answered")
+        need(not cluster.submit(first, k=other, seconds=0).code, "a paused coordinator has answered")
     second = cluster.save(k=leader)
     return second > next_id, f"the later POST has got id {second}, and the next id was {next_id}"
 
 
 @fixed
-def epochs_do_not_fall_with_an_old_disk_and_no_archive(control):
-    """The control has an archive."""
-    cluster = Cluster()
-    cluster.archive = cluster.archive if control else None
-    coordinator = cluster.start("--workers-needed 0", workers=0).nodes["c0"]
+def the_epoch_does_not_fall_with_old_disks(control):
+    """Every mirror goes back, and then the archive. The control keeps every disk."""
+    cluster, epochs = Cluster(coordinators=3).start(NO_WORKERS, workers=0), []
     cluster.save()
-    coordinator.stop()
-    run("cp -a c0 old")
-    for _ in range(5):
-        coordinator.start()
-        before = cluster.status()["epoch"]
-        coordinator.stop()
-    run("rm -r c0 && mv old c0")
-    coordinator.start()
-    after = cluster.status()["epoch"]
-    return after >= before, f"the epoch went from {before} to {after}"
+
+    def with_all_stopped(line):
+        for node in cluster.coordinators():
+            node.kill()
+        run(line)
+        for node in cluster.coordinators():
+            node.start()
+        epochs.append(cluster.status()["epoch"])
+
+    with_all_stopped("mkdir old && cp -a c0 c1 c2 archive old")
+    for group in ("c0 c1 c2", "archive"):
+        for _ in range(3):
+            with_all_stopped("true")
+        with_all_stopped("true" if control else f"rm -r {group} && cd old && mv {group} ..")
+    return epochs == sorted(set(epochs)), f"the epochs were {epochs}"

@@ -1,89 +1,79 @@
-"""A ledger that is damaged, full or slow."""
+"""A ledger whose own files are damaged or not yet synced, or whose member is paused."""
 
-import contextlib
 import os
 import shutil
+import signal
+import time
 from pathlib import Path
 
-from rig import Cluster, attempt, fixed, need, needs_root, run, until, wait_for
+from rig import NO_WORKERS, Cluster, fixed, need, needs_root, run, wait_for
 
-NO_WORKERS = "--workers-needed 0"
 PAGE_BYTES = 4096
-Verdict = tuple[object, str]
 
 
 @fixed
-def a_lone_coordinator_with_a_damaged_page_refuses_and_says_what_to_do(control: bool) -> Verdict:
-    """Each leaf that has the queue's first batch loses its entries. The control only moves the file aside."""
+def a_lone_coordinator_with_damaged_pages_in_its_cache_gives_no_wrong_answer(control):
+    """Each leaf loses its entries under the running coordinator, except in the control. That coordinator then restarts."""
     cluster = Cluster().start(NO_WORKERS, workers=0)
     upload = ("POST", "/v1/batches", cluster.generate())
     need(cluster.insist(*upload, key="first").code == 202, "the batch is not saved")
-    if not control:
-        with Path("c0/ledger.redb").open("r+b", buffering=0) as file:
-            pages = file.read()
-            for at in range(PAGE_BYTES, len(pages), PAGE_BYTES):
-                if pages[at] == 1 and b"batch/default" in pages[at : at + PAGE_BYTES]:
-                    file.seek(at + 2)
-                    file.write(bytes(2))
-        answers = [cluster.call(*request, seconds=30) for request in [("GET", "/v1/batches/1"), upload]]
-        answers.append(cluster.call("GET", "/v1/status", seconds=30))
-        is_unready = until(lambda: cluster.call("GET", "/readyz").code == 503, 30)
-        if not is_unready or not all(it.code == 503 and "move the file aside" in str(it) for it in answers):
-            return False, f"a read, an upload and the status get {[str(answer) for answer in answers]}"
-    cluster.nodes["c0"].stop()
-    run("mv c0/ledger.redb aside")
-    cluster.nodes["c0"].start()
+    with Path("c0/cache.redb").open("r+b", buffering=0) as file:
+        pages = file.read()
+        for at in range(PAGE_BYTES, len(pages), PAGE_BYTES):
+            if pages[at] == 1 and not control:
+                file.seek(at + 2)
+                file.write(bytes(2))
+    read, repeat = cluster.call("GET", "/v1/batches/1"), cluster.call(*upload, key="first")
+    if any(answer.code != 503 and answer.body.get("batch_id") != 1 for answer in (read, repeat)):
+        return False, f"a read gets {read}, and a repeat {repeat}"
+    cluster.nodes["c0"].restart()
     cluster.start_worker("w0")
     ids = [cluster.insist(*upload, key=key).body.get("batch_id") for key in ["first", "second"]]
     state = cluster.outcome(1).get("state")
-    return ids == [1, 2] and state == "published", f"after the advised steps, the ids are {ids}, and batch 1 is {state}"
-
-
-@fixed
-def a_ledger_that_is_over_its_quota_proves_what_waits_and_refuses_the_rest(control: bool) -> Verdict:
-    """Every node restarts, with a quota below what the ledger holds. The control's quota is large."""
-    cluster = Cluster(members=3)
-    cluster.start_members()
-    restore = f"tutti ledger restore --last-id default=0 --last-id other=8000 {cluster.ledger}"
-    wait_for("a ledger", lambda: attempt(restore).code == 0)
-    batch_id = cluster.start(NO_WORKERS, workers=0).save()
-    for node in reversed(cluster.nodes.values()):
-        node.kill()
-    sizes = [file.stat().st_size for file in Path().glob("m?/**/snap/db")]
-    need(min(sizes) > 1 << 20, f"the databases have only {sizes} bytes")
-    for name, node in cluster.nodes.items():
-        node.words += " --quota-mib 1" * (name.startswith("m") and not control)
-        node.start()
-    cluster.start_worker("w0")
-    state = cluster.outcome(batch_id, seconds=120).get("state")
-    if state != "published" or control:
-        return state == "published", f"the waiting batch is {state}"
-    is_refused = until(lambda: "ledger is full" in str(cluster.submit(seconds=0)), 60)
-    return is_refused, f"the waiting batch is proven, and a new one is refused: {is_refused}"
+    return ids == [1, 2] and state == "published", f"after the restart, the ids are {ids}, and batch 1 is {state}"
 
 
 @fixed
 @needs_root
-def folders_that_were_just_copied_are_synced_before_a_batch_is_saved(control: bool) -> Verdict:
-    """Both kinds of ledger start from copies, under strace. The control looks only at the databases."""
-    unsynced = []
-    for members, name in [(0, "c0"), (3, "m0")]:
-        Path(f"with-{members}/bin").mkdir(parents=True)
-        with contextlib.chdir(f"with-{members}"):
-            cluster = Cluster(members=members).start(NO_WORKERS, workers=0)
-            cluster.save()
-            bodies = wait_for("the body", lambda name=name: list(Path(name).glob("bodies/body.*")))
-            for node in reversed(cluster.nodes.values()):
-                node.kill()
-            run(f"mv {name} old && cp -a old {name}")
-            trace = f"strace -f -qq -y --seccomp-bpf --trace=fsync,fdatasync -o {Path.cwd()}/syncs"
-            Path("bin/tutti").write_text(f'#!/bin/sh\nexec {trace} {shutil.which("tutti")} "$@"\n')
-            Path("bin/tutti").chmod(0o700)
-            cluster.nodes[name].env = {"PATH": f"{Path.cwd()}/bin:{os.environ['PATH']}"}
-            for node in cluster.nodes.values():
-                node.start()
-            cluster.save()
-            database = "snap/db" if members else "ledger.redb"
-            wait_for("a sync of the database", lambda database=database: database in Path("syncs").read_text())
-            unsynced += [str(body) for body in bodies if not control and str(body) not in Path("syncs").read_text()]
-    return not unsynced, f"these copied files were not synced: {unsynced}"
+def folders_that_were_just_copied_are_synced_before_a_batch_is_saved(control):
+    """A coordinator starts from copies of its mirror and its archive, under strace. The control looks only at new entries."""
+    cluster = Cluster().start(NO_WORKERS, workers=0)
+    cluster.save()
+    cluster.nodes["c0"].kill()
+    run("for folder in c0 archive; do mv $folder old && cp -a old $folder && rm -r old; done")
+    bodies = need(list(Path().glob("*/chain/bodies/*/*")), "there is no body")
+    Path("traced").mkdir()
+    trace = f"strace -f -qq -y --seccomp-bpf --trace=fsync,fdatasync,syncfs -o {Path.cwd()}/syncs"
+    Path("traced/tutti").write_text(f'#!/bin/sh\nexec {trace} {shutil.which("tutti")} "$@"\n')
+    Path("traced/tutti").chmod(0o700)
+    cluster.nodes["c0"].env = {"PATH": f"{Path.cwd()}/traced:{os.environ['PATH']}"}
+    cluster.nodes["c0"].start()
+    cluster.save()
+    wait_for("a sync of the log", lambda: "chain/log" in Path("syncs").read_text())
+    syncs = Path("syncs").read_text().splitlines()
+
+    def is_synced(body):
+        return any(str(body) in line or "syncfs(" in line and f"/{body.parts[0]}" in line for line in syncs)
+
+    unsynced = [str(body.parent) for body in bodies if not control and not is_synced(body)]
+    return not unsynced, f"copied files in these folders were not synced: {unsynced}"
+
+
+@fixed
+def the_status_shows_a_member_that_has_just_been_paused(control):
+    """The status is asked for a second later, three times over. The control kills that member instead."""
+    cluster = Cluster(members=3).start(NO_WORKERS, workers=0)
+    member = cluster.nodes["m2"]
+
+    def shown():
+        return cluster.status()["ledger"][2]
+
+    for _ in range(3):
+        wait_for("the member to work", lambda: shown()["works"])
+        member.signal(signal.SIGKILL if control else signal.SIGSTOP)
+        time.sleep(1)
+        if (seen := shown())["works"] and (seen["silent_ms"] or 0) < 1000:
+            return False, f"the status shows {seen}"
+        member.kill()
+        member.start()
+    return True, "the status showed the member's silence in every round"

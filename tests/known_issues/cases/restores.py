@@ -1,98 +1,137 @@
 """Restores that lack a source, or get one late."""
 
-from collections.abc import Callable
 from pathlib import Path
 
-from bucket import Bucket, error
-from cases.second_ledgers import restore
-from rig import PATIENCE, Cluster, attempt, case, fixed, need, run, until, wait_for
+from rig import NO_WORKERS, Cluster, fixed, need, run, until, wait_for
+
+RESTORE = "restore --yes --waiting prove"
+
+
+def lose_everything(cluster: Cluster) -> None:
+    cluster.destroy("c0")
+    run("rm -r archive")
 
 
 @fixed
-def a_lost_id_keeps_its_cancel_when_its_batch_turns_up(control: bool) -> tuple[bool, str]:
-    """Batch 1 waits throughout, so id 2 must not yet read as lost. The control has no cancel, and so gets a proof."""
-    cluster = Cluster().start("--workers-needed 0", workers=0)
-    coordinator, command = cluster.nodes["c0"], f"tutti ledger restore {cluster.ledger} --archive archive --last-id 2"
+def a_batch_whose_body_a_backup_lacks_is_saved_when_it_is_sent_again(control):
+    """The backup has the batch waiting, and has lost its body. The control sends the batch with a new key."""
+    cluster = Cluster().start(NO_WORKERS, workers=0)
+    upload = ("POST", "/v1/batches", cluster.generate())
+    need(cluster.insist(*upload, key="first").code == 202, "the batch is not saved")
+    cluster.operate("backup --out backup")
+    lose_everything(cluster)
+    run("rm -r backup/chain/bodies")
+    cluster.operate("restore --yes --waiting lose --from backup --last-id 1")
+    cluster.nodes["c0"].start()
+    need(cluster.outcome(1).get("lost"), "the batch does not show as lost")
+    answer = cluster.insist(*upload, key="second" if control else "first")
+    return answer.body.get("batch_id") == 2, f"sent again, it gets {answer}"
+
+
+@fixed
+def a_batch_that_has_shown_as_lost_gets_no_new_proof_from_a_second_restore(control):
+    """The second restore is given a backup in which the batch waits. In the control, it has the first one's result."""
+    cluster = Cluster().start(NO_WORKERS, workers=0)
+    coordinator = cluster.nodes["c0"]
+    cluster.operate("backup --out early")
     cluster.save()
-    coordinator.stop()
-    run("cp -a archive behind")
+    cluster.operate("backup --out late")
+    lose_everything(cluster)
+    cluster.operate(f"{RESTORE} --last-id 1 --from early")
     coordinator.start()
+    need(cluster.outcome(1).get("lost"), "the batch does not show as lost")
+    cluster.operate("backup --out restored")
+    coordinator.stop()
+    cluster.operate(f"{RESTORE} --last-id 1 --from {'restored' if control else 'late'}")
+    coordinator.start()
+    cluster.start_worker("w0")
+    cluster.prove()
+    state = cluster.outcome(1)["state"]
+    return state == "failed", f"the batch is {state}"
+
+
+@fixed
+def a_lost_id_behind_a_waiting_batch_is_not_proven_when_its_batch_turns_up(control):
+    """A cancel and a repeat are told that id 2 is lost, except in the control. A backup in which it waits then turns up."""
+    cluster = Cluster().start(NO_WORKERS, workers=0)
     cluster.save()
-    coordinator.stop()
-    run(f"tutti ledger backup {cluster.ledger} --out backup && rm -r c0 archive && mv behind archive && {command}")
-    coordinator.start()
-    lost = cluster.get("/v1/batches/2")
+    cluster.operate("backup --out early")
+    cluster.save(body := cluster.generate())
+    cluster.operate("backup --out late")
+    lose_everything(cluster)
+    cluster.operate(f"{RESTORE} --last-id 2 --from early")
+    cluster.nodes["c0"].start()
+    requests = [] if control else [("POST", "/v1/batches/2/cancel"), ("PUT", "/v1/batches/2", body)]
+    codes = [cluster.insist(*request).code for request in requests]
+    cluster.operate("restore --yes --from late")
+    cluster.start_worker("w0")
+    cluster.prove()
+    states = [cluster.outcome(batch_id)["state"] for batch_id in (1, 2)]
+    return set(codes) <= {410} and states == ["published", "failed"], f"they get {codes}, and the batches are {states}"
+
+
+@fixed
+def a_published_batch_does_not_read_as_waiting_after_a_restore(control):
+    """The restore has batch 1 waiting, and a later backup the proofs of 1 and 2. The control proves batch 1 first."""
+    cluster = Cluster().start(NO_WORKERS, workers=0)
+    cluster.save()
+    cluster.operate("backup --out early")
+    worker = cluster.start_worker("w0")
+    proofs = [cluster.outcome(1)["proof"], cluster.prove()["proof"]]
+    worker.kill()
+    cluster.operate("backup --out late")
+    lose_everything(cluster)
+    cluster.operate(f"{RESTORE} --last-id 2 --from early")
+    cluster.operate("restore --yes --from late")
+    cluster.nodes["c0"].start()
+    if control:
+        worker.start()
+        cluster.outcome(1)
+    states = []
+    until(lambda: states.append(cluster.get("/v1/batches/2")["state"]) or states[-1] == "published", 60)
     if not control:
-        need(cluster.insist("POST", "/v1/batches/2/cancel").code == 410, "the cancel is not answered with 410")
-    coordinator.stop()
-    run(f"{command} --from backup")
-    coordinator.start()
-    cluster.start_worker("w0")
-    state = cluster.outcome(2).get("state")
-    return "lost" not in lost and (state == "published") == control, f"batch 2 read as {lost}, and is {state}"
-
-
-def outlasts_unreadable_entries(cluster: Cluster, body: bytes, count_states: Callable[[], int]) -> tuple[bool, str]:
-    """Starts the coordinator, and has it save a batch before and after the new state that mends its log."""
-    coordinator, states = cluster.nodes["c0"], count_states()
-    coordinator.log.write_text("")
-    coordinator.start()
-
-    def has_ended() -> bool:
-        return "the term is over" in coordinator.said()
-
-    def save() -> bool:
-        return bool(until(lambda: has_ended() or cluster.submit(body, seconds=0).code == 202, PATIENCE))
-
-    saves = save() and until(lambda: has_ended() or count_states() != states, PATIENCE) and save()
-    return bool(saves) and not has_ended(), f"a term has ended: {has_ended()}"
+        worker.start()
+    are_back = [cluster.outcome(batch_id).get("proof") for batch_id in (1, 2)] == proofs
+    return are_back and "accepted" not in states, f"batch 2 read as {set(states)}; both proofs are back: {are_back}"
 
 
 @fixed
-def a_new_leader_saves_though_many_old_entries_cannot_be_read(control: bool) -> tuple[bool, str]:
-    """A folder under each of twelve names stands for an error of the disk. The control has one."""
-    cluster = Cluster().start()
-    body = cluster.generate()
-    for _ in range(10):
-        cluster.prove(body)
-    cluster.nodes["c0"].stop()
-    for entry in sorted(Path("archive").glob("*/log/*"))[3 : 4 if control else 15]:
-        entry.unlink()
-        entry.mkdir()
-    return outlasts_unreadable_entries(cluster, body, lambda: len(list(Path("archive").glob("*/states/*"))))
-
-
-@fixed
-def old_entries_that_give_500_end_no_term(control: bool) -> tuple[bool, str]:
-    """A bucket fails every read of twelve old entries in a row, or in the control of one."""
-    bucket = Bucket()
-    cluster = Cluster(bucket=bucket).start()
-    body = cluster.generate()
-    for _ in range(12):
-        cluster.prove(body)
-    cluster.nodes["c0"].stop()
-    unreadable = sorted(key for key in list(bucket.objects) if "/log/" in key)[5 : 6 if control else 17]
-    bucket.refusal, bucket.fault = error(500, "InternalError"), lambda verb, key: verb == "GET" and key in unreadable
-    return outlasts_unreadable_entries(cluster, body, lambda: sum("/states/" in key for key in list(bucket.objects)))
-
-
-@case
-def a_disk_that_is_put_back_after_a_restore_gives_its_batchs_seed(control: bool) -> tuple[bool, str]:
-    """Only one member's old disk has the body and the seed of batch 1. In the control the archive has them too."""
-    cluster = Cluster(members=3).start("--workers-needed 0", workers=0)
+def a_disk_that_is_put_back_after_a_restore_gives_its_batchs_seed(control):
+    """Only one mirror's old disk has the body and the seed of batch 1. In the control the archive has them too."""
+    cluster = Cluster(coordinators=3).start(NO_WORKERS, workers=0)
     cluster.save()
-    wait_for("the third copy of the body", lambda: list(Path("m2").glob("**/body.*")))
-    for node in cluster.nodes.values():
-        node.kill()
-    run("mv m2 away && rm -r m0 m1" + ("" if control else " archive/*/bodies/*"))
-    for name in "m0", "m1", "m2":
-        cluster.nodes[name].start()
-    restore(cluster, "--archive archive --last-id 1")
-    wait_for("three members", lambda: attempt(f"tutti ledger init {cluster.ledger} --archive archive").code == 0)
-    cluster.nodes["m2"].stop()
-    run("rm -r m2 && mv away m2")
-    for name in "m2", "c0":
+    wait_for("the third copy of the body", lambda: len(list(Path("c2").glob("chain/bodies/*/[0s]*"))) == 2)
+    cluster.nodes["c2"].kill()
+    cluster.destroy("c0", "c1")
+    run("mv c2 away" + ("" if control else " && rm -r archive/chain/bodies"))
+    cluster.operate(f"{RESTORE} --last-id 1 --lost")
+    for name in "c0", "c1":
         cluster.nodes[name].start()
     cluster.start_worker("w0")
+    cluster.wait_ready(1)
+    run("mv away c2")
+    cluster.nodes["c2"].start()
     outcome = need(cluster.outcome(1), "batch 1 gets no outcome")
     return outcome["state"] == "published", f"batch 1 is {outcome['state']}: {outcome.get('reason')}"
+
+
+@fixed
+def a_returning_mirror_keeps_the_last_copy_of_old_outcomes(control):
+    """The others go on without it. They and the archive are then lost, except in the control."""
+    cluster = Cluster(coordinators=3).start()
+    proof, body = cluster.prove()["proof"], cluster.generate()
+    cluster.prove(body)
+    need(cluster.insist("GET", "/v1/batches/2", k=2).code == 200, "the third coordinator has not caught up")
+    cluster.nodes["c2"].stop()
+    cluster.prove(body)
+    for name in "c0", "c1":
+        cluster.nodes[name].kill()
+    if not control:
+        run("rm -r c0 c1 archive")
+    for node in cluster.coordinators():
+        node.start()
+    wait_for("the coordinators", lambda: all(cluster.call("GET", "/healthz", k=k).code == 200 for k in range(3)))
+    if not control:
+        cluster.operate(f"{RESTORE} --last-id 3")
+    answer, next_id = cluster.insist("GET", "/v1/batches/1"), cluster.save(body)
+    return answer.body.get("proof") == proof and next_id == 4, f"batch 1 gets {answer.code}, and the next id is {next_id}"

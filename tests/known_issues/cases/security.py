@@ -90,7 +90,7 @@ def one_queues_token_reads_no_key_of_another(control):
 
 @fixed
 def an_archives_errors_log_no_digest_of_a_batch(control):
-    """The bucket refuses a body, whose name has its digest. In the control it refuses nothing."""
+    """The bucket refuses a body, whose names have its hashes. In the control it refuses nothing."""
     bucket, digests = Bucket(), set()
     cluster = Cluster(bucket=bucket).start()
 
@@ -149,8 +149,8 @@ def pack_keeps_the_mode_of_its_output(control):
 def real_keys_are_not_added_beside_a_standby_in_plain_http(control):
     """The standby listens on every address. In the control it has --api-plain-http."""
     os.environ["TUTTI_ALLOW_SWAP"] = "true"
-    cluster = Cluster(coordinators=2, members=3).start()
-    name = f"c{1 - int(cluster.status()['leader'].removeprefix('c'))}"
+    cluster = Cluster(coordinators=3).start()
+    name = f"c{(cluster.leader() + 1) % 3}"
     standby = cluster.nodes[name]
     standby.words = standby.words.replace("--api 127.0.0.1", "--api-plain-http " * control + "--api 0.0.0.0")
     standby.words = standby.words.replace(f"--name {name}", "--name exposed")
