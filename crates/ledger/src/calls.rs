@@ -1,0 +1,153 @@
+//! The calls that a mirror answers, and a caller's link to one mirror.
+
+use std::sync::{Arc, OnceLock};
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use tutti_records::LedgerId;
+use tutti_store::{Endpoint, Fault, Store};
+
+use crate::heartbeat::{Heartbeat, Known};
+use crate::label::Label;
+use crate::layout::Position;
+use crate::object::{decode, encode};
+
+/// A mirror refuses a call that is meant for another number or another ledger. Without a ledger, a call may only read.
+#[derive(Serialize, Deserialize)]
+pub struct Addressed {
+    pub to: u8,
+    pub ledger: Option<LedgerId>,
+    pub call: Call,
+}
+
+#[derive(Serialize, Deserialize)]
+pub enum Call {
+    /// A run of entries, oldest first, and the parent of the first.
+    Append { parent: Option<Bytes>, entries: Vec<Bytes> },
+    Head,
+    Beat(Box<Heartbeat>),
+    Create(String, Bytes),
+    Put(String, Bytes),
+    Get(String),
+    List(String),
+    Delete(String),
+}
+
+#[derive(Serialize, Deserialize)]
+pub enum Answer {
+    Appended(Appended),
+    Head(Head),
+    Known(Known),
+    Created(bool),
+    Done,
+    Object(Option<Bytes>),
+    Names(Vec<String>),
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Appended {
+    /// The mirror has the entries, and their ancestors.
+    Yes,
+    LacksParent,
+    /// The mirror knows a later era, or has a rival.
+    Refused,
+}
+
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct Head {
+    pub label: Option<Label>,
+    /// The highest era that its label, markers and entries name.
+    pub era: u64,
+    pub last: Option<Position>,
+    /// False for the first seconds after a start, unless it has caught up since: its disk may be an old one.
+    pub is_settled: bool,
+}
+
+impl Head {
+    /// The latest position that the mirror shows to be in use.
+    pub fn latest(&self) -> Position {
+        self.last.unwrap_or_default().max(Position::start_of(self.era))
+    }
+}
+
+/// A mirror, in this process or behind an [`Endpoint`].
+#[async_trait]
+pub trait Answers: Send + Sync {
+    async fn answer(&self, call: Addressed) -> Result<Answer, Fault>;
+}
+
+/// Carries calls as bytes, in either direction.
+pub struct Encoded<T>(pub T);
+
+#[async_trait]
+impl Answers for Encoded<Arc<dyn Endpoint>> {
+    async fn answer(&self, call: Addressed) -> Result<Answer, Fault> {
+        decode(&self.0.call(encode(&call)).await?).unwrap_or_else(|| Err(garbled()))
+    }
+}
+
+#[async_trait]
+impl Endpoint for Encoded<Arc<dyn Answers>> {
+    async fn call(&self, request: Bytes) -> Result<Bytes, Fault> {
+        Ok(encode(&self.0.answer(decode(&request).ok_or_else(garbled)?).await))
+    }
+}
+
+fn garbled() -> Fault {
+    Fault::Down("it is no mirror, or runs another version of Tutti".into())
+}
+
+#[derive(Clone)]
+pub struct MirrorLink {
+    pub number: u8,
+    pub ledger: Arc<OnceLock<LedgerId>>,
+    pub mirror: Arc<dyn Answers>,
+}
+
+impl MirrorLink {
+    async fn ask(&self, call: Call) -> Result<Answer, Fault> {
+        self.mirror.answer(Addressed { to: self.number, ledger: self.ledger.get().copied(), call }).await
+    }
+
+    pub async fn append(&self, parent: Option<Bytes>, entries: Vec<Bytes>) -> Result<Appended, Fault> {
+        let answer = self.ask(Call::Append { parent, entries }).await?;
+        if let Answer::Appended(appended) = answer { Ok(appended) } else { Err(garbled()) }
+    }
+
+    pub async fn head(&self) -> Result<Head, Fault> {
+        if let Answer::Head(head) = self.ask(Call::Head).await? { Ok(head) } else { Err(garbled()) }
+    }
+
+    pub async fn beat(&self, beat: Heartbeat) -> Result<Known, Fault> {
+        if let Answer::Known(known) = self.ask(Call::Beat(beat.into())).await? { Ok(known) } else { Err(garbled()) }
+    }
+
+    pub fn store(&self) -> Arc<dyn Store> {
+        Arc::new(self.clone())
+    }
+}
+
+#[async_trait]
+impl Store for MirrorLink {
+    async fn create(&self, name: &str, bytes: Bytes) -> Result<bool, Fault> {
+        let answer = self.ask(Call::Create(name.into(), bytes)).await?;
+        if let Answer::Created(is_new) = answer { Ok(is_new) } else { Err(garbled()) }
+    }
+
+    async fn put(&self, name: &str, bytes: Bytes) -> Result<(), Fault> {
+        self.ask(Call::Put(name.into(), bytes)).await.map(drop)
+    }
+
+    async fn get(&self, name: &str) -> Result<Option<Bytes>, Fault> {
+        if let Answer::Object(object) = self.ask(Call::Get(name.into())).await? { Ok(object) } else { Err(garbled()) }
+    }
+
+    async fn list(&self, prefix: &str) -> Result<Vec<String>, Fault> {
+        if let Answer::Names(names) = self.ask(Call::List(prefix.into())).await? { Ok(names) } else { Err(garbled()) }
+    }
+
+    async fn delete(&self, name: &str) -> Result<(), Fault> {
+        self.ask(Call::Delete(name.into())).await.map(drop)
+    }
+}

@@ -1,0 +1,114 @@
+//! What coordinators tell each other ten times a second, and what one has heard. Safety rests on none of it but the confirmed
+//! entry.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use tokio::time::Instant;
+use tutti_records::{Digest, digest};
+
+use crate::entry::Mark;
+
+/// A heartbeat that is older than this no longer says anything about its sender.
+pub const HEARD_FOR: Duration = Duration::from_secs(3);
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Role {
+    #[default]
+    Standby,
+    Bidding,
+    Leading {
+        epoch: u64,
+    },
+    /// It has given up this term, so the others need not wait for its silence.
+    Resigned {
+        epoch: u64,
+    },
+}
+
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct Heartbeat {
+    pub from: u8,
+    pub role: Role,
+    pub confirmed: Option<Mark>,
+    pub leader_silence: Duration,
+    /// Rises whenever the sender has seen something beyond its confirmed entry that nobody confirms.
+    pub doubts: u64,
+    /// A loss that the sender has seen for itself.
+    pub halt: Option<String>,
+    pub trouble: Option<String>,
+    pub disk_trouble: Option<String>,
+    pub warnings: Vec<String>,
+    pub delay: Option<Duration>,
+    /// These two are sent only if the receiver's last answer showed that it lacks them.
+    pub record: Option<Bytes>,
+    pub hints: Option<Hints>,
+}
+
+/// The answer to a heartbeat.
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+pub struct Known {
+    pub record: Digest,
+    pub hints: (u64, u64),
+}
+
+/// What a leader passes on to the next, and the log need not keep.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct Hints {
+    /// The leader's epoch, and the count of changes.
+    pub version: (u64, u64),
+    pub values: BTreeMap<String, Bytes>,
+}
+
+pub struct Heard {
+    pub at: Instant,
+    pub beat: Heartbeat,
+    pub record: Bytes,
+}
+
+#[derive(Default)]
+pub struct Gossip {
+    pub heard: BTreeMap<u8, Heard>,
+    /// The latest able leader that has been heard, with its epoch, and when.
+    pub leader: Option<(u8, u64, Instant)>,
+    pub hints: Hints,
+    /// How often any coordinator's doubts have risen.
+    pub doubts: u64,
+}
+
+impl Gossip {
+    pub fn hear(&mut self, mut beat: Heartbeat) -> Known {
+        let (at, before) = (Instant::now(), self.heard.remove(&beat.from));
+        if let (Role::Leading { epoch }, None) = (beat.role, &beat.trouble)
+            && self.leader.is_none_or(|(_, latest, heard)| epoch >= latest || at - heard > HEARD_FOR)
+        {
+            self.leader = Some((beat.from, epoch, at));
+        }
+        self.doubts += u64::from(before.as_ref().is_some_and(|before| beat.doubts > before.beat.doubts));
+        if let Some(hints) = beat.hints.take() {
+            self.take_hints(hints);
+        }
+        let record = beat.record.take().or(before.map(|before| before.record)).unwrap_or_default();
+        let known = Known { record: digest(&record), hints: self.hints.version };
+        self.heard.insert(beat.from, Heard { at, beat, record });
+        known
+    }
+
+    pub fn take_hints(&mut self, hints: Hints) {
+        if hints.version > self.hints.version {
+            self.hints = hints;
+        }
+    }
+
+    /// The heartbeats that have come within this time.
+    pub fn recent(&self, age_max: Duration) -> impl Iterator<Item = &Heard> {
+        self.heard.values().filter(move |heard| heard.at.elapsed() < age_max)
+    }
+
+    /// The entries that other coordinators know to be confirmed.
+    pub fn confirmed(&self) -> impl Iterator<Item = Mark> {
+        self.recent(HEARD_FOR).filter_map(|heard| heard.beat.confirmed)
+    }
+}

@@ -1,0 +1,115 @@
+//! Packs, which free slots. A pack is a pure function of the confirmed log, so every coordinator makes the same bytes.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use tutti_records::{Digest, Subject};
+use tutti_store::{Fault, Store};
+
+use crate::chain::{Chain, Tip};
+use crate::entry::{Entry, Mark};
+use crate::label::replace;
+use crate::layout::{Part, Position};
+use crate::object::{self, Stored, decode, encode};
+
+/// Describes a run of entries of one era. A stored index hides any loose object in its slots.
+#[derive(Serialize, Deserialize)]
+pub struct Index {
+    pub first: Position,
+    pub parent: Option<Mark>,
+    hashes: Vec<Digest>,
+    /// Each subject, with its entry's distance from the first.
+    subjects: Vec<(u64, Subject)>,
+}
+
+impl Index {
+    pub fn of(entries: &[Arc<Entry>]) -> Index {
+        let numbered = entries.iter().zip(0..);
+        let subjects = numbered.flat_map(|(entry, offset)| entry.subjects.iter().map(move |it| (offset, it.clone())));
+        Index {
+            first: entries[0].position(),
+            parent: entries[0].parent,
+            hashes: entries.iter().map(|entry| entry.mark.hash).collect(),
+            subjects: subjects.collect(),
+        }
+    }
+
+    pub fn mark_at(&self, position: Position) -> Option<Mark> {
+        let offset = position.slot.checked_sub(self.first.slot).filter(|_| position.era == self.first.era)?;
+        Some(Mark { position, hash: *self.hashes.get(offset as usize)? })
+    }
+
+    pub fn has(&self, mark: Mark) -> bool {
+        self.mark_at(mark.position) == Some(mark)
+    }
+
+    pub fn last(&self) -> Option<Mark> {
+        self.mark_at(self.first.plus(self.hashes.len().checked_sub(1)? as u64))
+    }
+
+    /// Each subject with its entry, oldest first.
+    pub fn subjects(&self) -> impl Iterator<Item = (&Subject, Mark)> {
+        self.subjects.iter().filter_map(|(offset, subject)| Some((subject, self.mark_at(self.first.plus(*offset))?)))
+    }
+
+    pub async fn get(store: &dyn Store, first: Position) -> Result<Option<Index>, Fault> {
+        Ok(object::get(store, &first.part(Part::Index)).await?.readable().and_then(|opened| decode(&opened.payload)))
+    }
+}
+
+pub fn encode_entries(entries: &[Arc<Entry>]) -> Bytes {
+    encode(&Vec::from_iter(entries.iter().map(|entry| entry.bytes())))
+}
+
+pub async fn get_entries(store: &dyn Store, first: Position) -> Result<Option<Vec<Arc<Entry>>>, Fault> {
+    let stored = object::get(store, &first.part(Part::Entries)).await?.readable();
+    let all = stored.and_then(|opened| decode::<Vec<Bytes>>(&opened.payload));
+    Ok(all.and_then(|all| all.into_iter().map(Entry::decode).collect()))
+}
+
+pub struct Pack {
+    pub entries: Vec<Arc<Entry>>,
+    /// The tip after the entries, if this is one of the chain's last two packs.
+    pub tip: Option<Arc<Tip>>,
+}
+
+impl Pack {
+    /// The chain's next pack, once as many entries again follow it.
+    pub fn due(chain: &Chain, pack_entries: u64) -> Option<Pack> {
+        let old = &chain.entries[..chain.entries.len().saturating_sub(pack_entries as usize)];
+        let end = old.iter().position(|entry| entry.position().ends_a_pack(pack_entries))? + 1;
+        let tip = Tip::replay(chain.base.as_deref(), &old[..end]).0;
+        Some(Pack { entries: old[end - pack_entries as usize..end].to_vec(), tip: Some(tip) })
+    }
+
+    pub fn first(&self) -> Position {
+        self.entries[0].position()
+    }
+
+    /// Writes whichever of the pack's objects the copy lacks, the index last.
+    pub async fn write(&self, store: &dyn Store) -> Result<(), Fault> {
+        for part in Part::ALL {
+            let payload = match part {
+                Part::Entries => Some(encode_entries(&self.entries)),
+                Part::State => self.tip.as_ref().map(|tip| tip.encode()),
+                Part::Index => Some(encode(&Index::of(&self.entries))),
+            };
+            if let Some(payload) = payload {
+                ensure(store, &self.first().part(part), &payload).await?;
+            }
+        }
+        Ok(())
+    }
+}
+
+/// Returns once the object has been read back from the copy with this payload.
+pub async fn ensure(store: &dyn Store, name: &str, payload: &[u8]) -> Result<(), Fault> {
+    let is_right = |stored: &Stored| matches!(stored, Stored::Readable(it) if !it.was_mended && it.payload == payload);
+    match object::get(store, name).await? {
+        stored if is_right(&stored) => return Ok(()),
+        Stored::Absent => drop(store.create(name, object::wrap(payload)).await?),
+        _ => replace(store, name, object::wrap(payload)).await?,
+    }
+    if is_right(&object::get(store, name).await?) { Ok(()) } else { Err(Fault::Damaged) }
+}

@@ -1,0 +1,129 @@
+//! The ledger as of one confirmed entry.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use tokio::time::timeout;
+use tutti_records::{BatchId, Earlier, Outcome, Seed, State, Subject};
+
+use crate::body;
+use crate::cache::{self, Cache};
+use crate::chain::Chain;
+use crate::entry::Mark;
+use crate::error::{Error, Result};
+use crate::layout::Position;
+use crate::sources::Sources;
+use crate::waiting::Signal;
+
+/// How long a look-up waits for a cache that is being built.
+const CACHE_PATIENCE: Duration = Duration::from_secs(2);
+/// How many outcomes are looked up at once.
+const PAGE_IDS: u64 = 256;
+
+/// What all views of one ledger share.
+pub struct Reader {
+    pub sources: Arc<Sources>,
+    pub cache: Cache,
+    /// The latest chain that is known to be confirmed.
+    pub latest: Signal<Option<Arc<Chain>>>,
+}
+
+/// The ledger as of one confirmed entry.
+#[derive(Clone)]
+pub struct View {
+    pub(crate) chain: Arc<Chain>,
+    pub(crate) reader: Arc<Reader>,
+}
+
+impl View {
+    /// The state after the entry.
+    pub fn state(&self) -> &State {
+        self.chain.state()
+    }
+
+    /// The entry's place in the log.
+    pub fn position(&self) -> Position {
+        self.chain.position()
+    }
+
+    /// The latest edit that has each subject.
+    pub async fn earlier(&self, subjects: Vec<Subject>) -> Result<Earlier> {
+        let mut wanted = BTreeSet::from_iter(subjects);
+        let mut places = BTreeMap::<Mark, Vec<Subject>>::new();
+        for entry in self.chain.entries.iter().rev() {
+            for subject in entry.subjects.iter().filter_map(|subject| wanted.take(subject)) {
+                places.entry(entry.mark).or_default().push(subject);
+            }
+        }
+        if self.chain.base.is_some() && !wanted.is_empty() {
+            let wanted = Vec::from_iter(wanted);
+            for (mark, subject) in self.look_up_packed(&wanted).await?.into_iter().zip(wanted) {
+                if let Some(mark) = mark {
+                    places.entry(mark).or_default().push(subject);
+                }
+            }
+        }
+        let mut earlier = BTreeMap::new();
+        for (mark, subjects) in places {
+            let entry = match self.chain.slot_at(mark.position).filter(|slot| slot.entry.mark == mark) {
+                Some(slot) => slot.entry,
+                None => self.reader.sources.entry(mark).await?,
+            };
+            for edit in entry.edits() {
+                let found = edit.subjects().into_iter().filter(|subject| subjects.contains(subject));
+                earlier.extend(found.map(|subject| (subject, edit.clone())));
+            }
+        }
+        Ok(Earlier(earlier))
+    }
+
+    async fn look_up_packed(&self, subjects: &[Subject]) -> Result<Vec<Option<Mark>>> {
+        let (cache, covers) = (&self.reader.cache, |covered: &_| Cache::covers(covered, &self.chain));
+        // A command's view has nobody else to fill its cache.
+        if self.reader.latest.read(Option::is_none) {
+            cache.catch_up(&self.chain, &self.reader.sources).await?;
+        }
+        timeout(CACHE_PATIENCE, cache.covered.until(covers)).await.map_err(|_| cache::being_built())?;
+        let marks = cache.look_up(subjects).await?;
+        if cache.covered.read(covers) { Ok(marks) } else { Err(cache::being_built()) }
+    }
+
+    /// The outcomes of these ids, up to the first that has none.
+    pub async fn outcomes(&self, queue: &str, ids: Range<BatchId>) -> Result<Vec<Outcome>> {
+        let mut outcomes = Vec::new();
+        for first in ids.clone().step_by(PAGE_IDS as usize) {
+            let page = first..ids.end.min(first.saturating_add(PAGE_IDS));
+            let earlier = self.earlier(page.clone().map(|id| Subject::Outcome { queue: queue.into(), id }).collect()).await?;
+            for id in page {
+                let Some(outcome) = self.state().outcome(&earlier, queue, id) else { return Ok(outcomes) };
+                outcomes.push(outcome);
+            }
+        }
+        Ok(outcomes)
+    }
+
+    /// A waiting batch's body and seed, from whichever copies have them.
+    pub async fn body(&self, queue: &str, id: BatchId) -> Result<(Bytes, Seed)> {
+        let body = self.state().body(queue, id).ok_or(Error::NotWaiting)?;
+        let result = body::read(&self.reader.sources, body).await;
+        match (result, self.reader.latest.get().map(|latest| latest.state().body(queue, id))) {
+            (Err(_), Some(None)) => Err(Error::NotWaiting),
+            (Err(_), Some(Some(newer))) if newer != body => body::read(&self.reader.sources, newer).await,
+            (result, _) => result,
+        }
+    }
+
+    /// A view for a command, whose cache is in memory.
+    pub(crate) fn offline(chain: Arc<Chain>, sources: Arc<Sources>) -> View {
+        View { chain, reader: Arc::new(Reader { sources, cache: Cache::new(None), latest: Signal::default() }) }
+    }
+}
+
+impl std::fmt::Debug for View {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter) -> std::fmt::Result {
+        write!(formatter, "View({})", self.chain.head())
+    }
+}
