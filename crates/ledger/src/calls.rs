@@ -62,6 +62,10 @@ pub struct Head {
     pub last: Option<Position>,
     /// False for the first seconds after a start, unless it has caught up since: its disk may be an old one.
     pub is_settled: bool,
+    /// Whether its disk hangs, or failed its last write.
+    pub is_failing: bool,
+    /// Whether it only stands in for a mirror that is lost.
+    pub is_stand_in: bool,
 }
 
 impl Head {

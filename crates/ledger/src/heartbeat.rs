@@ -102,6 +102,11 @@ impl Gossip {
         }
     }
 
+    /// Whether the latest able leader has said that its term is over.
+    pub fn has_leader_resigned(&self) -> bool {
+        self.leader.is_some_and(|(number, epoch, _)| self.heard[&number].beat.role == Role::Resigned { epoch })
+    }
+
     /// The heartbeats that have come within this time.
     pub fn recent(&self, age_max: Duration) -> impl Iterator<Item = &Heard> {
         self.heard.values().filter(move |heard| heard.at.elapsed() < age_max)

@@ -117,3 +117,8 @@ pub async fn replace(store: &dyn Store, name: &str, object: Bytes) -> Result<(),
     }
     store.put(name, object).await
 }
+
+/// Has a mirror refuse every entry of an earlier era than this. The mirror sees the call even if its disk has the marker.
+pub async fn close_mirror(mirror: &dyn Store, era: u64) -> Result<(), Fault> {
+    mirror.create(&layout::marker(era), object::wrap(&[])).await.map(drop)
+}

@@ -9,6 +9,7 @@
 //! packs/ERA/FIRST.index     their hashes, and the slots of their ids and idempotency keys
 //! bodies/EPOCH-UPLOAD/...   chunks of up to 1 MiB, and a seal
 //! set-aside/                whatever was replaced
+//! backup-end                in a backup, its last entry
 //! ```
 
 use std::collections::BTreeSet;
@@ -24,6 +25,8 @@ pub const ERAS: &str = "chain/eras/";
 pub const LOG: &str = "chain/log/";
 pub const PACKS: &str = "chain/packs/";
 pub const SET_ASIDE: &str = "chain/set-aside/";
+/// In a backup, the confirmed entry up to which the backup is whole.
+pub const BACKUP_END: &str = "chain/backup-end";
 /// These two belong to one mirror, and are never copied.
 pub const MIRROR_NUMBER: &str = "mirror-number";
 pub const HINTS: &str = "hints";

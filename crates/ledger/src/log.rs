@@ -131,11 +131,8 @@ impl Log {
     /// The error for a loss. It names the highest ids that this process knows of, and those in the entries that it has `read`.
     pub fn halt(&self, why: String, read: &[Arc<Entry>]) -> Error {
         let mut last_ids = self.chain().map(|chain| chain.state().last_ids()).unwrap_or_default();
-        let remembered = self.remembered.lock().iter().flat_map(|memory| memory.last_ids.0.clone()).collect::<Vec<_>>();
-        let edits = read.iter().flat_map(|entry| entry.edits());
-        for (queue, id) in edits.flat_map(|edit| edit.last_ids()).chain(remembered) {
-            last_ids.raise(&queue, id);
-        }
+        last_ids.extend(self.remembered.lock().iter().flat_map(|memory| memory.last_ids.iter()));
+        last_ids.extend(read.iter().flat_map(|entry| entry.edits()).flat_map(|edit| edit.last_ids()));
         Error::Halted(format!(
             "the ledger is halted, because {why}. Bring back any copy that is missing. Otherwise run `tutti ledger restore` \
              with the last id that any client was given, which is at least {last_ids}"

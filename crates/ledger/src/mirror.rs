@@ -67,8 +67,10 @@ impl Mirror {
         if self.memory.lock().head.is_none() {
             self.reread().await?;
         }
+        let is_failing = self.disk_trouble().is_some();
         let memory = self.memory.lock();
-        Ok(Head { is_settled: Instant::now() >= memory.settles_at, ..memory.head.expect("the disk has been read") })
+        let is_settled = Instant::now() >= memory.settles_at;
+        Ok(Head { is_settled, is_failing, ..memory.head.expect("the disk has been read") })
     }
 
     /// Reads the disk again, in case it was changed under this process. The label and the era that are in memory never fall.
@@ -85,7 +87,7 @@ impl Mirror {
             let marked = layout::markers(&*self.disk).await?.last().copied();
             let eras = [marked, last.map(|last| last.era), label.map(|label| label.era)];
             let era = eras.into_iter().flatten().fold(known.era, u64::max);
-            self.memory.lock().head = Some(Head { label, era, last, is_settled: false });
+            self.memory.lock().head = Some(Head { label, era, last, ..Head::default() });
             match (label, stored) {
                 (Some(label), Labelled::As { label: stored, was_mended: false }) if label == stored => Ok(()),
                 (Some(label), _) => self.disk.put(LABEL, label.object()).await,

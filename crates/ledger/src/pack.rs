@@ -77,10 +77,18 @@ pub struct Pack {
 impl Pack {
     /// The chain's next pack, once as many entries again follow it.
     pub fn due(chain: &Chain, pack_entries: u64) -> Option<Pack> {
+        let entries = &chain.entries[..Pack::end_of_next(chain, pack_entries)?];
+        let tip = Tip::replay(chain.base.as_deref(), entries).0;
+        Some(Pack { entries: entries[entries.len() - pack_entries as usize..].to_vec(), tip: Some(tip) })
+    }
+
+    pub fn is_due(chain: &Chain, pack_entries: u64) -> bool {
+        Pack::end_of_next(chain, pack_entries).is_some()
+    }
+
+    fn end_of_next(chain: &Chain, pack_entries: u64) -> Option<usize> {
         let old = &chain.entries[..chain.entries.len().saturating_sub(pack_entries as usize)];
-        let end = old.iter().position(|entry| entry.position().ends_a_pack(pack_entries))? + 1;
-        let tip = Tip::replay(chain.base.as_deref(), &old[..end]).0;
-        Some(Pack { entries: old[end - pack_entries as usize..end].to_vec(), tip: Some(tip) })
+        Some(old.iter().position(|entry| entry.position().ends_a_pack(pack_entries))? + 1)
     }
 
     pub fn first(&self) -> Position {

@@ -71,6 +71,11 @@ impl Needs {
         is_most(self.before) && is_most(self.after)
     }
 
+    /// The mirrors whose word counts. One that has just started may have an old disk, and counts only if all answer.
+    pub fn counting(self, answering: MirrorSet, settled: MirrorSet) -> MirrorSet {
+        if self.all().meets(answering.others()) { settled } else { answering }
+    }
+
     pub fn all(self) -> MirrorSet {
         MirrorSet::first(self.before.max(self.after))
     }

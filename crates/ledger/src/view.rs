@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -116,9 +117,9 @@ impl View {
         }
     }
 
-    /// A view for a command, whose cache is in memory.
-    pub(crate) fn offline(chain: Arc<Chain>, sources: Arc<Sources>) -> View {
-        View { chain, reader: Arc::new(Reader { sources, cache: Cache::new(None), latest: Signal::default() }) }
+    /// A view for a command.
+    pub(crate) fn offline(chain: Arc<Chain>, sources: Arc<Sources>, cache: Option<PathBuf>) -> View {
+        View { chain, reader: Arc::new(Reader { sources, cache: Cache::new(cache), latest: Signal::default() }) }
     }
 }
 

@@ -1,0 +1,159 @@
+//! A backup is one more copy, which ends at an attested entry and names that entry.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use tokio::time::sleep;
+use tutti_records::Edit;
+use tutti_store::Store;
+
+use super::reach::{attested, identify, label};
+use crate::abandoned::backup_end;
+use crate::body;
+use crate::chain::Chain;
+use crate::copies::Copies;
+use crate::copying::{Bounded, Check, Copying, Filled};
+use crate::entry::Mark;
+use crate::error::{Error, Result};
+use crate::layout::{self, BACKUP_END, LABEL};
+use crate::log::Log;
+use crate::object::{self, encode};
+use crate::pack::Pack;
+use crate::survey::Survey;
+use crate::view::View;
+use crate::waiting::RETRY_PAUSE;
+
+const BACKUP: &str = "the backup";
+/// How often a backup looks again for the `Note` that attests the log's last change.
+const LOOKS_MAX: usize = 10;
+/// How often it begins again because a batch that it was copying has been published.
+const ROUNDS_MAX: usize = 100;
+
+/// Brings `out` up to the ledger's last attested entry, and reads all that `out` had before.
+pub async fn backup(copies: &Copies, out: Arc<dyn Store>) -> Result<View> {
+    let copies = copies.of_ledger(identify(copies).await?.ledger);
+    advance(&copies, &Log::new(copies.sources(), None), &out, Check::Contents).await
+}
+
+/// Keeps `out` up with the ledger, and tells the result of each round.
+pub async fn follow(copies: &Copies, out: Arc<dyn Store>, every: Duration, mut told: impl FnMut(Result<&View, &Error>)) -> ! {
+    let copies = loop {
+        match identify(copies).await {
+            Ok(label) => break copies.of_ledger(label.ledger),
+            Err(error) => told(Err(&error)),
+        }
+        sleep(every).await;
+    };
+    let (log, mut check) = (Log::new(copies.sources(), None), Check::Contents);
+    loop {
+        let result = advance(&copies, &log, &out, check).await;
+        check = if result.is_ok() { Check::Names } else { check };
+        told(result.as_ref());
+        sleep(every).await;
+    }
+}
+
+async fn advance(copies: &Copies, log: &Log, out: &Arc<dyn Store>, check: Check) -> Result<View> {
+    let (mut survey, mut chain) = settled_end(copies, log).await?;
+    let out: Arc<dyn Store> = Arc::new(Bounded(out.clone()));
+    let end = refuse_stranger(&survey, &chain, &*out).await.map_err(|error| error.of(BACKUP))?;
+    if check == Check::Names && end == Some(chain.head()) {
+        return Ok(View::offline(chain, survey.sources, None));
+    }
+    let mut bodies = Ok(());
+    for _ in 0..ROUNDS_MAX {
+        let copying = Copying::new(&chain, &survey.sources, out.clone());
+        copying.heading().await.map_err(|error| error.of(BACKUP))?;
+        bodies = copying.bodies(check).await;
+        if !matches!(bodies, Err(Error::BodyLost { .. })) {
+            break;
+        }
+        let (later_survey, later) = settled_end(copies, log).await?;
+        if later.head() == chain.head() {
+            break;
+        }
+        (survey, chain) = (later_survey, later);
+    }
+    if !matches!(bodies, Err(Error::BodyLost { .. })) {
+        bodies.clone().map_err(|error| error.of(BACKUP))?;
+    }
+    copy(&Copying::new(&chain, &survey.sources, out), check).await.map_err(|error| error.of(BACKUP))?;
+    bodies.map_err(|_| Error::Refused("the backup lacks the body of a waiting batch, which no copy could give".into()))?;
+    Ok(View::offline(chain, survey.sources, None))
+}
+
+async fn copy(copying: &Copying<'_>, check: Check) -> Result<()> {
+    let has_new_pack = copying.last_pack(check).await?;
+    if check == Check::Contents || has_new_pack && copying.lacks_pack_before_last().await? {
+        copying.older_packs(check, false).await?;
+    }
+    let loose = layout::loose(&*copying.target).await?;
+    if copying.entries(&loose, check, |_| false).await? == Filled::Forked {
+        return Err(off_the_chain());
+    }
+    copying.target.put(BACKUP_END, object::wrap(&encode(&copying.chain.head()))).await?;
+    copying.free_slots(&loose).await?;
+    copying.sweep().await
+}
+
+/// The attested chain, once it has every change that the copies showed at first, or once nobody seems to attest those.
+async fn settled_end(copies: &Copies, log: &Log) -> Result<(Survey, Arc<Chain>)> {
+    let (mut survey, mut chain) = attested(copies, log).await?;
+    let is_change = |edit: &Edit| !matches!(edit, Edit::Note | Edit::Drop { .. } | Edit::Term { .. });
+    let changed = survey.entries().into_iter().rfind(|entry| entry.edits().iter().any(is_change)).map(|it| it.position());
+    for _ in 0..LOOKS_MAX {
+        if Some(chain.position()) >= changed {
+            break;
+        }
+        sleep(2 * RETRY_PAUSE).await;
+        (survey, chain) = attested(copies, log).await?;
+    }
+    // Nobody else packs this log in memory.
+    while let Some(base) = Pack::due(&chain, copies.pack_entries).and_then(|pack| pack.tip) {
+        log.pack_to(base.clone());
+        chain = chain.packed_to(base);
+    }
+    Ok((survey, chain))
+}
+
+/// Labels an empty place, and refuses one that holds anything but a part of this chain. Returns its end.
+async fn refuse_stranger(survey: &Survey, chain: &Chain, out: &dyn Store) -> Result<Option<Mark>> {
+    out.create(LABEL, chain.label().object()).await?;
+    if crate::label::get(out).await?.label().is_some_and(|label| label.ledger != chain.label().ledger) {
+        return Err(Error::Refused("--out holds another ledger; give an empty place".into()));
+    }
+    let end = backup_end(out).await?;
+    match end {
+        Some(end) if !survey.sources.is_on(chain, end).await? => Err(off_the_chain()),
+        _ => Ok(end),
+    }
+}
+
+fn off_the_chain() -> Error {
+    Error::Refused(
+        "--out holds entries that the ledger lacks. Keep that backup, give it to `tutti ledger restore --from`, and back up to \
+         an empty place"
+            .into(),
+    )
+}
+
+/// Reads every entry and every waiting body of a backup, and returns the ledger that the backup holds.
+pub async fn check(backup: Arc<dyn Store>) -> Result<View> {
+    let no_ledger = || Error::Refused("there is no backup of a ledger in that place".into());
+    let ledger = label(&*backup).await.map_err(|error| error.of(BACKUP))?.ok_or_else(no_ledger)?.ledger;
+    let copies = Copies::new(Arc::new(Bounded(backup))).of_ledger(ledger);
+    let sources = copies.sources();
+    let chain = match backup_end(&*copies.archive).await? {
+        Some(end) => sources.trace(end, &[], &[]).await?,
+        None => attested(&copies, &Log::new(sources.clone(), None)).await?.1,
+    };
+    let mut next = chain.base_mark();
+    while let Some(last) = next {
+        next = sources.run(last.position.pack(copies.pack_entries), last).await?[0].parent;
+    }
+    for (queue, id, body) in chain.state().waiting() {
+        let lacking = |_| Error::Refused(format!("the backup lacks the body of batch {id} of `{queue}`"));
+        body::read(&sources, body).await.map_err(lacking)?;
+    }
+    Ok(View::offline(chain, sources, None))
+}

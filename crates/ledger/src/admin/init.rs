@@ -1,0 +1,193 @@
+//! Makes a ledger: an empty one, one that holds an import, or an archive for mirrors that have lost theirs. The label is written
+//! last, so until then the archive is only down.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use futures::{StreamExt, TryStreamExt, stream};
+use tutti_records::{BodyRef, Edit, LastIds, LedgerId, Restore, Seed, UploadId};
+use tutti_store::Store;
+
+use super::reach::{attested, identify, label};
+use crate::body::{CHUNK_BYTES, CHUNKS_AT_ONCE, Seal};
+use crate::chain::Chain;
+use crate::copies::{ARCHIVE, Copies, mirror_name};
+use crate::copying::{Bounded, Check, Copying};
+use crate::entry::{Entry, Slot};
+use crate::error::{Error, Result};
+use crate::label::{self, Label};
+use crate::layout::{self, CHAIN, LABEL, Part, Position};
+use crate::log::Log;
+use crate::object::{self, encode};
+use crate::pack::Pack;
+use crate::sources::Sources;
+use crate::view::View;
+
+/// An import's entry takes no more edits once it is this large. A read of one old outcome reads its whole pack.
+const ENTRY_BYTES: usize = 16 << 10;
+
+/// Makes an empty ledger, whose ids begin after `last_ids`. False if the archive has a ledger already.
+pub async fn init(copies: &Copies, ledger: LedgerId, mirrors: u8, last_ids: Option<LastIds>) -> Result<bool> {
+    if label(&*copies.archive).await.map_err(|error| error.of(ARCHIVE))?.is_some() {
+        return Ok(false);
+    }
+    let mut founder = Founder::begin(copies, Edit::Start { ledger, mirrors, old_slot: None }).await?;
+    if let Some(last_ids) = last_ids {
+        founder.push(Edit::Gap(Some(Restore { epoch: ledger.made_ms, last_ids, ..Restore::default() }))).await?;
+    }
+    founder.finish().await?.label().await.map(|()| true)
+}
+
+/// Fills an archive that has no label from most mirrors, and returns the last entry that it got.
+pub async fn new_archive(copies: &Copies) -> Result<Position> {
+    if label(&*copies.archive).await.map_err(|error| error.of(ARCHIVE))?.is_some() {
+        return Err(Error::Refused("the archive holds a ledger already, and coordinators refill it by themselves".into()));
+    }
+    let no_mirror = |_| Error::Refused("no mirror holds a ledger; name the mirrors with --coordinators or --data-dir".into());
+    let label = identify(copies).await.map_err(|error| if let Error::Refused(_) = error { error } else { no_mirror(error) })?;
+    let copies = copies.of_ledger(label.ledger);
+    let (survey, chain) = attested(&copies, &Log::new(copies.sources(), None)).await?;
+    if !chain.tip.needs.is_met_by(survey.mirrors.keys().copied().collect()) {
+        return Err(survey.too_few(chain.tip.needs));
+    }
+    let copying = Copying::new(&chain, &survey.sources, copies.archive.clone());
+    if label::owner_of_entries(&*copying.target).await?.is_some_and(|owner| owner != label.ledger) {
+        return Err(Error::Refused("the archive holds entries of another ledger; give an empty place".into()));
+    }
+    // The next bidder adds the entries that are not attested yet, and the leader any body that is missing.
+    let _bodies = copying.everything(Check::Contents).await.map_err(|error| error.of(ARCHIVE))?;
+    copying.target.create(LABEL, Label { era: survey.restored(), ..label }.object()).await?;
+    Ok(chain.position())
+}
+
+/// Writes a new ledger's first entries straight into its archive.
+pub struct Founder {
+    copies: Copies,
+    archive: Bounded,
+    chain: Arc<Chain>,
+    edits: Vec<Edit>,
+    bytes: usize,
+    bodies: u64,
+}
+
+/// A new ledger that lacks only its label.
+pub struct Founded {
+    archive: Bounded,
+    view: View,
+}
+
+impl Founder {
+    /// Begins with this [`Edit::Start`]. What an interrupted run has left in the archive is deleted.
+    pub async fn begin(copies: &Copies, start: Edit) -> Result<Founder> {
+        let Edit::Start { ledger, mirrors, .. } = start else { panic!("a ledger begins with `Start`") };
+        if ![1, 3, 5].contains(&mirrors) {
+            return Err(Error::Refused(format!("a ledger has one, three or five coordinators, and not {mirrors}")));
+        }
+        let archive = Bounded(copies.archive.clone());
+        let left_over = archive.list(CHAIN).await.map_err(|fault| Error::from(fault).of(ARCHIVE))?;
+        refuse_used(copies).await?;
+        for name in left_over {
+            archive.delete(&name).await?;
+        }
+        let chain = Chain::new(None, vec![Entry::new(ledger, Position::default(), None, vec![start])]);
+        Ok(Founder { copies: copies.clone(), archive, chain, edits: Vec::new(), bytes: 0, bodies: 0 })
+    }
+
+    /// Saves the body of a batch that waits.
+    pub async fn body(&mut self, bytes: Bytes, seed: Seed) -> Result<BodyRef> {
+        let (upload, mut chunks) = (UploadId { epoch: 0, number: self.bodies }, Vec::new());
+        self.bodies += 1;
+        for (chunk, offset) in bytes.chunks(CHUNK_BYTES).zip((0..).step_by(CHUNK_BYTES)) {
+            let (object, hash) = object::wrap_pieces(&[chunk]);
+            self.archive.put(&layout::chunk(upload, offset, &hash), object).await?;
+            chunks.push((chunk.len() as u64, hash));
+        }
+        let (body, object) = Seal { seed, chunks }.object(upload);
+        self.archive.put(&layout::seal(body), object).await?;
+        Ok(body)
+    }
+
+    /// Adds an edit.
+    pub async fn push(&mut self, edit: Edit) -> Result<()> {
+        let stands_alone = matches!(edit, Edit::Gap(_) | Edit::Note);
+        if stands_alone {
+            self.end_entry().await?;
+        }
+        self.bytes += encode(&edit).len();
+        self.edits.push(edit);
+        if stands_alone || self.bytes >= ENTRY_BYTES { self.end_entry().await } else { Ok(()) }
+    }
+
+    async fn end_entry(&mut self) -> Result<()> {
+        if self.edits.is_empty() {
+            return Ok(());
+        }
+        let pack_entries = self.copies.pack_entries;
+        (self.chain, self.bytes) = (self.chain.followed_by(std::mem::take(&mut self.edits)).0, 0);
+        if let Some(pack) = Pack::due(&self.chain, pack_entries) {
+            pack.write(&self.archive).await?;
+            if let Some(slot) = pack.first().slot.checked_sub(2 * pack_entries) {
+                self.archive.delete(&Position { era: 0, slot }.part(Part::State)).await?;
+            }
+            self.chain = self.chain.packed_to(pack.tip.expect("a new pack has its state"));
+        }
+        Ok(())
+    }
+
+    /// Writes the last entries, and reads the ledger back from the archive.
+    pub async fn finish(mut self) -> Result<Founded> {
+        self.push(Edit::Note).await?;
+        let (archive, chain) = (&self.archive, &self.chain);
+        let writes = stream::iter(0..chain.entries.len()).map(|index| async move {
+            archive.put(&chain.entries[index].position().name(), chain.slot(index).object()).await
+        });
+        writes.buffered(CHUNKS_AT_ONCE).try_collect::<()>().await?;
+        let sources = Sources::new(vec![self.copies.archive.clone()], self.copies.pack_entries);
+        let read_back = sources.trace(chain.head(), &[], &[]).await?;
+        if read_back.state() != chain.state() {
+            return Err(Error::Unavailable("it does not give back the state that was written".into()).of(ARCHIVE));
+        }
+        Ok(Founded { archive: self.archive, view: View::offline(read_back, sources, self.copies.cache) })
+    }
+}
+
+impl Founded {
+    /// The ledger as the archive gives it back.
+    pub fn view(&self) -> View {
+        self.view.clone()
+    }
+
+    /// Writes the label, after which coordinators use the ledger.
+    pub async fn label(&self) -> Result<()> {
+        let chain = &self.view.chain;
+        self.archive.create(LABEL, chain.label().object()).await?;
+        let last = Slot::get(&self.archive, chain.position()).await?.slot();
+        if label(&self.archive).await? != Some(chain.label()) || last.is_none_or(|last| last.entry.mark != chain.head()) {
+            return Err(Error::Refused("another `init` has run at the same time; check with `tutti ledger status`".into()));
+        }
+        Ok(())
+    }
+}
+
+/// Refuses copies that hold a ledger, or what is left of one that has been in use.
+pub(super) async fn refuse_used(copies: &Copies) -> Result<()> {
+    let refill = "If its archive is lost for good, run `tutti ledger init --new-archive`";
+    for (number, head) in copies.roll_call().await {
+        if head.is_ok_and(|head| head.label.is_some() || head.last.is_some()) {
+            let mirror = mirror_name(number);
+            return Err(Error::Refused(format!("{mirror} holds a ledger, so no new one is made. Check the archive's place. {refill}")));
+        }
+    }
+    let archive = Bounded(copies.archive.clone());
+    if label(&archive).await.map_err(|error| error.of(ARCHIVE))?.is_some() {
+        return Err(Error::Refused("the archive holds a ledger already".into()));
+    }
+    for position in layout::loose(&archive).await?.into_iter().rev() {
+        let mut edits = Slot::get(&archive, position).await?.slot().into_iter().flat_map(Slot::entries).flat_map(|it| it.edits());
+        if edits.any(|edit| matches!(edit, Edit::Term { .. } | Edit::Accept { .. } | Edit::Publish { .. } | Edit::Drop { .. })) {
+            let advice = "Run `tutti ledger init --new-archive` or `tutti ledger restore`. To give it up, move `chain` away";
+            return Err(Error::Refused(format!("the archive has lost its label, but holds a ledger. {advice}")));
+        }
+    }
+    Ok(())
+}

@@ -1,0 +1,128 @@
+//! How each copy stands.
+
+use std::collections::BTreeSet;
+
+use futures::future::join_all;
+use tutti_store::{BODIES, Store};
+
+use super::reach::{identify, label};
+use crate::body::Seal;
+use crate::chain::Chain;
+use crate::copies::{ARCHIVE, Copies, mirror_name};
+use crate::copying::Copying;
+use crate::error::{Error, Result};
+use crate::label::Label;
+use crate::layout::{self, Part, Position};
+use crate::log::Log;
+use crate::object::is_taken;
+use crate::survey::{Grace, Shown, Survey};
+use crate::view::View;
+use crate::waiting::{PATIENCE, within};
+
+/// The ledger and its copies.
+#[derive(Debug)]
+pub struct Status {
+    /// The ledger as of the last entry that any copy attests.
+    pub view: Option<View>,
+    /// The archive, and then each mirror that was named.
+    pub copies: Vec<CopyStatus>,
+    /// Why no coordinator could take over from these copies. Mirrors that were not named count as sound.
+    pub problem: Option<String>,
+}
+
+/// One copy.
+#[derive(Debug)]
+pub struct CopyStatus {
+    /// "the archive" or "mirror N".
+    pub name: String,
+    /// Its number, if it is a mirror.
+    pub mirror: Option<u8>,
+    /// Its label, if it answered with this ledger's.
+    pub label: Option<Label>,
+    /// Its last entry.
+    pub last: Option<Position>,
+    /// Why it does not answer, or what it lacks.
+    pub problem: Option<String>,
+}
+
+/// Reads the end of each copy. It writes nothing.
+pub async fn status(copies: &Copies) -> Result<Status> {
+    let label = match label(&*copies.archive).await {
+        Ok(Some(label)) => label,
+        _ => identify(copies).await?,
+    };
+    let copies = copies.of_ledger(label.ledger);
+    let log = Log::new(copies.sources(), None);
+    let survey = Survey::read(&copies, &log, Grace::AMPLE).await;
+    let problem = match survey.findings(&log, &[]).await {
+        Err(error @ Error::Halted(_)) => Some(error),
+        Err(error) if survey.archive.is_err() || !copies.mirrors.is_empty() => Some(error),
+        Ok(findings) if findings.takeover().is_none() && !copies.mirrors.is_empty() => {
+            let needs = findings.seen[0].chain.tip.needs;
+            let forked = || Error::Unavailable("the copies disagree, so the next bidder will repair the log".into());
+            let named = findings.counted(needs).with(copies.numbers().others());
+            match (needs.is_met_by(findings.counted(needs)), needs.is_met_by(named)) {
+                (true, _) => Some(forked()),
+                (false, is_possible) => (!is_possible).then(|| survey.too_few(needs)),
+            }
+        }
+        _ => None,
+    };
+
+    let chain = log.chain();
+    let heads = copies.roll_call().await;
+    let mirrors = copies.mirrors.iter().map(|link| {
+        let shown = survey.mirrors.get(&link.number).ok_or_else(|| survey.silent[&link.number].clone());
+        (mirror_name(link.number), Some(link.number), link.store(), shown)
+    });
+    let archive = (ARCHIVE.into(), None, copies.archive.clone(), survey.archive.as_ref().map_err(Error::clone));
+    let all = Vec::from_iter([archive].into_iter().chain(mirrors));
+    let statuses = all.into_iter().map(|(name, mirror, store, shown): (String, _, _, Result<&Shown>)| {
+        let is_failing = heads.iter().any(|(number, head)| Some(*number) == mirror && head.as_ref().is_ok_and(|it| it.is_failing));
+        let (chain, survey) = (&chain, &survey);
+        async move {
+            let problem = match (&shown, chain) {
+                (Err(error), _) => Some(error.to_string()),
+                _ if is_failing => Some("its disk hangs, or fails writes".into()),
+                (Ok(_), Some(chain)) => {
+                    let lack = within(PATIENCE, lack(Copying::new(chain, &survey.sources, store)));
+                    lack.await.unwrap_or_else(|error| Some(error.to_string()))
+                }
+                (Ok(_), None) => None,
+            };
+            let shown = shown.ok();
+            let (label, last) = (shown.map(|shown| shown.label), shown.and_then(|shown| shown.loose.last().copied()));
+            CopyStatus { name, mirror, label, last, problem }
+        }
+    });
+    let copies = join_all(statuses).await;
+    let view = chain.map(|chain| View::offline(chain, survey.sources.clone(), None));
+    Ok(Status { view, copies, problem: problem.map(|error| error.to_string()) })
+}
+
+/// What the copy still lacks of the chain.
+async fn lack(copying: Copying<'_>) -> Result<Option<String>> {
+    let (chain, target, pack_entries): (&Chain, &dyn Store, _) = (copying.chain, &*copying.target, copying.sources.pack_entries);
+    let loose = layout::loose(target).await?;
+    for position in chain.entries.iter().map(|entry| entry.position()).filter(|it| !loose.contains(it)) {
+        if !is_taken(target, &position.pack(pack_entries).part(Part::Index)).await? {
+            return Ok(Some(format!("it still lacks the entry {position}")));
+        }
+    }
+    // A copy gets its last pack first, and its oldest one last.
+    for first in [copying.packs_newest_first().next(), copying.packs_newest_first().last()].into_iter().flatten() {
+        if !is_taken(target, &first.part(Part::Index)).await? {
+            return Ok(Some("it still lacks old entries".into()));
+        }
+    }
+    let listed = BTreeSet::from_iter(target.list(BODIES).await?);
+    for (queue, id, body) in chain.state().waiting() {
+        // A seal that no copy has belongs to a batch that has been published since.
+        let Ok(seal) = Seal::read(copying.sources, body).await else { continue };
+        let mut names = seal.names(body.upload).into_iter().map(|(name, _)| name).chain([layout::seal(body)]);
+        if names.any(|name| !listed.contains(&name)) {
+            return Ok(Some(format!("it still lacks the body of batch {id} of `{queue}`")));
+        }
+    }
+    Ok(None)
+}

@@ -1,0 +1,237 @@
+//! The three steps of an append: the archive's next slot, the boundary, and then most mirrors.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::try_join;
+use parking_lot::Mutex;
+use tokio::task::JoinSet;
+use tokio::time::{Instant, sleep, timeout};
+use tutti_store::Fault;
+
+use crate::calls::{Appended, MirrorLink};
+use crate::chain::Chain;
+use crate::copies::{ARCHIVE, Copies, mirror_name};
+use crate::entry::{Slot, Taken};
+use crate::error::{Error, Result};
+use crate::layout::{self, Part, Position};
+use crate::object::is_taken;
+use crate::quorum::MirrorSet;
+use crate::waiting::{PATIENCE, RETRY_PAUSE, Signal, within};
+use crate::label;
+
+/// An append whose calls have failed for this long has met an obstacle, and so has one that has simply taken `SLOW_AFTER`.
+const FAILING_AFTER: Duration = Duration::from_millis(500);
+const SLOW_AFTER: Duration = Duration::from_secs(5);
+/// A call that has timed out gets twice as long the next time, up to this.
+const CALL_MAX: Duration = Duration::from_secs(160);
+
+/// Another writer, a pack or a later era has taken the entry's place. The entry may be confirmed later all the same.
+#[derive(Debug)]
+pub struct Overtaken(pub String);
+
+enum Ack {
+    Has,
+    Refuses,
+    Fails(Fault),
+}
+
+#[derive(Default)]
+struct Spread {
+    chain: Option<Arc<Chain>>,
+    /// Each mirror's last answer, and the entry that it was about.
+    acks: BTreeMap<u8, (Position, Ack)>,
+}
+
+/// Appends one entry at a time, and keeps sending the latest to each mirror that lags.
+pub struct Appender {
+    copies: Copies,
+    spread: Arc<Signal<Spread>>,
+    /// When the append under way began, and the archive's last fault in it.
+    under_way: Mutex<Option<(Instant, Option<Error>)>>,
+    _senders: JoinSet<()>,
+}
+
+impl Appender {
+    pub fn new(copies: &Copies) -> Appender {
+        let spread = Arc::<Signal<Spread>>::default();
+        let senders = copies.mirrors.iter().map(|link| keep_sending(link.clone(), spread.clone())).collect();
+        Appender { copies: copies.clone(), spread, under_way: Mutex::default(), _senders: senders }
+    }
+
+    /// Appends the chain's last entry, and returns once that is confirmed. A failed call is repeated with the same bytes.
+    pub async fn append(&self, chain: &Arc<Chain>) -> Result<(), Overtaken> {
+        *self.under_way.lock() = Some((Instant::now(), None));
+        let result = match self.archive(&chain.last_slot()).await {
+            Ok(()) => self.mirror(chain).await,
+            overtaken => overtaken,
+        };
+        *self.under_way.lock() = None;
+        result
+    }
+
+    /// The same, but gives up once a call has failed for a while.
+    pub async fn try_append(&self, chain: &Arc<Chain>) -> Result<()> {
+        let failure = async {
+            loop {
+                sleep(RETRY_PAUSE).await;
+                if let Some(why) = self.failure() {
+                    return Error::Unavailable(why);
+                }
+            }
+        };
+        tokio::select! {
+            biased;
+            result = self.append(chain) => result.map_err(|Overtaken(why)| Error::Unavailable(why)),
+            error = failure => Err(error),
+        }
+    }
+
+    /// Steps 1 and 2. The boundary is read only after the slot is filled: a slot that a pack has freed, or one in a closed era,
+    /// takes a write as any free slot does.
+    async fn archive(&self, slot: &Slot) -> Result<(), Overtaken> {
+        let (position, object) = (slot.entry.position(), slot.object());
+        let (mut limit, mut is_first) = (PATIENCE, true);
+        loop {
+            let attempt = async {
+                // After a failure, the place may be another ledger's, or a mount point with nothing mounted.
+                if !std::mem::take(&mut is_first) {
+                    label::get(&*self.copies.archive).await?.of(self.copies.ledger()?)?;
+                }
+                if !self.fill(slot, object.clone()).await? {
+                    return Ok(Err(Overtaken(format!("another writer has filled the slot {position}"))));
+                }
+                let later = boundary(&self.copies, position).await?;
+                Ok::<_, Error>(later.map_or(Ok(()), |later| Err(Overtaken(format!("the log has gone on to {later}")))))
+            };
+            let began = Instant::now();
+            let fault = match within(limit, attempt).await {
+                Ok(result) => return result,
+                Err(error) => error.of(ARCHIVE),
+            };
+            limit = if began.elapsed() >= limit { CALL_MAX.min(2 * limit) } else { limit };
+            self.under_way.lock().iter_mut().for_each(|(_, last_fault)| *last_fault = Some(fault.clone()));
+            sleep(RETRY_PAUSE).await;
+        }
+    }
+
+    /// Whether the archive's slot holds this entry.
+    async fn fill(&self, slot: &Slot, object: Bytes) -> Result<bool, Fault> {
+        let (archive, position) = (&*self.copies.archive, slot.entry.position());
+        if archive.create(&position.name(), object).await? {
+            return Ok(true);
+        }
+        match Slot::get(archive, position).await? {
+            Taken::By { slot: held, .. } => Ok(held.entry.mark == slot.entry.mark),
+            Taken::Damaged => Ok(false),
+            Taken::Free => Err(Fault::Down("it refuses a slot that it does not show".into())),
+        }
+    }
+
+    /// Step 3.
+    async fn mirror(&self, chain: &Arc<Chain>) -> Result<(), Overtaken> {
+        let (position, needs) = (chain.position(), chain.tip.needs);
+        self.under_way.lock().iter_mut().for_each(|(_, last_fault)| *last_fault = None);
+        self.spread.change(|spread| spread.chain = Some(chain.clone()));
+        let verdict = |spread: &Spread| {
+            if needs.is_met_by(spread.those(position, |ack| matches!(ack, Ack::Has))) {
+                return Some(Ok(()));
+            }
+            // A refusal is final, so a writer that has met one does not wait for a mirror that is down.
+            let refusing = spread.those(position, |ack| matches!(ack, Ack::Refuses));
+            let failing = spread.those(position, |ack| matches!(ack, Ack::Fails(_)));
+            let is_hopeless = refusing.len() > 0 && !needs.is_met_by(self.copies.numbers().without(refusing.with(failing)));
+            is_hopeless.then(|| Err(Overtaken(format!("mirrors have a rival to the entry {position}, or a later era"))))
+        };
+        self.spread.find(verdict).await
+    }
+
+    /// Waits a little for every mirror to have the last entry.
+    pub async fn linger(&self) {
+        let is_answered = |spread: &Spread| {
+            spread.chain.as_ref().is_none_or(|chain| spread.those(chain.position(), |_| true) == self.copies.numbers())
+        };
+        let _ = timeout(SLOW_AFTER, self.spread.until(is_answered)).await;
+    }
+
+    /// Whether any mirror has refused the last entry that it was sent.
+    pub fn is_refused(&self) -> bool {
+        self.spread.read(|spread| spread.acks.values().any(|(_, ack)| matches!(ack, Ack::Refuses)))
+    }
+
+    /// Why the append under way is not getting through, if it is not.
+    pub fn obstacle(&self) -> Option<String> {
+        let time = self.under_way.lock().as_ref()?.0.elapsed();
+        let slow = || format!("a write to the ledger has been under way for {} s", time.as_secs());
+        self.failure().or_else(|| (time > SLOW_AFTER).then(slow))
+    }
+
+    fn failure(&self) -> Option<String> {
+        let (_, fault) = self.under_way.lock().clone().filter(|(began, _)| began.elapsed() > FAILING_AFTER)?;
+        fault.map(|fault| fault.to_string()).or_else(|| self.spread.read(|spread| spread.failure(self.copies.numbers())))
+    }
+}
+
+impl Spread {
+    fn those(&self, position: Position, is_wanted: impl Fn(&Ack) -> bool) -> MirrorSet {
+        self.acks.iter().filter(|(_, (about, ack))| *about == position && is_wanted(ack)).map(|(&number, _)| number).collect()
+    }
+
+    fn failure(&self, reachable: MirrorSet) -> Option<String> {
+        let chain = self.chain.as_ref()?;
+        let failing = self.those(chain.position(), |ack| matches!(ack, Ack::Fails(_)));
+        let reason = |(&number, (_, ack)): (&u8, &(Position, Ack))| match ack {
+            Ack::Fails(fault) => Some(format!("; {} cannot be used: {fault}", mirror_name(number))),
+            _ => None,
+        };
+        let reasons = String::from_iter(self.acks.iter().filter_map(reason));
+        let why = || format!("most of the ledger's {} mirrors take no writes{reasons}", chain.tip.needs.after);
+        (!chain.tip.needs.is_met_by(reachable.without(failing))).then(why)
+    }
+}
+
+/// Reads the three names that can close a slot. If one does, the result is a later position that is in use.
+pub async fn boundary(copies: &Copies, position: Position) -> Result<Option<Position>> {
+    let (archive, pack) = (&*copies.archive, position.pack(copies.pack_entries));
+    let (marker, index) = (layout::marker(position.era + 1), pack.part(Part::Index));
+    let (labelled, is_closed, is_packed) = try_join!(label::get(archive), is_taken(archive, &marker), is_taken(archive, &index))?;
+    let restored = labelled.of(copies.ledger()?)?.era;
+    Ok([
+        (restored > position.era).then(|| Position::start_of(restored)),
+        is_closed.then(|| Position::start_of(position.era + 1)),
+        is_packed.then(|| pack.plus(copies.pack_entries)),
+    ]
+    .into_iter()
+    .flatten()
+    .max())
+}
+
+async fn keep_sending(link: MirrorLink, spread: Arc<Signal<Spread>>) {
+    let mut answered = None;
+    loop {
+        let chain = spread.find(|spread| spread.chain.clone().filter(|chain| Some(chain.head()) != answered)).await;
+        let ack = within(PATIENCE, send(&link, &chain)).await.unwrap_or_else(Ack::Fails);
+        answered = (!matches!(ack, Ack::Fails(_))).then(|| chain.head());
+        spread.change(|spread| spread.acks.insert(link.number, (chain.position(), ack)));
+        if answered.is_none() {
+            sleep(RETRY_PAUSE).await;
+        }
+    }
+}
+
+/// Sends the last entry, and then ever more of its ancestors until the mirror has the parent of the first.
+async fn send(link: &MirrorLink, chain: &Chain) -> Result<Ack, Fault> {
+    let mut count = 1;
+    loop {
+        let first = chain.entries.len().saturating_sub(count);
+        let parent = chain.slot(first).parent.map(|parent| parent.bytes());
+        match link.append(parent, chain.entries[first..].iter().map(|entry| entry.bytes()).collect()).await? {
+            Appended::Yes => return Ok(Ack::Has),
+            Appended::Refused => return Ok(Ack::Refuses),
+            Appended::LacksParent if first == 0 => return Err(Fault::Down("it is still catching up".into())),
+            Appended::LacksParent => count *= 8,
+        }
+    }
+}

@@ -1,0 +1,315 @@
+//! Makes one copy hold a chain. Catching up, mending, backing up and restoring are all this.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::Duration;
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use futures::{StreamExt, TryStreamExt, stream};
+use tutti_records::{BodyRef, Digest};
+use tutti_store::{BODIES, Fault, Store};
+
+use crate::body::{CHUNKS_AT_ONCE, Seal};
+use crate::chain::Chain;
+use crate::entry::{Mark, Slot, Taken};
+use crate::error::{Error, Result};
+use crate::label::{self, Label, replace};
+use crate::layout::{self, PACKS, Part, Position};
+use crate::object::{self, Stored, encode};
+use crate::pack::{self, Index, Pack};
+use crate::sources::Sources;
+use crate::waiting::within;
+
+/// How long one call to the copy may take.
+const CALL_MAX: Duration = Duration::from_secs(60);
+const DELETES_AT_ONCE: usize = 16;
+
+/// Whether what the copy lists is taken on trust, or read.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Check {
+    Names,
+    Contents,
+}
+
+/// Whether the copy holds the chain's entries.
+#[derive(Clone, Copy, PartialEq)]
+#[must_use]
+pub enum Filled {
+    Yes,
+    /// It has a rival in the open era, which only a repair may replace.
+    Forked,
+}
+
+pub struct Copying<'a> {
+    pub chain: &'a Chain,
+    pub sources: &'a Sources,
+    pub target: Arc<dyn Store>,
+    pub label: Label,
+    /// A rival in an earlier era than this is a loser.
+    pub open_era: u64,
+}
+
+impl<'a> Copying<'a> {
+    pub fn new(chain: &'a Chain, sources: &'a Sources, target: Arc<dyn Store>) -> Self {
+        Self { chain, sources, target: Arc::new(Bounded(target)), label: chain.label(), open_era: chain.position().era }
+    }
+
+    /// Copies the label and the markers. Fails unless the copy is this ledger's, and has seen no later restore.
+    pub async fn heading(&self) -> Result<()> {
+        if label::raise(&*self.target, self.label).await?.era > self.label.era {
+            return Err(Error::Unavailable("it has been restored since".into()));
+        }
+        Ok(label::mark_eras(&*self.target, &self.chain.markers()).await?)
+    }
+
+    /// Copies everything but the label, and fails at a rival. Returns the first fault of a body, if there was one.
+    pub async fn everything(&self, check: Check) -> Result<Result<()>> {
+        label::mark_eras(&*self.target, &self.chain.markers()).await?;
+        self.last_pack(check).await?;
+        let bodies = self.bodies(check).await;
+        if self.entries(&layout::loose(&*self.target).await?, check, |_| false).await? == Filled::Forked {
+            return Err(Error::Unavailable("it has a rival to one of the ledger's entries".into()));
+        }
+        self.older_packs(check, false).await?;
+        Ok(bodies)
+    }
+
+    /// Returns whether the copy lacked the pack.
+    pub async fn last_pack(&self, check: Check) -> Result<bool> {
+        let Some(base) = &self.chain.base else { return Ok(false) };
+        let first = base.position().pack(self.sources.pack_entries);
+        let is_lacking = !Index::get(&*self.target, first).await?.is_some_and(|index| index.has(base.last.mark));
+        if is_lacking || check == Check::Contents {
+            let entries = self.sources.run(first, base.last.mark).await?;
+            Pack { entries, tip: Some(base.clone()) }.write(&*self.target).await?;
+        }
+        Ok(is_lacking)
+    }
+
+    pub async fn lacks_pack_before_last(&self) -> Result<bool> {
+        let Some(first) = self.packs_newest_first().nth(1) else { return Ok(!self.chain.tip.closed.is_empty()) };
+        Ok(Index::get(&*self.target, first).await?.is_none())
+    }
+
+    /// Copies every waiting body that it can, and returns the first fault.
+    pub async fn bodies(&self, check: Check) -> Result<()> {
+        let waiting = Vec::from_iter(self.chain.state().waiting().map(|(.., body)| body));
+        let mut trusted = BTreeSet::new();
+        if check == Check::Names && !waiting.is_empty() {
+            trusted.extend(self.target.list(BODIES).await?);
+        }
+        let mut result = Ok(());
+        for body in waiting {
+            result = result.and(self.body(body, &trusted).await);
+        }
+        result
+    }
+
+    async fn body(&self, body: BodyRef, trusted: &BTreeSet<String>) -> Result<()> {
+        let mut objects = Seal::read(self.sources, body).await?.names(body.upload);
+        objects.push((layout::seal(body), body.seal));
+        objects.retain(|(name, _)| !trusted.contains(name));
+        let copies = stream::iter(objects).map(|(name, hash)| async move { self.body_object(&name, hash).await });
+        copies.buffer_unordered(CHUNKS_AT_ONCE).fold(Ok(()), |first, next| async { first.and(next) }).await
+    }
+
+    pub async fn body_object(&self, name: &str, hash: Digest) -> Result<()> {
+        if matches!(object::get(&*self.target, name).await?, Stored::Readable(it) if it.hash == hash && !it.was_mended) {
+            return Ok(());
+        }
+        let payload = self.sources.payload(name, hash).await;
+        let payload = payload.map_err(|miss| Error::BodyLost { seed: None, is_certain: miss.silence.is_none() })?;
+        Ok(self.target.put(name, object::wrap(&payload)).await?)
+    }
+
+    /// Copies the entries since the last pack, oldest first. `loose` is the copy's listing, and `is_held` is true of entries that
+    /// have just been read from it.
+    pub async fn entries(&self, loose: &BTreeSet<Position>, check: Check, is_held: impl Fn(Mark) -> bool) -> Result<Filled> {
+        // A loser lies at a copy's end, so the slots beneath one that is right are taken on trust.
+        let mut trusted = 0;
+        for (index, entry) in self.chain.entries.iter().enumerate().rev().take_while(|_| check == Check::Names) {
+            let is_right = |slot: Slot| slot.entry.mark == entry.mark;
+            if is_held(entry.mark)
+                || loose.contains(&entry.position()) && Slot::get(&*self.target, entry.position()).await?.slot().is_some_and(is_right)
+            {
+                trusted = index + 1;
+                break;
+            }
+        }
+        let mut index_read: Option<(Position, Option<Index>)> = None;
+        for (index, entry) in self.chain.entries.iter().enumerate() {
+            let (is_listed, pack) = (loose.contains(&entry.position()), entry.position().pack(self.sources.pack_entries));
+            if is_listed && index < trusted {
+                continue;
+            }
+            // The copy may have made the next pack already.
+            if !is_listed && self.chain.entries.len() - index > self.sources.pack_entries as usize {
+                if index_read.as_ref().is_none_or(|(read, _)| *read != pack) {
+                    index_read = Some((pack, Index::get(&*self.target, pack).await?));
+                }
+                if matches!(&index_read, Some((_, Some(index))) if index.has(entry.mark)) {
+                    continue;
+                }
+            }
+            if self.place(&self.chain.slot(index), is_listed).await? == Filled::Forked {
+                return Ok(Filled::Forked);
+            }
+        }
+        Ok(Filled::Yes)
+    }
+
+    /// Makes the copy's slot hold this entry.
+    pub async fn place(&self, slot: &Slot, is_listed: bool) -> Result<Filled> {
+        let (target, position) = (&*self.target, slot.entry.position());
+        if !is_listed && target.create(&position.name(), slot.object()).await? {
+            return Ok(Filled::Yes);
+        }
+        match Slot::get(target, position).await? {
+            Taken::By { slot: held, was_mended: false } if held.entry.mark == slot.entry.mark => {}
+            Taken::By { slot: held, .. } if held.entry.mark != slot.entry.mark && position.era >= self.open_era => {
+                return Ok(Filled::Forked);
+            }
+            Taken::By { .. } | Taken::Damaged => replace(target, &position.name(), slot.object()).await?,
+            Taken::Free if target.create(&position.name(), slot.object()).await? => {}
+            Taken::Free => return Err(Error::Unavailable(format!("its slot {position} changed while it was read"))),
+        }
+        Ok(Filled::Yes)
+    }
+
+    /// Copies the packs before the last, and the loose ends of the closed eras among them. A copy that is short of room gets only
+    /// the indexes.
+    pub async fn older_packs(&self, check: Check, is_short_of_room: bool) -> Result<()> {
+        let (pack_entries, target) = (self.sources.pack_entries, &*self.target);
+        let Some(base) = self.chain.base_mark() else { return Ok(()) };
+        let (listed, loose) = (BTreeSet::from_iter(target.list(PACKS).await?), layout::loose(target).await?);
+        let is_lacking = |first: Position| {
+            let lacks = |part| check == Check::Contents || !listed.contains(&first.part(part));
+            if self.chain.has_packed(first, pack_entries) {
+                return lacks(Part::Index) || lacks(Part::Entries) && !is_short_of_room;
+            }
+            let mut slots = (0..pack_entries).map(|offset| first.plus(offset)).take_while(|&it| self.chain.passes(it));
+            slots.any(|position| check == Check::Contents || !loose.contains(&position))
+        };
+        let firsts = self.chain.era_ends().flat_map(|end| {
+            (0..=end.slot).step_by(pack_entries as usize).map(move |slot| Position { slot, ..end })
+        });
+        let Some(oldest) = firsts.take_while(|&first| first < base.position).find(|&first| is_lacking(first)) else {
+            return Ok(());
+        };
+        let (mut next, mut result) = (Some(base), Ok(()));
+        while let Some(last) = next.filter(|last| last.position >= oldest) {
+            let index = self.sources.index_ending_in(last).await?;
+            if is_lacking(index.first) {
+                result = result.and(self.older_pack(&index, last, is_short_of_room).await);
+            }
+            next = index.parent;
+        }
+        result
+    }
+
+    /// Copies the loose end of the closed era that has this position.
+    pub async fn closed_end(&self, position: Position) -> Result<()> {
+        let Some(&last) = self.chain.tip.closed.iter().find(|last| last.position.era == position.era) else { return Ok(()) };
+        self.older_pack(&self.sources.index_ending_in(last).await?, last, false).await
+    }
+
+    async fn older_pack(&self, index: &Index, last: Mark, is_short_of_room: bool) -> Result<()> {
+        let is_pack = last.position.ends_a_pack(self.sources.pack_entries);
+        let only_index = || async { pack::ensure(&*self.target, &index.first.part(Part::Index), &encode(index)).await };
+        if is_pack && is_short_of_room {
+            return Ok(only_index().await?);
+        }
+        let entries = match self.sources.run(index.first, last).await {
+            Ok(entries) if is_pack => return Ok(Pack { entries, tip: None }.write(&*self.target).await?),
+            Ok(entries) => entries,
+            // The index still leads to the earlier packs, and still shows which keys are taken.
+            Err(hole) if is_pack => return only_index().await.map_err(Error::from).and(Err(hole.into())),
+            Err(hole) => return Err(hole.into()),
+        };
+        let mut parent = match index.parent {
+            Some(parent) => Some(self.sources.entry(parent).await?),
+            None => None,
+        };
+        for entry in entries {
+            let slot = Slot { parent: parent.replace(entry.clone()), entry };
+            let _always_closed = self.place(&slot, true).await?;
+        }
+        Ok(())
+    }
+
+    /// Deletes the slots that the copy's own packs hold, once it has read those packs back, and the states before the last two.
+    pub async fn free_slots(&self, loose: &BTreeSet<Position>) -> Result<()> {
+        let (pack_entries, target) = (self.sources.pack_entries, &*self.target);
+        let packed = Vec::from_iter(loose.iter().copied().filter(|&it| self.chain.has_packed(it, pack_entries)));
+        for slots in packed.chunk_by(|one, other| one.pack(pack_entries) == other.pack(pack_entries)) {
+            let first = slots[0].pack(pack_entries);
+            let (Some(index), Some(entries)) = (Index::get(target, first).await?, pack::get_entries(target, first).await?) else {
+                continue;
+            };
+            let Some(last) = index.last().filter(|&last| entries.last().is_some_and(|entry| entry.mark == last)) else { continue };
+            // A trace begins at the last state, or else at one of the packs before it.
+            self.last_pack(Check::Contents).await?;
+            if self.sources.is_on(self.chain, last).await? {
+                self.delete(slots.iter().map(|position| position.name())).await?;
+                let mut earlier = self.packs_newest_first().skip(2).skip_while(|&earlier| earlier > first);
+                self.delete(earlier.by_ref().take(3).map(|earlier| earlier.part(Part::State))).await?;
+            }
+        }
+        Ok(())
+    }
+
+    /// The first slot of each of the chain's packs.
+    pub fn packs_newest_first(&self) -> impl Iterator<Item = Position> + Send + use<> {
+        let (pack_entries, base) = (self.sources.pack_entries, self.chain.base_mark().map(|base| base.position));
+        let ends = Vec::from_iter(self.chain.era_ends().filter_map(|end| {
+            base.filter(|base| end.era <= base.era).map(|base| end.min(base))
+        }));
+        ends.into_iter().rev().flat_map(move |end| {
+            (0..(end.slot + 1) / pack_entries).rev().map(move |pack| Position { slot: pack * pack_entries, ..end })
+        })
+    }
+
+    /// Deletes the bodies that the chain's state condemns.
+    pub async fn sweep(&self) -> Result<()> {
+        let mut names = self.target.list(BODIES).await?;
+        let state = self.chain.state();
+        names.retain(|name| layout::of_body_object(name).is_some_and(|(upload, _)| state.condemns(upload)));
+        // A restore may have put a body back, for which this chain no longer speaks.
+        if !names.is_empty() && label::get(&*self.target).await?.of(self.label.ledger)?.era <= self.label.era {
+            self.delete(names.into_iter()).await?;
+        }
+        Ok(())
+    }
+
+    pub async fn delete(&self, names: impl Iterator<Item = String>) -> Result<(), Fault> {
+        let deletes = stream::iter(Vec::from_iter(names)).map(|name| async move { self.target.delete(&name).await });
+        deletes.buffer_unordered(DELETES_AT_ONCE).try_collect().await
+    }
+}
+
+/// A store whose calls end.
+pub struct Bounded(pub Arc<dyn Store>);
+
+#[async_trait]
+impl Store for Bounded {
+    async fn create(&self, name: &str, bytes: Bytes) -> Result<bool, Fault> {
+        within(CALL_MAX, self.0.create(name, bytes)).await
+    }
+
+    async fn put(&self, name: &str, bytes: Bytes) -> Result<(), Fault> {
+        within(CALL_MAX, self.0.put(name, bytes)).await
+    }
+
+    async fn get(&self, name: &str) -> Result<Option<Bytes>, Fault> {
+        within(CALL_MAX, self.0.get(name)).await
+    }
+
+    async fn list(&self, prefix: &str) -> Result<Vec<String>, Fault> {
+        within(CALL_MAX, self.0.list(prefix)).await
+    }
+
+    async fn delete(&self, name: &str) -> Result<(), Fault> {
+        within(CALL_MAX, self.0.delete(name)).await
+    }
+}

@@ -1,0 +1,337 @@
+//! The tasks by which a coordinator follows the log: heartbeats, probes of the archive, surveys, packs, and its local files.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use tokio::time::{Instant, sleep, timeout};
+use tutti_records::digest;
+use tutti_store::Store;
+
+use crate::cache::Cache;
+use crate::calls::MirrorLink;
+use crate::chain::Chain;
+use crate::copies::{ARCHIVE, Copies};
+use crate::copying::Bounded;
+use crate::delay::DelaySamples;
+use crate::entry::Mark;
+use crate::error::{Error, Result};
+use crate::heartbeat::{Hints, Known, Role};
+use crate::label::{self, Label, Labelled, NO_LABEL};
+use crate::layout::{HINTS, MIRROR_NUMBER, Position};
+use crate::log::Memory;
+use crate::node::Node;
+use crate::object::{self, decode, encode, is_taken};
+use crate::pack::{self, Pack};
+use crate::quorum::MirrorSet;
+use crate::survey::{Grace, Shown, Survey};
+use crate::takeover::Takeover;
+use crate::waiting::{PATIENCE, RETRY_PAUSE, within};
+
+const DAY: Duration = Duration::from_secs(24 * 3600);
+/// A write of `--mark-file` that takes longer than this is reported, and no longer waited for.
+pub const MARK_PATIENCE: Duration = Duration::from_secs(1);
+/// What a leader takes for written while the mark cannot be, so that it does not wait.
+const UNMARKED: Position = Position { era: u64::MAX, slot: u64::MAX };
+
+pub fn start(node: &Arc<Node>) {
+    for link in node.copies.mirrors.iter().filter(|link| link.number != node.options.number) {
+        node.spawn(send_heartbeats(node.clone(), link.clone()));
+    }
+    node.spawn(probe_archive(node.clone()));
+    node.spawn(check_archive(node.clone()));
+    node.spawn(measure_delay(node.clone()));
+    node.spawn(make_packs(node.clone()));
+    node.spawn(keep_hints(node.clone()));
+    node.spawn(notice_repairs(node.clone()));
+    let shared = node.clone();
+    node.spawn(async move {
+        // Nothing may be learned before the mark is there to hold it against.
+        recall(&shared).await;
+        futures::join!(follow_heartbeats(&shared), survey_when_in_doubt(&shared), keep_mark(&shared));
+    });
+}
+
+/// Sends a heartbeat in each period, and at once when the confirmed entry or the role changes.
+async fn send_heartbeats(node: Arc<Node>, link: MirrorLink) {
+    let (periods, mut known) = (node.options.periods, Known::default());
+    loop {
+        let record = node.status.lock().record.clone();
+        let mut beat = node.heartbeat();
+        let (confirmed, role, next) = (beat.confirmed, beat.role, sleep(periods.heartbeat));
+        beat.record = (digest(&record) != known.record).then_some(record);
+        beat.hints = node.mirror.gossip.read(|it| (it.hints.version > known.hints).then(|| it.hints.clone()));
+        let answer = within(4 * periods.silence, link.beat(beat)).await;
+        known = answer.clone().unwrap_or_default();
+        {
+            let mut status = node.status.lock();
+            let (at, fault) = status.mirrors.entry(link.number).or_default();
+            (*at, *fault) = answer.map_or_else(|fault| (*at, Some(fault.to_string())), |_| (Some(Instant::now()), None));
+        }
+        tokio::select! {
+            biased;
+            () = next => {}
+            _ = node.log.until(|chain| Some(chain.head()) != confirmed) => {}
+            () = node.role.until(|now| *now != role) => {}
+        }
+    }
+}
+
+async fn follow_heartbeats(node: &Node) {
+    loop {
+        let news = node.mirror.gossip.find(|gossip| {
+            let chain = node.log.chain();
+            let is_news = |mark: &Mark| {
+                chain.as_ref().is_none_or(|chain| mark.position.era >= chain.label().era && chain.has(*mark) == Some(false))
+            };
+            gossip.confirmed().filter(is_news).max()
+        });
+        let mark = news.await;
+        if node.log.confirm(mark, node.sources(), &[]).await.is_err() {
+            node.wants_survey.set(true);
+            sleep(RETRY_PAUSE).await;
+        }
+    }
+}
+
+/// Surveys the copies at the start, and then whenever no leader vouches for the end of the log.
+async fn survey_when_in_doubt(node: &Node) {
+    let mut beyond_before = None;
+    loop {
+        let position = node.log.chain().map(|chain| chain.position());
+        let own = timeout(PATIENCE, node.mirror.head()).await.ok().and_then(Result::ok);
+        let beyond = own.map(|head| head.latest()).filter(|&latest| Some(latest) > position);
+        let is_stuck = std::mem::replace(&mut beyond_before, beyond).is_some_and(|before| Some(before) > position);
+        let is_wanted = node.wants_survey.change(std::mem::take) || is_stuck;
+        let is_leaderless = node.leader(&None).1 > node.options.periods.silence;
+        let has_loss = node.status.lock().loss.is_some();
+        if is_wanted || is_leaderless || has_loss || !node.is_surveyed.get() {
+            let takeover = Takeover { copies: &node.copies, log: &node.log, heard: &node.heard() };
+            let found = match takeover.survey(Grace::BRIEF).await {
+                Err(Error::Halted(_)) => takeover.survey(Grace::AMPLE).await,
+                found => found,
+            };
+            node.note_survey(&found);
+            if is_wanted {
+                node.doubt();
+            }
+        }
+        sleep(if node.is_surveyed.get() { node.options.periods.probe } else { RETRY_PAUSE }).await;
+    }
+}
+
+/// Reads `--mark-file`, and learns what the coordinator's own disk attests, which needs no other copy.
+async fn recall(node: &Node) {
+    if let Some(folder) = &node.options.mark {
+        let stored = loop {
+            match within(PATIENCE, object::get(&**folder, &node.options.mark_name)).await {
+                Ok(stored) => break stored.readable(),
+                Err(fault) => node.warn("mark", Some(format!("--mark-file cannot be read: {fault}"))),
+            }
+            sleep(node.options.periods.probe).await;
+        };
+        node.warn("mark", None);
+        *node.log.remembered.lock() = stored.and_then(|opened| decode::<Memory>(&opened.payload));
+    }
+    let own = node.copies.only(MirrorSet::from_iter([node.options.number]));
+    if let Ok(shown) = within(MARK_PATIENCE, Shown::of_mirror(&own.mirrors[0], None)).await {
+        // What is missing from this disk shows in the first survey of all copies.
+        let _ = Survey::of_one(&own, shown).learn(&node.log, &[]).await;
+    }
+}
+
+async fn keep_mark(node: &Node) {
+    let Some(folder) = &node.options.mark else { return };
+    let mut written = None;
+    loop {
+        let is_due = |chain: &Chain| Some(chain.head()) != written && node.log.remembered.lock().is_none();
+        let chain = node.log.until(is_due).await;
+        let mut write = folder.put(&node.options.mark_name, object::wrap(&encode(&Memory::of(&chain))));
+        let result = match timeout(MARK_PATIENCE, &mut write).await {
+            Ok(result) => result,
+            Err(_) => {
+                node.warn("mark", Some("--mark-file cannot be written: its disk does not answer".into()));
+                node.marked.set(Some(UNMARKED));
+                write.await
+            }
+        };
+        node.warn("mark", result.as_ref().err().map(|fault| format!("--mark-file cannot be written: {fault}")));
+        node.marked.set(Some(if result.is_ok() { chain.position() } else { UNMARKED }));
+        match result {
+            Ok(()) => written = Some(chain.head()),
+            Err(_) => sleep(node.options.periods.probe).await,
+        }
+    }
+}
+
+/// Reads the archive's label in each period. The first label that a coordinator sees, its own mirror's before the archive's,
+/// decides which ledger it keeps.
+async fn probe_archive(node: Arc<Node>) {
+    loop {
+        let own = within(MARK_PATIENCE, node.mirror.head()).await.ok();
+        if let Some(label) = own.and_then(|head| head.label) {
+            node.copies.ledger.get_or_init(|| label.ledger);
+        }
+        let began = Instant::now();
+        let probed = match within(PATIENCE, label::get(&*node.copies.archive)).await {
+            Ok(labelled) => {
+                let time = began.elapsed();
+                within(PATIENCE, heed(&node, labelled, own.map(|head| head.label))).await.map(|()| time).map_err(|it| (it, true))
+            }
+            Err(fault) => Err((fault.into(), node.status.lock().archive_times.is_none())),
+        };
+        let is_sound = probed.is_ok();
+        {
+            let mut status = node.status.lock();
+            if let Ok(time) = probed {
+                status.archive_seen = Instant::now();
+                status.archive_times = Some([time, status.archive_times.map_or(time, |[last, _]| last)]);
+            }
+            status.archive_fault = probed.err();
+        }
+        sleep(if is_sound { node.options.periods.probe } else { 2 * RETRY_PAUSE }).await;
+    }
+}
+
+/// Acts on the archive's label. `own` is the mirror's label, if its disk has answered.
+async fn heed(node: &Arc<Node>, labelled: Labelled, own: Option<Option<Label>>) -> Result<()> {
+    let label = match (labelled, own.flatten()) {
+        (Labelled::Damaged | Labelled::As { was_mended: true, .. }, Some(own)) => label::raise(&*node.copies.archive, own).await?,
+        (Labelled::As { label, .. }, _) => label,
+        (Labelled::Damaged, None) => return Err(Error::Unavailable("its label is damaged".into())),
+        (Labelled::Absent, _) => return Err(Error::Unavailable(NO_LABEL.into())),
+    };
+    if node.copies.ledger.get().is_some_and(|&ledger| ledger != label.ledger) {
+        let advice = "check --archive and --ledger. To keep the archive's ledger, restart with an empty --data-dir";
+        return Err(Error::Unavailable(format!("it holds another ledger than this coordinator's --data-dir; {advice}")));
+    }
+    if own.is_some_and(|own| own.is_none_or(|own| own.era < label.era)) {
+        // The mirror reports its own disk's faults, and a coordinator can lead without it.
+        let _ = timeout(MARK_PATIENCE, node.mirror.take_label(label)).await;
+    }
+    node.copies.ledger.get_or_init(|| label.ledger);
+    if node.log.chain().is_some_and(|chain| chain.label().era < label.era) {
+        node.wants_survey.set(true);
+    }
+    Ok(())
+}
+
+/// Looks for two faults of the archive that no other call shows: that it stays behind, and that the imported ledger goes on.
+async fn check_archive(node: Arc<Node>) {
+    let (archive, mut was_behind) = (Bounded(node.copies.archive.clone()), false);
+    loop {
+        let chain = node.log.until(|_| true).await;
+        if let Some(name) = chain.state().old_slot()
+            && let Ok(is_written) = is_taken(&archive, name).await
+        {
+            node.status.lock().old_ledger_lives = is_written.then(|| {
+                format!(
+                    "the ledger is halted, because an earlier version of Tutti has written {name} in the archive since the \
+                     import, and may have given out the same ids. Stop that cluster, run `tutti ledger restore` with the last \
+                     id that either gave out, and then move that object away"
+                )
+            });
+        }
+        if let Ok(has_it) = is_taken(&archive, &chain.position().name()).await {
+            let advice = "check that every coordinator has the same --archive";
+            let warning = || format!("{ARCHIVE} stays behind the log, and lacks the entry {}; {advice}", chain.position());
+            node.warn("behind", (std::mem::replace(&mut was_behind, !has_it) && !has_it).then(warning));
+        }
+        sleep(node.options.periods.tend).await;
+    }
+}
+
+async fn measure_delay(node: Arc<Node>) {
+    let mut samples = DelaySamples::default();
+    loop {
+        let delay = samples.take(async { timeout(PATIENCE, hear_most(&node.copies)).await == Ok(true) }).await;
+        let mut status = node.status.lock();
+        status.delay = delay.zip(status.archive_times).map(|(delay, [last, before])| delay + last.min(before));
+    }
+}
+
+async fn hear_most(copies: &Copies) -> bool {
+    let heads = FuturesUnordered::from_iter(copies.mirrors.iter().map(|link| link.head()));
+    let most = copies.mirrors.len() / 2 + 1;
+    heads.filter(|head| std::future::ready(head.is_ok())).take(most).count().await == most
+}
+
+/// Keeps the cache up with the chain, and makes each pack when it is due.
+async fn make_packs(node: Arc<Node>) {
+    let (cache, pack_entries) = (&node.log.reader.cache, node.options.pack_entries);
+    let is_covered = |chain: &Chain| cache.covered.read(|covered| Cache::covers(covered, chain));
+    loop {
+        let chain = tokio::select! {
+            biased;
+            chain = node.log.until(|chain| Pack::is_due(chain, pack_entries) || !is_covered(chain)) => chain,
+            // A look-up that finds damage throws the cache away.
+            () = sleep(node.options.periods.probe) => continue,
+        };
+        let mut result = Ok(());
+        if let Some(Pack { entries, tip: Some(base) }) = Pack::due(&chain, pack_entries) {
+            result = save_pack(&node, Pack { entries, tip: Some(base.clone()) }, &chain).await;
+            if result.is_ok() {
+                // The cache goes first, so that no look-up has to wait for it.
+                let _ = timeout(PATIENCE, cache.catch_up(&chain.packed_to(base.clone()), node.sources())).await;
+                node.log.pack_to(base);
+                continue;
+            }
+        }
+        result = cache.catch_up(&chain, node.sources()).await.and(result);
+        node.warn("cache", result.as_ref().err().map(|error| format!("the ledger's packs or cache cannot be kept up: {error}")));
+        if result.is_err() {
+            sleep(node.options.periods.probe).await;
+        }
+    }
+}
+
+/// Returns once some copy has the pack. The others get it by copying.
+async fn save_pack(node: &Node, pack: Pack, chain: &Chain) -> Result<()> {
+    let own = within(PATIENCE, pack.write(&*node.own_store())).await;
+    let (first, last) = (pack.first(), pack.entries[pack.entries.len() - 1].mark);
+    let has_pack = |store: Arc<dyn Store>| async move { Ok(pack::Index::get(&*store, first).await?.filter(|it| it.has(last))) };
+    if own.is_ok() || node.sources().find(has_pack).await.is_ok() {
+        return Ok(());
+    }
+    if !matches!(node.role.get(), Role::Leading { .. }) {
+        return Ok(own?);
+    }
+    let archive = Bounded(node.copies.archive.clone());
+    label::get(&archive).await?.of(chain.label().ledger)?;
+    Ok(pack.write(&archive).await?)
+}
+
+/// Keeps the mirror's number on its disk, for commands, and the leaders' hints, for the next start.
+async fn keep_hints(node: Arc<Node>) {
+    let disk = Bounded(node.disk.clone());
+    if let Some(hints) = object::get(&disk, HINTS).await.ok().and_then(|it| decode::<Hints>(&it.readable()?.payload)) {
+        node.mirror.gossip.change(|gossip| gossip.take_hints(hints));
+    }
+    let mut saved = node.mirror.gossip.read(|gossip| gossip.hints.version);
+    while pack::ensure(&disk, MIRROR_NUMBER, &encode(&node.options.number)).await.is_err() {
+        sleep(node.options.periods.probe).await;
+    }
+    loop {
+        let hints = node.mirror.gossip.find(|it| (it.hints.version != saved).then(|| it.hints.clone())).await;
+        if disk.put(HINTS, object::wrap(&encode(&hints))).await.is_ok() {
+            saved = hints.version;
+        }
+        sleep(node.options.periods.probe).await;
+    }
+}
+
+async fn notice_repairs(node: Arc<Node>) {
+    let mut era = node.log.until(|_| true).await.position().era;
+    loop {
+        let chain = node.log.until(|chain| chain.position().era != era).await;
+        era = chain.position().era;
+        if era != chain.label().era {
+            let warning = format!(
+                "the ledger's copies disagreed, and were repaired in era {era}. Nothing was lost, but the archive has gone back, \
+                 or has let two writers win"
+            );
+            node.warn_until("repair", Some(warning), Some(Instant::now() + DAY));
+        }
+    }
+}

@@ -1,0 +1,317 @@
+//! What one coordinator's tasks share, and its health as that follows from their findings.
+
+use std::collections::BTreeMap;
+use std::sync::{Arc, Weak};
+use std::time::Duration;
+
+use bytes::Bytes;
+use parking_lot::Mutex;
+use tokio::time::Instant;
+use tutti_store::{Endpoint, Store};
+
+use crate::append::Appender;
+use crate::cache::{self, Cache};
+use crate::copies::{ARCHIVE, Copies};
+use crate::entry::Mark;
+use crate::error::{Error, Result};
+use crate::health::{Health, Peer};
+use crate::heartbeat::{HEARD_FOR, Heard, Heartbeat, Role};
+use crate::layout::Position;
+use crate::log::Log;
+use crate::mirror::Mirror;
+use crate::options::Options;
+use crate::quorum::MirrorSet;
+use crate::sources::Sources;
+use crate::waiting::Signal;
+
+/// The archive counts as down once it has not answered for this long beyond the period of its probes.
+const ARCHIVE_SILENCE: Duration = Duration::from_millis(1500);
+
+pub struct Node {
+    pub options: Options,
+    pub copies: Copies,
+    pub disk: Arc<dyn Store>,
+    pub mirror: Arc<Mirror>,
+    pub log: Log,
+    pub status: Mutex<Status>,
+    pub role: Signal<Role>,
+    /// Raised whenever something lies beyond the confirmed entry, and nobody confirms it. A leader then writes a `Note`, which
+    /// either passes it or ends the term.
+    pub doubts: Signal<u64>,
+    /// Whether the copies have been surveyed since the start, and so are known to keep what `--mark-file` remembers.
+    pub is_surveyed: Signal<bool>,
+    pub wants_survey: Signal<bool>,
+    /// The last entry for which a write of `--mark-file` has ended.
+    pub marked: Signal<Option<Position>>,
+    pub is_closed: Signal<bool>,
+}
+
+pub struct Status {
+    /// When the archive last gave this ledger's label, or else the start.
+    pub archive_seen: Instant,
+    /// How long the last two probes took.
+    pub archive_times: Option<[Duration; 2]>,
+    /// Why the last probe failed, and whether the archive answered it with no label or a wrong one.
+    pub archive_fault: Option<(Error, bool)>,
+    /// When each other mirror last took a heartbeat, and why it has not since.
+    pub mirrors: BTreeMap<u8, (Option<Instant>, Option<String>)>,
+    /// The loss that the last survey found.
+    pub loss: Option<String>,
+    /// Set while the ledger that was imported is still being written to.
+    pub old_ledger_lives: Option<String>,
+    /// Since when the cache has not covered the chain.
+    pub cache_behind: Option<Instant>,
+    /// When this coordinator was last an able leader, or else the start.
+    pub led: Instant,
+    pub appender: Weak<Appender>,
+    pub delay: Option<Duration>,
+    pub record: Bytes,
+    /// By their subjects, each with the time at which it lapses.
+    warnings: BTreeMap<&'static str, (String, Option<Instant>)>,
+}
+
+impl Node {
+    pub fn new(archive: Arc<dyn Store>, disk: Arc<dyn Store>, others: BTreeMap<u8, Arc<dyn Endpoint>>, options: Options) -> Node {
+        let mirror = Mirror::new(options.number, disk.clone(), options.pack_entries);
+        let copies = Copies::new(archive.clone()).with_pack_entries(options.pack_entries);
+        let copies = others.into_iter().fold(copies, |copies, (number, other)| copies.with_mirror(number, other));
+        let others = copies.mirrors.iter().filter(|link| link.number != options.number).map(|link| link.store());
+        let others = Vec::from_iter(others);
+        let copies = copies.with_answers(options.number, mirror.clone());
+        let own = copies.only(MirrorSet::from_iter([options.number])).mirrors[0].store();
+        let sources = Sources::new([vec![own], others, vec![archive]].concat(), options.pack_entries);
+        let status = Status {
+            archive_seen: Instant::now(),
+            archive_times: None,
+            archive_fault: Some((Error::Unavailable("it has not answered yet".into()), true)),
+            mirrors: BTreeMap::new(),
+            loss: None,
+            old_ledger_lives: None,
+            cache_behind: None,
+            led: Instant::now(),
+            appender: Weak::new(),
+            delay: None,
+            record: Bytes::new(),
+            warnings: BTreeMap::new(),
+        };
+        let (role, doubts, is_surveyed, wants_survey, marked, is_closed) = Default::default();
+        let (log, status) = (Log::new(sources, options.cache.clone()), Mutex::new(status));
+        Node { options, copies, disk, mirror, log, status, role, doubts, is_surveyed, wants_survey, marked, is_closed }
+    }
+
+    /// Runs a task until the ledger is closed.
+    pub fn spawn(self: &Arc<Self>, task: impl Future<Output = ()> + Send + 'static) {
+        let node = self.clone();
+        tokio::spawn(async move {
+            tokio::select! {
+                biased;
+                () = node.is_closed.until(|&is_closed| is_closed) => {}
+                () = task => {}
+            }
+        });
+    }
+
+    pub fn sources(&self) -> &Sources {
+        &self.log.reader.sources
+    }
+
+    pub fn own_store(&self) -> Arc<dyn Store> {
+        self.copies.only(MirrorSet::from_iter([self.options.number])).mirrors[0].store()
+    }
+
+    pub fn heard(&self) -> Vec<Mark> {
+        self.mirror.gossip.read(|gossip| gossip.confirmed().collect())
+    }
+
+    pub fn doubt(&self) {
+        self.doubts.change(|doubts| *doubts += 1);
+    }
+
+    /// Sets or clears a warning.
+    pub fn warn(&self, subject: &'static str, warning: Option<String>) {
+        self.warn_until(subject, warning, None);
+    }
+
+    pub fn warn_until(&self, subject: &'static str, warning: Option<String>, lapses: Option<Instant>) {
+        let warnings = &mut self.status.lock().warnings;
+        match warning {
+            Some(warning) if warnings.insert(subject, (warning.clone(), lapses)).is_none() => tracing::warn!("{warning}"),
+            Some(_) => {}
+            None => drop(warnings.remove(subject)),
+        }
+    }
+
+    /// Records whether a survey that heard enough copies found a loss.
+    pub fn note_survey<T>(&self, result: &Result<T>) {
+        let loss = match result {
+            Ok(_) => None,
+            Err(Error::Halted(why)) => Some(why.clone()),
+            Err(_) => return,
+        };
+        if let (Some(why), None) = (&loss, std::mem::replace(&mut self.status.lock().loss, loss.clone())) {
+            tracing::error!("{why}");
+        }
+        self.is_surveyed.set(true);
+    }
+
+    fn own_halt(&self) -> Option<String> {
+        let status = self.status.lock();
+        status.loss.clone().or(status.old_ledger_lives.clone())
+    }
+
+    pub fn halt(&self) -> Option<String> {
+        let heard = || self.mirror.gossip.read(|gossip| gossip.recent(HEARD_FOR).find_map(|heard| heard.beat.halt.clone()));
+        self.own_halt().or_else(heard)
+    }
+
+    /// Why no fresh answer can be given, as far as that is known without asking any copy.
+    pub fn why_not_fresh(&self) -> Option<Error> {
+        if let Some(why) = self.halt() {
+            return Some(Error::Halted(why));
+        }
+        let (number, mirrors) = (self.options.number, self.log.chain().map(|chain| chain.state().mirrors()));
+        let status = self.status.lock();
+        let usual = status.archive_times.map_or(Duration::ZERO, |[last, _]| last);
+        let is_silent = status.archive_seen.elapsed() > self.options.periods.probe + ARCHIVE_SILENCE + 2 * usual;
+        match (&status.archive_fault, mirrors) {
+            (Some((fault, is_wrong)), _) if *is_wrong || is_silent => Some(fault.clone().of(ARCHIVE)),
+            (None, _) if is_silent => {
+                let why = format!("it has not answered for {} s", status.archive_seen.elapsed().as_secs());
+                Some(Error::Unavailable(why).of(ARCHIVE))
+            }
+            (_, Some(mirrors)) if number >= mirrors => Some(Error::Unavailable(format!(
+                "this coordinator is mirror {number}, but the ledger has only {mirrors}; run `tutti ledger mirrors`"
+            ))),
+            _ => None,
+        }
+    }
+
+    /// Why nothing can be saved.
+    pub fn why_not_saving(&self) -> Option<Error> {
+        let appender = self.status.lock().appender.upgrade();
+        self.why_not_fresh().or_else(|| appender?.obstacle().map(Error::Unavailable))
+    }
+
+    /// Why this coordinator should not lead.
+    pub fn trouble(&self) -> Option<String> {
+        let saving = self.why_not_saving().map(|error| error.to_string());
+        saving.or_else(|| self.why_too_few_mirrors()).or_else(|| self.why_cache_is_useless())
+    }
+
+    /// The mirrors that have lately taken a heartbeat, and this one.
+    pub fn reachable(&self) -> MirrorSet {
+        let is_recent = |at: &Option<Instant>| at.is_some_and(|at| at.elapsed() < 2 * self.options.periods.silence);
+        let status = self.status.lock();
+        status.mirrors.iter().filter(|(_, (at, _))| is_recent(at)).map(|(&it, _)| it).chain([self.options.number]).collect()
+    }
+
+    fn why_too_few_mirrors(&self) -> Option<String> {
+        let (needs, reachable) = (self.log.chain()?.tip.needs, self.reachable());
+        if needs.is_met_by(reachable) {
+            return None;
+        }
+        let status = self.status.lock();
+        let reason = |number| match status.mirrors.get(&number) {
+            _ if !self.copies.numbers().has(number) => format!("mirror {number} is not in --coordinators"),
+            Some((_, Some(fault))) => format!("mirror {number} cannot be used: {fault}"),
+            _ => format!("mirror {number} does not answer"),
+        };
+        let reasons = Vec::from_iter((0..needs.before.max(needs.after)).filter(|&it| !reachable.has(it)).map(reason));
+        Some(format!("the ledger needs most of its {} mirrors, but {}", needs.after, reasons.join("; ")))
+    }
+
+    fn why_cache_is_useless(&self) -> Option<String> {
+        let chain = self.log.chain()?;
+        let is_covered = self.log.reader.cache.covered.read(|covered| Cache::covers(covered, &chain));
+        let mut status = self.status.lock();
+        status.cache_behind = (!is_covered).then(|| status.cache_behind.unwrap_or_else(Instant::now));
+        // A leader's cache may lag for a moment, but a standby does not bid without one.
+        let is_excused = |since: Instant| matches!(self.role.get(), Role::Leading { .. }) && since.elapsed() < HEARD_FOR;
+        status.cache_behind.filter(|&since| !is_excused(since)).map(|_| cache::being_built().to_string())
+    }
+
+    /// The able leader that is heard now, and the time since any was.
+    pub fn leader(&self, trouble: &Option<String>) -> (Option<u8>, Duration) {
+        if matches!(self.role.get(), Role::Leading { .. }) && trouble.is_none() {
+            self.status.lock().led = Instant::now();
+            return (Some(self.options.number), Duration::ZERO);
+        }
+        let led = self.status.lock().led.elapsed();
+        let epoch = self.log.chain().map_or(0, |chain| chain.state().epoch());
+        self.mirror.gossip.read(|gossip| {
+            let Some((number, its_epoch, at)) = gossip.leader else { return (None, led) };
+            let leads = its_epoch >= epoch && gossip.heard[&number].beat.role == Role::Leading { epoch: its_epoch };
+            ((leads && at.elapsed() < self.options.periods.silence).then_some(number), at.elapsed().min(led))
+        })
+    }
+
+    fn warnings(&self) -> Vec<String> {
+        let warnings = &mut self.status.lock().warnings;
+        warnings.retain(|_, (_, lapses)| lapses.is_none_or(|lapses| Instant::now() < lapses));
+        warnings.values().map(|(warning, _)| warning.clone()).collect()
+    }
+
+    /// This coordinator's heartbeat, without the parts that a receiver may have already.
+    pub fn heartbeat(&self) -> Heartbeat {
+        let delay = self.status.lock().delay;
+        let trouble = self.trouble();
+        Heartbeat {
+            from: self.options.number,
+            role: self.role.get(),
+            confirmed: self.log.chain().map(|chain| chain.head()),
+            leader_silence: self.leader(&trouble).1,
+            doubts: self.doubts.get(),
+            halt: self.own_halt(),
+            trouble,
+            disk_trouble: self.mirror.disk_trouble(),
+            warnings: self.warnings(),
+            delay,
+            record: None,
+            hints: None,
+        }
+    }
+
+    pub fn health(&self) -> Health {
+        let beat = self.heartbeat();
+        let others = self.mirror.gossip.read(|gossip| {
+            let peer = |heard: &Heard| {
+                let Heartbeat { role, confirmed, trouble, disk_trouble, warnings, delay, .. } = heard.beat.clone();
+                let (leads, confirmed) = (matches!(role, Role::Leading { .. }), confirmed.map(|mark| mark.position));
+                let (silence, record) = (heard.at.elapsed(), heard.record.clone());
+                Peer { silence, confirmed, leads, trouble, disk_trouble, warnings, delay, record }
+            };
+            gossip.heard.iter().map(|(&number, heard)| (number, peer(heard))).collect()
+        });
+        let archive_silence = self.status.lock().archive_seen.elapsed();
+        Health {
+            ledger: self.copies.ledger.get().copied(),
+            number: beat.from,
+            confirmed: beat.confirmed.map(|mark| mark.position),
+            halt: self.halt(),
+            archive_silence,
+            leader_silence: beat.leader_silence,
+            leader: self.leader(&beat.trouble).0,
+            trouble: beat.trouble,
+            delay: beat.delay,
+            disk_trouble: beat.disk_trouble,
+            warnings: beat.warnings,
+            others,
+        }
+    }
+}
+
+/// Has the heartbeats show a bid for as long as it lasts.
+pub struct Bidding<'a>(&'a Node);
+
+impl<'a> Bidding<'a> {
+    pub fn begin(node: &'a Node) -> Self {
+        node.role.set(Role::Bidding);
+        Self(node)
+    }
+}
+
+impl Drop for Bidding<'_> {
+    fn drop(&mut self) {
+        self.0.role.change(|role| *role = if *role == Role::Bidding { Role::Standby } else { *role });
+    }
+}

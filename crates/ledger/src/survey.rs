@@ -1,0 +1,251 @@
+//! Reads the end of the log from the archive and the mirrors, learns what their entries attest, and halts at a loss.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::stream::FuturesUnordered;
+use futures::{StreamExt, try_join};
+use tokio::time::{Instant, timeout_at};
+use tutti_store::Store;
+
+use crate::calls::MirrorLink;
+use crate::chain::Chain;
+use crate::choice::{Findings, Seen, Standing, Stray};
+use crate::copies::{ARCHIVE, Copies, mirror_name};
+use crate::entry::{Entry, Mark, Slot, Taken};
+use crate::error::{Error, Result};
+use crate::label::{self, Label};
+use crate::layout::{self, Position};
+use crate::log::Log;
+use crate::quorum::{MirrorSet, Needs};
+use crate::sources::Sources;
+use crate::waiting::{PATIENCE, within};
+
+/// How long a survey waits for the other mirrors once it has heard enough.
+#[derive(Clone, Copy)]
+pub struct Grace(Duration);
+
+impl Grace {
+    pub const BRIEF: Grace = Grace(Duration::from_millis(20));
+    pub const AMPLE: Grace = Grace(Duration::from_secs(2));
+}
+
+/// The end of one copy.
+pub struct Shown {
+    pub label: Label,
+    /// The highest era that it names.
+    pub era: u64,
+    pub loose: BTreeSet<Position>,
+    /// From its last slot down to one that is confirmed, or that attests its parent.
+    pub slots: Vec<Slot>,
+    /// The slots among those that cannot be read.
+    pub damaged: Vec<Position>,
+    pub is_settled: bool,
+}
+
+impl Shown {
+    pub async fn of_store(copies: &Copies, store: &dyn Store, known: Option<Position>) -> Result<Shown> {
+        let (labelled, markers, loose) = try_join!(label::get(store), layout::markers(store), layout::loose(store))?;
+        Shown::read(store, labelled.of(copies.ledger()?)?, markers.last().copied().unwrap_or(0), loose, known).await
+    }
+
+    pub async fn of_mirror(link: &MirrorLink, known: Option<Position>) -> Result<Shown> {
+        let (head, loose) = try_join!(link.head(), layout::loose(link))?;
+        let label = head.label.ok_or_else(|| Error::Unavailable("it has no label yet".into()))?;
+        Ok(Shown { is_settled: head.is_settled, ..Shown::read(link, label, head.era, loose, known).await? })
+    }
+
+    async fn read(store: &dyn Store, label: Label, era: u64, loose: BTreeSet<Position>, known: Option<Position>) -> Result<Shown> {
+        let (mut slots, mut damaged) = (Vec::<Slot>::new(), Vec::new());
+        for &position in loose.iter().rev().take_while(|position| position.era >= label.era) {
+            match Slot::get(store, position).await? {
+                Taken::By { slot, .. } if slot.entry.ledger == label.ledger => slots.push(slot),
+                Taken::By { .. } | Taken::Damaged => damaged.push(position),
+                Taken::Free => {}
+            }
+            if known.is_some_and(|known| position <= known) || slots.last().is_some_and(|slot| slot.entry.attests) {
+                break;
+            }
+        }
+        let era = loose.last().map_or(0, |last| last.era).max(era).max(label.era);
+        Ok(Shown { label, era, loose, slots, damaged, is_settled: true })
+    }
+
+    pub fn has(&self, mark: Mark) -> bool {
+        self.slots.iter().any(|slot| slot.entry.mark == mark)
+    }
+}
+
+pub struct Survey {
+    pub archive: Result<Shown>,
+    pub mirrors: BTreeMap<u8, Shown>,
+    /// Why each other mirror has shown nothing.
+    pub silent: BTreeMap<u8, Error>,
+    /// The copies that answered.
+    pub sources: Arc<Sources>,
+}
+
+impl Survey {
+    pub async fn read(copies: &Copies, log: &Log, grace: Grace) -> Survey {
+        let chain = log.chain();
+        let known = chain.as_ref().map(|chain| chain.position());
+        let needs = chain.map_or(Needs::most_of(copies.mirrors.len() as u8), |chain| chain.tip.needs);
+        let archive = within(PATIENCE, Shown::of_store(copies, &*copies.archive, known));
+        let (archive, (mirrors, silent)) = futures::join!(archive, read_mirrors(copies, known, needs, grace));
+        let mut stores = Vec::from_iter(copies.only(mirrors.keys().copied().collect()).mirrors.iter().map(MirrorLink::store));
+        stores.extend(archive.is_ok().then(|| copies.archive.clone()));
+        let archive = archive.map_err(|error| error.of(ARCHIVE));
+        Survey { archive, mirrors, silent, sources: Sources::new(stores, copies.pack_entries) }
+    }
+
+    /// A survey of the one mirror among `copies`.
+    pub fn of_one(copies: &Copies, shown: Shown) -> Survey {
+        let link = &copies.mirrors[0];
+        Survey {
+            archive: Err(Error::Unavailable("it was not asked".into()).of(ARCHIVE)),
+            mirrors: BTreeMap::from([(link.number, shown)]),
+            silent: BTreeMap::new(),
+            sources: Sources::new(vec![link.store()], copies.pack_entries),
+        }
+    }
+
+    fn shown(&self) -> impl Iterator<Item = &Shown> {
+        self.archive.iter().chain(self.mirrors.values())
+    }
+
+    /// The era of the last restore that any copy knows. What lies in earlier eras is abandoned, or is beneath that restore.
+    pub fn restored(&self) -> u64 {
+        self.shown().map(|shown| shown.label.era).max().unwrap_or(0)
+    }
+
+    /// The entries that were read, and are not from before the last restore, oldest first.
+    pub fn entries(&self) -> Vec<Arc<Entry>> {
+        let all = self.shown().flat_map(|shown| shown.slots.iter().cloned().flat_map(Slot::entries));
+        let by_mark = BTreeMap::from_iter(all.map(|entry| (entry.mark, entry)));
+        by_mark.into_values().filter(|entry| entry.position().era >= self.restored()).collect()
+    }
+
+    /// Has the log take all that the copies attest, the entries that others have `heard` to be confirmed, and its own memory.
+    pub async fn learn(&self, log: &Log, heard: &[Mark]) -> Result<()> {
+        let (entries, remembered) = (self.entries(), log.remembered.lock().as_ref().map(|memory| memory.mark));
+        let attested = BTreeSet::from_iter(entries.iter().filter_map(|entry| entry.attested()));
+        let told = heard.iter().copied().chain(remembered).filter(|mark| mark.position.era >= self.restored());
+        for mark in attested.into_iter().rev().chain(told) {
+            log.confirm(mark, &self.sources, &entries).await?;
+        }
+        Ok(())
+    }
+
+    /// Learns as [`Survey::learn`] does, and sorts out the entries that follow. A hole is a loss only if enough copies answered.
+    pub async fn findings(&self, log: &Log, heard: &[Mark]) -> Result<Findings> {
+        let learned = self.learn(log, heard).await;
+        let archive = self.archive.as_ref().map_err(Error::clone)?;
+        let findings = match learned {
+            Ok(()) => self.sort_out(log, archive).await,
+            Err(error) => Err(error),
+        };
+        let is_heard = |needs: Needs| needs.is_met_by(self.mirrors.keys().copied().collect());
+        match (findings, log.chain().map(|chain| chain.tip.needs)) {
+            (Err(Error::Halted(_)), Some(needs)) if !is_heard(needs) => Err(self.too_few(needs)),
+            (findings, _) => findings,
+        }
+    }
+
+    async fn sort_out(&self, log: &Log, archive: &Shown) -> Result<Findings> {
+        let (entries, restored) = (self.entries(), self.restored());
+        let confirmed = log.chain().filter(|chain| chain.position().era >= restored);
+        let mut chains = Vec::from_iter(confirmed.clone());
+        let mut losers = BTreeSet::new();
+        for entry in &entries {
+            let is_loser = match &confirmed {
+                Some(chain) if entry.position() <= chain.position() => chain.has(entry.mark) == Some(false),
+                _ if entry.position().slot > 0 && entry.parent.is_some_and(|parent| losers.contains(&parent)) => true,
+                Some(chain) if entry.position() == chain.position().plus(1) && entry.parent != Some(chain.head()) => true,
+                _ => {
+                    let traced = self.sources.trace(entry.mark, &chains, &entries).await;
+                    let chain = traced.map_err(|hole| log.halt_at(hole, &entries))?;
+                    let is_loser = confirmed.as_ref().is_some_and(|confirmed| {
+                        chain.position().era == confirmed.position().era && chain.has(confirmed.head()) == Some(false)
+                    });
+                    if !is_loser {
+                        log.check_keeps_memory(&chain, &self.sources).await?;
+                        chains.push(chain);
+                    }
+                    is_loser
+                }
+            };
+            losers.extend(is_loser.then_some(entry.mark));
+        }
+
+        let Some(last) = chains.last().map(|chain| chain.position()) else {
+            let why = if restored > 0 { "a restore was begun and not finished" } else { "no copy has its first entry" };
+            return Err(log.halt(why.into(), &entries));
+        };
+        let mut damaged = self.shown().flat_map(|shown| &shown.damaged);
+        if let Some(position) = damaged.find(|&&position| position > last) {
+            return Err(log.halt(format!("the entry {position} is damaged in every copy that has it"), &entries));
+        }
+
+        let holds = |shown: &Shown, held: &Chain| {
+            chains.iter().any(|chain| shown.has(chain.head()) && chain.has(held.head()) == Some(true))
+        };
+        let seen = chains.iter().map(|chain| {
+            let is_confirmed = confirmed.as_ref().is_some_and(|confirmed| confirmed.head() == chain.head());
+            let holders = self.mirrors.iter().filter(|(_, shown)| is_confirmed || holds(shown, chain));
+            Seen { chain: chain.clone(), is_archived: is_confirmed || holds(archive, chain), holders: holders.map(|(&it, _)| it).collect() }
+        });
+        let standing = |shown: &Shown| {
+            let loser = shown.slots.iter().map(|slot| slot.entry.mark).find(|mark| losers.contains(mark));
+            let damage = shown.damaged.first().map(|&position| (position, Stray::Damage));
+            Standing { era: shown.era, stray: loser.map(|mark| (mark.position, Stray::Loser)).or(damage) }
+        };
+        Ok(Findings {
+            seen: seen.collect(),
+            archive: standing(archive),
+            mirrors: self.mirrors.iter().map(|(&number, shown)| (number, standing(shown))).collect(),
+            settled: settled(&self.mirrors),
+            restored,
+        })
+    }
+
+    /// The error for a survey that has not heard from enough mirrors.
+    pub fn too_few(&self, needs: Needs) -> Error {
+        let why_not = |number| match (self.mirrors.get(&number), self.silent.get(&number)) {
+            (Some(shown), _) if shown.is_settled => None,
+            (Some(_), _) => Some(format!("{} has only just started", mirror_name(number))),
+            (None, Some(error)) => Some(error.clone().of(&mirror_name(number)).to_string()),
+            (None, None) => Some(format!("{} was not reached", mirror_name(number))),
+        };
+        let reasons = Vec::from_iter((0..needs.before.max(needs.after)).filter_map(why_not)).join("; ");
+        Error::Unavailable(format!("the ledger needs most of its {} mirrors, but {reasons}", needs.after))
+    }
+}
+
+fn settled(mirrors: &BTreeMap<u8, Shown>) -> MirrorSet {
+    mirrors.iter().filter(|(_, shown)| shown.is_settled).map(|(&number, _)| number).collect()
+}
+
+async fn read_mirrors(
+    copies: &Copies,
+    known: Option<Position>,
+    needs: Needs,
+    grace: Grace,
+) -> (BTreeMap<u8, Shown>, BTreeMap<u8, Error>) {
+    let reads = copies.mirrors.iter().map(|link| async move { (link.number, Shown::of_mirror(link, known).await) });
+    let mut reads = FuturesUnordered::from_iter(reads);
+    let no_answer = || Error::Unavailable("it has not answered".into());
+    let mut silent = BTreeMap::from_iter(copies.mirrors.iter().map(|link| (link.number, no_answer())));
+    let (mut mirrors, mut deadline) = (BTreeMap::new(), Instant::now() + PATIENCE);
+    while let Ok(Some((number, shown))) = timeout_at(deadline, reads.next()).await {
+        match shown {
+            Ok(shown) => drop((silent.remove(&number), mirrors.insert(number, shown))),
+            Err(error) => drop(silent.insert(number, error)),
+        }
+        if needs.is_met_by(mirrors.keys().copied().collect()) {
+            let grace = if needs.is_met_by(settled(&mirrors)) { grace } else { Grace::AMPLE };
+            deadline = deadline.min(Instant::now() + grace.0);
+        }
+    }
+    (mirrors, silent)
+}

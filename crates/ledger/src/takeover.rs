@@ -1,0 +1,133 @@
+//! Begins a term on whatever the copies hold, and repairs a fork.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use futures::future::join_all;
+use tutti_records::{Edit, LeaderRecord};
+
+use crate::append::Appender;
+use crate::chain::Chain;
+use crate::choice::Findings;
+use crate::copies::{ARCHIVE, Copies};
+use crate::copying::{Check, Copying, Filled};
+use crate::entry::{Entry, Mark};
+use crate::error::{Error, Result};
+use crate::label::{self, Label};
+use crate::layout::Position;
+use crate::log::Log;
+use crate::quorum::MirrorSet;
+use crate::survey::{Grace, Survey};
+use crate::waiting::{PATIENCE, within};
+
+/// How a bid ended, if no copy failed it.
+pub enum Bid {
+    /// This chain ends in the new `Term`, which is confirmed.
+    Won(Arc<Chain>, Appender),
+    /// The copies disagree, and only a repair can go on.
+    Forked,
+    /// This era is open and has no entry, so a repair is under way or was interrupted.
+    EmptyEra(u64),
+}
+
+/// What a bid or a repair works with.
+pub struct Takeover<'a> {
+    pub copies: &'a Copies,
+    pub log: &'a Log,
+    /// Entries that others have said to be confirmed.
+    pub heard: &'a [Mark],
+}
+
+impl Takeover<'_> {
+    pub async fn survey(&self, grace: Grace) -> Result<(Survey, Findings)> {
+        let survey = Survey::read(self.copies, self.log, grace).await;
+        let findings = survey.findings(self.log, self.heard).await?;
+        Ok((survey, findings))
+    }
+
+    /// Reads the archive and most mirrors, fills the archive, and appends a `Term`.
+    pub async fn bid(&self, name: &str, address: &str) -> Result<Bid> {
+        let (survey, findings) = match self.survey(Grace::BRIEF).await {
+            Ok((survey, findings)) if findings.takeover().is_some() => (survey, findings),
+            Err(error @ Error::Unavailable(_)) => return Err(error),
+            _ => self.survey(Grace::AMPLE).await?,
+        };
+        let Some(head) = findings.takeover() else {
+            let last = &findings.seen.last().expect("a survey finds an entry, or halts").chain;
+            return match findings.repair() {
+                Some(_) if findings.era() > last.position().era => Ok(Bid::EmptyEra(findings.era())),
+                Some(_) => Ok(Bid::Forked),
+                None => Err(must_hear_more(&survey, &findings)),
+            };
+        };
+        let leader = LeaderRecord { name: name.into(), address: address.into(), epoch: head.state().epoch() + 1 };
+        let chain = head.followed_by(vec![Edit::Term { leader, carried: Vec::new() }]).0;
+        if self.fill_archive(&survey, head, head.position().era).await? == Filled::Forked {
+            return Ok(Bid::Forked);
+        }
+        let appender = self.append(&survey, &chain).await?;
+        Ok(Bid::Won(chain, appender))
+    }
+
+    /// Closes every era, keeps each entry that may have been confirmed, and begins a new era with a `Gap`.
+    pub async fn repair(&self) -> Result<(Arc<Chain>, Appender)> {
+        let (survey, findings) = self.survey(Grace::AMPLE).await?;
+        findings.repair().ok_or_else(|| must_hear_more(&survey, &findings))?;
+        let era = findings.era() + 1;
+        // A writer reads only the marker of the era after its own, so each era that is in use gets one.
+        let in_use = findings.seen.iter().map(|seen| seen.chain.position().era);
+        let in_use = in_use.chain(findings.mirrors.iter().map(|(_, standing)| standing.era)).chain([findings.archive.era]);
+        let markers = Vec::from_iter(BTreeSet::from_iter(in_use.map(|era| era + 1)));
+        let label = Label { ledger: self.copies.ledger()?, era: findings.restored };
+        let close_archive = async {
+            label::raise(&*self.copies.archive, label).await?;
+            Ok(label::mark_eras(&*self.copies.archive, &markers).await?)
+        };
+        within(PATIENCE, close_archive).await.map_err(|error: Error| error.of(ARCHIVE))?;
+        let answering = self.copies.only(findings.answering());
+        let closing = answering.mirrors.iter().map(|link| async {
+            within(PATIENCE, label::close_mirror(link, era)).await.ok().map(|()| link.number)
+        });
+        let closed = self.copies.only(MirrorSet::from_iter(join_all(closing).await.into_iter().flatten()));
+
+        // Only what is read after the markers counts: a closed mirror takes no more entries of the earlier eras.
+        let (survey, findings) = Takeover { copies: &closed, ..*self }.survey(Grace::AMPLE).await?;
+        let head = findings.repair().ok_or_else(|| must_hear_more(&survey, &findings))?;
+        if head.position().era >= era {
+            return Err(Error::Unavailable("another repair has got further".into()));
+        }
+        let gap = Entry::new(label.ledger, Position::start_of(era), Some(head.head()), vec![Edit::Gap(None)]);
+        let chain = head.extended(&[gap]).0;
+        let _always_closed = self.fill_archive(&survey, head, era).await?;
+        let appender = self.append(&survey, &chain).await?;
+        tracing::warn!("the ledger's copies disagreed, and have been repaired: era {era} follows {}", head.position());
+        Ok((chain, appender))
+    }
+
+    async fn fill_archive(&self, survey: &Survey, head: &Chain, open_era: u64) -> Result<Filled> {
+        let shown = survey.archive.as_ref().map_err(Error::clone)?;
+        let copying = Copying { open_era, ..Copying::new(head, &survey.sources, self.copies.archive.clone()) };
+        let fill = async {
+            if shown.label.era < copying.label.era || !head.tip.closed.is_empty() {
+                copying.heading().await?;
+            }
+            copying.entries(&shown.loose, Check::Names, |mark| shown.has(mark)).await
+        };
+        fill.await.map_err(|error| error.of(ARCHIVE))
+    }
+
+    async fn append(&self, survey: &Survey, chain: &Arc<Chain>) -> Result<Appender> {
+        let appender = Appender::new(self.copies);
+        appender.try_append(chain).await?;
+        self.log.take(chain.clone(), &survey.sources).await?;
+        Ok(appender)
+    }
+}
+
+fn must_hear_more(survey: &Survey, findings: &Findings) -> Error {
+    let mut needs = findings.seen.iter().map(|seen| seen.chain.tip.needs);
+    match needs.rfind(|&needs| !needs.is_met_by(findings.counted(needs))) {
+        Some(needs) => survey.too_few(needs),
+        None => Error::Unavailable("the ledger's copies disagree, and the repair must hear from every mirror".into()),
+    }
+}

@@ -1,0 +1,243 @@
+//! Keeps one copy whole. Each coordinator tends its own mirror, and the leader tends the archive.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use tokio::time::{Instant, sleep, timeout};
+use tutti_store::{BODIES, Store};
+
+use crate::chain::Chain;
+use crate::copies::ARCHIVE;
+use crate::copying::{Check, Copying, Filled};
+use crate::entry::Slot;
+use crate::error::{Error, Result};
+use crate::label::replace;
+use crate::layout::{self, PACKS, Part, Position};
+use crate::node::Node;
+use crate::object::{self, Stored};
+use crate::pack::{self, Index};
+use crate::waiting::{PATIENCE, RETRY_PAUSE, Signal, within};
+
+pub struct Tender {
+    node: Arc<Node>,
+    target: Arc<dyn Store>,
+    is_archive: bool,
+    /// Set when the copy is found to have a rival to a confirmed entry.
+    pub is_forked: Signal<bool>,
+    /// Set when the copy may lack older packs.
+    has_fallen_behind: Signal<bool>,
+}
+
+impl Tender {
+    pub fn of_mirror(node: Arc<Node>) -> Tender {
+        let (is_forked, has_fallen_behind) = Default::default();
+        Tender { target: node.own_store(), node, is_archive: false, is_forked, has_fallen_behind }
+    }
+
+    pub fn of_archive(node: Arc<Node>) -> Tender {
+        Tender { target: node.copies.archive.clone(), is_archive: true, ..Tender::of_mirror(node) }
+    }
+
+    pub async fn run(&self) {
+        futures::join!(self.keep_recent(), self.keep_older(), self.keep_sweeping(), self.keep_scrubbing());
+    }
+
+    fn copying<'a>(&'a self, chain: &'a Chain) -> Copying<'a> {
+        Copying::new(chain, self.node.sources(), self.target.clone())
+    }
+
+    fn report(&self, subject: &'static str, result: &Result<()>) {
+        let copy = if self.is_archive { ARCHIVE } else { "the mirror in --data-dir" };
+        self.node.warn(subject, result.as_ref().err().map(|error| format!("{copy} cannot be kept whole: {error}")));
+    }
+
+    /// The label, the markers, the last pack, the waiting bodies and the loose entries.
+    async fn keep_recent(&self) {
+        let (node, periods) = (&self.node, self.node.options.periods);
+        let mut has_failed = false;
+        loop {
+            let chain = node.log.until(|_| true).await;
+            let result = self.copy_recent(&chain).await;
+            // One failure may be only a race with a pack or a sweep.
+            if result.is_ok() || has_failed {
+                self.report(if self.is_archive { "archive" } else { "mirror" }, &result);
+            }
+            has_failed = result.is_err();
+            let is_outrun = async {
+                let base = chain.base_mark();
+                loop {
+                    let position = node.log.until(|_| true).await.position();
+                    sleep(2 * RETRY_PAUSE).await;
+                    let head = node.mirror.head().await.ok().filter(|_| !self.is_archive);
+                    let lags = head.is_some_and(|head| head.last < Some(position) || !head.is_settled && node.leader(&None).0.is_some());
+                    if lags || node.log.chain().is_some_and(|chain| chain.base_mark() != base) {
+                        break;
+                    }
+                }
+            };
+            if has_failed {
+                sleep(periods.probe).await;
+            } else {
+                let _ = timeout(periods.tend, is_outrun).await;
+            }
+        }
+    }
+
+    async fn copy_recent(&self, chain: &Chain) -> Result<()> {
+        let (node, copying) = (&self.node, self.copying(chain));
+        let is_current = node.leader(&None).0.is_some() && node.heard().iter().all(|it| it.position <= chain.position());
+        if !self.is_archive {
+            within(PATIENCE, node.mirror.reread()).await?;
+        }
+        copying.heading().await?;
+        let loose = layout::loose(&*copying.target).await?;
+        if copying.last_pack(Check::Names).await? && copying.lacks_pack_before_last().await? {
+            self.has_fallen_behind.set(true);
+        }
+        let bodies = copying.bodies(Check::Names).await;
+        let filled = copying.entries(&loose, Check::Names, |_| false).await?;
+        self.is_forked.change(|is_forked| *is_forked |= filled == Filled::Forked);
+        if filled == Filled::Yes && is_current && !self.is_archive {
+            node.mirror.settle();
+        }
+        // Something lies beyond the chain. Unless the leader is just writing it, only a survey can tell what.
+        let latest = node.log.chain().map(|chain| chain.position().plus(1));
+        if self.is_archive && loose.last().copied() > latest {
+            node.wants_survey.set(true);
+        }
+        if node.halt().is_none() {
+            copying.free_slots(&loose).await?;
+        }
+        // A body that has gone since was published meanwhile.
+        let waits_still = |latest: Arc<Chain>| chain.state().waiting().all(|(queue, id, body)| latest.state().body(queue, id) == Some(body));
+        bodies.or_else(|error| if node.log.chain().is_some_and(waits_still) { Err(error) } else { Ok(()) })
+    }
+
+    /// The older packs, and the contents of the loose entries.
+    async fn keep_older(&self) {
+        let periods = self.node.options.periods;
+        loop {
+            // Whatever a start or a takeover has to read goes first.
+            self.node.log.until(|_| true).await;
+            sleep(periods.probe).await;
+            self.has_fallen_behind.set(false);
+            let chain = self.node.log.until(|_| true).await;
+            let result = self.copy_older(&chain).await;
+            self.report(if self.is_archive { "archive's packs" } else { "mirror's packs" }, &result);
+            let pause = if result.is_ok() { periods.tend_packs } else { periods.tend };
+            let _ = timeout(pause, self.has_fallen_behind.until(|&is| is)).await;
+        }
+    }
+
+    async fn copy_older(&self, chain: &Chain) -> Result<()> {
+        let copying = self.copying(chain);
+        let is_short_of_room = !self.is_archive && (self.node.options.is_short_of_room)();
+        copying.heading().await?;
+        copying.last_pack(Check::Contents).await?;
+        let filled = copying.entries(&layout::loose(&*copying.target).await?, Check::Contents, |_| false).await?;
+        self.is_forked.change(|is_forked| *is_forked |= filled == Filled::Forked);
+        let older = copying.older_packs(Check::Names, is_short_of_room).await;
+        if chain.base.is_none() || self.node.halt().is_some() {
+            return older;
+        }
+        let listed = BTreeSet::from_iter(copying.target.list(PACKS).await?);
+        let old = Vec::from_iter(copying.packs_newest_first().skip(2));
+        copying.delete(old.iter().map(|first| first.part(Part::State)).filter(|name| listed.contains(name))).await?;
+        for &first in old.iter().rev().filter(|first| listed.contains(&first.part(Part::Entries))) {
+            if self.is_archive || !(self.node.options.is_short_of_room)() {
+                break;
+            }
+            let archived = within(PATIENCE, pack::get_entries(&*self.node.copies.archive, first)).await?;
+            let (archived, index) = (archived.and_then(|it| Some(it.last()?.mark)), Index::get(&*copying.target, first).await?);
+            if archived.is_some() && archived == index.and_then(|index| index.last()) {
+                copying.target.delete(&first.part(Part::Entries)).await?;
+            }
+        }
+        older
+    }
+
+    async fn keep_sweeping(&self) {
+        loop {
+            let chain = self.node.log.until(|_| true).await;
+            if self.node.halt().is_none() && self.node.is_surveyed.get() {
+                // The next sweep finds whatever this one leaves.
+                let _ = self.copying(&chain).sweep().await;
+            }
+            let condemns_more = |later: &Chain| {
+                later.entries.iter().rev().take_while(|entry| entry.position() > chain.position()).any(|entry| entry.condemns)
+            };
+            let _ = timeout(self.node.options.periods.tend, self.node.log.until(condemns_more)).await;
+        }
+    }
+
+    /// Reads one object in each period, from the bodies and from the packs in turn, and mends it if it is damaged.
+    async fn keep_scrubbing(&self) {
+        let periods = self.node.options.periods;
+        let (mut last_body, mut packs, mut listed_at) = (String::new(), Vec::<String>::new(), None::<Instant>);
+        for turn in 0u64.. {
+            sleep(periods.scrub).await;
+            let chain = self.node.log.until(|_| true).await;
+            let copying = self.copying(&chain);
+            let mut bodies = Vec::new();
+            if turn % 2 == 0 && chain.state().waiting().next().is_some() {
+                bodies = copying.target.list(BODIES).await.unwrap_or_default();
+            }
+            if packs.is_empty() && listed_at.is_none_or(|at| at.elapsed() > periods.tend_packs) && chain.base.is_some() {
+                (packs, listed_at) = (copying.target.list(PACKS).await.unwrap_or_default(), Some(Instant::now()));
+                // A pass over many packs outlasts many a process, so each begins at another place.
+                let start = (self.node.options.nonce % packs.len().max(1) as u64) as usize;
+                packs.rotate_left(start);
+            }
+            // A failure leaves the object for the next pass.
+            let _ = match bodies.iter().find(|name| **name > last_body).or(bodies.first()) {
+                Some(name) => {
+                    last_body.clone_from(name);
+                    scrub_body(&copying, name).await
+                }
+                None => match packs.pop() {
+                    Some(name) => self.scrub_pack(&copying, &name).await,
+                    None => self.scrub_slot(&copying, turn).await,
+                },
+            };
+        }
+    }
+
+    async fn scrub_pack(&self, copying: &Copying<'_>, name: &str) -> Result<()> {
+        let pack_entries = self.node.options.pack_entries;
+        let is_on_chain = Position::of_part(name).is_some_and(|(first, _)| copying.chain.has_packed(first, pack_entries));
+        let stored = object::get(&*copying.target, name).await?;
+        if !is_on_chain || matches!(stored, Stored::Absent | Stored::Readable(object::Opened { was_mended: false, .. })) {
+            return Ok(());
+        }
+        copying.heading().await?;
+        let sound = copying.sources.find(|store| async move { Ok(object::get(&*store, name).await?.readable()) }).await;
+        let warning = || format!("{name} is damaged in every copy that answers");
+        self.node.warn("damage", sound.is_err().then(warning));
+        let sound = sound.map_err(|_| Error::Unavailable(warning()))?;
+        tracing::warn!("mending {name}, which was damaged");
+        Ok(replace(&*copying.target, name, object::wrap(&sound.payload)).await?)
+    }
+
+    /// Reads a loose slot: one since the last pack, or one at the end of a closed era.
+    async fn scrub_slot(&self, copying: &Copying<'_>, turn: u64) -> Result<()> {
+        let (chain, pack_entries) = (copying.chain, self.node.options.pack_entries);
+        let is_loose = |position: &Position| chain.passes(*position) && !chain.has_packed(*position, pack_entries);
+        let loose = Vec::from_iter(layout::loose(&*copying.target).await?.into_iter().filter(is_loose));
+        let Some(&position) = loose.get((turn % loose.len().max(1) as u64) as usize) else { return Ok(()) };
+        copying.heading().await?;
+        match chain.slot_at(position) {
+            Some(slot) if copying.place(&slot, true).await? == Filled::Forked => self.is_forked.set(true),
+            Some(_) => {}
+            None if Slot::get(&*copying.target, position).await?.is_clean() => {}
+            None => copying.closed_end(position).await?,
+        }
+        Ok(())
+    }
+}
+
+async fn scrub_body(copying: &Copying<'_>, name: &str) -> Result<()> {
+    let is_waiting = |upload| copying.chain.state().waiting().any(|(.., body)| body.upload == upload);
+    let Some((_, hash)) = layout::of_body_object(name).filter(|&(upload, _)| is_waiting(upload)) else { return Ok(()) };
+    copying.heading().await?;
+    copying.body_object(name, hash).await
+}

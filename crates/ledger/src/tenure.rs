@@ -1,0 +1,129 @@
+//! What a term's writer, its uploads and its callers share.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use tokio::sync::mpsc::UnboundedSender;
+use tokio::sync::oneshot;
+use tutti_records::{Change, Edit, Reply, Request};
+
+use crate::append::Appender;
+use crate::chain::Chain;
+use crate::error::{Error, Result};
+use crate::heartbeat::Role;
+use crate::node::Node;
+use crate::waiting::Signal;
+
+pub struct Tenure {
+    pub node: Arc<Node>,
+    pub epoch: u64,
+    pub appender: Arc<Appender>,
+    pub work: Signal<Work>,
+    pub told: Mutex<Told>,
+    pub has_ended: Signal<bool>,
+}
+
+/// The term's last confirmed entry, and those who hear of each change.
+pub struct Told {
+    pub chain: Arc<Chain>,
+    pub listeners: Vec<UnboundedSender<Change>>,
+}
+
+pub enum Answer {
+    /// The reply follows from an entry that has been confirmed since the request came.
+    Confirmed(Reply),
+    /// The request changed nothing. The reply holds if nobody else has led meanwhile.
+    IfStillLeading(Reply),
+}
+
+pub type Waiting = (Request, oneshot::Sender<Result<Answer>>);
+
+#[derive(Default)]
+pub struct Work {
+    /// By their queues, so that no queue holds up the others.
+    requests: BTreeMap<String, VecDeque<Waiting>>,
+    /// The queue that was served last.
+    served: String,
+    /// Whether the writer has nothing in hand, and its last entry needs no `Note`.
+    pub is_at_rest: bool,
+    next_upload: u64,
+    open_uploads: BTreeSet<u64>,
+    /// The uploads that have ended since the last `Drop`.
+    pub ended_uploads: Vec<u64>,
+}
+
+impl Work {
+    pub fn push(&mut self, waiting: Waiting) {
+        self.requests.entry(waiting.0.queue().unwrap_or_default().into()).or_default().push_back(waiting);
+    }
+
+    pub fn has_requests(&self) -> bool {
+        !self.requests.is_empty()
+    }
+
+    /// The oldest request of the next queue in turn.
+    pub fn pop(&mut self) -> Option<Waiting> {
+        let mut queues = self.requests.keys();
+        self.served = queues.clone().find(|&queue| *queue > self.served).or(queues.next())?.clone();
+        let requests = self.requests.get_mut(&self.served)?;
+        let waiting = requests.pop_front();
+        if requests.is_empty() {
+            self.requests.remove(&self.served);
+        }
+        waiting
+    }
+
+    pub fn refuse_all(&mut self, error: &Error) {
+        for (_, reply) in std::mem::take(&mut self.requests).into_values().flatten() {
+            let _ = reply.send(Err(error.clone()));
+        }
+    }
+
+    pub fn open_upload(&mut self) -> u64 {
+        self.open_uploads.insert(self.next_upload);
+        self.next_upload += 1;
+        self.next_upload - 1
+    }
+
+    pub fn end_upload(&mut self, number: u64) {
+        self.open_uploads.remove(&number);
+        self.ended_uploads.push(number);
+    }
+
+    /// The edit that rules out every upload that has ended.
+    pub fn drop_ended(&mut self) -> Edit {
+        self.ended_uploads.clear();
+        Edit::Drop { below: self.next_upload, spared: self.open_uploads.iter().copied().collect() }
+    }
+}
+
+impl Tenure {
+    pub fn chain(&self) -> Arc<Chain> {
+        self.told.lock().chain.clone()
+    }
+
+    pub async fn ended(&self) {
+        tokio::select! {
+            biased;
+            () = self.has_ended.until(|&has| has) => {}
+            () = self.node.is_closed.until(|&is| is) => {}
+        }
+    }
+
+    /// Ends the term. `then` is what the coordinator's heartbeats say from now on.
+    pub fn end(&self, then: Role) {
+        self.has_ended.set(true);
+        self.work.change(|work| work.refuse_all(&Error::Deposed));
+        self.told.lock().listeners.clear();
+        if self.node.role.get() == (Role::Leading { epoch: self.epoch }) {
+            self.node.status.lock().appender = Default::default();
+            self.node.role.set(then);
+        }
+    }
+
+    /// Why a request would not be saved now.
+    pub fn why_not_saving(&self) -> Option<Error> {
+        if self.has_ended.get() || self.node.is_closed.get() { Some(Error::Deposed) } else { self.node.why_not_saving() }
+    }
+}

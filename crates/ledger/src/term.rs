@@ -1,0 +1,185 @@
+//! One coordinator's time as the leader.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::future::join_all;
+use parking_lot::Mutex;
+use tokio::sync::mpsc::{UnboundedReceiver, unbounded_channel};
+use tokio::sync::oneshot;
+use tokio::time::{sleep, timeout};
+use tutti_records::{Change, Reply, Request};
+
+use crate::append::{Appender, Overtaken};
+use crate::chain::Chain;
+use crate::error::{Error, Result};
+use crate::fresh::Freshness;
+use crate::heartbeat::Role;
+use crate::node::{Bidding, Node};
+use crate::salvage::keep_salvaging;
+use crate::survey::Grace;
+use crate::takeover::Takeover;
+use crate::tending::Tender;
+use crate::tenure::{Answer, Tenure, Told};
+use crate::upload::Upload;
+use crate::view::View;
+use crate::writer;
+
+/// How long a leader that resigns waits for its last entry, and then for the others to hear that it has resigned.
+const RESIGNING_MAX: Duration = Duration::from_millis(500);
+const FAREWELL_MAX: Duration = Duration::from_millis(100);
+
+/// The right to write, until another coordinator takes it. Dropping the last clone gives it up.
+#[derive(Clone)]
+pub struct Term(Arc<Holder>);
+
+struct Holder {
+    tenure: Arc<Tenure>,
+    freshness: Arc<Freshness>,
+}
+
+impl Drop for Holder {
+    fn drop(&mut self) {
+        self.tenure.end(Role::Resigned { epoch: self.tenure.epoch });
+    }
+}
+
+impl Term {
+    /// Begins the term whose confirmed `Term` ends this chain.
+    pub(crate) fn begin(node: &Arc<Node>, freshness: &Arc<Freshness>, chain: Arc<Chain>, appender: Appender) -> Term {
+        let (epoch, appender) = (chain.state().epoch(), Arc::new(appender));
+        node.status.lock().appender = Arc::downgrade(&appender);
+        node.role.set(Role::Leading { epoch });
+        let (told, (work, has_ended)) = (Mutex::new(Told { chain, listeners: Vec::new() }), Default::default());
+        let tenure = Arc::new(Tenure { node: node.clone(), epoch, appender, work, told, has_ended });
+        node.spawn(serve(tenure.clone(), freshness.clone()));
+        Term(Arc::new(Holder { tenure, freshness: freshness.clone() }))
+    }
+
+    /// Rises with every term.
+    pub fn epoch(&self) -> u64 {
+        self.0.tenure.epoch
+    }
+
+    /// The ledger as of this term's last confirmed entry.
+    pub fn view(&self) -> View {
+        self.0.tenure.node.log.view_of(self.0.tenure.chain())
+    }
+
+    /// Begins to save a body.
+    pub fn upload(&self) -> Upload {
+        Upload::begin(self.0.tenure.clone())
+    }
+
+    /// Carries a request out. The reply is confirmed, or is a fresh answer to a request that changed nothing.
+    pub async fn submit(&self, request: Request) -> Result<Reply> {
+        submit(&self.0.tenure, &self.0.freshness, request).await
+    }
+
+    /// The queues and the waiting batches, and then each change, before any caller or view shows it.
+    pub fn changes(&self) -> UnboundedReceiver<Change> {
+        let ((sender, receiver), mut told) = (unbounded_channel(), self.0.tenure.told.lock());
+        told.chain.state().backlog().into_iter().for_each(|change| drop(sender.send(change)));
+        told.listeners.extend((!self.has_ended()).then_some(sender));
+        receiver
+    }
+
+    /// Passes a value on to later leaders, by the heartbeats and outside the log.
+    pub fn set_hint(&self, name: &str, value: Bytes) {
+        self.0.tenure.node.mirror.gossip.change(|gossip| {
+            let hints = &mut gossip.hints;
+            if !self.has_ended() && hints.values.insert(name.into(), value.clone()) != Some(value) {
+                hints.version = (self.epoch().max(hints.version.0), hints.version.1 + 1);
+            }
+        });
+    }
+
+    /// Waits for the term's end.
+    pub async fn ended(&self) {
+        self.0.tenure.ended().await;
+    }
+
+    /// Whether the term is over.
+    pub fn has_ended(&self) -> bool {
+        self.0.tenure.has_ended.get() || self.0.tenure.node.is_closed.get()
+    }
+
+    /// Ends the term, and tells the other coordinators, so that one of them bids at once.
+    pub async fn resign(&self) {
+        let (tenure, node) = (&self.0.tenure, &self.0.tenure.node);
+        if tenure.why_not_saving().is_none() {
+            let _ = timeout(RESIGNING_MAX, tenure.work.until(|work| work.is_at_rest && !work.has_requests())).await;
+        }
+        tenure.end(Role::Resigned { epoch: tenure.epoch });
+        let others = node.copies.mirrors.iter().filter(|link| link.number != node.options.number);
+        let _ = timeout(FAREWELL_MAX, join_all(others.map(|link| link.beat(node.heartbeat())))).await;
+    }
+}
+
+async fn submit(tenure: &Tenure, freshness: &Freshness, request: Request) -> Result<Reply> {
+    tenure.why_not_saving().map_or(Ok(()), Err)?;
+    let (reply_to, answer) = oneshot::channel();
+    tenure.work.change(|work| {
+        work.push((request, reply_to));
+        if tenure.has_ended.get() {
+            work.refuse_all(&Error::Deposed);
+        }
+    });
+    let answer = tokio::select! {
+        biased;
+        answer = answer => answer.unwrap_or(Err(Error::InDoubt))?,
+        () = tenure.node.is_closed.until(|&is| is) => return Err(Error::InDoubt),
+    };
+    match answer {
+        Answer::Confirmed(reply) => Ok(reply),
+        Answer::IfStillLeading(reply) => {
+            let view = freshness.view().await?;
+            let leader = view.state().leader().filter(|leader| leader.epoch == tenure.epoch);
+            leader.map(|_| reply).ok_or(Error::Deposed)
+        }
+    }
+}
+
+/// Runs the term's tasks until the term ends.
+async fn serve(tenure: Arc<Tenure>, freshness: Arc<Freshness>) {
+    let (node, tender) = (&tenure.node, Tender::of_archive(tenure.node.clone()));
+    tokio::select! {
+        biased;
+        () = tenure.ended() => {}
+        Overtaken(why) = writer::write(&tenure) => tracing::info!("the term of epoch {} has ended: {why}", tenure.epoch),
+        () = tender.run() => {}
+        () = keep_salvaging(&tenure, |request| submit(&tenure, &freshness, request)) => {}
+        () = find_fork(&tenure, &tender) => node.spawn(repair(node.clone())),
+    }
+    tenure.end(Role::Standby);
+    node.wants_survey.set(true);
+    ["archive", "archive's packs"].into_iter().for_each(|subject| node.warn(subject, None));
+}
+
+/// Returns once one copy is known to differ from the others, and every mirror answers. Until then the term serves on.
+async fn find_fork(tenure: &Tenure, tender: &Tender) {
+    let node = &tenure.node;
+    loop {
+        sleep(node.options.periods.probe).await;
+        let (is_archive_forked, all) = (tender.is_forked.get(), tenure.chain().tip.needs.all());
+        if !(is_archive_forked || tenure.appender.is_refused()) || all.meets(node.reachable().others()) || node.halt().is_some() {
+            continue;
+        }
+        let found = Takeover { copies: &node.copies, log: &node.log, heard: &[] }.survey(Grace::AMPLE).await;
+        node.note_survey(&found);
+        if let Ok((_, findings)) = found
+            && !all.meets(findings.answering().others())
+            && (is_archive_forked || findings.takeover_with(findings.answering()).is_none())
+        {
+            return;
+        }
+    }
+}
+
+async fn repair(node: Arc<Node>) {
+    let _bidding = Bidding::begin(&node);
+    if let Err(error) = (Takeover { copies: &node.copies, log: &node.log, heard: &[] }).repair().await {
+        tracing::warn!("the ledger's copies disagree, and the repair has failed: {error}");
+    }
+}
