@@ -25,10 +25,15 @@ pub struct Pool {
 
 impl Pool {
     /// Adds the copy's wanted entries and packs, and returns the loose entries that it holds.
-    pub async fn add(&mut self, store: &Arc<dyn Store>, is_wanted: impl Fn(Position) -> bool) -> Result<Vec<Mark>, Fault> {
+    pub async fn add(
+        &mut self,
+        store: &Arc<dyn Store>,
+        is_wanted: impl Fn(Position) -> bool,
+    ) -> Result<Vec<Mark>, Fault> {
         let positions = Vec::from_iter(layout::loose(&**store).await?.into_iter().filter(|&it| is_wanted(it)));
         let reads = stream::iter(positions).map(|position| Slot::get(&**store, position));
-        let slots = reads.buffered(SLOTS_AT_ONCE).try_collect::<Vec<_>>().await?.into_iter().filter_map(|taken| taken.slot());
+        let slots =
+            reads.buffered(SLOTS_AT_ONCE).try_collect::<Vec<_>>().await?.into_iter().filter_map(|taken| taken.slot());
         let slots = Vec::from_iter(slots);
         let held = slots.iter().map(|slot| slot.entry.mark).collect();
         let entries = slots.into_iter().flat_map(Slot::entries).filter(|entry| is_wanted(entry.position()));

@@ -16,11 +16,11 @@ use crate::chain::Chain;
 use crate::copies::{ARCHIVE, Copies, mirror_name};
 use crate::entry::{Slot, Taken};
 use crate::error::{Error, Result};
+use crate::label;
 use crate::layout::{self, Part, Position};
 use crate::object::is_taken;
 use crate::quorum::MirrorSet;
 use crate::waiting::{PATIENCE, RETRY_PAUSE, Signal, within};
-use crate::label;
 
 /// An append whose calls have failed for this long has met an obstacle, and so has one that has simply taken `SLOW_AFTER`.
 const FAILING_AFTER: Duration = Duration::from_millis(500);
@@ -142,7 +142,8 @@ impl Appender {
             // A refusal is final, so a writer that has met one does not wait for a mirror that is down.
             let refusing = spread.those(position, |ack| matches!(ack, Ack::Refuses));
             let failing = spread.those(position, |ack| matches!(ack, Ack::Fails(_)));
-            let is_hopeless = refusing.len() > 0 && !needs.is_met_by(self.copies.numbers().without(refusing.with(failing)));
+            let is_hopeless =
+                refusing.len() > 0 && !needs.is_met_by(self.copies.numbers().without(refusing.with(failing)));
             is_hopeless.then(|| Err(Overtaken(format!("mirrors have a rival to the entry {position}, or a later era"))))
         };
         self.spread.find(verdict).await
@@ -170,13 +171,19 @@ impl Appender {
 
     fn failure(&self) -> Option<String> {
         let (_, fault) = self.under_way.lock().clone().filter(|(began, _)| began.elapsed() > FAILING_AFTER)?;
-        fault.map(|fault| fault.to_string()).or_else(|| self.spread.read(|spread| spread.failure(self.copies.numbers())))
+        fault
+            .map(|fault| fault.to_string())
+            .or_else(|| self.spread.read(|spread| spread.failure(self.copies.numbers())))
     }
 }
 
 impl Spread {
     fn those(&self, position: Position, is_wanted: impl Fn(&Ack) -> bool) -> MirrorSet {
-        self.acks.iter().filter(|(_, (about, ack))| *about == position && is_wanted(ack)).map(|(&number, _)| number).collect()
+        self.acks
+            .iter()
+            .filter(|(_, (about, ack))| *about == position && is_wanted(ack))
+            .map(|(&number, _)| number)
+            .collect()
     }
 
     fn failure(&self, reachable: MirrorSet) -> Option<String> {
@@ -196,7 +203,8 @@ impl Spread {
 pub async fn boundary(copies: &Copies, position: Position) -> Result<Option<Position>> {
     let (archive, pack) = (&*copies.archive, position.pack(copies.pack_entries));
     let (marker, index) = (layout::marker(position.era + 1), pack.part(Part::Index));
-    let (labelled, is_closed, is_packed) = try_join!(label::get(archive), is_taken(archive, &marker), is_taken(archive, &index))?;
+    let (labelled, is_closed, is_packed) =
+        try_join!(label::get(archive), is_taken(archive, &marker), is_taken(archive, &index))?;
     let restored = labelled.of(copies.ledger()?)?.era;
     Ok([
         (restored > position.era).then(|| Position::start_of(restored)),

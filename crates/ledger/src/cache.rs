@@ -57,7 +57,8 @@ impl Cache {
     }
 
     pub fn covers(covered: &Option<(Label, Position)>, chain: &Chain) -> bool {
-        let is_covered = |base: Mark| covered.is_some_and(|(label, last)| label == chain.label() && last >= base.position);
+        let is_covered =
+            |base: Mark| covered.is_some_and(|(label, last)| label == chain.label() && last >= base.position);
         chain.base_mark().is_none_or(is_covered)
     }
 
@@ -79,7 +80,8 @@ impl Cache {
     /// Makes the cache cover the chain's packs.
     pub async fn catch_up(&self, chain: &Chain, sources: &Sources) -> Result<()> {
         let _filling = self.filling.lock().await;
-        let Some(base) = chain.base_mark().filter(|_| !self.covered.read(|covered| Cache::covers(covered, chain))) else {
+        let Some(base) = chain.base_mark().filter(|_| !self.covered.read(|covered| Cache::covers(covered, chain)))
+        else {
             return Ok(());
         };
         let mut last = self.open().await?;
@@ -90,7 +92,7 @@ impl Cache {
         }
         if last.is_none() {
             self.covered.set(None);
-            self.with_database(|database| clear(database)).await?;
+            self.with_database(clear).await?;
         }
         // The walk goes down from the base, since only then do the hashes show that each index is the chain's own.
         let is_new = |mark: &Mark| last.is_none_or(|last| mark.position > last.position);
@@ -111,7 +113,8 @@ impl Cache {
 
     /// Opens the database, or makes a new one, and returns the last entry that it covers.
     async fn open(&self) -> Result<Option<Mark>> {
-        let last = |database: &Database| Ok(row_at_or_before(&database.begin_read()?.open_table(ROWS)?, &FIRST)?.1.mark);
+        let last =
+            |database: &Database| Ok(row_at_or_before(&database.begin_read()?.open_table(ROWS)?, &FIRST)?.1.mark);
         if self.database.lock().is_none() {
             let file = self.file.clone();
             let opened = self.run(move || {
@@ -185,7 +188,7 @@ fn checksum(key: &Key, row: &[u8]) -> [u8; CHECKSUM_BYTES] {
 
 /// The row with this key, or else the row that passes over it.
 fn row_at_or_before(rows: &impl ReadableTable<&'static Key, &'static [u8]>, key: &Key) -> Result<(Key, Row), Failure> {
-    let (found, value) = rows.range::<&Key>(..=key)?.next_back().ok_or("its first row is missing")??;
+    let (found, value) = rows.range(..=key)?.next_back().ok_or("its first row is missing")??;
     let (found, value) = (*found.value(), value.value());
     let row = value.split_last_chunk().filter(|(row, sum)| checksum(&found, row) == **sum);
     let row = row.and_then(|(row, _)| decode::<Row>(row)).filter(|row| found <= *key && *key < row.next);

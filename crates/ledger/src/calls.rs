@@ -24,7 +24,10 @@ pub struct Addressed {
 #[derive(Serialize, Deserialize)]
 pub enum Call {
     /// A run of entries, oldest first, and the parent of the first.
-    Append { parent: Option<Bytes>, entries: Vec<Bytes> },
+    Append {
+        parent: Option<Bytes>,
+        entries: Vec<Bytes>,
+    },
     Head,
     Beat(Box<Heartbeat>),
     Create(String, Bytes),

@@ -113,7 +113,8 @@ impl Copies {
 
     /// What each mirror says of itself.
     pub(crate) async fn roll_call(&self) -> Vec<(u8, Result<Head, Fault>)> {
-        join_all(self.mirrors.iter().map(|link| async { (link.number, within(ROLL_CALL_PATIENCE, link.head()).await) })).await
+        join_all(self.mirrors.iter().map(|link| async { (link.number, within(ROLL_CALL_PATIENCE, link.head()).await) }))
+            .await
     }
 
     /// The mirrors that answer, with a stand-in for each other one if the lost mirrors count as emptied.

@@ -115,7 +115,8 @@ impl<'a> Copying<'a> {
     }
 
     pub async fn body_object(&self, name: &str, hash: Digest) -> Result<()> {
-        if matches!(object::get(&*self.target, name).await?, Stored::Readable(it) if it.hash == hash && !it.was_mended) {
+        if matches!(object::get(&*self.target, name).await?, Stored::Readable(it) if it.hash == hash && !it.was_mended)
+        {
             return Ok(());
         }
         let payload = self.sources.payload(name, hash).await;
@@ -125,13 +126,19 @@ impl<'a> Copying<'a> {
 
     /// Copies the entries since the last pack, oldest first. `loose` is the copy's listing, and `is_held` is true of entries that
     /// have just been read from it.
-    pub async fn entries(&self, loose: &BTreeSet<Position>, check: Check, is_held: impl Fn(Mark) -> bool) -> Result<Filled> {
+    pub async fn entries(
+        &self,
+        loose: &BTreeSet<Position>,
+        check: Check,
+        is_held: impl Fn(Mark) -> bool,
+    ) -> Result<Filled> {
         // A loser lies at a copy's end, so the slots beneath one that is right are taken on trust.
         let mut trusted = 0;
         for (index, entry) in self.chain.entries.iter().enumerate().rev().take_while(|_| check == Check::Names) {
             let is_right = |slot: Slot| slot.entry.mark == entry.mark;
             if is_held(entry.mark)
-                || loose.contains(&entry.position()) && Slot::get(&*self.target, entry.position()).await?.slot().is_some_and(is_right)
+                || loose.contains(&entry.position())
+                    && Slot::get(&*self.target, entry.position()).await?.slot().is_some_and(is_right)
             {
                 trusted = index + 1;
                 break;
@@ -139,7 +146,8 @@ impl<'a> Copying<'a> {
         }
         let mut index_read: Option<(Position, Option<Index>)> = None;
         for (index, entry) in self.chain.entries.iter().enumerate() {
-            let (is_listed, pack) = (loose.contains(&entry.position()), entry.position().pack(self.sources.pack_entries));
+            let (is_listed, pack) =
+                (loose.contains(&entry.position()), entry.position().pack(self.sources.pack_entries));
             if is_listed && index < trusted {
                 continue;
             }
@@ -191,9 +199,10 @@ impl<'a> Copying<'a> {
             let mut slots = (0..pack_entries).map(|offset| first.plus(offset)).take_while(|&it| self.chain.passes(it));
             slots.any(|position| check == Check::Contents || !loose.contains(&position))
         };
-        let firsts = self.chain.era_ends().flat_map(|end| {
-            (0..=end.slot).step_by(pack_entries as usize).map(move |slot| Position { slot, ..end })
-        });
+        let firsts = self
+            .chain
+            .era_ends()
+            .flat_map(|end| (0..=end.slot).step_by(pack_entries as usize).map(move |slot| Position { slot, ..end }));
         let Some(oldest) = firsts.take_while(|&first| first < base.position).find(|&first| is_lacking(first)) else {
             return Ok(());
         };
@@ -210,7 +219,9 @@ impl<'a> Copying<'a> {
 
     /// Copies the loose end of the closed era that has this position.
     pub async fn closed_end(&self, position: Position) -> Result<()> {
-        let Some(&last) = self.chain.tip.closed.iter().find(|last| last.position.era == position.era) else { return Ok(()) };
+        let Some(&last) = self.chain.tip.closed.iter().find(|last| last.position.era == position.era) else {
+            return Ok(());
+        };
         self.older_pack(&self.sources.index_ending_in(last).await?, last, false).await
     }
 
@@ -244,10 +255,14 @@ impl<'a> Copying<'a> {
         let packed = Vec::from_iter(loose.iter().copied().filter(|&it| self.chain.has_packed(it, pack_entries)));
         for slots in packed.chunk_by(|one, other| one.pack(pack_entries) == other.pack(pack_entries)) {
             let first = slots[0].pack(pack_entries);
-            let (Some(index), Some(entries)) = (Index::get(target, first).await?, pack::get_entries(target, first).await?) else {
+            let (Some(index), Some(entries)) =
+                (Index::get(target, first).await?, pack::get_entries(target, first).await?)
+            else {
                 continue;
             };
-            let Some(last) = index.last().filter(|&last| entries.last().is_some_and(|entry| entry.mark == last)) else { continue };
+            let Some(last) = index.last().filter(|&last| entries.last().is_some_and(|entry| entry.mark == last)) else {
+                continue;
+            };
             // A trace begins at the last state, or else at one of the packs before it.
             self.last_pack(Check::Contents).await?;
             if self.sources.is_on(self.chain, last).await? {
@@ -262,9 +277,9 @@ impl<'a> Copying<'a> {
     /// The first slot of each of the chain's packs.
     pub fn packs_newest_first(&self) -> impl Iterator<Item = Position> + Send + use<> {
         let (pack_entries, base) = (self.sources.pack_entries, self.chain.base_mark().map(|base| base.position));
-        let ends = Vec::from_iter(self.chain.era_ends().filter_map(|end| {
-            base.filter(|base| end.era <= base.era).map(|base| end.min(base))
-        }));
+        let ends = Vec::from_iter(
+            self.chain.era_ends().filter_map(|end| base.filter(|base| end.era <= base.era).map(|base| end.min(base))),
+        );
         ends.into_iter().rev().flat_map(move |end| {
             (0..(end.slot + 1) / pack_entries).rev().map(move |pack| Position { slot: pack * pack_entries, ..end })
         })

@@ -7,7 +7,7 @@ use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use tokio::time::{Instant, sleep, timeout};
 use tutti_records::digest;
-use tutti_store::Store;
+use tutti_store::{RaceError, Store, race_as};
 
 use crate::cache::Cache;
 use crate::calls::MirrorLink;
@@ -41,6 +41,7 @@ pub fn start(node: &Arc<Node>) {
     }
     node.spawn(probe_archive(node.clone()));
     node.spawn(check_archive(node.clone()));
+    node.spawn(race_archive(node.clone()));
     node.spawn(measure_delay(node.clone()));
     node.spawn(make_packs(node.clone()));
     node.spawn(keep_hints(node.clone()));
@@ -67,7 +68,8 @@ async fn send_heartbeats(node: Arc<Node>, link: MirrorLink) {
         {
             let mut status = node.status.lock();
             let (at, fault) = status.mirrors.entry(link.number).or_default();
-            (*at, *fault) = answer.map_or_else(|fault| (*at, Some(fault.to_string())), |_| (Some(Instant::now()), None));
+            (*at, *fault) =
+                answer.map_or_else(|fault| (*at, Some(fault.to_string())), |_| (Some(Instant::now()), None));
         }
         tokio::select! {
             biased;
@@ -83,7 +85,9 @@ async fn follow_heartbeats(node: &Node) {
         let news = node.mirror.gossip.find(|gossip| {
             let chain = node.log.chain();
             let is_news = |mark: &Mark| {
-                chain.as_ref().is_none_or(|chain| mark.position.era >= chain.label().era && chain.has(*mark) == Some(false))
+                chain
+                    .as_ref()
+                    .is_none_or(|chain| mark.position.era >= chain.label().era && chain.has(*mark) == Some(false))
             };
             gossip.confirmed().filter(is_news).max()
         });
@@ -177,7 +181,10 @@ async fn probe_archive(node: Arc<Node>) {
         let probed = match within(PATIENCE, label::get(&*node.copies.archive)).await {
             Ok(labelled) => {
                 let time = began.elapsed();
-                within(PATIENCE, heed(&node, labelled, own.map(|head| head.label))).await.map(|()| time).map_err(|it| (it, true))
+                within(PATIENCE, heed(&node, labelled, own.map(|head| head.label)))
+                    .await
+                    .map(|()| time)
+                    .map_err(|it| (it, true))
             }
             Err(fault) => Err((fault.into(), node.status.lock().archive_times.is_none())),
         };
@@ -197,14 +204,18 @@ async fn probe_archive(node: Arc<Node>) {
 /// Acts on the archive's label. `own` is the mirror's label, if its disk has answered.
 async fn heed(node: &Arc<Node>, labelled: Labelled, own: Option<Option<Label>>) -> Result<()> {
     let label = match (labelled, own.flatten()) {
-        (Labelled::Damaged | Labelled::As { was_mended: true, .. }, Some(own)) => label::raise(&*node.copies.archive, own).await?,
+        (Labelled::Damaged | Labelled::As { was_mended: true, .. }, Some(own)) => {
+            label::raise(&*node.copies.archive, own).await?
+        }
         (Labelled::As { label, .. }, _) => label,
         (Labelled::Damaged, None) => return Err(Error::Unavailable("its label is damaged".into())),
         (Labelled::Absent, _) => return Err(Error::Unavailable(NO_LABEL.into())),
     };
     if node.copies.ledger.get().is_some_and(|&ledger| ledger != label.ledger) {
         let advice = "check --archive and --ledger. To keep the archive's ledger, restart with an empty --data-dir";
-        return Err(Error::Unavailable(format!("it holds another ledger than this coordinator's --data-dir; {advice}")));
+        return Err(Error::Unavailable(format!(
+            "it holds another ledger than this coordinator's --data-dir; {advice}"
+        )));
     }
     if own.is_some_and(|own| own.is_none_or(|own| own.era < label.era)) {
         // The mirror reports its own disk's faults, and a coordinator can lead without it.
@@ -235,8 +246,27 @@ async fn check_archive(node: Arc<Node>) {
         }
         if let Ok(has_it) = is_taken(&archive, &chain.position().name()).await {
             let advice = "check that every coordinator has the same --archive";
-            let warning = || format!("{ARCHIVE} stays behind the log, and lacks the entry {}; {advice}", chain.position());
+            let warning =
+                || format!("{ARCHIVE} stays behind the log, and lacks the entry {}; {advice}", chain.position());
             node.warn("behind", (std::mem::replace(&mut was_behind, !has_it) && !has_it).then(warning));
+        }
+        sleep(node.options.periods.tend).await;
+    }
+}
+
+/// Tests at each new term that the archive lets only one of several writers win. Some servers take seconds over rival writes, so
+/// the term does not wait: meanwhile the mirrors refuse a second entry.
+async fn race_archive(node: Arc<Node>) {
+    let (mut raced_as, mut is_unsafe) = (Role::Standby, false);
+    for count in 0.. {
+        let is_new_term = |role: &Role| (matches!(role, Role::Leading { .. }) && *role != raced_as).then_some(*role);
+        let role = if is_unsafe { raced_as } else { node.role.find(is_new_term).await };
+        match race_as(&Bounded(node.copies.archive.clone()), (u128::from(node.options.nonce) << 64) | count).await {
+            Err(RaceError::Fault(_)) => {}
+            verdict => {
+                (raced_as, is_unsafe) = (role, verdict.is_err());
+                node.status.lock().archive_is_unsafe = verdict.err().map(|error| error.to_string());
+            }
         }
         sleep(node.options.periods.tend).await;
     }
@@ -279,7 +309,10 @@ async fn make_packs(node: Arc<Node>) {
             }
         }
         result = cache.catch_up(&chain, node.sources()).await.and(result);
-        node.warn("cache", result.as_ref().err().map(|error| format!("the ledger's packs or cache cannot be kept up: {error}")));
+        node.warn(
+            "cache",
+            result.as_ref().err().map(|error| format!("the ledger's packs or cache cannot be kept up: {error}")),
+        );
         if result.is_err() {
             sleep(node.options.periods.probe).await;
         }
@@ -290,7 +323,8 @@ async fn make_packs(node: Arc<Node>) {
 async fn save_pack(node: &Node, pack: Pack, chain: &Chain) -> Result<()> {
     let own = within(PATIENCE, pack.write(&*node.own_store())).await;
     let (first, last) = (pack.first(), pack.entries[pack.entries.len() - 1].mark);
-    let has_pack = |store: Arc<dyn Store>| async move { Ok(pack::Index::get(&*store, first).await?.filter(|it| it.has(last))) };
+    let has_pack =
+        |store: Arc<dyn Store>| async move { Ok(pack::Index::get(&*store, first).await?.filter(|it| it.has(last))) };
     if own.is_ok() || node.sources().find(has_pack).await.is_ok() {
         return Ok(());
     }

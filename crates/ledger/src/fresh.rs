@@ -102,7 +102,8 @@ impl Freshness {
         let chain = node.log.chain().filter(|_| node.is_surveyed.get()).ok_or_else(|| {
             Error::Unavailable(node.trouble().unwrap_or_else(|| "this coordinator has not read the ledger yet".into()))
         })?;
-        let archive = async { within(ARCHIVE_PATIENCE, self.latest_in_archive(&chain)).await.map_err(|it| it.of(ARCHIVE)) };
+        let archive =
+            async { within(ARCHIVE_PATIENCE, self.latest_in_archive(&chain)).await.map_err(|it| it.of(ARCHIVE)) };
         let (archived, mirrored) = futures::try_join!(archive, self.latest_in_mirrors(&chain))?;
         Ok((archived.max(mirrored), chain.state().mirrors()))
     }
@@ -139,13 +140,16 @@ impl Freshness {
             heads.extend(head.ok().filter(|head| head.label.is_some()).map(|head| (number, head)));
             latest = earliest_of_most(&heads, needs);
         }
-        let too_few = || format!("most of the ledger's {} mirrors do not answer, or have only just started", needs.after);
+        let too_few =
+            || format!("most of the ledger's {} mirrors do not answer, or have only just started", needs.after);
         latest.ok_or_else(|| Error::Unavailable(node.trouble().unwrap_or_else(too_few)))
     }
 }
 
 fn earliest_of_most(heads: &BTreeMap<u8, Head>, needs: Needs) -> Option<Position> {
-    let those = |is_wanted: &dyn Fn(&Head) -> bool| MirrorSet::from_iter(heads.iter().filter(|it| is_wanted(it.1)).map(|it| *it.0));
+    let those = |is_wanted: &dyn Fn(&Head) -> bool| {
+        MirrorSet::from_iter(heads.iter().filter(|it| is_wanted(it.1)).map(|it| *it.0))
+    };
     let is_enough = |&latest: &Position| {
         let (quiet, settled) = (those(&|head| head.latest() <= latest), those(&|head| head.is_settled));
         // A mirror that has just started counts only once every mirror has been heard, and all that they show is waited for.

@@ -61,7 +61,11 @@ impl Log {
         let known = self.chain();
         if let Some(known) = known.as_ref().filter(|known| known.position() >= mark.position) {
             let is_kept = mark.position.era < known.label().era || sources.is_on(known, mark).await?;
-            return if is_kept { Ok(()) } else { Err(self.halt(format!("two histories are confirmed at the entry {mark}"), read)) };
+            return if is_kept {
+                Ok(())
+            } else {
+                Err(self.halt(format!("two histories are confirmed at the entry {mark}"), read))
+            };
         }
         let traced = sources.trace(mark, known.as_slice(), read).await;
         self.take(traced.map_err(|hole| self.halt_at(hole, read))?, sources).await
@@ -77,7 +81,8 @@ impl Log {
             self.check_keeps_memory(&chain, sources).await?;
             let is_taken = self.replace(|latest| {
                 // The base may have moved on while the chain was being extended.
-                let is_later = |base: &Arc<Tip>| chain.slot_at(base.position()).is_some_and(|it| it.entry.mark == base.last.mark);
+                let is_later =
+                    |base: &Arc<Tip>| chain.slot_at(base.position()).is_some_and(|it| it.entry.mark == base.last.mark);
                 let base = latest.and_then(|latest| latest.base.clone()).filter(is_later);
                 let base = base.filter(|base| base.position() < chain.position());
                 let is_unchanged = latest.map(|it| it.head()) == known.as_ref().map(|it| it.head());
@@ -92,7 +97,8 @@ impl Log {
 
     /// Leaves the entries up to `base` to the packs.
     pub fn pack_to(&self, base: Arc<Tip>) {
-        let has_base = |chain: &&Arc<Chain>| chain.slot_at(base.position()).is_some_and(|it| it.entry.mark == base.last.mark);
+        let has_base =
+            |chain: &&Arc<Chain>| chain.slot_at(base.position()).is_some_and(|it| it.entry.mark == base.last.mark);
         self.replace(|latest| latest.filter(has_base).map(|chain| chain.packed_to(base.clone())));
     }
 
@@ -114,7 +120,9 @@ impl Log {
             let restore = chain.state().restores().last().filter(|restore| restore.era > memory.mark.position.era);
             let is_skipped = restore.is_some_and(|restore| restore.last_ids.covers(&memory.last_ids));
             if !is_skipped && !sources.is_on(chain, memory.mark).await? {
-                return Err(self.halt(format!("the log no longer has the confirmed entry {}", memory.mark), &chain.entries));
+                return Err(
+                    self.halt(format!("the log no longer has the confirmed entry {}", memory.mark), &chain.entries)
+                );
             }
         }
         Ok(())

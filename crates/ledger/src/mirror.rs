@@ -156,7 +156,8 @@ impl Mirror {
                 _ => {
                     if !self.disk.create(&name, slot.object()).await? {
                         // An abandoned call may have filled the slot since it was read.
-                        if mark.position.era == era && self.loose_at(mark.position).await?.is_some_and(|it| it != mark) {
+                        if mark.position.era == era && self.loose_at(mark.position).await?.is_some_and(|it| it != mark)
+                        {
                             return Ok(Appended::Refused);
                         }
                         label::replace(&*self.disk, &name, slot.object()).await?;
@@ -206,7 +207,8 @@ impl Answers for Mirror {
         if own.zip(ledger).is_some_and(|(own, ledger)| own != ledger) {
             return Err(another_ledger());
         }
-        if let Call::Create(name, _) | Call::Put(name, _) | Call::Get(name) | Call::List(name) | Call::Delete(name) = &call
+        if let Call::Create(name, _) | Call::Put(name, _) | Call::Get(name) | Call::List(name) | Call::Delete(name) =
+            &call
             && (!name.starts_with(CHAIN) || name.contains(".."))
         {
             return Err(Fault::Down("the name is not in the ledger".into()));

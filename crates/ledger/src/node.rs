@@ -53,6 +53,8 @@ pub struct Status {
     pub archive_times: Option<[Duration; 2]>,
     /// Why the last probe failed, and whether the archive answered it with no label or a wrong one.
     pub archive_fault: Option<(Error, bool)>,
+    /// Set while the archive lets two writers win.
+    pub archive_is_unsafe: Option<String>,
     /// When each other mirror last took a heartbeat, and why it has not since.
     pub mirrors: BTreeMap<u8, (Option<Instant>, Option<String>)>,
     /// The loss that the last survey found.
@@ -71,7 +73,12 @@ pub struct Status {
 }
 
 impl Node {
-    pub fn new(archive: Arc<dyn Store>, disk: Arc<dyn Store>, others: BTreeMap<u8, Arc<dyn Endpoint>>, options: Options) -> Node {
+    pub fn new(
+        archive: Arc<dyn Store>,
+        disk: Arc<dyn Store>,
+        others: BTreeMap<u8, Arc<dyn Endpoint>>,
+        options: Options,
+    ) -> Node {
         let mirror = Mirror::new(options.number, disk.clone(), options.pack_entries);
         let copies = Copies::new(archive.clone()).with_pack_entries(options.pack_entries);
         let copies = others.into_iter().fold(copies, |copies, (number, other)| copies.with_mirror(number, other));
@@ -84,6 +91,7 @@ impl Node {
             archive_seen: Instant::now(),
             archive_times: None,
             archive_fault: Some((Error::Unavailable("it has not answered yet".into()), true)),
+            archive_is_unsafe: None,
             mirrors: BTreeMap::new(),
             loss: None,
             old_ledger_lives: None,
@@ -135,7 +143,9 @@ impl Node {
     pub fn warn_until(&self, subject: &'static str, warning: Option<String>, lapses: Option<Instant>) {
         let warnings = &mut self.status.lock().warnings;
         match warning {
-            Some(warning) if warnings.insert(subject, (warning.clone(), lapses)).is_none() => tracing::warn!("{warning}"),
+            Some(warning) if warnings.insert(subject, (warning.clone(), lapses)).is_none() => {
+                tracing::warn!("{warning}")
+            }
             Some(_) => {}
             None => drop(warnings.remove(subject)),
         }
@@ -160,7 +170,8 @@ impl Node {
     }
 
     pub fn halt(&self) -> Option<String> {
-        let heard = || self.mirror.gossip.read(|gossip| gossip.recent(HEARD_FOR).find_map(|heard| heard.beat.halt.clone()));
+        let heard =
+            || self.mirror.gossip.read(|gossip| gossip.recent(HEARD_FOR).find_map(|heard| heard.beat.halt.clone()));
         self.own_halt().or_else(heard)
     }
 
@@ -171,6 +182,9 @@ impl Node {
         }
         let (number, mirrors) = (self.options.number, self.log.chain().map(|chain| chain.state().mirrors()));
         let status = self.status.lock();
+        if let Some(why) = &status.archive_is_unsafe {
+            return Some(Error::Unavailable(why.clone()).of(ARCHIVE));
+        }
         let usual = status.archive_times.map_or(Duration::ZERO, |[last, _]| last);
         let is_silent = status.archive_seen.elapsed() > self.options.periods.probe + ARCHIVE_SILENCE + 2 * usual;
         match (&status.archive_fault, mirrors) {
@@ -202,7 +216,13 @@ impl Node {
     pub fn reachable(&self) -> MirrorSet {
         let is_recent = |at: &Option<Instant>| at.is_some_and(|at| at.elapsed() < 2 * self.options.periods.silence);
         let status = self.status.lock();
-        status.mirrors.iter().filter(|(_, (at, _))| is_recent(at)).map(|(&it, _)| it).chain([self.options.number]).collect()
+        status
+            .mirrors
+            .iter()
+            .filter(|(_, (at, _))| is_recent(at))
+            .map(|(&it, _)| it)
+            .chain([self.options.number])
+            .collect()
     }
 
     fn why_too_few_mirrors(&self) -> Option<String> {
@@ -226,7 +246,8 @@ impl Node {
         let mut status = self.status.lock();
         status.cache_behind = (!is_covered).then(|| status.cache_behind.unwrap_or_else(Instant::now));
         // A leader's cache may lag for a moment, but a standby does not bid without one.
-        let is_excused = |since: Instant| matches!(self.role.get(), Role::Leading { .. }) && since.elapsed() < HEARD_FOR;
+        let is_excused =
+            |since: Instant| matches!(self.role.get(), Role::Leading { .. }) && since.elapsed() < HEARD_FOR;
         status.cache_behind.filter(|&since| !is_excused(since)).map(|_| cache::being_built().to_string())
     }
 

@@ -93,7 +93,11 @@ async fn offer<F: Future<Output = Result<Reply>>>(
         for edit in entry.edits().into_iter().filter(is_wanted) {
             let request = || Request::Salvage { era: entry.position().era, edit: edit.clone() };
             let is_new = !decide(view.state(), &view.earlier(request().subjects()).await?, request()).0.is_empty();
-            if is_new && edit.proof().is_none_or(|(queue, id, it)| (node.options.is_receipt_sound)(view.state(), queue, id, it)) {
+            if is_new
+                && edit
+                    .proof()
+                    .is_none_or(|(queue, id, it)| (node.options.is_receipt_sound)(view.state(), queue, id, it))
+            {
                 requests.push(request());
             }
             tokio::task::yield_now().await;

@@ -110,7 +110,8 @@ impl Sources {
             if let Some(entries) = in_slot(mark.position).await? {
                 return Ok(Some(entries));
             }
-            if let Some(entries) = pack::get_entries(store, mark.position.pack(self.pack_entries)).await?.filter(has_it) {
+            if let Some(entries) = pack::get_entries(store, mark.position.pack(self.pack_entries)).await?.filter(has_it)
+            {
                 *self.last_pack.lock() = Arc::new(entries.clone());
                 return Ok(Some(entries));
             }
@@ -163,7 +164,8 @@ impl Sources {
     pub async fn index_ending_in(&self, last: Mark) -> Result<Index, Hole> {
         let first = last.position.pack(self.pack_entries);
         if last.position.ends_a_pack(self.pack_entries) {
-            let stored = self.find(|store| async move { Ok(Index::get(&*store, first).await?.filter(|it| it.has(last))) });
+            let stored =
+                self.find(|store| async move { Ok(Index::get(&*store, first).await?.filter(|it| it.has(last))) });
             if let Ok(index) = stored.await {
                 return Ok(index);
             }

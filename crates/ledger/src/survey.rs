@@ -56,7 +56,13 @@ impl Shown {
         Ok(Shown { is_settled: head.is_settled, ..Shown::read(link, label, head.era, loose, known).await? })
     }
 
-    async fn read(store: &dyn Store, label: Label, era: u64, loose: BTreeSet<Position>, known: Option<Position>) -> Result<Shown> {
+    async fn read(
+        store: &dyn Store,
+        label: Label,
+        era: u64,
+        loose: BTreeSet<Position>,
+        known: Option<Position>,
+    ) -> Result<Shown> {
         let (mut slots, mut damaged) = (Vec::<Slot>::new(), Vec::new());
         for &position in loose.iter().rev().take_while(|position| position.era >= label.era) {
             match Slot::get(store, position).await? {
@@ -93,7 +99,8 @@ impl Survey {
         let needs = chain.map_or(Needs::most_of(copies.mirrors.len() as u8), |chain| chain.tip.needs);
         let archive = within(PATIENCE, Shown::of_store(copies, &*copies.archive, known));
         let (archive, (mirrors, silent)) = futures::join!(archive, read_mirrors(copies, known, needs, grace));
-        let mut stores = Vec::from_iter(copies.only(mirrors.keys().copied().collect()).mirrors.iter().map(MirrorLink::store));
+        let mut stores =
+            Vec::from_iter(copies.only(mirrors.keys().copied().collect()).mirrors.iter().map(MirrorLink::store));
         stores.extend(archive.is_ok().then(|| copies.archive.clone()));
         let archive = archive.map_err(|error| error.of(ARCHIVE));
         Survey { archive, mirrors, silent, sources: Sources::new(stores, copies.pack_entries) }
@@ -161,7 +168,9 @@ impl Survey {
             let is_loser = match &confirmed {
                 Some(chain) if entry.position() <= chain.position() => chain.has(entry.mark) == Some(false),
                 _ if entry.position().slot > 0 && entry.parent.is_some_and(|parent| losers.contains(&parent)) => true,
-                Some(chain) if entry.position() == chain.position().plus(1) && entry.parent != Some(chain.head()) => true,
+                Some(chain) if entry.position() == chain.position().plus(1) && entry.parent != Some(chain.head()) => {
+                    true
+                }
                 _ => {
                     let traced = self.sources.trace(entry.mark, &chains, &entries).await;
                     let chain = traced.map_err(|hole| log.halt_at(hole, &entries))?;
@@ -193,7 +202,11 @@ impl Survey {
         let seen = chains.iter().map(|chain| {
             let is_confirmed = confirmed.as_ref().is_some_and(|confirmed| confirmed.head() == chain.head());
             let holders = self.mirrors.iter().filter(|(_, shown)| is_confirmed || holds(shown, chain));
-            Seen { chain: chain.clone(), is_archived: is_confirmed || holds(archive, chain), holders: holders.map(|(&it, _)| it).collect() }
+            Seen {
+                chain: chain.clone(),
+                is_archived: is_confirmed || holds(archive, chain),
+                holders: holders.map(|(&it, _)| it).collect(),
+            }
         });
         let standing = |shown: &Shown| {
             let loser = shown.slots.iter().map(|slot| slot.entry.mark).find(|mark| losers.contains(mark));

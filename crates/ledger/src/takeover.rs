@@ -76,7 +76,8 @@ impl Takeover<'_> {
         let era = findings.era() + 1;
         // A writer reads only the marker of the era after its own, so each era that is in use gets one.
         let in_use = findings.seen.iter().map(|seen| seen.chain.position().era);
-        let in_use = in_use.chain(findings.mirrors.iter().map(|(_, standing)| standing.era)).chain([findings.archive.era]);
+        let in_use =
+            in_use.chain(findings.mirrors.iter().map(|(_, standing)| standing.era)).chain([findings.archive.era]);
         let markers = Vec::from_iter(BTreeSet::from_iter(in_use.map(|era| era + 1)));
         let label = Label { ledger: self.copies.ledger()?, era: findings.restored };
         let close_archive = async {
@@ -85,9 +86,10 @@ impl Takeover<'_> {
         };
         within(PATIENCE, close_archive).await.map_err(|error: Error| error.of(ARCHIVE))?;
         let answering = self.copies.only(findings.answering());
-        let closing = answering.mirrors.iter().map(|link| async {
-            within(PATIENCE, label::close_mirror(link, era)).await.ok().map(|()| link.number)
-        });
+        let closing = answering
+            .mirrors
+            .iter()
+            .map(|link| async { within(PATIENCE, label::close_mirror(link, era)).await.ok().map(|()| link.number) });
         let closed = self.copies.only(MirrorSet::from_iter(join_all(closing).await.into_iter().flatten()));
 
         // Only what is read after the markers counts: a closed mirror takes no more entries of the earlier eras.

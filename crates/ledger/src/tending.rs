@@ -69,7 +69,9 @@ impl Tender {
                     let position = node.log.until(|_| true).await.position();
                     sleep(2 * RETRY_PAUSE).await;
                     let head = node.mirror.head().await.ok().filter(|_| !self.is_archive);
-                    let lags = head.is_some_and(|head| head.last < Some(position) || !head.is_settled && node.leader(&None).0.is_some());
+                    let lags = head.is_some_and(|head| {
+                        head.last < Some(position) || !head.is_settled && node.leader(&None).0.is_some()
+                    });
                     if lags || node.log.chain().is_some_and(|chain| chain.base_mark() != base) {
                         break;
                     }
@@ -85,7 +87,8 @@ impl Tender {
 
     async fn copy_recent(&self, chain: &Chain) -> Result<()> {
         let (node, copying) = (&self.node, self.copying(chain));
-        let is_current = node.leader(&None).0.is_some() && node.heard().iter().all(|it| it.position <= chain.position());
+        let is_current =
+            node.leader(&None).0.is_some() && node.heard().iter().all(|it| it.position <= chain.position());
         if !self.is_archive {
             within(PATIENCE, node.mirror.reread()).await?;
         }
@@ -109,7 +112,9 @@ impl Tender {
             copying.free_slots(&loose).await?;
         }
         // A body that has gone since was published meanwhile.
-        let waits_still = |latest: Arc<Chain>| chain.state().waiting().all(|(queue, id, body)| latest.state().body(queue, id) == Some(body));
+        let waits_still = |latest: Arc<Chain>| {
+            chain.state().waiting().all(|(queue, id, body)| latest.state().body(queue, id) == Some(body))
+        };
         bodies.or_else(|error| if node.log.chain().is_some_and(waits_still) { Err(error) } else { Ok(()) })
     }
 
@@ -148,7 +153,8 @@ impl Tender {
                 break;
             }
             let archived = within(PATIENCE, pack::get_entries(&*self.node.copies.archive, first)).await?;
-            let (archived, index) = (archived.and_then(|it| Some(it.last()?.mark)), Index::get(&*copying.target, first).await?);
+            let (archived, index) =
+                (archived.and_then(|it| Some(it.last()?.mark)), Index::get(&*copying.target, first).await?);
             if archived.is_some() && archived == index.and_then(|index| index.last()) {
                 copying.target.delete(&first.part(Part::Entries)).await?;
             }
@@ -164,7 +170,12 @@ impl Tender {
                 let _ = self.copying(&chain).sweep().await;
             }
             let condemns_more = |later: &Chain| {
-                later.entries.iter().rev().take_while(|entry| entry.position() > chain.position()).any(|entry| entry.condemns)
+                later
+                    .entries
+                    .iter()
+                    .rev()
+                    .take_while(|entry| entry.position() > chain.position())
+                    .any(|entry| entry.condemns)
             };
             let _ = timeout(self.node.options.periods.tend, self.node.log.until(condemns_more)).await;
         }
@@ -182,7 +193,8 @@ impl Tender {
             if turn % 2 == 0 && chain.state().waiting().next().is_some() {
                 bodies = copying.target.list(BODIES).await.unwrap_or_default();
             }
-            if packs.is_empty() && listed_at.is_none_or(|at| at.elapsed() > periods.tend_packs) && chain.base.is_some() {
+            if packs.is_empty() && listed_at.is_none_or(|at| at.elapsed() > periods.tend_packs) && chain.base.is_some()
+            {
                 (packs, listed_at) = (copying.target.list(PACKS).await.unwrap_or_default(), Some(Instant::now()));
                 // A pass over many packs outlasts many a process, so each begins at another place.
                 let start = (self.node.options.nonce % packs.len().max(1) as u64) as usize;
@@ -204,9 +216,11 @@ impl Tender {
 
     async fn scrub_pack(&self, copying: &Copying<'_>, name: &str) -> Result<()> {
         let pack_entries = self.node.options.pack_entries;
-        let is_on_chain = Position::of_part(name).is_some_and(|(first, _)| copying.chain.has_packed(first, pack_entries));
+        let is_on_chain =
+            Position::of_part(name).is_some_and(|(first, _)| copying.chain.has_packed(first, pack_entries));
         let stored = object::get(&*copying.target, name).await?;
-        if !is_on_chain || matches!(stored, Stored::Absent | Stored::Readable(object::Opened { was_mended: false, .. })) {
+        if !is_on_chain || matches!(stored, Stored::Absent | Stored::Readable(object::Opened { was_mended: false, .. }))
+        {
             return Ok(());
         }
         copying.heading().await?;

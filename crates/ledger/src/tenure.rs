@@ -124,6 +124,10 @@ impl Tenure {
 
     /// Why a request would not be saved now.
     pub fn why_not_saving(&self) -> Option<Error> {
-        if self.has_ended.get() || self.node.is_closed.get() { Some(Error::Deposed) } else { self.node.why_not_saving() }
+        if self.has_ended.get() || self.node.is_closed.get() {
+            Some(Error::Deposed)
+        } else {
+            self.node.why_not_saving()
+        }
     }
 }

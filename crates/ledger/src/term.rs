@@ -163,7 +163,10 @@ async fn find_fork(tenure: &Tenure, tender: &Tender) {
     loop {
         sleep(node.options.periods.probe).await;
         let (is_archive_forked, all) = (tender.is_forked.get(), tenure.chain().tip.needs.all());
-        if !(is_archive_forked || tenure.appender.is_refused()) || all.meets(node.reachable().others()) || node.halt().is_some() {
+        if !(is_archive_forked || tenure.appender.is_refused())
+            || all.meets(node.reachable().others())
+            || node.halt().is_some()
+        {
             continue;
         }
         let found = Takeover { copies: &node.copies, log: &node.log, heard: &[] }.survey(Grace::AMPLE).await;

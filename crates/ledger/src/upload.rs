@@ -79,7 +79,14 @@ impl Upload {
             sender
         });
         let copies = copies.collect();
-        Upload { copies, hasher: blake3::Hasher::new(), pieces: Vec::new(), bytes: 0, chunks: Vec::new(), open: Open { tenure, id, progress } }
+        Upload {
+            copies,
+            hasher: blake3::Hasher::new(),
+            pieces: Vec::new(),
+            bytes: 0,
+            chunks: Vec::new(),
+            open: Open { tenure, id, progress },
+        }
     }
 
     /// Adds the next bytes of the body.
@@ -144,7 +151,8 @@ impl Open {
     async fn saved(&self) -> Result<()> {
         let (node, sealed_at) = (&self.tenure.node, Instant::now());
         let needs = Needs::most_of(self.tenure.chain().state().mirrors());
-        let is_enough = |copies: &[CopyId]| copies.contains(&None) && needs.is_met_by(copies.iter().flatten().copied().collect());
+        let is_enough =
+            |copies: &[CopyId]| copies.contains(&None) && needs.is_met_by(copies.iter().flatten().copied().collect());
         let mut has_doubted = false;
         while timeout(RETRY_PAUSE / 4, self.progress.until(|progress| is_enough(&progress.done))).await.is_err() {
             self.tenure.why_not_saving().map_or(Ok(()), Err)?;
@@ -169,7 +177,8 @@ impl Drop for Open {
 impl Progress {
     /// Why the copies that still work are too few.
     fn failure(&self, needs: Needs, reachable: MirrorSet) -> Option<Error> {
-        let failed = self.failing.iter().filter(|(_, (fault, since))| *fault == Fault::Full || since.elapsed() > FAILING_MAX);
+        let failed =
+            self.failing.iter().filter(|(_, (fault, since))| *fault == Fault::Full || since.elapsed() > FAILING_MAX);
         let working = reachable.without(failed.clone().filter_map(|(&copy, _)| copy).collect());
         let mut blamed = failed.filter(|(copy, _)| copy.is_none() || !needs.is_met_by(working));
         if blamed.clone().any(|(_, (fault, _))| *fault == Fault::Full) {
@@ -191,8 +200,11 @@ async fn write_to(
         let (name, bytes, _) = object.await;
         loop {
             // Only a copy with the ledger's label is written to. A mirror checks that for itself.
-            let barred = tenure.node.why_not_fresh().filter(|_| copy.is_none()).map(|error| Fault::Down(error.to_string()));
-            let Err(fault) = (if let Some(fault) = barred { Err(fault) } else { store.create(&name, bytes.clone()).await }) else {
+            let barred =
+                tenure.node.why_not_fresh().filter(|_| copy.is_none()).map(|error| Fault::Down(error.to_string()));
+            let Err(fault) =
+                (if let Some(fault) = barred { Err(fault) } else { store.create(&name, bytes.clone()).await })
+            else {
                 break progress.change(|progress| drop(progress.failing.remove(&copy)));
             };
             progress.change(|progress| progress.failing.entry(copy).or_insert((Fault::Full, Instant::now())).0 = fault);

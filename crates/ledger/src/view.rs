@@ -97,7 +97,8 @@ impl View {
         let mut outcomes = Vec::new();
         for first in ids.clone().step_by(PAGE_IDS as usize) {
             let page = first..ids.end.min(first.saturating_add(PAGE_IDS));
-            let earlier = self.earlier(page.clone().map(|id| Subject::Outcome { queue: queue.into(), id }).collect()).await?;
+            let earlier =
+                self.earlier(page.clone().map(|id| Subject::Outcome { queue: queue.into(), id }).collect()).await?;
             for id in page {
                 let Some(outcome) = self.state().outcome(&earlier, queue, id) else { return Ok(outcomes) };
                 outcomes.push(outcome);

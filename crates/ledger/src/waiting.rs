@@ -22,10 +22,6 @@ pub struct Signal<T> {
 }
 
 impl<T> Signal<T> {
-    pub fn new(value: T) -> Self {
-        Self { value: Mutex::new(value), changed: Notify::new() }
-    }
-
     pub fn read<R>(&self, read: impl FnOnce(&T) -> R) -> R {
         read(&self.value.lock())
     }

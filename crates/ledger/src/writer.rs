@@ -96,7 +96,9 @@ async fn decide_waiting(tenure: &Tenure, chain: &Arc<Chain>) -> (Vec<Edit>, Repl
                 continue;
             }
         };
-        earlier.0.extend(subjects.into_iter().filter_map(|subject| Some((subject.clone(), in_this_entry.0.get(&subject)?.clone()))));
+        earlier.0.extend(
+            subjects.into_iter().filter_map(|subject| Some((subject.clone(), in_this_entry.0.get(&subject)?.clone()))),
+        );
         let (decided, reply) = decide(&state, &earlier, request);
         for edit in decided {
             apply(&mut state, &edit);

@@ -36,7 +36,12 @@ pub async fn backup(copies: &Copies, out: Arc<dyn Store>) -> Result<View> {
 }
 
 /// Keeps `out` up with the ledger, and tells the result of each round.
-pub async fn follow(copies: &Copies, out: Arc<dyn Store>, every: Duration, mut told: impl FnMut(Result<&View, &Error>)) -> ! {
+pub async fn follow(
+    copies: &Copies,
+    out: Arc<dyn Store>,
+    every: Duration,
+    mut told: impl FnMut(Result<&View, &Error>),
+) -> ! {
     let copies = loop {
         match identify(copies).await {
             Ok(label) => break copies.of_ledger(label.ledger),
@@ -78,7 +83,8 @@ async fn advance(copies: &Copies, log: &Log, out: &Arc<dyn Store>, check: Check)
         bodies.clone().map_err(|error| error.of(BACKUP))?;
     }
     copy(&Copying::new(&chain, &survey.sources, out), check).await.map_err(|error| error.of(BACKUP))?;
-    bodies.map_err(|_| Error::Refused("the backup lacks the body of a waiting batch, which no copy could give".into()))?;
+    bodies
+        .map_err(|_| Error::Refused("the backup lacks the body of a waiting batch, which no copy could give".into()))?;
     Ok(View::offline(chain, survey.sources, None))
 }
 
@@ -100,7 +106,8 @@ async fn copy(copying: &Copying<'_>, check: Check) -> Result<()> {
 async fn settled_end(copies: &Copies, log: &Log) -> Result<(Survey, Arc<Chain>)> {
     let (mut survey, mut chain) = attested(copies, log).await?;
     let is_change = |edit: &Edit| !matches!(edit, Edit::Note | Edit::Drop { .. } | Edit::Term { .. });
-    let changed = survey.entries().into_iter().rfind(|entry| entry.edits().iter().any(is_change)).map(|it| it.position());
+    let changed =
+        survey.entries().into_iter().rfind(|entry| entry.edits().iter().any(is_change)).map(|it| it.position());
     for _ in 0..LOOKS_MAX {
         if Some(chain.position()) >= changed {
             break;

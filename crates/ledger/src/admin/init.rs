@@ -41,10 +41,14 @@ pub async fn init(copies: &Copies, ledger: LedgerId, mirrors: u8, last_ids: Opti
 /// Fills an archive that has no label from most mirrors, and returns the last entry that it got.
 pub async fn new_archive(copies: &Copies) -> Result<Position> {
     if label(&*copies.archive).await.map_err(|error| error.of(ARCHIVE))?.is_some() {
-        return Err(Error::Refused("the archive holds a ledger already, and coordinators refill it by themselves".into()));
+        return Err(Error::Refused(
+            "the archive holds a ledger already, and coordinators refill it by themselves".into(),
+        ));
     }
-    let no_mirror = |_| Error::Refused("no mirror holds a ledger; name the mirrors with --coordinators or --data-dir".into());
-    let label = identify(copies).await.map_err(|error| if let Error::Refused(_) = error { error } else { no_mirror(error) })?;
+    let no_mirror =
+        |_| Error::Refused("no mirror holds a ledger; name the mirrors with --coordinators or --data-dir".into());
+    let label =
+        identify(copies).await.map_err(|error| if let Error::Refused(_) = error { error } else { no_mirror(error) })?;
     let copies = copies.of_ledger(label.ledger);
     let (survey, chain) = attested(&copies, &Log::new(copies.sources(), None)).await?;
     if !chain.tip.needs.is_met_by(survey.mirrors.keys().copied().collect()) {
@@ -162,8 +166,11 @@ impl Founded {
         let chain = &self.view.chain;
         self.archive.create(LABEL, chain.label().object()).await?;
         let last = Slot::get(&self.archive, chain.position()).await?.slot();
-        if label(&self.archive).await? != Some(chain.label()) || last.is_none_or(|last| last.entry.mark != chain.head()) {
-            return Err(Error::Refused("another `init` has run at the same time; check with `tutti ledger status`".into()));
+        if label(&self.archive).await? != Some(chain.label()) || last.is_none_or(|last| last.entry.mark != chain.head())
+        {
+            return Err(Error::Refused(
+                "another `init` has run at the same time; check with `tutti ledger status`".into(),
+            ));
         }
         Ok(())
     }
@@ -175,7 +182,9 @@ pub(super) async fn refuse_used(copies: &Copies) -> Result<()> {
     for (number, head) in copies.roll_call().await {
         if head.is_ok_and(|head| head.label.is_some() || head.last.is_some()) {
             let mirror = mirror_name(number);
-            return Err(Error::Refused(format!("{mirror} holds a ledger, so no new one is made. Check the archive's place. {refill}")));
+            return Err(Error::Refused(format!(
+                "{mirror} holds a ledger, so no new one is made. Check the archive's place. {refill}"
+            )));
         }
     }
     let archive = Bounded(copies.archive.clone());
@@ -183,9 +192,13 @@ pub(super) async fn refuse_used(copies: &Copies) -> Result<()> {
         return Err(Error::Refused("the archive holds a ledger already".into()));
     }
     for position in layout::loose(&archive).await?.into_iter().rev() {
-        let mut edits = Slot::get(&archive, position).await?.slot().into_iter().flat_map(Slot::entries).flat_map(|it| it.edits());
-        if edits.any(|edit| matches!(edit, Edit::Term { .. } | Edit::Accept { .. } | Edit::Publish { .. } | Edit::Drop { .. })) {
-            let advice = "Run `tutti ledger init --new-archive` or `tutti ledger restore`. To give it up, move `chain` away";
+        let mut edits =
+            Slot::get(&archive, position).await?.slot().into_iter().flat_map(Slot::entries).flat_map(|it| it.edits());
+        if edits.any(|edit| {
+            matches!(edit, Edit::Term { .. } | Edit::Accept { .. } | Edit::Publish { .. } | Edit::Drop { .. })
+        }) {
+            let advice =
+                "Run `tutti ledger init --new-archive` or `tutti ledger restore`. To give it up, move `chain` away";
             return Err(Error::Refused(format!("the archive has lost its label, but holds a ledger. {advice}")));
         }
     }

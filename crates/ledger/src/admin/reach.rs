@@ -46,7 +46,9 @@ pub async fn for_writing(copies: &Copies) -> Result<Copies> {
     let label = identify(copies).await?;
     let copies = copies.of_ledger(label.ledger).answering(label).await;
     for link in &copies.mirrors {
-        within(PATIENCE, link.put(LABEL, label.object())).await.map_err(|it| Error::from(it).of(&mirror_name(link.number)))?;
+        within(PATIENCE, link.put(LABEL, label.object()))
+            .await
+            .map_err(|it| Error::from(it).of(&mirror_name(link.number)))?;
     }
     Ok(copies)
 }
@@ -55,7 +57,8 @@ pub async fn for_writing(copies: &Copies) -> Result<Copies> {
 pub async fn attested(copies: &Copies, log: &Log) -> Result<(Survey, Arc<Chain>)> {
     let survey = Survey::read(copies, log, Grace::AMPLE).await;
     survey.learn(log, &[]).await?;
-    let nothing = || survey.archive.as_ref().err().cloned().unwrap_or(Error::Unavailable("no copy attests an entry".into()));
+    let nothing =
+        || survey.archive.as_ref().err().cloned().unwrap_or(Error::Unavailable("no copy attests an entry".into()));
     let chain = log.chain().filter(|chain| chain.position().era >= survey.restored()).ok_or_else(nothing)?;
     Ok((survey, chain))
 }

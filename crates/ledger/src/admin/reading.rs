@@ -44,7 +44,8 @@ pub struct LeftBehind {
 
 impl Reading {
     pub async fn of(copies: &Copies, from: &[Arc<dyn Store>], is_fork: bool) -> Result<Reading> {
-        let mut named = Vec::from_iter(from.iter().zip(1..).map(|(store, nth)| (format!("backup {nth}"), None, store.clone())));
+        let mut named =
+            Vec::from_iter(from.iter().zip(1..).map(|(store, nth)| (format!("backup {nth}"), None, store.clone())));
         if is_fork {
             refuse_used(copies).await?;
         } else {
@@ -53,7 +54,8 @@ impl Reading {
             let mirrors = links.map(|(link, _)| (mirror_name(link.number), Some(link.number), link.store()));
             named.extend(mirrors.chain([(ARCHIVE.into(), None, copies.archive.clone())]));
         }
-        let (mut labels, mut pool, mut holders, mut era) = (Vec::new(), Pool::default(), BTreeMap::<_, MirrorSet>::new(), 0);
+        let (mut labels, mut pool, mut holders, mut era) =
+            (Vec::new(), Pool::default(), BTreeMap::<_, MirrorSet>::new(), 0);
         for (index, (name, mirror, store)) in named.iter().enumerate() {
             let store: Arc<dyn Store> = Arc::new(Bounded(store.clone()));
             let read = async {
@@ -68,13 +70,19 @@ impl Reading {
                 return Err(Error::Refused(format!("{name} holds no ledger; check --from")));
             }
             labels.extend(label.map(|label| (name.clone(), label)));
-            era = held.iter().map(|mark| mark.position.era).chain(markers).chain(label.map(|it| it.era)).fold(era, u64::max);
+            era = held
+                .iter()
+                .map(|mark| mark.position.era)
+                .chain(markers)
+                .chain(label.map(|it| it.era))
+                .fold(era, u64::max);
             for mark in held {
                 let holders = holders.entry(mark).or_default();
                 *holders = holders.with(mirror.iter().copied().collect());
             }
         }
-        let nothing = "no copy holds a ledger; give a backup with --from, or begin anew with `tutti ledger init --last-id`";
+        let nothing =
+            "no copy holds a ledger; give a backup with --from, or begin anew with `tutti ledger init --last-id`";
         let label = agree(&labels)?.ok_or_else(|| Error::Refused(nothing.into()))?;
         let read = MirrorSet::from_iter(named.iter().filter_map(|(_, mirror, _)| *mirror));
         let sources = Sources::new(named.into_iter().map(|(.., store)| store).collect(), copies.pack_entries);
@@ -110,12 +118,15 @@ impl Reading {
                     }
                     Ok(_) => {}
                     Err(hole) if hole.miss.silence.is_some() => return Err(hole.into()),
-                    Err(hole) => holes.extend(self.ancestors(mark).chain([hole.mark]).filter(|it| it.position >= hole.mark.position)),
+                    Err(hole) => holes
+                        .extend(self.ancestors(mark).chain([hole.mark]).filter(|it| it.position >= hole.mark.position)),
                 }
             }
         }
         let why = at.map_or("no copy has a whole chain".into(), |at| format!("no whole chain ends at {at}"));
-        Err(Error::Refused(format!("{why}; give a backup with --from, or begin anew with `tutti ledger init --last-id`")))
+        Err(Error::Refused(format!(
+            "{why}; give a backup with --from, or begin anew with `tutti ledger init --last-id`"
+        )))
     }
 
     /// The entry, and those before it as far as the pool shows them.
@@ -129,13 +140,15 @@ impl Reading {
         let is_confirmed = |mark: &Mark| {
             confirmed.contains(mark) || chain.tip.needs.is_met_by(self.holders.get(mark).copied().unwrap_or_default())
         };
-        let tells_nothing = |edit: &Edit| matches!(edit, Edit::Note | Edit::Term { .. } | Edit::Gap(_) | Edit::Start { .. });
+        let tells_nothing =
+            |edit: &Edit| matches!(edit, Edit::Note | Edit::Term { .. } | Edit::Gap(_) | Edit::Start { .. });
         let mut unconfirmed = chain.entries.iter().rev().take_while(|entry| !is_confirmed(&entry.mark));
         unconfirmed.all(|entry| entry.edits().iter().all(tells_nothing))
     }
 
     async fn refuse_conflict(&self, chain: &Chain, confirmed: &BTreeSet<Mark>) -> Result<()> {
-        let beneath = confirmed.iter().filter(|mark| mark.position <= chain.position() && mark.position.era >= chain.label().era);
+        let beneath =
+            confirmed.iter().filter(|mark| mark.position <= chain.position() && mark.position.era >= chain.label().era);
         let mut checked = BTreeSet::new();
         for &mark in beneath.rev() {
             if !checked.contains(&mark) && !self.sources.is_on(chain, mark).await? {

@@ -34,7 +34,8 @@ pub async fn set_mirrors(copies: &Copies, count: u8) -> Result<()> {
     }
     let copies = for_writing(copies).await?;
     let heads = copies.roll_call().await;
-    let is_there = |number| heads.iter().any(|(it, head)| *it == number && head.as_ref().is_ok_and(|head| !head.is_stand_in));
+    let is_there =
+        |number| heads.iter().any(|(it, head)| *it == number && head.as_ref().is_ok_and(|head| !head.is_stand_in));
     let absent = Vec::from_iter((0..count).filter(|&number| !is_there(number)));
     let log = Log::new(copies.sources(), None);
     let takeover = Takeover { copies: &copies, log: &log, heard: &[] };

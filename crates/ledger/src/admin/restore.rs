@@ -73,7 +73,9 @@ impl Plan {
     /// Writes the restore. If it is interrupted, only another restore can finish it.
     pub async fn carry_out(&self) -> Result<View> {
         let planned = work_out(&self.copies, &self.from, &self.wishes, true).await?;
-        if (&planned.restore.last_ids, &planned.restore.lose) != (&self.outcome.restore.last_ids, &self.outcome.restore.lose) {
+        if (&planned.restore.last_ids, &planned.restore.lose)
+            != (&self.outcome.restore.last_ids, &self.outcome.restore.lose)
+        {
             return Err(Error::Refused("the ledger has changed since the plan was made; run the restore again".into()));
         }
         if self.wishes.fork.is_some() {
@@ -166,12 +168,16 @@ async fn work_out(copies: &Copies, from: &[Arc<dyn Store>], wishes: &Wishes, is_
         return Err(Error::Refused(format!("the copies show that more ids were given out; give at least {least}")));
     }
     let mut lose = Vec::new();
-    for (queue, id, body) in state.waiting().filter(|&(queue, id, _)| state.batch(queue, id).is_some_and(|it| !it.is_cancelled())) {
+    for (queue, id, body) in
+        state.waiting().filter(|&(queue, id, _)| state.batch(queue, id).is_some_and(|it| !it.is_cancelled()))
+    {
         let batch = (QueueName::from(queue), id);
         let is_lost = match (wishes.waiting, body::read(&reading.sources, body).await) {
             _ if left.doomed.contains(&batch) => true,
             (_, Err(Error::BodyLost { is_certain: true, .. })) | (Some(Waiting::Lose), _) => true,
-            (_, Err(_)) => return Err(Error::Unavailable(format!("a copy failed while the body of batch {id} was read"))),
+            (_, Err(_)) => {
+                return Err(Error::Unavailable(format!("a copy failed while the body of batch {id} was read")));
+            }
             (None, _) if is_strict && wishes.fork.is_none() => {
                 return Err(Error::Refused(format!(
                     "batch {id} of `{queue}` still waits, and an entry that is lost may have cancelled it. Give --waiting prove \
@@ -195,9 +201,14 @@ async fn work_out(copies: &Copies, from: &[Arc<dyn Store>], wishes: &Wishes, is_
 impl fmt::Display for Plan {
     fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
         let Outcome { kept, restore, abandoned, .. } = &self.outcome;
-        writeln!(formatter, "The log goes on from the entry {}, and {abandoned} later entries are given up.", kept.head())?;
+        writeln!(
+            formatter,
+            "The log goes on from the entry {}, and {abandoned} later entries are given up.",
+            kept.head()
+        )?;
         for (queue, last_id) in restore.last_ids.iter() {
-            let (state, ids) = (kept.state(), |ids: Vec<BatchId>| Vec::from_iter(ids.iter().map(u64::to_string)).join(", "));
+            let (state, ids) =
+                (kept.state(), |ids: Vec<BatchId>| Vec::from_iter(ids.iter().map(u64::to_string)).join(", "));
             let is_lost = |&id: &BatchId| restore.lose.contains(&(queue.clone(), id));
             let (lost, waiting): (Vec<_>, Vec<_>) = state.batches(queue).map(|(id, _)| id).partition(is_lost);
             write!(formatter, "`{queue}`: the next id is {}.", last_id.saturating_add(1))?;
@@ -214,6 +225,9 @@ impl fmt::Display for Plan {
             }
             writeln!(formatter)?;
         }
-        write!(formatter, "A lost id gets its proof back if any copy has that. Later changes of queues and keys must be repeated.")
+        write!(
+            formatter,
+            "A lost id gets its proof back if any copy has that. Later changes of queues and keys must be repeated."
+        )
     }
 }

@@ -30,7 +30,9 @@ pub async fn add_abandoned(copies: &Copies, from: Vec<Arc<dyn Store>>) -> Result
         }
         if backup_end(&**backup).await?.is_some_and(|end| end.position > chain.position()) {
             let advice = "run the restore with --last-id, and the last id that any client was given";
-            return Err(Error::Refused(format!("the backup is ahead of the ledger, which has therefore gone back; {advice}")));
+            return Err(Error::Refused(format!(
+                "the backup is ahead of the ledger, which has therefore gone back; {advice}"
+            )));
         }
     }
     copy_abandoned(&copies, &chain, &from).await.map_err(|error| error.of(ARCHIVE))
@@ -52,7 +54,9 @@ pub(super) async fn copy_abandoned(copies: &Copies, chain: &Chain, from: &[Arc<d
     let mut slots = Vec::new();
     for entry in pool.entries.values() {
         let parent = match entry.parent {
-            Some(mark) if !pool.entries.contains_key(&mark) => Sources::new(from.to_vec(), copies.pack_entries).entry(mark).await.ok(),
+            Some(mark) if !pool.entries.contains_key(&mark) => {
+                Sources::new(from.to_vec(), copies.pack_entries).entry(mark).await.ok()
+            }
             parent => parent.map(|mark| pool.entries[&mark].clone()),
         };
         // An entry whose parent is lost is still there in its child's slot.
@@ -66,7 +70,9 @@ pub(super) async fn copy_abandoned(copies: &Copies, chain: &Chain, from: &[Arc<d
     });
     for slot in slots.iter().cloned().chain(notes) {
         let name = slot.entry.position().name();
-        if !archive.create(&name, slot.object()).await? && Slot::get(&archive, slot.entry.position()).await?.slot().is_none() {
+        if !archive.create(&name, slot.object()).await?
+            && Slot::get(&archive, slot.entry.position()).await?.slot().is_none()
+        {
             replace(&archive, &name, slot.object()).await?;
         }
     }

@@ -78,7 +78,8 @@ pub async fn status(copies: &Copies) -> Result<Status> {
     let archive = (ARCHIVE.into(), None, copies.archive.clone(), survey.archive.as_ref().map_err(Error::clone));
     let all = Vec::from_iter([archive].into_iter().chain(mirrors));
     let statuses = all.into_iter().map(|(name, mirror, store, shown): (String, _, _, Result<&Shown>)| {
-        let is_failing = heads.iter().any(|(number, head)| Some(*number) == mirror && head.as_ref().is_ok_and(|it| it.is_failing));
+        let is_failing =
+            heads.iter().any(|(number, head)| Some(*number) == mirror && head.as_ref().is_ok_and(|it| it.is_failing));
         let (chain, survey) = (&chain, &survey);
         async move {
             let problem = match (&shown, chain) {
@@ -102,7 +103,8 @@ pub async fn status(copies: &Copies) -> Result<Status> {
 
 /// What the copy still lacks of the chain.
 async fn lack(copying: Copying<'_>) -> Result<Option<String>> {
-    let (chain, target, pack_entries): (&Chain, &dyn Store, _) = (copying.chain, &*copying.target, copying.sources.pack_entries);
+    let (chain, target, pack_entries): (&Chain, &dyn Store, _) =
+        (copying.chain, &*copying.target, copying.sources.pack_entries);
     let loose = layout::loose(target).await?;
     for position in chain.entries.iter().map(|entry| entry.position()).filter(|it| !loose.contains(it)) {
         if !is_taken(target, &position.pack(pack_entries).part(Part::Index)).await? {
