@@ -74,8 +74,12 @@ impl Shelf {
                 tops.entry((top.to_owned(), ledger)).or_default().insert(path.to_owned());
             }
         }
-        let shelf = |((top, ledger), paths)| {
-            Shelf { name: format!("{top} in {place}"), ledger, store: store.clone(), top, paths }
+        let shelf = |((top, ledger), paths)| Shelf {
+            name: format!("{top} in {place}"),
+            ledger,
+            store: store.clone(),
+            top,
+            paths,
         };
         Ok(tops.into_iter().map(shelf).collect())
     }
@@ -90,9 +94,9 @@ impl Shelf {
         Some(format!("{}/log/{:016x}", self.top, self.last_number("log/")?.checked_add(1)?))
     }
 
-    /// The first id of the queue's last segment.
+    /// The last id of the queue's last segment. A segment is written only once all its ids have outcomes.
     pub fn last_filed(&self, queue: &str) -> Option<BatchId> {
-        Some(self.last_number(&format!("outcomes/{queue}."))?.saturating_mul(SEGMENT_IDS).saturating_add(1))
+        Some(self.last_number(&format!("outcomes/{queue}."))?.saturating_add(1).saturating_mul(SEGMENT_IDS))
     }
 
     /// The ledger at the end of the log. `None` if there is no log.
@@ -110,7 +114,9 @@ impl Shelf {
         };
         for entry in changes.into_iter().rev() {
             match entry.content {
-                Content::Change { after, deletes, puts } if (after, &entry.mark.restore) == (mark.revision, &mark.restore) => {
+                Content::Change { after, deletes, puts }
+                    if (after, &entry.mark.restore) == (mark.revision, &mark.restore) =>
+                {
                     deletes.into_iter().for_each(|keys| state.extract_if(keys, |_, _| true).for_each(drop));
                     state.extend(puts);
                 }
@@ -135,7 +141,8 @@ impl Shelf {
         let path = |digest: Digest| format!("bodies/{queue}.{:016x}.{}", record.job, hex::encode(digest));
         let list_path = format!("{}.list", path(record.digest));
         // No message names these objects: whoever has a body's digest can test guesses at it.
-        let list = self.get(&list_path).await?.and_then(|list| open::<(SeedOrZeros, Vec<Digest>)>(&list_path, &list).ok());
+        let list =
+            self.get(&list_path).await?.and_then(|list| open::<(SeedOrZeros, Vec<Digest>)>(&list_path, &list).ok());
         let Some((seed, parts)) = list else { return Ok((None, None)) };
         let parts = stream::iter(parts).map(async |part| self.get(&path(part)).await).buffered(CALLS_IN_FLIGHT);
         let parts: Option<Vec<Bytes>> = parts.try_collect::<Vec<_>>().await?.into_iter().collect();
@@ -188,7 +195,10 @@ impl Shelf {
     }
 
     fn last_number(&self, prefix: &str) -> Option<u64> {
-        self.names_in(prefix).filter(|name| name.len() == 16).filter_map(|name| u64::from_str_radix(name, 16).ok()).max()
+        self.names_in(prefix)
+            .filter(|name| name.len() == 16)
+            .filter_map(|name| u64::from_str_radix(name, 16).ok())
+            .max()
     }
 }
 

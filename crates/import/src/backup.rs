@@ -27,14 +27,45 @@ const TITLE_BYTES: u64 = 16;
 #[derive(Deserialize)]
 enum Item {
     /// One more byte follows if the ledger has had an archive.
-    Head { binding: Option<Binding>, epoch: u64, age: Age },
-    Body { queue: QueueName, id: BatchId, body: Bytes },
-    Batch { queue: QueueName, id: BatchId, record: Option<Record>, outcome: Option<Bytes> },
-    Queue { name: QueueName, record: Option<QueueRecord>, standing: Standing, last_pruned: BatchId },
-    Request { queue: QueueName, hash: String, id: BatchId, digest: Digest },
-    Revocation { worker: String },
-    LostBody { _queue: QueueName, _id: BatchId },
-    VerifyingKey { digest: String, key: Bytes },
+    Head {
+        binding: Option<Binding>,
+        epoch: u64,
+        age: Age,
+    },
+    Body {
+        queue: QueueName,
+        id: BatchId,
+        body: Bytes,
+    },
+    Batch {
+        queue: QueueName,
+        id: BatchId,
+        record: Option<Record>,
+        outcome: Option<Bytes>,
+    },
+    Queue {
+        name: QueueName,
+        record: Option<QueueRecord>,
+        standing: Standing,
+        last_pruned: BatchId,
+    },
+    Request {
+        queue: QueueName,
+        hash: String,
+        id: BatchId,
+        digest: Digest,
+    },
+    Revocation {
+        worker: String,
+    },
+    LostBody {
+        _queue: QueueName,
+        _id: BatchId,
+    },
+    VerifyingKey {
+        digest: String,
+        key: Bytes,
+    },
 }
 
 /// A file whose hash has been checked. It may have any format.
@@ -153,7 +184,9 @@ impl Contents for Backup {
     fn requests<'a>(&'a self, queue: &'a str) -> Requests<'a> {
         let (first, count) = self.queues.get(queue).map_or((0, 0), |offsets| offsets.requests);
         Box::new(self.items.from(first).take(count).map(move |item| match item?.1 {
-            Item::Request { queue: own, hash, id, digest } if *own == *queue => Ok((schema::hash_in(&hash)?, (id, digest))),
+            Item::Request { queue: own, hash, id, digest } if *own == *queue => {
+                Ok((schema::hash_in(&hash)?, (id, digest)))
+            }
             _ => Err(malformed()),
         }))
     }

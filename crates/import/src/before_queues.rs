@@ -86,7 +86,8 @@ impl Ledger {
                 let (_job, _digest, _bytes, _accepted_at_ms, _upload, _chunks): (u64, Digest, u64, u64, [u64; 2], u32) =
                     take(rest)?;
                 // These were added one by one, so a record may end before any of them.
-                let (link, _is_cancelled, set) = (take(rest).unwrap_or(None), take::<bool>(rest), take(rest).unwrap_or(0));
+                let (link, _is_cancelled, set) =
+                    (take(rest).unwrap_or(None), take::<bool>(rest), take(rest).unwrap_or(0));
                 self.batches.insert(schema::id_in(key)?, (link, set));
             }
             ("outcome", _) => _ = self.outcomes.insert(schema::id_in(key)?, value.clone()),

@@ -56,7 +56,11 @@ pub fn check(findings: &Findings, restoring: Option<&Restoring>) -> Result<()> {
     }
     for witness in &witnesses {
         if !own_ids.covers(&witness.last_ids) || (restoring.is_none() && !has_passed(latest, witness)?) {
-            return Err(Error::Behind { latest: latest.name.clone(), witness: witness.name.into(), last_ids: seen_ids });
+            return Err(Error::Behind {
+                latest: latest.name.clone(),
+                witness: witness.name.into(),
+                last_ids: seen_ids,
+            });
         }
     }
     if restoring.is_some() {

@@ -128,7 +128,8 @@ impl Conversion<'_> {
                     Stored { outcome: Some(outcome), record } if id != progress.last_published + 1 => {
                         if let Some(outcome) = tally.classify(id, outcome) {
                             let batch = record.map(|record| record.batch().fingerprint());
-                            sink.edit(Edit::Imported(Imported::Outcome { queue: name.clone(), id, batch, outcome })).await?;
+                            sink.edit(Edit::Imported(Imported::Outcome { queue: name.clone(), id, batch, outcome }))
+                                .await?;
                         }
                     }
                     Stored { outcome: None, record: Some(record) } if id > progress.last_published => {
@@ -137,12 +138,15 @@ impl Conversion<'_> {
                             Some(Waiting::Prove) | None => tally.waiting.push((id, record)),
                         }
                     }
-                    _ if id <= last_gone => (tally.summary.deleted, tally.summary.last_deleted) = (tally.summary.deleted + 1, id),
+                    _ if id <= last_gone => {
+                        (tally.summary.deleted, tally.summary.last_deleted) = (tally.summary.deleted + 1, id)
+                    }
                     _ => return Err(Error::MissingId { queue: name.clone(), id }),
                 }
             }
         }
-        let (record, standing, last_deleted) = (queue.record.clone(), queue.standing.clone(), tally.summary.last_deleted);
+        let (record, standing, last_deleted) =
+            (queue.record.clone(), queue.standing.clone(), tally.summary.last_deleted);
         sink.edit(Edit::Imported(Imported::Queue { queue: name.clone(), record, standing, last_deleted })).await?;
         for ids in &tally.lost {
             sink.edit(Edit::Imported(Imported::Lost { queue: name.clone(), ids: ids.clone() })).await?;

@@ -2,18 +2,19 @@
 
 use std::fs::File;
 use std::io;
+use std::ops::Bound::Unbounded;
 use std::ops::Range;
-use std::os::unix::fs::FileExt;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::path::Path;
 use std::sync::{Mutex, MutexGuard};
 
 use bytes::Bytes;
-use redb::{BackendError, Database, ReadableDatabase, StorageBackend, TableDefinition};
+use redb::backends::FileBackend;
+use redb::{BackendError, Database, ReadableDatabase, ReadableTable, StorageBackend, TableDefinition};
 
 use crate::error::Flaw;
 use crate::keyed::{self, BEFORE_QUEUES, Entries, Table};
-use crate::old::{Kind, Old, open_stopped};
+use crate::old::{Kind, Old};
 
 pub const MAGIC: &[u8] = b"redb";
 const TABLE: TableDefinition<&str, &[u8]> = TableDefinition::new("ledger");
@@ -21,7 +22,12 @@ const CACHE_BYTES: usize = 16 << 20;
 
 /// `None` if the file has never held a ledger.
 pub fn open(name: &str, path: &Path) -> Result<Option<Old>, Flaw> {
-    let overlay = Overlay::new(open_stopped(path)?)?;
+    let (file_bytes, file) = (path.metadata()?.len(), FileBackend::new(File::open(path)?));
+    // The lock keeps the earlier program out. That cannot run on a file system that has no locks.
+    if matches!(file.try_lock_shared_range(Unbounded, Unbounded), Ok(false)) {
+        return Err(Flaw::InUse);
+    }
+    let overlay = Overlay { file, file_bytes, changes: Mutex::new(Changes { length: file_bytes, writes: Vec::new() }) };
     let mut builder = Database::builder();
     builder.set_cache_size(CACHE_BYTES).set_check_integrity_on_open(true);
     let database = guarded(|| Ok(builder.create_with_backend(overlay)?))?;
@@ -64,7 +70,7 @@ fn guarded<T>(read: impl FnOnce() -> Result<T, redb::Error>) -> Result<T, Flaw> 
 /// few pages that it then writes stay in memory.
 #[derive(Debug)]
 struct Overlay {
-    file: File,
+    file: FileBackend,
     file_bytes: u64,
     changes: Mutex<Changes>,
 }
@@ -77,11 +83,6 @@ struct Changes {
 }
 
 impl Overlay {
-    fn new(file: File) -> io::Result<Self> {
-        let file_bytes = file.metadata()?.len();
-        Ok(Self { file, file_bytes, changes: Mutex::new(Changes { length: file_bytes, writes: Vec::new() }) })
-    }
-
     fn changes(&self) -> MutexGuard<'_, Changes> {
         self.changes.lock().expect("no holder of the lock panics")
     }
@@ -94,7 +95,7 @@ impl StorageBackend for Overlay {
 
     fn read(&self, offset: u64, out: &mut [u8]) -> Result<(), BackendError> {
         let in_file = self.file_bytes.saturating_sub(offset).min(out.len() as u64) as usize;
-        self.file.read_exact_at(&mut out[..in_file], offset)?;
+        self.file.read(offset, &mut out[..in_file])?;
         out[in_file..].fill(0);
         for (at, bytes) in &self.changes().writes {
             let start = offset.max(*at);

@@ -54,11 +54,15 @@ pub enum Error {
          cancelled a waiting batch, and --waiting lose otherwise"
     )]
     MayBeCancelled { queue: QueueName, id: BatchId },
-    #[error("the old ledger has ids of `{queue}` up to {last}; give --last-id {queue}={last}, or the later id that it gave out")]
+    #[error(
+        "the old ledger has ids of `{queue}` up to {last}; give --last-id {queue}={last}, or the later id that it gave out"
+    )]
     LastId { queue: QueueName, last: BatchId },
     #[error("{0}")]
     QueueNames(String),
-    #[error("the new ledger does not read back as the old one: {0} differs. Check the disks and the memory, and run this again")]
+    #[error(
+        "the new ledger does not read back as the old one: {0} differs. Check the disks and the memory, and run this again"
+    )]
     Differs(String),
     #[error(transparent)]
     Ledger(#[from] tutti_ledger::Error),
@@ -77,7 +81,9 @@ pub enum Flaw {
     Damaged(String),
     #[error("is in use; stop every coordinator and ledger member of the earlier tutti first")]
     InUse,
-    #[error("holds a ledger that is halted, since {0}. Restore it with the earlier tutti first, as that program's status says")]
+    #[error(
+        "holds a ledger that is halted, since {0}. Restore it with the earlier tutti first, as that program's status says"
+    )]
     Halted(String),
     #[error("holds a ledger whose restore has not finished; finish it with the earlier tutti, or move this copy aside")]
     HalfRestored,

@@ -4,6 +4,7 @@
 //! lack the last writes of etcd's own log, which is why the coordinators' marks must vouch for it.
 
 use std::collections::BTreeMap;
+use std::fs::{File, TryLockError};
 use std::ops::Range;
 use std::path::Path;
 
@@ -13,7 +14,7 @@ use prost::Message;
 use crate::bbolt::Bbolt;
 use crate::error::Flaw;
 use crate::keyed::{self, BEFORE_QUEUES, Entries, Table};
-use crate::old::{Kind, Old, open_stopped};
+use crate::old::{Kind, Old};
 use crate::schema::payload;
 
 /// Where the file lies in a member's data folder.
@@ -38,7 +39,12 @@ struct Index {
 
 /// `None` if the file has never held a ledger.
 pub fn open(name: &str, path: &Path) -> Result<Option<Old>, Flaw> {
-    let (file, mut places, mut damage) = (Bbolt::open(open_stopped(path)?)?, BTreeMap::new(), None);
+    let file = File::open(path)?;
+    // The lock keeps etcd out. That cannot run on a file system that has no locks.
+    if let Err(TryLockError::WouldBlock) = file.try_lock_shared() {
+        return Err(Flaw::InUse);
+    }
+    let (file, mut places, mut damage) = (Bbolt::open(file)?, BTreeMap::new(), None);
     file.read_bucket("key", &mut |revision, span| {
         let entry = KeyValue::read(span.bytes.clone())?;
         if revision.get(REVISION_BYTES..) == Some(b"t") && entry.value.is_empty() {
@@ -52,7 +58,8 @@ pub fn open(name: &str, path: &Path) -> Result<Option<Old>, Flaw> {
         Ok(())
     })?;
     damage.map_or(Ok(()), Err)?;
-    let beside = if path.ends_with(PATH) { path.ancestors().nth(Path::new(PATH).iter().count()) } else { path.parent() };
+    let beside =
+        if path.ends_with(PATH) { path.ancestors().nth(Path::new(PATH).iter().count()) } else { path.parent() };
     keyed::open(name, Kind::Member, Index { file, places }, beside.map(|folder| folder.join("bodies")))
 }
 

@@ -124,6 +124,9 @@ impl Keyed {
         let standing = standing.ok_or_else(|| Flaw::damaged(format!("the progress of `{name}` is missing")))?;
         let last_pruned = self.record(&format!("pruned/{name}"))?.unwrap_or(0);
         let last_gone = self.record(&format!("gone/{name}"))?.or(Some(last_pruned));
+        if record.is_none() && !self.table.scan(under(&format!("batch/{name}")), 1)?.is_empty() {
+            return Err(Flaw::damaged(format!("the record of `{name}` is missing")));
+        }
         Ok(Queue { record: record.map(Into::into), standing, last_pruned, last_gone })
     }
 
@@ -142,7 +145,7 @@ impl Keyed {
 
     /// The entries of a folder, a page at a time. An error ends them.
     fn walk(&self, folder: &str) -> impl Iterator<Item = Result<(String, Bytes), Flaw>> + use<'_> {
-        let mut rest = Some(format!("{folder}/")..format!("{folder}0")); // '0' follows '/'.
+        let mut rest = Some(under(folder));
         let pages = std::iter::from_fn(move || {
             let keys = rest.take()?;
             Some(match self.table.scan(keys.clone(), PAGE_ENTRIES) {
@@ -217,6 +220,10 @@ fn unpack(
         None if covered.is_none_or(|last| last == [u8::MAX; 32]) => Ok(BTreeMap::new()),
         _ => Err(Flaw::damaged("a pack of idempotency keys is missing")),
     }
+}
+
+fn under(folder: &str) -> Range<String> {
+    format!("{folder}/")..format!("{folder}0") // '0' follows '/'.
 }
 
 /// The first key after this one.

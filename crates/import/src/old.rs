@@ -1,9 +1,7 @@
 //! One copy of an old ledger, whatever it is stored in.
 
 use std::collections::BTreeMap;
-use std::fs::{File, TryLockError};
 use std::ops::RangeInclusive;
-use std::path::Path;
 
 use bytes::Bytes;
 use tutti_records::{BatchId, Digest, LastIds, LedgerId, QueueName, QueueRecord, Standing};
@@ -96,15 +94,5 @@ pub trait Contents: Send + Sync {
 impl Head {
     pub fn last_ids(&self) -> LastIds {
         self.queues.iter().map(|(name, queue)| (name, queue.standing.progress.last_accepted)).collect()
-    }
-}
-
-/// Opens a file to read it, and keeps the earlier program out of it until it is closed.
-pub fn open_stopped(path: &Path) -> Result<File, Flaw> {
-    let file = File::open(path)?;
-    match file.try_lock_shared() {
-        Err(TryLockError::WouldBlock) => Err(Flaw::InUse),
-        // The earlier program cannot run on a file system that has no locks.
-        Ok(()) | Err(TryLockError::Error(_)) => Ok(file),
     }
 }

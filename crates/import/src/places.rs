@@ -140,7 +140,8 @@ async fn look(place: &str, open: Open) -> Result<Vec<Find>> {
 
 async fn look_in_folder(folder: &Path) -> Result<Vec<Find>, Flaw> {
     let mut finds = Vec::new();
-    let files: [(_, fn(_) -> _); 3] = [("ledger.redb", Find::Embedded), (etcd::PATH, Find::Member), (MARK_FILE, Find::Mark)];
+    let files: [(_, fn(_) -> _); 3] =
+        [("ledger.redb", Find::Embedded), (etcd::PATH, Find::Member), (MARK_FILE, Find::Mark)];
     for (name, find) in files {
         let path = folder.join(name);
         finds.extend(path.try_exists()?.then(|| find(path)));

@@ -6,7 +6,9 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use serde::Deserialize;
-use tutti_records::{self as new, BatchId, Digest, KeySets, LastIds, LedgerId, QueueName, Seed, StateTransition, digest};
+use tutti_records::{
+    self as new, BatchId, Digest, KeySets, LastIds, LedgerId, QueueName, Seed, StateTransition, digest,
+};
 
 use crate::error::Flaw;
 

@@ -1,0 +1,212 @@
+//! Each kind of old data opens whole, alone and beside the others.
+
+use std::fs;
+use std::sync::Arc;
+
+use tutti_import::{Places, find, is_old};
+use tutti_ledger::View;
+use tutti_ledger::admin::{self, Waiting};
+use tutti_records::{Outcome, Seed};
+use tutti_store::{Folder, Memory};
+
+use crate::rig::*;
+
+async fn seeds(view: &View) -> Vec<Seed> {
+    let mut seeds = Vec::new();
+    for (queue, id, _) in view.state().waiting() {
+        seeds.push(view.body(queue, id).await.unwrap().1);
+    }
+    seeds
+}
+
+/// Imports all of the fixture, and then each of these choices from it.
+async fn assert_each_opens_whole(kind: &str, choices: &[&[&str]]) {
+    let fixture = Fixture::of(kind);
+    let before = fixture.digests();
+    let (all, _) = fixture.import(&fixture.all()).await.unwrap();
+    fixture.assert_whole(&all).await;
+    for choice in choices {
+        let (view, _) = fixture.import(choice).await.unwrap_or_else(|error| panic!("{choice:?}: {error}"));
+        fixture.assert_whole(&view).await;
+        assert_eq!((view.state().ledger(), seeds(&view).await), (all.state().ledger(), seeds(&all).await));
+        assert!(view.state().standings().eq(all.state().standings()) && view.state().queues() == all.state().queues());
+        assert!(view.state().batches("default").eq(all.state().batches("default")));
+    }
+    assert!(fixture.digests() == before, "the old data has changed");
+}
+
+#[tokio::test]
+async fn an_embedded_ledger_opens_whole() {
+    assert_each_opens_whole("embedded", &[&["backup"], &["data/coordinator-0/ledger.redb"]]).await;
+}
+
+#[tokio::test]
+async fn a_replicated_ledger_opens_whole() {
+    let marks = ["data/coordinator-0/high-water-mark", "data/coordinator-1", "data/coordinator-2"];
+    let with_marks = |member| [&marks[..], &[member]].concat();
+    let (folder, file) = (with_marks("data/ledger-1"), with_marks("data/ledger-2/etcd/member/snap/db"));
+    assert_each_opens_whole("replicated", &[&["backup"], &folder, &file, &["data/ledger-0", "backup"]]).await;
+}
+
+#[tokio::test]
+async fn an_archived_ledger_opens_whole() {
+    for kind in ["embedded-archived", "replicated-archived", "restored"] {
+        assert_each_opens_whole(kind, &[&["archive"], &["archive", "backup"]]).await;
+    }
+}
+
+#[tokio::test]
+async fn the_new_ledger_lies_beside_the_old_archive_and_names_its_next_slot() {
+    let fixture = Fixture::of("embedded-archived");
+    let (before, archive) = (fixture.digests(), Arc::new(Folder::new(fixture.path("archive"))));
+    let old_place = fixture.path("archive").display().to_string();
+    assert!(is_old(&old_place, open_folder).await.unwrap());
+    let data_dirs = ["data/coordinator-0", "data/absent", "keys"].map(|name| fixture.path(name)).into();
+    import(Places { data_dirs, ..fixture.places(archive.clone(), &[""; 0]) }, None).await.unwrap();
+
+    let view = admin::check(archive.clone()).await.unwrap();
+    fixture.assert_whole(&view).await;
+    let slots = fixture.files("/log/000000000000").into_iter().filter(|file| before.contains_key(file));
+    let (last, next) = (slots.max().unwrap(), fixture.path("archive").join(view.state().old_slot().unwrap()));
+    let number = |path: &std::path::Path| u64::from_str_radix(path.file_name().unwrap().to_str().unwrap(), 16).unwrap();
+    assert_eq!((next.parent(), number(&next)), (last.parent(), number(&last) + 1));
+    let mut after = fixture.digests();
+    after.retain(|file, _| !file.starts_with(fixture.path("archive/chain")));
+    assert!(after == before && !is_old(&old_place, open_folder).await.unwrap());
+    // The old data stays, and must not take the place of a ledger that has gone on.
+    import(fixture.places(archive, &["data/coordinator-0"]), None).await.unwrap_err();
+}
+
+#[tokio::test]
+async fn a_ledger_that_is_ahead_of_its_archive_is_the_one_that_is_imported() {
+    for kind in ["embedded-archived", "replicated-archived"] {
+        let fixture = Fixture::of(kind);
+        fs::remove_file(fixture.files("/log/").pop().unwrap()).unwrap();
+        let (view, summary) = fixture.import(&fixture.all()).await.unwrap();
+        assert_says(summary.source, "data/");
+        fixture.assert_whole(&view).await;
+        fixture.assert_whole(&fixture.import(&["archive", "backup"]).await.unwrap().0).await;
+        assert_says(fixture.refusal(&["archive", "data/coordinator-0/high-water-mark"]).await, "lacks changes");
+    }
+}
+
+#[tokio::test]
+async fn pruned_outcomes_come_from_their_second_copies() {
+    let fixture = Fixture::of("replicated-archived");
+    let [filed, first, second, _] = &fixture.files("/outcomes/inkwell")[..] else { panic!("there are four copies") };
+    spoil(filed);
+    spoil(first);
+    fs::remove_file(second).unwrap();
+    fixture.assert_whole(&fixture.import(&fixture.all()).await.unwrap().0).await;
+    assert_says(fixture.refusal(&["archive"]).await, "outcomes/inkwell.0000000000000000 does not match");
+    fs::remove_file(filed).unwrap();
+    fixture.assert_whole(&fixture.import(&["archive", "data/coordinator-2"]).await.unwrap().0).await;
+    assert_says(fixture.refusal(&["archive"]).await, "no copy has batch 1 of `inkwell`");
+}
+
+#[tokio::test]
+async fn the_log_serves_in_place_of_a_damaged_checkpoint() {
+    let fixture = Fixture::of("replicated-archived");
+    spoil(&fixture.files("/checkpoints/")[0]);
+    fixture.assert_whole(&fixture.import(&["archive"]).await.unwrap().0).await;
+}
+
+#[tokio::test]
+async fn a_body_comes_from_whichever_copy_has_it() {
+    let fixture = Fixture::of("replicated");
+    fixture.files("ledger-0/bodies/").iter().for_each(|file| spoil(file));
+    fixture.remove("ledger-1/bodies/body.default");
+    fixture.remove("ledger-2/bodies/body.inkwell");
+    fixture.assert_whole(&fixture.import(&fixture.all()).await.unwrap().0).await;
+
+    let fixture = Fixture::of("embedded-archived");
+    let whole = seeds(&fixture.import(&["archive"]).await.unwrap().0).await;
+    fixture.remove("/bodies/default.");
+    fixture.files("bodies/body.inkwell").iter().for_each(|file| spoil(file));
+    let (view, _) = fixture.import(&fixture.all()).await.unwrap();
+    fixture.assert_whole(&view).await;
+    assert_eq!(seeds(&view).await, whole);
+}
+
+#[tokio::test]
+async fn a_restored_ledger_keeps_its_restore_its_lost_ids_and_its_doubts() {
+    let fixture = Fixture::of("restored");
+    let (view, summary) = fixture.import(&fixture.all()).await.unwrap();
+    let [restore] = view.state().restores() else { panic!("there was one restore") };
+    assert_eq!((restore.last_ids.get("default"), restore.last_ids.get("inkwell")), (7, 73));
+    let doubts = view.state().batches("default").map(|(id, batch)| (id, batch.is_in_doubt));
+    assert_eq!(Vec::from_iter(doubts), [(4, true), (5, false), (8, false)]);
+    assert_eq!(outcome(&view, "default", 7).await, Outcome::Lost(None));
+    let inkwell =
+        "inkwell: last id 135, outcomes 64, waiting 0, idempotency keys 133, lost 3, deleted 68 (up to id 68)";
+    assert_says(summary, inkwell);
+    // A backup from before the restore adds nothing, and takes nothing away.
+    fixture.assert_whole(&fixture.import(&["earlier-backup", "archive"]).await.unwrap().0).await;
+}
+
+#[tokio::test]
+async fn a_key_that_was_kept_for_no_queue_goes_only_to_the_queues_whose_outcomes_name_it() {
+    let fixture = Fixture::of("embedded");
+    let counts =
+        |view: &View| ["default", "inkwell", "retired"].map(|queue| view.state().verifying_keys(queue).count());
+    assert_eq!(counts(&fixture.import(&fixture.all()).await.unwrap().0), [4, 1, 1]);
+    let view = fixture.import(&["backup"]).await.unwrap().0;
+    for id in [1, 3] {
+        let outcome: serde_json::Value =
+            serde_json::from_slice(outcome(&view, "default", id).await.bytes().unwrap()).unwrap();
+        fixture.edit(&format!("verifying-key/{}.default", outcome["key"].as_str().unwrap()), |_| None);
+    }
+    fixture.edit("verifying-key/0xnamed-by-nothing", |_| Some(b"key".into()));
+    let (view, summary) = fixture.import(&fixture.all()).await.unwrap();
+    fixture.assert_whole(&view).await;
+    assert_eq!((counts(&view), summary.unowned_keys), ([4, 1, 1], vec!["0xnamed-by-nothing".into()]));
+}
+
+#[tokio::test]
+async fn a_restore_skips_the_later_ids_before_there_is_a_ledger() {
+    let fixture = Fixture::of("embedded");
+    let refusal = async |wish| fixture.restore(&["backup"], wish).await.unwrap_err();
+    assert_says(refusal(restoring(4, 71, Some(Waiting::Prove))).await, "--last-id default=5");
+    assert_says(refusal(restoring(9, 71, None)).await, "--waiting prove");
+
+    let (view, summary) = fixture.restore(&["backup"], restoring(9, 71, Some(Waiting::Prove))).await.unwrap();
+    assert_eq!((summary.last_ids.get("default"), summary.last_ids.get("retired")), (9, 1));
+    assert!(view.state().epoch() > 1 << 50 && view.state().batch("default", 4).unwrap().is_in_doubt);
+    assert_eq!((outcome(&view, "default", 9).await, view.state().waiting().count()), (Outcome::Lost(None), 3));
+
+    fixture.remove("/bodies/");
+    let (view, _) = fixture.restore(&fixture.all(), restoring(5, 71, Some(Waiting::Lose))).await.unwrap();
+    assert_eq!((outcome(&view, "default", 4).await, view.state().waiting().count()), (Outcome::Lost(None), 0));
+    assert_eq!(
+        (view.state().progress("default").last_published, outcome(&view, "default", 3).await.is_proof()),
+        (5, true)
+    );
+}
+
+#[tokio::test]
+async fn the_ledgers_of_earlier_programs_open() {
+    let of_0ae5b47 = [("default", 3), ("default", 4)];
+    for (file, waiting) in [
+        ("0ae5b47-embedded.tar.gz", of_0ae5b47),
+        ("0ae5b47-replicated.tar.gz", of_0ae5b47),
+        ("55409c0c-beyond.tar.gz", [("default", 1), ("default", 2)]),
+    ] {
+        let fixture = Fixture::named(file);
+        let (view, _) = fixture.import(&fixture.all()).await.unwrap_or_else(|error| panic!("{file}: {error}"));
+        assert!(view.state().waiting().map(|(queue, id, _)| (queue, id)).eq(waiting), "{file}");
+        if fixture.path("backup").exists() {
+            let (backed_up, _) = fixture.import(&["backup"]).await.unwrap();
+            assert_eq!((backed_up.state(), seeds(&backed_up).await), (view.state(), seeds(&view).await));
+            assert_eq!(view.body("default", 3).await.unwrap().0, fixture.read("batch-3"));
+            assert_eq!(outcome(&view, "inkwell", 3).await, Outcome::Deleted { last: 3 });
+        }
+    }
+}
+
+#[tokio::test]
+async fn places_that_never_held_a_ledger_give_none() {
+    let fixture = Fixture::of("embedded");
+    let places = fixture.places(Arc::new(Memory::default()), &[""; 0]);
+    assert!(find(Places { data_dirs: vec![fixture.path("keys")], ..places }).await.unwrap().is_none());
+    assert!(!is_old(fixture.path("random").to_str().unwrap(), open_folder).await.unwrap());
+}
