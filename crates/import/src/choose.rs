@@ -102,6 +102,8 @@ fn witnesses(Findings { copies, marks, shelves, .. }: &Findings) -> Vec<Witness<
 fn has_passed(latest: &Old, witness: &Witness) -> Result<bool> {
     let is_same_restore = witness.age.0 == latest.head.age.0;
     Ok(match witness.revision {
+        // Until its first change, a restored ledger's backup has the age of what it was restored from.
+        _ if latest.kind == Kind::Backup && witness.age.1 == 0 => true,
         _ if witness.age > latest.head.age => false,
         Some(revision) if is_same_restore => !latest.contents.has_bypassed(revision).at(&latest.name)?,
         // A restore takes changes back on purpose. But the earlier program joined a restored ledger with an archive that had more.
