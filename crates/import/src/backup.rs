@@ -71,6 +71,7 @@ enum Item {
 /// A file whose hash has been checked. It may have any format.
 pub struct Items {
     pub format: u32,
+    pub hash: Digest,
     file: File,
     /// The offset of the hash.
     end: u64,
@@ -101,7 +102,7 @@ impl Items {
         let is_whole = blake3::Hasher::new().update_reader(BufReader::new(&file).take(end))?.finalize() == hash;
         let format = || str::from_utf8(&title).ok()?.strip_prefix(MAGIC)?.split_once('\n')?.0.parse().ok();
         let format = format().filter(|_| is_whole).ok_or_else(|| Flaw::damaged("it does not match its hash"))?;
-        Ok(Self { format, file, end })
+        Ok(Self { format, hash, file, end })
     }
 
     /// Every item, after its offset, and with any bytes that follow its last field. An error ends them.

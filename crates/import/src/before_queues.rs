@@ -54,7 +54,7 @@ struct Ledger {
 }
 
 pub fn open(name: &str, items: &Items) -> Result<Old, Flaw> {
-    let mut items = items.all();
+    let (salt, mut items) = (items.hash, items.all());
     let Some((_, Item::Head { epoch, last_accepted, .. }, _)) = items.next().transpose()? else {
         return Err(malformed());
     };
@@ -71,7 +71,7 @@ pub fn open(name: &str, items: &Items) -> Result<Old, Flaw> {
     let standing = Standing { progress, tips: ledger.tips(), deadlines_missed: 0 };
     let queue = Queue { record: None, standing, last_pruned: ledger.last_pruned, last_gone: Some(ledger.last_pruned) };
     let (queues, revoked) = ([(DEFAULT_QUEUE.into(), queue)].into(), std::mem::take(&mut ledger.revoked));
-    let head = Head { epoch, queues, revoked, ..Head::default() };
+    let head = Head { salt, epoch, queues, revoked, ..Head::default() };
     Ok(Old { name: name.into(), kind: Kind::Backup, head, contents: Box::new(ledger) })
 }
 

@@ -32,6 +32,8 @@ pub enum Kind {
 pub struct Head {
     /// The ledger's id and its first verifying key's digest, unless no coordinator has bound it yet.
     pub binding: Option<(LedgerId, Digest)>,
+    /// What sets a ledger that has no id apart from any other, besides its epoch.
+    pub salt: Digest,
     pub epoch: u64,
     pub age: Age,
     /// A backup has neither of these two.

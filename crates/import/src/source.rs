@@ -61,7 +61,6 @@ impl Sink for Founder {
 
 /// A ledger from before there were queues had no id. It gets one from its contents, so that every run writes the same bytes.
 fn id_of(head: &Head) -> LedgerId {
-    let standings = Vec::from_iter(head.queues.values().map(|queue| &queue.standing));
-    let random = u64::from_le_bytes(*checksum(&(head.epoch, standings)).first_chunk().expect("a digest is longer"));
+    let random = u64::from_le_bytes(*checksum(&(head.epoch, head.salt)).first_chunk().expect("a digest is longer"));
     head.binding.map_or(LedgerId { made_ms: 0, random }, |(id, _)| id)
 }

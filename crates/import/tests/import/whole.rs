@@ -3,10 +3,11 @@
 use std::fs;
 use std::sync::Arc;
 
+use serde_json::Value;
 use tutti_import::{Places, find, is_old};
 use tutti_ledger::View;
 use tutti_ledger::admin::{self, Waiting};
-use tutti_records::{Outcome, Seed};
+use tutti_records::{FIRST_KEYS_CHAIN, Outcome, Seed, Subject, Tip, digest};
 use tutti_store::{Folder, Memory};
 
 use crate::rig::*;
@@ -152,7 +153,7 @@ async fn a_key_that_was_kept_for_no_queue_goes_only_to_the_queues_whose_outcomes
     assert_eq!(counts(&fixture.import(&fixture.all()).await.unwrap().0), [4, 1, 1]);
     let view = fixture.import(&["backup"]).await.unwrap().0;
     for id in [1, 3] {
-        let outcome: serde_json::Value =
+        let outcome: Value =
             serde_json::from_slice(outcome(&view, "default", id).await.bytes().unwrap()).unwrap();
         fixture.edit(&format!("verifying-key/{}.default", outcome["key"].as_str().unwrap()), |_| None);
     }
@@ -209,4 +210,30 @@ async fn places_that_never_held_a_ledger_give_none() {
     let places = fixture.places(Arc::new(Memory::default()), &[""; 0]);
     assert!(find(Places { data_dirs: vec![fixture.path("keys")], ..places }).await.unwrap().is_none());
     assert!(!is_old(fixture.path("random").to_str().unwrap(), open_folder).await.unwrap());
+}
+
+#[tokio::test]
+async fn a_backup_from_before_queues_becomes_the_queue_default() {
+    let mut ledgers = Vec::new();
+    for (writer, third_key) in [("a6db99d", "\"key-3\""), ("12fda12", "\"key-3\"")] {
+        let fixture = Fixture::named(&format!("{writer}-backup.tar.xz"));
+        let (view, summary) = fixture.import(&["backup"]).await.unwrap();
+        let state = view.state();
+        let outcomes = view.outcomes("default", 1..9).await.unwrap();
+        let texts = outcomes.iter().map(|outcome| serde_json::from_slice::<Value>(outcome.bytes().unwrap()).unwrap());
+        assert_eq!(Value::from_iter(texts), serde_json::from_slice::<Value>(&fixture.read("outcomes")).unwrap());
+        assert_eq!(Vec::from_iter(outcomes.iter().map(Outcome::is_proof)), [true, false, true]);
+        for (id, key, file) in [(1, "key-1", "batch-1"), (3, third_key, "batch-3")] {
+            let earlier = view.earlier(vec![Subject::of_key("default", key)]).await.unwrap();
+            assert_eq!(earlier.key("default", key), Some((id, digest(&fixture.read(file)))), "{writer}");
+        }
+        assert!(state.binding().is_none() && state.queue("default").is_none());
+        let tip = state.standing("default").unwrap().tips[&FIRST_KEYS_CHAIN];
+        assert_eq!(matches!(tip, Tip::Proof { id: 3, .. }), writer != "a6db99d", "0.1 kept no chain");
+        ledgers.push(summary.ledger);
+
+        assert_says(fixture.refusal(&["waiting-backup"]).await, "batch 4 has no outcome");
+        assert_says(fixture.refusal(&["data/coordinator-0"]).await, "from before there were queues");
+    }
+    assert_ne!(ledgers[0], ledgers[1]);
 }

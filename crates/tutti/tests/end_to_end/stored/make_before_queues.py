@@ -11,7 +11,7 @@ import sys
 import tempfile
 from pathlib import Path
 
-from make import HERE
+from make import HERE, wait_until
 from make_ledgers import Cluster
 
 
@@ -19,8 +19,13 @@ def main(program: Path, name: str, folder: Path) -> None:
     cluster = Cluster(program, Path(), folder)
 
     def up() -> None:
-        cluster.tutti("up --dir . --detach --slices 1 --rows-log2 15 --workers 1 --threads 2")
-        cluster.described = json.loads((folder / "cluster.json").read_text())
+        described = folder / "cluster.json"
+        described.unlink(missing_ok=True)
+        flags = ["--dir=.", "--slices=1", "--rows-log2=15", "--workers=1", "--threads=2"]
+        launcher = subprocess.Popen([program, "up", *flags], cwd=folder)
+        cluster.described = {"launcher_pid": launcher.pid}
+        wait_until(lambda: described.exists() or launcher.poll() is not None)
+        cluster.described |= json.loads(described.read_text())
 
     def submit(file: str, key: str) -> int:
         return int(cluster.ask("batches", "POST", file, key)["body"]["batch_id"])
@@ -32,8 +37,10 @@ def main(program: Path, name: str, folder: Path) -> None:
     try:
         up()
         for n in (1, 3, 4):
-            cluster.tutti(f"generate --seed {n} --out batch-{n}")
-        (folder / "invalid").write_bytes((folder / "batch-3").read_bytes()[:-1] + b"\xff")
+            cluster.tutti(f"generate --dir . --seed {n} --out batch-{n}")
+        invalid = bytearray((folder / "batch-3").read_bytes())
+        invalid[-40] ^= 1
+        (folder / "invalid").write_bytes(invalid)
         for file, key in (("batch-1", "key-1"), ("invalid", "key-2"), ("batch-3", '"key-3"')):
             cluster.ask(f"batches/{submit(file, key)}?wait=60")
         (folder / "outcomes").write_text(json.dumps(cluster.ask("outcomes?after=0")["body"]))
