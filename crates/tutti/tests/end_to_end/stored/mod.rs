@@ -8,15 +8,15 @@
 //!
 //! Batch N has the idempotency key `key-N`, and the name `stolen` is revoked. The replicated ledger is from etcd 3.4.
 
+mod answers;
+mod before_queues;
 mod circom;
 mod left_over;
 
-use std::fs::File;
 use std::path::Path;
 use std::process::Command;
 
 use bytes::Bytes;
-use rustix::process::Signal;
 use serde_json::Value;
 
 use crate::support::*;
@@ -30,8 +30,9 @@ fn unpack_part(kind: &str, path: &str, dir: &Path) {
 }
 
 fn unpack_fixture(name: &str, path: &str, dir: &Path) {
-    let fixture = repository().join(format!("crates/tutti/tests/end_to_end/stored/{name}.tar.gz"));
-    succeeds(Command::new("tar").args(["--no-same-owner", "-xzf"]).arg(fixture).arg(path).current_dir(dir));
+    let named = |end| repository().join(format!("crates/tutti/tests/end_to_end/stored/{name}.tar.{end}"));
+    let fixture = ["gz", "xz"].map(named).into_iter().find(|fixture| fixture.exists()).unwrap();
+    succeeds(Command::new("tar").args(["--no-same-owner", "-xf"]).arg(fixture).arg(path).current_dir(dir));
 }
 
 fn unpack(kind: &str) -> Folder {
@@ -45,13 +46,6 @@ fn unpack_cluster(name: &str) -> Folder {
     std::fs::create_dir(folder.path().join("logs")).unwrap();
     std::fs::write(folder.path().join("logs/coordinator-0.log"), "").unwrap();
     folder
-}
-
-/// The replicated ledger's members have their ports on disk, so one copy at a time can run on a machine.
-fn turn_with_stored_ports() -> File {
-    let turn = File::create(std::env::temp_dir().join("tutti-stored-ports.lock")).unwrap();
-    turn.lock().unwrap();
-    turn
 }
 
 fn file(cluster: &Cluster, name: &str) -> Bytes {
@@ -71,7 +65,7 @@ async fn assert_holds_all_that_was_stored(cluster: &Cluster) {
     let inkwell = cluster.client.clone().for_queue("inkwell");
     assert_lists(cluster, "outcomes", "default", 0).await;
     assert_lists(cluster, "inkwell-outcomes", "inkwell", 3).await;
-    fails_saying(&mut cluster.tutti("outcomes --queue inkwell"), "pruned");
+    fails_saying(&mut cluster.tutti("outcomes --queue inkwell"), "up to batch 3");
 
     let (first, waiting) = (cluster.proof(1).await, cluster.proof(3).await);
     let [first, waiting] = [first, waiting].map(|batch| batch.into_receipt().unwrap().public_inputs);
@@ -114,69 +108,47 @@ async fn an_embedded_ledger_opens_whole() {
 
 #[tokio::test]
 async fn a_replicated_ledger_opens_whole() {
-    let _turn = turn_with_stored_ports();
     let cluster = Cluster::start_in(unpack("replicated"), "").await;
     assert_holds_all_that_was_stored(&cluster).await;
     assert_goes_on(&cluster).await;
 }
 
-#[tokio::test]
-async fn a_replicated_ledger_opens_whole_on_the_etcd_that_wrote_it() {
-    let _turn = turn_with_stored_ports();
-    let cluster = Cluster::start_in(unpack("replicated"), "--etcd etcd-3.4").await;
-    assert_holds_all_that_was_stored(&cluster).await;
-    assert_goes_on(&cluster).await;
-}
-
-/// Kills these nodes, and deletes every node's disk.
-pub async fn lose_all_disks(cluster: &Cluster, running: &[String]) {
-    for node in running {
-        let children = cluster.children(node);
-        cluster.end(node, Signal::KILL).await;
-        eventually("its children have ended", async || children.iter().all(|&child| has_ended(child))).await;
+/// No worker runs between the import and the loss, so the archive must have been given the waiting body too.
+async fn assert_outlasts_its_old_disks(kind: &str, data_dirs: &[&str]) {
+    let folder = unpack(kind);
+    let coordinators = data_dirs.iter().filter(|dir| dir.starts_with("coordinator")).count();
+    let mut init = tutti(folder.path(), "ledger init --archive archive");
+    if coordinators > 1 {
+        // Nobody listens on these ports yet.
+        let addresses = Vec::from_iter((0..coordinators).map(|_| format!("127.0.0.1:{}", tutti_testing::free_port())));
+        init.args(["--credentials", "credentials", "--coordinators", &addresses.join(",")]);
     }
-    std::fs::remove_dir_all(cluster.dir().join("data")).unwrap();
-}
+    let summary = succeeds(init.args(data_dirs.iter().map(|dir| format!("--data-dir=data/{dir}"))));
+    assert!(summary.contains("default: last id 4, outcomes 2, waiting 2, idempotency keys 4"), "{summary}");
+    std::fs::remove_dir_all(folder.path().join("data")).unwrap();
 
-/// No worker runs between the first start and the loss, so the archive must have been given the waiting body too.
-async fn assert_is_archived_at_its_first_start(kind: &str) {
-    // This launch only gives the nodes their commands and ports. The disks are then put back as they were stored.
-    let mut cluster = Cluster::start_in(unpack(kind), "").await;
-    lose_all_disks(&cluster, &cluster.names("")).await;
-    std::fs::remove_dir_all(cluster.dir().join("archive")).unwrap();
-    unpack_part(kind, "./data", cluster.dir());
-
-    let keepers = [cluster.names("ledger"), cluster.names("coordinator")].concat();
-    keepers.iter().for_each(|node| cluster.restart(node, &[]));
-    assert_eq!(cluster.client.status().await.unwrap().backlog, 2);
-    lose_all_disks(&cluster, &keepers).await;
-
-    cluster.names("").iter().for_each(|node| cluster.restart(node, &[]));
-    if kind == "replicated" {
-        succeeds(&mut cluster.ledger("restore --archive archive"));
-    }
-    cluster.ready().await;
+    let cluster = Cluster::start_in(folder, "").await;
     assert_holds_all_that_was_stored(&cluster).await;
     assert_goes_on(&cluster).await;
 }
 
 #[tokio::test]
-async fn an_embedded_ledger_gets_an_archive_at_its_first_start_and_survives_the_loss_of_its_disk() {
-    assert_is_archived_at_its_first_start("embedded").await;
+async fn an_embedded_ledger_is_imported_by_init_and_survives_the_loss_of_its_disk() {
+    assert_outlasts_its_old_disks("embedded", &["coordinator-0"]).await;
 }
 
 #[tokio::test]
-async fn a_replicated_ledger_gets_an_archive_at_its_first_start_and_survives_the_loss_of_all_its_disks() {
-    let _turn = turn_with_stored_ports();
-    assert_is_archived_at_its_first_start("replicated").await;
+async fn a_replicated_ledger_is_imported_by_init_and_survives_the_loss_of_all_its_disks() {
+    assert_outlasts_its_old_disks("replicated", &["coordinator-0", "coordinator-1", "coordinator-2", "ledger-1"]).await;
 }
 
 #[tokio::test]
 async fn a_backup_is_restored_whole() {
     let folder = unpack("embedded");
     std::fs::remove_dir_all(folder.path().join("data")).unwrap();
-    let restore = "ledger restore --from backup --last-id default=4 --last-id inkwell=5 --data-dir data/coordinator-0";
-    succeeds(&mut tutti(folder.path(), restore));
+    let restore = "ledger restore --from backup --last-id default=4 --last-id inkwell=5 --archive archive --yes";
+    fails_saying(&mut tutti(folder.path(), restore), "--waiting prove");
+    succeeds(tutti(folder.path(), restore).args(["--waiting", "prove"]));
     let cluster = Cluster::start_in(folder, "").await;
     assert_holds_all_that_was_stored(&cluster).await;
     assert_goes_on(&cluster).await;
