@@ -216,7 +216,7 @@ fn unpack(
 ) -> Result<BTreeMap<Digest, Request>, Flaw> {
     let pack: Option<Pack> = entry.transpose()?.map(|(key, value)| decode(&key, &value)).transpose()?;
     match pack {
-        Some(pack) if std::mem::replace(covered, Some(pack.last)) == pack.after => Ok(pack.requests),
+        Some(pack) if covered.replace(pack.last) == pack.after => Ok(pack.requests),
         None if covered.is_none_or(|last| last == [u8::MAX; 32]) => Ok(BTreeMap::new()),
         _ => Err(Flaw::damaged("a pack of idempotency keys is missing")),
     }

@@ -153,8 +153,7 @@ async fn a_key_that_was_kept_for_no_queue_goes_only_to_the_queues_whose_outcomes
     assert_eq!(counts(&fixture.import(&fixture.all()).await.unwrap().0), [4, 1, 1]);
     let view = fixture.import(&["backup"]).await.unwrap().0;
     for id in [1, 3] {
-        let outcome: Value =
-            serde_json::from_slice(outcome(&view, "default", id).await.bytes().unwrap()).unwrap();
+        let outcome: Value = serde_json::from_slice(outcome(&view, "default", id).await.bytes().unwrap()).unwrap();
         fixture.edit(&format!("verifying-key/{}.default", outcome["key"].as_str().unwrap()), |_| None);
     }
     fixture.edit("verifying-key/0xnamed-by-nothing", |_| Some(b"key".into()));
