@@ -314,7 +314,7 @@ def show_archive_is_whole(trial: Trial) -> None:
 
 
 def replace_archive(make_stand_in: Callable[[Trial], Path | None], trial: Trial) -> None:
-    """The archive is away for a while, and something else or nothing is in its place. That must be left alone."""
+    """The archive is away for a while, and something else or nothing is in its place. That must come to no harm."""
     stand_in, aside = make_stand_in(trial), trial.archive.with_name("archive.aside")
     published = trial.load.last_outcome
     trial.level("before the archive goes")
@@ -324,23 +324,45 @@ def replace_archive(make_stand_in: Callable[[Trial], Path | None], trial: Trial)
             stand_in.rename(trial.archive)
         before = copies.contents(trial.archive)
         trial.note("the archive is away")
-    time.sleep(BROKEN_S[0])
-    demand_untouched(trial, before)
     endure(trial)
     demand_published_outcomes(trial, published)
     with frozen(trial.mirrors):
         demand_untouched(trial, before)
         trial.note("the archive is back")
-        shutil.rmtree(trial.archive, ignore_errors=True)
+        if stand_in:
+            trial.archive.rename(stand_in)
         aside.rename(trial.archive)
     show_archive_is_whole(trial)
+    if before:
+        demand_other_ledger_serves(trial, stand_in.parent)
 
 
 def demand_untouched(trial: Trial, before: dict[Path, bytes]) -> None:
+    """A leader learns of the change by its first write there, so one entry may be added, and the bodies of that moment."""
     after = copies.contents(trial.archive)
-    changed = sorted(str(name) for name in before | after if before.get(name) != after.get(name))
-    if not trial.record.demand("archive", f"nothing is written in the archive's place: {changed}", lambda: not changed, 0):
+    added = [path for path in after.keys() - before.keys() if "bodies" not in path.parts and path.name[0] != "."]
+    changed = [path for path in before if before[path] != after.get(path)]
+    if len(added) > 1 or any("log" not in path.parts for path in added):
+        changed += added
+    what = f"nothing is changed in the archive's place: {sorted(map(str, changed))}"
+    if not trial.record.demand("archive", what, lambda: not changed, 0):
         raise Stuck
+
+
+def demand_other_ledger_serves(trial: Trial, folder: Path) -> None:
+    """It must get past any slot in which the first ledger has left an entry."""
+    command, slots = trial.cluster.command, [int(path.name) for path in folder.glob("archive/chain/log/*/[0-9]*")]
+    submit = [trial.cluster.tutti, "submit", f"--dir={folder}", f"{folder}/batch", "--timeout=5"]
+
+    def is_past_them() -> bool:
+        subprocess.run(submit, capture_output=True, check=False)
+        return any(int(path.name) > max(slots) for path in folder.glob("data/*/chain/log/*/[0-9]*"))
+
+    command("up", f"--dir={folder}", "--workers=2", "--threads=1", "--detach")
+    try:
+        trial.demand("the other ledger serves on", is_past_them, "archive")
+    finally:
+        command("down", f"--dir={folder}")
 
 
 def empty_folder(trial: Trial) -> Path:

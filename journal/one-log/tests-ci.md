@@ -26,6 +26,8 @@ coordinators beside three members, it now has three coordinators and a folder.
 | `cut-leader-from-ledger`, `cut-leader-to-etcd-*`, `cut-leader-to-guards-*` | `cut-leader-from-members`, `cut-leader-to-members-*`, `cut-leader-to-mirrors-*` |
 | `all-old`, `all-empty`, `all-uneven`, `all-twice`, `all-while-coming-back`, `all-resumed` | `mirrors-*` of the same names, now with no operator. With members, one member goes too. All members go in `archive-old`, `archive-empty` and `both-*` |
 | `all-pruned` | `each-packed` |
+| `archive-unmounted`, `archive-foreign`: nothing is written in the archive's place | **One entry and some bodies may be,** since an append reads the label after its write. The other ledger must then save past that slot |
+| the mutants `fencing`, `epoch-check-alone` and `guard` | `fencing`, `slot-check-alone`, `freshness`, `start-check` and `sync` |
 | `archive-damaged` | The same, but with three files, and the good ones are never put back |
 | the check `pruning` | Nothing is pruned, so any 410 is a violation, unless a restore gave that id up |
 | a coordinator's disk stays under 16 MiB | Under 64 MiB, since that disk now holds a mirror |

@@ -23,6 +23,50 @@ pub struct Mutation {
 }
 
 const MUTATIONS: &[Mutation] = &[
+    // A cancel is answered and saved, but changes nothing.
+    Mutation {
+        name: "cancel",
+        file: "records/src/apply.rs",
+        code: "Edit::Cancel { queue, id, reason } => {",
+        mutated: "Edit::Cancel { .. } if $on => {} $code",
+    },
+    // Every batch may start anywhere.
+    Mutation { name: "chain", file: "records/src/tip.rs", code: "_ if link.rewinds", mutated: "$code || $on" },
+    // A folder syncs the names of its files, but not their bytes.
+    Mutation {
+        name: "sync",
+        file: "store/src/folder/files.rs",
+        code: "file.sync_data()",
+        mutated: "if $on { Ok(()) } else { $code }",
+    },
+    // A coordinator answers from what it knows, and asks no copy whether there is more.
+    Mutation {
+        name: "fresh-check",
+        file: "ledger/src/fresh.rs",
+        code: "pub async fn view(&self) -> Result<View> {",
+        mutated: "$code if $on && let Some(chain) = self.node.log.chain() { return Ok(self.node.log.view_of(chain)); }",
+    },
+    // A leader goes on though another has filled its slot in the archive.
+    Mutation {
+        name: "slot-check",
+        file: "ledger/src/append.rs",
+        code: "Ok(held.entry.mark == slot.entry.mark)",
+        mutated: "if $on { Ok(true) } else { $code }",
+    },
+    // An entry counts as confirmed before any mirror has it.
+    Mutation {
+        name: "mirror-check",
+        file: "ledger/src/append.rs",
+        code: "self.spread.find(verdict).await",
+        mutated: "if $on { Ok(()) } else { $code }",
+    },
+    // A member trusts whatever its disk holds, as Raft does when left alone.
+    Mutation {
+        name: "start-check",
+        file: "members/src/member.rs",
+        code: "start_check(&self.storage, &self.files).await.is_none()",
+        mutated: "!($on && self.storage.journal.log.lock().term() > 0) && $code",
+    },
     // The combiner does not verify its proof.
     Mutation {
         name: "combiner-check",
