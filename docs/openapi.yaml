@@ -7,7 +7,11 @@ info:
     Any coordinator may be asked anything. It answers from the ledger, forwards to the leader, or says 503; no answer
     is stale. Errors are RFC 9457 problem documents whose `detail` says what to do. A token that has used up its
     share of a coordinator's connections or memory gets 503 there. Under `/v1`, a parameter that a route does not
-    list gets 400.
+    list gets 400. A published outcome and its key are served even while the ledger's archive is down.
+
+    Every ledger gives out the same ids. So each answer under `/v1` to a valid token has the header `Tutti-Ledger`, with
+    the id of the coordinator's ledger, and a request may have that header too. A coordinator that keeps another ledger then
+    answers 503, and saves nothing. A malformed id gets 400.
 
     A fleet serves one or more queues, each with its own circuit, ids, chain and idempotency keys. The routes for batches,
     outcomes, keys and status directly under `/v1` are those of the queue `default`. Every queue has the same under
@@ -59,7 +63,7 @@ paths:
         "408":
           $ref: "#/components/responses/Problem"
           description: The upload was open for the coordinator's --upload-time-max, or was silent for 10 s and another needed its room.
-        "409": { $ref: "#/components/responses/Problem", description: "The chain does not end at `rewind-from`. The answer has `last_proof`." }
+        "409": { $ref: "#/components/responses/Problem", description: "The chain does not end at `rewind-from`, and the answer has `last_proof`. Or a restore has left the chain's end unknown." }
         "413": { $ref: "#/components/responses/Problem", description: "The batch is over the circuit's capacity, or the coordinator's --batch-max." }
         "422":
           $ref: "#/components/responses/Problem"
@@ -99,6 +103,7 @@ paths:
           description: >-
             With `last_accepted` at or above the id, the id belongs to another body, or to another choice of rewinding. With
             `last_accepted` below it, an earlier id is missing. With `last_proof`, the chain does not end at `rewind-from`.
+            With neither, a restore has left the end of the chain unknown.
         "410": { $ref: "#/components/responses/Problem", description: "The id was given out, but the ledger no longer knows to which body. The answer has `last_accepted`." }
         "413": { $ref: "#/components/responses/Problem", description: "The batch is over the circuit's capacity, or the coordinator's --batch-max." }
         "422": { $ref: "#/components/responses/Problem", description: "The batch is for another circuit, or its key was used for another request." }
@@ -113,7 +118,7 @@ paths:
           in: query
           description: >-
             Hold the request until the batch has its outcome, for at most this many seconds (600 at most). The answer is
-            503 as soon as this coordinator has not heard from the ledger for 3 s.
+            503 as soon as this coordinator has not heard from the archive for 3 s. With no leader for as long, the wait ends early.
           schema: { type: number, minimum: 0 }
         - $ref: "#/components/parameters/AtLeast"
       responses: &getBatchResponses
@@ -126,7 +131,7 @@ paths:
         "401": { $ref: "#/components/responses/Problem" }
         "403": { $ref: "#/components/responses/Forbidden" }
         "404": { $ref: "#/components/responses/Problem", description: "The id was never given out, or there is no such queue." }
-        "410": { $ref: "#/components/responses/Problem", description: "The batch's outcome has been deleted, by --keep-outcomes with no archive." }
+        "410": { $ref: "#/components/responses/Problem", description: "The batch's outcome was deleted before the ledger was imported." }
         "503": { $ref: "#/components/responses/Retry" }
   /v1/batches/{id}/receipt:
     get:
@@ -153,7 +158,7 @@ paths:
         "403": { $ref: "#/components/responses/Forbidden" }
         "404": { $ref: "#/components/responses/Problem", description: "The id was never given out, or there is no such queue." }
         "409": { $ref: "#/components/responses/Problem", description: "The batch has failed, was lost in a restore, or is not proven yet." }
-        "410": { $ref: "#/components/responses/Problem", description: "The batch's outcome has been deleted, by --keep-outcomes with no archive." }
+        "410": { $ref: "#/components/responses/Problem", description: "The batch's outcome was deleted before the ledger was imported." }
         "503": { $ref: "#/components/responses/Retry" }
   /v1/batches/{id}/cancel:
     post:
@@ -177,7 +182,7 @@ paths:
         "403": { $ref: "#/components/responses/Forbidden" }
         "404": { $ref: "#/components/responses/Problem", description: "The id was never given out, or there is no such queue." }
         "409": { $ref: "#/components/responses/Problem", description: "The batch's proof is published." }
-        "410": { $ref: "#/components/responses/Problem", description: "The batch gets no new proof, but may have had one. Its outcome has been deleted, by --keep-outcomes with no archive, or a restore has lost what became of it." }
+        "410": { $ref: "#/components/responses/Problem", description: "The batch gets no new proof, but may have had one. Its outcome was deleted before the ledger was imported, or a restore has lost what became of it." }
         "503": { $ref: "#/components/responses/Retry" }
   /v1/batches/{id}/timeline:
     get:
@@ -218,7 +223,7 @@ paths:
         "401": { $ref: "#/components/responses/Problem" }
         "403": { $ref: "#/components/responses/Forbidden" }
         "404": { $ref: "#/components/responses/NoSuchQueue" }
-        "410": { $ref: "#/components/responses/Problem", description: "The first outcome that was asked for has been deleted, by --keep-outcomes with no archive." }
+        "410": { $ref: "#/components/responses/Problem", description: "The first outcome that was asked for was deleted before the ledger was imported." }
         "503": { $ref: "#/components/responses/Retry" }
   /v1/outcomes/stream:
     get:
@@ -226,7 +231,7 @@ paths:
       summary: The outcomes after an id, as server-sent events, for ever
       description: >-
         Each event's `id` is its batch's, and its data an outcome. The stream ends if this coordinator has not heard from
-        the ledger for 3 s, or if its token's clients have left 64 MiB unread. Resume it on any coordinator.
+        the archive or a leader for 3 s, or if its token's clients have left 64 MiB unread. Resume it on any coordinator.
       parameters: &followOutcomesParameters
         - $ref: "#/components/parameters/After"
         - name: Last-Event-ID
@@ -243,7 +248,7 @@ paths:
         "401": { $ref: "#/components/responses/Problem" }
         "403": { $ref: "#/components/responses/Forbidden" }
         "404": { $ref: "#/components/responses/NoSuchQueue" }
-        "410": { $ref: "#/components/responses/Problem", description: "The first outcome that was asked for has been deleted, by --keep-outcomes with no archive." }
+        "410": { $ref: "#/components/responses/Problem", description: "The first outcome that was asked for was deleted before the ledger was imported." }
         "503": { $ref: "#/components/responses/Retry" }
   /v1/key:
     get:
@@ -252,7 +257,7 @@ paths:
       parameters: &getKeyParameters
         - name: digest
           in: query
-          description: An outcome's `key`. The cluster's first key is given even while the ledger is out of reach.
+          description: An outcome's `key`. Such a key is given even while the archive is down.
           schema: { type: string, pattern: "^0x[0-9a-f]{64}$" }
         - $ref: "#/components/parameters/AtLeast"
       responses: &getKeyResponses
@@ -398,7 +403,7 @@ paths:
       operationId: addQueue
       summary: Add a queue if it fits. A setting that is left out follows the coordinators' flag
       description: >-
-        A name that was removed carries on from its last id, and keeps its `keep_outcomes` if the flag is lower. It is safe to
+        A name that was removed carries on from its last id. It is safe to
         repeat. After 503 or no answer the queue may or may not be added, so ask again.
       parameters:
         - name: keys
@@ -662,11 +667,27 @@ paths:
       security: []
       responses:
         "200": { description: It is. }
+  /healthz/disk:
+    get:
+      operationId: getDiskHealth
+      summary: Whether this coordinator's own disk works. It depends on no other node, and so suits a pod's readiness probe
+      security: []
+      responses:
+        "200": { description: It does. }
+        "503": { $ref: "#/components/responses/Retry" }
+  /healthz/others:
+    get:
+      operationId: getOthersHealth
+      summary: Whether every other coordinator's mirror works and has caught up, so that this one may stop
+      security: []
+      responses:
+        "200": { description: They do. }
+        "503": { $ref: "#/components/responses/Retry" }
   /readyz:
     get:
       operationId: getReadiness
       summary: Whether this coordinator can use the ledger, for a load balancer
-      description: It turns to 503 within 3 s of losing the ledger, if its workers all refuse to serve that ledger, or if it leads and cannot save a batch. A shortage of workers does not change it, but a lone coordinator that needs workers waits for its first.
+      description: It turns to 503 within 3 s of losing the archive or the leader, or if this coordinator could not save a batch. A shortage of workers does not change it.
       security: []
       responses:
         "200": { description: It can. }
@@ -757,7 +778,8 @@ components:
     KeepOutcomes:
       name: keep_outcomes
       in: query
-      description: Delete all but this many of the latest outcomes.
+      description: It changes nothing, since the ledger keeps every outcome.
+      deprecated: true
       schema: { type: integer, minimum: 1 }
     DryRun:
       name: dry_run
@@ -1178,6 +1200,11 @@ components:
         role:
           $ref: '#/components/schemas/KeyRole'
           description: What it is used for.
+        smaller_keys:
+          description: The same for each of its smaller sizes, while the leader has the set open.
+          items:
+            type: string
+          type: array
       required:
       - name
       - key

@@ -56,6 +56,9 @@ pub struct KeySet {
     pub name: String,
     /// The digest of its verifying key, as outcomes give it.
     pub key: String,
+    /// The same for each of its smaller sizes, while the leader has the set open.
+    #[serde(default)]
+    pub smaller_keys: Vec<String>,
     /// What it is used for.
     pub role: KeyRole,
     /// The id at which it first took over. No earlier batch is for these keys.

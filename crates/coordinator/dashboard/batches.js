@@ -9,7 +9,7 @@ const LABEL_PX = 110;
 const BAR_PX_MAX = 39;
 
 /** `shown` is the outcome whose timeline is shown, and `choose` picks another. */
-export function showBatches({ queue, cluster, status, outcomes, chosen }, shown, choose) {
+export function showBatches({ queue, cluster, status, keys, outcomes, chosen }, shown, choose) {
   $("batches-queue").textContent = areNamed(cluster.queues) ? `of ${queue}` : "";
   const deadline = status.deadline_ms;
   const worst = Math.max(1, ...outcomes.map(({ stats }) => stats?.from_seal_ms ?? 0));
@@ -30,10 +30,19 @@ export function showBatches({ queue, cluster, status, outcomes, chosen }, shown,
     button.classList.toggle("chosen", outcome === shown);
     button.onclick = () => choose(chosen === outcome.batch_id ? null : outcome.batch_id);
     if ((outcomes.length - 1 - k) % barsPerLabel === 0) button.append(element("time", "", clock(outcome.stats?.ended_unix_ms)));
-    if (outcome.key && outcomes[k - 1]?.key && outcome.key !== outcomes[k - 1].key) button.append(element("mark", "", "new keys"));
+    if (k > 0 && haveOtherSets(outcomes[k - 1], outcome, keys.sets)) button.append(element("mark", "", "new keys"));
     return button;
   }));
   legend($("round-legend"), [["rest", "outside the rounds"], ...ROUNDS.map((name, round) => [`r${round}`, name]), ["failed", "failed"]]);
+}
+
+/** Each size of a set has a key of its own. A removed set's smaller keys are not listed, so its batches go by their ids. */
+function haveOtherSets(before, after, sets) {
+  const setsOf = ({ key, batch_id }) => {
+    const listing = sets.filter((set) => set.key === key || set.smaller_keys?.includes(key));
+    return listing.length ? listing : [sets.findLast((set) => set.role === "removed" && (set.first_batch_id ?? Infinity) <= batch_id)];
+  };
+  return Boolean(before.key && after.key) && before.key !== after.key && !setsOf(before).some((set) => setsOf(after).includes(set));
 }
 
 function bar(outcome, top) {

@@ -1,5 +1,5 @@
-// The coordinators, the ledger's members and the sets of keys. The cluster hides the loss of a coordinator or a
-// member, so nothing else on the page would show it.
+// The coordinators, the ledger's copies and the sets of keys. The cluster hides the loss of a coordinator or a
+// copy, so nothing else on the page would show it.
 
 import { $, element, update } from "./page.js";
 import { count, duration } from "./words.js";
@@ -19,12 +19,13 @@ function showCoordinators({ leader, epoch, coordinators }) {
   }));
 }
 
-function showLedger({ leader, ledger, last_accepted }) {
-  const working = ledger.filter(({ works }) => works).length;
-  const members = ledger.length ? `${working} of ${ledger.length} members work` : "Embedded";
-  $("ledger-title").textContent = `${members} · last id ${last_accepted}`;
-  const embedded = row("good", leader, "its disk has the only copy", "");
-  update($("ledger"), ledger.length ? ledger.map(({ address, works, detail }) => row(works ? "good" : "bad", address, detail, "")) : [embedded]);
+function showLedger({ copies, ledger: members, last_accepted }) {
+  const working = (all, what) => `${all.filter(({ works }) => works).length} of ${all.length} ${what} work`;
+  const counts = [working(copies, "copies"), ...(members.length ? [working(members, "members")] : [])];
+  $("ledger-title").textContent = [...counts, `last id ${last_accepted}`].join(" · ");
+  const describe = ({ name, address, works, detail, silent_ms }) =>
+    row(works ? "good" : "bad", name ?? address, detail, silent_ms >= 2000 ? `silent for ${wholeSeconds(silent_ms)}` : "");
+  update($("ledger"), [...copies, ...members].map(describe));
 }
 
 function showKeys({ sets, fetching }) {

@@ -32,8 +32,8 @@ use tokio_util::sync::CancellationToken;
 use tracing::{info, warn};
 use tutti_executor::{Failure, Limits, SplitBatch, SplitExample, SplitSummary};
 use tutti_keys::KeySet;
-use tutti_ledger::Digest;
 use tutti_protocol::SliceId;
+use tutti_records::Digest;
 
 use crate::Options;
 

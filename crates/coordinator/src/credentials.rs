@@ -7,9 +7,9 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use time::OffsetDateTime;
 use tokio::sync::watch;
-use tutti_ledger::{Digest, digest};
 use tutti_net::Admissions;
 use tutti_net::credentials::{Authority, Error, coordinator_certificate};
+use tutti_records::{Digest, digest};
 
 use crate::linked_workers::LinkedWorkers;
 use crate::options::Options;
@@ -33,9 +33,8 @@ impl Credentials {
     /// Reads the dates of the authorities that this coordinator's links depend on.
     pub fn load(options: &Options) -> Result<Self, Error> {
         let is_used = |authority: &Authority| match authority {
-            Authority::Nodes => true,
+            Authority::Nodes | Authority::Ledger => true,
             Authority::Api => options.api_tls,
-            Authority::Ledger => !options.ledger.is_empty(),
         };
         let with_expiries = |authority: Authority| Ok((authority, authority.expiries(&options.credentials)?));
         let expiries = Authority::ALL.into_iter().filter(is_used).map(with_expiries).collect::<Result<_, Error>>()?;

@@ -1,7 +1,7 @@
 //! The sets of keys that this coordinator has open. The ledger says which are in service, and a standby opens them too,
 //! so that it can lead at once.
 
-use std::collections::HashMap;
+use std::collections::{BTreeSet, HashMap};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -12,15 +12,15 @@ use parking_lot::Mutex;
 use tokio::runtime::Handle;
 use tokio_util::task::AbortOnDropHandle;
 use tracing::{error, warn};
+use tutti_circuit::Unavailable;
 use tutti_keys::{Catalog, FIRST_KEYS, Hash, INSECURE_WARNING, KeySet, KeyStore, Manifest, SliceFiles, is_test_key};
-use tutti_ledger::{Digest, KeySetRecord, Ledger, QueueRecord, checksum};
 use tutti_protocol::KeySetId;
+use tutti_records::{Digest, KeySetRecord, QueueRecord, State, checksum};
 
 use crate::check::Checker;
 use crate::options::Options;
 use crate::proof_system::{self, ProofSystem};
 use crate::splitters::Splitters;
-use crate::vetting::Vetting;
 
 /// How long a request waits for keys to be opened. They take a second or so at full size.
 const REQUEST_WAIT_MAX: Duration = Duration::from_secs(20);
@@ -73,7 +73,8 @@ pub(crate) struct OpenKeys {
     pub proof_system: Arc<dyn ProofSystem>,
     pub splitters: Splitters,
     pub checker: Checker,
-    pub vetting: Vetting,
+    /// Why the set proves no batch, if setup would refuse its circuit. It is open all the same, so that it can be replaced.
+    pub flaw: Option<String>,
     _store_watch: AbortOnDropHandle<()>,
     _slice_copying: AbortOnDropHandle<()>,
 }
@@ -82,7 +83,7 @@ impl Keyring {
     pub fn new(options: &Options, first: KeySet, catalog: Arc<dyn Catalog>) -> Arc<Self> {
         let first_is_insecure = is_test_key(&first.manifest.verifying_key);
         let first_manifest = first.manifest.digest().0;
-        let first_key = tutti_ledger::digest(&first.manifest.verifying_key);
+        let first_key = tutti_records::digest(&first.manifest.verifying_key);
         Arc::new(Keyring {
             first,
             first_is_insecure,
@@ -119,10 +120,10 @@ impl Keyring {
 
     /// Opens the keys that `default` starts with in a ledger with no queue. If that ledger was restored, they may have
     /// been removed and deleted long ago. Then there are none, and an operator must add the queue.
-    pub async fn open_for_default(self: &Arc<Self>, was_restored: bool) -> Result<Option<KeySetRecord>, Unopened> {
+    pub async fn open_for_default(self: &Arc<Self>, state: &State) -> Result<Option<KeySetRecord>, Unopened> {
         match self.open(FIRST_KEYS, self.first_manifest).await {
             Ok(keys) => Ok(Some(keys.record.clone())),
-            Err(error) if was_restored && !error.may_pass => {
+            Err(error) if !state.restores().is_empty() && !error.may_pass => {
                 warn!(
                     "the restored ledger has no queue, and the keys `{FIRST_KEYS}` cannot be opened; run `tutti queue add \
                      default --keys-folder NAME` with the set that was in service"
@@ -136,14 +137,19 @@ impl Keyring {
     /// The digest of the first verifying key, to which a ledger is tied for ever. It is right whichever copy has a bad bit.
     pub fn first_key_digest(&self) -> Digest {
         let is_intact = self.first.manifest.digest().0 == self.first_manifest;
-        if is_intact { tutti_ledger::digest(&self.first.manifest.verifying_key) } else { self.first_key }
+        if is_intact { tutti_records::digest(&self.first.manifest.verifying_key) } else { self.first_key }
+    }
+
+    /// The digest, in hex, of the first verifying key that the ledger is tied to, if that is not this coordinator's.
+    pub fn other_binding(&self, state: &State) -> Option<String> {
+        state.binding().filter(|&bound| bound != self.first_key && bound != self.first_key_digest()).map(hex::encode)
     }
 
     /// Looks in the mirrors for the first keys whose verifying key has this digest, in hex. It says whether the next start
     /// will take those.
     pub async fn find_first(&self, key_digest: &str) -> bool {
         let is_wanted =
-            |manifest: &Manifest| Hash(tutti_ledger::digest(&manifest.verifying_key)).to_string() == key_digest;
+            |manifest: &Manifest| Hash(tutti_records::digest(&manifest.verifying_key)).to_string() == key_digest;
         self.first.store.prefer_manifest(is_wanted).await
     }
 
@@ -152,17 +158,16 @@ impl Keyring {
     ///
     /// A restored ledger may name only sets that have been deleted since its backup. That is no error, since it takes a
     /// leader to change them.
-    pub async fn open_any(self: &Arc<Self>, queues: &[QueueRecord], ledger: &Ledger) -> anyhow::Result<()> {
-        let in_service = queues.iter().filter(|queue| !queue.is_removed);
+    pub async fn open_any(self: &Arc<Self>, state: &State) -> anyhow::Result<()> {
+        let in_service = state.queues().into_iter().filter(|queue| !queue.is_removed);
         let current = Vec::from_iter(in_service.map(|queue| &queue.sets[queue.sets.current]));
         if current.is_empty() {
             return Ok(());
         }
         let openings = Vec::from_iter(current.iter().map(|set| self.open(&set.name, set.manifest)));
         let Err(unopened) = select_ok(openings).await else { return Ok(()) };
-        let was_restored = ledger.identity().await.is_ok_and(|identity| identity.restore_epoch > 0);
         for set in current {
-            if !was_restored || !self.is_deleted(set).await {
+            if state.restores().is_empty() || !self.is_deleted(set).await {
                 return Err(unopened.into());
             }
         }
@@ -221,18 +226,11 @@ impl Keyring {
         opening.peek().cloned().or_else(|| last_failure.clone().map(Err))
     }
 
-    /// The sets that are open and vetted.
-    pub fn open_sets(&self) -> Vec<KeySetId> {
+    /// The sets that are open.
+    pub fn open_sets(&self) -> BTreeSet<KeySetId> {
         let sets = self.sets.lock();
         let open = sets.values().filter_map(|attempts| attempts.opening.peek()).flatten();
-        open.filter(|keys| keys.vetting.has_verdict()).map(|keys| keys.id()).collect()
-    }
-
-    /// The sets that are open, and that this coordinator has failed to vet.
-    pub fn unvetted_sets(&self) -> Vec<KeySetId> {
-        let sets = self.sets.lock();
-        let open = sets.values().filter_map(|attempts| attempts.opening.peek()).flatten();
-        open.filter(|keys| keys.vetting.is_stuck()).map(|keys| keys.id()).collect()
+        open.map(|keys| keys.id()).collect()
     }
 
     /// Starts to open every set that these queues have in service. One set's key store cannot hold up the others.
@@ -255,7 +253,8 @@ impl Keyring {
         let own_name = name.clone();
         let read = tokio::task::spawn_blocking(move || Handle::current().block_on(self.read(own_name, manifest)));
         read.await.unwrap_or_else(|panic| Err(panic.into())).map_err(|error| {
-            let may_pass = matches!(error.downcast_ref(), Some(tutti_keys::Error::Unreachable { .. }));
+            let may_pass = error.is::<Unavailable>()
+                || matches!(error.downcast_ref(), Some(tutti_keys::Error::Unreachable { .. }));
             let unopened = Unopened { name, why: format!("{error:#}"), may_pass };
             if last.as_ref() != Some(&unopened) {
                 error!("{unopened}");
@@ -274,6 +273,17 @@ impl Keyring {
         }
         let slice_files = SliceFiles::open(&self.options.data_dir, &mut keys);
         let proof_system = proof_system::open(&keys, &*self.catalog).await?;
+        let flaw = match self.options.allow_unsound_keys {
+            true => None,
+            false => match self.catalog.vet(keys.manifest.curve, &keys.recipe) {
+                Err(error) if error.is::<Unavailable>() => return Err(error),
+                vetted => vetted.err().map(|why| {
+                    format!(
+                        "the keys `{name}` prove nothing, unless every coordinator has --allow-unsound-keys: {why:#}"
+                    )
+                }),
+            },
+        };
         let state =
             format!("{} on {}, of {} values", keys.manifest.circuit, keys.manifest.curve, proof_system.state_length());
         let record = KeySetRecord {
@@ -282,14 +292,14 @@ impl Keyring {
             verifying_key: keys.manifest.verifying_key.clone(),
             is_insecure: keys.manifest.is_insecure(),
             batch_bytes_max: proof_system.batch_bytes_max() as u64,
-            chain: tutti_ledger::digest(state.as_bytes()),
+            chain: tutti_records::digest(state.as_bytes()),
             srs: keys.manifest.srs().0,
             slices: keys.manifest.shape.active,
             first_id: None,
         };
         Ok(Arc::new(OpenKeys {
             checksum: checksum(&record),
-            vetting: Vetting::start(&self.options, &record.name, &keys, self.catalog.clone())?,
+            flaw,
             record,
             splitters: Splitters::new(&self.options, &keys),
             checker: Checker::new(&self.options, &keys),

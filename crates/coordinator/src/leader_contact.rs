@@ -4,8 +4,8 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use tokio::time::{sleep, timeout};
-use tutti_ledger::LeaderRecord;
 use tutti_net::Connector;
+use tutti_records::LeaderRecord;
 
 const DIAL_PERIOD: Duration = Duration::from_secs(1);
 const DIAL_TIME_MAX: Duration = Duration::from_secs(3);

@@ -15,8 +15,8 @@
 //! - Every coordinator keeps a link to every worker, and stands for election. A leader's state in memory ends with its
 //!   term.
 //! - Every decision about a batch is the scheduler's. The leader only carries out its actions.
-//! - Nothing is told to a client from memory alone: ids and outcomes come from the ledger, and a leader has the ledger
-//!   confirm its term before it describes the cluster.
+//! - Nothing is told to a client from memory alone: a published outcome comes from a confirmed view of the ledger, and
+//!   any other answer follows a fresh one. Only a client's request asks for a fresh view.
 //!
 //! Imports run one way: `api`, `links` and `ledger_watch` use `node`, which uses `leader`, and all of them use the rest.
 //!
@@ -44,15 +44,17 @@
 //!     tutti_coordinator::run(cli.options, circuits).await
 //! }
 //!
-//! let line = "coordinator --workers 64 --keys keys --credentials credentials --data-dir data";
+//! let line = "coordinator --workers 64 --keys keys --credentials credentials --data-dir data --archive archive";
 //! let cli = Cli::try_parse_from(line.split(' '))?;
 //! # Ok::<(), Box<dyn std::error::Error>>(())
 //! ```
 
 mod api;
-mod archive;
 mod check;
+mod clock;
+mod copies;
 mod credentials;
+mod disk;
 mod handover;
 mod keyring;
 mod leader;
@@ -63,6 +65,7 @@ mod limits;
 mod link_threads;
 mod linked_workers;
 mod links;
+mod members;
 mod metrics;
 mod node;
 mod options;
@@ -71,31 +74,30 @@ mod problem;
 mod proof_system;
 mod real_keys;
 mod restart;
+mod roster;
 mod splitters;
 mod takeover;
-mod twin_keys;
 mod upload;
-mod vetting;
 mod watchdog;
 
-use std::fs;
-use std::io::ErrorKind;
-use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Context;
+use tokio::sync::watch;
 use tracing::{error, info};
 use tutti_keys::{Catalog, KeySet, KeyStore};
-use tutti_ledger::objects::Folder;
-use tutti_ledger::{Archive, Ledger, WithoutArchive};
 use tutti_net::{Acceptor, Connector};
+use tutti_store::remote::Tls;
 
-pub use crate::archive::{check_archive_apart, open_archive};
+pub use crate::copies::check_archive_apart;
+use crate::credentials::Credentials;
+use crate::disk::DiskGauge;
 use crate::keyring::Keyring;
+use crate::members::MemberWatch;
 use crate::node::Node;
 pub use crate::options::Options;
-pub use crate::outcome::{PUBLIC_INPUTS_MAX, lost_in_restore};
+pub use crate::outcome::{PUBLIC_INPUTS_MAX, is_receipt_sound};
 
 /// How long a coordinator that was asked to stop goes on with the uploads that are near their answer.
 const SHUTDOWN_TIME_MAX: Duration = Duration::from_secs(5);
@@ -109,38 +111,37 @@ const FIRST_QUEUE_WAIT_MAX: Duration = Duration::from_secs(5);
 /// If it comes to doubt its own memory, it executes this program again, with the same arguments and process id.
 pub async fn run(options: Options, catalog: Arc<dyn Catalog>) -> anyhow::Result<()> {
     tutti_net::host::restore_process_name();
+    options.check_ledger()?;
     let identity = tutti_net::credentials::coordinator(&options.credentials)?;
-    anyhow::ensure!(
-        !options.serve_without_archive || !options.ledger.is_empty(),
-        "--serve-without-archive needs a replicated --ledger, since a lone coordinator's disk would have the only copy"
-    );
-    check_members(&options)?;
-    options.mark_file.as_deref().map(check_mark_file).transpose()?;
+    let (credentials, tls) = (Credentials::load(&options)?, Tls::load(&options.credentials)?);
+    let _lock = copies::lock_data_dir(&options.data_dir).await?;
+    let disk = DiskGauge::start(options.data_dir.clone())?;
+    let ledger = copies::open_ledger(&options, &tls, disk.clone())?;
+
+    // The other coordinators may need this mirror, however long the rest of the start takes.
+    let acceptor = Acceptor::new(&identity, credentials.admissions.clone())?.of_coordinator(&options.name());
+    let (started_node, for_links) = watch::channel(None);
+    let _links = links::start(&options, acceptor.with_mirror(tls.server_config()), ledger.mirror(), for_links)?;
+
     let keys = KeySet::open(KeyStore::open(&options.keys)?.with_own_copy(&options.data_dir)?).await?;
-    let key = tutti_ledger::digest(&keys.manifest.verifying_key);
     if keys.manifest.kind() != tutti_api::KeyKind::Test {
         real_keys::check(&options, "these keys are real")?;
     }
-    options.archive.as_ref().map(|archive| check_archive_apart(archive, &options.data_dir)).transpose()?;
-    let ledger =
-        open_ledger(&options)?.with_mark_file(&options.mark_file(), key).keeping_outcomes(options.outcomes_kept());
-    let keyring = Keyring::new(&options, keys, catalog);
-    let node = Arc::new(Node::new(options, keyring, ledger, Connector::new(&identity)?)?);
+    let (keyring, members) = (Keyring::new(&options, keys, catalog), MemberWatch::new(options.ledger.clone(), tls));
+    let connector = Connector::new(&identity)?;
+    let node = Arc::new(Node::new(options, credentials, connector, keyring, ledger, disk, members)?);
     let mut serve_clients = Box::pin(api::serve(node.clone(), api::routes(node.clone())));
     tokio::select! {
         biased;
         Err(error) = &mut serve_clients => return Err(error),
-        started = ledger_watch::start(&node) => started.map_err(|error| advise(&node.options, error))?,
+        started = ledger_watch::start(&node) => started?,
     }
 
     let interruption = tutti_net::host::interruption()?;
-    let acceptor = Acceptor::new(&identity, node.credentials.admissions.clone())?.of_coordinator(&node.name);
-    let _links = links::start(node.clone(), acceptor)?;
+    started_node.send_replace(Some(links::Served::new(node.clone())));
     start_watchdog(node.clone())?;
     let mut campaign = tokio::spawn(node.clone().campaign());
     tokio::spawn(finish_starting(node.clone()));
-    let ledger = node.ledger.clone();
-    tokio::spawn(tutti_net::keep_running("keeps the pruned outcomes", move || ledger.clone().keep_pruned_outcomes()));
     tokio::select! {
         Err(error) = serve_clients => return Err(error),
         ended = &mut campaign => {
@@ -156,6 +157,7 @@ pub async fn run(options: Options, catalog: Arc<dyn Catalog>) -> anyhow::Result<
     if let Some(leader) = node.leader() {
         leader.term.resign().await;
     }
+    node.ledger.close();
     Ok(())
 }
 
@@ -184,68 +186,4 @@ async fn finish_starting(node: Arc<Node>) {
     let _ = tokio::time::timeout(FIRST_QUEUE_WAIT_MAX, queues.wait_for(|queues| !queues.is_empty())).await;
     node.started.send_replace(true);
     info!(name = node.name, api = %node.options.api, listen = %node.options.listen, "serving");
-}
-
-/// Completes the advice for an embedded ledger that is empty or has gone back. Any other error stays as it is.
-fn advise(options: &Options, error: anyhow::Error) -> anyhow::Error {
-    let dir = options.data_dir.display();
-    match error.downcast_ref() {
-        Some(tutti_ledger::Error::WentBack(_)) => {}
-        Some(tutti_ledger::Error::Undeclared) => return anyhow::anyhow!("{error} with `--data-dir {dir}`"),
-        _ => return error,
-    }
-    anyhow::anyhow!(
-        "{error}. Give both commands `--data-dir {dir}`. Or, to give out old ids again on purpose, delete that folder and any \
-         --mark-file, and run `tutti ledger init`"
-    )
-}
-
-/// Fails if the guards would refuse every body, since a majority of this list may be none of the ledger's.
-fn check_members(options: &Options) -> anyhow::Result<()> {
-    let cluster = tutti_guard::Cluster { members: options.ledger.clone(), credentials: options.credentials.clone() };
-    anyhow::ensure!(
-        options.ledger.is_empty() || cluster.addresses().is_ok(),
-        "--ledger needs three or five different addresses; give it the same list as the members' --members"
-    );
-    Ok(())
-}
-
-/// Fails if no mark could ever be saved in `path`, since the operator counts on it. A full disk may get room again.
-fn check_mark_file(path: &Path) -> anyhow::Result<()> {
-    let name = path.display();
-    // Each mark is renamed into place, so it would replace a link, on the link's own disk.
-    let is_plain = path.symlink_metadata().ok().is_none_or(|found| found.is_file());
-    anyhow::ensure!(is_plain, "--mark-file must name the file itself, and {name} is a link, a folder or a device");
-    let probe = path.with_added_extension("probe");
-    let written = path.parent().map_or(Ok(()), fs::create_dir_all).and_then(|()| fs::write(&probe, ""));
-    let _ = fs::remove_file(probe);
-    match written {
-        Err(error) if !matches!(error.kind(), ErrorKind::StorageFull | ErrorKind::QuotaExceeded) => anyhow::bail!(
-            "cannot write the --mark-file {name}: {error}. Let this user write to its folder. Under systemd, name that \
-             folder in the unit's ReadWritePaths= too"
-        ),
-        _ => Ok(()),
-    }
-}
-
-/// Gives an archive the second copies of pruned outcomes that a coordinator keeps in its `--data-dir`.
-pub fn with_second_copies(archive: Archive, data_dir: &std::path::Path) -> Archive {
-    let folder = data_dir.join("pruned-outcomes");
-    archive.with_second_copies(Arc::new(Folder::new(folder.clone())), &folder.display().to_string())
-}
-
-fn open_ledger(options: &Options) -> anyhow::Result<Ledger> {
-    let ledger = match options.ledger.is_empty() {
-        true => Ledger::embedded(&options.data_dir)?,
-        false => Ledger::etcd(&options.ledger, &options.credentials)?.awaiting_restore(),
-    };
-    let choice = if options.serve_without_archive { WithoutArchive::Serve } else { WithoutArchive::Refuse };
-    let ledger = ledger.when_without_archive(choice);
-    Ok(match &options.archive {
-        Some(location) => {
-            ledger.awaiting_declaration().with_archive(with_second_copies(open_archive(location)?, &options.data_dir))
-        }
-        None if options.ledger.is_empty() => ledger.awaiting_declaration().with_epochs_from_the_clock(),
-        None => ledger.awaiting_declaration(),
-    })
 }

@@ -1,4 +1,4 @@
-//! The port for nodes: workers' links, which outlive terms, and requests that standbys forward.
+//! The port for nodes: workers' links, which outlive terms, requests that standbys forward, and calls to the mirror.
 //!
 //! Links are dealt out to the [`LinkThreads`]. Handshakes and forwarded uploads go to the daemon's other threads.
 
@@ -9,20 +9,22 @@ use std::sync::Arc;
 
 use anyhow::Context;
 use futures::FutureExt;
-use tokio::net::{TcpListener, TcpStream};
+use tokio::net::TcpStream;
 use tokio::runtime::Handle;
-use tokio::sync::{Semaphore, mpsc};
+use tokio::sync::{Semaphore, mpsc, watch};
 use tokio_util::sync::{CancellationToken, DropGuard};
 use tracing::{debug, warn};
 use tutti_net::host::abort;
 use tutti_net::{Acceptor, Admission, Caller, Error, Link, Lobby};
 use tutti_protocol::{Bundle, Down, Hello, Order, RecentReplies, Report, Up};
 use tutti_scheduler::LinkId;
+use tutti_store::Endpoint;
 
 use crate::api::Standbys;
 use crate::leader::{Follower, Leader, News};
 use crate::link_threads::LinkThreads;
 use crate::node::Node;
+use crate::options::Options;
 
 /// A worker that has this many lists of orders unread is cut off. One round of the largest batch gives it far fewer, and an
 /// order takes little memory of its own, since inputs are shared.
@@ -34,29 +36,48 @@ const TURN_BYTES: usize = 4 << 10;
 /// holds up only itself.
 const UNHANDLED_BYTES_MAX: usize = 256 << 10;
 
-/// Serves the port until the guard is dropped.
-pub(crate) fn start(node: Arc<Node>, acceptor: Acceptor) -> anyhow::Result<DropGuard> {
-    let address = node.options.listen;
+/// What workers and standbys are served by.
+#[derive(Clone)]
+pub(crate) struct Served {
+    node: Arc<Node>,
+    standbys: Standbys,
+}
+
+impl Served {
+    pub fn new(node: Arc<Node>) -> Self {
+        Served { standbys: Standbys::new(crate::api::routes(node.clone())), node }
+    }
+}
+
+/// Serves the port until the guard is dropped. The mirror answers at once, and any other caller waits for `served`.
+pub(crate) fn start(
+    options: &Options,
+    acceptor: Acceptor,
+    mirror: Arc<dyn Endpoint>,
+    served: watch::Receiver<Option<Served>>,
+) -> anyhow::Result<DropGuard> {
+    let address = options.listen;
     let listener = tutti_net::listen(address).with_context(|| format!("cannot listen on {address}"))?;
+    // Every worker dials at once when a coordinator starts.
+    let lobby = Lobby::new(listener, options.workers as usize);
     let stop = CancellationToken::new();
     let guard = stop.clone().drop_guard();
-    let threads = LinkThreads::start(node.config.workers_expected as usize, &stop)?;
-    let serving = AssertUnwindSafe(serve(node, listener, acceptor, threads.clone(), Handle::current())).catch_unwind();
+    let threads = LinkThreads::start(options.workers as usize, &stop)?;
+    let serving = serve(lobby, acceptor, mirror, served, threads.clone(), Handle::current());
+    let serving = AssertUnwindSafe(serving).catch_unwind();
     // No worker could reach a coordinator without this task, so a panic in it ends the process.
     threads.0[0].spawn(serving.map(|ended| ended.unwrap_or_else(|_| abort())));
     Ok(guard)
 }
 
 async fn serve(
-    node: Arc<Node>,
-    listener: TcpListener,
+    mut lobby: Lobby,
     acceptor: Acceptor,
+    mirror: Arc<dyn Endpoint>,
+    served: watch::Receiver<Option<Served>>,
     threads: LinkThreads,
     other_threads: Handle,
 ) {
-    let standbys = Standbys::new(crate::api::routes(node.clone()));
-    // Every worker dials at once when a coordinator starts.
-    let mut lobby = Lobby::new(listener, node.config.workers_expected as usize);
     for links in threads.0.iter().cycle() {
         let (stream, peer, ticket) = lobby.next().await;
         // The thread that serves a link must also be the one that polls its socket.
@@ -66,16 +87,25 @@ async fn serve(
         }) else {
             continue;
         };
-        let (node, acceptor, standbys) = (node.clone(), acceptor.clone(), standbys.clone());
+        let (acceptor, mirror, mut served) = (acceptor.clone(), mirror.clone(), served.clone());
         let (links, threads) = (links.clone(), threads.clone());
         // The handshake runs on the other threads, and only an authenticated worker gets a task on these. In a flood
         // of connections, tasks would be made faster than one thread could end them.
         other_threads.spawn(async move {
+            let started = ticket.unless_evicted(async move { served.wait_for(Option::is_some).await.ok()?.clone() });
             match ticket.unless_evicted(acceptor.accept(stream)).await {
+                Some(Ok(Caller::Mirror(stream))) => {
+                    ticket.leave();
+                    tutti_store::remote::serve(stream, mirror).await;
+                }
                 Some(Ok(Caller::Worker(hello, link, admission))) => {
+                    let Some(Served { node, .. }) = started.await.flatten() else { return };
                     links.spawn(async move { serve_worker(&node, &hello, *link, &admission, &threads).await });
                 }
-                Some(Ok(Caller::Coordinator(stream))) => standbys.serve(stream, ticket).await,
+                Some(Ok(Caller::Coordinator(stream))) => {
+                    let Some(Served { standbys, .. }) = started.await.flatten() else { return };
+                    standbys.serve(stream, ticket).await;
+                }
                 Some(Err(Error::Refused(reason))) => warn!(%peer, "refused a worker: {reason}"),
                 Some(Err(error)) => debug!(%peer, %error, "turned away a stranger"),
                 Some(Ok(Caller::Certified)) | None => {}
@@ -86,7 +116,7 @@ async fn serve(
 
 /// Serves one worker's link until it breaks.
 async fn serve_worker(node: &Node, hello: &Hello, link: Link, admission: &Admission, threads: &LinkThreads) {
-    let Link { mut sender, mut receiver, received, peer, version, .. } = link;
+    let Link { mut sender, mut receiver, received, peer, .. } = link;
     // A joined worker depends on the nodes' authority only to verify this coordinator.
     let authority_expires = if hello.is_transient { node.credentials.own_expiry } else { peer.expires };
     let entry = node.workers.add(&hello.name, authority_expires);
@@ -98,32 +128,17 @@ async fn serve_worker(node: &Node, hello: &Hello, link: Link, admission: &Admiss
     // writes the queued messages, and one reads the worker's.
     let announce = async {
         let mut leadership = node.leadership.subscribe();
-        let mut ledger_identity = node.ledger_identity.subscribe();
-        let mut keepers = node.ledger_keepers.subscribe();
-        let mut unused_ledger = node.unused_ledger.subscribe();
-        let mut store_id = node.ledger.store_id();
+        let mut ledger_id = node.ledger_id.subscribe();
         loop {
-            let (ledger, count) = (*ledger_identity.borrow_and_update(), *keepers.borrow_and_update());
-            let unused = unused_ledger.borrow_and_update().filter(|&it| Some(it) == ledger).map(Down::UnusedLedger);
-            let store = store_id.borrow_and_update().map(Down::Store);
+            let ledger = *ledger_id.borrow_and_update();
             if let Some(ledger) = ledger {
-                let named = unused.filter(|it| it.is_in_version(version)).unwrap_or(Down::Ledger(ledger));
-                let _ = follower.outbox.send(vec![named]).await;
-                if count > 1 && Down::Keepers(count).is_in_version(version) {
-                    let _ = follower.outbox.send(vec![Down::Keepers(count)]).await;
-                }
-                if let Some(store) = store.filter(|it| it.is_in_version(version)) {
-                    let _ = follower.outbox.send(vec![store]).await;
-                }
+                let _ = follower.outbox.send(vec![Down::Ledger(ledger)]).await;
             }
             let epoch = leadership.borrow_and_update().as_ref().map(|leader| leader.term.epoch());
             let _ = follower.outbox.send(vec![Down::Leads(epoch)]).await;
             tokio::select! {
                 _ = leadership.changed() => {}
-                _ = ledger_identity.changed() => {}
-                _ = keepers.changed() => {}
-                _ = unused_ledger.changed() => {}
-                Ok(()) = store_id.changed() => {}
+                _ = ledger_id.changed() => {}
             }
         }
     };
@@ -156,8 +171,7 @@ async fn serve_worker(node: &Node, hello: &Hello, link: Link, admission: &Admiss
                         Some(report) => reports.push(report),
                         None => return Err(Error::Refused("a report names a tag that was never sent".into())),
                     },
-                    Up::LedIn(epoch) => entry.update(|link| (link.led_in, link.has_named_leader) = (epoch, true)),
-                    Up::LedgerConflict(conflict) => entry.update(|link| link.conflict = conflict),
+                    Up::LedIn(epoch) => entry.note_led_in(epoch),
                     Up::Follows(epoch) => {
                         drop(following.take());
                         reports.clear();

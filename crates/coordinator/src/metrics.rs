@@ -30,6 +30,7 @@ pub(crate) struct Metrics {
     refused: Labelled<Counter>,
     outcomes: Labelled<Counter>,
     deadlines_missed: Labelled<Counter>,
+    deadlines_in_doubt: Labelled<Counter>,
     near_deadline: Labelled<Counter>,
     wait: Labelled<Histogram>,
     wait_from_seal: Labelled<Histogram>,
@@ -67,6 +68,7 @@ impl Metrics {
             refused: plain(r, "batches_refused", "Uploads not saved, by HTTP status"),
             outcomes: plain(r, "outcomes", "Batches published or failed"),
             deadlines_missed: plain(r, "deadlines_missed", "Proofs that came after their queue's deadline"),
+            deadlines_in_doubt: plain(r, "deadlines_in_doubt", "Proofs that were late only by an estimate"),
             near_deadline: plain(r, "proofs_near_deadline", "Proofs that took most of their queue's deadline, or more"),
             wait: add(r, "batch_wait_seconds", "From the start of an upload to its proof", seconds()),
             wait_from_seal: add(r, "batch_wait_from_seal_seconds", "From the end of an upload to its proof", seconds()),
@@ -90,6 +92,7 @@ impl Metrics {
         let counters = [
             (&self.accepted, label("queue", queue)),
             (&self.deadlines_missed, label("queue", queue)),
+            (&self.deadlines_in_doubt, label("queue", queue)),
             (&self.near_deadline, label("queue", queue)),
             (&self.refused, in_queue(queue, "status", "429")),
             (&self.refused, in_queue(queue, "status", "503")),
@@ -107,6 +110,10 @@ impl Metrics {
 
     pub fn refused(&self, queue: &str, status: u16) {
         self.refused.get_or_create(&in_queue(queue, "status", &status.to_string())).inc();
+    }
+
+    pub fn deadline_in_doubt(&self, queue: &str) {
+        self.deadlines_in_doubt.get_or_create(&label("queue", queue)).inc();
     }
 
     pub fn noted(&self, note: &Note) {
@@ -127,7 +134,7 @@ impl Metrics {
         self.msms.get_or_create(&labels).inc_by(stats.proving.msms.into());
         self.msms_duplicate.get_or_create(&labels).inc_by(stats.proving.msms_duplicate.into());
         if is_proof {
-            let is_near = is_near_deadline(stats, *deadline);
+            let is_near = !stats.estimated && is_near_deadline(stats, *deadline);
             self.near_deadline.get_or_create(&labels).inc_by(is_near.into());
             self.wait.get_or_create(&labels).observe(stats.total_ms as f64 / 1e3);
             self.wait_from_seal.get_or_create(&labels).observe(stats.from_seal_ms as f64 / 1e3);

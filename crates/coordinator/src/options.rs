@@ -1,18 +1,15 @@
 //! The coordinator's flags.
 
+use std::collections::BTreeSet;
 use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::time::Duration;
 
+use anyhow::{Context, bail, ensure};
 use tutti_net::host;
 use tutti_scheduler::{Config, Settings, Tuning};
 
-/// What can be served with no read of the archive's outcomes: 51 minutes of a batch every 12 s. Each state that
-/// the archive is sent holds them all, which is about 1 MB for each queue.
-const OUTCOMES_KEPT_BESIDE_ARCHIVE: u64 = 256;
-
-/// A coordinator's settings. `cadence`, `deadline`, `backlog_max` and `keep_outcomes` hold for each queue that was not
-/// given its own.
+/// A coordinator's settings. `cadence`, `deadline` and `backlog_max` hold for each queue that was not given its own.
 #[derive(Clone, Debug, clap::Args)]
 pub struct Options {
     /// This coordinator's name, unique in the cluster [default: the host's name]
@@ -45,49 +42,46 @@ pub struct Options {
     /// How the other coordinators reach --listen [default: that address, or the host's name with its port]
     #[arg(long, value_name = "HOST:PORT")]
     pub advertise: Option<String>,
+    /// Every coordinator's --advertise address, in the same order everywhere: one, three or five. Each keeps a mirror of the
+    /// ledger. Without the list, this must be the only coordinator
+    #[arg(long, value_name = "HOST:PORT", value_delimiter = ',')]
+    pub coordinators: Vec<String>,
     /// The key store: a folder, or an http://, https:// or s3:// URL. Put commas between mirrors
     #[arg(long, value_name = "STORE")]
     pub keys: String,
     /// The credentials that `tutti setup` made
     #[arg(long, value_name = "DIR")]
     pub credentials: PathBuf,
-    /// Where the high-water mark and the embedded ledger live
+    /// Where this coordinator's mirror of the ledger lives
     #[arg(long, value_name = "DIR")]
     pub data_dir: PathBuf,
-    /// Where to record how far the ledger has got, so that an old one is refused. Best on another disk than the
-    /// ledger's [default: high-water-mark in --data-dir]
+    /// A file on another disk, in which the leader records how far the ledger has got. A ledger that is behind it halts
+    // Shows a loss when the archive and every mirror have gone back together. Off, since each change then waits for one more
+    // disk. Turn it on where one snapshot could put all those copies back: journal/archive.md.
     #[arg(long, value_name = "FILE")]
     pub mark_file: Option<PathBuf>,
-    /// The ledger's members, as `tutti ledger --members` has them. Without them, this must be the only coordinator
+    /// The members that keep the ledger's archive, as `tutti ledger --members` has them. It takes the place of --archive
     #[arg(long, value_name = "HOST:PORT", value_delimiter = ',')]
-    pub ledger: Vec<tutti_ledger::Address>,
+    pub ledger: Vec<String>,
     /// The ledger's archive, the same for every coordinator: a folder on another machine, or s3://BUCKET/PREFIX. Every
-    /// change is saved there too, so the cluster can lose all its disks. It is as secret as the batches
+    /// change is saved there first, so the coordinators can lose all their disks. It is as secret as the batches
     #[arg(long, value_name = "FOLDER|URL")]
     pub archive: Option<String>,
-    /// Run with no archive, even with real keys. A lost or old disk can then lose batches, and give their ids out again
-    // Saves a few milliseconds for each change, and a second store. Off, since the ledger's own disks are then the only
-    // copy. Turn it on for a trial whose batches do not matter: journal/archive.md.
-    #[arg(long, conflicts_with = "archive")]
+    /// Refused, with advice
+    #[arg(long, hide = true)]
     pub no_archive: bool,
-    /// Let a replicated ledger take batches and publish proofs while its archive is down. If its disks are then lost or
-    /// go back, those batches are lost, and their ids can be given out again. Give every coordinator the same choice
-    // Keeps the rollup going through an outage of the archive. Off, since one id can then get two receipts that both
-    // verify. Turn it on where a stop costs more than that risk: journal/archive-outages.md.
-    #[arg(long)]
+    /// Refused, with advice
+    #[arg(long, hide = true)]
     pub serve_without_archive: bool,
+    /// Refused, with advice
+    #[arg(long, hide = true)]
+    pub keep_outcomes: Option<String>,
     /// Prove batches even under an earlier release's keys that setup would now refuse, whose proofs need not say what
     /// their circuit means. Give every coordinator the same choice
     // Keeps a rollup going until it has new keys. Off, since such proofs can be wrong. Turn it on only after judging the
     // flaw that the status names: journal/bugs/unsound-keys-still-served.md.
     #[arg(long)]
     pub allow_unsound_keys: bool,
-    /// Keep only this many of each queue's latest outcomes in the ledger. With an archive, older ones are served from
-    /// there. With none, they are deleted. Give every coordinator the same number [default: 256 with an archive, or else all]
-    // Bounds the ledger, whose default memory holds 240,000 outcomes. Off with no archive, since deleting what was
-    // confirmed is the operator's choice. Turn it on there once outcomes are copied elsewhere: journal/ledger.md, "Pruning".
-    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u64).range(1..))]
-    pub keep_outcomes: Option<u64>,
     /// The largest batch to take. A circom circuit's own bound is far above its usual batch, and each queue's uploads may hold four
     /// of the largest in memory
     #[arg(long, value_name = "MIB", default_value_t = 256)]
@@ -134,12 +128,53 @@ impl Options {
         !self.api_tls && !self.api.ip().to_canonical().is_loopback()
     }
 
-    pub(crate) fn outcomes_kept(&self) -> Option<u64> {
-        self.keep_outcomes.or(self.archive.as_ref().map(|_| OUTCOMES_KEPT_BESIDE_ARCHIVE))
+    /// Fails unless the flags name one archive, and this coordinator's place among the mirrors.
+    pub(crate) fn check_ledger(&self) -> anyhow::Result<()> {
+        const UPGRADE: &str = "(see docs/upgrading.md)";
+        ensure!(
+            !self.no_archive,
+            "--no-archive is gone, since every ledger has an archive; give --archive FOLDER, --archive s3://BUCKET/PREFIX \
+             or --ledger with the members {UPGRADE}"
+        );
+        ensure!(
+            !self.serve_without_archive,
+            "--serve-without-archive is gone. To serve while a bucket is down, give only --ledger, so that the members are \
+             the archive, and fill the bucket with `tutti ledger backup --follow` {UPGRADE}"
+        );
+        ensure!(self.keep_outcomes.is_none(), "--keep-outcomes is gone, since the ledger keeps every outcome; drop it");
+        match (&self.archive, self.ledger.len()) {
+            (Some(_), 0) => {}
+            (None, 3 | 5) if are_different(&self.ledger) => {}
+            (None, 0) => bail!(
+                "the ledger needs an archive: give every coordinator --archive FOLDER or --archive s3://BUCKET/PREFIX, \
+                 outside the coordinators' machines, or --ledger with three or five members"
+            ),
+            (None, _) => {
+                bail!(
+                    "--ledger needs three or five different addresses; give it the same list as the members' --members"
+                )
+            }
+            (Some(_), _) => bail!(
+                "give --archive or --ledger, and not both: the members are an archive themselves. With a folder or a \
+                 bucket, drop --ledger and the members, and list the coordinators in --coordinators {UPGRADE}"
+            ),
+        }
+        self.mirror_number().map(drop)
     }
 
-    pub(crate) fn mark_file(&self) -> PathBuf {
-        self.mark_file.clone().unwrap_or_else(|| self.data_dir.join("high-water-mark"))
+    pub(crate) fn mirror_number(&self) -> anyhow::Result<u8> {
+        ensure!(are_different(&self.coordinators), "--coordinators has an address twice");
+        match self.coordinators.len() {
+            0 => return Ok(0),
+            1 | 3 | 5 => {}
+            2 => bail!("--coordinators has two addresses, and the loss of either would stop the cluster; add a third"),
+            count => bail!("--coordinators has {count} addresses; a cluster has one, three or five coordinators"),
+        }
+        let own = self.advertised();
+        let place = (0..).zip(&self.coordinators).find(|(_, address)| **address == own).map(|(place, _)| place);
+        place.with_context(|| {
+            format!("--coordinators lacks {own}; give --advertise as that list spells this coordinator")
+        })
     }
 
     pub(crate) fn advertised(&self) -> String {
@@ -171,7 +206,6 @@ impl Options {
             cadence: Duration::from_secs(self.cadence.into()),
             deadline: Some(Duration::from_secs(self.deadline.into())),
             backlog_max: self.backlog_max,
-            keep_outcomes: self.outcomes_kept(),
         };
         Ok(Config {
             workers_expected: self.workers,
@@ -180,5 +214,52 @@ impl Options {
             defaults,
             tuning: Tuning { key_copies: self.key_copies.map(usize::from), ..Tuning::default() },
         })
+    }
+}
+
+fn are_different(addresses: &[String]) -> bool {
+    BTreeSet::from_iter(addresses).len() == addresses.len()
+}
+
+#[cfg(test)]
+mod tests {
+    use clap::Parser;
+
+    use super::*;
+
+    #[derive(Parser)]
+    struct Cli {
+        #[command(flatten)]
+        options: Options,
+    }
+
+    fn number(flags: &str) -> Result<u8, String> {
+        let line = format!("coordinator --workers 1 --keys k --credentials c --data-dir d --advertise b:1 {flags}");
+        let options = Cli::parse_from(line.split_whitespace()).options;
+        options.check_ledger().and_then(|()| options.mirror_number()).map_err(|error| error.to_string())
+    }
+
+    #[test]
+    fn a_mirrors_number_is_its_place_in_the_list() {
+        assert_eq!(number("--archive a"), Ok(0));
+        assert_eq!(number("--ledger x:1,y:1,z:1 --coordinators a:1,b:1,c:1"), Ok(1));
+    }
+
+    #[test]
+    fn flags_that_name_no_sound_ledger_are_refused_with_advice() {
+        for (flags, advice) in [
+            ("", "needs an archive"),
+            ("--archive a --ledger x:1,y:1,z:1", "not both"),
+            ("--ledger x:1,y:1,y:1", "three or five different"),
+            ("--archive a --coordinators a:1,b:1", "add a third"),
+            ("--archive a --coordinators a:1,b:1,c:1,d:1", "one, three or five"),
+            ("--archive a --coordinators a:1,b:1,b:1", "twice"),
+            ("--archive a --coordinators a:1,c:1,d:1", "give --advertise"),
+            ("--no-archive", "give --archive"),
+            ("--archive a --serve-without-archive", "backup --follow"),
+            ("--archive a --keep-outcomes 5", "keeps every outcome"),
+        ] {
+            assert!(number(flags).is_err_and(|error| error.contains(advice)), "{flags}: {:?}", number(flags));
+        }
     }
 }

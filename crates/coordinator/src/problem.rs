@@ -10,7 +10,8 @@ use axum::http::{StatusCode, header};
 use axum::response::{IntoResponse, Response};
 use axum::{Extension, Json};
 use tutti_circuit::BatchError;
-use tutti_ledger::{BatchId, Error};
+use tutti_ledger::Error;
+use tutti_records::{BatchId, Refusal};
 use tutti_scheduler::{Refused, Shortage};
 
 const WITHHELD: &str = "the cluster cannot answer now; if that lasts, its operator can see why with `tutti status`";
@@ -85,15 +86,6 @@ impl Problem {
         Problem { blames_ledger: true, ..Problem::unavailable(detail) }
     }
 
-    /// Whether a client would not send the same request again.
-    pub fn is_final(&self) -> bool {
-        self.status.is_client_error() && self.retry_after.is_none()
-    }
-
-    pub fn is_unavailable(&self) -> bool {
-        self.status == StatusCode::SERVICE_UNAVAILABLE
-    }
-
     pub fn upload_broke_off() -> Self {
         Problem::bad_request(tutti_api::UPLOAD_BROKE_OFF)
     }
@@ -161,11 +153,20 @@ impl From<BatchError> for Problem {
 impl From<Error> for Problem {
     fn from(error: Error) -> Self {
         match error {
-            Error::Pruned(_) => Problem::new(StatusCode::GONE, error),
-            Error::NoSuchQueue(_) => Problem::not_found(error),
             Error::Unavailable(_) => Problem::no_answer(error),
-            Error::Full | Error::Deposed => Problem::unavailable(error).public(),
+            Error::Full | Error::Deposed | Error::InDoubt | Error::WrongDigest => Problem::unavailable(error).public(),
             _ => Problem::unavailable(error),
+        }
+    }
+}
+
+impl From<Refusal> for Problem {
+    fn from(refusal: Refusal) -> Self {
+        match refusal {
+            Refusal::NoSuchQueue(_) => Problem::not_found(refusal),
+            Refusal::Unchanged(_) => Problem::conflict(refusal),
+            Refusal::Full | Refusal::KeysChanged | Refusal::UploadIsOver => Problem::unavailable(refusal).public(),
+            _ => Problem::unavailable(refusal),
         }
     }
 }
@@ -188,7 +189,7 @@ mod tests {
     async fn trouble_with_the_cluster_is_withheld_unless_it_is_marked_public() {
         let body = async |problem: Problem| axum::body::to_bytes(problem.into_response().into_body(), 999).await;
         let tells = async |problem| String::from_utf8_lossy(&body(problem).await.unwrap()).contains("inkwell");
-        assert!(!tells(Error::Damaged("inkwell".into()).into()).await);
+        assert!(!tells(Error::Halted("inkwell".into()).into()).await);
         assert!(!tells(Problem::new(StatusCode::INTERNAL_SERVER_ERROR, "inkwell")).await);
         assert!(tells(Problem::unavailable("inkwell").public()).await);
     }

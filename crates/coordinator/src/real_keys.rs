@@ -1,12 +1,12 @@
 //! The risks that a default may take only with test keys.
 
-use tutti_ledger::{CoordinatorRecord, QueueRecord};
+use tutti_records::QueueRecord;
 
 use crate::options::Options;
+use crate::roster::CoordinatorRecord;
 
 /// Fails if the options leave such a risk to a default. `why` says which keys are real.
 pub(crate) fn check(options: &Options, why: &str) -> anyhow::Result<()> {
-    crate::archive::require_choice(options, why)?;
     anyhow::ensure!(
         !options.exposes_plain_http() || options.api_plain_http,
         "{why}, and the network could read their tokens and batches at {}. Give every coordinator --api-tls, or an \
@@ -17,15 +17,15 @@ pub(crate) fn check(options: &Options, why: &str) -> anyhow::Result<()> {
 }
 
 /// Fails unless the other running coordinators could start with real keys too.
-pub(crate) fn check_may_add<'a>(
+pub(crate) fn check_may_add(
     options: &Options,
-    mut others: impl Iterator<Item = &'a CoordinatorRecord>,
+    mut others: impl Iterator<Item = CoordinatorRecord>,
 ) -> anyhow::Result<()> {
     check(options, "these keys are real")?;
     match others.find(|other| other.refuses_real_keys) {
         Some(other) => anyhow::bail!(
-            "these keys are real, and the coordinator {} serves plain HTTP to the network, or has no --archive. Restart \
-             it with the leader's choices of both",
+            "these keys are real, and the coordinator {} serves plain HTTP to the network. Restart it with the \
+             leader's choice of --api-tls or --api-plain-http",
             other.name
         ),
         None => Ok(()),

@@ -12,7 +12,7 @@ use tokio::sync::oneshot;
 use tutti_circuit::{BatchError, SliceId};
 use tutti_executor::{Failure, Limits, SplitBatch, SplitResult, Splitter};
 use tutti_keys::KeySet;
-use tutti_ledger::Digest;
+use tutti_records::Digest;
 
 use crate::Options;
 use crate::check::{SPLIT_TIME_MAX, with_flag};
@@ -33,7 +33,7 @@ pub(crate) struct Splitters {
     /// The limits for an upload.
     time: Duration,
     memory_mib: u64,
-    /// Whether the ledger is one that other coordinators can share.
+    /// Whether there are other coordinators.
     may_have_standbys: bool,
     idle: Mutex<Vec<Executor>>,
     /// The last batch that was taken and split again, or else the example. An executor that crashes on it too is itself at fault.
@@ -76,7 +76,7 @@ impl Splitters {
             recipe: recipe_digest(keys),
             time: piece_time_max(options),
             memory_mib: options.check_memory.unwrap_or(tutti_executor::default_memory_mib(&keys.manifest.shape)),
-            may_have_standbys: !options.ledger.is_empty(),
+            may_have_standbys: options.coordinators.len() > 1,
             idle: Mutex::default(),
             control: Mutex::default(),
             trouble: Mutex::default(),
@@ -278,5 +278,5 @@ fn thread_is_lost(error: impl std::fmt::Display) -> Failure {
 }
 
 fn recipe_digest(KeySet { recipe, .. }: &KeySet) -> Digest {
-    tutti_ledger::digest(format!("{} {} {:?}", recipe.kind, recipe.params, recipe.assets.hashes()).as_bytes())
+    tutti_records::digest(format!("{} {} {:?}", recipe.kind, recipe.params, recipe.assets.hashes()).as_bytes())
 }

@@ -1,5 +1,8 @@
-//! When a standby replaces a leader whose heartbeat in the ledger has not timed out. Workers dial every coordinator, and
-//! tell each one which leader they follow. Paused or dead workers say nothing, so a mere shortage deposes nobody.
+//! When a standby bids for the lead. Nothing else decides that. Workers dial every coordinator, and tell each one which
+//! leader they follow. Paused or dead workers say nothing, so a mere shortage deposes nobody.
+//!
+//! **The seat is vacant.** The leader has resigned, or most coordinators hear no able one: it is paused, its machine is gone,
+//! or it cannot save. The ledger says when that is so.
 //!
 //! **The leader's process has died.** The kernel closes its connections, so its workers have no leader. A standby then
 //! dials the leader's port. If the kernel there refuses, nothing listens on it any more. Neither sign is enough alone:
@@ -11,22 +14,25 @@
 //! some of those may not reach this standby. So leadership moves only to a coordinator with more workers, and cannot
 //! go round for ever.
 //!
-//! **The leader is slow.** Its heartbeat has its [delay](tutti_ledger::delay), and a standby that is far quicker takes over.
-//!
-//! A leader that is paused, or whose machine is gone, is replaced when its heartbeat stops.
+//! **The leader is slow.** Its heartbeat says how long its calls to the ledger's copies take, and a standby that is far
+//! quicker takes over (journal/slow-leader.md).
 
 use std::io::ErrorKind;
 use std::time::Duration;
 
 use futures::FutureExt;
 use tokio::net::TcpStream;
-use tokio::time::{Instant, sleep_until, timeout_at};
+use tokio::time::{Instant, sleep, sleep_until, timeout_at};
 use tokio_util::task::AbortOnDropHandle;
 use tracing::{info, warn};
-use tutti_ledger::delay::is_far_slower;
-use tutti_ledger::{Beat, LeaderRecord};
+use tutti_ledger::Ledger;
+use tutti_records::LeaderRecord;
 
-use crate::linked_workers::Counts;
+use crate::linked_workers::{Counts, LinkedWorkers};
+use crate::roster::OtherCoordinator;
+
+/// How often a standby looks at its leader. That asks no other node.
+const POLL_PERIOD: Duration = Duration::from_millis(25);
 
 /// One attempt to reach the leader's port takes this long unless it is refused, which bounds how often it is dialled.
 const DIAL_TIME: Duration = Duration::from_millis(150);
@@ -38,18 +44,31 @@ const GAIN_MIN: u32 = 2;
 
 /// If leading is itself what makes a coordinator slow, each replaces a slow leader no more often than this.
 const SLOW_TAKEOVER_GAP_MIN: Duration = Duration::from_secs(60);
+/// A change of leader costs about 0.3 s once, and a batch waits for about 20 of its leader's round trips. So a gain of this
+/// much pays within one batch, and zones of one region never differ by as much.
+const DELAY_GAIN_MIN: Duration = Duration::from_millis(40);
+/// When every node is slow, their delays differ by chance, but not by this factor.
+const DELAY_RATIO_MIN: u32 = 4;
+
+/// What a leader's heartbeat says of it.
+#[derive(Clone, Copy)]
+struct Beat {
+    workers: u32,
+    delay: Duration,
+}
 
 /// The last epoch whose leader this coordinator found slow, and when.
 #[derive(Default)]
-pub(crate) struct SlowLeaders(Option<(u64, Instant)>);
+struct SlowLeaders(Option<(u64, Instant)>);
 
 impl SlowLeaders {
-    /// `delay` and `linked` are this standby's. A few workers may always be on their way in or out, but it must have
-    /// nearly as many as the leader, or the leader would take the seat back.
-    pub fn is_due(&mut self, leader: &LeaderRecord, beat: Beat, delay: Option<Duration>, linked: u32) -> bool {
+    /// `delay` and `linked` are this standby's. A delay of zero is not known. A few workers may always be on their way in or
+    /// out, but the standby must have nearly as many as the leader, or the leader would take the seat back.
+    fn is_due(&mut self, leader: &LeaderRecord, beat: Beat, delay: Duration, linked: u32) -> bool {
         let is_too_soon =
             self.0.is_some_and(|(epoch, at)| epoch != leader.epoch && at.elapsed() < SLOW_TAKEOVER_GAP_MIN);
-        if is_too_soon || !is_far_slower(beat.delay, delay) || linked < beat.workers - beat.workers / 8 {
+        let is_far_slower = !delay.is_zero() && beat.delay >= delay * DELAY_RATIO_MIN + DELAY_GAIN_MIN;
+        if is_too_soon || !is_far_slower || linked < beat.workers - beat.workers / 8 {
             return false;
         }
         warn!(leader = leader.name, its_delay = ?beat.delay, own_delay = ?delay, "the leader's network or machine is slow");
@@ -67,15 +86,46 @@ pub(crate) struct Takeover {
     dial: Option<AbortOnDropHandle<bool>>,
     /// The epoch whose leader is short of workers, and since when.
     shortage: Option<(u64, Instant)>,
+    slow_leaders: SlowLeaders,
 }
 
 impl Takeover {
     pub fn new(workers_needed: u32, workers_expected: u32) -> Self {
-        Takeover { workers_needed, workers_expected, most_led: None, dial: None, shortage: None }
+        let slow_leaders = SlowLeaders::default();
+        Takeover { workers_needed, workers_expected, most_led: None, dial: None, shortage: None, slow_leaders }
     }
 
-    /// A standby calls this on each poll of the ledger, with the leader's count of workers and with its own.
-    pub fn is_due(&mut self, leader: &LeaderRecord, linked_to_leader: u32, here: Counts) -> bool {
+    /// Returns when this coordinator should bid.
+    pub async fn until_due(&mut self, ledger: &Ledger, workers: &LinkedWorkers) {
+        (self.most_led, self.dial, self.shortage) = (None, None, None);
+        let has_other_reason = async {
+            // The pause comes first, so that a bid which has failed is not repeated at once.
+            sleep(DIAL_TIME).await;
+            while !self.should_replace_leader(ledger, workers) {
+                sleep(POLL_PERIOD).await;
+            }
+        };
+        tokio::select! {
+            () = ledger.vacancy() => {}
+            () = has_other_reason => {}
+        }
+    }
+
+    fn should_replace_leader(&mut self, ledger: &Ledger, workers: &LinkedWorkers) -> bool {
+        let health = ledger.health();
+        let leader = ledger.confirmed().borrow().as_ref().and_then(|view| view.state().leader().cloned());
+        let heard = OtherCoordinator::leader(&health).filter(|_| health.trouble.is_none());
+        let Some((leader, heard)) = leader.zip(heard).filter(|(leader, heard)| leader.name == heard.record.name) else {
+            self.shortage = None;
+            return false;
+        };
+        let beat = Beat { workers: heard.record.workers_linked, delay: heard.peer.delay };
+        let here = workers.counts(leader.epoch);
+        self.has_lost_workers(&leader, beat.workers, here)
+            || self.slow_leaders.is_due(&leader, beat, health.delay, here.linked)
+    }
+
+    fn has_lost_workers(&mut self, leader: &LeaderRecord, linked_to_leader: u32, here: Counts) -> bool {
         let is_short = self.is_short(Counts { led: here.led.max(linked_to_leader), ..here });
         self.shortage.take_if(|(epoch, _)| !is_short || *epoch != leader.epoch);
         let is_cut_off =
@@ -165,8 +215,8 @@ mod tests {
         let mut slow_leaders = SlowLeaders::default();
         let mut is_due = |epoch, leader_ms, linked| {
             let leader = LeaderRecord { name: "leader".into(), address: String::new(), epoch };
-            let beat = Beat { count: 1, workers: 16, delay: Some(Duration::from_millis(leader_ms)) };
-            slow_leaders.is_due(&leader, beat, Some(Duration::from_millis(2)), linked)
+            let beat = Beat { workers: 16, delay: Duration::from_millis(leader_ms) };
+            slow_leaders.is_due(&leader, beat, Duration::from_millis(2), linked)
         };
         assert!(!is_due(1, 10, 16) && !is_due(1, 200, 10));
         assert!(is_due(1, 200, 15) && is_due(1, 200, 15), "a bid that has failed is repeated");

@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use axum::http::{HeaderMap, HeaderValue, Method, Request, StatusCode, header};
 use tracing::{info, warn};
-use tutti_ledger::{DEFAULT_QUEUE, QueueName};
 use tutti_net::credentials::{Grant, TokenRole, Tokens};
+use tutti_records::{DEFAULT_QUEUE, QueueName};
 
 use super::shares::{Place, Share, Shares};
 use crate::node::Node;

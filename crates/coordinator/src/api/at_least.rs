@@ -8,7 +8,8 @@ use axum::http::Method;
 use axum::middleware::Next;
 use axum::response::Response;
 use serde::Deserialize;
-use tutti_ledger::{BatchId, DEFAULT_QUEUE, Error, check_queue_name};
+use tutti_ledger::View;
+use tutti_records::{BatchId, DEFAULT_QUEUE, check_queue_name};
 
 use super::access::{Caller, split_path};
 use super::call::Answer;
@@ -32,21 +33,19 @@ pub(super) async fn check(State(node): State<Arc<Node>>, request: Request, next:
         let Query(Options { at_least }) = Query::try_from_uri(request.uri()).map_err(Problem::bad_request)?;
         if at_least > 0 {
             let queue = named.or(caller.scope.as_deref()).unwrap_or(DEFAULT_QUEUE);
-            check_given_out(&node, caller, queue, at_least).await?;
+            check_given_out(&node, queue, at_least).await?;
         }
     }
     Ok(next.run(request).await)
 }
 
-async fn check_given_out(node: &Node, caller: &Caller, queue: &str, id: BatchId) -> Answer<()> {
+async fn check_given_out(node: &Node, queue: &str, id: BatchId) -> Answer<()> {
     check_queue_name(queue).map_err(Problem::not_found)?;
-    let last_accepted = async {
-        match node.ledger.progress(queue).await {
-            Err(Error::NoSuchQueue(_)) => Ok(0), // A ledger that has gone back may lack the whole queue.
-            progress => progress.map(|progress| progress.last_accepted),
-        }
-    };
-    let last_accepted = caller.share.reads.in_turn(node.reads.in_turn(last_accepted)).await?;
+    let last_in = |view: View| view.state().progress(queue).last_accepted;
+    if last_in(node.confirmed()?) >= id {
+        return Ok(());
+    }
+    let last_accepted = last_in(node.ledger.fresh().await?);
     if last_accepted >= id {
         return Ok(());
     }

@@ -6,7 +6,10 @@ use axum::Extension;
 use axum::extract::{FromRequestParts, Query, RawPathParams};
 use axum::http::request::Parts;
 use serde::de::DeserializeOwned;
-use tutti_ledger::{BatchId, DEFAULT_QUEUE, Digest, QueueName, check_queue_name, checksum};
+use tutti_ledger::View;
+use tutti_records::{
+    BatchId, DEFAULT_QUEUE, Digest, Outcome, Progress, QueueName, Refusal, Subject, check_queue_name, checksum,
+};
 
 use super::access::{Caller, split_path};
 use crate::leader::Leader;
@@ -53,19 +56,31 @@ impl FromRequestParts<Arc<Node>> for Call {
 }
 
 impl Call {
-    /// Reads the ledger in the token's turn, and then in everybody's.
+    /// A view that holds all that was confirmed before this call. It takes no turn, since all who wait share one check.
+    pub async fn fresh(&self) -> Answer<View> {
+        let view = self.node.ledger.fresh().await?;
+        self.check_intact()?;
+        Ok(view)
+    }
+
+    /// Reads the mirror in the token's turn, and then in everybody's.
     pub async fn read<T>(&self, read: impl Future<Output = Result<T, tutti_ledger::Error>>) -> Answer<T> {
         let answer = self.caller.share.reads.in_turn(self.node.reads.in_turn(read)).await;
         self.check_intact()?;
         answer
     }
 
-    /// As [`Call::read`], for an upload that has its room. Such uploads are few, and a slow ledger must not get one refused.
-    pub async fn read_patiently<T>(&self, read: impl Future<Output = Result<T, tutti_ledger::Error>>) -> Answer<T> {
-        let _turns = (self.caller.share.reads.wait().await, self.node.reads.wait().await);
-        let answer = read.await;
+    /// How far the queue has come in this view. A removed queue can be read.
+    pub fn progress(&self, view: &View) -> Answer<Progress> {
+        let standing = view.state().standing(&self.queue);
         self.check_intact()?;
-        Ok(answer?)
+        Ok(standing.ok_or_else(|| Refusal::NoSuchQueue(self.queue.clone()))?.progress)
+    }
+
+    /// The outcome of one id in this view, if it has one.
+    pub async fn outcome(&self, view: &View, id: BatchId) -> Answer<Option<Outcome>> {
+        let earlier = self.read(view.earlier(vec![Subject::Outcome { queue: self.queue.clone(), id }])).await?;
+        Ok(view.state().outcome(&earlier, &self.queue, id))
     }
 
     /// Checks that what has been read under the queue's name was read under the right one.

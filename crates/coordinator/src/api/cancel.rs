@@ -3,14 +3,15 @@
 
 use axum::Json;
 use axum::http::StatusCode;
-use tutti_api::{Acknowledgement, Batch, NO_SUCH_BATCH, State};
-use tutti_ledger::{Cancellation, Error};
+use tutti_api::{Acknowledgement, NO_SUCH_BATCH};
+use tutti_ledger::Error;
+use tutti_records::{Cancel, Cancellation, Outcome, Request};
 
 use super::call::{Answer, Call, Leading};
 use crate::problem::Problem;
 
 pub(super) async fn cancel(call: Call, leader: Leading) -> Answer<Json<Acknowledgement>> {
-    let (id, Call { node, queue, .. }) = (call.batch_id()?, call);
+    let id = call.batch_id()?;
     let confirmation = Json(Acknowledgement { batch_id: id });
     let in_doubt = Problem::new(
         StatusCode::GONE,
@@ -19,28 +20,26 @@ pub(super) async fn cancel(call: Call, leader: Leading) -> Answer<Json<Acknowled
              was published for it is still valid"
         ),
     );
-    match leader.term.cancel(&queue, id).await {
-        Ok(Cancellation::Recorded) => Ok(confirmation),
-        Ok(Cancellation::InDoubt) => Err(in_doubt),
-        Ok(Cancellation::HasOutcome) => {
-            // The outcome that a restore gave to a lost id shows only in its turn.
-            let Some(json) = node.ledger.outcome(&queue, id).await? else { return Err(in_doubt) };
-            let outcome = serde_json::from_slice(&json)
-                .map_err(|_| Error::Damaged(format!("the outcome of batch {id} cannot be read")))?;
-            match outcome {
-                Batch { lost: true, .. } => Err(in_doubt),
-                // A batch that has failed gets 200 too, so that a repeated request gets the answer of the first.
-                Batch { state: State::Failed { .. }, .. } => Ok(confirmation),
-                _ => Err(Problem::conflict(format!(
-                    "batch {id} is published; to leave its proof behind, submit the next batch with rewind"
-                ))),
-            }
-        }
-        Ok(Cancellation::NoSuchBatch) => Err(Problem::not_found(format!("{NO_SUCH_BATCH} {id}"))),
-        Err(Error::Deposed) => {
+    let reply = match leader.term.submit(Request::Cancel { queue: call.queue.clone(), id, reason: Cancel::Asked }).await
+    {
+        Err(Error::InDoubt) => {
             let detail = format!("the leader changed, so batch {id} may or may not be cancelled; ask again");
-            Err(Problem::unavailable(detail).public())
+            return Err(Problem::unavailable(detail).public());
         }
-        Err(error) => Err(error.into()),
+        reply => reply?,
+    };
+    match reply.cancellation()? {
+        Cancellation::Recorded => Ok(confirmation),
+        Cancellation::InDoubt => Err(in_doubt),
+        Cancellation::HasOutcome => match call.outcome(&leader.term.view(), id).await? {
+            // A batch that has failed gets 200 too, so that a repeated request gets the answer of the first.
+            Some(Outcome::Failure(_)) => Ok(confirmation),
+            Some(Outcome::Proof(_)) => Err(Problem::conflict(format!(
+                "batch {id} is published; to leave its proof behind, submit the next batch with rewind"
+            ))),
+            Some(deleted @ Outcome::Deleted { .. }) => crate::outcome::for_clients(id, deleted).and(Err(in_doubt)),
+            Some(Outcome::Lost(_)) | None => Err(in_doubt),
+        },
+        Cancellation::NoSuchBatch => Err(Problem::not_found(format!("{NO_SUCH_BATCH} {id}"))),
     }
 }

@@ -10,9 +10,9 @@ use axum::http::{self, StatusCode};
 use axum::middleware::Next;
 use axum::response::Response;
 use hyper_util::rt::TokioIo;
-use tokio::time::{Instant, sleep, timeout};
-use tutti_api::TICKET_HEADER;
-use tutti_ledger::LeaderRecord;
+use tokio::time::{Instant, sleep};
+use tutti_api::{LEDGER_HEADER, TICKET_HEADER};
+use tutti_records::LeaderRecord;
 
 use super::call::{Answer, Call};
 use crate::leader::Leader;
@@ -22,15 +22,13 @@ use crate::problem::Problem;
 /// How long a request waits for there to be a leader. A change of leader takes less, so clients do not notice one.
 pub(super) const LEADER_WAIT_MAX: Duration = Duration::from_secs(4);
 pub(super) const POLL_PERIOD: Duration = Duration::from_millis(100);
-/// If the campaign has seen no leader for this long, it may have stopped polling, as it does after giving way.
-const NEWS_GAP_MAX: Duration = Duration::from_secs(1);
-/// How many calls to the archive, one after another, a request may wait for: those of a change, and of two comparisons.
+/// How many calls to the archive, one after another, a request may wait for: those of a fresh check, and of a change.
 const ARCHIVE_CALLS_MAX: u32 = 10;
 /// How long a standby waits for a leader that it can reach. The leader's own limit is lower, however slow its archive.
 const RELAY_TIME_MAX: Duration = Duration::from_secs(28);
 const ANSWER_BYTES_MAX: usize = 64 << 20;
 
-/// Who leads, as the ledger has just said.
+/// Who leads, by the confirmed view. A leader confirms its own term before it answers.
 pub(super) enum Route {
     Here(Arc<Leader>),
     There(LeaderRecord),
@@ -44,15 +42,12 @@ pub(super) enum Unanswered {
     InDoubt,
 }
 
-/// Marks an answer whose handler has itself compared the ledger with the archive. A slow archive leaves no time to do so twice.
-#[derive(Clone)]
-pub(super) struct Compared;
-
-pub(super) async fn route(node: &Node) -> Result<Option<Route>, tutti_ledger::Error> {
-    Ok(node.ledger.leader().await?.and_then(|record| match node.leader() {
-        Some(leader) if leader.term.epoch() == record.epoch => Some(Route::Here(leader)),
+pub(super) fn route(node: &Node) -> Result<Option<Route>, tutti_ledger::Error> {
+    let view = node.confirmed()?;
+    Ok(view.state().leader().and_then(|record| match node.leader() {
+        Some(leader) if leader.is_leading_in(&view) => Some(Route::Here(leader)),
         _ if record.name == node.name => None,
-        _ => Some(Route::There(record)),
+        _ => Some(Route::There(record.clone())),
     }))
 }
 
@@ -74,27 +69,14 @@ pub(super) async fn to_leader(call: Call, _: Request, next: Next) -> Answer<Resp
     let is_with_leader = AtomicBool::new(false);
     let answer = async {
         loop {
-            match call.read(route(node)).await? {
-                Some(Route::Here(leader)) => {
-                    leader.learn_all_that_was_shown().await;
+            match route(node)? {
+                Some(Route::Here(leader)) if leader.is_leading_in(&call.fresh().await?) => {
+                    leader.catch_up(); // The scheduler must know all that any coordinator has shown.
                     head.extensions.insert(leader.clone());
                     let response = next.clone().run(Request::from_parts(head.clone(), Body::empty())).await;
-                    // The ledger has confirmed a change that succeeded.
-                    if !head.method.is_safe() && !response.status().is_client_error() {
-                        return Ok(response);
-                    }
-                    // A leader that was paused may have shown its successor's work as its own, or missed it.
-                    let is_compared = response.extensions().get::<Compared>().is_some();
-                    let confirm = async {
-                        if is_compared {
-                            return Ok(matches!(route(node).await?, Some(Route::Here(_))));
-                        }
-                        match leader.term.confirm().await {
-                            Err(tutti_ledger::Error::Deposed) => Ok(false),
-                            confirmed => confirmed.map(|()| true),
-                        }
-                    };
-                    if call.read(confirm).await? && node.leader().is_some_and(|now| Arc::ptr_eq(&now, &leader)) {
+                    // The ledger has confirmed a change that succeeded. A term that has ended forgets its workers and batches.
+                    let is_change = !head.method.is_safe() && !response.status().is_client_error();
+                    if is_change || !leader.term.has_ended() {
                         return Ok(response);
                     }
                 }
@@ -110,7 +92,7 @@ pub(super) async fn to_leader(call: Call, _: Request, next: Next) -> Answer<Resp
                     }
                     is_with_leader.store(false, Relaxed);
                 }
-                None => {}
+                Some(Route::Here(_)) | None => {}
             }
             sleep(POLL_PERIOD).await;
         }
@@ -128,7 +110,7 @@ async fn until_overdue(node: &Node, is_with_leader: &AtomicBool) {
         if is_with_leader.load(Relaxed) && node.leader_contact.is_flawless() {
             RELAY_TIME_MAX
         } else {
-            LEADER_WAIT_MAX + ARCHIVE_CALLS_MAX * node.ledger.archive_delay()
+            LEADER_WAIT_MAX + ARCHIVE_CALLS_MAX * node.ledger.health().delay
         }
     };
     let began = Instant::now();
@@ -145,6 +127,9 @@ pub(super) async fn ask(
     request: http::request::Builder,
     body: Body,
 ) -> Result<Response, Unanswered> {
+    // Another ledger's coordinator may have taken the leader's address.
+    let request =
+        node.ledger_id.borrow().iter().fold(request, |request, id| request.header(LEDGER_HEADER, id.to_string()));
     let mut request = request.body(body).map_err(|_| Unanswered::Undelivered)?;
     for (name, value) in caller.headers(&node.name) {
         request.headers_mut().insert(name, value);
@@ -160,26 +145,10 @@ pub(super) async fn ask(
     };
     let answer = tokio::select! {
         answer = exchange => answer.ok(),
-        () = until_replaced(node, leader.epoch) => None,
+        () = node.until_confirmed(|state| state.leader() != Some(leader)) => None,
     };
     match answer {
         Some(answer) if answer.status() == StatusCode::MISDIRECTED_REQUEST => Err(Unanswered::Undelivered),
         answer => answer.ok_or(failure),
-    }
-}
-
-/// Goes by the campaign's polls. Each read is an entry in etcd's log, so a poll for each open upload would crowd that log.
-async fn until_replaced(node: &Node, epoch: u64) {
-    let mut seen = node.epoch_seen.subscribe();
-    loop {
-        let news = timeout(NEWS_GAP_MAX, seen.changed()).await.map(|_| *seen.borrow());
-        let is_replaced = match news {
-            Ok(now) if now >= epoch => now > epoch,
-            // A lower epoch is from a poll that was slow, or from a ledger that has gone back.
-            _ => node.ledger.leader().await.is_ok_and(|now| now.is_some_and(|now| now.epoch != epoch)),
-        };
-        if is_replaced {
-            return;
-        }
     }
 }

@@ -1,29 +1,34 @@
 //! What every request passes on its way in and out: whether it may be answered, and how much it is told of a problem.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use axum::body::{Body, HttpBody};
 use axum::extract::{Request, State};
 use axum::http::{Method, StatusCode, header};
 use axum::middleware::Next;
 use axum::response::{IntoResponse, Response};
-use tutti_ledger::DEFAULT_QUEUE;
+use tutti_api::LEDGER_HEADER;
+use tutti_ledger::{Error, Peer};
+use tutti_records::{DEFAULT_QUEUE, LedgerId};
 
 use super::access::{Caller, authorize, split_path};
 use super::call::Answer;
 use super::shares::Share;
 use crate::node::Node;
 use crate::problem::Problem;
+use crate::roster::SILENCE_MAX;
+
+/// The time of three heartbeats.
+const CATCH_UP_TIME: Duration = Duration::from_millis(300);
 
 /// Middleware. Only a token for the whole fleet is told what is wrong with the cluster. Where the request knows only
 /// that the ledger or the leader was silent, that token is told why, if that is known.
 pub(super) async fn pass(State(node): State<Arc<Node>>, request: Request, next: Next) -> Response {
+    let has_token = request.extensions().get::<Caller>().is_some();
     let is_operator = request.extensions().get::<Caller>().is_some_and(|caller| caller.scope.is_none());
     // Only a read can be refused once it has been carried out. The other answers are small.
     let reader = request.extensions().get::<Caller>().filter(|_| request.method() == Method::GET).cloned();
-    let is_of_batch =
-        split_path(request.uri().path()).is_some_and(|(_, route)| matches!(route[..], ["batches", _, ..]));
-    let why_in_doubt = node.workers.why_in_doubt().filter(|_| is_of_batch && request.method() != Method::PUT);
     let is_of_default =
         split_path(request.uri().path()).is_some_and(|(queue, _)| queue.is_none_or(|it| it == DEFAULT_QUEUE));
     let awaits_default = is_of_default && node.leader().is_none() && node.queues.borrow().is_empty();
@@ -32,21 +37,20 @@ pub(super) async fn pass(State(node): State<Arc<Node>>, request: Request, next: 
         (Ok(()), None) => next.run(request).await,
         (Err(problem), _) => problem.into_response(),
     };
-    if let Some(why) = why_in_doubt.filter(|_| response.status() == StatusCode::NOT_FOUND) {
-        response = Problem::unavailable(why).into_response();
-    }
     // A 404 that a leader has given comes with no `Problem`, and stands.
     if awaits_default && response.status() == StatusCode::NOT_FOUND && response.extensions().get::<Problem>().is_some()
     {
         let detail = "the ledger has no queue until its first leader adds one; if that lasts, run `tutti status`";
         response = Problem::no_answer(detail).public().into_response();
     }
-    let Some(problem) = response.extensions_mut().remove::<Problem>().filter(|_| is_operator) else { return response };
-    let fullness = || node.ledger.is_full().then(|| tutti_ledger::Error::Full.to_string());
-    match node.ledger_outage().or_else(fullness) {
-        Some(cause) if problem.blames_ledger => Problem::unavailable(cause).public().into_response(),
-        _ => problem.public().into_response(),
+    if let Some(problem) = response.extensions_mut().remove::<Problem>().filter(|_| is_operator) {
+        let cause = problem.blames_ledger.then(|| node.ledger.health().trouble).flatten();
+        response = cause.map_or(problem, Problem::unavailable).public().into_response();
     }
+    if let Some(id) = node.ledger_id.borrow().filter(|_| has_token) {
+        response.headers_mut().insert(LEDGER_HEADER, id.to_string().parse().expect("an id is hexadecimal digits"));
+    }
+    response
 }
 
 /// Counts a whole answer against its token. A stream counts its own pieces.
@@ -63,13 +67,12 @@ fn admit(node: &Node, request: &Request) -> Answer<()> {
     authorize(request.extensions().get(), request.method(), request.uri().path())?;
     check_origin(request)?;
     let Some((_, route)) = split_path(request.uri().path()) else { return Ok(()) };
-    match route[..] {
-        // These routes can give the first verifying keys without the ledger. They make the check themselves for any others.
-        ["key" | "verifying-keys"] => return Ok(()),
-        // A coordinator that no worker serves still describes itself, so that an operator can see why.
-        ["status" | "cluster"] => return check_started(node),
-        _ => check_may_answer(node)?,
+    check_ledger_is_meant(node, request)?;
+    // These routes can give the first verifying keys without the ledger. They make the check themselves for any others.
+    if matches!(route[..], ["key" | "verifying-keys"]) {
+        return Ok(());
     }
+    check_may_answer(node)?;
     let is_direct = request.extensions().get::<Caller>().is_none_or(|caller| caller.via.is_none());
     if is_direct
         && matches!(route[..], ["batches", ..])
@@ -91,14 +94,27 @@ fn check_origin(request: &Request) -> Answer<()> {
     Err(Problem::new(StatusCode::FORBIDDEN, "a web page of another origin may only send GET"))
 }
 
-/// Whether this coordinator may answer from its ledger. One whose ledger no worker serves neither gives out ids nor says
-/// what became of one, since the cluster's ids are another ledger's.
-pub(super) fn check_may_answer(node: &Node) -> Answer<()> {
-    check_started(node)?;
-    node.workers.why_unserved().map_or(Ok(()), |why| Err(Problem::unavailable(why)))
+/// Every ledger gives out the same ids, so a client may name the one that it means. Another coordinator may keep that one.
+fn check_ledger_is_meant(node: &Node, request: &Request) -> Answer<()> {
+    for named in request.headers().get_all(LEDGER_HEADER) {
+        let named: LedgerId = named.to_str().unwrap_or_default().parse().map_err(Problem::bad_request)?;
+        let detail = match *node.ledger_id.borrow() {
+            Some(own) if own == named => continue,
+            Some(own) => {
+                format!("the request is for the ledger {named}, and this coordinator keeps {own}; ask another")
+            }
+            None => "this coordinator has not found its ledger yet; ask another".into(),
+        };
+        return Err(Problem::unavailable(detail).public());
+    }
+    Ok(())
 }
 
-fn check_started(node: &Node) -> Answer<()> {
+/// Whether this coordinator may answer from its ledger.
+pub(super) fn check_may_answer(node: &Node) -> Answer<()> {
+    if let Some(halt) = node.ledger.health().halt {
+        return Err(Error::Halted(halt).into());
+    }
     let detail = "this coordinator is starting, and waits for its ledger or its keys; ask another, and see its log";
     if node.has_started() { Ok(()) } else { Err(Problem::no_answer(detail).public()) }
 }
@@ -112,9 +128,29 @@ pub(super) async fn readyz(State(node): State<Arc<Node>>) -> Answer<&'static str
     }
     let detail = "this coordinator cannot use the ledger; ask another, and run `tutti status`";
     let is_ready = node.has_started()
-        && node.can_read_ledger()
-        && node.workers.why_unserved().is_none()
-        && node.why_unfit().is_none()
-        && !node.workers.awaits_worker();
-    if is_ready && node.can_take_batches() { Ok("ok\n") } else { Err(Problem::unavailable(detail).public()) }
+        && node.contact.is_working()
+        && node.ledger.health().trouble.is_none()
+        && node.why_out_of_service().is_none();
+    healthy_if(is_ready, detail)
+}
+
+/// `GET /healthz/disk`, which depends on no other node. Kubernetes may delete every pod that is not ready at once.
+pub(super) async fn own_disk(State(node): State<Arc<Node>>) -> Answer<&'static str> {
+    healthy_if(node.ledger.health().disk_trouble.is_none(), "this coordinator's disk does not work; see its log")
+}
+
+/// `GET /healthz/others`: whether the other mirrors could do without this one.
+pub(super) async fn other_mirrors(State(node): State<Arc<Node>>) -> Answer<&'static str> {
+    // A busy ledger is always an entry further here than in the others' last heartbeats.
+    let reached = node.ledger.health().confirmed;
+    tokio::time::sleep(CATCH_UP_TIME).await;
+    let works = |peer: &&Peer| {
+        peer.silence < SILENCE_MAX && peer.trouble.is_none() && peer.disk_trouble.is_none() && peer.confirmed >= reached
+    };
+    let working = node.ledger.health().others.values().filter(works).count();
+    healthy_if(working + 1 >= node.options.coordinators.len(), "another coordinator's mirror is down or behind")
+}
+
+fn healthy_if(is_healthy: bool, detail: &str) -> Answer<&'static str> {
+    if is_healthy { Ok("ok\n") } else { Err(Problem::unavailable(detail).public()) }
 }

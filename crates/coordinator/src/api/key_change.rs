@@ -3,31 +3,18 @@
 use std::sync::Arc;
 
 use tutti_keys::Manifest;
-use tutti_ledger::{KeySetRecord, KeySets};
+use tutti_records::{KeySetRecord, KeySets};
 
 use super::call::Answer;
 use crate::keyring::OpenKeys;
 use crate::node::Node;
 use crate::problem::Problem;
-use crate::twin_keys::why_batches_mix;
 
-/// Refuses keys of an earlier release's that this one would not make.
+/// Refuses stored keys that setup would not make.
 pub(super) async fn vet(node: &Node, keys: &OpenKeys) -> Answer<()> {
     node.keyring.vet(keys).await.map_err(|error| {
         Problem::conflict(format!("the keys `{}` enter service only with --force: {error:#}", keys.record.name))
     })
-}
-
-/// Refuses keys whose batches cannot be told from those of the current keys.
-pub(super) async fn check_batches_differ(node: &Node, sets: &KeySets, next: &KeySetRecord) -> Answer<()> {
-    let current = &sets[sets.current];
-    let (old, new) = (manifest_of(node, current).await?, manifest_of(node, next).await?);
-    match old.zip(new).and_then(|(old, new)| why_batches_mix([(current, &old), (next, &new)])) {
-        Some(why) => Err(Problem::conflict(format!(
-            "{why}; make the new keys again with this release. With --force, the queue takes no batch until one is removed"
-        ))),
-        None => Ok(()),
-    }
 }
 
 /// Refuses keys that anyone could forge for in place of real ones, keys that none of a rollup's batches would fit,

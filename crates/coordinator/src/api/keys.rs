@@ -8,11 +8,11 @@ use axum::response::IntoResponse;
 use serde::Deserialize;
 use tutti_api::{KeyRole, KeySet, KeySets};
 use tutti_keys::{INSECURE_WARNING, is_test_key, key_lines};
-use tutti_ledger::{Alternate, DEFAULT_QUEUE, KeptKey, KeyChange, KeySetRecord, QueueChange};
+use tutti_records::{Alternate, DEFAULT_QUEUE, KeyChange, KeySetRecord, QueueChange, Refusal};
 
 use super::call::{Answer, Call, Force, Leading};
 use super::gate::check_may_answer;
-use super::key_change::{check_batches_differ, check_may_follow, check_stays_real, vet};
+use super::key_change::{check_may_follow, check_stays_real, vet};
 use super::queues::{change, open_folder};
 use crate::outcome::key_digest;
 use crate::problem::Problem;
@@ -25,9 +25,13 @@ struct Which {
 /// The current set's largest verifying key, or the key with a digest that an outcome gives.
 pub(super) async fn verifying_key(call: Call) -> Answer<impl IntoResponse> {
     let Which { digest } = call.query()?;
-    let set = match (find_set(&call, digest.as_deref()).await, &digest) {
-        (Err(problem), Some(digest)) => kept_for_outcomes(&call, digest).await?.ok_or(problem)?,
-        (set, _) => set?,
+    let set = match (digest.as_deref().and_then(|digest| kept_in_ledger(&call, digest)), &digest) {
+        (Some(set), _) => set,
+        (None, None) => find_set(&call, None).await?,
+        // The confirmed view may have been behind the fresh one that this has waited for.
+        (None, Some(digest)) => {
+            find_set(&call, Some(digest)).await.or_else(|why| kept_in_ledger(&call, digest).ok_or(why))?
+        }
     };
     let key = digest.and_then(|digest| set.key_with(&digest)).or(set.keys.last()).expect("a set has a key");
     Ok((set.warning(), format!("0x{}", hex::encode(key))))
@@ -74,7 +78,8 @@ async fn find_set(call @ Call { node, queue, .. }: &Call, digest: Option<&str>) 
         return Ok(first);
     }
     check_may_answer(node)?;
-    let sets = call.read(node.ledger.confirmed(|| node.ledger.queue(queue))).await?.sets;
+    let view = call.fresh().await?;
+    let sets = &view.state().queue(queue).ok_or_else(|| Refusal::NoSuchQueue(queue.clone()))?.sets;
     let Some(digest) = digest else { return Ok(SetKeys::in_ledger(&sets[sets.current])) };
     if let Some(set) = sets.all.iter().rfind(|set| key_digest(&set.verifying_key) == digest) {
         return Ok(SetKeys::in_ledger(set));
@@ -89,29 +94,14 @@ async fn find_set(call @ Call { node, queue, .. }: &Call, digest: Option<&str>) 
     Err(Problem::not_found("no key has this digest; /v1/keys lists the sets"))
 }
 
-/// A smaller size's key that one of the queue's outcomes names. The ledger has such a key, whatever has become of its set.
-async fn kept_for_outcomes(call: &Call, digest: &str) -> Answer<Option<SetKeys>> {
-    check_may_answer(&call.node)?;
-    call.read(call.node.ledger.progress(&call.queue)).await?;
-    if digest.len() != key_digest(&[]).len() || !digest.bytes().all(|byte| byte.is_ascii_alphanumeric()) {
-        return Ok(None);
-    }
-    let key = match call.read(call.node.ledger.verifying_key_of(&call.queue, digest)).await? {
-        Some(KeptKey::Own(key)) => Some(key),
-        Some(KeptKey::OfSomeQueue(key)) if call.caller.scope.is_none() || has_unreadable_set(call).await? => Some(key),
-        _ => None,
-    };
-    Ok(key.map(|key| SetKeys { is_insecure: is_test_key(&key), keys: vec![key.into()], unread: None }))
-}
-
-/// Whether the queue may have had a key that none of its manifests shows.
-async fn has_unreadable_set(call: &Call) -> Answer<bool> {
-    for set in &call.read(call.node.ledger.queue(&call.queue)).await?.sets.all {
-        if !matches!(keys_in_manifest(call, set).await, Ok(Some(_))) {
-            return Ok(true);
-        }
-    }
-    Ok(false)
+/// A key that one of the queue's outcomes may name. The ledger keeps such a key for ever, whatever has become of its set. So
+/// the confirmed view serves it, and a published proof can be checked while the archive is down.
+fn kept_in_ledger(call: &Call, digest: &str) -> Option<SetKeys> {
+    let view = call.node.confirmed().ok()?;
+    let key = view.state().verifying_keys(&call.queue).find(|key| key_digest(key) == digest)?;
+    let sets = view.state().queue(&call.queue).map_or(&[][..], |record| &record.sets.all);
+    let is_insecure = is_test_key(key) || sets.iter().any(|set| set.is_insecure && set.verifying_key == key);
+    call.check_intact().ok().map(|()| SetKeys { is_insecure, keys: vec![key.into()], unread: None })
 }
 
 /// `None` if the set has left both the service and the key store.
@@ -124,11 +114,13 @@ async fn keys_in_manifest(call: &Call, set: &KeySetRecord) -> Answer<Option<Vec<
 }
 
 pub(super) async fn list(Call { node, queue, .. }: Call, leader: Leading) -> Answer<Json<KeySets>> {
-    leader.queue(&queue)?;
-    let sets = node.ledger.queue(&queue).await?.sets; // The scheduler's copy may have a bad bit.
+    let sets = leader.queue(&queue)?.sets;
     let describe = |(id, set): (_, &KeySetRecord)| KeySet {
         name: set.name.clone(),
         key: key_digest(&set.verifying_key),
+        smaller_keys: node.keyring.get(set).and_then(Result::ok).map_or(Vec::new(), |open| {
+ open.manifest.smaller_sizes.iter().map(|size| key_digest(&size.verifying_key)).collect()
+}),
         role: match sets.alternate {
             _ if id == sets.current => KeyRole::Current,
             Some(Alternate::Next(next)) if id == next => KeyRole::Next,
@@ -145,12 +137,11 @@ pub(super) async fn list(Call { node, queue, .. }: Call, leader: Leading) -> Ans
 pub(super) async fn add(call: Call, leader: Leading) -> Answer<StatusCode> {
     let Force { force } = call.query()?;
     let keys = open_folder(&call.node, &call.item).await?;
-    let sets = call.node.ledger.queue(&call.queue).await?.sets;
+    let sets = leader.queue(&call.queue)?.sets;
     // With two sets in service, this is a repeat, or else the ledger refuses it.
     if !force && sets.alternate.is_none() {
         vet(&call.node, &keys).await?;
         check_may_follow(&call.node, &sets, &keys).await?;
-        check_batches_differ(&call.node, &sets, &keys.record).await?;
     }
     change(&call, &leader, QueueChange::Keys(KeyChange::Add(keys.record.clone()))).await
 }
@@ -158,11 +149,10 @@ pub(super) async fn add(call: Call, leader: Leading) -> Answer<StatusCode> {
 pub(super) async fn switch(call: Call, leader: Leading) -> Answer<StatusCode> {
     let (Force { force }, Call { queue, item: name, .. }) = (call.query()?, &call);
     if !force {
-        let sets = call.node.ledger.queue(queue).await?.sets;
+        let sets = leader.queue(queue)?.sets;
         let alternate = sets.in_service().nth(1).map(|index| &sets[index]);
         if let Some(next) = alternate.filter(|set| set.name == *name) {
             check_stays_real(&sets, next)?;
-            check_batches_differ(&call.node, &sets, next).await?;
         }
     }
     let fetching = leader.view(|scheduler, _| scheduler.fetch_progress(queue));

@@ -16,9 +16,10 @@ use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::{ConstGauge, Gauge};
 use prometheus_client::registry::Registry;
 use tutti_api::{Queue, Summary};
-use tutti_ledger::{DEFAULT_QUEUE, KeySets};
+use tutti_records::{DEFAULT_QUEUE, KeySets};
 
 use super::access::Caller;
+use super::copies;
 use crate::leader::{Leader, QueueOverview};
 use crate::node::Node;
 
@@ -87,12 +88,7 @@ async fn render(node: &Node) -> String {
     let mut gauges = Registry::with_prefix("tutti");
     gauges.register("leading", "1 if this coordinator leads", ConstGauge::new(i64::from(leader.is_some())));
     gauges.register("queues_withheld", "1 if the queues' figures need a token for all queues", ConstGauge::new(0));
-    let down = node.ledger_members.lock().iter().filter(|member| !member.works).count();
-    gauges.register("ledger_members_down", "Members of the ledger that do not work", ConstGauge::new(down as i64));
-    let help = "How full the replicated ledger is; at 1 it refuses batches";
-    gauges.register("ledger_fill_ratio", help, ConstGauge::new(node.ledger_fill_ratio().unwrap_or(0.0)));
-    let help = "1 while the archive lacks changes, or this coordinator cannot reach it";
-    gauges.register("archive_behind", help, ConstGauge::new(i64::from(node.ledger.archive_problem().is_some())));
+    add_ledger(&mut gauges, node);
     let expiries = node.credentials.first_expiries().map(|(it, date)| (it.label(), date.unix_timestamp() as f64));
     let help = "When the oldest trusted certificate of each authority expires, with all that it has signed";
     gauges.register("authority_expiry_timestamp_seconds", help, labelled("authority", expiries));
@@ -103,6 +99,28 @@ async fn render(node: &Node) -> String {
     encode_registry(&mut text, &node.metrics.registry).expect("a String takes any text");
     encode(&mut text, &gauges).expect("a String takes any text");
     text
+}
+
+fn add_ledger(gauges: &mut Registry, node: &Node) {
+    let health = node.ledger.health();
+    let mirrors_down = copies::mirrors(node, &health).filter(|mirror| !mirror.works).count();
+    let counts = [
+        ("ledger_halted", "1 while the ledger has lost entries, and waits for a restore", health.halt.iter().count()),
+        ("ledger_warnings", "What this coordinator has to say of the ledger in the status", health.warnings.len()),
+        ("ledger_members_down", "Members of the archive that do not work", node.members.count_down()),
+        ("mirrors_down", "Coordinators' mirrors that are silent, or whose disks do not work", mirrors_down),
+    ];
+    for (name, help, count) in counts {
+        gauges.register(name, help, ConstGauge::new(count as i64));
+    }
+    let readings = [
+        ("archive_silence_seconds", "The age of the archive's last answer", health.archive_silence.as_secs_f64()),
+        ("ledger_delay_seconds", "How long calls to the archive and most mirrors take", health.delay.as_secs_f64()),
+        ("ledger_fill_ratio", "How full this mirror's disk is; at 1 it refuses bodies", node.disk.fill_ratio()),
+    ];
+    for (name, help, reading) in readings {
+        gauges.register(name, help, ConstGauge::new(reading));
+    }
 }
 
 fn add_keys(gauges: &mut Registry, node: &Node) {

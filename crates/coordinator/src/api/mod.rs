@@ -5,6 +5,7 @@ mod at_least;
 mod call;
 mod cancel;
 mod connection;
+mod copies;
 mod dashboard;
 mod forward;
 mod gate;
@@ -25,7 +26,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use axum::http::request::Parts;
-use axum::http::{HeaderValue, StatusCode, header};
+use axum::http::{HeaderName, HeaderValue, StatusCode, header};
 use axum::routing::{get, post, put};
 use axum::{Router, middleware};
 use tower_http::cors::{AllowOrigin, CorsLayer};
@@ -51,6 +52,8 @@ pub(crate) fn routes(node: Arc<Node>) -> Router {
         .merge(dashboard::routes())
         .route("/metrics", get(metrics::metrics))
         .route("/healthz", get("ok\n"))
+        .route("/healthz/disk", get(gate::own_disk))
+        .route("/healthz/others", get(gate::other_mirrors))
         .route("/readyz", get(gate::readyz))
         .route("/openapi.yaml", get(([(header::CONTENT_TYPE, "application/yaml")], OPENAPI)))
         .fallback(Problem::not_found("there is no such route; /openapi.yaml lists them"))
@@ -93,5 +96,9 @@ fn cross_origin_reads() -> CorsLayer {
         asked_for.map_or(head.method == "GET", |method| method == "GET") && head.uri.path().starts_with("/v1/")
     };
     let layer = CorsLayer::new().allow_origin(AllowOrigin::predicate(is_read));
-    layer.allow_headers([header::AUTHORIZATION]).max_age(Duration::from_secs(3600))
+    let ledger = HeaderName::from_static(tutti_api::LEDGER_HEADER);
+    layer
+        .allow_headers([header::AUTHORIZATION, ledger.clone()])
+        .expose_headers([ledger])
+        .max_age(Duration::from_secs(3600))
 }

@@ -1,22 +1,25 @@
-//! Batches and outcomes. Every coordinator reads them from the ledger, so none is stale and none needs the leader.
+//! Batches and outcomes. Every coordinator reads them from its mirror, and none needs the leader.
+//!
+//! A published outcome never changes, so the confirmed view serves it, even while the archive is down. Any other answer may
+//! change, and so needs a fresh view: that an id is unknown, waits or is lost, or that a list ends.
 
 use std::time::Duration;
 
 use axum::Json;
 use axum::body::Body;
-use axum::http::header;
+use axum::http::{HeaderName, header};
 use axum::response::{IntoResponse, Response};
 use bytes::Bytes;
 use futures::{StreamExt, stream};
 use serde::Deserialize;
 use tokio::time::timeout;
 use tutti_api::{self as api, Batch, NO_SUCH_BATCH, Receipt};
-use tutti_ledger::BatchId;
+use tutti_ledger::View;
+use tutti_records::{BatchId, Outcome, State};
 
 use super::call::{Answer, Call};
 use super::shares::Share;
 use crate::limits::Turns;
-use crate::node::Node;
 use crate::outcome;
 use crate::problem::Problem;
 
@@ -50,7 +53,7 @@ pub(super) async fn batch(call: Call) -> Answer<Response> {
 pub(super) async fn receipt(call: Call) -> Answer<Json<Receipt>> {
     let id = call.batch_id()?;
     let batch: Batch = serde_json::from_slice(&batch_json(&call).await?)
-        .map_err(|_| tutti_ledger::Error::Damaged(format!("the outcome of batch {id} cannot be read")))?;
+        .map_err(|_| Problem::unavailable(format!("the outcome of batch {id} cannot be read")))?;
     // A failure's reason can quote the witness, so it is left out too.
     let why_none = match batch.state.is_final() {
         true if batch.lost => outcome::LOST,
@@ -66,38 +69,88 @@ async fn batch_json(call @ Call { node, queue, .. }: &Call) -> Answer<Bytes> {
     let wait = Duration::try_from_secs_f64(wait.min(WAIT_S_MAX))
         .map_err(|_| Problem::bad_request("wait is a number of seconds, and not negative"))?;
 
-    let mut progress = call.read(node.ledger.progress(queue)).await?;
-    if !(1..=progress.last_accepted).contains(&id) {
+    let has_outcome = |state: &State| is_given_out(state, queue, id) && state.batch(queue, id).is_none();
+    let mut view = node.confirmed()?;
+    if !wait.is_zero() && !is_given_out(view.state(), queue, id) {
+        view = call.fresh().await?;
+    }
+    if !wait.is_zero() && view.state().batch(queue, id).is_some() {
+        // Without contact, the outcome could come unnoticed.
+        tokio::select! {
+            _ = timeout(wait, node.until_confirmed(has_outcome)) => {}
+            () = node.contact.broken() => {}
+        }
+        view = node.confirmed()?;
+    }
+    if has_outcome(view.state())
+        && let Some(outcome) = call.outcome(&view, id).await?.filter(|outcome| !outcome.is_lost())
+    {
+        return outcome::for_clients(id, outcome);
+    }
+    fresh_batch_json(call, id).await
+}
+
+async fn fresh_batch_json(call @ Call { queue, .. }: &Call, id: BatchId) -> Answer<Bytes> {
+    let view = call.fresh().await?;
+    let progress = call.progress(&view)?;
+    if let Some(batch) = view.state().batch(queue, id) {
+        let state = if id == progress.last_published + 1 { api::State::Proving } else { api::State::Accepted };
+        let (rewinds, cancelled) = (view.state().may_rewind(queue, id), batch.is_cancelled());
+        return Ok(outcome::to_json(&Batch {
+            batch_id: id,
+            state,
+            lost: false,
+            rewinds,
+            cancelled,
+            key: None,
+            stats: None,
+        }));
+    }
+    if !is_given_out(view.state(), queue, id) {
         let detail = format!("{NO_SUCH_BATCH} {id}; the last id given out is {}", progress.last_accepted);
         return Err(Problem::not_found(detail));
     }
-    if id > progress.last_published && !wait.is_zero() {
-        if let Ok(Err(silence)) = timeout(wait, published(node, queue, id)).await {
-            return Err(silence.into());
-        }
-        progress = call.read(node.ledger.progress(queue)).await?;
-    }
-    let cancelled = id > progress.last_published
-        && call.read(node.ledger.batch(queue, id)).await?.is_some_and(|batch| batch.is_cancelled());
-    let rewinds = id > progress.last_published && call.read(node.ledger.may_rewind(queue, id)).await?;
-    if rewinds {
-        // Its own proof may have moved the chain's end meanwhile.
-        progress = call.read(node.ledger.progress(queue)).await?;
-    }
-    if id <= progress.last_published
-        && let Some(outcome) = call.read(node.ledger.outcome(queue, id)).await?
-    {
-        return Ok(outcome);
-    }
-    let state = if id == progress.last_published + 1 { api::State::Proving } else { api::State::Accepted };
-    Ok(outcome::to_json(&Batch { batch_id: id, state, lost: false, rewinds, cancelled, key: None, stats: None }))
+    outcome::for_clients(id, call.outcome(&view, id).await?.ok_or_else(|| missing(id))?)
+}
+
+fn is_given_out(state: &State, queue: &str, id: BatchId) -> bool {
+    (1..=state.progress(queue).last_accepted).contains(&id)
+}
+
+fn missing(id: BatchId) -> Problem {
+    Problem::unavailable(format!("this coordinator cannot find the outcome of batch {id}; ask another")).public()
 }
 
 pub(super) async fn list(call: Call) -> Answer<Response> {
-    let (Page { after, limit }, Call { node, caller, queue, .. }) = (call.query()?, &call);
-    let read = |after, limit| node.reads.in_turn(node.ledger.outcomes_after(queue, after, limit));
-    let page = read_page(after, limit.unwrap_or(usize::MAX).min(PAGE_OUTCOMES_MAX), read);
-    Ok(raw_json(caller.share.reads.in_turn(page).await?))
+    let (Page { after, limit }, Call { node, queue, .. }) = (call.query()?, &call);
+    let limit = limit.unwrap_or(usize::MAX).min(PAGE_OUTCOMES_MAX);
+    let mut view = node.confirmed()?;
+    if view.state().progress(queue).last_published < after.saturating_add(limit.max(1) as u64) {
+        view = call.fresh().await?;
+    }
+    call.progress(&view)?;
+    let read = |after, limit| outcomes_after(&call, view.clone(), after, limit);
+    let page =
+        call.caller.share.reads.in_turn(read_page(after, limit, |after, limit| node.reads.in_turn(read(after, limit))));
+    Ok(raw_json(page.await?))
+}
+
+/// Up to `limit` of the view's outcomes, in order and with no gaps.
+async fn outcomes_after(call: &Call, view: View, after: BatchId, limit: usize) -> Answer<Vec<(BatchId, Bytes)>> {
+    let last = view.state().progress(&call.queue).last_published.min(after.saturating_add(limit as u64));
+    if last <= after {
+        return Ok(Vec::new());
+    }
+    let ids = after + 1..last.saturating_add(1);
+    let mut outcomes = view.outcomes(&call.queue, ids.clone()).await?;
+    if outcomes.iter().any(Outcome::is_lost) {
+        outcomes = call.fresh().await?.outcomes(&call.queue, ids.clone()).await?;
+    }
+    call.check_intact()?;
+    if outcomes.len() as u64 != last - after {
+        return Err(missing(ids.start + outcomes.len() as u64));
+    }
+    ids.zip(outcomes).map(|(id, outcome)| Ok((id, outcome::for_clients(id, outcome)?))).collect()
 }
 
 /// A JSON array of up to `limit` outcomes, and of fewer if they are large.
@@ -127,7 +180,7 @@ where
     Ok(page.into_boxed_slice().into())
 }
 
-/// Server-sent events, each with its batch's id. The stream ends if the ledger cannot be read, or if the token has too
+/// Server-sent events, each with its batch's id. The stream ends if contact with the ledger breaks, or if the token has too
 /// much that is unread. The client resumes on any coordinator with `Last-Event-ID`.
 pub(super) async fn stream(call: Call) -> Answer<Response> {
     let resumed = call.head.headers.get("last-event-id").filter(|id| !id.is_empty());
@@ -135,16 +188,24 @@ pub(super) async fn stream(call: Call) -> Answer<Response> {
     let resumed =
         resumed.map_err(|_| Problem::bad_request("Last-Event-ID is a batch's id, which is a whole number"))?;
     let after: BatchId = resumed.unwrap_or(call.query::<Page>()?.after);
-    let Call { node, queue, .. } = &call;
-    node.note_published(queue, call.read(node.ledger.progress(queue)).await?.last_published);
-    call.read(node.ledger.outcomes_after(queue, after, 1)).await?; // An error if the first is pruned.
+    let mut view = call.node.confirmed()?;
+    if view.state().progress(&call.queue).last_published <= after {
+        view = call.fresh().await?;
+    }
+    call.progress(&view)?;
+    if after < view.state().last_deleted(&call.queue) {
+        outcomes_after(&call, view, after, 1).await?; // An error if the first is pruned.
+    }
 
     let events = stream::unfold((call, after), async |(call, after)| {
         let Call { node, caller, queue, .. } = &call;
-        published(node, queue, after.saturating_add(1)).await.ok()?;
-        let read = node.ledger.outcomes_after(queue, after, READ_OUTCOMES_MAX);
+        tokio::select! {
+            biased;
+            () = node.until_confirmed(|state| state.progress(queue).last_published > after) => {}
+            () = node.contact.broken() => return None,
+        }
+        let read = async { outcomes_after(&call, node.confirmed()?, after, READ_OUTCOMES_MAX).await };
         let next = next_events(&caller.share, &node.reads, read).await;
-        let next = call.check_intact().and(next);
         let last = next.as_ref().ok().and_then(|&(_, last)| last).unwrap_or(after);
         Some((next.map(|(events, _)| events).map_err(|_| "the stream cannot go on"), (call, last)))
     });
@@ -152,7 +213,12 @@ pub(super) async fn stream(call: Call) -> Answer<Response> {
         let next = timeout(KEEP_ALIVE_PERIOD, events.next()).await.unwrap_or(Some(Ok(":\n\n".into())));
         Some((next?, events))
     });
-    let headers = [(header::CONTENT_TYPE, "text/event-stream"), (header::CACHE_CONTROL, "no-cache")];
+    let headers = [
+        (header::CONTENT_TYPE, "text/event-stream"),
+        (header::CACHE_CONTROL, "no-cache"),
+        // Otherwise nginx passes nothing on until its buffer is full.
+        (HeaderName::from_static("x-accel-buffering"), "no"),
+    ];
     Ok((headers, Body::from_stream(kept_alive)).into_response())
 }
 
@@ -160,22 +226,13 @@ pub(super) async fn stream(call: Call) -> Answer<Response> {
 async fn next_events(
     share: &Share,
     all_reads: &Turns,
-    read: impl Future<Output = Result<Vec<(BatchId, Bytes)>, tutti_ledger::Error>>,
+    read: impl Future<Output = Answer<Vec<(BatchId, Bytes)>>>,
 ) -> Answer<(Bytes, Option<BatchId>)> {
     let _turns = (share.reads.wait().await, all_reads.wait().await);
     let outcomes = read.await?;
     let event = |(id, json): &(BatchId, Bytes)| [format!("id: {id}\ndata: ").as_bytes(), json, b"\n\n"].concat();
     let events = Vec::from_iter(outcomes.iter().map(event)).concat();
     Ok((share.hold(events.into())?, outcomes.last().map(|&(id, _)| id)))
-}
-
-/// Waits for an id's outcome, unless contact with the ledger breaks: the outcome could then come and go unnoticed.
-async fn published(node: &Node, queue: &str, id: BatchId) -> Result<(), tutti_ledger::Error> {
-    let mut published = node.published.subscribe();
-    tokio::select! {
-        _ = published.wait_for(|published| published.get(queue).is_some_and(|&last| last >= id)) => Ok(()),
-        why = node.contact.broken() => Err(why),
-    }
 }
 
 fn raw_json(json: Bytes) -> Response {

@@ -10,10 +10,13 @@ use serde::Deserialize;
 use tracing::info;
 use tutti_api::{Fit, Queue};
 use tutti_keys::FIRST_KEYS;
-use tutti_ledger::{DEFAULT_QUEUE, Digest, Error, KeyChange, KeySets, QueueChange, QueueRecord, QueueSettings};
+use tutti_ledger::Error;
+use tutti_records::{
+    DEFAULT_QUEUE, Digest, KeyChange, KeySets, QueueChange, QueueName, QueueRecord, QueueSettings, State,
+};
 
 use super::call::{Answer, Call, Leading};
-use super::key_change::{check_batches_differ, check_may_follow, vet};
+use super::key_change::{check_may_follow, vet};
 use super::ticket;
 use crate::keyring::OpenKeys;
 use crate::leader::{Leader, Overview};
@@ -30,7 +33,9 @@ struct Wanted {
     deadline: Option<std::num::NonZeroU32>,
     background: Option<bool>,
     backlog_max: Option<std::num::NonZeroU32>,
-    keep_outcomes: Option<std::num::NonZeroU64>,
+    /// It changes nothing, since the ledger keeps every outcome.
+    #[serde(rename = "keep_outcomes")]
+    _keep_outcomes: Option<std::num::NonZeroU64>,
     /// Only say whether the queue would fit.
     #[serde(default)]
     dry_run: bool,
@@ -50,7 +55,6 @@ impl Wanted {
             // To give a background queue a deadline is to bring it out of the background.
             is_background: self.background.unwrap_or(old.is_background && self.deadline.is_none()),
             backlog_max: self.backlog_max.map(u32::from).or(old.backlog_max),
-            keep_outcomes: self.keep_outcomes.map(u64::from).or(old.keep_outcomes),
         }
     }
 }
@@ -59,51 +63,41 @@ pub(super) async fn list(call: Call, leader: Leading) -> Answer<Json<Vec<Queue>>
     let overview = leader.overview().await;
     let mut queues = overview.queues();
     queues.retain(|queue| call.caller.sees(&queue.name));
-    complete(&call.node, &leader, &overview, &mut queues).await?;
+    complete(&leader, &overview, &mut queues);
     Ok(Json(queues))
 }
 
 /// Adds what the scheduler does not know to its view of these queues.
-pub(super) async fn complete(node: &Node, leader: &Leader, overview: &Overview, queues: &mut [Queue]) -> Answer<()> {
-    queues.iter_mut().for_each(|queue| leader.add_own_refusals(overview, queue));
-    if was_restored(node) {
+pub(super) fn complete(leader: &Leader, overview: &Overview, queues: &mut [Queue]) {
+    let view = leader.term.view();
+    for queue in queues {
+        leader.add_own_refusals(overview, queue);
         // The ids that a restore skipped may lie behind the batches that wait.
-        let progress = node.ledger.all_progress().await?;
-        for queue in queues {
-            let in_ledger = progress.get(&*queue.name).map_or(0, |progress| progress.last_accepted);
-            queue.last_accepted = queue.last_accepted.max(in_ledger);
+        if !view.state().restores().is_empty() {
+            queue.last_accepted = queue.last_accepted.max(view.state().progress(&queue.name).last_accepted);
         }
     }
-    Ok(())
-}
-
-pub(super) fn was_restored(node: &Node) -> bool {
-    node.ledger_identity.borrow().is_some_and(|identity| identity.restore_epoch > 0)
 }
 
 pub(super) async fn add(call: Call, leader: Leading) -> Answer<Json<Fit>> {
     let (wanted, Call { node, queue, .. }) = (call.query::<Wanted>()?, &call);
+    let view = leader.term.view();
     if !wanted.new {
-        check_not_forgotten(node, queue).await?;
+        check_not_forgotten(view.state(), queue)?;
     }
-    let earlier = node.ledger.queues().await?.into_iter().find(|record| record.name == *queue);
+    let earlier = view.state().queue(queue);
     let keys = match &wanted.keys {
         Some(folder) => open_folder(node, folder).await?,
-        None => open_own_keys(node, queue, earlier.as_ref()).await?,
+        None => open_own_keys(node, queue, earlier).await?,
     };
-    check_no_tokens_are_left(node, queue, earlier.as_ref(), &keys)?;
-    if let Some(removed) = earlier.as_ref().filter(|earlier| earlier.is_removed && !wanted.force) {
+    check_no_tokens_are_left(node, queue, earlier, &keys)?;
+    if let Some(removed) = earlier.filter(|earlier| earlier.is_removed && !wanted.force) {
         check_may_follow(node, &removed.sets, &keys).await?;
-        check_batches_differ(node, &removed.sets, &keys.record).await?;
     }
     if !wanted.force && leader.queue(queue).is_err() {
         vet(node, &keys).await?;
     }
-    let keep_outcomes = match &earlier {
-        Some(earlier) => outcomes_kept_before(node, earlier).await?,
-        None => None,
-    };
-    let settings = wanted.over(QueueSettings { keep_outcomes, ..QueueSettings::default() });
+    let settings = wanted.over(QueueSettings::default());
     let fit = leader.view(|scheduler, _| scheduler.fit(queue, &settings, &keys.record, &keys.proof_system.workload()));
     // A queue that is there already is no new load. The ledger says whether this request repeats the one that added it.
     let must_fit = !wanted.force && leader.queue(queue).is_err();
@@ -161,27 +155,13 @@ fn is_new_in(folder: &str, manifest: Digest, sets: &KeySets) -> Answer<bool> {
     Ok(false)
 }
 
-/// The `keep_outcomes` that the name needs of its own, if the coordinators' flag would delete outcomes that it has kept.
-async fn outcomes_kept_before(node: &Node, earlier: &QueueRecord) -> Answer<Option<u64>> {
-    let mut kept = earlier.settings.keep_outcomes;
-    // The flag may have come, or been lowered, since the queue was removed. With an archive, pruning deletes nothing.
-    if earlier.is_removed && node.options.archive.is_none() {
-        let last = node.ledger.progress(&earlier.name).await?.last_accepted;
-        kept = kept.max(Some(last.saturating_sub(node.ledger.last_pruned(&earlier.name).await?)));
-    }
-    Ok(kept.filter(|&own| node.options.keep_outcomes.is_some_and(|default| default < own)))
-}
-
 /// A restore is given the last id of each queue in service. Any other may have been added after the backup, or added again.
-async fn check_not_forgotten(node: &Node, queue: &str) -> Answer<()> {
-    if node.ledger.identity().await?.restore_epoch == 0 {
+fn check_not_forgotten(state: &State, queue: &str) -> Answer<()> {
+    let is_removed = state.queue(queue).is_some_and(|record| record.is_removed);
+    if state.restores().is_empty() || (state.standing(queue).is_some() && !is_removed) {
         return Ok(());
     }
-    let is_removed = node.ledger.queues().await?.iter().any(|record| *record.name == *queue && record.is_removed);
-    let next_id = match node.ledger.all_progress().await?.get(queue) {
-        Some(_) if !is_removed => return Ok(()),
-        known => known.map_or(0, |progress| progress.last_accepted) + 1,
-    };
+    let next_id = state.progress(queue).last_accepted.saturating_add(1);
     Err(Problem::conflict(format!(
         "this ledger was restored, and the ids of `{queue}` would begin at {next_id}. If no queue of that name has given \
          out that id, add it with --new. Otherwise choose another name, or back up and restore again with --last-id \
@@ -195,9 +175,7 @@ pub(super) async fn set(call: Call, leader: Leading) -> Answer<Json<Fit>> {
         return Err(Problem::bad_request("a queue's keys are changed with `tutti keys`"));
     }
     let _turn = leader.changing_settings.lock().await;
-    leader.queue(queue)?;
-    // The settings that stay are written back, so they come from the ledger: the scheduler's copy has no checksum.
-    let record = node.ledger.queue(queue).await?;
+    let record = leader.queue(queue)?;
     let keys = node.keyring.open_soon(&record.sets[record.sets.current]).await?;
     let (settings, workload) = (wanted.over(record.settings), keys.proof_system.workload());
     let [before, fit] = [record.settings, settings]
@@ -261,23 +239,23 @@ pub(super) async fn change(call: &Call, leader: &Arc<Leader>, change: QueueChang
     if let QueueChange::Add { keys, .. } | QueueChange::Keys(KeyChange::Add(keys)) = &change
         && !keys.is_insecure
     {
-        let others = call.node.other_coordinators.lock();
-        let running = others.iter().filter(|other| other.is_running()).map(|other| &other.record);
+        let running =
+            call.node.other_coordinators().into_iter().filter(|other| other.is_running()).map(|other| other.record);
         crate::real_keys::check_may_add(&call.node.options, running).map_err(Problem::conflict)?;
     }
     ticket::redeem(call, leader, "", write(leader, &call.queue, change)).await
 }
 
-async fn write(leader: &Arc<Leader>, queue: &str, change: QueueChange) -> Answer<StatusCode> {
+async fn write(leader: &Arc<Leader>, queue: &QueueName, change: QueueChange) -> Answer<StatusCode> {
     match leader.change_queue(queue, change).await {
-        Ok(record) => {
+        Ok(changed) => {
+            let record = changed?;
             let sets = &record.sets;
             let (keys, alternate) = (&sets[sets.current].name, sets.alternate.map(|other| &sets[other.id()].name));
-            info!(queue, keys, alternate, settings = ?record.settings, record.is_removed, "a queue has changed");
+            info!(queue = &**queue, keys, alternate, settings = ?record.settings, record.is_removed, "a queue has changed");
             Ok(StatusCode::NO_CONTENT)
         }
-        Err(error @ Error::Unchanged(_)) => Err(Problem::conflict(error)),
-        Err(Error::Deposed) => {
+        Err(Error::InDoubt) => {
             let detail = "the leader changed, so the queue may or may not have changed; ask again";
             Err(Problem::unavailable(detail).public())
         }

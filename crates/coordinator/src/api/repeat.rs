@@ -1,145 +1,110 @@
 //! Knowing an upload that was saved before, by its id or by its idempotency key, and the answers to an upload.
 
-use std::time::Duration;
+use std::sync::Arc;
 
 use axum::Json;
 use axum::http::{StatusCode, header};
 use axum::response::{IntoResponse, Response};
-use futures::future::OptionFuture;
 use tokio::sync::Semaphore;
-use tokio::time::sleep;
 use tutti_api::Acknowledgement;
-use tutti_ledger::{Accepted, BatchId, DEFAULT_QUEUE, Digest, Error, GivenId, Ledger, Term, Unmet, request_digest};
+use tutti_ledger::{Error, View};
+use tutti_records::{
+    Accepted, BatchId, DEFAULT_QUEUE, Digest, GivenId, QueueName, Request, Seed, Subject, Unmet, request_digest,
+};
 
 use super::call::Answer;
 use super::connection::HangUp;
+use crate::leader::Leader;
 use crate::problem::Problem;
-use crate::upload::Terms;
+use crate::upload::{IdempotencyKey, Seal, Terms};
 
 /// A repeat has no room in memory, so only this many at once may read the saved body.
 static BODY_CHECKS: Semaphore = Semaphore::const_new(2);
-/// How long a repeat looks for a body that was not found before. A silent member would hold each look up for seconds.
-const SECOND_LOOK_TIME_MAX: Duration = Duration::from_secs(1);
 
-/// The saved batch that has an upload's id or its idempotency key.
-#[derive(Clone, Copy)]
-pub(super) enum Earlier {
-    WithId(GivenId),
-    /// The id and the request's digest. A key in quotes has two names, and an earlier release may have saved a batch under each.
-    WithKey {
-        saved: (BatchId, Digest),
-        other: Option<(BatchId, Digest)>,
-    },
+/// An upload whose id or idempotency key is taken in one view of the ledger.
+pub(super) struct Repeat<'a> {
+    view: View,
+    queue: &'a QueueName,
+    terms: &'a Terms,
+    saved: Saved,
 }
 
-impl Earlier {
+enum Saved {
+    UnderId(GivenId),
+    /// The id and the request's digest, for each of [`IdempotencyKey::stored_names`] that is taken.
+    UnderKey(Vec<(BatchId, Digest)>),
+}
+
+impl<'a> Repeat<'a> {
     /// A key that was seen before decides, whatever id the upload names.
-    pub async fn find(ledger: &Ledger, queue: &str, terms: &Terms) -> Result<Option<Self>, Error> {
-        // The id is read first, so a key that was saved with it is not missed.
-        let given = OptionFuture::from(terms.id.map(|id| ledger.given_id(queue, id))).await.transpose()?.flatten();
-        let mut found = Vec::new();
-        if let Some(key) = &terms.key {
-            for name in key.all_names() {
-                found.extend(ledger.find(queue, &name).await?);
+    pub async fn find(view: View, queue: &'a QueueName, terms: &'a Terms) -> Result<Option<Self>, Error> {
+        let names = Vec::from_iter(terms.key.iter().flat_map(IdempotencyKey::stored_names));
+        let of_id = terms.id.into_iter().flat_map(|id| Subject::of_id(queue, id));
+        let subjects = of_id.chain(names.iter().map(|name| Subject::of_key(queue, name))).collect();
+        let earlier = view.earlier(subjects).await?;
+        let saved = match Vec::from_iter(names.iter().filter_map(|name| earlier.key(queue, name))) {
+            by_key if !by_key.is_empty() => Some(Saved::UnderKey(by_key)),
+            _ => terms.id.and_then(|id| view.state().given_id(&earlier, queue, id)).map(Saved::UnderId),
+        };
+        Ok(saved.map(|saved| Repeat { view, queue, terms, saved }))
+    }
+
+    /// Whether the leader may have to save something of the upload: a key that is new, or a body that is lost.
+    pub async fn needs_leader(&self) -> bool {
+        let id = match &self.saved {
+            Saved::UnderId(given) => given.id(),
+            Saved::UnderKey(saved) => saved[0].0,
+        };
+        self.new_key().is_some() || self.lost_body(id).await.is_some()
+    }
+
+    /// The answer to an upload whose body has this digest. The view must be fresh.
+    pub fn answer(&self, digest: Digest) -> Answer<Response> {
+        let accepted = self.judge(digest);
+        self.terms.check_intact()?;
+        answer(self.queue, accepted)
+    }
+
+    /// As [`Repeat::answer`], once the leader has saved what the ledger lacks of the upload.
+    pub async fn complete(mut self, leader: &Arc<Leader>, seal: &Seal) -> Answer<Response> {
+        if let (Accepted::Repeat(id), Some(key)) = (self.judge(seal.digest), self.new_key()) {
+            self.terms.check_intact()?;
+            let saved = (id, request_digest(seal.digest, self.terms.rewinds()));
+            let request = Request::Key { queue: self.queue.clone(), key: key.name.clone(), saved };
+            self.saved = Saved::UnderKey(vec![leader.term.submit(request).await?.key()?]);
+        }
+        if let Accepted::Repeat(id) = self.judge(seal.digest)
+            && let Some(seed) = self.lost_body(id).await
+        {
+            match leader.save_body_again(self.queue, id, seal, seed).await {
+                Err(Error::InDoubt) => return Ok(HangUp.into_response()),
+                saved => saved??,
             }
         }
-        let with_key = found.first().map(|&saved| Earlier::WithKey { saved, other: found.get(1).copied() });
-        Ok(with_key.or(given.map(Earlier::WithId)))
+        self.answer(seal.digest)
     }
 
-    /// The upload's key, if it has not been seen before. It gets the id only once the leader has saved it too.
-    pub fn new_key(self, terms: &Terms) -> Option<&str> {
-        terms.key.as_ref().filter(|_| matches!(self, Earlier::WithId(_))).map(|key| &*key.name)
+    fn new_key(&self) -> Option<&'a IdempotencyKey> {
+        self.terms.key.as_ref().filter(|_| matches!(self.saved, Saved::UnderId(_)))
     }
 
-    /// Saves the [`Earlier::new_key`] of an upload whose body has this digest, if the upload is a repeat.
-    pub async fn keep_key(
-        self,
-        ledger: &Ledger,
-        term: &Term,
-        queue: &str,
-        terms: &Terms,
-        digest: Digest,
-    ) -> Answer<Self> {
-        let (Earlier::WithId(given), Some(key)) = (self, self.new_key(terms)) else { return Ok(self) };
-        let Accepted::Repeat(id) = given.answer(digest, terms.rewinds()) else { return Ok(self) };
-        terms.check_intact()?;
-        term.save_key(queue, key, (id, request_digest(digest, terms.rewinds()))).await?;
-        let saved = ledger.find(queue, key).await?;
-        let gone = || Problem::unavailable("the ledger changed while it was read; send the batch again").public();
-        saved.map(|saved| Earlier::WithKey { saved, other: None }).ok_or_else(gone)
-    }
-
-    /// The batch's id, if this coordinator could reach no copy of its body when it last looked. The leader then needs the bytes.
-    pub fn id_of_lost_body(self, ledger: &Ledger, queue: &str) -> Option<BatchId> {
-        let id = match self {
-            Earlier::WithId(given) => given.id(),
-            Earlier::WithKey { saved: (id, _), .. } => id,
-        };
-        ledger.is_body_wanted(queue, id).then_some(id)
-    }
-
-    /// As [`Earlier::answer`], or else the id of the batch, if the leader should first save the upload's bytes again.
-    pub async fn answer_unless_body_is_wanted(
-        self,
-        ledger: &Ledger,
-        queue: &str,
-        terms: &Terms,
-        digest: Digest,
-    ) -> Result<Answer<Response>, BatchId> {
-        let wanted = async {
-            loop {
-                sleep(SECOND_LOOK_TIME_MAX).await;
-                if let Some(id) = self.id_of_lost_body(ledger, queue) {
-                    return id;
-                }
+    fn judge(&self, digest: Digest) -> Accepted {
+        match &self.saved {
+            Saved::UnderId(given) => given.answer(digest, self.terms.rewinds()),
+            Saved::UnderKey(saved) => {
+                let request = request_digest(digest, self.terms.rewinds());
+                let mut answers = saved.iter().map(|&saved| self.terms.conditions().answer_to_key(saved, request));
+                answers.find(|answer| *answer != Accepted::Conflict).unwrap_or(Accepted::Conflict)
             }
-        };
-        let answer = tokio::select! {
-            biased;
-            answer = self.answer(ledger, queue, terms, digest) => answer,
-            id = wanted => return Err(id),
-        };
-        let is_settled = answer.as_ref().map_or_else(Problem::is_final, |response| response.status().is_success());
-        self.id_of_lost_body(ledger, queue).filter(|_| !is_settled).map_or(Ok(answer), Err)
+        }
     }
 
-    /// The answer to an upload whose body has this digest.
-    pub async fn answer(self, ledger: &Ledger, queue: &str, terms: &Terms, digest: Digest) -> Answer<Response> {
-        let accepted = match self {
-            Earlier::WithId(given) => given.answer(digest, terms.rewinds()),
-            Earlier::WithKey { saved, other } => {
-                let answer = |saved| terms.conditions().answer_to_key(saved, request_digest(digest, terms.rewinds()));
-                answer(other.filter(|_| answer(saved) == Accepted::Conflict).unwrap_or(saved))
-            }
-        };
-        terms.check_intact()?;
-        answer_once_copied(ledger, queue, accepted).await
-    }
-}
-
-/// As [`answer`], for a batch whose body the archive may lack. While too few disks have the body, neither an id nor a refusal
-/// would be true, so the client gets no answer.
-pub(super) async fn answer_once_copied(ledger: &Ledger, queue: &str, accepted: Accepted) -> Answer<Response> {
-    let (Accepted::New(id) | Accepted::Repeat(id)) = accepted else { return answer(queue, accepted) };
-    let copied = async {
-        if accepted == Accepted::Repeat(id) && ledger.is_waiting(queue, id).await? {
-            let _turn = BODY_CHECKS.acquire().await;
-            ledger.body(queue, id).await?;
-        }
-        ledger.wait_for_copies(queue, id).await
-    };
-    match copied.await {
-        Ok(()) => answer(queue, accepted),
-        Err(Error::BodyLost(..)) => {
-            let detail =
-                format!("batch {id} has lost its body, and this request has not saved it again; send it again");
-            Err(Problem::unavailable(detail).public())
-        }
-        Err(error) => {
-            tracing::warn!(queue, batch = id, %error, "cannot acknowledge a saved batch yet");
-            Ok(HangUp.into_response())
-        }
+    /// `Some` if the batch waits to be proven and no sound copy of its body is found. It holds the seed, if that is.
+    async fn lost_body(&self, id: BatchId) -> Option<Option<Seed>> {
+        self.view.state().batch(self.queue, id).filter(|batch| !batch.is_cancelled())?;
+        let _turn = BODY_CHECKS.acquire().await;
+        let Err(Error::BodyLost { seed, .. }) = self.view.body(self.queue, id).await else { return None };
+        Some(seed)
     }
 }
 
@@ -161,7 +126,7 @@ fn acknowledge(queue: &str, id: BatchId) -> Response {
     (StatusCode::ACCEPTED, location, Json(Acknowledgement { batch_id: id })).into_response()
 }
 
-fn refusal(unmet: Unmet) -> Problem {
+pub(super) fn refusal(unmet: Unmet) -> Problem {
     match unmet {
         Unmet::IdIsAhead { last_accepted } => Problem::conflict(format!(
             "batch not saved: the last id given out is {last_accepted}, and ids have no gaps; send the batches between \
@@ -180,11 +145,6 @@ fn refusal(unmet: Unmet) -> Problem {
             );
             Problem::new(StatusCode::GONE, detail).with_last_accepted(last_accepted)
         }
-        Unmet::IdMayComeBack { waiting } => Problem::unavailable(format!(
-            "this request saved nothing: its id was given out before a restore, and has no outcome while batch {waiting} \
-             waits; send it again, and not yet under a new id"
-        ))
-        .public(),
         Unmet::ChainMayMove { waiting } => {
             let detail = format!(
                 "batch not saved: rewind-from cannot be checked until batch {waiting} has its outcome; wait for that, \
@@ -197,47 +157,9 @@ fn refusal(unmet: Unmet) -> Problem {
              check that this is the right queue, and read that batch's receipt"
         ))
         .with_last_proof(last_proof),
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use std::sync::Arc;
-
-    use tutti_api::Rewind;
-    use tutti_ledger::store::MemoryStore;
-    use tutti_ledger::{KeySetRecord, NewBatch, Options, QueueChange, Seed, digest};
-
-    use super::*;
-
-    #[tokio::test]
-    async fn a_key_that_an_earlier_release_saved_with_its_quotes_still_finds_its_batch() {
-        let ledger = Ledger::new(Arc::new(MemoryStore::default()), Options::default());
-        let term = ledger.campaign("a", "").await;
-        let add = QueueChange::Add { settings: Default::default(), keys: KeySetRecord::default() };
-        term.change_queue("q", add).await.unwrap();
-        let keys = [r#""abc""#, "abc"];
-        for key in keys {
-            let batch = NewBatch {
-                queue: "q".into(),
-                job: 1,
-                idempotency_key: Some(key.into()),
-                conditions: Default::default(),
-                digest: digest(b"body"),
-                rewinds: false,
-                body: "body".into(),
-                accepted_at_ms: 0,
-                sealed_at_ms: 0,
-                link: None,
-                key_set: 0,
-                seed: Seed::random(),
-            };
-            term.accept(batch).await.unwrap();
-        }
-        for (saved, key) in (1..).zip(keys) {
-            let terms = Terms::new(None, Some(key.parse().unwrap()), Rewind::No, crate::upload::Claim::None);
-            let found = Earlier::find(&ledger, "q", &terms).await.unwrap();
-            assert!(matches!(found, Some(Earlier::WithKey { saved: (id, _), .. }) if id == saved), "{key}");
-        }
+        Unmet::ChainEndIsUnknown { lost } => Problem::conflict(format!(
+            "batch not saved: a restore has lost batch {lost}, which may have been proven, so rewind-from cannot be \
+             checked; find out where your chain ends, and send the batch with plain rewind"
+        )),
     }
 }

@@ -19,20 +19,20 @@ use http_body_util::StreamBody;
 use serde::Deserialize;
 use tokio::sync::watch;
 use tokio::time::sleep;
-use tokio_util::sync::CancellationToken;
 use tutti_api::Rewind;
 use tutti_circuit::BatchError;
-use tutti_ledger::{Accepted, BatchId, LeaderRecord, Unmet};
+use tutti_ledger::{Error, View};
+use tutti_records::{BatchId, LeaderRecord, Refusal, Unmet};
 
 use super::call::{Answer, Call};
 use super::connection::HangUp;
 use super::forward::{self, LEADER_WAIT_MAX, POLL_PERIOD, Route, Unanswered};
-use super::repeat::{self, Earlier};
+use super::repeat::{self, Repeat};
 use crate::leader::{Leader, NotSaved};
 use crate::node::Node;
 use crate::problem::Problem;
 use crate::splitters;
-use crate::upload::{Claim, IdempotencyKey, Received, Terms, Upload};
+use crate::upload::{Claim, IdempotencyKey, QueueUploads, Received, Terms, Upload};
 
 const IDEMPOTENCY_KEY: &str = "idempotency-key";
 /// Names the term for which a standby has forwarded an upload.
@@ -62,95 +62,40 @@ pub(super) async fn submit(call: Call, body: Body) -> Response {
     response
 }
 
-async fn receive(call @ Call { node, .. }: &Call, body: Body) -> Answer<Response> {
-    let (began, queue, length) = (began_at(call), call.queue.clone(), body.size_hint().exact());
+async fn receive(call @ Call { node, queue, .. }: &Call, body: Body) -> Answer<Response> {
+    let (began, length) = (began_at(call), body.size_hint().exact());
     // A coordinator that is shutting down waits for this token. A body of known length ends soon, so it holds one from
     // the start. Any other takes one at its seal, below.
     let _whole = length.map(|_| node.uploads.near_answer.token());
-    let mut terms = terms(call)?;
-    let may_be_repeat = terms.id.is_some() || terms.key.is_some();
-    if !may_be_repeat {
+    let (mut terms, view) = (terms(call)?, node.confirmed()?);
+    let uploads = match uploads_of(call, &view) {
+        Ok(uploads) if length.is_none_or(|bytes| uploads.fits(bytes)) => uploads,
+        _ => fresh_uploads(call).await?,
+    };
+    // A repeat needs neither the leader nor room in memory. If this coordinator cannot look it up, the leader does.
+    if terms.id.is_none() && terms.key.is_none() {
         terms = Terms::new(None, Some(IdempotencyKey::random()), terms.rewind, terms.claim);
-    }
-    // If there is room, the body is read while the ledger is, or a slow ledger would hide the order in which uploads end.
-    let known = node.uploads.of(&queue);
-    let spare_room = known.as_ref().filter(|_| call.caller.via.is_none()).and_then(|it| it.spare_room_for(length));
-    let is_read_at_once = spare_room.is_some();
-    if !is_read_at_once && known.is_none_or(|uploads| !uploads.surely_fits(length)) {
-        update_bound(call).await?;
-    }
-    let uploads = node.uploads.of(&queue).ok_or(tutti_ledger::Error::NoSuchQueue(queue.clone()))?;
-    // An upload that repeats a saved one gets its id whatever state the cluster is in. It needs neither the leader nor
-    // room in memory.
-    let mut earlier = None;
-    if may_be_repeat && !is_read_at_once {
-        earlier = call.read(Earlier::find(&node.ledger, &queue, &terms)).await?;
-    }
-    if let Some(earlier) = earlier
-        && earlier.id_of_lost_body(&node.ledger, &queue).is_none()
-        && earlier.new_key(&terms).is_none()
+    } else if let Ok(Some(repeat)) = Repeat::find(view, queue, &terms).await
+        && !repeat.needs_leader().await
     {
-        // A standby may be in doubt about this very upload, and any other refusal would tell it that it was not saved.
-        let cut_short = || Problem::unavailable("the batch did not reach the leader whole; send it again").public();
-        let sent = uploads
-            .digest(body, &terms.claim)
-            .await
-            .map_err(|why| if call.caller.via.is_some() { cut_short() } else { why })?;
-        return earlier.answer(&node.ledger, &queue, &terms, sent).await;
+        return answer_repeat(call, &uploads, &terms, body).await;
     }
-    let room = Arc::new(match (spare_room, terms.id) {
-        (Some(room), _) => room,
-        (None, Some(id)) => uploads.room_for_id(length, until_next(call, id)).await?,
-        (None, None) => uploads.room_for(length).await?,
+    let room = Arc::new(match terms.id {
+        Some(id) => uploads.room_for_id(length, until_next(call, id)).await?,
+        None => uploads.room_for(length).await?,
     });
     let (sender, received) = watch::channel(Received::default());
-    let upload = Upload::new(queue, terms, began, length, received, room.clone());
-    let bound_updated = (is_read_at_once && length.is_none()).then(CancellationToken::new);
-    let body = match &bound_updated {
-        Some(updated) => uploads.pause_at_bound(body, updated.clone()),
-        None => body,
-    };
+    let upload = Upload::new(queue.clone(), terms, began, length, received, room.clone());
     // The body is read while it is passed on. Reading never finishes, so only an answer ends the `select!`.
     let receive = async {
-        uploads.receive(body, &upload.terms, &room, &sender).await;
+        uploads.receive(body, &upload.terms, &room, &sender, async { fresh_uploads(call).await.map(drop) }).await;
         let _sealed = node.uploads.near_answer.token();
         std::future::pending().await
-    };
-    let find_or_send = async {
-        if let Some(updated) = &bound_updated {
-            let record = node.ledger.confirmed(|| node.ledger.queue(&upload.queue));
-            node.uploads.allow_for(&call.read_patiently(record).await?);
-            updated.cancel();
-        }
-        if may_be_repeat && is_read_at_once {
-            earlier = call.read_patiently(Earlier::find(&node.ledger, &upload.queue, &upload.terms)).await?;
-        }
-        if let Some(earlier) = earlier
-            && earlier.new_key(&upload.terms).is_none()
-        {
-            let digest = upload.sealed().await?.digest;
-            if let Ok(answer) =
-                earlier.answer_unless_body_is_wanted(&node.ledger, &upload.queue, &upload.terms, digest).await
-            {
-                return answer;
-            }
-        }
-        let answer = send_to_leader(call, &upload).await?;
-        // A leader of an earlier release acknowledges a repeat without saving its new key.
-        if let Some(key) = earlier.and_then(|earlier| earlier.new_key(&upload.terms))
-            && answer.status().is_success()
-            && call.read_patiently(node.ledger.find(&upload.queue, key)).await?.is_none()
-        {
-            let detail = "the batch is saved, but the leader cannot save a further Idempotency-Key until it is upgraded; \
-                          repeat it with its first key, or none";
-            return Err(Problem::unavailable(detail).public());
-        }
-        Ok(answer)
     };
     let answer = tokio::select! {
         never = receive => never,
         answer = save_forwarded(call, &upload), if call.caller.via.is_some() => answer,
-        answer = find_or_send, if call.caller.via.is_none() => answer,
+        answer = send_to_leader(call, &upload), if call.caller.via.is_none() => answer,
     }?;
     // A client takes such a refusal as final, and it may have come before the seal, where the copy is checked.
     if answer.status().is_client_error() && answer.status() != StatusCode::TOO_MANY_REQUESTS {
@@ -159,17 +104,31 @@ async fn receive(call @ Call { node, .. }: &Call, body: Body) -> Answer<Response
     Ok(answer)
 }
 
-/// Resolves once every id before this one has been given out.
-async fn until_next(call @ Call { node, queue, .. }: &Call, id: BatchId) {
-    while !call.read(node.ledger.progress(queue)).await.is_ok_and(|progress| id - 1 <= progress.last_accepted) {
-        sleep(POLL_PERIOD).await;
-    }
+async fn answer_repeat(call: &Call, uploads: &QueueUploads, terms: &Terms, body: Body) -> Answer<Response> {
+    let again = |why| Problem::unavailable(format!("{why}; send it again")).public();
+    let digest = match uploads.digest(body, &terms.claim).await {
+        // A standby may be in doubt about this very upload, and any other refusal would tell it that it was not saved.
+        Err(_) if call.caller.via.is_some() => return Err(again("the batch did not reach the leader whole")),
+        digest => digest?,
+    };
+    let repeat = Repeat::find(call.fresh().await?, &call.queue, terms).await?;
+    call.check_intact()?;
+    repeat.ok_or_else(|| again("the ledger was restored while the batch came"))?.answer(digest)
 }
 
-/// The queue, or keys for larger batches, may be a moment old.
-async fn update_bound(call @ Call { node, queue, .. }: &Call) -> Answer<()> {
-    node.uploads.allow_for(&call.read(node.ledger.confirmed(|| node.ledger.queue(queue))).await?);
-    Ok(())
+/// Resolves once every id before this one has been given out.
+async fn until_next(Call { node, queue, .. }: &Call, id: BatchId) {
+    node.until_confirmed(|state| id - 1 <= state.progress(queue).last_accepted).await;
+}
+
+/// The queue's uploads, with room for the batches of all the keys that it has in this view.
+fn uploads_of(Call { node, queue, .. }: &Call, view: &View) -> Answer<Arc<QueueUploads>> {
+    Ok(node.uploads.allow_for(view.state().queue(queue).ok_or_else(|| Refusal::NoSuchQueue(queue.clone()))?))
+}
+
+/// The queue, or keys for larger batches, may be only a moment old.
+async fn fresh_uploads(call: &Call) -> Answer<Arc<QueueUploads>> {
+    uploads_of(call, &call.fresh().await?)
 }
 
 /// Sends an upload to the leader, which may be this coordinator, and to the next leader if that one is lost.
@@ -179,17 +138,18 @@ async fn send_to_leader(call @ Call { node, .. }: &Call, upload: &Upload) -> Ans
     // An open upload waits for a leader for as long as it stays open.
     let (began, mut deadline) = (Instant::now(), None);
     loop {
-        let (epoch, answer) = match forward::route(node).await {
+        let (epoch, answer) = match forward::route(node) {
             Ok(Some(Route::Here(leader))) => (leader.term.epoch(), save(node, &leader, upload).await),
             Ok(Some(Route::There(leader))) => (leader.epoch, pass_on(call, &leader, upload).await),
-            Err(error @ tutti_ledger::Error::WentBack(_)) if doubt.is_none() => return Err(error.into()),
+            Err(error @ Error::Halted(_)) if doubt.is_none() => return Err(error.into()),
             _ => (0, Err(Unanswered::Undelivered)),
         };
         let seal = upload.end().transpose()?;
         // An earlier term can write no more, so the ledger can tell, even if the new leader can do nothing.
         if doubt.is_some_and(|doubt| epoch > doubt)
             && !answer.as_ref().is_ok_and(|answer| ends_doubt(answer, true))
-            && let Ok(None) = call.read_patiently(Earlier::find(&node.ledger, &upload.queue, &upload.terms)).await
+            && let Ok(view) = node.ledger.fresh().await
+            && let Ok(None) = Repeat::find(view, &upload.queue, &upload.terms).await
             && upload.check_head().is_ok()
         {
             doubt = None;
@@ -264,7 +224,7 @@ fn ends_doubt(answer: &Response, is_later_epoch: bool) -> bool {
 /// Saves an upload only in the term that the standby meant. Otherwise a delayed copy could be saved by a later term
 /// that has already refused the upload, after the client was told that nothing was saved.
 async fn save_forwarded(Call { node, head, .. }: &Call, upload: &Upload) -> Answer<Response> {
-    match forward::route(node).await {
+    match forward::route(node) {
         Ok(Some(Route::Here(leader))) if head.headers.get(EPOCH) == Some(&leader.term.epoch().into()) => {
             save(node, &leader, upload).await.or_else(|unanswered| match unanswered {
                 Unanswered::InDoubt => Ok(HangUp.into_response()),
@@ -276,52 +236,66 @@ async fn save_forwarded(Call { node, head, .. }: &Call, upload: &Upload) -> Answ
 }
 
 async fn save(node: &Node, leader: &Arc<Leader>, upload: &Upload) -> Result<Response, Unanswered> {
-    // The upload is looked up again here, because an earlier term could have saved it until this term began.
-    if let Some(answer) = answer_if_saved(node, leader, upload).await.transpose() {
-        return Ok(answer.into_response());
+    // An earlier term could have saved the upload until this term began.
+    match Repeat::find(leader.term.view(), &upload.queue, &upload.terms).await {
+        Ok(None) => {}
+        Ok(Some(_)) => {
+            if let Err(problem) = upload.sealed().await {
+                return Ok(problem.into_response());
+            }
+            let restored = Problem::unavailable("the ledger was restored while the batch came; send it again").public();
+            return refuse_unless_saved(node, leader, upload, |_| restored.clone()).await;
+        }
+        Err(error) => return Ok(Problem::from(error).into_response()),
     }
     let refusal: Problem = match leader.submit(upload.clone()).await {
-        Ok(accepted @ Accepted::New(_)) if leader.term.is_archiving() => {
-            return Ok(repeat::answer(&upload.queue, accepted).into_response());
+        Ok(accepted) => return Ok(repeat::answer(&upload.queue, accepted).into_response()),
+        Err(NotSaved::OutOfTurn) => {
+            return refuse_unless_saved(node, leader, upload, |view| out_of_turn(view, upload)).await;
         }
-        Ok(accepted) => {
-            return Ok(repeat::answer_once_copied(&node.ledger, &upload.queue, accepted).await.into_response());
-        }
-        Err(NotSaved::OutOfTurn) => return Ok(answer_out_of_turn(node, leader, upload).await.into_response()),
         Err(NotSaved::Unsealed(problem)) => return Ok(problem.into_response()),
         Err(NotSaved::InDoubt) => return Err(Unanswered::InDoubt),
-        Err(NotSaved::Ledger(tutti_ledger::Error::Deposed)) => return Err(Unanswered::Undelivered),
+        Err(NotSaved::Deposed) => return Err(Unanswered::Undelivered),
         Err(NotSaved::Refused(problem)) => problem,
         Err(NotSaved::Invalid(error @ BatchError::OtherCircuit(_))) => {
-            blame_replaced_keys(node, upload).await.unwrap_or(error.into())
+            blame_replaced_keys(node, leader, upload).await.unwrap_or(error.into())
         }
         Err(NotSaved::Invalid(error)) => error.into(),
         Err(NotSaved::Trouble) => Problem::unavailable(
             "batch not saved: the leader could not split it, which may be no fault of the batch; send it again",
         )
         .public(),
-        Err(NotSaved::Ledger(error)) => error.into(),
+        Err(NotSaved::KeysChanged) => Refusal::KeysChanged.into(),
     };
-    // A client takes such a refusal as final, and it rests on the queues and keys that this term remembers.
-    if refusal.is_final() {
-        match leader.term.confirm().await {
-            Ok(()) => {}
-            Err(tutti_ledger::Error::Deposed) => return Err(Unanswered::Undelivered),
-            Err(error) => return Ok(Problem::from(error).into_response()),
+    refuse_unless_saved(node, leader, upload, |_| refusal.clone()).await
+}
+
+/// A refusal rests on what this term remembers, so a fresh view must bear the term out. And another copy of the upload may
+/// have been saved while this one was open, and may even be what fills the backlog.
+async fn refuse_unless_saved(
+    node: &Node,
+    leader: &Arc<Leader>,
+    upload: &Upload,
+    refusal: impl Fn(&View) -> Problem,
+) -> Result<Response, Unanswered> {
+    let view = match node.ledger.fresh().await {
+        Ok(view) if leader.is_leading_in(&view) => view,
+        Ok(_) => return Err(Unanswered::Undelivered),
+        Err(error) => return Ok(Problem::from(error).into_response()),
+    };
+    let answer = async {
+        match Repeat::find(view.clone(), &upload.queue, &upload.terms).await? {
+            Some(repeat) => repeat.complete(leader, &upload.sealed().await?).await,
+            None => Err(refusal(&view)),
         }
-    }
-    // Another copy of the upload may have been saved while this one was open, and may even be what fills the backlog.
-    Ok(match answer_if_saved(node, leader, upload).await {
-        // Neither 503 says whether such a copy was saved, and the refusal names what stopped this one.
-        Err(_) if refusal.is_unavailable() => refusal.into_response(),
-        saved => saved.and_then(|saved| saved.ok_or(refusal)).into_response(),
-    })
+    };
+    Ok(answer.await.into_response())
 }
 
 /// The refusal of a batch for another circuit, if its queue's keys were replaced in the key store. Packing the batch
 /// again is no cure then. The queue keeps to the keys that the ledger names, since its saved batches fit only those.
-async fn blame_replaced_keys(node: &Node, upload: &Upload) -> Option<Problem> {
-    let sets = node.ledger.queue(&upload.queue).await.ok()?.sets;
+async fn blame_replaced_keys(node: &Node, leader: &Leader, upload: &Upload) -> Option<Problem> {
+    let sets = leader.queue(&upload.queue).ok()?.sets;
     let keys = node.keyring.get(&sets[sets.current])?.ok()?;
     let detail = format!(
         "the batch is for another circuit: the keys `{}` were replaced in the key store, but this queue still has the \
@@ -332,35 +306,13 @@ async fn blame_replaced_keys(node: &Node, upload: &Upload) -> Option<Problem> {
     keys.are_replaced_in_store().await.then(|| Problem::new(StatusCode::UNPROCESSABLE_ENTITY, detail))
 }
 
-/// The answer to an upload whose id or idempotency key has been used. If that batch has lost its body, this one takes its place.
-async fn answer_if_saved(
-    node: &Node,
-    leader: &Leader,
-    upload @ Upload { queue, terms, .. }: &Upload,
-) -> Answer<Option<Response>> {
-    let Some(earlier) = Earlier::find(&node.ledger, queue, terms).await? else { return Ok(None) };
-    let seal = upload.sealed().await?;
-    let earlier = earlier.keep_key(&node.ledger, &leader.term, queue, terms, seal.digest).await?;
-    let id = match earlier.answer_unless_body_is_wanted(&node.ledger, queue, terms, seal.digest).await {
-        Ok(answer) => return answer.map(Some),
-        Err(id) => id,
-    };
-    if let Err(error) = leader.term.save_body_again(queue, id, seal.body).await {
-        tracing::warn!(%queue, batch = id, %error, "cannot save a lost body again yet");
-        return Ok(Some(HangUp.into_response())); // A part of the save may have succeeded.
-    }
-    earlier.answer(&node.ledger, queue, terms, seal.digest).await.map(Some)
-}
-
-/// A client may take a gap for a ledger that has gone back. So only the ledger says that there is one, and not a leader,
-/// which may have been deposed.
-async fn answer_out_of_turn(node: &Node, leader: &Leader, upload: &Upload) -> Answer<Response> {
-    let last_accepted = node.ledger.progress(&upload.queue).await?.last_accepted;
+/// A client may take a gap for a ledger that has gone back. So only a fresh view says that there is one.
+fn out_of_turn(view: &View, upload: &Upload) -> Problem {
+    let last_accepted = view.state().progress(&upload.queue).last_accepted;
     if upload.terms.id.is_some_and(|id| id - 1 > last_accepted) {
-        return repeat::answer(&upload.queue, Accepted::Unmet(Unmet::IdIsAhead { last_accepted }));
+        return repeat::refusal(Unmet::IdIsAhead { last_accepted });
     }
-    let too_late = || Problem::unavailable("batch not saved: the batch before it came late; send it again").public();
-    answer_if_saved(node, leader, upload).await?.ok_or_else(too_late)
+    Problem::unavailable("batch not saved: the batch before it came late; send it again").public()
 }
 
 /// When the client began its upload. Of two with one id or key the later is the live one, in whichever order their
@@ -397,11 +349,9 @@ mod tests {
 
     #[test]
     fn only_a_later_term_that_knows_the_ids_batch_ends_a_doubt_with_a_refusal() {
-        let answer = |unmet| repeat::answer("q", Accepted::Unmet(unmet)).into_response();
+        let answer = |unmet| repeat::refusal(unmet).into_response();
         let taken = answer(Unmet::IdIsTaken { last_accepted: 7 });
         assert!(ends_doubt(&taken, true) && !ends_doubt(&taken, false));
-        for unmet in [Unmet::IdIsForgotten { last_accepted: 7 }, Unmet::IdMayComeBack { waiting: 1 }] {
-            assert!(!ends_doubt(&answer(unmet), true), "{unmet:?}");
-        }
+        assert!(!ends_doubt(&answer(Unmet::IdIsForgotten { last_accepted: 7 }), true));
     }
 }

@@ -7,8 +7,8 @@ use axum::http::StatusCode;
 use tokio::time::{Instant, sleep};
 use tracing::warn;
 use tutti_api::{Draining, Revoked};
-use tutti_ledger::Error;
 use tutti_net::credentials::{JoinToken, Tokens};
+use tutti_records::{Refusal, Request};
 use tutti_scheduler::Event;
 
 use super::call::{Answer, Call, Leading};
@@ -67,12 +67,11 @@ pub(super) async fn revoke(call: Call, leader: Leading) -> Answer<Json<Revoked>>
         return Err(Problem::bad_request(why));
     }
     if !is_known && !force {
-        leader.term.confirm().await?; // A later leader may know the name.
         return Err(Problem::not_found(why_unknown(&name, &node.tokens.borrow())));
     }
-    match leader.term.revoke(&name).await {
-        Err(Error::Refused(why)) => return Err(Problem::conflict(why)),
-        saved => saved?,
+    match leader.term.submit(Request::Revoke(name.clone())).await?.changed() {
+        Err(Refusal::Refused(why)) => return Err(Problem::conflict(why)),
+        saved => _ = saved?,
     }
     node.credentials.add_revoked([name.clone()]);
     warn!(worker = name, "revoked");

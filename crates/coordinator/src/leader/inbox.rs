@@ -71,7 +71,7 @@ impl Leader {
 
     pub(super) async fn keep_ticking(self: &Arc<Self>) -> Infallible {
         loop {
-            let due = self.began.0 + self.lock().scheduler.next_tick().saturating_sub(self.began.1);
+            let due = self.clock.moment_of(self.lock().scheduler.next_tick());
             tokio::select! {
                 biased;
                 () = tokio::time::sleep_until(due.into()) => {}

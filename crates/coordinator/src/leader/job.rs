@@ -4,7 +4,6 @@ use std::collections::HashMap;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
-use anyhow::Context;
 use bytes::Bytes;
 use futures::FutureExt;
 use futures::future::{BoxFuture, Shared};
@@ -15,8 +14,9 @@ use tokio_util::task::AbortOnDropHandle;
 use tracing::warn;
 use tutti_api::{Intake, Moment, Note, Timeline};
 use tutti_executor::SplitBatch;
-use tutti_ledger::{Batch, BatchId, Digest, Ledger, QueueName, Seed};
+use tutti_ledger::View;
 use tutti_protocol::SliceId;
+use tutti_records::{Batch, BatchId, Digest, QueueName, Seed, checksum};
 use tutti_scheduler::{Publication, Refusal};
 
 use crate::keyring::OpenKeys;
@@ -56,8 +56,9 @@ pub(super) struct Job {
 pub(super) struct Loaded {
     pub keys: Arc<OpenKeys>,
     pub batch: SplitBatch,
-    /// Drawn for this job alone, or read from its record. So a batch that comes again after a failed save gets other masks.
-    pub seed: Seed,
+    /// Drawn for this job alone, or read with its body. So a batch that comes again after a failed save gets other masks.
+    seed: Seed,
+    seed_checksum: Digest,
     /// Made at the end of round 1, since a batch is split before it has an id.
     combiner: Mutex<Option<Combine>>,
     /// The digest of the public inputs that a second split of the body gives. `None` if the body was damaged by then.
@@ -98,6 +99,7 @@ impl Loaded {
             keys,
             batch,
             seed,
+            seed_checksum: checksum(&seed),
             combiner: Mutex::default(),
             second_split,
             second_split_task: OnceLock::new(),
@@ -106,17 +108,21 @@ impl Loaded {
 
     /// Reads a saved batch from the ledger, and splits it.
     pub async fn read(
-        ledger: &Ledger,
+        view: &View,
         keys: Arc<OpenKeys>,
         (queue, id, record): (&str, BatchId, &Batch),
-        seed: Seed,
         afresh: bool,
     ) -> anyhow::Result<Arc<Self>> {
-        let body = ledger.body(queue, id).await?.context("another leader has published it")?;
+        let (body, seed) = view.body(queue, id).await?;
         let batch = keys.splitters.split_saved(body.clone(), afresh).await?;
         let loaded = Loaded::new(keys, batch, body, record.digest, seed);
         loaded.start_second_split();
         Ok(loaded)
+    }
+
+    /// The seed that is saved with the body, or `None` if this copy of it is damaged.
+    pub fn seed(&self) -> Option<Seed> {
+        Some(self.seed).filter(|seed| checksum(seed) == self.seed_checksum)
     }
 
     /// Splits the body again while the batch is being proven. An upload that is refused must not pay for that.
@@ -127,7 +133,7 @@ impl Loaded {
     /// Whether these are the public inputs of the body that the ledger has. A proof cannot show that: a circuit may leave
     /// a public input free, as the point of a blob is, and the proof then holds for a damaged one too.
     pub async fn has_public_inputs(&self, public_inputs: &[[u8; 32]]) -> bool {
-        self.second_split.clone().await == Some(tutti_ledger::digest(public_inputs.as_flattened()))
+        self.second_split.clone().await == Some(tutti_records::digest(public_inputs.as_flattened()))
     }
 
     /// Uses the batch's combiner. It blocks.

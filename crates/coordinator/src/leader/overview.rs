@@ -8,10 +8,11 @@ use std::time::{Duration, Instant};
 
 use tokio::sync::{mpsc, oneshot};
 use tutti_api::{Queue, Snapshot, Summary, Timeline};
-use tutti_ledger::{BatchId, Error, QueueName, QueueRecord};
+use tutti_records::{BatchId, QueueName, QueueRecord};
 use tutti_scheduler::Scheduler;
 
 use super::{Leader, State};
+use crate::problem::Problem;
 
 /// After making a copy, the thread makes none for this many times as long.
 const REST_FACTOR: u32 = 9;
@@ -71,12 +72,6 @@ impl Overview {
 }
 
 impl Leader {
-    /// A standby shows a change as soon as the archive has it, which may be before this leader's scheduler hears of it.
-    pub async fn learn_all_that_was_shown(self: &Arc<Self>) {
-        self.term.wait_for_reports().await;
-        self.catch_up();
-    }
-
     pub async fn overview(&self) -> Arc<Overview> {
         self.ask(|copies, state, _| copies.overview(state)).await
     }
@@ -114,27 +109,24 @@ impl Leader {
     }
 
     /// One queue of an overview, or why it has no such queue.
-    pub fn queue_in<'a>(&self, overview: &'a Overview, name: &QueueName) -> Result<&'a QueueOverview, Error> {
+    pub fn queue_in<'a>(&self, overview: &'a Overview, name: &QueueName) -> Result<&'a QueueOverview, Problem> {
         overview.get(name).ok_or_else(|| self.why_no_queue(name))
     }
 
     /// Why this leader cannot save any queue's batches, if it cannot.
     pub fn obstacle(&self) -> Option<String> {
-        self.context.ledger.obstacle().map(|why| format!("the leader cannot save batches, since {why}"))
+        self.context.ledger.health().trouble.map(|why| format!("the leader cannot save batches: {why}"))
     }
 
     /// Adds to the scheduler's view of a queue the reasons to refuse a batch that the scheduler cannot see.
     pub fn add_own_refusals(&self, overview: &Overview, queue: &mut Queue) {
-        let full = (!self.term.has_room(&queue.name)).then(|| Error::Full.to_string());
-        let too_large = "the archive refuses a body as large as this queue's last (see docs/archive.md)";
-        let full = full.or_else(|| self.context.ledger.does_archive_refuse(&queue.name).then(|| too_large.into()));
         let sets = overview.get(&queue.name).map(|it| &it.record.sets);
         let keyring = &self.context.keyring;
         let unusable = sets.and_then(|sets| match keyring.get(&sets[sets.current])? {
-            Ok(keys) => keys.vetting.problem().or_else(|| crate::twin_keys::problem(keyring, sets)),
+            Ok(keys) => keys.flaw.clone(),
             Err(unopened) => Some(unopened.to_string()),
         });
-        for why in full.into_iter().chain(self.obstacle()).chain(unusable) {
+        for why in self.why_no_room(&queue.name).into_iter().chain(self.obstacle()).chain(unusable) {
             queue.admitting = false;
             queue.problems.push(why);
         }
@@ -157,9 +149,7 @@ impl Leader {
 
 impl State {
     fn timeline(&self, queue: &str, id: BatchId) -> Option<Timeline> {
-        if let Some(job) =
-            self.jobs.values().find(|job| job.saved.as_ref().is_some_and(|it| *it.0 == *queue && it.1 == id))
-        {
+        if let Some(job) = self.saved_job(queue, id) {
             return Some(job.timeline(id, None));
         }
         let ended = self.timelines.iter().find(|(of, timeline)| **of == *queue && timeline.batch_id == id);

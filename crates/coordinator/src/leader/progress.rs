@@ -6,8 +6,8 @@
 use std::collections::{HashMap, HashSet};
 use std::time::Duration;
 
-use tutti_ledger::QueueName;
 use tutti_protocol::{JobId, SliceId, Verdict};
+use tutti_records::QueueName;
 
 pub(super) const POLL_PERIOD: Duration = Duration::from_secs(1);
 /// How often the replies for a batch may be found wrong after the leader's own check has found the batch valid. By then

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot};
 use tokio_util::task::AbortOnDropHandle;
-use tutti_ledger::{Batch, BatchId, QueueName};
+use tutti_records::{Batch, BatchId, BodyRef, QueueName};
 
 use super::job::Loaded;
 
@@ -28,6 +28,7 @@ pub(super) struct Reading {
 
 pub(super) struct Read {
     pub(super) record: Batch,
+    pub(super) body: Option<BodyRef>,
     pub(super) loaded: Arc<Loaded>,
     pub(super) _room: Option<OwnedSemaphorePermit>,
 }
@@ -37,10 +38,17 @@ impl ReadAhead {
         ReadAhead { readings: Mutex::default(), room: Semaphore::new(BODY_BYTES_MAX as usize).into() }
     }
 
-    /// The batch with this record, if it has been read ahead or is being read. After a restore, another may have its id.
-    pub(super) async fn take(&self, queue: &QueueName, id: BatchId, record: &Batch) -> Option<Arc<Loaded>> {
+    /// The batch with this record and this body, if it has been read ahead or is being read. A body that was sent again may
+    /// have another seed.
+    pub(super) async fn take(
+        &self,
+        queue: &QueueName,
+        id: BatchId,
+        record: &Batch,
+        body: Option<BodyRef>,
+    ) -> Option<Arc<Loaded>> {
         let Reading { task, needs_room } = self.readings.lock().remove(&(queue.clone(), id))?;
         drop(needs_room);
-        task.await.ok()?.filter(|read| read.record == *record).map(|read| read.loaded)
+        task.await.ok()?.filter(|read| read.record == *record && read.body == body).map(|read| read.loaded)
     }
 }

@@ -6,12 +6,14 @@ use std::time::{Duration, Instant};
 
 use axum::http::StatusCode;
 use tokio::sync::oneshot;
+use tokio_util::task::AbortOnDropHandle;
 use tracing::{info, warn};
 use tutti_api::Intake;
 use tutti_circuit::BatchError;
 use tutti_executor::SplitBatch;
-use tutti_ledger::{Accepted, ArrivingBody, Error, KeySetIndex, KeySets, NewBatch, Seed};
+use tutti_ledger::{Error, Sealed};
 use tutti_protocol::{JobId, KeySetId};
+use tutti_records::{Accepted, KeySetIndex, KeySets, NewBatch, Request, Seed};
 use tutti_scheduler::{Event, Refusal};
 
 use super::Leader;
@@ -33,8 +35,33 @@ pub(crate) enum NotSaved {
     Trouble,
     /// The term ended during the write, so it may have been saved all the same.
     InDoubt,
-    Ledger(Error),
+    /// The term ended before the write.
+    Deposed,
+    /// The queue's keys changed while it was split.
+    KeysChanged,
 }
+
+impl From<Error> for NotSaved {
+    fn from(error: Error) -> Self {
+        match error {
+            Error::InDoubt => NotSaved::InDoubt,
+            Error::Deposed => NotSaved::Deposed,
+            error => NotSaved::Refused(error.into()),
+        }
+    }
+}
+
+impl From<tutti_records::Refusal> for NotSaved {
+    fn from(refusal: tutti_records::Refusal) -> Self {
+        match refusal {
+            tutti_records::Refusal::KeysChanged => NotSaved::KeysChanged,
+            refusal => NotSaved::Refused(refusal.into()),
+        }
+    }
+}
+
+/// A body on its way to the ledger's copies.
+type SavingBody = AbortOnDropHandle<Result<Sealed, Error>>;
 
 /// One try at splitting and saving an upload, with one of its queue's sets of keys. Each try has a new job id.
 struct Attempt<'a> {
@@ -55,7 +82,10 @@ impl Leader {
         let saving = tokio::spawn(async move {
             loop {
                 match leader.submit_to_first_fit(&upload).await {
-                    Err(NotSaved::Ledger(Error::KeysChanged)) => leader.catch_up(),
+                    Err(NotSaved::KeysChanged) => {
+                        leader.catch_up();
+                        leader.check_queues()?;
+                    }
                     saved => return saved,
                 }
             }
@@ -66,7 +96,7 @@ impl Leader {
     /// Saves an upload under the first of its queue's sets of keys that it fits. If it fits none, the error is that of
     /// the set that it came nearest to fitting, or else of the current one.
     async fn submit_to_first_fit(self: &Arc<Self>, upload: &Upload) -> Result<Accepted, NotSaved> {
-        let sets = self.queue(&upload.queue).map_err(NotSaved::Ledger)?.sets;
+        let sets = self.queue(&upload.queue)?.sets;
         let mut errors = Vec::new();
         for key_set in sets.taking_batches() {
             match self.submit_under(upload, &sets, key_set).await {
@@ -97,7 +127,7 @@ impl Leader {
             let (job, afresh) = (JobId(rand::random()), was_invalid || had_trouble);
             let saved = Attempt { leader: self, upload, job, sets, key_set, afresh }.run().await;
             // A batch that is in doubt may have been saved after all, and the next term would then prove it.
-            if !matches!(saved, Ok(Accepted::New(_)) | Err(NotSaved::InDoubt | NotSaved::Ledger(Error::Deposed))) {
+            if !matches!(saved, Ok(Accepted::New(_)) | Err(NotSaved::InDoubt | NotSaved::Deposed)) {
                 self.handle(Event::Withdrawn { job });
             }
             match saved {
@@ -118,19 +148,24 @@ impl Attempt<'_> {
         }
         let keys = keys.map_err(|error| NotSaved::Refused(error.into()))?;
         self.open(&keys)?;
-        let mut arriving = leader.term.arriving_body(&upload.queue, job.0);
-        let (seal, batch) = tokio::select! {
-            split = self.split_as_it_comes(&keys, &mut arriving) => split?,
-            () = leader.term.lost() => return Err(NotSaved::Ledger(Error::Deposed)),
+        let seed = Seed::random();
+        let (seal, batch, saving_body) = tokio::select! {
+            split = self.split_as_it_comes(&keys, seed) => split?,
+            () = leader.term.ended() => return Err(NotSaved::Deposed),
         };
-        self.check_keys_may_prove(&keys).await.map_err(NotSaved::Refused)?;
+        // This comes after the split, since a batch that does not fit these keys may fit the queue's other set.
+        if let Some(flaw) = &keys.flaw {
+            return Err(NotSaved::Refused(Problem::new(StatusCode::UNPROCESSABLE_ENTITY, flaw)));
+        }
         let (upload_ms, split_ms) = (Some(ms(seal.at - upload.began)), Some(ms(seal.at.elapsed())));
         let link = link(batch.states(), upload.terms.rewinds());
-        let loaded = Loaded::new(keys, batch, seal.body.clone(), seal.digest, Seed::random());
-        let seed = loaded.seed;
+        let loaded = Loaded::new(keys, batch, seal.body.clone(), seal.digest, seed);
         self.seal(loaded, Intake { upload_ms, split_ms, save_ms: None }).await?;
 
-        let (saving, bytes) = (Instant::now(), seal.body.len());
+        let (saving, bytes) = (Instant::now(), seal.body.len() as u64);
+        let sealed = saving_body.await.map_err(|_panic| NotSaved::Trouble)?;
+        leader.note_body(&upload.queue, bytes, &sealed);
+        let sealed = sealed?;
         let batch = NewBatch {
             queue: upload.queue.clone(),
             job: job.0,
@@ -138,20 +173,15 @@ impl Attempt<'_> {
             conditions: upload.terms.conditions(),
             digest: seal.digest,
             rewinds: upload.terms.rewinds(),
-            body: seal.body,
+            bytes,
+            body: sealed.body(),
             accepted_at_ms: ms(leader.now().saturating_sub(upload.began.elapsed())),
             sealed_at_ms: ms(leader.now().saturating_sub(seal.at.elapsed())),
             link,
             key_set,
-            seed,
         };
         upload.check_head().map_err(NotSaved::Unsealed)?; // It may have waited for seconds since its seal.
-        let explain = |error| match error {
-            Error::Refused(_) => upload.check_intact().map_or_else(NotSaved::Refused, |()| NotSaved::Ledger(error)),
-            Error::Deposed if leader.term.may_have_saved(job.0) => NotSaved::InDoubt,
-            _ => NotSaved::Ledger(error),
-        };
-        let accepted = leader.term.accept(batch).await.map_err(explain)?;
+        let accepted = leader.term.submit(Request::Accept(batch)).await?.accepted()?;
         if let Accepted::New(id) = accepted {
             info!(queue = %upload.queue, batch = id, job = job.0, bytes, "saved");
             leader.context.metrics.accepted(&upload.queue);
@@ -159,14 +189,6 @@ impl Attempt<'_> {
             leader.catch_up();
         }
         Ok(accepted)
-    }
-
-    /// This comes after the split, since a batch that does not fit these keys may fit the queue's other set.
-    async fn check_keys_may_prove(&self, keys: &OpenKeys) -> Result<(), Problem> {
-        if let Some(flaw) = keys.vetting.flaw().await.map_err(Problem::unavailable)? {
-            return Err(Problem::new(StatusCode::UNPROCESSABLE_ENTITY, flaw));
-        }
-        crate::twin_keys::check(&self.leader.context.keyring, self.sets, keys).await
     }
 
     /// Suggests another leader, if the upload is refused only because this one cannot open its keys.
@@ -183,36 +205,33 @@ impl Attempt<'_> {
         let Attempt { leader, upload, job, sets, key_set, .. } = *self;
         let mut state = leader.lock();
         if state.is_over {
-            return Err(NotSaved::Ledger(Error::Deposed));
+            return Err(NotSaved::Deposed);
         }
         let is_unchanged = |now: &KeySets| now.current == sets.current && now.taking_batches().any(|it| it == key_set);
         if !state.scheduler.queue(&upload.queue).is_some_and(|record| is_unchanged(&record.sets)) {
-            return Err(NotSaved::Ledger(Error::KeysChanged));
+            return Err(NotSaved::KeysChanged);
         }
         state.jobs.insert(job, Job::new(keys.record.slices, leader.now()));
         let (queue, idempotency_key) = (upload.queue.clone(), upload.terms.name_of_copies());
-        let began_at = leader.began.1 + upload.began.saturating_duration_since(leader.began.0);
+        let began_at = leader.clock.time_at(upload.began);
         leader.apply(&mut state, Event::Opened { job, queue, set: keys.id(), idempotency_key, began_at });
         Ok(())
     }
 
     /// Gives the scheduler each slice's input as soon as it is whole, and the ledger each piece. The ledger compares what
     /// it saves with the seal's digest, and so does the second split.
-    async fn split_as_it_comes(
-        &self,
-        keys: &OpenKeys,
-        arriving: &mut ArrivingBody,
-    ) -> Result<(Seal, SplitBatch), NotSaved> {
+    async fn split_as_it_comes(&self, keys: &OpenKeys, seed: Seed) -> Result<(Seal, SplitBatch, SavingBody), NotSaved> {
         let Attempt { leader, upload, job, afresh, .. } = *self;
         let _turn = upload.turn_to_split().await.map_err(NotSaved::Unsealed)?;
         let mut splitting = self.judge(keys, keys.splitters.begin(afresh).await).await?;
-        let mut offset = 0;
+        let (mut body, mut offset) = (leader.term.upload(), 0);
         loop {
             let (piece, seal) = upload.piece_at(offset).await.map_err(NotSaved::Unsealed)?;
             offset += piece.len();
-            arriving.push(&piece);
+            body.push(piece.clone());
             if let Some(seal) = seal {
-                return Ok((seal, self.judge(keys, splitting.finish(piece).await).await?));
+                let saving_body = AbortOnDropHandle::new(tokio::spawn(body.seal(seal.digest, seed)));
+                return Ok((seal, self.judge(keys, splitting.finish(piece).await).await?, saving_body));
             }
             let inputs = self.judge(keys, splitting.advance(piece).await).await?;
             if !inputs.is_empty() {
@@ -246,7 +265,7 @@ impl Attempt<'_> {
         // Clients that give up send again. If what they leave kept its place, the line would outgrow any client's patience.
         tokio::select! {
             biased;
-            () = leader.term.lost() => return Err(NotSaved::Ledger(Error::Deposed)),
+            () = leader.term.ended() => return Err(NotSaved::Deposed),
             () = upload.wait_for_earlier() => {}
             () = upload.abandoned() => return Err(NotSaved::Unsealed(Problem::upload_broke_off())),
         }
@@ -263,13 +282,13 @@ impl Attempt<'_> {
         };
         let answer = tokio::select! {
             biased;
-            () = leader.term.lost() => return Err(NotSaved::Ledger(Error::Deposed)),
+            () = leader.term.ended() => return Err(NotSaved::Deposed),
             answer = answered => answer,
         };
         answer.map_err(|refusal| match refusal {
             Refusal::Shortage(refused) => NotSaved::Refused(refused.into()),
             Refusal::OutOfTurn => NotSaved::OutOfTurn,
-            Refusal::Outdated => NotSaved::Ledger(Error::KeysChanged),
+            Refusal::Outdated => NotSaved::KeysChanged,
         })?;
         loaded.start_second_split();
         Ok(())

@@ -18,12 +18,12 @@ use futures::future::OptionFuture;
 use futures::{FutureExt, Stream, StreamExt, TryStreamExt, stream};
 use hyper::body::Frame;
 use tokio::sync::{SemaphorePermit, watch};
-use tutti_ledger::{Digest, QueueName, checksum};
+use tutti_records::{Digest, QueueName, checksum};
 
 pub(crate) use self::claim::Claim;
 use self::line::{Line, Place};
 use self::room::Room;
-pub(crate) use self::room::Uploads;
+pub(crate) use self::room::{QueueUploads, Uploads};
 pub(crate) use self::terms::{IdempotencyKey, Terms};
 use crate::problem::Problem;
 
@@ -160,7 +160,7 @@ impl Upload {
     /// Checks that all that has come so far is still as it came.
     pub fn check_intact(&self) -> Result<(), Problem> {
         let received = self.received.borrow();
-        let has_intact_body = received.digest.is_none_or(|digest| tutti_ledger::digest(received.so_far()) == digest);
+        let has_intact_body = received.digest.is_none_or(|digest| tutti_records::digest(received.so_far()) == digest);
         if has_intact_body && self.has_intact_head() { Ok(()) } else { Err(damaged()) }
     }
 

@@ -14,16 +14,16 @@ use std::time::Duration;
 
 use axum::body::{Body, HttpBody};
 use axum::http::StatusCode;
-use futures::future::OptionFuture;
-use futures::{FutureExt, TryStreamExt};
-use http_body_util::{BodyExt, BodyStream, StreamBody};
+use futures::FutureExt;
+use futures::future::FusedFuture;
+use http_body_util::BodyExt;
 use parking_lot::Mutex;
 use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore, watch};
 use tokio::time::{Instant, sleep, sleep_until, timeout};
-use tokio_util::sync::CancellationToken;
 use tokio_util::task::TaskTracker;
 use tutti_circuit::BatchError;
-use tutti_ledger::{Digest, QueueName, QueueRecord, checksum};
+use tutti_circuit::batch::CHECKSUM_BYTES;
+use tutti_records::{Digest, QueueName, QueueRecord, checksum};
 use tutti_scheduler::EARLIER_IDS_WAIT_MAX;
 
 use super::{Claim, Line, Received, Seal, Terms, damaged};
@@ -107,10 +107,12 @@ impl Uploads {
     }
 
     /// Makes room for the batches of all a queue's keys. A set that was removed may still have its batch repeated.
-    pub fn allow_for(&self, queue: &QueueRecord) {
+    pub fn allow_for(&self, queue: &QueueRecord) -> Arc<QueueUploads> {
         let new = || Arc::new(QueueUploads::new(self.limits));
-        let bytes = queue.sets.all.iter().map(|set| set.batch_bytes_max as usize).max().unwrap_or(0);
-        self.by_queue.lock().entry(queue.name.clone()).or_insert_with(new).allow_for(bytes);
+        let bytes = queue.sets.all.iter().map(|set| set.batch_bytes_max as usize + CHECKSUM_BYTES).max().unwrap_or(0);
+        let uploads = self.by_queue.lock().entry(queue.name.clone()).or_insert_with(new).clone();
+        uploads.allow_for(bytes);
+        uploads
     }
 
     /// `None` if this coordinator has not heard of the queue.
@@ -144,27 +146,9 @@ impl QueueUploads {
         }
     }
 
-    /// Whether a body says how long it is, and is within the bounds that are known so far.
-    pub fn surely_fits(&self, length: Option<u64>) -> bool {
-        length.is_some_and(|bytes| self.check_length(bytes).is_ok())
-    }
-
-    /// Room for a body, if no other upload lacks room. There is none for one that may pass `--batch-max`, as a repeat may.
-    pub fn spare_room_for(&self, length: Option<u64>) -> Option<Room> {
-        self.check_length(length.unwrap_or(self.circuit_bytes_max.load(Relaxed) as u64)).ok()?;
-        let (pool, permits) = self.share_for(length).ok()?;
-        let permit = pool.permits.clone().try_acquire_many_owned(permits).ok()?;
-        Some(Room { pool: pool.clone(), _permit: permit, turns: self.turns.clone() })
-    }
-
-    /// Holds back what a body has beyond the present bound, which may yet grow, until `resumed` is cancelled.
-    pub fn pause_at_bound(&self, body: Body, resumed: CancellationToken) -> Body {
-        let (bytes_max, mut bytes) = (self.batch_bytes_max(), 0);
-        Body::new(StreamBody::new(BodyStream::new(body).and_then(move |frame| {
-            bytes += frame.data_ref().map_or(0, |chunk| chunk.len());
-            let pause = OptionFuture::from((bytes > bytes_max).then(|| resumed.clone().cancelled_owned()));
-            pause.map(|_| Ok(frame))
-        })))
+    /// Whether a body of this length is within the bounds that are known so far.
+    pub fn fits(&self, bytes: u64) -> bool {
+        self.check_length(bytes).is_ok()
     }
 
     /// Waits a moment for room for a body of this length.
@@ -199,12 +183,20 @@ impl QueueUploads {
         })
     }
 
-    /// Receives a body into `received`, up to its end.
-    pub async fn receive(&self, body: Body, terms: &Terms, room: &Room, received: &watch::Sender<Received>) {
+    /// Receives a body into `received`, up to its end. The bound may be a moment old, so `update_bound` runs before a body
+    /// is refused for passing it.
+    pub async fn receive(
+        &self,
+        body: Body,
+        terms: &Terms,
+        room: &Room,
+        received: &watch::Sender<Received>,
+        update_bound: impl Future<Output = Result<(), Problem>>,
+    ) {
         let length = body.size_hint().exact().unwrap_or(0);
         received.send_modify(|received| received.bytes.reserve_exact(length as usize));
         let (mut last_chunk, mut digest) = (Vec::new(), None);
-        let read = self.read(body, &terms.claim, Some(room), |chunk, hasher| {
+        let read = self.read(body, &terms.claim, Some(room), update_bound, |chunk, hasher| {
             digest = Some(hasher.finalize().into());
             // A leader takes the last byte of a stated length for the seal, so that must not reach it any sooner.
             if (received.borrow().bytes.len() + chunk.len()) as u64 == length {
@@ -230,7 +222,7 @@ impl QueueUploads {
     /// A body's digest. It keeps none of the body, and so needs no room. Nor does `--batch-max` hold for it, since the batch
     /// may have been saved under a higher one.
     pub async fn digest(&self, body: Body, claim: &Claim) -> Result<Digest, Problem> {
-        self.read(body, claim, None, |_, _| ()).await
+        self.read(body, claim, None, async { Ok(()) }, |_, _| ()).await
     }
 
     /// Passes a body to `keep` as it comes, with the hash of all that has come, and returns its digest.
@@ -239,10 +231,12 @@ impl QueueUploads {
         mut body: Body,
         claim: &Claim,
         room: Option<&Room>,
+        update_bound: impl Future<Output = Result<(), Problem>>,
         mut keep: impl FnMut(&[u8], &blake3::Hasher),
     ) -> Result<Digest, Problem> {
         let check_length = |bytes| if room.is_some() { self.check_length(bytes) } else { self.check_capacity(bytes) };
         check_length(body.size_hint().lower())?;
+        let mut update_bound = std::pin::pin!(update_bound.fuse());
         let (mut hasher, mut for_claim) = (blake3::Hasher::new(), claim.hasher());
         let deadline = Instant::now() + self.limits.open_time_max;
         let timed_out = |why: String| Problem::new(StatusCode::REQUEST_TIMEOUT, format!("batch not saved: {why}"));
@@ -268,7 +262,11 @@ impl QueueUploads {
                 claim.note_trailers(trailers)?;
             }
             let Some(chunk) = frame.data_ref() else { continue };
-            check_length(hasher.count() + chunk.len() as u64)?;
+            let length = hasher.count() + chunk.len() as u64;
+            if check_length(length).is_err() && !update_bound.is_terminated() {
+                update_bound.as_mut().await?;
+            }
+            check_length(length)?;
             hasher.update(chunk);
             // This hash comes second, so that it sees any bit that flipped before the first.
             if let Some(for_claim) = &mut for_claim {
@@ -350,16 +348,15 @@ mod tests {
 
     #[tokio::test]
     async fn a_body_is_not_refused_by_a_bound_that_is_out_of_date() {
-        let (uploads, resumed) =
-            (QueueUploads::new(Limits::new(1000, Duration::from_secs(512))), CancellationToken::new());
+        let uploads = QueueUploads::new(Limits::new(1000, Duration::from_secs(512)));
         uploads.allow_for(100);
-        let room = uploads.spare_room_for(None).unwrap();
-        let body = uploads.pause_at_bound(vec![0; 101].into(), resumed.clone());
-        let mut read = std::pin::pin!(uploads.read(body, &Claim::None, Some(&room), |_, _| ()));
-        assert!(read.as_mut().now_or_never().is_none());
-        uploads.allow_for(101);
-        resumed.cancel();
-        assert!(read.await.is_ok());
+        let room = uploads.room_for(None).await.unwrap();
+        let body = Body::from_stream(futures::stream::iter([std::io::Result::Ok(vec![0; 101])]));
+        let update_bound = async {
+            uploads.allow_for(101);
+            Ok(())
+        };
+        assert!(uploads.read(body, &Claim::None, Some(&room), update_bound, |_, _| ()).await.is_ok());
     }
 
     #[tokio::test]
@@ -369,7 +366,12 @@ mod tests {
             let uploads = QueueUploads::new(limits);
             uploads.allow_for(100);
             let room = uploads.room_for(None).await.unwrap();
-            uploads.read(body, &Claim::None, Some(&room), |_, _| ()).await.unwrap_err().into_response().status()
+            uploads
+                .read(body, &Claim::None, Some(&room), async { Ok(()) }, |_, _| ())
+                .await
+                .unwrap_err()
+                .into_response()
+                .status()
         };
         assert_eq!(status(sound, vec![0; 101].into()).await, 413);
         assert_eq!(status(Limits { batch_bytes_max: 0, ..sound }, "a batch".into()).await, 503);

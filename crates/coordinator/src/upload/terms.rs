@@ -4,7 +4,7 @@ use std::str::FromStr;
 
 use serde::Serialize;
 use tutti_api::Rewind;
-use tutti_ledger::{BatchId, Conditions, Digest, checksum};
+use tutti_records::{BatchId, Conditions, Digest, checksum};
 
 use super::{Claim, damaged};
 use crate::problem::Problem;
@@ -47,7 +47,7 @@ impl Terms {
 
     pub fn conditions(&self) -> Conditions {
         let chain_end = match &self.rewind {
-            Rewind::From(state) => Some(tutti_ledger::digest(state.as_flattened())),
+            Rewind::From(state) => Some(tutti_records::digest(state.as_flattened())),
             Rewind::No | Rewind::Yes => None,
         };
         Conditions { id: self.id, chain_end }
@@ -66,8 +66,9 @@ impl IdempotencyKey {
         IdempotencyKey { spelling: name.clone(), name }
     }
 
-    /// Each name under which any release may have saved this key. Some always kept the quotes, and some never did.
-    pub fn all_names(&self) -> impl Iterator<Item = String> + use<> {
+    /// Each name that the key may have in the ledger. An imported ledger can have a key with its quotes, and holds only the
+    /// hashes of its keys, so no import can drop those.
+    pub fn stored_names(&self) -> impl Iterator<Item = String> + use<> {
         std::iter::once(self.spelling.clone()).chain(unquote(&self.spelling))
     }
 }

@@ -1,0 +1,99 @@
+//! From a coordinator's flags to the ledger's copies: the archive, its own mirror, and the other coordinators' mirrors.
+
+use std::fs::{self, File, TryLockError};
+use std::io::ErrorKind;
+use std::path::Path;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, ensure};
+use tutti_ledger::Ledger;
+use tutti_store::remote::{Remote, Tls};
+use tutti_store::{Endpoint, Folder, Store};
+
+use crate::disk::DiskGauge;
+use crate::options::Options;
+
+/// A process that was killed a moment ago may still hold the lock.
+const LOCK_WAIT_MAX: Duration = Duration::from_secs(5);
+
+/// Makes the `--data-dir`, and keeps other coordinators and the ledger's commands out of it until the file is dropped.
+pub(crate) async fn lock_data_dir(data_dir: &Path) -> anyhow::Result<File> {
+    let shown = data_dir.display();
+    let opened =
+        Folder::make(data_dir).and_then(|_| File::options().create(true).append(true).open(data_dir.join("lock")));
+    let (file, began) = (opened.with_context(|| format!("cannot write to the --data-dir {shown}"))?, Instant::now());
+    loop {
+        match file.try_lock() {
+            Ok(()) => return Ok(file),
+            Err(TryLockError::WouldBlock) => ensure!(
+                began.elapsed() < LOCK_WAIT_MAX,
+                "another coordinator, or a `tutti ledger` command, is using {shown}; give each coordinator its own --data-dir"
+            ),
+            Err(TryLockError::Error(error)) => return Err(error).with_context(|| format!("cannot lock {shown}")),
+        }
+        tokio::time::sleep(LOCK_WAIT_MAX / 100).await;
+    }
+}
+
+/// Opens the ledger. It waits for no other node.
+pub(crate) fn open_ledger(options: &Options, tls: &Tls, gauge: Arc<DiskGauge>) -> anyhow::Result<Ledger> {
+    let number = options.mirror_number()?;
+    let archive: Arc<dyn Store> = match &options.archive {
+        Some(place) => {
+            check_archive_apart(place, &options.data_dir)?;
+            tutti_store::open(place, tutti_keys::open_object_store)?
+        }
+        None => Arc::new(tutti_members::Client::new(options.ledger.clone(), tls.clone())),
+    };
+    let data_dir = &options.data_dir;
+    let remote = |address: &String| Arc::new(Remote::new(address.clone(), tls.clone())) as Arc<dyn Endpoint>;
+    let others = (0..).zip(&options.coordinators).filter(|&(other, _)| other != number);
+    let others = others.map(|(other, address)| (other, remote(address))).collect();
+    let (mark, mark_name) = options.mark_file.as_deref().map(open_mark).transpose()?.unzip();
+    let options = tutti_ledger::Options {
+        number,
+        name: options.name(),
+        address: options.advertised(),
+        cache: Some(data_dir.join("cache.redb")),
+        mark,
+        mark_name: mark_name.unwrap_or_default(),
+        is_receipt_sound: Arc::new(crate::outcome::is_receipt_sound),
+        is_short_of_room: Arc::new(move || gauge.is_short_of_room()),
+        ..Default::default()
+    };
+    Ok(Ledger::open(archive, Arc::new(Folder::new(data_dir)), others, options))
+}
+
+/// Fails if the archive would be lost together with a mirror.
+pub fn check_archive_apart(archive: &str, data_dir: &Path) -> anyhow::Result<()> {
+    ensure!(
+        archive.is_empty()
+            || archive.contains("://")
+            || !std::path::absolute(archive)?.starts_with(std::path::absolute(data_dir)?),
+        "the --archive is inside the --data-dir, and would be lost with it; give a folder on another machine"
+    );
+    Ok(())
+}
+
+/// The mark's folder, and its name there. It fails if no mark could ever be saved in `path`, since the operator counts on
+/// the mark. A full disk may get room again.
+fn open_mark(path: &Path) -> anyhow::Result<(Arc<dyn Store>, String)> {
+    let (shown, path) = (path.display(), std::path::absolute(path)?);
+    // Each mark is renamed into place, so it would replace a link, on the link's own disk.
+    let is_plain = path.symlink_metadata().ok().is_none_or(|found| found.is_file());
+    let (Some(folder), Some(name), true) = (path.parent(), path.file_name().and_then(|it| it.to_str()), is_plain)
+    else {
+        anyhow::bail!("--mark-file must name the file itself, and {shown} is a link, a folder or a device");
+    };
+    let probe = path.with_added_extension("probe");
+    let written = fs::create_dir_all(folder).and_then(|()| fs::write(&probe, ""));
+    let _ = fs::remove_file(probe);
+    match written {
+        Err(error) if !matches!(error.kind(), ErrorKind::StorageFull | ErrorKind::QuotaExceeded) => anyhow::bail!(
+            "cannot write the --mark-file {shown}: {error}. Let this user write to its folder. Under systemd, name that \
+             folder in the unit's ReadWritePaths= too"
+        ),
+        _ => Ok((Arc::new(Folder::new(folder)), name.into())),
+    }
+}
