@@ -22,7 +22,7 @@ const count = (selector) => page.locator(selector).count();
 const get = async (route) => (await fetch(`${url}/v1/${route}`, { headers: { Authorization: `Bearer ${token}` } })).json();
 const answer = (route, json) => page.route(`**/v1/${route}`, (request) => request.fulfill({ json }));
 
-await { troubles, failover, newKeys, queues, filling }[scenario]();
+await { troubles, failover, newKeys, sizes, queues, filling }[scenario]();
 assert.deepEqual(errors, []);
 await browser.close();
 
@@ -40,7 +40,7 @@ async function troubles() {
   await shows("#axis span", "deadline 60 s");
   await shows("#proving", "Batch 4");
   await shows("#coordinators tr", /coordinator-0.*leader/);
-  await shows("#ledger-title", "Embedded");
+  await shows("#ledger-title", "2 of 2 copies work");
   assert.deepEqual([await count("#batches button"), await count("#workers i"), await count("#workers .gone")], [3, 18, 12]);
 
   // Times are the leader's, in the browser's zone. A batch that ended before midnight has its day too.
@@ -139,6 +139,15 @@ async function newKeys() {
   await shows("#batches button:nth-child(2) mark", "new keys");
 }
 
+/** Three batches, each of another size than the one before. */
+async function sizes() {
+  await page.goto(`${url}/#token=${token}`);
+  await page.locator("#batches button").nth(2).waitFor();
+  const [first, second] = await get("outcomes");
+  assert.notEqual(first.key, second.key);
+  assert.equal(await count("#batches mark"), 0);
+}
+
 /** `default` has two proofs. `inkwell` has one, and its second batch is late. `argument` is a token for `inkwell`. */
 async function queues() {
   await page.goto(`${url}/#token=${token}`);
@@ -175,12 +184,12 @@ async function filling() {
   await shows("#tip", "the batch was still filling");
 }
 
-/** Three coordinators. `argument` has the process ids of the page's own coordinator and of a ledger member's guard. */
+/** Three coordinators. `argument` has the process ids of the page's own coordinator and of a member of the archive. */
 async function failover() {
   await page.goto(`${url}/#token=${token}`);
   await page.locator("#coordinators .dot.good").nth(2).waitFor();
   await page.locator("#coordinators a").nth(2).waitFor();
-  await shows("#ledger-title", "3 of 3 members work");
+  await shows("#ledger-title", "4 of 4 copies work · 3 of 3 members work");
 
   const [coordinator, member] = argument.split(",").map(Number);
   process.kill(coordinator, "SIGKILL");
@@ -188,6 +197,7 @@ async function failover() {
   await shows("#coordinators tr", /coordinator-0.*not heard from/);
   await shows("#problems", "coordinator-0: not heard from");
   await shows("#coordinators tr", /coordinator-[12].*leader/);
+  await shows("#ledger tr", /coordinator-0.*has not answered/);
   process.kill(member, "SIGKILL");
   await shows("#ledger-title", "2 of 3 members work");
   await page.locator("main:not(.stale)").waitFor();

@@ -156,6 +156,7 @@ pub async fn run(options: Options, catalog: Arc<dyn Catalog>) -> anyhow::Result<
     campaign.abort();
     if let Some(leader) = node.leader() {
         leader.term.resign().await;
+        info!("resigned");
     }
     node.ledger.close();
     Ok(())

@@ -91,7 +91,7 @@ async fn a_bad_bit_in_the_end_of_the_chain_does_not_fail_the_next_batch() {
     let cluster = Cluster::start("--circuit payments --slices 1 --rows-log2 15 --workers 1 --coordinators 3").await;
     let State::Published { public_inputs, .. } = cluster.prove(1).await.state else { unreachable!() };
     let end_state = Vec::from_iter(public_inputs[2..].iter().flat_map(|word| unhex(word)));
-    flip_in_leader(&cluster, &tutti_ledger::digest(&end_state)).await;
+    flip_in_leader(&cluster, &tutti_records::digest(&end_state)).await;
     cluster.prove(2).await;
 }
 
@@ -119,15 +119,16 @@ async fn a_leader_with_a_bad_bit_in_its_key_reads_it_again() {
 async fn a_leader_with_a_bad_bit_in_its_key_hands_over_once() {
     let cluster = Cluster::start(&format!("{TINY} --workers 2 --coordinators 3")).await;
     let key = unhex(std::fs::read_to_string(cluster.dir().join("keys/verifying-key.hex")).unwrap().trim());
-    // On a crowded machine a standby could take over before the leader has met its bad bit. So they sleep until it has.
-    let standbys = ["coordinator-1", "coordinator-2"].map(|name| cluster.pid(name));
-    standbys.iter().for_each(|&standby| signal(standby, Signal::STOP));
     cluster.ready().await;
-    let leader = flip_in_leader(&cluster, &key).await;
-    let id = cluster.submit(1).await;
-    eventually("the leader meets its bad bit", async || cluster.log(&leader).contains("stepping aside")).await;
-    standbys.iter().for_each(|&standby| signal(standby, Signal::CONT));
-    cluster.proof(id).await;
+    // On a crowded machine a standby can take over before the leader has met its bad bit. The next leader then gets one.
+    let (mut seed, mut leader) = (0, String::new());
+    eventually("a leader meets its bad bit", async || {
+        seed += 1;
+        leader = flip_in_leader(&cluster, &key).await;
+        cluster.prove(seed).await;
+        cluster.log(&leader).contains("stepping aside")
+    })
+    .await;
     assert_eq!(cluster.log(&leader).matches("stepping aside").count(), 1);
     cluster.answers(&leader);
 }
@@ -214,25 +215,19 @@ async fn a_bad_bit_in_the_leaders_circuit_holds_no_saved_batch() {
 }
 
 #[tokio::test]
-async fn a_bad_bit_in_a_standbys_mark_does_not_halt_the_ledger() {
+async fn a_bad_bit_in_a_standbys_last_entry_does_not_halt_the_ledger() {
     let cluster = Cluster::start(&format!("{TINY} --workers 1 --coordinators 3")).await;
     cluster.prove(1).await;
     let leader = cluster.client.status().await.unwrap().leader;
     let standby = cluster.names("coordinator").into_iter().find(|name| *name != leader).unwrap();
-    // After the key's digest and two bytes for no restore, a mark has the revision's number and its digest. Adding the
-    // queue, saving the batch and publishing it make three revisions.
-    let last_digest = || {
-        let mark = std::fs::read(cluster.data_dir(&standby).join("high-water-mark")).ok()?;
-        (mark[32..35] == [0, 0, 3]).then(|| mark[35..67].to_vec())
-    };
-    eventually("the standby has the last revision", async || last_digest().is_some()).await;
-    flip_in(&cluster, &standby, &last_digest().unwrap());
+    let State::Published { proof, .. } = cluster.proof(1).await.state else { unreachable!() };
+    eventually("the standby has the proof", async || cluster.status_code(&standby, "/v1/batches/1").await == Some(200)).await;
+    flip_in(&cluster, &standby, proof.as_bytes());
 
-    // Each read compares the ledger with the mark.
     eventually("the standby answers again", async || {
         let Ok(read) = cluster.request(&standby, "GET", "/v1/batches/1").send().await else { return false };
         let (status, text) = (read.status(), read.text().await.unwrap_or_default());
-        assert!(!text.contains("has gone back"), "a damaged mark halts a sound ledger");
+        assert!(status != 200 || text.contains(&proof), "a damaged receipt is served");
         status == 200
     })
     .await;
@@ -327,10 +322,10 @@ async fn a_standby_with_a_bad_bit_in_its_time_limit_for_uploads_restarts() {
     cluster.prove(1).await;
 }
 
-/// After trouble with the ledger, a coordinator checks again that it belongs to the first verifying key.
+/// A coordinator keeps checking that its ledger belongs to the first verifying key.
 #[tokio::test]
 async fn a_coordinator_with_a_bad_bit_in_its_first_key_knows_its_ledger_after_an_outage() {
-    let mut cluster = Cluster::start(&format!("{TINY} --workers 1 --coordinators 3")).await;
+    let mut cluster = Cluster::start(&format!("{TINY} --workers 1 --coordinators 3 --members 3")).await;
     let key = unhex(std::fs::read_to_string(cluster.dir().join("keys/verifying-key.hex")).unwrap().trim());
     // A leader has the key in its copy of the queue too, and may restart for that, which would mend the bit.
     let leader = cluster.client.status().await.unwrap().leader;
@@ -359,8 +354,8 @@ async fn a_coordinator_with_a_bad_bit_in_its_first_key_knows_its_ledger_after_an
 /// One bit makes the default `--backlog-max` 0, and then every batch is refused.
 #[tokio::test]
 async fn a_leader_with_a_bad_bit_in_its_settings_restarts() {
-    let count = 0x0123_7654_3217_u64;
-    let cluster = Cluster::start(&format!("{TINY} --workers 1 --coordinator-flag=--keep-outcomes={count}")).await;
+    let count = 0x7654_3217_u32;
+    let cluster = Cluster::start(&format!("{TINY} --workers 1 --coordinator-flag=--backlog-max={count}")).await;
     let leader = flip_in_leader(&cluster, &count.to_ne_bytes()).await;
     eventually("it steps aside", async || cluster.log(&leader).contains("its scheduler's settings")).await;
     eventually("it has its settings back", async || {

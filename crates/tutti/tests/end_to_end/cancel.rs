@@ -2,8 +2,8 @@
 
 use rustix::process::Signal;
 use tutti_client::Error;
-use tutti_ledger::store::{EmbeddedStore, Store, Transaction};
 
+use crate::flipped_bits::{copies, destroy};
 use crate::support::*;
 
 #[tokio::test]
@@ -54,16 +54,11 @@ async fn a_cancel_and_a_proof_never_both_win() {
 
 #[tokio::test]
 async fn a_batch_whose_body_is_unreadable_can_be_cancelled() {
-    // An archive's copy would serve.
-    let mut cluster = Cluster::start(&format!("{TINY} --workers 4 {ALWAYS_ADMIT} {NO_ARCHIVE}")).await;
-    cluster.hold([1, 2].map(|seed| cluster.generate(seed))).await;
+    let mut cluster = Cluster::start(&format!("{TINY} --workers 4 {ALWAYS_ADMIT}")).await;
+    let batches = [1, 2].map(|seed| cluster.generate(seed));
+    cluster.hold(batches.clone()).await;
     cluster.end("coordinator-0", Signal::KILL).await;
-    {
-        let data_dir = std::path::Path::new(cluster.node("coordinator-0")["data_dir"].as_str().unwrap());
-        let store = EmbeddedStore::open(data_dir).unwrap();
-        let (first_chunk, _) = store.read("body/".into().."body0".into(), 1).await.unwrap().remove(0);
-        assert!(store.commit(Transaction::default().put(first_chunk, "damaged".into())).await.unwrap());
-    }
+    copies(&cluster).iter().for_each(|copy| destroy(copy, &batches[0]));
     cluster.restart("coordinator-0", &[]);
     cluster.signal_workers(Signal::CONT);
     eventually("the body is missed", async || cluster.log("coordinator-0").contains("cannot read a saved")).await;

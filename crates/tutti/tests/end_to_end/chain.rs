@@ -8,6 +8,12 @@ use crate::support::*;
 
 const PAYMENTS: &str = "--circuit payments --slices 2 --rows-log2 15 --workers 2";
 
+/// Loses every copy of the ledger, and restores it from the folder `backup`, in which nothing more was cancelled.
+pub async fn restore(cluster: &Cluster, last_id: u64) {
+    cluster.lose_every_copy().await;
+    succeeds(&mut cluster.stopped_ledger(&format!("restore --from backup --last-id {last_id} --waiting prove --yes")));
+}
+
 async fn submit(cluster: &Cluster, batch: &Bytes) -> u64 {
     cluster.client.submit(batch.clone(), &format!("{:x}", rand::random::<u64>())).await.unwrap().batch_id
 }
@@ -97,7 +103,7 @@ async fn uploads_that_overlap_are_judged_in_the_order_of_their_ids() {
 /// The ledger is paused while both are proven, so the replay's proof is ready before its turn to be judged.
 #[tokio::test]
 async fn a_replay_fails_even_if_its_proof_is_ready_before_the_first_is_published() {
-    let cluster = Cluster::start(&format!("{PAYMENTS} --coordinators 3 {ALWAYS_ADMIT}")).await;
+    let cluster = Cluster::start(&format!("{PAYMENTS} --coordinators 3 --members 3 {ALWAYS_ADMIT}")).await;
     let batch = cluster.generate(1);
     cluster.hold([batch.clone(), batch]).await;
     let signal_ledger = |how| cluster.names("ledger").iter().for_each(|name| cluster.signal_with_children(name, how));
@@ -111,17 +117,15 @@ async fn a_replay_fails_even_if_its_proof_is_ready_before_the_first_is_published
 
 #[tokio::test]
 async fn the_chain_and_a_cancel_hold_across_a_restore() {
-    let mut cluster = Cluster::start(&format!("{PAYMENTS} {ALWAYS_ADMIT} {NO_ARCHIVE}")).await;
+    let mut cluster = Cluster::start(&format!("{PAYMENTS} {ALWAYS_ADMIT}")).await;
     let [first, second, third] = [1, 2, 3].map(|seed| cluster.generate(seed));
     cluster.proof(submit(&cluster, &first).await).await;
     cluster.hold([second.clone(), third.clone(), second.clone()]).await;
     cluster.client.cancel(3).await.unwrap();
     cluster.end("coordinator-0", Signal::KILL).await;
 
-    let data_dir = cluster.node("coordinator-0")["data_dir"].as_str().unwrap().to_owned();
-    succeeds(&mut cluster.tutti(&format!("ledger backup --out backup --data-dir {data_dir}")));
-    cluster.wipe("coordinator-0");
-    succeeds(&mut cluster.tutti(&format!("ledger restore --from backup --last-id 100 --data-dir {data_dir}")));
+    succeeds(&mut cluster.stopped_ledger("backup --out backup"));
+    restore(&cluster, 100).await;
     cluster.restart("coordinator-0", &[]);
     cluster.signal_workers(Signal::CONT);
     cluster.proof(2).await;
@@ -132,31 +136,34 @@ async fn the_chain_and_a_cancel_hold_across_a_restore() {
     let State::Failed { reason } = cluster.client.batch(4).await.unwrap().state else { panic!("batch 4 was proven") };
     assert!(reason.contains("the last proof, that of batch 2, ended"), "{reason}");
 
-    // The last proof now lies behind the ids that the restore lost.
+    // The ids that the restore lost may have been proven, so the chain has no known end.
     cluster.end("coordinator-0", Signal::KILL).await;
     cluster.restart("coordinator-0", &[]);
-    breaks_the_chain(&cluster, submit(&cluster, &first).await, 2).await;
-    cluster.proof(submit(&cluster, &third).await).await;
+    for batch in [&first, &third] {
+        let reason = cluster.failure(submit(&cluster, batch).await).await;
+        assert!(reason.contains("restore") && reason.contains("rewind"), "{reason}");
+    }
+    let rewinding = cluster.client.submit_rewinding(third, "rewinds").await.unwrap().batch_id;
+    cluster.proof(rewinding).await;
+    breaks_the_chain(&cluster, submit(&cluster, &first).await, rewinding).await;
 }
 
 #[tokio::test]
 async fn a_restored_ledger_denies_no_proof_that_came_after_its_backup() {
-    let mut cluster = Cluster::start(&format!("{PAYMENTS} {ALWAYS_ADMIT} {NO_ARCHIVE}")).await;
+    let mut cluster = Cluster::start(&format!("{PAYMENTS} {ALWAYS_ADMIT}")).await;
     let [first, second, third] = [1, 2, 3].map(|seed| cluster.generate(seed));
     cluster.proof(submit(&cluster, &first).await).await;
     cluster.hold([second.clone(), third.clone(), third]).await;
     cluster.client.cancel(3).await.unwrap();
     cluster.end("coordinator-0", Signal::KILL).await;
-    let data_dir = cluster.data_dir("coordinator-0").display().to_string();
-    succeeds(&mut cluster.tutti(&format!("ledger backup --out backup --data-dir {data_dir}")));
+    succeeds(&mut cluster.stopped_ledger("backup --out backup"));
     cluster.restart("coordinator-0", &[]);
     cluster.signal_workers(Signal::CONT);
     cluster.proof(4).await;
 
     cluster.pause_workers();
     cluster.end("coordinator-0", Signal::KILL).await;
-    cluster.wipe("coordinator-0");
-    succeeds(&mut cluster.tutti(&format!("ledger restore --from backup --last-id 5 --data-dir {data_dir}")));
+    restore(&cluster, 5).await;
     cluster.restart("coordinator-0", &[]);
     let assert_cancel_is_in_doubt = async |id| {
         let answer = cluster.client.cancel(id).await;
@@ -166,7 +173,7 @@ async fn a_restored_ledger_denies_no_proof_that_came_after_its_backup() {
     for id in [2, 5] {
         assert_cancel_is_in_doubt(id).await;
     }
-    for (id, why) in [(2, "cancelled"), (4, "the last proof, that of batch 1, ended"), (5, "does not hold this batch")]
+    for (id, why) in [(2, "cancelled"), (4, "rewind"), (5, "does not hold this batch")]
     {
         let outcome = tokio::time::timeout(PATIENCE, cluster.client.outcome(id)).await.expect("an outcome");
         assert!(matches!(outcome, Err(Error::OutcomeLost { .. })), "batch {id}: {outcome:?}");
@@ -182,7 +189,7 @@ async fn a_restored_ledger_denies_no_proof_that_came_after_its_backup() {
         assert!(cluster.failure(id).await.contains("cancelled"));
     }
     cluster.signal_workers(Signal::CONT);
-    cluster.proof(submit(&cluster, &second).await).await;
+    cluster.proof(cluster.client.submit_rewinding(second, "rewinds").await.unwrap().batch_id).await;
 }
 
 #[tokio::test]

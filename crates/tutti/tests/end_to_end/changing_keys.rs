@@ -9,6 +9,7 @@ use rustix::process::Signal;
 use tutti_client::api::KeyRole;
 use tutti_client::{Client, Error, QueueSettings, State};
 
+use crate::chain::restore;
 use crate::keys::real_keys;
 use crate::on_chain::{Chain, InvalidProof, SpecId, compile, deploy_verifier_for, receipt, settleCall, unhex};
 use crate::support::*;
@@ -294,8 +295,8 @@ async fn the_chain_of_states_crosses_a_new_capacity_and_starts_afresh_on_a_new_c
 
 #[tokio::test]
 async fn a_restore_in_the_middle_of_a_change_keeps_the_keys_the_chain_a_cancel_and_a_revocation() {
-    let flags = "--slices 2 --workers 2 --worker-memory 512 --coordinator-flag=--keep-outcomes=1";
-    let mut cluster = Cluster::start(&format!("{PAYMENTS} {flags} {ALWAYS_ADMIT} {NO_ARCHIVE}")).await;
+    let flags = "--slices 2 --workers 2 --worker-memory 512";
+    let mut cluster = Cluster::start(&format!("{PAYMENTS} {flags} {ALWAYS_ADMIT}")).await;
     succeeds(
         &mut cluster
             .tutti(&format!("setup --keys keys/small --curve bn254 --insecure-test-keys {PAYMENTS} --slices 1")),
@@ -305,14 +306,10 @@ async fn a_restore_in_the_middle_of_a_change_keeps_the_keys_the_chain_a_cancel_a
     let batch = |number: usize| batches[number - 1].clone();
     let client = cluster.client.clone();
     let submit = async |number, key: &str| client.submit(batch(number), key).await.unwrap().batch_id;
-    let is_pruned_up_to = async |id| {
-        eventually("old outcomes are pruned", async || client.status().await.unwrap().last_pruned == id).await;
-    };
     cluster.proof(submit(1, "one").await).await;
     keys_command(&cluster, "add small").await;
     keys_command(&cluster, "switch small").await;
     proven_under(&cluster, "small", submit(2, "two").await).await;
-    is_pruned_up_to(1).await;
     cluster.ready().await;
     client.revoke("worker-0").await.unwrap();
 
@@ -320,11 +317,9 @@ async fn a_restore_in_the_middle_of_a_change_keeps_the_keys_the_chain_a_cancel_a
     cluster.hold([3, 4, 4, 5].map(batch)).await;
     client.cancel(4).await.unwrap();
     cluster.end("coordinator-0", Signal::KILL).await;
-    let data_dir = cluster.data_dir("coordinator-0").display().to_string();
-    succeeds(&mut cluster.tutti(&format!("ledger backup --out backup --data-dir {data_dir}")));
-    cluster.wipe("coordinator-0");
-    succeeds(&mut cluster.tutti(&format!("ledger restore --from backup --last-id 20 --data-dir {data_dir}")));
-    cluster.restart("coordinator-0", &["--keep-outcomes=100".into()]);
+    succeeds(&mut cluster.stopped_ledger("backup --out backup"));
+    restore(&cluster, 20).await;
+    cluster.restart("coordinator-0", &[]);
     cluster.signal_workers(Signal::CONT);
 
     assert_eq!(submit(1, "one").await, 1);
@@ -333,16 +328,15 @@ async fn a_restore_in_the_middle_of_a_change_keeps_the_keys_the_chain_a_cancel_a
         proven_under(&cluster, keys, id).await;
     }
     let status = client.status().await.unwrap();
-    assert_eq!((status.last_pruned, status.last_published), (1, 20));
+    assert_eq!(status.last_published, 20);
     assert_eq!(status.credentials.unwrap().revoked, ["worker-0"]);
 
-    // Pruning stops at the last proof, which now lies behind the ids that the restore lost.
+    // The ids that the restore lost may have been proven, so the next batch must rewind.
     cluster.end("coordinator-0", Signal::KILL).await;
     cluster.restart("coordinator-0", &[]);
-    is_pruned_up_to(5).await;
     keys_command(&cluster, "remove first").await;
-    assert!(cluster.failure(submit(5, "five again").await).await.contains("that of batch 6"));
-    proven_under(&cluster, "small", submit(6, "six").await).await;
+    assert!(cluster.failure(submit(5, "five again").await).await.contains("rewind"));
+    proven_under(&cluster, "small", client.submit_rewinding(batch(6), "six").await.unwrap().batch_id).await;
 }
 
 #[tokio::test]
@@ -623,15 +617,14 @@ async fn a_forced_switch_to_keys_that_are_too_large_ends_no_worker_and_can_be_un
 
 #[tokio::test]
 async fn a_restore_with_no_backup_goes_on_after_the_first_keys_are_deleted() {
-    let mut cluster = Cluster::start_in(real_keys(), &format!("--workers 2 {NO_ARCHIVE}")).await;
+    let mut cluster = Cluster::start_in(real_keys(), "--workers 2").await;
     succeeds(&mut cluster.tutti(&format!("setup --keys keys/v2 --curve bn254 {TINY}")));
     for step in ["add v2", "switch v2", "remove first"] {
         keys_command(&cluster, step).await;
     }
-    cluster.end("coordinator-0", Signal::KILL).await;
-    cluster.wipe("coordinator-0");
+    cluster.lose_every_copy().await;
     std::fs::remove_dir_all(cluster.dir().join("keys/objects")).unwrap();
-    succeeds(cluster.tutti("ledger restore --last-id 2 --data-dir").arg(cluster.data_dir("coordinator-0")));
+    succeeds(&mut cluster.stopped_ledger("init --last-id 2"));
 
     cluster.restart("coordinator-0", &[]);
     eventually("the coordinator says what to do", async || {
@@ -649,22 +642,20 @@ async fn a_restore_with_no_backup_goes_on_after_the_first_keys_are_deleted() {
 
 #[tokio::test]
 async fn a_backup_from_before_a_change_of_keys_goes_on_after_the_old_keys_are_deleted() {
-    let mut cluster = Cluster::start_in(real_keys(), &format!("--workers 2 {NO_ARCHIVE}")).await;
+    let mut cluster = Cluster::start_in(real_keys(), "--workers 2").await;
     succeeds(&mut cluster.tutti(&format!("setup --keys keys/v2 --curve bn254 {TINY}")));
     let old = generate(&cluster, "first", 1);
     proven_under(&cluster, "first", cluster.client.submit(old, "before the backup").await.unwrap().batch_id).await;
-    let data_dir = cluster.data_dir("coordinator-0");
     cluster.end("coordinator-0", Signal::KILL).await;
-    succeeds(cluster.tutti("ledger backup --out backup --data-dir").arg(&data_dir));
+    succeeds(&mut cluster.stopped_ledger("backup --out backup"));
     cluster.restart("coordinator-0", &[]);
     let steps = ["add v2", "switch v2", "remove first"];
     for step in steps {
         keys_command(&cluster, step).await;
     }
     cluster.end("coordinator-0", Signal::KILL).await;
-    cluster.wipe("coordinator-0");
     std::fs::remove_dir_all(cluster.dir().join("keys/objects")).unwrap();
-    succeeds(cluster.tutti("ledger restore --from backup --last-id 1 --data-dir").arg(&data_dir));
+    restore(&cluster, 1).await;
 
     cluster.restart("coordinator-0", &[]);
     eventually("the coordinator says what to do", async || {

@@ -1,12 +1,10 @@
 //! The dashboard, in a real browser and with a token that may only read.
 
 use std::process::Command;
-use std::time::{Duration, UNIX_EPOCH};
 
 use rustix::process::Signal;
 use tutti_api::WorkerState;
 use tutti_client::Client;
-use tutti_ledger::{CoordinatorRecord, Ledger};
 
 use crate::queues::Queue;
 use crate::support::*;
@@ -52,7 +50,7 @@ async fn the_dashboard_shows_a_cluster_and_its_troubles() {
 
 #[tokio::test]
 async fn the_dashboard_moves_on_when_its_coordinator_dies() {
-    let cluster = Cluster::start(&format!("{TINY} --workers 2 --coordinators 3")).await;
+    let cluster = Cluster::start(&format!("{TINY} --workers 2 --coordinators 3 --members 3")).await;
     browse(&cluster, "failover", &format!("{},{}", cluster.pid("coordinator-0"), cluster.pid("ledger-0"))).await;
 }
 
@@ -84,22 +82,27 @@ async fn the_dashboard_shows_a_batch_filling_and_its_seal() {
     browse(&cluster, "filling", cluster.token()).await;
 }
 
-/// The dashboard sends its token to the URLs in the status. This record stands for one that stolen credentials wrote
-/// before a rotation, with a date that never grows old.
 #[tokio::test]
-async fn the_status_gives_no_url_from_a_record_that_nobody_keeps_writing() {
+async fn the_dashboard_takes_no_change_of_size_for_new_keys() {
+    let cluster = Cluster::start("--circuit payments --payments 8 --sizes 2 --workers 2").await;
+    for (seed, fill) in [(1, 1), (2, 8), (3, 1)] {
+        succeeds(&mut cluster.tutti(&format!("generate --dir . --seed {seed} --fill {fill} --out batch")));
+        succeeds(&mut cluster.tutti("submit batch --wait"));
+    }
+    browse(&cluster, "sizes", "").await;
+}
+
+/// The dashboard sends its token to the URLs in the status, and a coordinator that has gone silent may have been a thief's.
+#[tokio::test]
+async fn the_status_gives_no_url_of_a_coordinator_that_is_not_heard() {
     let cluster = Cluster::start(&format!("{TINY} --workers 1 --coordinators 3")).await;
-    let members = Vec::from_iter(cluster.flag("ledger-0", "--members").split(',').map(|it| it.parse().unwrap()));
-    let ledger = Ledger::etcd(&members, &cluster.dir().join("credentials")).unwrap();
-    let at_ms = (UNIX_EPOCH.elapsed().unwrap() + Duration::from_secs(3600)).as_millis() as u64;
-    let record = CoordinatorRecord { name: "thief".into(), url: "http://thief".into(), at_ms, ..Default::default() };
-    eventually("the status lists the record, and the URLs of the real coordinators", async || {
-        let _ = ledger.check_in(record.clone()).await;
+    let has_urls = async |count| {
         let listed = cluster.client.status().await.unwrap().coordinators;
-        assert!(listed.iter().all(|coordinator| coordinator.url != record.url), "{listed:?}");
-        listed.len() == 4 && listed.iter().filter(|coordinator| !coordinator.url.is_empty()).count() == 3
-    })
-    .await;
+        listed.len() == 3 && listed.iter().filter(|coordinator| !coordinator.url.is_empty()).count() == count
+    };
+    eventually("the status has every URL", async || has_urls(3).await).await;
+    cluster.end(&cluster.standbys().await[0], Signal::KILL).await;
+    eventually("the status lists the coordinator without its URL", async || has_urls(2).await).await;
 }
 
 /// Pauses the live workers and submits a batch.

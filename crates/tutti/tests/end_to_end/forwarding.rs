@@ -61,15 +61,15 @@ async fn deliver(cluster: &Cluster, coordinator: &str, request: &[u8]) -> String
 #[tokio::test]
 async fn a_late_copy_of_a_change_does_not_undo_the_next_change() {
     let cluster = Cluster::start(&format!("{TINY} --workers 1 --coordinators 3")).await;
-    let keeping = |count| QueueSettings { keep_outcomes: Some(count), force: true, ..QueueSettings::default() };
+    let allowing = |count| QueueSettings { backlog_max: Some(count), force: true, ..QueueSettings::default() };
     let link = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
     let urls = [&format!("http://{}", link.local_addr().unwrap()), cluster.url()].map(|url| url.parse().unwrap());
-    let (client, mistake) = (Client::new(urls.into(), cluster.token(), None).unwrap(), keeping(1));
+    let (client, mistake) = (Client::new(urls.into(), cluster.token(), None).unwrap(), allowing(1));
     let (first_copy, confirmed) = tokio::join!(held_up_request(link), client.set_queue("default", &mistake));
     confirmed.unwrap();
 
     // A copy may also be held up after it has been given a ticket.
-    let patch = || cluster.request("coordinator-0", "PATCH", "/v1/queues/default?keep_outcomes=1&force=true");
+    let patch = || cluster.request("coordinator-0", "PATCH", "/v1/queues/default?backlog_max=1&force=true");
     let mut ticket = None;
     eventually("the leader gives a ticket", async || {
         let answer = patch().header("tutti-ticket", "none").send().await.unwrap();
@@ -80,11 +80,11 @@ async fn a_late_copy_of_a_change_does_not_undo_the_next_change() {
     let with_ticket = format!("tutti-ticket: {}", ticket.unwrap_or_default());
     let second_copy = String::from_utf8_lossy(&first_copy).replace("tutti-ticket: none", &with_ticket);
 
-    cluster.client.set_queue("default", &keeping(1000)).await.unwrap();
+    cluster.client.set_queue("default", &allowing(1000)).await.unwrap();
     for coordinator in cluster.names("coordinator") {
         for copy in [&first_copy, second_copy.as_bytes()] {
             eventually("it is answered", async || deliver(&cluster, &coordinator, copy).await != "503").await;
-            assert_eq!(cluster.client.queues().await.unwrap()[0].keep_outcomes, Some(1000));
+            assert_eq!(cluster.client.queues().await.unwrap()[0].backlog_max, 1000);
         }
     }
 }

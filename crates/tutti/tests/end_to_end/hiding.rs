@@ -2,7 +2,6 @@
 //! docs/protocol/HIDING.md says what is secret.
 
 use std::os::unix::fs::PermissionsExt;
-use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -12,10 +11,10 @@ use serde_json::{Value, json};
 use tutti::Builtin;
 use tutti_circuit::batch::from_word;
 use tutti_keys::{KeySet, KeyStore};
-use tutti_ledger::Ledger;
 use tutti_protocol::Verdict;
 use tutti_prover::{Bn254, Budget, Combiner, Prover, Round, Seed, Task};
 
+use crate::flipped_bits::files_in;
 use crate::support::*;
 use crate::upload::{Upload, uploads_are_open};
 
@@ -27,10 +26,8 @@ const DIGITS_MAX: usize = 24;
 async fn rounds_that_run_ahead_of_a_save_give_only_the_proof_of_the_saved_seed() {
     /// A busy machine may give the save up before the rounds have run. The test then tries again with the next id.
     const PAUSE_MAX: Duration = Duration::from_secs(3);
-    let flags = format!("{TINY} --curve bn254 --workers 1 --coordinators 3 --log-level debug {ALWAYS_ADMIT}");
+    let flags = format!("{TINY} --curve bn254 --workers 1 --coordinators 3 --members 3 --log-level debug {ALWAYS_ADMIT}");
     let cluster = Cluster::start(&flags).await;
-    let members: Vec<_> = cluster.flag("ledger-0", "--members").split(',').map(|text| text.parse().unwrap()).collect();
-    let ledger = Ledger::etcd(&members, &cluster.dir().join("credentials")).unwrap();
     let signal_ledger = |how| cluster.names("ledger").iter().for_each(|name| cluster.signal_with_children(name, how));
     let mut id = 0;
     for is_leader_killed in [false, true] {
@@ -46,8 +43,11 @@ async fn rounds_that_run_ahead_of_a_save_give_only_the_proof_of_the_saved_seed()
             signal_ledger(Signal::STOP);
             upload.write(b"0\r\n\r\n").await;
             let end = Instant::now() + PAUSE_MAX;
-            eventually("the pause is over", async || rounds() >= all_rounds || Instant::now() > end).await;
-            let has_run_ahead = rounds() >= all_rounds;
+            eventually("the pause is over", async || (rounds() >= all_rounds && seed_of(&cluster, &body).is_some()) || Instant::now() > end).await;
+            let first_seed = seed_of(&cluster, &body);
+            // If the batch is saved anew, its seed stays on the disks until it has been read.
+            cluster.pause_workers();
+            let has_run_ahead = rounds() >= all_rounds && first_seed.is_some();
             if has_run_ahead && is_leader_killed {
                 cluster.end(&leader, Signal::KILL).await;
             }
@@ -59,17 +59,11 @@ async fn rounds_that_run_ahead_of_a_save_give_only_the_proof_of_the_saved_seed()
                 again.timeout(PATIENCE).send().await.is_ok_and(|answer| answer.status() == 202)
             })
             .await;
+            let seed = seed_of(&cluster, &body).or(first_seed);
+            cluster.signal_workers(Signal::CONT);
             let tutti_client::State::Published { proof, .. } = cluster.proof(id).await.state else { unreachable!() };
-            let mut record = None;
-            eventually("the ledger answers", async || {
-                record = ledger.batch("default", id).await.ok().flatten();
-                record.is_some()
-            })
-            .await;
-            assert_eq!(
-                proof,
-                prove_alone(&cluster, id, &body, record.unwrap().seed.unwrap(), &mut Secrets::default()).await.1
-            );
+            let Some(seed) = seed else { return false };
+            assert_eq!(proof, prove_alone(&cluster, id, &body, seed, &mut Secrets::default()).await.1);
             has_run_ahead
         })
         .await;
@@ -80,13 +74,13 @@ async fn rounds_that_run_ahead_of_a_save_give_only_the_proof_of_the_saved_seed()
 async fn proofs_depend_on_their_seeds_alone_and_no_secret_gets_out() {
     let flags = format!("{TINY} --curve bn254 --workers 4 --coordinators 3 --log-level trace {ALWAYS_ADMIT}");
     let mut cluster = Cluster::start_poisoned(&flags).await;
-    let members: Vec<_> = cluster.flag("ledger-0", "--members").split(',').map(|text| text.parse().unwrap()).collect();
-    let ledger = Ledger::etcd(&members, &cluster.dir().join("credentials")).unwrap();
     let mut secrets = Secrets::default();
 
     // Batch 1 meets no fault. Batch 2 is proven by another leader than the one that drew its seed, and loses a worker.
-    cluster.prove(1).await;
-    cluster.hold([cluster.generate(2)]).await;
+    let mut seeds = vec![hold_for_seed(&cluster, 1).await];
+    cluster.signal_workers(Signal::CONT);
+    cluster.proof(1).await;
+    seeds.push(hold_for_seed(&cluster, 2).await);
     let first_leader = cluster.client.status().await.unwrap().leader;
     cluster.end(&first_leader, Signal::KILL).await;
     cluster.signal_workers(Signal::CONT);
@@ -100,17 +94,17 @@ async fn proofs_depend_on_their_seeds_alone_and_no_secret_gets_out() {
     cluster.restart("worker-1", &["--misbehave=flip:values".into()]);
     let mut last_id = 2;
     eventually("both liars have been caught", async || {
-        last_id = cluster.prove(last_id + 1).await.batch_id;
+        last_id += 1;
+        seeds.push(hold_for_seed(&cluster, last_id).await);
+        cluster.signal_workers(Signal::CONT);
+        cluster.proof(last_id).await;
         let logs: String = cluster.names("coordinator").iter().map(|name| cluster.log(name)).collect();
         ["worker-0", "worker-1"].iter().all(|liar| logs.contains(&format!("quarantined a worker worker={liar}")))
     })
     .await;
 
-    let mut seeds = Vec::new();
-    for id in 1..=last_id {
-        let seed = ledger.batch("default", id).await.unwrap().unwrap().seed.unwrap();
-        assert!(!seeds.contains(&seed), "each batch has a seed of its own");
-        seeds.push(seed);
+    for (id, &seed) in (1..).zip(&seeds) {
+        assert_eq!(seeds.iter().filter(|other| **other == seed).count(), 1, "each batch has a seed of its own");
         let (public_inputs, proof) = prove_alone(&cluster, id, &cluster.generate(id), seed, &mut secrets).await;
         let receipt = json!({ "batch_id": id, "public_inputs": public_inputs, "proof": proof });
         let printed = succeeds(&mut cluster.tutti(&format!("receipt {id}")));
@@ -141,17 +135,39 @@ async fn proofs_depend_on_their_seeds_alone_and_no_secret_gets_out() {
         assert_eq!(log.lines().find(|line| has_long_number(line)), None, "{node}");
     }
 
+    secrets.add("a seed", hold_for_seed(&cluster, last_id + 1).await.expose());
     succeeds(&mut cluster.ledger("backup --out backup"));
-    succeeds(&mut cluster.tutti(&format!("ledger restore --from backup --last-id {last_id} --data-dir embedded")));
+    succeeds(&mut cluster.tutti("ledger fork --from backup --archive fork"));
     let mut with_secrets = files_in(cluster.dir());
     with_secrets.retain(|file| std::fs::read(file).is_ok_and(|bytes| secrets.found_in(&bytes).is_some()));
-    for place in ["backup", "embedded", "data/ledger-0"] {
+    for place in ["backup", "fork", "archive", "data/coordinator-0"] {
         assert!(with_secrets.iter().any(|file| file.starts_with(cluster.dir().join(place))), "{place} has seeds");
     }
     for file in with_secrets {
         let mode = file.metadata().unwrap().permissions().mode();
         assert_eq!(mode & 0o077, 0, "others can read {}", file.display());
     }
+}
+
+/// Pauses the workers, saves the next batch, and reads its seed. That is deleted once the batch has its outcome.
+async fn hold_for_seed(cluster: &Cluster, id: u64) -> Seed {
+    let body = cluster.generate(id);
+    cluster.hold([body.clone()]).await;
+    seed_of(cluster, &body).unwrap()
+}
+
+/// The seed of the latest upload of this body that a mirror has. A seal begins with it.
+fn seed_of(cluster: &Cluster, body: &[u8]) -> Option<Seed> {
+    let folders = cluster.names("coordinator").into_iter().map(|name| cluster.data_dir(&name).join("chain/bodies"));
+    let uploads = folders.flat_map(|folder| folder.read_dir().into_iter().flatten().flatten());
+    let seeds = uploads.filter_map(|upload| {
+        let files = files_in(&upload.path());
+        files.iter().find(|file| std::fs::read(file).is_ok_and(|chunk| chunk.starts_with(body)))?;
+        let seal = files.iter().find(|file| file.file_name().unwrap().to_string_lossy().starts_with("seal"))?;
+        let order = Vec::from_iter(upload.file_name().to_str()?.split('-').map(|number| number.parse::<u64>().unwrap()));
+        Some((order, *std::fs::read(seal).ok()?.first_chunk()?))
+    });
+    seeds.max().map(|(_, seed)| Seed::insecure(seed))
 }
 
 /// Proves a batch in this process, with no fault. Returns its public inputs and its proof as a receipt has them, and
@@ -168,12 +184,12 @@ async fn prove_alone(
     let (split, key) = (circuit.split(batch).unwrap(), Arc::new(key));
     let public_inputs: Vec<_> = split.public_inputs.iter().copied().map(tutti_verifier::encoding::word).collect();
     secrets.add("a seed", seed.expose());
-    secrets.add("a batch's digest", &tutti_ledger::digest(batch));
+    secrets.add("a batch's digest", &tutti_records::digest(batch));
 
     let prover = Prover::<Bn254>::new(circuit, &Budget::new(usize::MAX, 1));
     let mut slices = Vec::new();
     for (slice, input) in (0..).zip(&split.inputs) {
-        secrets.add("an input's digest", &tutti_ledger::digest(input));
+        secrets.add("an input's digest", &tutti_records::digest(input));
         for word in input.as_chunks().0.iter().filter(|word| !public_inputs.contains(word)) {
             secrets.add("a private input", word);
         }
@@ -228,7 +244,7 @@ impl Secrets {
     }
 
     fn found_in(&self, bytes: &[u8]) -> Option<&'static str> {
-        // Most of etcd's files is zeros, which are quicker to skip than to look up.
+        // Much of a cache's file is zeros, which are quicker to skip than to look up.
         let mut windows = bytes.array_windows().filter(|window| **window != [0; Secrets::PREFIX_BYTES]);
         windows.find_map(|window| self.0.get(window).copied())
     }
@@ -246,9 +262,4 @@ fn has_long_number(line: &str) -> bool {
 async fn get(cluster: &Cluster, path: &str) -> String {
     let leader = cluster.client.status().await.unwrap().leader;
     cluster.request(&leader, "GET", path).send().await.unwrap().text().await.unwrap()
-}
-
-fn files_in(dir: &Path) -> Vec<PathBuf> {
-    let entries = std::fs::read_dir(dir).unwrap().map(|entry| entry.unwrap().path());
-    entries.flat_map(|path| if path.is_dir() { files_in(&path) } else { vec![path] }).collect()
 }

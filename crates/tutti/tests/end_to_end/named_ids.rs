@@ -72,20 +72,20 @@ async fn a_batch_is_saved_under_its_id_or_not_at_all_on_every_coordinator() {
 }
 
 #[tokio::test]
-async fn an_id_that_is_pruned_into_the_archive_still_knows_its_batch() {
-    let flags = format!("{TINY} --workers 1 {LONG_BACKLOG} --coordinator-flag=--keep-outcomes=1");
+async fn an_id_whose_entry_is_packed_still_knows_its_batch() {
+    let flags = format!("{TINY} --workers 1 {LONG_BACKLOG}");
     let cluster = Cluster::start(&flags).await;
     let [first, later] = [1, 2].map(|seed| cluster.generate(seed));
     cluster.client.submit_as(1, first.clone(), Rewind::No).await.unwrap();
-    // Outcomes go to the archive 64 at a time.
-    for id in 2..=130 {
-        cluster.client.submit_as(id, later.clone(), Rewind::No).await.unwrap();
-    }
-    let top = cluster.dir().join("archive").read_dir().unwrap().next().unwrap().unwrap().path();
-    let second_segment = top.join("outcomes/default.0000000000000001");
-    eventually("the first 64 are pruned, and the next are copied", async || second_segment.exists()).await;
+    let mut last = 1;
+    eventually("the first entries are packed", async || {
+        last += 1;
+        cluster.client.submit_as(last, later.clone(), Rewind::No).await.unwrap();
+        cluster.archive().join("chain/packs").exists()
+    })
+    .await;
     assert_eq!(put(&cluster, "coordinator-0", "/v1/batches/1", &first).await.id(), 1);
-    assert_refused(put(&cluster, "coordinator-0", "/v1/batches/1", &later).await, 409, 130);
+    assert_refused(put(&cluster, "coordinator-0", "/v1/batches/1", &later).await, 409, last);
 }
 
 #[tokio::test]

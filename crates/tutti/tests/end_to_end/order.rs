@@ -102,7 +102,7 @@ async fn an_upload_that_is_quick_to_split_does_not_overtake_a_slow_one() {
 /// "100 Continue" when it begins to read a body.
 #[tokio::test]
 async fn an_upload_is_read_while_its_key_is_looked_up() {
-    let cluster = start().await;
+    let cluster = Cluster::start(&format!("{TINY} --workers 1 --coordinators 3 --members 3")).await;
     let (token, length) = (cluster.token(), cluster.generate(1).len());
     let signal_ledger = |how| cluster.names("ledger").iter().for_each(|name| cluster.signal_with_children(name, how));
     for framing in [format!("content-length: {length}"), "transfer-encoding: chunked".into()] {

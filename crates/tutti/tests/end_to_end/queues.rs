@@ -9,6 +9,7 @@ use serde_json::Value;
 use tutti_client::{Batch, Client, State};
 use tutti_keys::{KeyStore, SliceKeys};
 
+use crate::chain::restore;
 use crate::circom::{compiler, files_under};
 use crate::support::*;
 use crate::tokens::{add_token, ask_until_answered, until_every_coordinator_says};
@@ -485,15 +486,13 @@ async fn a_token_is_held_to_its_queue_on_every_coordinator_and_queues_outlive_th
 
 #[tokio::test]
 async fn the_ids_that_a_restore_skipped_count_as_given_out_and_not_as_backlog() {
-    let mut cluster = Cluster::start(&format!("{TINY} --workers 1 {ALWAYS_ADMIT} {NO_ARCHIVE}")).await;
+    let mut cluster = Cluster::start(&format!("{TINY} --workers 1 {ALWAYS_ADMIT}")).await;
     cluster.hold([cluster.generate(1)]).await;
-    let data_dir = cluster.data_dir("coordinator-0");
     for name in ["coordinator-0", "worker-0"] {
         cluster.end(name, Signal::KILL).await;
     }
-    succeeds(cluster.tutti("ledger backup --out backup --data-dir").arg(&data_dir));
-    cluster.wipe("coordinator-0");
-    succeeds(cluster.tutti("ledger restore --from backup --last-id 30 --data-dir").arg(&data_dir));
+    succeeds(&mut cluster.stopped_ledger("backup --out backup"));
+    restore(&cluster, 30).await;
     cluster.restart("coordinator-0", &[]);
 
     let status = cluster.client.status().await.unwrap();

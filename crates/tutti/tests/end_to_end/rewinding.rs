@@ -16,19 +16,17 @@ fn payments(cluster: &Cluster, args: &str) -> std::process::Command {
 
 #[tokio::test]
 async fn a_rewind_undoes_no_proof_that_a_restore_has_lost_and_a_receipt_leads_forward() {
-    let mut cluster = Cluster::start(&format!("{PAYMENTS} {NO_ARCHIVE}")).await;
-    let data_dir = format!("--data-dir {}", cluster.data_dir("coordinator-0").display());
+    let mut cluster = Cluster::start(PAYMENTS).await;
     cluster.prove(1).await;
     cluster.end("coordinator-0", Signal::KILL).await;
-    succeeds(&mut cluster.tutti(&format!("ledger backup --out backup {data_dir}")));
+    succeeds(&mut cluster.stopped_ledger("backup --out backup"));
     cluster.restart("coordinator-0", &[]);
     cluster.prove(2).await;
     let proven = state(&cluster);
 
-    for (backup, first_lost) in [("--from backup", 2), ("", 1)] {
-        cluster.end("coordinator-0", Signal::KILL).await;
-        cluster.wipe("coordinator-0");
-        succeeds(&mut cluster.tutti(&format!("ledger restore {backup} --last-id 2 {data_dir}")));
+    for (command, first_lost) in [("restore --from backup --waiting prove --yes", 2), ("init", 1)] {
+        cluster.lose_every_copy().await;
+        succeeds(&mut cluster.stopped_ledger(&format!("{command} --last-id 2")));
         cluster.restart("coordinator-0", &[]);
 
         cluster.generate(3);
@@ -62,7 +60,7 @@ async fn a_prune_leaves_the_way_forward_to_the_last_proof() {
     for folder in ["data", "archive"] {
         std::fs::remove_dir_all(dir.path().join(folder)).unwrap();
     }
-    succeeds(&mut tutti(dir.path(), "ledger init --data-dir data/coordinator-0"));
+    succeeds(&mut tutti(dir.path(), "ledger init --archive archive --data-dir data/coordinator-0"));
     let cluster = Cluster::start_in(dir, "").await;
     fails_saying(&mut payments(&cluster, "rewind"), "no longer goes back to the genesis");
     assert!(state(&cluster) == proven);

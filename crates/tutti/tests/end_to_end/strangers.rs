@@ -2,7 +2,7 @@
 
 use std::net::IpAddr;
 use std::os::unix::fs::PermissionsExt;
-use std::process::{Command, Stdio};
+use std::process::Command;
 use std::time::{Duration, Instant};
 
 use rand::seq::IndexedRandom;
@@ -13,7 +13,6 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpSocket, TcpStream};
 use tokio::task::JoinSet;
 use tokio::time::timeout;
-use tutti_ledger::Address;
 use tutti_net::Lobby;
 
 use crate::support::*;
@@ -33,7 +32,7 @@ const ROUTES: [&str; 12] = [
     "POST /v1/workers/nobody/drain",
 ];
 
-/// On each of fifteen ports at once. Another test fills the lobbies, one at a time.
+/// On each of nine ports at once. Another test fills the lobbies, one at a time.
 const IDLERS: usize = 600;
 
 fn request(route: &str, token: &str, body: &[u8], rng: &mut impl Rng) -> Vec<u8> {
@@ -82,8 +81,8 @@ async fn fuzz(address: &str, token: &str, batch: &[u8], count: u64) -> Vec<Strin
     [answers, pending.join_all().await].concat()
 }
 
-fn members(cluster: &Cluster) -> Vec<Address> {
-    cluster.flag("ledger-0", "--members").split(',').map(|member| member.parse().unwrap()).collect()
+fn members(cluster: &Cluster) -> Vec<String> {
+    cluster.flag("ledger-0", "--members").split(',').map(String::from).collect()
 }
 
 fn assert_unharmed(cluster: &Cluster) {
@@ -110,12 +109,9 @@ async fn damaged_requests_harm_no_coordinator() {
 
 #[tokio::test]
 async fn a_stranger_on_any_port_gets_nothing_and_stalls_nothing() {
-    let mut cluster = Cluster::start(&format!("{TINY} --coordinators 3")).await;
+    let mut cluster = Cluster::start(&format!("{TINY} --coordinators 3 --members 3")).await;
     let of_coordinators = |flag| cluster.names("coordinator").iter().map(|name| cluster.flag(name, flag)).collect();
-    let of_member =
-        |at: Address| [at.client_port, at.peer_port, at.guard_port].map(|port| format!("{}:{port}", at.host));
-    let of_members = members(&cluster).into_iter().flat_map(of_member).collect();
-    let addresses: [Vec<String>; 3] = [of_coordinators("--api"), of_coordinators("--listen"), of_members];
+    let addresses: [Vec<String>; 3] = [of_coordinators("--api"), of_coordinators("--listen"), members(&cluster)];
 
     let limit = getrlimit(Resource::Nofile);
     setrlimit(Resource::Nofile, Rlimit { current: limit.maximum, ..limit }).unwrap();
@@ -159,20 +155,20 @@ async fn is_open(stream: &mut TcpStream) -> bool {
 async fn a_flood_of_idle_connections_does_not_shut_out_a_slow_caller() {
     /// A quarter of a second's worth, at 8,000 a second.
     const BURST: usize = 2000;
-    /// A guard hangs up after this long, flood or no flood.
-    const GUARD_CALL_TIME_MAX: Duration = Duration::from_secs(3);
+    /// A member hangs up after this long, flood or no flood.
+    const HANDSHAKE_TIME_MAX: Duration = Duration::from_secs(10);
     let limit = getrlimit(Resource::Nofile);
     setrlimit(Resource::Nofile, Rlimit { current: limit.maximum, ..limit }).unwrap();
-    let mut cluster = Cluster::start(&format!("{TINY} --coordinators 3")).await;
+    let mut cluster = Cluster::start(&format!("{TINY} --coordinators 3 --members 3")).await;
     let api = cluster.flag("coordinator-0", "--api");
-    let guard = format!("127.0.0.1:{}", members(&cluster)[0].guard_port);
-    for address in [&api, &cluster.flag("coordinator-0", "--listen"), &guard] {
+    let member = members(&cluster).remove(0);
+    for address in [&api, &cluster.flag("coordinator-0", "--listen"), &member] {
         eventually("a caller outlasts a flood", async || {
             let start = Instant::now();
             let mut caller = TcpStream::connect(address).await.unwrap();
             let _idlers = flood(address, "127.0.0.1", BURST).await;
             let has_lasted = is_open(&mut caller).await;
-            assert!(has_lasted || (address == &guard && start.elapsed() >= GUARD_CALL_TIME_MAX), "{address}");
+            assert!(has_lasted || (address == &member && start.elapsed() >= HANDSHAKE_TIME_MAX), "{address}");
             has_lasted
         })
         .await;
@@ -194,9 +190,9 @@ async fn a_flood_of_idle_connections_does_not_shut_out_a_slow_caller() {
     let idlers = overflow(&api).await;
     cluster.answers("coordinator-0");
     drop(idlers);
-    // The guard drops idlers after a few seconds, so each try has a flood of its own, and counts only if that outlasts it.
+    // The member drops idlers after a few seconds, so each try has a flood of its own, and counts only if that outlasts it.
     eventually("the ledger's status gets through a flood", async || {
-        let mut idlers = overflow(&guard).await;
+        let mut idlers = overflow(&member).await;
         succeeds_once_answered(&mut cluster.ledger("status"));
         is_open(idlers.last_mut().unwrap()).await
     })
@@ -219,27 +215,29 @@ async fn a_stranger_cannot_keep_a_coordinator_busy() {
     assert!(String::from_utf8_lossy(&answers).matches("HTTP/1.1 401").count() < 500);
 }
 
+/// In TLS 1.3 a caller learns that it was refused only when it reads, by an alert. One that was let in is
+/// hung up on for its nonsense, with no alert.
 #[tokio::test]
-async fn only_the_ledgers_own_certificate_opens_etcd() {
-    const FETCH: &str = "import ssl, sys, urllib.request as http
+async fn only_the_ledgers_own_certificate_opens_a_mirror_or_a_member() {
+    const CALL: &str = "import socket, ssl, sys
 tls = ssl._create_unverified_context()
+tls.set_alpn_protocols([sys.argv[3]])
 if sys.argv[2].endswith('.pem'): tls.load_cert_chain(sys.argv[2])
 elif sys.argv[2]: tls.load_cert_chain(sys.argv[2] + '/cert.pem', sys.argv[2] + '/key.pem')
-http.build_opener(http.ProxyHandler({}), http.HTTPSHandler(context=tls)).open(sys.argv[1] + '/version').read()";
-    let cluster = Cluster::start(&format!("{TINY} --coordinators 3")).await;
+stream = tls.wrap_socket(socket.create_connection(sys.argv[1].split(':')), suppress_ragged_eofs=False)
+stream.sendall(b'\\xff' * 64)
+stream.recv(1)";
+    let cluster = Cluster::start(&format!("{TINY} --coordinators 3 --members 3")).await;
     succeeds(&mut cluster.tutti("credentials add-worker worker-0"));
-    let member = &members(&cluster)[0];
-    for url in [member.client_url(), member.peer_url()] {
-        let opens = |folder| {
-            let mut fetch = Command::new(python());
-            fetch.args(["-c", FETCH, &url, folder]).current_dir(cluster.dir().join("credentials"));
-            fetch.stderr(Stdio::null()).status().unwrap().success()
+    for address in [cluster.flag("coordinator-0", "--listen"), members(&cluster).remove(0)] {
+        let is_refused = |folder| {
+            let mut call = Command::new(python());
+            call.args(["-c", CALL, &address, folder, str::from_utf8(tutti_store::remote::ALPN).unwrap()]);
+            let said = call.current_dir(cluster.dir().join("credentials")).output().unwrap().stderr;
+            String::from_utf8_lossy(&said).contains("ALERT")
         };
-        assert_eq!(
-            ["", "workers/worker-0.pem", "coordinator", "ledger"].map(opens),
-            [false, false, false, true],
-            "{url}"
-        );
+        let refusals = ["", "workers/worker-0.pem", "coordinator", "ledger"].map(is_refused);
+        assert_eq!(refusals, [true, true, true, false], "{address}");
     }
 }
 

@@ -2,7 +2,6 @@
 
 use rustix::process::Signal;
 use tokio::net::TcpSocket;
-use tutti_ledger::{Address, Ledger};
 
 use crate::support::*;
 
@@ -46,34 +45,17 @@ async fn a_new_leader_proves_the_large_batch_that_it_read_as_a_standby() {
     assert!(standbys.iter().any(|name| cluster.log(name).contains("was_read_ahead=true")));
 }
 
-/// With no standby left, nothing but the leader itself can have freed its seat.
 #[tokio::test]
 async fn a_leader_that_is_stopped_gives_up_its_seat_before_it_ends() {
-    const LEADER: &str = "coordinator-0";
-    let mut cluster = Cluster::start(&format!("{TINY} --workers 1 --coordinators 3")).await;
-    let members = Vec::from_iter(cluster.flag("ledger-0", "--members").split(',').map(|it| it.parse().unwrap()));
-    let ledger = Ledger::etcd(&members, &cluster.dir().join("credentials")).unwrap();
-    for standby in ["coordinator-1", "coordinator-2"] {
-        cluster.end(standby, Signal::KILL).await;
-    }
-    eventually("the leader has given up its seat", async || {
-        let logged = cluster.log(LEADER).len();
-        assert_eq!(cluster.client.status().await.unwrap().leader, LEADER);
-        cluster.end(LEADER, Signal::TERM).await;
-        let mut seat = None;
-        eventually("the ledger answers", async || ledger.leader().await.map(|now| seat = now).is_ok()).await;
-        let Some(holder) = seat else { return true };
-        // Only a ledger that did not answer, or a standby's last bid, can have kept it from that.
-        let log = cluster.log(LEADER).split_off(logged);
-        let was_kept = ["cannot give up the seat", "no longer leading"].iter().any(|words| log.contains(words));
-        assert!(was_kept || holder.name != LEADER, "it left its seat to lapse");
-        cluster.restart(LEADER, &[]);
-        false
-    })
-    .await;
+    let cluster = Cluster::start(&format!("{TINY} --workers 1 --coordinators 3")).await;
+    let leader = cluster.leader().await;
+    cluster.end(&leader, Signal::TERM).await;
+    let log = cluster.log(&leader);
+    assert!(log.contains("resigned") || log.contains("no longer leading"), "it left its seat to lapse");
+    cluster.prove(1).await;
 }
 
-/// Each coordinator gives the others an address that refuses them, as a firewall would.
+/// Each coordinator gives the others an address that refuses them, as a firewall would. They reach its mirror by their own lists.
 #[tokio::test]
 async fn standbys_that_cannot_reach_the_leader_do_not_take_it_for_dead() {
     let mut cluster = Cluster::start(&format!("{TINY} --coordinators 3")).await;
@@ -85,7 +67,9 @@ async fn standbys_that_cannot_reach_the_leader_do_not_take_it_for_dead() {
         cluster.end(name, Signal::KILL).await;
     }
     for name in &coordinators {
-        cluster.restart(name, &[format!("--advertise={}", closed.local_addr().unwrap())]);
+        let address = closed.local_addr().unwrap().to_string();
+        let list = cluster.flag(name, "--coordinators").replace(&cluster.flag(name, "--listen"), &address);
+        cluster.restart(name, &[format!("--advertise={address}"), format!("--coordinators={list}")]);
     }
     for seed in 1..=2 {
         cluster.prove(seed).await;
@@ -123,64 +107,78 @@ async fn a_slow_leader_gives_way() {
     eventually("a leader has lost its seat", async || logged("no longer leading") > 0).await;
 }
 
-/// Makes a leader of a coordinator whose list of members is as `spoil` leaves it, and then starts a sound standby.
-async fn assert_gives_way(spoil: impl FnOnce(&mut [Address])) {
-    const LEADER: &str = "coordinator-0";
+/// Each coordinator reaches the archive through a link of its own, as through a mount.
+#[tokio::test]
+async fn a_leader_that_alone_loses_the_archive_says_so_and_gives_way() {
     let mut cluster = Cluster::start(&format!("{TINY} --workers 1 --coordinators 3")).await;
-    let mut members = Vec::from_iter(cluster.flag("ledger-0", "--members").split(',').map(|it| it.parse().unwrap()));
-    spoil(&mut members);
+    cluster.end_all("coordinator").await;
     for name in cluster.names("coordinator") {
-        cluster.end(&name, Signal::KILL).await;
+        std::os::unix::fs::symlink(cluster.archive(), cluster.dir().join(&name)).unwrap();
+        cluster.restart(&name, &[format!("--archive={name}")]);
     }
-    cluster
-        .restart(LEADER, &[format!("--ledger={}", Vec::from_iter(members.iter().map(Address::to_string)).join(","))]);
-    let body = cluster.generate(1);
-    eventually("the status says that the leader cannot save", async || {
-        let answer = cluster.request(LEADER, "PUT", "/v1/batches/1").body(body.clone()).send().await;
-        assert!(!answer.is_ok_and(|answer| answer.status().is_success()));
-        cluster.has_problem("cannot send bodies to most of the members").await
-    })
-    .await;
-    assert!(!cluster.client.status().await.unwrap().admitting);
-    assert_eq!(cluster.request(LEADER, "GET", "/readyz").send().await.unwrap().status(), 503);
-    cluster.restart("coordinator-1", &[]);
-    eventually("the standby leads", async || cluster.client.status().await.is_ok_and(|it| it.leader != LEADER)).await;
     cluster.prove(1).await;
+    let leader = cluster.leader().await;
+    std::fs::remove_file(cluster.dir().join(&leader)).unwrap();
+    cluster.prove(2).await;
+    assert_ne!(cluster.leader().await, leader);
+    eventually("the status names it", async || cluster.has_problem(&format!("{leader} cannot serve")).await).await;
+    assert_eq!(cluster.status_code(&leader, "/readyz").await, Some(503));
+    assert_eq!(cluster.status_code(&leader, "/healthz/disk").await, Some(200));
 }
 
 #[tokio::test]
-async fn a_leader_that_the_guards_ports_refuse_says_so_and_gives_way() {
-    let closed = TcpSocket::new_v4().unwrap();
-    closed.bind("127.0.0.1:0".parse().unwrap()).unwrap();
-    let port = closed.local_addr().unwrap().port();
-    assert_gives_way(|members| members.iter_mut().for_each(|member| member.guard_port = port)).await;
-}
-
-#[tokio::test]
-async fn a_leader_that_lists_the_members_in_another_order_says_so_and_gives_way() {
-    assert_gives_way(|members| members.rotate_left(1)).await;
-}
-
-#[tokio::test]
-async fn a_coordinator_that_lists_only_some_members_does_not_start() {
+async fn a_coordinator_that_lists_the_others_in_another_order_saves_nothing_and_stops_nothing() {
     const NAME: &str = "coordinator-0";
     let mut cluster = Cluster::start(&format!("{TINY} --workers 1 --coordinators 3")).await;
-    let members = cluster.flag(NAME, "--ledger");
-    cluster.end(NAME, Signal::KILL).await;
-    cluster.restart(NAME, &[format!("--ledger={}", members.rsplit_once(',').unwrap().0)]);
-    eventually("it has ended", async || has_ended(cluster.pid(NAME))).await;
-    assert!(cluster.log(NAME).contains("--ledger needs three or five different addresses"));
+    let list = cluster.flag(NAME, "--coordinators");
+    let mut list = Vec::from_iter(list.split(','));
+    list.swap(1, 2);
+    cluster.end_all("coordinator").await;
+    cluster.restart(NAME, &[format!("--coordinators={}", list.join(","))]);
+    ["coordinator-1", "coordinator-2"].iter().for_each(|name| cluster.restart(name, &[]));
+    cluster.prove(1).await;
+    assert_ne!(cluster.leader().await, NAME);
+    eventually("it says what is wrong", async || cluster.log(NAME).contains("--coordinators")).await;
 }
 
 #[tokio::test]
-async fn a_leader_whose_own_disk_hangs_gives_way() {
+async fn a_coordinator_that_lists_only_some_of_the_others_does_not_start() {
+    const NAME: &str = "coordinator-0";
+    let mut cluster = Cluster::start(&format!("{TINY} --workers 1 --coordinators 3")).await;
+    let list = cluster.flag(NAME, "--coordinators");
+    cluster.end(NAME, Signal::KILL).await;
+    cluster.restart(NAME, &[format!("--coordinators={}", list.rsplit_once(',').unwrap().0)]);
+    eventually("it has ended", async || has_ended(cluster.pid(NAME))).await;
+    assert!(cluster.log(NAME).contains("add a third"));
+}
+
+#[tokio::test]
+async fn a_leader_whose_own_disk_fails_stops_no_batch_and_only_its_own_probe_says_so() {
     let cluster = Cluster::start(&format!("{TINY} --workers 1 --coordinators 3")).await;
-    let leader = cluster.client.status().await.unwrap().leader;
-    // Each mark is first written under this name, and opening a pipe blocks as a hung disk does.
-    let pipe = cluster.data_dir(&leader).join("high-water-mark.partial");
-    let make_pipe = async || std::process::Command::new("mkfifo").arg(&pipe).output().unwrap().status.success();
-    eventually("no mark is being written", make_pipe).await;
+    let (leader, standbys) = (cluster.leader().await, cluster.standbys().await);
+    let probe = async |name: &str, path: &str, code| cluster.status_code(name, path).await == Some(code);
+    eventually("the leader can be spared", async || probe(&leader, "/healthz/others", 200).await).await;
+    std::fs::rename(cluster.data_dir(&leader), cluster.dir().join("unmounted")).unwrap();
     cluster.prove(1).await;
-    eventually("another leads", async || cluster.client.status().await.is_ok_and(|it| it.leader != leader)).await;
+    eventually("its probe fails", async || probe(&leader, "/healthz/disk", 503).await).await;
+    eventually("no standby can be spared", async || probe(&standbys[0], "/healthz/others", 503).await).await;
+    assert!(probe(&standbys[0], "/healthz/disk", 200).await);
+    eventually("the status names it", async || cluster.has_problem(&format!("the mirror of {leader}")).await).await;
     cluster.prove(2).await;
+}
+
+/// The third coordinator waits for a key store that never answers.
+#[tokio::test]
+async fn a_mirror_counts_while_its_coordinator_is_still_starting() {
+    let mut cluster = Cluster::start(&format!("{TINY} --workers 1 --coordinators 3")).await;
+    let key_store = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    let standbys = cluster.standbys().await;
+    for name in &standbys {
+        cluster.end(name, Signal::KILL).await;
+    }
+    cluster.wipe(&standbys[0]);
+    let logged = cluster.log(&standbys[0]).len();
+    cluster.restart(&standbys[0], &[format!("--keys=http://{}", key_store.local_addr().unwrap())]);
+    cluster.prove(1).await;
+    assert!(!cluster.log(&standbys[0])[logged..].contains("serving"));
 }
