@@ -54,7 +54,7 @@ const DELAY_RATIO_MIN: u32 = 4;
 #[derive(Clone, Copy)]
 struct Beat {
     workers: u32,
-    delay: Duration,
+    delay: Option<Duration>,
 }
 
 /// The last epoch whose leader this coordinator found slow, and when.
@@ -62,12 +62,13 @@ struct Beat {
 struct SlowLeaders(Option<(u64, Instant)>);
 
 impl SlowLeaders {
-    /// `delay` and `linked` are this standby's. A delay of zero is not known. A few workers may always be on their way in or
+    /// `delay` and `linked` are this standby's. A delay that is not known decides nothing. A few workers may always be on their way in or
     /// out, but the standby must have nearly as many as the leader, or the leader would take the seat back.
-    fn is_due(&mut self, leader: &LeaderRecord, beat: Beat, delay: Duration, linked: u32) -> bool {
+    fn is_due(&mut self, leader: &LeaderRecord, beat: Beat, delay: Option<Duration>, linked: u32) -> bool {
         let is_too_soon =
             self.0.is_some_and(|(epoch, at)| epoch != leader.epoch && at.elapsed() < SLOW_TAKEOVER_GAP_MIN);
-        let is_far_slower = !delay.is_zero() && beat.delay >= delay * DELAY_RATIO_MIN + DELAY_GAIN_MIN;
+        let is_far_slower =
+            beat.delay.zip(delay).is_some_and(|(its, own)| its >= own * DELAY_RATIO_MIN + DELAY_GAIN_MIN);
         if is_too_soon || !is_far_slower || linked < beat.workers - beat.workers / 8 {
             return false;
         }
@@ -215,8 +216,8 @@ mod tests {
         let mut slow_leaders = SlowLeaders::default();
         let mut is_due = |epoch, leader_ms, linked| {
             let leader = LeaderRecord { name: "leader".into(), address: String::new(), epoch };
-            let beat = Beat { workers: 16, delay: Duration::from_millis(leader_ms) };
-            slow_leaders.is_due(&leader, beat, Duration::from_millis(2), linked)
+            let beat = Beat { workers: 16, delay: Some(Duration::from_millis(leader_ms)) };
+            slow_leaders.is_due(&leader, beat, Some(Duration::from_millis(2)), linked)
         };
         assert!(!is_due(1, 10, 16) && !is_due(1, 200, 10));
         assert!(is_due(1, 200, 15) && is_due(1, 200, 15), "a bid that has failed is repeated");

@@ -110,7 +110,7 @@ async fn until_overdue(node: &Node, is_with_leader: &AtomicBool) {
         if is_with_leader.load(Relaxed) && node.leader_contact.is_flawless() {
             RELAY_TIME_MAX
         } else {
-            LEADER_WAIT_MAX + ARCHIVE_CALLS_MAX * node.ledger.health().delay
+            LEADER_WAIT_MAX + ARCHIVE_CALLS_MAX * node.ledger.health().delay.unwrap_or_default()
         }
     };
     let began = Instant::now();

@@ -119,8 +119,8 @@ pub(super) async fn list(Call { node, queue, .. }: Call, leader: Leading) -> Ans
         name: set.name.clone(),
         key: key_digest(&set.verifying_key),
         smaller_keys: node.keyring.get(set).and_then(Result::ok).map_or(Vec::new(), |open| {
- open.manifest.smaller_sizes.iter().map(|size| key_digest(&size.verifying_key)).collect()
-}),
+            open.manifest.smaller_sizes.iter().map(|size| key_digest(&size.verifying_key)).collect()
+        }),
         role: match sets.alternate {
             _ if id == sets.current => KeyRole::Current,
             Some(Alternate::Next(next)) if id == next => KeyRole::Next,

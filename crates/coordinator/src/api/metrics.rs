@@ -115,7 +115,11 @@ fn add_ledger(gauges: &mut Registry, node: &Node) {
     }
     let readings = [
         ("archive_silence_seconds", "The age of the archive's last answer", health.archive_silence.as_secs_f64()),
-        ("ledger_delay_seconds", "How long calls to the archive and most mirrors take", health.delay.as_secs_f64()),
+        (
+            "ledger_delay_seconds",
+            "How long calls to the archive and most mirrors take",
+            health.delay.unwrap_or_default().as_secs_f64(),
+        ),
         ("ledger_fill_ratio", "How full this mirror's disk is; at 1 it refuses bodies", node.disk.fill_ratio()),
     ];
     for (name, help, reading) in readings {
