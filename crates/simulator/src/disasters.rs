@@ -1,4 +1,4 @@
-//! A scenario from one seed in which the ledger has an archive, and every disk of the cluster is lost or put back.
+//! A scenario from one seed in which every coordinator's disk is lost or put back, and the archive fails or forgets.
 
 use std::time::Duration;
 
@@ -10,24 +10,15 @@ use crate::rollups::link_batches;
 use crate::{Archiving, Batch, Disaster, Fault, Outage, Queue, Scenario, When};
 
 impl Scenario {
-    /// From this seed on, every ledger stops while its archive is down, and its disks may go at that very time.
-    pub const FIRST_STRICT_SEED: u64 = 1_000_000;
-
     /// A very small cluster with the faults of [`Scenario::chaos`] but for lies, and with disasters.
     /// Changing how this draws changes what every seed means.
-    /// A replicated ledger has `--serve-without-archive` if the seed is below [`Scenario::FIRST_STRICT_SEED`].
     pub fn disasters(seed: u64) -> Scenario {
-        let serves_on = seed < Scenario::FIRST_STRICT_SEED;
         let rng = &mut ChaCha8Rng::seed_from_u64(seed.rotate_left(24) ^ 0xd15c);
         let mut scenario = Scenario::chaos_on(seed, pick(rng, &[1, 1, 2]), pick(rng, &[1, 2]));
-        let delay_max = Duration::from_millis(pick(rng, &[2, 10, 60]));
-        scenario.archive = Some(Archiving {
-            delay_max,
-            names_ids: rng.random_bool(0.4),
-            waits_for_audits: rng.random_bool(0.005),
-            serves_on,
-        });
-        scenario.coordinators = pick(rng, &[1, 1, 1, 2, 3]);
+        let round_trip_max = Duration::from_millis(pick(rng, &[2, 10, 60]));
+        let (names_ids, pack_entries) = (rng.random_bool(0.4), pick(rng, &[4, 16, 256]));
+        scenario.archive = Some(Archiving { round_trip_max, names_ids, pack_entries });
+        scenario.coordinators = pick(rng, &[1, 1, 1, 1, 1, 1, 3, 3, 3, 5]);
         scenario.machines.msm = Duration::from_millis(pick(rng, &[1, 5]));
         scenario.machines.input_bytes = 100;
         scenario.network.store_errors = pick(rng, &[0.0, 0.0, 0.01, 0.05]);
@@ -35,17 +26,16 @@ impl Scenario {
         scenario.faults.retain(|(_, fault)| !matches!(fault, Fault::Lie { .. }));
         scenario.faults.truncate(pick(rng, &[0, 1, 3]));
         // About as long as a batch takes from its submission to its outcome.
-        let batch_time = Duration::from_millis(100) + scenario.machines.msm * 16 + delay_max * 12;
+        let batch_time = Duration::from_millis(100) + scenario.machines.msm * 16 + round_trip_max * 12;
         for batch in &mut scenario.batches {
             batch.delay = batch_time.mul_f64(pick(rng, &[0.0, 0.3, 1.0, 4.0]));
         }
-        // Pruning takes 64 outcomes at a time, and the log is first trimmed after 512 changes.
+        // A pack of the usual size is first made after 512 entries.
         let more = match rng.random_range(0..400) {
             0 => 280,
             1..=16 => 70,
             _ => rng.random_range(0..4),
         };
-        scenario.queues[0].settings.keep_outcomes = Some(1);
         scenario.batches.extend(vec![Batch { waits_for_last: true, ..Batch::default() }; more]);
         if more < 200 && rng.random_bool(0.3) {
             scenario.keys[0].chain = Some(0);
@@ -68,22 +58,7 @@ impl Scenario {
                 scenario.faults.push((When { batch, after }, fault(rng, kind, batch)));
             }
         }
-        if scenario.coordinators > 1 && serves_on {
-            scenario.faults.iter_mut().for_each(|(_, fault)| keep_pause_survivable(fault));
-        }
         scenario
-    }
-}
-
-/// A pause is modelled as calls that stall, while timers run on. After a longer one, both tries of a probe have timed out.
-const UNNOTICED_PAUSE_MAX: Duration = Duration::from_millis(1300);
-
-/// To a replicated ledger, a long pause is a failure of the archive.
-fn keep_pause_survivable(fault: &mut Fault) {
-    match fault {
-        Fault::PauseLeader { length } => *fault = Fault::Disaster(Disaster::PauseLeader { length: *length }),
-        Fault::Disaster(Disaster::Twin { leader_pause, .. }) => *leader_pause = UNNOTICED_PAUSE_MAX.min(*leader_pause),
-        _ => {}
     }
 }
 

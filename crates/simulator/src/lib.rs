@@ -1,13 +1,11 @@
 //! A whole cluster in one thread, on a virtual clock, with faults that replay from a seed.
 //!
-//! The scheduler, the workers' agendas and the ledger's logic are the real ones. The prover, the combiner, the
-//! network, the machines, and the stores under the ledger and its archive are models. [`run`] plays a [`Scenario`], checks each promise
-//! as it goes, then heals everything and demands that every batch gets its outcome.
+//! The scheduler, the workers' agendas and the ledger are the real ones. The prover, the combiner, the network, the machines,
+//! the archive and the mirrors' disks are models. [`run`] plays a [`Scenario`], checks each promise as it goes, then heals
+//! everything and demands that every batch gets its outcome.
 //!
-//! [`Restores`] plays the ledger alone, with backups and restores, under faults that destroy data.
-//!
-//! The same scenario always takes the same steps. It knows nothing of curves, sockets or etcd, and runs no code of the
-//! coordinator's daemon or of the guard.
+//! The same scenario always takes the same steps. It knows nothing of curves or sockets, and runs no code of the coordinator's
+//! daemon. It makes no restore: the ledger's own tests simulate those.
 //!
 //! # Example
 //!
@@ -27,29 +25,25 @@
 //! # Ok::<(), Box<dyn std::error::Error>>(())
 //! ```
 
-mod archive;
 mod chaos;
 pub mod churn;
 mod disasters;
-mod history;
+mod disk;
 pub mod loads;
 mod model;
+mod paths;
 mod referee;
-mod restores;
 mod rollups;
 mod scenario;
 pub mod slots;
-mod store;
 mod streams;
 pub mod studies;
 pub mod target;
-mod wall_clock;
 mod world;
 mod zones;
 
 pub use model::{slice_cost, tasks};
 pub use referee::{BatchRecord, QueueRecord, Record, Tally, Violation, WorkerRecord};
-pub use restores::{Course, Restores};
 pub use scenario::{
     Archiving, Batch, Defect, Departure, Disaster, Downloads, Fault, Filling, Flaw, Interruption, Keys, Kind,
     LeaderCosts, Lie, Machines, Network, Operation, Outage, Queue, Scenario, SlowPath, Target, When,
@@ -57,10 +51,6 @@ pub use scenario::{
 
 /// Plays a scenario to its end, or to the first broken promise.
 pub fn run(scenario: &Scenario) -> Result<Record, Violation> {
-    paused_runtime().block_on(world::World::play(scenario))
-}
-
-fn paused_runtime() -> tokio::runtime::Runtime {
     let runtime = tokio::runtime::Builder::new_current_thread().enable_time().start_paused(true).build();
-    runtime.expect("a runtime with no I/O needs nothing from the system")
+    runtime.expect("a runtime with no I/O needs nothing from the system").block_on(world::World::play(scenario))
 }

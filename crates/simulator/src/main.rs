@@ -12,7 +12,7 @@ use tutti_simulator::churn::{Cost, Fleet, NOTICE};
 use tutti_simulator::loads::{Figures, Load};
 use tutti_simulator::slots::Slots;
 use tutti_simulator::studies::{Setup, Trial, Trouble, quantile};
-use tutti_simulator::{Departure, Keys, Kind, Machines, Restores, Scenario, Violation, run, target};
+use tutti_simulator::{Departure, Keys, Kind, Machines, Scenario, Violation, run, target};
 
 /// Runs a simulated Tutti cluster.
 #[derive(Parser)]
@@ -146,15 +146,10 @@ struct Draw {
     /// Any of the three, with most batches sent while they fill, and some of those broken off and sent again.
     #[arg(long, conflicts_with_all = ["workers", "mayhem", "rollups"])]
     streams: bool,
-    /// A ledger with an archive, whose disks are all lost or put back, and whose archive fails.
+    /// The mirrors' disks are all lost or put back, and the archive fails or forgets.
     // Off for the same reason. Run it after changing the ledger: journal/simulator.md.
     #[arg(long, conflicts_with_all = ["workers", "mayhem", "rollups", "streams"])]
     disasters: bool,
-    /// The ledger alone, with faults of its disks and its archive together, and an operator who restores it.
-    // Off for the same reason. Run it after changing the ledger: journal/simulator.md.
-    #[arg(long, conflicts_with_all = ["workers", "mayhem", "rollups", "streams", "disasters", "zones", "churn"])]
-    #[arg(conflicts_with_all = ["crashing_checks", "groups"])]
-    restores: bool,
     /// The same as --streams, in zones that are lost or slow.
     // Off for the same reason. Run it after changing the placement or the failure detector: journal/zones.md.
     #[arg(long, conflicts_with_all = ["workers", "mayhem", "rollups", "streams", "disasters", "churn"])]
@@ -196,9 +191,6 @@ impl Size {
 fn main() -> ExitCode {
     let result = match Command::parse() {
         Command::Chaos { from, seeds, draw } => return chaos(from..from + seeds, draw),
-        Command::Replay { seed, draw } if draw.restores => {
-            Restores { is_traced: true, ..Restores::of(seed) }.run().map(drop)
-        }
         Command::Replay { seed, draw } => {
             let scenario = Scenario { is_traced: true, ..draw.scenario(seed) };
             println!("{scenario:?}");
@@ -233,10 +225,6 @@ fn main() -> ExitCode {
 }
 
 impl Draw {
-    fn run(self, seed: u64) -> Result<(), Violation> {
-        if self.restores { Restores::of(seed).run().map(drop) } else { run(&self.scenario(seed)).map(drop) }
-    }
-
     fn scenario(self, seed: u64) -> Scenario {
         let scenario = match self.workers {
             Some(workers) => Scenario::chaos_on(seed, (workers * 7).div_ceil(8), workers),
@@ -254,7 +242,7 @@ impl Draw {
 }
 
 fn chaos(seeds: std::ops::Range<u64>, draw: Draw) -> ExitCode {
-    let fails = |&seed: &u64| match std::panic::catch_unwind(|| draw.run(seed)) {
+    let fails = |&seed: &u64| match std::panic::catch_unwind(|| run(&draw.scenario(seed))) {
         Ok(result) => result.inspect_err(|violation| println!("seed {seed}: {violation}")).is_err(),
         Err(_) => {
             println!("seed {seed}: panicked");

@@ -8,11 +8,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use tutti_ledger::{KeySetRecord, QueueName, Seed, StateTransition};
 use tutti_protocol::{
     KeySetId, Reuse, SliceId, SliceReplies, SrsId, Task, TaskId, TaskSet, TaskTable, Verdict, first_of_sum,
     whole_groups,
 };
+use tutti_records::{KeySetRecord, QueueName, Seed, StateTransition};
 
 use crate::{Flaw, Keys, Scenario};
 
@@ -22,9 +22,6 @@ pub const PRODUCT: TaskId = TaskId(4);
 pub const VALUES: TaskId = TaskId(15);
 /// The tasks that have nothing to do in a slice with no fifth power.
 pub const FIFTH_POWERS: [TaskId; 3] = [TaskId(6), TaskId(7), TaskId(8)];
-
-/// The digest of the verifying key that the ledger is bound to.
-pub const KEY: [u8; 32] = [0; 32];
 
 /// An input is a word, a byte for its [`Input`], and padding.
 const INPUT_HEAD_BYTES: usize = 9;
@@ -138,7 +135,7 @@ pub fn with_seed(id: u64, job: tutti_protocol::JobId) -> u64 {
 
 /// The seed that a leader draws for this job.
 pub fn seed_of(job: tutti_protocol::JobId) -> Seed {
-    Seed::insecure(tutti_ledger::digest(&job.0.to_le_bytes()))
+    Seed::insecure(tutti_records::digest(&job.0.to_le_bytes()))
 }
 
 /// The first eight bytes, which are all that matters of any model value.

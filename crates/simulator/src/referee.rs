@@ -4,8 +4,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use bytes::Bytes;
-use tutti_ledger::{Digest, Progress};
 use tutti_protocol::{JobId, RunId};
+use tutti_records::{Digest, Progress};
 use tutti_scheduler::{Failure, Outcome, Stats, Summary};
 
 use crate::model::Statement;
@@ -63,7 +63,7 @@ pub struct Record {
     pub trace: u64,
     /// The cluster at the end, as the first queue's clients see it.
     pub summary: Summary,
-    /// What befell a ledger with an archive.
+    /// What befell the ledger's copies.
     pub tally: Tally,
 }
 
@@ -78,21 +78,23 @@ pub struct WorkerRecord {
     pub homes: Vec<(Duration, usize)>,
 }
 
-/// How often each thing happened to a ledger with an archive.
+/// How often each thing happened to the ledger's copies.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Tally {
-    /// The store was emptied.
+    /// The mirrors were emptied.
     pub losses: u32,
-    /// The store was put back.
+    /// The mirrors were put back.
     pub rollbacks: u32,
-    /// A copy of the store ran beside it.
+    /// A copy of a coordinator ran beside it.
     pub twins: u32,
     /// The archive failed.
     pub outages: u32,
     /// The archive was put back, or damaged.
     pub archives_harmed: u32,
-    /// The leader was restarted, so that it would audit the archive.
-    pub audits_hastened: u32,
+    /// Whether a body was left for seconds after the last outcome.
+    pub had_stray_bodies: bool,
+    /// Whether the log has come to have packs.
+    pub has_packs: bool,
     /// A coordinator answered a client's read.
     pub answers: u32,
 }
@@ -102,8 +104,6 @@ pub struct Tally {
 pub struct QueueRecord {
     /// How many of its proofs came late.
     pub deadlines_missed: u64,
-    /// The last id whose outcome has been deleted.
-    pub last_pruned: u64,
     /// If it was added under load: whether the leader said just before that it would fit.
     pub was_said_to_fit: Option<bool>,
 }
@@ -186,6 +186,8 @@ pub struct Referee {
     /// The names that an operator has been told are revoked.
     pub revoked: BTreeSet<String>,
     queues: Vec<QueueHistory>,
+    /// By epoch: how far each queue had come when that term began.
+    inherited: BTreeMap<u64, Vec<Progress>>,
     /// The batches that a coordinator has seen for itself to be invalid.
     confirmed: BTreeSet<usize>,
 }
@@ -363,13 +365,18 @@ impl Referee {
         self.require(is_right, "deadline", || format!("after {wait:?} of {deadline:?}, being late is {is_late}"));
     }
 
-    /// A leader deletes a queue's outcomes up to `last`. It should `keep` the latest, and the last proof of each chain.
-    pub fn pruned(&mut self, queue: usize, last: u64, keep: Option<u64>, chains: &[u8]) {
-        let is_old = keep.is_some_and(|keep| last + keep <= self.last_published(queue));
-        self.require(is_old, "pruning", || format!("queue {queue} keeps {keep:?}, and id {last} is pruned"));
-        let mut proofs = chains.iter().filter_map(|chain| self.queues[queue].proven.get(chain));
-        let keeps_proofs = proofs.all(|&(id, _)| id > last);
-        self.require(keeps_proofs, "pruning", || format!("queue {queue} loses its last proof with id {last}"));
+    /// A term has begun, and has inherited queues that have come this far.
+    pub fn elected(&mut self, epoch: u64, inherited: Vec<Progress>) {
+        let is_new = self.inherited.insert(epoch, inherited).is_none();
+        self.require(is_new, "P3", || format!("epoch {epoch} has two leaders"));
+    }
+
+    /// A term has brought a queue this far. Every later term must have inherited that.
+    pub fn advanced(&mut self, epoch: u64, queue: usize, reached: Progress) {
+        let is_inherited = self.inherited.range(epoch + 1..).map(|(_, queues)| queues[queue]).all(|later| {
+            later.last_accepted >= reached.last_accepted && later.last_published >= reached.last_published
+        });
+        self.require(is_inherited, "P3", || "a deposed leader acknowledged or published".into());
     }
 
     pub fn last_published(&self, queue: usize) -> u64 {
@@ -378,12 +385,6 @@ impl Referee {
 
     pub fn has_every_outcome(&self) -> bool {
         self.queues.iter().map(|queue| queue.published.len()).sum::<usize>() >= self.record.batches.len()
-    }
-
-    /// The id's outcome is for `job`, whose batch must be the one that the client was told.
-    pub fn settled(&mut self, queue: usize, id: u64, job: JobId) {
-        let (told, batch) = (self.queues[queue].acknowledged.get(&id).copied(), self.statement(job).index);
-        self.require(told == Some(batch), "P1", || format!("id {id} is batch {batch}, but was given to {told:?}"));
     }
 
     pub fn confirmed(&mut self, job: JobId) {

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
-use tutti_ledger::{QueueSettings, StateTransition};
+use tutti_records::{QueueSettings, StateTransition};
 use tutti_scheduler::Workload;
 
 use crate::chaos::pick;
@@ -62,13 +62,14 @@ fn keys(rng: &mut ChaCha8Rng, slices: u32, slice_sizes: [f64; 3]) -> Keys {
 }
 
 fn settings(rng: &mut ChaCha8Rng) -> QueueSettings {
-    QueueSettings {
+    let settings = QueueSettings {
         cadence_s: pick(rng, &[None, Some(1), Some(10)]),
         deadline_s: pick(rng, &[None, Some(1), Some(5)]),
         is_background: rng.random_bool(0.2),
         backlog_max: pick(rng, &[None, None, Some(2)]),
-        keep_outcomes: pick(rng, &[None, Some(1), Some(2)]),
-    }
+    };
+    pick(rng, &[(); 3]); // Without this draw, the seeds that once failed would stand for other scenarios.
+    settings
 }
 
 fn batch(rng: &mut ChaCha8Rng, queue: usize, slices: u32, proof: Duration) -> Batch {

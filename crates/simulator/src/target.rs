@@ -3,7 +3,7 @@
 
 use std::time::Duration;
 
-use tutti_ledger::QueueSettings;
+use tutti_records::QueueSettings;
 use tutti_scheduler::Tuning;
 
 use crate::world::NOISY_FACTOR;

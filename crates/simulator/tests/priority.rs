@@ -6,14 +6,14 @@
 mod common;
 
 use common::{seconds, slow, wait, with};
-use tutti_ledger::QueueSettings;
 use tutti_protocol::TaskId;
+use tutti_records::QueueSettings;
 use tutti_simulator::{Batch, Fault, Keys, Lie, Machines, Queue, Scenario, Target, run};
 
 const SLICES: u32 = 84;
 const ALONE: f64 = 10.5;
 const USUAL: QueueSettings =
-    QueueSettings { cadence_s: None, deadline_s: None, is_background: false, backlog_max: None, keep_outcomes: None };
+    QueueSettings { cadence_s: None, deadline_s: None, is_background: false, backlog_max: None };
 const URGENT: QueueSettings = QueueSettings { deadline_s: Some(15), ..USUAL };
 const BACKGROUND: QueueSettings = QueueSettings { is_background: true, ..USUAL };
 
@@ -142,16 +142,15 @@ fn workers_that_wait_for_a_slow_one_go_on_with_another_queue() {
 
 #[test]
 fn a_missed_deadline_is_counted_and_fails_nothing() {
-    let kept = QueueSettings { keep_outcomes: Some(1), ..URGENT };
-    let record = run(&queues(&[(kept, &[0.0; 3]), (BACKGROUND, &[0.0])])).unwrap();
+    let record = run(&queues(&[(URGENT, &[0.0; 3]), (BACKGROUND, &[0.0])])).unwrap();
     assert!(record.batches.iter().all(|batch| batch.reason.is_none()));
-    let counts = Vec::from_iter(record.queues.iter().map(|queue| (queue.deadlines_missed, queue.last_pruned)));
-    assert_eq!(counts, [(2, 2), (0, 0)]);
+    let counts = Vec::from_iter(record.queues.iter().map(|queue| queue.deadlines_missed));
+    assert_eq!(counts, [2, 0]);
 }
 
 /// The second queue's batch comes first. After this many seconds, a coordinator that cannot open its keys takes over.
 fn with_a_leader_that_lacks_keys(after: f64) -> tutti_simulator::Record {
-    let scenario = Scenario { coordinators: 2, ..queues(&[(USUAL, &[20.0, 220.0, 420.0]), (USUAL, &[0.0])]) };
+    let scenario = Scenario { coordinators: 3, ..queues(&[(USUAL, &[20.0, 220.0, 420.0]), (USUAL, &[0.0])]) };
     let faults = [Fault::HideKeysFromStandbys { keys: 1 }, Fault::KillLeader { down: seconds(10.0) }];
     run(&with(scenario, 3, after, faults)).unwrap()
 }

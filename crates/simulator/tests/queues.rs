@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use common::{hang, kill, seconds, slow, wait, with};
 use rayon::prelude::*;
-use tutti_ledger::QueueSettings;
+use tutti_records::QueueSettings;
 use tutti_simulator::{Batch, Fault, Flaw, Keys, Machines, Operation, Queue, Record, Scenario, Target, run};
 
 const WORKERS: u32 = 64;

@@ -7,7 +7,7 @@ mod common;
 
 use common::{kill, seconds, wait, with};
 use rayon::prelude::*;
-use tutti_ledger::QueueSettings;
+use tutti_records::QueueSettings;
 use tutti_simulator::studies::quantile;
 use tutti_simulator::{
     Batch, BatchRecord, Fault, Filling, Flaw, Interruption, Keys, Machines, Queue, Scenario, Target, run,

@@ -4,7 +4,7 @@
 mod common;
 
 use common::{kill, seconds, wait, with};
-use tutti_ledger::StateTransition;
+use tutti_records::StateTransition;
 use tutti_simulator::{Batch, Fault, Flaw, Keys, Machines, Operation, Scenario, Target, run};
 
 const SEEDS: u64 = 20;

@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
-use tutti_ledger::QueueSettings;
 use tutti_protocol::{SliceId, TaskId};
+use tutti_records::QueueSettings;
 
 use super::machines::SlowPath;
 
@@ -63,13 +63,13 @@ pub enum Fault {
     PauseLeader { length: Duration },
     /// The leader's [work](crate::Scenario::leader_costs) takes `factor` times as long.
     SlowLeader { factor: u32, length: Duration },
-    /// The leader cannot reach the store, but its workers and clients can reach it.
+    /// The leader cannot reach the archive or the other mirrors, but its workers and clients can reach it.
     CutLeader { length: Duration },
     /// An operator cancels the batch at this place in the scenario, if the leader has saved it.
     Cancel { batch: usize },
     /// The same, at the moment when a leader next decides to publish that batch.
     CancelAtPublication { batch: usize },
-    /// The store's disk is full.
+    /// The archive is full.
     FillStore { length: Duration },
     /// A worker cannot prove with a set of keys, and says so. If `is_quiet`, it is only slow to open them.
     Unable { target: Target, keys: usize, length: Duration, is_quiet: bool },
@@ -81,7 +81,8 @@ pub enum Fault {
     Operate { queue: usize, operation: Operation },
     /// An operator asks the leader, once, to revoke a name that no worker has.
     Revoke { worker: u32 },
-    /// Only for a scenario with an archive. It waits for as long as it would lose data by design.
+    /// It needs [`Scenario::archive`](crate::Scenario::archive), and waits for as long as it would make both groups of copies
+    /// forget.
     Disaster(Disaster),
 }
 
@@ -96,20 +97,18 @@ pub enum Departure {
     Silent,
 }
 
-/// Something that befalls the ledger's disks, or its archive.
+/// Something that befalls the mirrors' disks, or the archive.
 #[derive(Clone, Copy, Debug)]
 #[allow(missing_docs, reason = "each variant explains its fields")]
 pub enum Disaster {
-    /// The store is put back to an earlier instant, or else is empty. Every coordinator dies and restarts after a while, or
+    /// Every mirror is put back to an earlier instant, or else is empty. Every coordinator dies and restarts after a while, or
     /// else runs on with its memory. Every worker may be replaced by one with a new name and an empty disk.
     LoseDisks { back_by: Option<Duration>, coordinators_down: Option<Duration>, replaces_workers: bool },
-    /// One more coordinator runs on a copy of the store, with the same archive. A leader that is paused meanwhile wakes as
+    /// One more coordinator runs on a copy of the first one's disk, in its name. A leader that is paused meanwhile wakes as
     /// if it had been resumed from a snapshot, memory and all.
     Twin { age: Duration, length: Duration, leader_pause: Duration },
     /// The archive fails.
     Outage { outage: Outage, length: Duration },
-    /// As [`Fault::PauseLeader`], but it waits whenever an outage would.
-    PauseLeader { length: Duration },
     /// The archive is put back to an earlier instant.
     RollBackArchive { back_by: Duration },
     /// A bit flips in one of the archive's objects.
@@ -165,18 +164,12 @@ pub enum Lie {
 /// A safeguard that is left out.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Defect {
-    /// The store does not check which leader a write comes from.
+    /// The archive lets a second writer take a slot of the log, and no coordinator asks another mirror.
     NoFencing,
     /// The combiner does not verify its proof.
     NoVerification,
-    /// The ledger is not given the scenario's archive.
-    NoArchive,
-    /// The archive lets a second writer take a slot of its log.
-    NoConditionalWrites,
-    /// A leader proves a batch with zeros if its record has no seed.
-    ZerosForMissingSeed,
-    /// A restore leaves out the backup that it was given.
-    RestoreIgnoresBackup,
+    /// The archive goes back whenever the mirrors do.
+    BothGroupsForget,
     /// A tick does not wait for the reports that have arrived, and the scheduler takes no rest after a slow one.
     TicksFirst,
 }

@@ -125,7 +125,7 @@ impl LeaderCosts {
     }
 }
 
-/// The links between nodes, and the store under the ledger.
+/// The links between nodes, and to the archive.
 #[derive(Clone, Copy, Debug)]
 pub struct Network {
     /// A message takes between this and twice this.
@@ -134,7 +134,7 @@ pub struct Network {
     pub bytes_per_second: f64,
     /// The chance, for each message, of being held up, of being repeated, and of overtaking the report before it.
     pub mischief: f64,
-    /// The chance that a call to the store fails, with its write applied now, later, twice or never.
+    /// The chance that a call to the archive or to a mirror fails, with its write applied now, later, twice or never.
     pub store_errors: f64,
     /// How real keys are downloaded. With `None` they are test keys, which each worker derives.
     pub downloads: Option<Downloads>,
@@ -182,13 +182,10 @@ impl Default for Network {
 /// A ledger's archive, and the clients that rely on it. Its queues must keep their first keys, the scenario's first.
 #[derive(Clone, Copy, Debug)]
 pub struct Archiving {
-    /// The longest that a call takes to reach the archive, and its answer to come back.
-    pub delay_max: Duration,
+    /// The longest that a call to the archive takes.
+    pub round_trip_max: Duration,
     /// Whether clients name each batch's id. Only every third batch then has an idempotency key.
     pub names_ids: bool,
-    /// Whether damage and stray bodies wait for the leader's next audit, in up to ten minutes. Otherwise the operator
-    /// restarts the leader, whose new term audits at once, and the run is far shorter.
-    pub waits_for_audits: bool,
-    /// Whether a replicated ledger has `--serve-without-archive`.
-    pub serves_on: bool,
+    /// How many entries a pack has.
+    pub pack_entries: u64,
 }

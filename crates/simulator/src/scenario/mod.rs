@@ -17,7 +17,7 @@ pub struct Scenario {
     pub seed: u64,
     /// The scheduler's settings. As many workers are started as it expects.
     pub config: Config,
-    /// One, or more for standbys.
+    /// One, three or five. Each has a mirror of the ledger.
     pub coordinators: usize,
     /// The workers' machines.
     pub machines: Machines,
@@ -28,7 +28,7 @@ pub struct Scenario {
     pub leader_costs: Option<LeaderCosts>,
     /// The links and the store.
     pub network: Network,
-    /// The ledger's archive, if it has one. The ledger is then a lone coordinator's if there is only one, and else replicated.
+    /// What [disasters](Fault::Disaster) need. With `None` the archive is quick, and clients read only outcomes.
     pub archive: Option<Archiving>,
     /// The sets of keys in the key store.
     pub keys: Vec<Keys>,

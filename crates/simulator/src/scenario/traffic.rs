@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
-use tutti_ledger::{QueueSettings, StateTransition};
 use tutti_protocol::{SliceId, TaskSet};
+use tutti_records::{QueueSettings, StateTransition};
 use tutti_scheduler::Workload;
 
 use crate::model;

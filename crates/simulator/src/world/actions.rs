@@ -3,8 +3,9 @@
 use std::time::Duration;
 
 use rand::Rng;
-use tutti_ledger::{BatchId, Error, QueueName};
+use tutti_ledger::Error;
 use tutti_protocol::{JobId, Order, RunId, Verdict};
+use tutti_records::{BatchId, QueueName, Refusal, Reply, Request};
 use tutti_scheduler::{Action, Event, Note, Outcome, Publication};
 
 use super::coordinator::{Job, News, RETRY_PAUSE};
@@ -94,14 +95,6 @@ impl World<'_> {
                 }
                 self.publish(index, *publication);
             }
-            Action::Prune { queue, last } => {
-                self.check_pruning(index, &queue, last);
-                let term = self.leading(index).term.clone();
-                self.spawn(index, async move {
-                    _ = term.prune(&queue, last).await;
-                    News::Written
-                });
-            }
             Action::StepAside(_) => self.tell_after(index, Duration::ZERO, News::StepAside),
             Action::Note(note) => {
                 self.trace(|| format!("coordinator {index}: {note:?}"));
@@ -130,15 +123,15 @@ impl World<'_> {
     }
 
     fn load(&mut self, index: usize, job: JobId, queue: QueueName, id: BatchId) {
-        let ledger = self.ledger_of(index);
+        let term = self.leading(index).term.clone();
         let call = self.spawn(index, async move {
             loop {
-                match ledger.body(&queue, id).await {
-                    Ok(Some(body)) => return News::Body(job, body),
-                    Err(error @ (Error::Damaged(_) | Error::BodyLost(..))) => {
+                match term.view().body(&queue, id).await {
+                    Ok((body, seed)) => return News::Body(job, body, seed),
+                    Err(error @ Error::BodyLost { is_certain: true, .. }) => {
                         return News::Broken("P1", error.to_string());
                     }
-                    Ok(None) | Err(_) => tokio::time::sleep(RETRY_PAUSE).await,
+                    Err(_) => tokio::time::sleep(RETRY_PAUSE).await,
                 }
             }
         });
@@ -160,13 +153,18 @@ impl World<'_> {
         if !std::mem::replace(&mut self.job(index, job).is_publishing, true) {
             self.settle_bytes(term.epoch(), Some(job));
         }
-        let (is_proof, outcome) = (matches!(outcome, Outcome::Proof(_)), referee::encode(&outcome, is_late));
-        self.publications.insert((self.referee.statement(job).queue, id, outcome.clone()), job);
+        let bytes = referee::encode(&outcome, is_late);
+        self.publications.insert((self.referee.statement(job).queue, id, bytes.clone()), job);
+        let outcome = match outcome {
+            Outcome::Proof(_) => tutti_records::Outcome::Proof(bytes),
+            Outcome::Failure(_) => tutti_records::Outcome::Failure(bytes),
+        };
+        let request = Request::Publish { queue, id, outcome, is_late };
         let call = self.spawn(index, async move {
             loop {
-                match term.publish(&queue, id, outcome.clone(), is_proof, is_late).await {
-                    Ok(()) | Err(Error::Cancelled) => return News::Written,
-                    Err(Error::Refused(what)) => return News::Broken("P3", what),
+                match term.submit(request.clone()).await.map(Reply::changed) {
+                    Ok(Ok(_) | Err(Refusal::Cancelled)) => return News::Written,
+                    Ok(Err(refusal)) => return News::Broken("P3", refusal.to_string()),
                     Err(_) => tokio::time::sleep(RETRY_PAUSE).await,
                 }
             }
@@ -196,18 +194,6 @@ impl World<'_> {
         self.referee.require(charged >= replies, "bytes", || format!("{job:?} is charged less than its replies"));
         let given = self.leading(index).scheduler.queue(queue).expect("a queue with a batch stays").settings;
         self.referee.timed(job, self.scenario.config.settings(&given).deadline, is_late);
-    }
-
-    fn check_pruning(&mut self, index: usize, queue: &str, last: BatchId) {
-        // An archive goes on serving them, and the client's reads check that.
-        if self.scenario.archive.is_some() {
-            return;
-        }
-        let Some(record) = self.leading(index).scheduler.queue(queue).cloned() else { return };
-        let keep = self.scenario.config.settings(&record.settings).keep_outcomes;
-        let chain = |set| self.scenario.keys[model::keys_of(&record.sets[set].manifest)].chain;
-        let chains = Vec::from_iter(record.sets.in_service().filter_map(chain));
-        self.referee.pruned(queue.parse().expect("a queue's name is its place"), last, keep, &chains);
     }
 
     /// No worker is asked for a reply that the leader has, until a lie has the rounds replayed.

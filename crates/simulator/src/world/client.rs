@@ -6,7 +6,6 @@ use std::time::Duration;
 use bytes::Bytes;
 use rand::Rng;
 use rand::seq::IndexedRandom;
-use tutti_ledger::Error;
 use tutti_protocol::JobId;
 use tutti_scheduler::{Refused, Summary};
 
@@ -117,16 +116,12 @@ impl World<'_> {
     }
 
     pub(super) async fn watch(&mut self) {
-        self.read_outcomes().await;
-        let was_written_by_deposed = self.disk.lock().was_written_by_deposed;
-        self.referee.require(!was_written_by_deposed, "P3", || "a deposed leader acknowledged or published".into());
-
         self.check_leftovers();
         self.check_progress();
         self.add_missing_queues();
         let is_over = self.referee.has_every_outcome() && !self.client.is_told.contains(&false);
-        let is_archive_whole = self.tend_archive(is_over);
-        if (!self.client.has_begun || is_over) && is_archive_whole && self.is_ready() {
+        let are_copies_whole = self.check_copies(is_over);
+        if (!self.client.has_begun || is_over) && are_copies_whole && self.is_ready() {
             if is_over {
                 return self.finish().await;
             }
@@ -148,10 +143,11 @@ impl World<'_> {
         let slices = self.scenario.keys.iter().map(|keys| f64::from(keys.workload.slices()) * keys.slice_size);
         let deadline = since + STANDSTILL_MAX + self.scenario.machines.msm.mul_f64(160.0 * slices.fold(0.0, f64::max));
         let what = if is_over { "the cluster never became whole again" } else { "a batch is stuck with nothing wrong" };
-        if self.now >= deadline && !self.restart_needed_liar().await {
+        if self.now >= deadline && !self.restart_needed_liar() {
             let summaries = self.summaries();
-            let problem = self.leader().and_then(|index| self.ledger_of(index).archive_problem()).unwrap_or_default();
-            self.referee.require(false, "P1", || format!("{what}: {summaries:?} {problem}"));
+            let ledgers = self.coordinators.iter().filter_map(|coordinator| coordinator.ledger.as_ref());
+            let (troubles, unlike) = (Vec::from_iter(ledgers.map(|it| it.health().trouble)), self.storage.difference());
+            self.referee.require(false, "P1", || format!("{what}: {summaries:?} {troubles:?} {unlike:?}"));
         }
         self.after(WATCH_GAP, Step::Watch);
     }
@@ -159,7 +155,7 @@ impl World<'_> {
     /// A cluster whose floor counts on a worker that is always wrong must refuse batches while that one is in quarantine.
     /// So if no saved batch is waiting, the standstill is as promised, and the operator restarts the worker, as the
     /// status asks. Returns whether that is the case.
-    async fn restart_needed_liar(&mut self) -> bool {
+    fn restart_needed_liar(&mut self) -> bool {
         let is_always_wrong = |worker: &Worker| {
             worker
                 .process
@@ -168,8 +164,8 @@ impl World<'_> {
         };
         let Some(liar) = self.workers.iter().position(is_always_wrong) else { return false };
         let is_needed = self.workers.len() <= self.scenario.config.workers_min as usize;
-        let progress = self.ledger.all_progress().await.expect("the truth can always be read");
-        let is_any_waiting = progress.iter().any(|(_, queue)| queue.last_published < queue.last_accepted);
+        let view = self.leader().map(|index| self.leading(index).term.view());
+        let is_any_waiting = view.is_none_or(|view| view.state().waiting().next().is_some());
         let is_in_quarantine = self.summaries().first().is_some_and(|summary| summary.quarantined > 0);
         if !is_needed || !is_in_quarantine || is_any_waiting || self.referee.has_every_outcome() {
             return false;
@@ -178,25 +174,6 @@ impl World<'_> {
         let target = Target::Worker(liar as u32);
         self.strike(Fault::Kill { target, down: RETRY_PAUSE, loses_disk: false, is_quiet: false });
         true
-    }
-
-    /// Without an archive, what the store has is final.
-    pub(super) async fn read_outcomes(&mut self) {
-        if self.scenario.archive.is_some() {
-            return;
-        }
-        for (name, progress) in self.ledger.all_progress().await.expect("the truth can always be read") {
-            let queue = name.parse().expect("a queue's name is its place");
-            if progress.last_published == self.referee.last_published(queue) {
-                continue;
-            }
-            let outcomes = self.ledger.outcomes_after(&name, self.referee.last_published(queue), usize::MAX).await;
-            self.referee.require(outcomes.is_ok(), "P3", || format!("the outcomes cannot be read: {outcomes:?}"));
-            for (id, outcome) in outcomes.unwrap_or_default() {
-                let job = self.job_with(&name, id).await;
-                self.learn_outcome(queue, id, job, outcome);
-            }
-        }
     }
 
     pub(super) fn learn_outcome(&mut self, queue: usize, id: u64, job: JobId, outcome: Bytes) {
@@ -268,30 +245,9 @@ impl World<'_> {
     }
 
     async fn finish(&mut self) {
-        if self.scenario.archive.is_some() {
-            self.check_all_that_was_told().await
-        } else {
-            self.check_store().await
-        }
+        self.check_all_that_was_told().await;
         self.check_missed_deadlines();
         self.client.is_finished = true;
-    }
-
-    /// Reads the whole ledger once more: nothing may have changed, and each id is the batch that it was given to.
-    async fn check_store(&mut self) {
-        for queue in 0..self.scenario.queues.len() {
-            let name = model::queue_name(queue);
-            let last_pruned = self.ledger.last_pruned(&name).await.unwrap_or_default();
-            self.referee.record.queues[queue].last_pruned = last_pruned;
-            let outcomes = self.ledger.outcomes_after(&name, last_pruned, usize::MAX).await;
-            let is_read = matches!(outcomes, Ok(_) | Err(Error::NoSuchQueue(_)));
-            self.referee.require(is_read, "P3", || format!("the outcomes cannot be read: {outcomes:?}"));
-            for (id, outcome) in outcomes.unwrap_or_default() {
-                let job = self.job_with(&name, id).await;
-                self.referee.published(queue, id, job, outcome);
-                self.referee.settled(queue, id, job);
-            }
-        }
     }
 
     /// A leader that has heard of a queue's last outcome must count its late proofs, under all leaders.
@@ -304,9 +260,5 @@ impl World<'_> {
                 shown.deadlines_missed == missed || shown.last_published < self.referee.last_published(queue);
             self.referee.require(is_right, "deadline", || format!("{missed} proofs were late, and {shown:?}"));
         }
-    }
-
-    async fn job_with(&self, queue: &str, id: u64) -> JobId {
-        JobId(self.ledger.batch(queue, id).await.ok().flatten().expect("an id with an outcome has a batch").job)
     }
 }

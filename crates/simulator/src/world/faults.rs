@@ -83,8 +83,9 @@ impl World<'_> {
             }
             Fault::CutLeader { length } => self.cut_leader(length, false),
             Fault::FillStore { length } => {
-                self.disk.lock().full_until = self.began + self.last(length);
-                raise(&mut self.storage.troubled_until, self.now + length);
+                let until = self.last(length);
+                raise(&mut self.storage.paths.lock().full_until, self.began + until);
+                raise(&mut self.storage.troubled_until, until);
             }
             Fault::Unable { target, keys, length, is_quiet } => {
                 let (index, until) = (self.find(target), self.last_for_some(length));
@@ -133,10 +134,9 @@ impl World<'_> {
     pub(super) fn cut_leader(&mut self, length: Duration, is_frozen: bool) {
         let Some(index) = self.leader() else { return };
         let until = self.last(length);
-        raise(&mut self.disk.lock().unreachable_until[index], self.began + until);
+        raise(&mut self.storage.paths.lock().ends[index].unreachable_until, Some(self.began + until));
         raise(&mut self.storage.troubled_until, until);
         if is_frozen {
-            raise(&mut self.storage.bucket.lock().frozen_until[index], self.began + until);
             raise(&mut self.coordinators[index].frozen_until, until);
             raise(&mut self.leading(index).idle_since, until);
             self.calendar.push(until, Step::CallWorkers);

@@ -28,17 +28,16 @@ use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep_until};
-use tutti_ledger::{BatchId, Ledger};
 use tutti_protocol::{JobId, SliceId, Task};
+use tutti_records::{BatchId, Outcome};
 
 use self::coordinator::{Coordinator, News};
 use self::links::Link;
 pub(crate) use self::worker::NOISY_FACTOR;
 use self::worker::{Worker, WorkerStep};
-use crate::model::{self, mix};
+use crate::model::mix;
 use crate::referee::Referee;
-use crate::store::{Disk, SharedDisk};
-use crate::{Defect, Disaster, Fault, Interruption, Record, Scenario, Violation, wall_clock};
+use crate::{Disaster, Fault, Interruption, Record, Scenario, Violation};
 
 /// Something that is due at a certain time.
 enum Step {
@@ -61,9 +60,9 @@ enum Step {
     /// A disaster has waited, since it would have lost data by design.
     Postponed(Disaster),
     EndTwin,
-    /// A coordinator has found the ledger halted, for this reason.
-    Halted(String),
-    /// A client reads from a ledger that has an archive.
+    /// A coordinator serves this outcome: which queue, and which id.
+    Outcome(usize, BatchId, Outcome),
+    /// A client asks a coordinator about the ledger.
     Read,
     /// The client looks at the cluster.
     Watch,
@@ -125,10 +124,7 @@ pub struct World<'a> {
     downloads: (usize, Duration),
     /// The slices of the first set whose keys no worker has fetched yet.
     unserved: BTreeSet<SliceId>,
-    disk: SharedDisk,
     storage: disasters::Storage,
-    /// The truth, read without faults or delay, unless there is an archive.
-    ledger: Ledger,
     /// Each outcome that a leader has tried to publish, by queue and id, with its job.
     publications: BTreeMap<(usize, BatchId, Bytes), JobId>,
     client: client::Client,
@@ -149,11 +145,8 @@ pub struct World<'a> {
 impl<'a> World<'a> {
     pub async fn play(scenario: &'a Scenario) -> Result<Record, Violation> {
         let (post, mut posted) = mpsc::unbounded_channel();
-        wall_clock::start();
         let mut world = World::new(scenario, post);
-        world.ledger.bind(model::KEY).await.expect("the store is new");
-        let bound = world.disk.lock().memory.entries();
-        world.disk.lock().memory.replace(bound); // Its history begins here.
+        world.make_ledger().await;
         world.start();
         // Reading tokio's clock takes a lock, so it is read only when a step is due after the last reading.
         let mut clock = Duration::ZERO;
@@ -182,11 +175,7 @@ impl<'a> World<'a> {
     fn new(scenario: &'a Scenario, post: mpsc::UnboundedSender<Step>) -> World<'a> {
         let (config, began) = (&scenario.config, Instant::now());
         let mut rng = ChaCha8Rng::seed_from_u64(scenario.seed);
-        let disk = Disk {
-            error_chance: scenario.network.store_errors,
-            is_fenced: scenario.defect != Some(Defect::NoFencing),
-            ..Disk::new(rng.random(), scenario.coordinators + 1)
-        };
+        let storage = disasters::Storage::new(scenario, rng.random());
         World {
             scenario,
             now: Duration::ZERO,
@@ -206,10 +195,8 @@ impl<'a> World<'a> {
             slow_zones: BTreeMap::new(),
             downloads: (0, Duration::ZERO),
             unserved: (0..scenario.keys[0].workload.slices()).collect(),
-            ledger: Ledger::new(disk.memory.present.clone(), wall_clock::options()),
             publications: BTreeMap::new(),
-            storage: disasters::Storage::new(scenario),
-            disk: SharedDisk::of(disk),
+            storage,
             client: client::Client::new(scenario.batches.len()),
             uploads: BTreeMap::new(),
             plans: scenario.queues.iter().map(operator::Plan::new).collect(),
@@ -244,20 +231,14 @@ impl<'a> World<'a> {
             Step::CallWorkers => self.call_workers(),
             Step::Down(link) => self.deliver_down(link),
             Step::Up(link) => self.deliver_up(link),
-            Step::Coordinator(index, term, news) => {
-                // The referee must see an outcome before the leader can have it pruned.
-                if matches!(news, News::Elected(_) | News::Written | News::Accepted(..) | News::Cancelled(_)) {
-                    self.read_outcomes().await;
-                }
-                self.tell_coordinator(index, term, news);
-            }
+            Step::Coordinator(index, term, news) => self.tell_coordinator(index, term, news),
             Step::StartCoordinator(index) => self.start_coordinator(index),
             Step::Submit(batch, attempt) => self.submit(batch, attempt),
             Step::Interrupt(batch, interruption) => self.interrupt(batch, interruption),
             Step::Fault(fault) => self.strike(fault),
             Step::Postponed(disaster) => self.retry_disaster(disaster),
             Step::EndTwin => self.end_twin(),
-            Step::Halted(why) => self.referee.require(false, "halt", || format!("the ledger is halted: {why}")),
+            Step::Outcome(queue, id, outcome) => self.show_outcome(queue, id, &outcome),
             Step::Read => self.read(),
             Step::Watch => self.watch().await,
         }

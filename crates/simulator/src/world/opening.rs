@@ -1,63 +1,86 @@
-//! How a coordinator's process opens its ledger, and keeps it compared with the archive, as the real daemon does.
+//! How a coordinator's process opens its ledger, bids to lead and streams its outcomes, as the real daemon does.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::time::Duration;
 
 use tokio::time::sleep;
-use tutti_ledger::objects::Objects;
-use tutti_ledger::store::Store;
-use tutti_ledger::{Archive, Error, Ledger, Options, WithoutArchive};
+use tutti_ledger::admin::{self, Copies};
+use tutti_ledger::{Ledger, Options, Term};
+use tutti_records::{BatchId, LedgerId, QueueName};
+use tutti_store::Endpoint;
 
+use super::coordinator::{News, RETRY_PAUSE};
 use super::{Step, World};
-use crate::wall_clock::options;
+use crate::disk::Disk;
+use crate::paths::{Caller, ToArchive, ToMirror};
 use crate::{Defect, model};
 
-const PROGRESS_PERIOD: Duration = Duration::from_millis(250);
-
 impl World<'_> {
-    pub(super) fn open_ledger(&self, store: Arc<dyn Store>, objects: Arc<dyn Objects>) -> Ledger {
-        let is_lone = self.scenario.coordinators == 1;
-        let takeover_after = options().takeover_after.filter(|_| !is_lone);
-        let ledger = Ledger::new(store, Options { chunk_bytes: 128, takeover_after, ..options() });
-        if self.scenario.archive.is_none() || self.scenario.defect == Some(Defect::NoArchive) {
-            return ledger;
-        }
-        let archive = Archive::new(
-            objects,
-            "of the simulator",
-            |_| "lost, which the referee refuses".into(),
-            |_| unreachable!("no operator names last ids"),
-        );
-        let choice = if self.serves_on() { WithoutArchive::Serve } else { WithoutArchive::Refuse };
-        if is_lone { ledger.alone() } else { ledger }
-            .when_without_archive(choice)
-            .awaiting_declaration()
-            .with_archive(archive)
+    /// What `tutti ledger init` does.
+    pub(super) async fn make_ledger(&self) {
+        let (copies, id) = (Copies::new(self.storage.archive.clone()), LedgerId { made_ms: 1, random: 0 });
+        admin::init(&copies, id, self.mirrors() as u8, None).await.expect("the archive is new");
     }
 
-    /// Whether the ledger goes on while its archive fails.
-    pub(super) fn serves_on(&self) -> bool {
-        self.scenario.coordinators > 1 && self.scenario.archive.is_some_and(|archive| archive.serves_on)
+    pub(super) fn mirrors(&self) -> usize {
+        if self.scenario.defect == Some(Defect::NoFencing) { 1 } else { self.scenario.coordinators }
     }
 
-    /// Binds the ledger, says when that has first succeeded, and then reads its progress for as long as the process lives.
-    pub(super) fn watch_ledger(&mut self, index: usize) {
-        let (ledger, post, coordinator) = (self.ledger_of(index), self.post.clone(), &mut self.coordinators[index]);
-        let mut bound = Some(Step::Coordinator(index, coordinator.term, super::coordinator::News::Bound));
-        coordinator.watching.spawn(async move {
-            let mut must_bind = true;
+    /// Opens a ledger on a mirror's disk, and lets the others reach it.
+    pub(super) fn open_ledger(&self, caller: Caller, archive: Arc<Disk>, disk: Arc<Disk>) -> Ledger {
+        let number = caller.coordinator % self.mirrors(); // The twin is a copy of the first.
+        let path_to =
+            |mirror| (mirror as u8, Arc::new(ToMirror { caller: caller.clone(), mirror }) as Arc<dyn Endpoint>);
+        let others = (0..self.mirrors()).filter(|&mirror| mirror != number).map(path_to).collect();
+        let mut options = Options { number: number as u8, name: caller.coordinator.to_string(), ..Options::default() };
+        options.nonce = model::mix([caller.coordinator as u64, caller.life.into()]);
+        options.pack_entries = self.scenario.archive.map_or(options.pack_entries, |archive| archive.pack_entries);
+        let archive = ToArchive { caller: caller.clone(), archive, defect: self.scenario.defect };
+        let ledger = Ledger::open(Arc::new(archive), disk, others, options);
+        caller.paths.lock().ends[caller.coordinator].mirror = Some(ledger.mirror());
+        ledger
+    }
+
+    pub(super) fn campaign(&mut self, index: usize) {
+        let ledger = self.ledger_of(index);
+        self.spawn(index, async move { News::Elected(lead(&ledger).await) });
+    }
+
+    /// Shows the referee each further outcome as soon as this coordinator would serve it, for as long as its process lives.
+    pub(super) fn stream_outcomes(&mut self, index: usize) {
+        let (mut confirmed, post) = (self.ledger_of(index).confirmed(), self.post.clone());
+        let queues = 0..self.scenario.queues.len();
+        let mut shown: BTreeMap<(usize, QueueName), BatchId> =
+            queues.map(|queue| ((queue, model::queue_name(queue)), self.referee.last_published(queue))).collect();
+        self.coordinators[index].streams.spawn(async move {
             loop {
-                let read =
-                    if must_bind { ledger.bind(model::KEY).await } else { ledger.all_progress().await.map(drop) };
-                must_bind = read.is_err();
-                let step = match read {
-                    Ok(()) => bound.take(),
-                    Err(Error::WentBack(halt)) => Some(Step::Halted(halt.why)),
-                    Err(_) => None,
-                };
-                step.into_iter().for_each(|step| _ = post.send(step));
-                sleep(PROGRESS_PERIOD).await;
+                let (view, mut is_behind) = (confirmed.borrow_and_update().clone(), false);
+                for ((queue, name), last) in &mut shown {
+                    let Some(view) = &view else { break };
+                    let last_published = view.state().progress(name).last_published;
+                    if last_published > *last {
+                        for outcome in view.outcomes(name, *last + 1..last_published + 1).await.unwrap_or_default() {
+                            *last += 1;
+                            _ = post.send(Step::Outcome(*queue, *last, outcome));
+                        }
+                    }
+                    is_behind |= last_published > *last;
+                }
+                if is_behind {
+                    sleep(RETRY_PAUSE).await;
+                } else if confirmed.changed().await.is_err() {
+                    return;
+                }
             }
         });
+    }
+}
+
+pub(super) async fn lead(ledger: &Ledger) -> Term {
+    loop {
+        ledger.vacancy().await;
+        if let Ok(term) = ledger.bid().await {
+            return term;
+        }
     }
 }

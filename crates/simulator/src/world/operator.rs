@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use tutti_ledger::{Cancellation, KeyChange, QueueChange};
+use tutti_records::{Cancel, Cancellation, KeyChange, QueueChange, Reply, Request};
 
 use super::World;
 use super::coordinator::News;
@@ -79,10 +79,10 @@ impl World<'_> {
         let (term, queue) = (leading.term.clone(), model::queue_name(self.scenario.batches[batch].queue));
         self.referee.cancelled.insert(batch);
         self.spawn(index, async move {
-            match term.cancel(&queue, id).await {
-                Ok(Cancellation::Recorded | Cancellation::InDoubt) => News::Cancelled(batch),
-                Ok(Cancellation::NoSuchBatch) => News::Broken("P1", format!("the ledger has lost batch {batch}")),
-                Ok(Cancellation::HasOutcome) | Err(_) => News::Written,
+            match term.submit(Request::Cancel { queue, id, reason: Cancel::Asked }).await.map(Reply::cancellation) {
+                Ok(Ok(Cancellation::Recorded)) => News::Cancelled(batch),
+                Ok(Ok(Cancellation::HasOutcome)) | Err(_) => News::Written,
+                Ok(answer) => News::Broken("P1", format!("the ledger has lost batch {batch}: {answer:?}")),
             }
         });
     }
@@ -90,7 +90,10 @@ impl World<'_> {
     pub(super) fn revoke(&mut self, worker: String) {
         let Some(index) = self.awake_leader() else { return };
         let term = self.leading(index).term.clone();
-        self.spawn(index, async move { term.revoke(&worker).await.map_or(News::Written, |()| News::Revoked(worker)) });
+        self.spawn(index, async move {
+            let reply = term.submit(Request::Revoke(worker.clone())).await;
+            if matches!(reply, Ok(Reply::Changed(_))) { News::Revoked(worker) } else { News::Written }
+        });
     }
 
     /// The most batches that a queue has ever been allowed.
@@ -103,7 +106,7 @@ impl World<'_> {
         let Some(index) = self.awake_leader() else { return };
         let term = self.leading(index).term.clone();
         self.spawn(index, async move {
-            _ = term.change_queue(&model::queue_name(queue), change).await;
+            _ = term.submit(Request::Queue { queue: model::queue_name(queue), change }).await;
             News::Written
         });
     }

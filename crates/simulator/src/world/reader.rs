@@ -1,22 +1,25 @@
-//! What clients read of a ledger that has an archive.
+//! What clients read of the ledger.
 //!
-//! Such a store may hold a change that is later taken back, so the referee cannot take it for the truth. It goes by what
-//! coordinators answer instead: no answer may deny anything that was told before its question was asked.
+//! A copy may hold an entry that is never confirmed, so the referee takes no copy for the truth. It goes by what coordinators
+//! answer instead: no answer may deny anything that was told before its question was asked.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use bytes::Bytes;
+use futures::future::select_all;
+use parking_lot::Mutex;
 use rand::Rng;
 use rand::seq::{IndexedRandom, IteratorRandom};
-use tutti_ledger::objects::MemoryObjects;
-use tutti_ledger::{Accepted, BatchId, Digest, Error, Ledger, Progress};
+use tokio::time::timeout;
+use tutti_ledger::{Error, Ledger, View};
+use tutti_records::{Accepted, BatchId, Digest, Outcome, Progress, Subject, digest};
 
 use super::coordinator::News;
+use super::opening::lead;
 use super::{Step, World};
-use crate::history::{Entries, History};
-use crate::{Defect, model};
+use crate::disk::Disk;
+use crate::model;
+use crate::paths::{Caller, Paths};
 
 const READ_GAP_MAX: Duration = Duration::from_millis(150);
 /// The same while no outcome is awaited.
@@ -36,7 +39,7 @@ pub(super) enum Question {
 #[derive(Debug)]
 enum Answer {
     Progress(Progress),
-    Outcomes(Vec<(BatchId, Bytes)>),
+    Outcomes(Vec<(BatchId, Outcome)>),
     Key(usize, Option<BatchId>),
     Id(Option<Accepted>),
 }
@@ -44,8 +47,7 @@ enum Answer {
 pub(super) struct Reading {
     queue: usize,
     question: Question,
-    asked_at: Duration,
-    /// How far clients knew the queue to be by then.
+    /// How far clients knew the queue to be when it was asked.
     known: Progress,
     answer: Result<Answer, Error>,
 }
@@ -59,7 +61,7 @@ impl World<'_> {
         let gap = gap_max.mul_f64(self.rng.random());
         self.after(gap, Step::Read);
 
-        let is_up = |&index: &usize| self.coordinators[index].is_up();
+        let is_up = |&index: &usize| self.coordinators[index].ledger.is_some();
         let Some(index) = (0..self.coordinators.len()).filter(is_up).choose(&mut self.rng) else { return };
         let any_outcome = self.rng.random_range(0..=known.last_published);
         let mut questions = vec![Question::OutcomesAfter(known.last_published); 3];
@@ -69,65 +71,66 @@ impl World<'_> {
         let given = self.referee.given_ids(queue).choose(&mut self.rng);
         questions.extend(given.map(|(id, batch)| self.question_about(id, batch)));
         let question = *questions.choose(&mut self.rng).expect("there are questions");
-        let reading = ask(self.ledger_of(index), queue, question, self.now, known);
-        self.spawn(index, async move { News::Read(reading.await) });
+        let ledger = self.ledger_of(index);
+        self.spawn(index, async move {
+            let answer = async { ask(&ledger.fresh().await?, queue, question).await };
+            News::Read(Reading { queue, question, known, answer: answer.await })
+        });
     }
 
     pub(super) fn hear(&mut self, index: usize, reading: Reading) {
         self.trace(|| format!("coordinator {index} answers {:?} with {:.300}", reading.question, describe(&reading)));
-        let has_compared = matches!(reading.answer, Ok(Answer::Progress(_) | Answer::Outcomes(_)));
-        if has_compared && index < self.scenario.coordinators {
-            self.storage.stale_since.take_if(|since| *since < reading.asked_at);
-        }
         self.referee.record.tally.answers += u32::from(reading.answer.is_ok());
         self.judge(reading);
     }
 
-    /// Asks everything once more: of the cluster as it is, and of one that has nothing but the archive.
+    /// Asks everything once more, of coordinators that start anew: on the disks as they are, and then on empty ones.
     pub(super) async fn check_all_that_was_told(&mut self) {
-        let disks = self.disk.lock().memory.entries();
-        for (what, disks) in [("the ledger", disks), ("the archive", Entries::new())] {
-            let objects = Arc::new(MemoryObjects::default());
-            *objects.all() = BTreeMap::from_iter(self.storage.bucket.lock().objects.entries());
-            let ledger = self.open_ledger(History::of(disks).present, objects);
-            let bound = ledger.bind(model::KEY).await;
-            // A change may have been on its way to the archive, and only a term brings the archive level.
-            let term = tokio::time::timeout(ELECTION_TIME_MAX, ledger.campaign("last", "nowhere")).await;
-            self.referee.require(term.is_ok(), "loss", || format!("nobody can lead from {what}: {bound:?}"));
-            let revoked = ledger.revoked().await;
-            let is_whole = revoked.as_ref().is_ok_and(|revoked| revoked.is_superset(&self.referee.revoked));
-            self.referee.require(is_whole, "loss", || format!("{what} ends with the revocations {revoked:?}"));
-            for queue in 0..self.scenario.queues.len() {
-                self.check_queue(what, &ledger, queue).await;
+        let disks = Vec::from_iter(self.storage.disks.iter().map(|disk| disk.objects()));
+        let archived = self.storage.archive.objects();
+        for (what, disks) in [("the ledger", disks), ("the archive", Vec::new())] {
+            let (archive, paths) =
+                (Arc::new(Disk::of(archived.clone())), Arc::new(Mutex::new(Paths::sound(self.mirrors()))));
+            let ledgers = Vec::from_iter((0..self.mirrors()).map(|coordinator| {
+                let disk = Disk::of(disks.get(coordinator).cloned().unwrap_or_default());
+                self.open_ledger(Caller { paths: paths.clone(), coordinator, life: 0 }, archive.clone(), Arc::new(disk))
+            }));
+            match timeout(ELECTION_TIME_MAX, select_all(ledgers.iter().map(|ledger| Box::pin(lead(ledger))))).await {
+                Ok((term, ..)) => self.check_view(what, &term.view()).await,
+                Err(_) => self.referee.require(false, "loss", || format!("nobody can lead from {what}")),
             }
-            if self.scenario.defect == Some(Defect::NoArchive) {
-                break;
-            }
+            ledgers.iter().for_each(Ledger::close);
+            (0..self.mirrors()).for_each(|coordinator| paths.lock().kill(coordinator));
         }
     }
 
-    async fn check_queue(&mut self, what: &str, ledger: &Ledger, queue: usize) {
-        let mut questions = vec![Question::Progress, Question::OutcomesAfter(0)];
-        for (id, batch) in self.referee.given_ids(queue) {
-            questions.push(self.question_about(id, batch));
-            questions.extend(self.idempotency_key(batch).map(|_| Question::Key(batch)));
+    async fn check_view(&mut self, what: &str, view: &View) {
+        let revoked = view.state().revoked();
+        let is_whole = revoked.is_superset(&self.referee.revoked);
+        self.referee.require(is_whole, "loss", || format!("{what} ends with the revocations {revoked:?}"));
+        for queue in 0..self.scenario.queues.len() {
+            let mut questions = vec![Question::Progress, Question::OutcomesAfter(0)];
+            for (id, batch) in self.referee.given_ids(queue) {
+                questions.extend(self.scenario.archive.map(|_| self.question_about(id, batch)));
+                questions.extend(self.idempotency_key(batch).map(|_| Question::Key(batch)));
+            }
+            for question in questions {
+                let known = self.referee.known(queue);
+                let reading = Reading { queue, question, known, answer: ask(view, queue, question).await };
+                let is_answered = !matches!(reading.answer, Err(_) | Ok(Answer::Key(_, None)));
+                self.referee.require(is_answered, "loss", || format!("{what} ends with {}", describe(&reading)));
+                self.judge(reading);
+            }
+            let known = self.referee.known(queue);
+            let batches = self.scenario.batches.iter().filter(|batch| batch.queue == queue).count() as u64;
+            self.referee.require(known.last_accepted == batches, "P1", || format!("{batches} batches got {known:?}"));
         }
-        for question in questions {
-            let reading = ask(ledger.clone(), queue, question, self.now, self.referee.known(queue)).await;
-            let is_answered = !matches!(reading.answer, Err(_) | Ok(Answer::Key(_, None)));
-            self.referee.require(is_answered, "loss", || format!("{what} ends with {}", describe(&reading)));
-            self.judge(reading);
-        }
-        let (name, known) = (model::queue_name(queue), self.referee.known(queue));
-        let batches = self.scenario.batches.iter().filter(|batch| batch.queue == queue).count() as u64;
-        self.referee.require(known.last_accepted == batches, "P1", || format!("{batches} batches got {known:?}"));
-        self.referee.record.queues[queue].last_pruned = ledger.last_pruned(&name).await.unwrap_or_default();
     }
 
     fn question_about(&self, id: BatchId, batch: usize) -> Question {
         let statement = model::Statement::new(self.scenario, batch, 0, Duration::MAX);
         let rewinds = self.scenario.batches[batch].link.is_some_and(|link| link.rewinds);
-        Question::Id(id, tutti_ledger::digest(&statement.body()), rewinds)
+        Question::Id(id, digest(&statement.body()), rewinds)
     }
 
     fn judge(&mut self, reading: Reading) {
@@ -147,14 +150,16 @@ impl World<'_> {
                 false
             }
             Ok(Answer::Id(answer)) => !matches!(answer, Some(Accepted::Repeat(_))),
-            Err(Error::NoSuchQueue(_)) => known.last_accepted > 0,
-            Err(error) => matches!(error, Error::Pruned(_)),
+            Err(_) => false,
         };
         let what = || format!("queue {queue} had {known:?}, and answers {question:?} with {}", describe(&reading));
         self.referee.require(!denies, "loss", what);
     }
 
-    fn show_outcome(&mut self, queue: usize, id: BatchId, outcome: &Bytes) {
+    pub(super) fn show_outcome(&mut self, queue: usize, id: BatchId, outcome: &Outcome) {
+        let (Outcome::Proof(outcome) | Outcome::Failure(outcome)) = outcome else {
+            return self.referee.require(false, "loss", || format!("id {id} is {outcome:?}"));
+        };
         let Some(&job) = self.publications.get(&(queue, id, outcome.clone())) else {
             return self.referee.require(false, "P3", || format!("id {id} has an outcome that nobody published"));
         };
@@ -167,19 +172,24 @@ impl World<'_> {
     }
 }
 
-async fn ask(ledger: Ledger, queue: usize, question: Question, asked_at: Duration, known: Progress) -> Reading {
-    let name = model::queue_name(queue);
-    let answer = match question {
-        Question::Progress => ledger.progress(&name).await.map(Answer::Progress),
-        Question::OutcomesAfter(id) => ledger.outcomes_after(&name, id, usize::MAX).await.map(Answer::Outcomes),
+async fn ask(view: &View, queue: usize, question: Question) -> Result<Answer, Error> {
+    let (name, state) = (model::queue_name(queue), view.state());
+    Ok(match question {
+        Question::Progress => Answer::Progress(state.progress(&name)),
+        Question::OutcomesAfter(id) => {
+            let ids = id + 1..id.max(state.progress(&name).last_published) + 1;
+            Answer::Outcomes(ids.clone().zip(view.outcomes(&name, ids).await?).collect())
+        }
         Question::Key(batch) => {
-            ledger.find(&name, &batch.to_string()).await.map(|found| Answer::Key(batch, found.map(|(id, _)| id)))
+            let key = batch.to_string();
+            let earlier = view.earlier(vec![Subject::of_key(&name, &key)]).await?;
+            Answer::Key(batch, earlier.key(&name, &key).map(|(id, _)| id))
         }
         Question::Id(id, digest, rewinds) => {
-            ledger.given_id(&name, id).await.map(|given| Answer::Id(given.map(|given| given.answer(digest, rewinds))))
+            let earlier = view.earlier(Subject::of_id(&name, id).into()).await?;
+            Answer::Id(state.given_id(&earlier, &name, id).map(|given| given.answer(digest, rewinds)))
         }
-    };
-    Reading { queue, question, asked_at, known, answer }
+    })
 }
 
 fn describe(reading: &Reading) -> String {

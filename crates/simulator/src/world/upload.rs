@@ -4,8 +4,8 @@ use std::f64::consts::TAU;
 use std::time::Duration;
 
 use rand::Rng;
-use tutti_ledger::{Accepted, BatchId, Conditions, KeySetIndex, NewBatch, Unmet};
 use tutti_protocol::{JobId, SliceId};
+use tutti_records::{Accepted, BatchId, Conditions, KeySetIndex, NewBatch, Request, Subject, Unmet, digest};
 use tutti_scheduler::{Event, Refusal};
 
 use super::client::ANSWER_DEADLINE;
@@ -134,11 +134,14 @@ impl World<'_> {
                 let (ledger, rewinds) = (self.ledger_of(index), self.rewinds(batch));
                 let last_known = self.referee.known(self.scenario.batches[batch].queue).last_accepted;
                 let look_up = async move {
-                    let last_accepted = ledger.progress(&queue).await?.last_accepted;
-                    Ok(match ledger.given_id(&queue, id).await? {
-                        Some(given) => given.answer(tutti_ledger::digest(&body), rewinds),
-                        None => Accepted::Unmet(Unmet::IdIsAhead { last_accepted }),
-                    })
+                    let view = ledger.fresh().await?;
+                    let (state, earlier) = (view.state(), view.earlier(Subject::of_id(&queue, id).into()).await?);
+                    Ok(Some(match state.given_id(&earlier, &queue, id) {
+                        Some(given) => given.answer(digest(&body), rewinds),
+                        None => {
+                            Accepted::Unmet(Unmet::IdIsAhead { last_accepted: state.progress(&queue).last_accepted })
+                        }
+                    }))
                 };
                 self.spawn(index, async move { News::Accepted(job, last_known, look_up.await) });
             }
@@ -166,23 +169,25 @@ impl World<'_> {
             queue,
             job: job.0,
             idempotency_key: self.idempotency_key(batch),
-            digest: tutti_ledger::digest(&body),
+            digest: digest(&body),
             rewinds: self.rewinds(batch),
             conditions: Conditions { id: self.named_id(batch), chain_end: None },
-            body,
+            bytes: body.len() as u64,
             accepted_at_ms: self.referee.record.batches[batch].submitted_at.as_millis() as u64,
             sealed_at_ms: self.now.as_millis() as u64,
             link: statement.link.map(|(_, link)| link),
             key_set,
-            seed: model::seed_of(job),
+            ..NewBatch::default()
         };
         let term = self.leading(index).term.clone();
         let last_known = self.referee.known(statement.queue).last_accepted;
-        self.spawn(index, async move {
-            let mut arriving = term.arriving_body(&new.queue, job.0);
-            arriving.push(&new.body);
-            News::Accepted(job, last_known, term.accept(new).await)
-        });
+        let save = async move {
+            let mut upload = term.upload();
+            upload.push(body);
+            let sealed = upload.seal(new.digest, model::seed_of(job)).await?;
+            Ok(term.submit(Request::Accept(NewBatch { body: sealed.body(), ..new })).await?.accepted().ok())
+        };
+        self.spawn(index, async move { News::Accepted(job, last_known, save.await) });
     }
 
     fn rewinds(&self, batch: usize) -> bool {

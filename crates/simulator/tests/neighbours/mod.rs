@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use tutti_ledger::QueueSettings;
+use tutti_records::QueueSettings;
 use tutti_simulator::{Batch, Fault, Filling, Keys, Machines, Queue, Scenario, Target, run};
 
 use crate::common::{kill, seconds, wait, with};
