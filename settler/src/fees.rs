@@ -12,6 +12,8 @@ use alloy_primitives::U256;
 
 /// Besu wants the price that would be paid to rise by a tenth. An eighth still does after a rise of the base fee.
 const PRICE_RISE_DIVISOR: u128 = 8;
+/// The least tip to try once a lower one has been refused. It is geth's default floor.
+const RETRIED_TIP_MIN: u128 = 1_000_000;
 /// Each bid for a withdrawal is this many times the one before, so that few are needed.
 const WITHDRAWAL_FACTOR: u128 = 4;
 
@@ -69,6 +71,13 @@ impl Caps {
             gas: over_double(last.gas).max(fresh.gas),
             blob: over_double(last.blob).max(fresh.blob),
         })
+    }
+
+    /// The bid to try after one that a node has refused, unless the limits allow no higher tip.
+    pub fn with_higher_tip(self, refused: Bid) -> Option<Bid> {
+        let tip = double(refused.tip).max(RETRIED_TIP_MIN);
+        let higher = self.limit(Bid { tip, gas: refused.gas.saturating_add(tip - refused.tip), ..refused });
+        (higher.tip > refused.tip).then_some(higher)
     }
 
     /// The bids to try in turn for a withdrawal. The last is at the caps, and so replaces any step. Each tips its whole
@@ -175,6 +184,15 @@ mod tests {
                 }
             }
         }
+    }
+
+    #[test]
+    fn the_tips_after_a_refusal_end_at_half_of_the_cap() {
+        let caps = Caps { gas: 200_000_000_001, blob: 150_000_000_000 };
+        let first = caps.first(Prices { tip: 0, base: 7, blob: Some(1) });
+        let bids = Vec::from_iter(std::iter::successors(Some(first), |&refused| caps.with_higher_tip(refused)));
+        assert_eq!((bids.len(), bids[18].tip), (19, 100_000_000_000));
+        assert!(bids.iter().all(|bid| bid.tip <= bid.gas && bid.gas <= 100_000_000_000), "{bids:?}");
     }
 
     #[test]

@@ -68,6 +68,9 @@ pub struct Options {
     /// Raise a transaction's fees once it has waited for this many blocks
     #[arg(long, default_value_t = 5, value_name = "BLOCKS", value_parser = value_parser!(u64).range(1..))]
     pub raise_after: u64,
+    /// The least tip to offer for a unit of gas, whatever the node suggests
+    #[arg(long, value_name = "GWEI", value_parser = wei)]
+    pub tip_min: Option<u128>,
     /// The most to pay for a unit of gas, tip included. A batch bids at most half, so that it can be withdrawn
     #[arg(long, default_value = "200", value_name = "GWEI", value_parser = wei)]
     pub fee_max: u128,

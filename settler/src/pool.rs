@@ -20,6 +20,7 @@ use crate::step::Payload;
 pub struct Pool {
     pub contract: Contract,
     signer: Signer,
+    tip_min: u128,
 }
 
 /// What the node made of a transaction.
@@ -30,7 +31,7 @@ pub struct Submitted {
 
 impl Pool {
     pub fn new(contract: Contract, options: &Options) -> Result<Pool> {
-        Ok(Pool { signer: Signer::new(options, contract.operator)?, contract })
+        Ok(Pool { signer: Signer::new(options, contract.operator)?, tip_min: options.tip_min.unwrap_or(0), contract })
     }
 
     /// The operator's call to the contract, with no nonce or fees yet.
@@ -67,7 +68,7 @@ impl Pool {
 
     pub async fn prices(&self, has_blobs: bool, at: &Position) -> Result<Prices> {
         let node = &self.contract.node;
-        let tip = node.get_max_priority_fee_per_gas().await.map_err(node_error)?;
+        let tip = node.get_max_priority_fee_per_gas().await.map_err(node_error)?.max(self.tip_min);
         let blob = if has_blobs { Some(node.get_blob_base_fee().await.map_err(node_error)?) } else { None };
         Ok(Prices { tip, base: at.base_fee, blob })
     }

@@ -93,6 +93,20 @@ impl<'a> Route<'a> {
         }
     }
 
+    /// Whether a settler could have sent the proofs before a fork, and a batch that is off the route, all at once. A pool
+    /// does not mix transactions with and without blobs, and no settler skips an empty batch for a later one.
+    pub fn is_in_one_run(&self, fork: usize) -> bool {
+        let comes_first = |next: &&Proof| next.start == next.end && self.off.first() > Some(&next.batch_id);
+        self.proofs[..fork].iter().all(|proof| proof.has_blobs() == self.proofs[0].has_blobs())
+            && !self.proofs.get(fork).is_some_and(comes_first)
+    }
+
+    /// Whether the proof at this place may need a transaction with no blobs, behind one that has some.
+    pub fn waits_for_a_block(&self, place: usize) -> bool {
+        let [.., before, proof] = self.proofs[..=place] else { return false };
+        before.has_blobs() && (!proof.has_blobs() || proof.key != before.key)
+    }
+
     /// The end counts too, since a ledger that has gone back may give an id to another batch.
     fn has(&self, batch_id: u64, end: Checkpoint) -> bool {
         let place = self.proofs.binary_search_by_key(&batch_id, |proof| proof.batch_id);

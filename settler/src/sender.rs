@@ -5,6 +5,7 @@ use std::ops::Range;
 use std::path::PathBuf;
 use std::rc::Rc;
 
+use alloy_consensus::Transaction;
 use alloy_primitives::B256;
 use anyhow::{Error, Result};
 use tracing::{info, warn};
@@ -25,6 +26,8 @@ pub struct Sender {
     payloads: BTreeMap<u64, (Step, Rc<Payload>)>,
     /// The last for each nonce that is not used up or withdrawn.
     pub offers: BTreeMap<u64, Offer>,
+    /// The head when higher tips were last tried on a node that had refused a step.
+    tips_tried_at: Option<u64>,
     pub raises: u64,
 }
 
@@ -55,6 +58,20 @@ pub enum Pooled {
     Outdated,
     /// That of another settler, or of this one before a restart. It is outbid if it gets stuck.
     Another,
+    /// The same, but the node shows that it makes this very step. So the next step can follow.
+    Alike,
+}
+
+/// Why the node has refused a step.
+#[derive(PartialEq)]
+enum Cause {
+    /// These words name a cap that is too low.
+    Cap(String),
+    /// The operator has too little.
+    Ether,
+    /// Another settler's transaction has the nonce.
+    Another,
+    Unknown,
 }
 
 /// What keeps a step out of the pool, and need not keep a withdrawal out: its blobs, its gas, or its price.
@@ -83,6 +100,7 @@ impl Sender {
             blobs_folder: options.blobs.clone(),
             payloads: BTreeMap::new(),
             offers: BTreeMap::new(),
+            tips_tried_at: None,
             raises: 0,
         }
     }
@@ -97,13 +115,13 @@ impl Sender {
         self.offers.values().any(|offer| self.caps.is_last(offer.bid))
     }
 
-    /// `last_check` runs once the transaction is signed, and its failure keeps that from the node.
+    /// `last_check` runs each time that a transaction is signed, and its failure keeps that from the node.
     pub async fn offer(
         &mut self,
         step: &Step,
         nonce: u64,
         at: &Position,
-        last_check: impl Future<Output = Result<()>>,
+        last_check: impl AsyncFnMut() -> Result<()>,
     ) -> Result<Pooled> {
         let prices = async || self.pool.prices(step.has_blobs(), at).await;
         let last = match self.offers.get(&nonce).cloned() {
@@ -132,9 +150,9 @@ impl Sender {
         &mut self,
         step: &Step,
         nonce: u64,
-        bid: Bid,
+        mut bid: Bid,
         at: &Position,
-        last_check: impl Future<Output = Result<()>>,
+        mut last_check: impl AsyncFnMut() -> Result<()>,
     ) -> Result<Pooled> {
         let was_never_taken = !self.offers.get(&nonce).is_some_and(|last| last.was_taken);
         let stops = |nonces, cause| if was_never_taken { Unsendable { nonces, cause }.into() } else { cause };
@@ -144,14 +162,35 @@ impl Sender {
         if nonce == at.nonce {
             self.pool.contract.rehearse(self.pool.request(&payload, self.gas_limit), at).await.map_err(unsendable)?;
         }
-        let signed = self.pool.sign(&payload, self.gas_limit, nonce, bid).await?;
-        last_check.await?;
-        let Submitted { hash, refusal } = self.pool.submit(signed, &payload).await?;
-        let was_taken = refusal.is_none();
-        match refusal {
-            None => info!(nonce, %hash, tip = bid.tip, fee = bid.gas, blob_fee = bid.blob, "sent: {step}"),
-            Some(refusal) => self.put_down_to_another(refusal, step, nonce, bid, at).await.map_err(unsendable)?,
-        }
+        // A node may want more than the tip that it suggests, and each kind says so in its own words. So higher tips are
+        // tried after any refusal that nothing else explains. Each round starts from the lowest, lest a long trouble of
+        // another kind drive the tip up.
+        let may_try_tips =
+            self.tips_tried_at.is_none_or(|block| at.block_number.abs_diff(block) >= self.raise_after_blocks);
+        let mut first_refusal = None;
+        let (hash, was_taken) = loop {
+            let signed = self.pool.sign(&payload, self.gas_limit, nonce, bid).await?;
+            last_check().await?;
+            let Submitted { hash, refusal } = self.pool.submit(signed, &payload).await?;
+            let Some(refusal) = refusal else {
+                info!(nonce, %hash, tip = bid.tip, fee = bid.gas, blob_fee = bid.blob, "sent: {step}");
+                break (hash, true);
+            };
+            let cause = self.cause_of_refusal(step, nonce, bid, at).await?;
+            if cause == Cause::Another {
+                info!(nonce, "another transaction has the nonce to {step}: {refusal:#}");
+                break (hash, false);
+            }
+            let (refusal, has_tried_tips) = first_refusal.take().map_or((refusal, false), |first| (first, true));
+            match (cause, self.caps.with_higher_tip(bid)) {
+                (Cause::Cap(shortfall), _) => return Err(unsendable(refusal.context(shortfall))),
+                (Cause::Unknown, Some(higher)) if may_try_tips => (bid, first_refusal) = (higher, Some(refusal)),
+                _ => {
+                    self.tips_tried_at = has_tried_tips.then_some(at.block_number).or(self.tips_tried_at);
+                    return Err(unsendable(refusal));
+                }
+            }
+        };
         let same_bid = self.offers.get(&nonce).filter(|last| last.bid == bid);
         if was_taken && same_bid.is_none() && self.caps.is_last(bid) {
             warn!(
@@ -161,33 +200,26 @@ impl Sender {
         }
         let block_number = same_bid.map_or(at.block_number, |last| last.block_number);
         self.offers.insert(nonce, Offer { step: step.clone(), hash, bid, block_number, was_taken });
-        Ok(if was_taken { Pooled::Ours } else { Pooled::Another })
+        if was_taken {
+            return Ok(Pooled::Ours);
+        }
+        let is_alike = self.pool.shown_at(nonce).await.is_some_and(|shown| *shown.input() == payload.input);
+        Ok(if is_alike { Pooled::Alike } else { Pooled::Another })
     }
 
-    /// Fails with the node's refusal, unless another settler's transaction accounts for it.
-    async fn put_down_to_another(
-        &self,
-        refusal: Error,
-        step: &Step,
-        nonce: u64,
-        bid: Bid,
-        at: &Position,
-    ) -> Result<()> {
+    async fn cause_of_refusal(&self, step: &Step, nonce: u64, bid: Bid, at: &Position) -> Result<Cause> {
         if let Some(shortfall) = self.caps.shortfall(self.pool.prices(step.has_blobs(), at).await?) {
-            return Err(refusal.context(shortfall));
+            return Ok(Cause::Cap(shortfall));
+        }
+        if self.pool.balance().await? < bid.cost_max(self.gas_limit, step.blob_count()) {
+            return Ok(Cause::Ether);
         }
         let is_ours_waiting = match self.offers.get(&nonce) {
             Some(last) => self.pool.has(last.hash).await? && self.pool.first_unused_nonce().await? <= nonce,
             None => false,
         };
-        if is_ours_waiting
-            || self.pool.next_free_nonce().await? <= nonce
-            || self.pool.balance().await? < bid.cost_max(self.gas_limit, step.blob_count())
-        {
-            return Err(refusal);
-        }
-        info!(nonce, "another transaction has the nonce to {step}: {refusal:#}");
-        Ok(())
+        let is_anothers = !is_ours_waiting && self.pool.next_free_nonce().await? > nonce;
+        Ok(if is_anothers { Cause::Another } else { Cause::Unknown })
     }
 
     async fn payload(&mut self, step: &Step, nonce: u64) -> Result<Rc<Payload>> {

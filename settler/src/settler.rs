@@ -123,10 +123,10 @@ impl Settler {
             if !self.withdrawals.make_way(nonce, blobs_max, &self.position).await? {
                 break;
             }
-            let last_check = check_route(&mut self.backlog, route, self.position, self.rules);
+            let last_check = async || check_route(&mut self.backlog, route, self.position, self.rules).await;
             let pooled = self.sender.offer(step, nonce, &self.position, last_check).await;
             match pooled.with_context(|| format!("cannot {step}"))? {
-                Pooled::Ours => {}
+                Pooled::Ours | Pooled::Alike => {}
                 Pooled::Another => break,
                 Pooled::Outdated => return self.withdraw_from(nonce).await,
             }

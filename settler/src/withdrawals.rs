@@ -119,14 +119,17 @@ impl Withdrawals {
         outcome
     }
 
-    /// Whether only a withdrawal would stop another settler's transaction with this nonce, which this node has dropped
-    /// and its peers have not. A step would use the nonce, or leave the state from which that batch starts.
+    /// Whether only a withdrawal would stop another settler's transactions from this nonce on, which this node has dropped
+    /// and its peers have not. A step would use the nonce, and the steps after it would use the next ones.
     fn may_wait_elsewhere(&self, nonce: u64, route: &Route<'_>, at: &Position) -> bool {
         // A step whose nonce a block has used since the last try holds nothing up.
         let is_stuck = self.stuck.start >= at.nonce && self.stuck.contains(&nonce);
         let has_no_step = |fork: usize| match fork == route.proofs.len() {
+            // A sound batch that cannot be sent leaves the nonces behind it free too.
+            _ if is_stuck && route.is_in_one_run(fork) => true,
             true => nonce >= at.nonce + fork as u64,
-            false => nonce == at.nonce + fork as u64 && is_stuck,
+            false if nonce != at.nonce + fork as u64 => false,
+            false => is_stuck || self.waiting.is_empty() && route.is_in_one_run(fork) && route.waits_for_a_block(fork),
         };
         route.forks.iter().copied().any(has_no_step)
             && nonce < self.doubt.first_below_nonce

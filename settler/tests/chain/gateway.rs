@@ -2,7 +2,7 @@
 
 use std::sync::{Arc, Mutex, MutexGuard};
 
-use alloy_consensus::{SignableTransaction, TxEnvelope};
+use alloy_consensus::{SignableTransaction, Transaction, TxEnvelope};
 use alloy_eips::{Decodable2718, Encodable2718};
 use alloy_primitives::{Bytes, U64};
 use alloy_rpc_types_eth::TransactionRequest;
@@ -54,6 +54,8 @@ pub struct Record {
     pub later_nonce: Option<&'static str>,
     /// Offers no request that shows the pool, as most providers do not.
     pub hides_pool: bool,
+    /// Refuses a transaction whose tip is lower.
+    pub tip_min: u128,
     /// Signs with another nonce than it is given.
     pub tampers: bool,
 }
@@ -86,6 +88,9 @@ impl Gateway {
             _ if record.complains => Some(Err(format!("the key {SECRET} is over its quota"))),
             "eth_getTransactionBySenderAndNonce" | "txpool_contentFrom" if record.hides_pool => {
                 Some(Err("no such method".into()))
+            }
+            "eth_sendRawTransaction" if decode(&params[0]).priority_fee_or_price() < record.tip_min => {
+                Some(Err("that will not do".into()))
             }
             "eth_getLogs" if record.page_blocks_max.is_some_and(is_too_long) => Some(Err("too many blocks".into())),
             _ => record.pool.as_mut()?.answer(method, params),

@@ -56,6 +56,8 @@ async fn each_batch_settles_once_whatever_happens() {
         start(scope, rollup, unseen::held_back_though_the_node_has_dropped_it);
         start(scope, rollup, unseen::unused_nonces_are_used_up_only_if_a_batch_could_take_them);
         start(scope, rollup, unseen::abandoned_while_its_replacement_cannot_be_sent);
+        start(scope, rollup, unseen::abandoned_behind_a_batch_that_cannot_be_sent);
+        start(scope, rollup, unseen::abandoned_behind_the_only_batch_that_the_node_has_kept);
         start(scope, rollup, unseen::nothing_is_withdrawn_for_a_step_that_is_stuck_no_more);
         start(scope, rollup, unseen::held_back_beyond_the_steps_in_flight);
         start(scope, rollup, unseen::proofs_before_a_waiting_rewind_are_paid_for_once);
@@ -71,6 +73,7 @@ async fn each_batch_settles_once_whatever_happens() {
         start(scope, rollup, stalls::queue_behind_the_contract);
         start(scope, rollup, stalls::old_outcomes_out_of_reach);
         start(scope, rollup, stalls::too_little_ether_for_a_raise);
+        start(scope, rollup, stalls::a_tip_below_the_nodes_floor);
         start(scope, rollup, stalls::doubled_caps);
         start(scope, rollup, stalls::empty_batch_with_barred_keys);
         start(scope, rollup, stalls::short_pages_of_events);

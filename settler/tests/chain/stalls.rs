@@ -60,6 +60,23 @@ pub async fn too_little_ether_for_a_raise(rollup: &Rollup) {
     }
 }
 
+/// The node suggests a tip of 1 gwei. For a while it refuses every tip, and that must not raise the one that is paid.
+pub async fn a_tip_below_the_nodes_floor(rollup: &Rollup) {
+    const GWEI: u128 = 1_000_000_000;
+    for (flags, floor, paid) in [("", 5, 8), ("--tip-min 3", 0, 3)] {
+        let stage = Stage::new(rollup).await;
+        stage.gateway.record().tip_min = u128::MAX;
+        stage.publish([0, 1], 0);
+        let settler = stage.settler(&format!("--raise-after 1 {flags}"));
+        settler.says("that will not do").await;
+        stage.gateway.record().tip_min = floor * GWEI;
+        stage.chain.mine().await;
+        settler.says("sent: settle batch 1").await;
+        assert_eq!(stage.gateway.record().sent[0].priority_fee_or_price(), paid * GWEI);
+        stage.chain.mine_until(1).await;
+    }
+}
+
 /// The waiting bid's tip has been raised, and the next settler's first bid is at its limits, with a lower tip.
 pub async fn doubled_caps(rollup: &Rollup) {
     let stage = Stage::new(rollup).await;

@@ -1,9 +1,9 @@
 //! What a settler withdraws, and what it leaves alone, while it sees only a part of the queue or of the pool.
 
-use alloy_consensus::{SignableTransaction, Transaction};
+use alloy_consensus::{SignableTransaction, Transaction, TxEnvelope};
 use alloy_primitives::U256;
 use axum::http::StatusCode;
-use serde_json::json;
+use serde_json::{Value, json};
 
 use crate::abandoned::are_replaced;
 use crate::gateway::Gateway;
@@ -139,12 +139,12 @@ pub async fn held_back_though_the_node_has_dropped_it(rollup: &Rollup) {
 
 /// An earlier settler may have signed any batch. Each row has the batches' states, and the id of the one that lacks its blobs.
 pub async fn unused_nonces_are_used_up_only_if_a_batch_could_take_them(rollup: &Rollup) {
-    let rows: [(&[[u64; 2]], u64, &str, usize); 4] = [
+    let rows: [(&[[u64; 2]], u64, &str, usize); 5] = [
         (&[[0, 1], [0, 2]], 2, "cannot settle batch 2", 1),
         (&[[0, 1], [0, 2], [2, 3], [2, 4]], 2, "cannot settle batch 2", 1),
         (&[[7, 1], [7, 2]], 2, "no proofs lead", 0),
-        // A known issue: nothing stops batch 2, behind the sound batch 1. Its fix would send a withdrawal.
-        (&[[0, 1], [1, 2], [1, 3]], 1, "cannot settle batch 1", 0),
+        (&[[0, 1], [1, 2], [1, 3]], 1, "cannot settle batch 1", 1),
+        (&[[0, 1], [1, 2], [2, 3]], 1, "cannot settle batch 1", 0),
     ];
     for (batches, stuck, words, withdrawals) in rows {
         let (stage, elsewhere) = (Stage::new(rollup).await, tempfile::tempdir().unwrap());
@@ -172,18 +172,68 @@ pub async fn abandoned_while_its_replacement_cannot_be_sent(rollup: &Rollup) {
     }
 }
 
+/// A settler sends batches 1 and 2, and is killed. Its node drops both transactions. Returns them, as a peer keeps them.
+async fn kept_by_a_peer(stage: &Stage<'_>, blobs: u64) -> Vec<(TxEnvelope, Value)> {
+    stage.crowd(Node::Reth);
+    stage.publish([0, 1], blobs);
+    stage.publish([1, 2], blobs);
+    let mut settler = stage.settler("--fee-max 10");
+    stage.holds(2).await;
+    settler.child.kill().await.unwrap();
+    std::mem::take(&mut stage.gateway.record().pool.as_mut().unwrap().held).into_values().collect()
+}
+
+/// The peer passes its transactions on, and they get each nonce that the node has nothing for. Then a block comes.
+async fn mine_with(stage: &Stage<'_>, kept: Vec<(TxEnvelope, Value)>) {
+    for (nonce, transaction) in (0..).zip(kept) {
+        stage.gateway.record().pool.as_mut().unwrap().held.entry(nonce).or_insert(transaction);
+    }
+    stage.mine_held().await;
+}
+
+/// Batch 2 is abandoned, or held back. The restarted settler has too little gas for batch 1, which is sound. In the last
+/// round it sends batch 1, but no pool would take the empty batch 3 behind that.
+pub async fn abandoned_behind_a_batch_that_cannot_be_sent(rollup: &Rollup) {
+    let rounds = [("--gas-limit 21000", 0, [1, 3]), ("--gas-limit 21000 --hold-after 1", 0, [2, 3]), ("", 1, [1, 1])];
+    for (flags, blobs, third) in rounds {
+        let stage = Stage::new(rollup).await;
+        let kept = kept_by_a_peer(&stage, blobs).await;
+        stage.publish(third, 0);
+        let settler = stage.settler(flags);
+        settler.says("settle batch 1").await;
+        stage.turn().await;
+        stage.turn().await;
+        mine_with(&stage, kept).await;
+        assert!(!stage.chain.settled().await.contains(&2), "with {flags:?}");
+    }
+}
+
+/// The node has dropped only batch 2, which is abandoned. The restarted settler bids too little to replace batch 1.
+pub async fn abandoned_behind_the_only_batch_that_the_node_has_kept(rollup: &Rollup) {
+    let stage = Stage::new(rollup).await;
+    let kept = kept_by_a_peer(&stage, 0).await;
+    stage.gateway.record().pool.as_mut().unwrap().held.insert(0, kept[0].clone());
+    stage.publish([1, 3], 0);
+    let settler = stage.settler("");
+    settler.says("another transaction has the nonce").await;
+    stage.turn().await;
+    mine_with(&stage, kept).await;
+    assert_eq!(stage.chain.settled().await, [1, 3]);
+}
+
 /// Another settler settles batch 1, at which the first was stuck. Batch 3 can then take the next nonce.
 pub async fn nothing_is_withdrawn_for_a_step_that_is_stuck_no_more(rollup: &Rollup) {
     let (mut stage, elsewhere) = (Stage::new(rollup).await, tempfile::tempdir().unwrap());
     stage.queue().outcomes.push(published(elsewhere.path(), 1, [0, 1], 1));
-    stage.publish([1, 2], 0);
-    stage.publish([1, 3], 0);
     let stuck = stage.settler("");
     stuck.says("cannot settle batch 1").await;
+    stage.turn().await;
     let its_node = std::mem::replace(&mut stage.gateway, Gateway::start(&stage.chain.url).await);
     its_node.record().error_page = Some(StatusCode::BAD_GATEWAY);
     stuck.says("HTTP status 502").await;
 
+    stage.publish([1, 2], 0);
+    stage.publish([1, 3], 0);
     published(stage.folder.path(), 1, [0, 1], 1);
     let mut other = stage.settler("--in-flight-max 1");
     other.says("sent: settle batch 1").await;
