@@ -74,7 +74,7 @@ pub trait Circuit<F: PrimeField>: Send + Sync {
         0
     }
 
-    /// No batch for this circuit is longer.
+    /// No batch for this circuit is longer, apart from its [checksum](crate::batch::Output).
     fn batch_bytes_max(&self) -> usize;
 
     /// Cuts a batch into one input for each slice of the smallest [size](Circuit::sizes) that holds it.

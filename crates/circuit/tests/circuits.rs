@@ -392,7 +392,7 @@ fn a_zero_divisor_breaks_its_own_instance_alone() {
 fn random_holds<F: PrimeField>(params: Params) {
     let circuit = Random::<F>::new(params).unwrap();
     let batch = circuit.generate(1);
-    assert_eq!(batch.len(), circuit.batch_bytes_max());
+    assert_eq!(batch.len(), circuit.batch_bytes_max() + tutti_circuit::batch::CHECKSUM_BYTES);
     assert_eq!(check(&circuit, &circuit.split(&batch).unwrap()), Ok(()));
     let template = circuit.layout(0).unwrap().template;
     assert_eq!((template.rows.len(), template.is_plain()), (circuit.shape().rows(), params.plain));
@@ -440,6 +440,7 @@ fn mutated_batches_never_panic_and_pass_only_if_valid() {
     let good = circuit.generate(1);
     // The batch ends with the three values that are copied between slices, each twice, and then one more word.
     let copied = good.len() - 7 * 32..good.len() - 32;
+    let good = tutti_circuit::batch::without_checksum(&good);
     proptest!(Config::with_cases(3000), |(batch in damaged(&good))| {
         if circuit.split(&batch).is_ok_and(|split| check(&circuit, &split).is_ok()) {
             // A run of zeros can change both ends of a copy alike, which makes another valid batch.

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use ark_bn254::Fr;
 use bytes::Bytes;
 use proptest::prelude::*;
-use tutti_circuit::batch::{Header, StreamSplitter, put_streamed_input, to_word};
+use tutti_circuit::batch::{Header, Output, StreamSplitter, is_intact, put_streamed_input, to_word, without_checksum};
 use tutti_circuit::random::{Params, Random};
 use tutti_circuit::{BatchError, Circuit, Shape, Splitter, split_in_pieces};
 use tutti_testing::damaged;
@@ -18,10 +18,11 @@ fn splitter() -> Box<dyn Splitter<Fr>> {
 }
 
 fn batch() -> Vec<u8> {
-    let mut batch = Header::new::<Fr>("test", &[]).to_vec();
-    INPUTS[1..].iter().for_each(|input| put_streamed_input::<Fr>(&mut batch, &[], input));
-    put_streamed_input(&mut batch, &[Fr::from(5)], INPUTS[0]);
-    batch
+    let mut output = Output::new(&Header::new::<Fr>("test", &[]));
+    INPUTS[1..].iter().for_each(|input| put_streamed_input::<Fr>(&mut output.unsent, &[], input));
+    let start = output.take();
+    put_streamed_input(&mut output.unsent, &[Fr::from(5)], INPUTS[0]);
+    [start, output.finish()].concat()
 }
 
 #[test]
@@ -55,10 +56,29 @@ fn a_circuit_with_no_splitter_of_its_own_gives_all_at_the_end() {
     assert_eq!(splitter.finish(&batch), circuit.split(&batch));
 }
 
+#[test]
+fn either_container_is_refused_if_any_bit_has_flipped_or_any_byte_is_missing() {
+    let random = Arc::new(Random::<Fr>::new(Params { rows_log2: 6, slices: 2, plain: false }).unwrap());
+    let cases: [(Bytes, &dyn Fn() -> Box<dyn Splitter<Fr>>); 2] =
+        [(batch().into(), &splitter), (random.generate(1), &|| random.clone().splitter())];
+    for (batch, splitter) in cases {
+        let sound = splitter().finish(&batch).unwrap();
+        assert!(is_intact(&batch));
+        assert_eq!(splitter().finish(&without_checksum(&batch).into()), Ok(sound));
+        assert!((0..batch.len()).all(|end| splitter().finish(&batch.slice(..end)).is_err()));
+        for bit in 0..8 * batch.len() {
+            let mut flipped = batch.to_vec();
+            flipped[bit / 8] ^= 1 << (bit % 8);
+            assert!(!is_intact(&flipped));
+            assert!(split_in_pieces(splitter(), &flipped.into(), [50; 4]).is_err(), "bit {bit}");
+        }
+    }
+}
+
 proptest! {
     #[test]
     fn any_cutting_gives_the_same_result(
-        body in prop_oneof![Just(Bytes::from(batch())), damaged(&batch())],
+        body in prop_oneof![Just(Bytes::from(batch())), damaged(&batch()), damaged(&without_checksum(&batch()))],
         pieces in prop::collection::vec(0..20usize, 0..30),
     ) {
         prop_assert_eq!(split_in_pieces(splitter(), &body, pieces), splitter().finish(&body));

@@ -226,11 +226,10 @@ impl<F: PaymentField> Packer<'_, F> {
         if let Some(notes) = &self.notes {
             self.writer.put_note(notes.cut(), notes.before_end(&self.state.tree));
         }
-        self.writer.put_end(point);
         if !self.unchecked {
             self.undo = None;
         }
-        Sealed { bytes: self.take(), checkpoint, blobs }
+        Sealed { bytes: self.writer.finish(point), checkpoint, blobs }
     }
 
     /// Finds the first invalid payment.

@@ -7,6 +7,7 @@ use ark_bn254::Fr;
 use ark_ff::Field;
 use bytes::Bytes;
 use proptest::prelude::*;
+use tutti_circuit::batch::without_checksum;
 use tutti_circuit::random::{self, Random};
 use tutti_circuit::{BatchError, Broken, Cell, Circuit, Link, check, digest};
 use tutti_payments::*;
@@ -58,7 +59,7 @@ fn any_packing_suits_any_slicing_and_gives_the_same_witness() {
                 .clone()
                 .pack(&payments, Packing { unchecked: false, per_slice, capacity: None, blobs: false, cut: None })
                 .unwrap();
-            assert!(batch.len() <= circuit.batch_bytes_max());
+            assert!(without_checksum(&batch).len() <= circuit.batch_bytes_max());
             let split = circuit.split(&batch).unwrap();
             assert_eq!(check(&circuit, &split), Ok(()));
             (0..).zip(&split.inputs).map(|(slice, input)| circuit.witness(slice, input).unwrap()).collect::<Vec<_>>()
@@ -160,7 +161,7 @@ fn the_first_slice_to_refuse_a_payment_that_was_changed_after_packing_names_it()
             // A changed account number may leave the section's accounts unreadable. Then only the section is known.
             let section = format!("payments {first} to {}", first + per_section - 1);
             for offset in ENDS_OF_FIELDS {
-                let mut batch = good.to_vec();
+                let mut batch = without_checksum(&good);
                 batch[start + offset] ^= 1;
                 let split = circuit.split(&batch.into()).unwrap();
                 let refusal = (0..).zip(&split.inputs).find_map(|(slice, input)| circuit.witness(slice, input).err());
@@ -209,6 +210,7 @@ fn the_input_of_each_slice_but_the_first_depends_on_no_later_payment() {
 fn each_claimed_public_input_is_checked_early_and_by_the_gates() {
     let (circuit, bare) = (circuit::<Fr>(2), circuit::<Fr>(2).without_early_checks());
     let good = generate(&mut genesis(9), &circuit, Traffic { payments: Some(3), ..Traffic::default() });
+    let good = Bytes::from(without_checksum(&good));
     for last_byte in [63, 95, good.len() - 37, good.len() - 5] {
         let mut batch = good.to_vec();
         batch[last_byte] ^= 1;
@@ -238,8 +240,10 @@ fn another_circuits_batch_is_recognised() {
 fn the_gates_and_the_formats_are_pinned() {
     let (circuit, mut state) = (circuit::<Fr>(4), genesis::<Fr>(5));
     let batch = generate(&mut state, &circuit, Traffic::default());
+    let (contents, checksum) = batch.split_at(batch.len() - 32);
+    assert_eq!((&contents[..8], checksum), (&b"tutti/b2"[..], &blake3::hash(contents).as_bytes()[..]));
     let digests =
-        [&[4, 2].map(|slices| digest(&self::circuit::<Fr>(slices)).unwrap()).concat()[..], &batch, &state.to_bytes()];
+        [&[4, 2].map(|slices| digest(&self::circuit::<Fr>(slices)).unwrap()).concat()[..], &without_checksum(&batch), &state.to_bytes()];
     assert_eq!(digests.map(|bytes| blake3::hash(bytes).to_hex()[..8].to_owned()), ["eecacdf5", "0dff2835", "7e0ea6da"]);
     // A coordinator sends these to workers, which may be of a neighbouring release.
     assert_eq!(&blake3::hash(&circuit.split(&batch).unwrap().inputs.concat()).to_hex()[..8], "41c04383");
@@ -257,6 +261,7 @@ fn mutated_batches_never_panic_and_never_pass() {
         )
         .unwrap();
     let inputs = circuit.split(&good).unwrap().inputs;
+    let good = Bytes::from(without_checksum(&good));
     proptest!(ProptestConfig::with_cases(1200), |(batch in damaged(&good))| {
         if let Ok(split) = circuit.split(&batch) {
             // A repeated word can point to another place that holds the same bytes.

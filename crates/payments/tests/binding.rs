@@ -7,7 +7,7 @@ use ark_bls12_381::Fr;
 use ark_ff::{AdditiveGroup, Field};
 use bytes::Bytes;
 use proptest::prelude::*;
-use tutti_circuit::batch::to_word;
+use tutti_circuit::batch::{to_word, without_checksum};
 use tutti_circuit::{
     BatchError, Broken, Cell, Circuit, Footprint, Gate, Link, Port, Split, UNUSED, check, check_slice, digest,
     split_in_pieces,
@@ -51,7 +51,7 @@ fn pack_in_slots(circuit: &Payments<Fr>, slots: &[u32]) -> (Bytes, Vec<u128>) {
         packer.pad_to(slot);
         packer.push(payment).unwrap();
     }
-    let batch = packer.finish();
+    let batch = without_checksum(&packer.finish());
     let batch = [&batch[..batch.len() - 32], &tutti_circuit::batch::to_word(point())].concat();
     (batch.into(), payments.iter().map(Payment::record).collect())
 }

@@ -8,6 +8,7 @@ use std::time::Duration;
 use ark_bn254::Fr;
 use bytes::Bytes;
 use proptest::prelude::*;
+use tutti_circuit::batch::without_checksum;
 use tutti_circuit::{BatchError, Circuit, check, split_in_pieces};
 use tutti_payments::*;
 use tutti_testing::damaged;
@@ -86,7 +87,7 @@ fn padding_anywhere_proves_the_same_statement() {
         let plain = circuit.split(&genesis().pack(&payments, packing(&circuit)).unwrap()).unwrap();
         for (slots, per_slice) in [([0, 2, 9, 10, 17], 3), ([4, 5, 6, 7, 13], 7), ([1, 3, 5, 7, 9], 1)] {
             let batch = pack_in_slots(&payments, &slots, Packing { per_slice: Some(per_slice), ..packing(&circuit) });
-            assert!(batch.len() <= circuit.batch_bytes_max());
+            assert!(without_checksum(&batch).len() <= circuit.batch_bytes_max());
             let split = circuit.split(&batch).unwrap();
             assert_eq!(split.public_inputs, plain.public_inputs);
             assert_eq!(check(&*circuit, &split), Ok(()));
@@ -132,8 +133,15 @@ fn any_cutting_gives_the_same_result() {
     let packing = Packing { per_slice: Some(4), ..packing(&circuit) };
     let good = pack_in_slots(&payments, &[0, 1, 2, 3, 4, 5, 6, 13, 14], packing);
     assert_eq!(split_in_pieces(circuit.clone().splitter(), &good, vec![1; good.len()]), circuit.split(&good));
+    let unchecked = without_checksum(&good);
+    assert_eq!(circuit.split(&unchecked.clone().into()), circuit.split(&good));
+    for at in 0..good.len() {
+        let mut flipped = good.to_vec();
+        flipped[at] ^= 1;
+        assert!(circuit.split(&flipped.into()).is_err(), "byte {at}");
+    }
     let pieces = prop::collection::vec(prop_oneof![0..16usize, 0..2000usize], 0..40);
-    proptest!(ProptestConfig::with_cases(2000), |(body in prop_oneof![Just(good.clone()), damaged(&good)], pieces in pieces)| {
+    proptest!(ProptestConfig::with_cases(2000), |(body in prop_oneof![Just(good.clone()), damaged(&good), damaged(&unchecked)], pieces in pieces)| {
         prop_assert_eq!(split_in_pieces(circuit.clone().splitter(), &body, pieces), circuit.split(&body));
     });
     assert!((0..good.len()).all(|end| matches!(circuit.split(&good.slice(..end)), Err(BatchError::Malformed(_)))));

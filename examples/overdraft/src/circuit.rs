@@ -155,7 +155,7 @@ mod tests {
     /// Checks a batch of two slices of two entries, with no cluster and no proof.
     fn check(entries: [i64; 4], tamper: impl FnOnce(&mut Vec<u8>)) -> Result<(), String> {
         let circuit = Overdraft::<ark_bn254::Fr>::new(9, 2, 1).unwrap();
-        let mut batch = circuit.pack(10, entries.into_iter()).to_vec();
+        let mut batch = tutti_circuit::batch::without_checksum(&circuit.pack(10, entries.into_iter()));
         tamper(&mut batch);
         tutti_circuit::check(&circuit, &circuit.split(&batch.into()).unwrap()).map_err(|broken| broken.to_string())
     }

@@ -5,6 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use ark_ff::BigInteger;
 use proptest::prelude::*;
+use tutti_circuit::batch::without_checksum;
 use tutti_circuit::{Circuit, UNUSED, Variable, check};
 
 use super::*;
@@ -38,7 +39,7 @@ proptest! {
         for wires in witnesses.iter().step_by(witnesses.len().div_ceil(WITNESSES_PACKED_MAX).max(1)) {
             let batch = circuit.pack_wires(|wanted| Ok(wanted.iter().map(|&wire| wires[wire as usize]).collect()));
             let batch = batch.unwrap();
-            prop_assert!(batch.len() <= circuit.batch_bytes_max());
+            prop_assert!(without_checksum(&batch).len() <= circuit.batch_bytes_max());
             let split = circuit.split(&batch).unwrap();
             prop_assert_eq!(&split.public_inputs, &wires[1..=3]);
             prop_assert_eq!(check(&circuit, &split), Ok(()));

@@ -10,6 +10,7 @@ use proptest::prelude::*;
 use serde_json::{Value, json};
 use tempfile::TempDir;
 use tutti_circom::{Circom, Files, Limits, Lowered, PackError, RunBy};
+use tutti_circuit::batch::without_checksum;
 use tutti_circuit::{Circuit, Recipe, check, is_node_asset, split_in_pieces};
 use tutti_testing::damaged;
 
@@ -314,7 +315,7 @@ proptest! {
     #![proptest_config(ProptestConfig::with_cases(1000))]
 
     #[test]
-    fn a_damaged_batch_of_steps_is_refused_or_true(batch in damaged(&pack(&PURSE, &inputs(100, 5)).unwrap())) {
+    fn a_damaged_batch_of_steps_is_refused_or_true(batch in damaged(&without_checksum(&pack(&PURSE, &inputs(100, 5)).unwrap()))) {
         // A damaged step may spin for as long as its fuel lasts.
         static HASTY: LazyLock<Circom<Fr>> = LazyLock::new(|| {
             let mut recipe = RECIPE.clone();

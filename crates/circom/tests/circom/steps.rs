@@ -12,6 +12,7 @@ use rayon::prelude::*;
 use serde_json::{Value, json};
 use tempfile::TempDir;
 use tutti_circom::{BatchStart, Circom, Files, Limits, Lowered, PackError, SetupError, Sink};
+use tutti_circuit::batch::without_checksum;
 use tutti_circuit::{Broken, Circuit, Split, check, split_in_pieces};
 use tutti_testing::damaged;
 
@@ -66,7 +67,7 @@ fn a_batch_of_any_length_holds_and_claims_its_own_end_and_count() {
     for steps in 1..=CAPACITY {
         // The balance ends at 0, where no further step is valid: padding must not need one.
         let inputs = inputs(10 * steps, steps as usize);
-        assert!(pack(&inputs).unwrap().len() <= PURSE.batch_bytes_max());
+        assert!(without_checksum(&pack(&inputs).unwrap()).len() <= PURSE.batch_bytes_max());
         assert_eq!(split(&inputs).public_inputs, [10 * steps, 0, steps].map(Fr::from));
         check(&*PURSE, &split(&inputs)).unwrap();
     }
@@ -297,7 +298,7 @@ fn a_circuit_that_is_compiled_again_during_setup_keeps_its_own_hash() {
 
 #[test]
 fn the_count_of_steps_cannot_be_another() {
-    let batch = pack(&inputs(100, 5)).unwrap();
+    let batch = Bytes::from(without_checksum(&pack(&inputs(100, 5)).unwrap()));
     let count_at = batch.len() - PURSE.split(&batch).unwrap().inputs[0].len() + 3 * 32 - 1;
     assert_eq!(batch[count_at], 5);
     for claimed in [0, 4, 6] {
@@ -477,7 +478,7 @@ proptest! {
 
     /// The amounts are private and unbounded, so any first balance leads to any last one that has 32 bits.
     #[test]
-    fn a_damaged_batch_is_refused_or_true(batch in damaged(&pack(&inputs(100, 5)).unwrap())) {
+    fn a_damaged_batch_is_refused_or_true(batch in damaged(&without_checksum(&pack(&inputs(100, 5)).unwrap()))) {
         if let Ok(split) = PURSE.split(&batch) {
             match check(&*PURSE, &split) {
                 Ok(()) => {

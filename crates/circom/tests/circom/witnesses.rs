@@ -9,6 +9,7 @@ use proptest::prelude::*;
 use serde_json::Value;
 use tempfile::{NamedTempFile, TempDir};
 use tutti_circom::{Circom, Files, KIND, Limits, Lowered, PackError, SetupError};
+use tutti_circuit::batch::without_checksum;
 use tutti_circuit::{BatchError, Circuit, Recipe, check};
 use tutti_testing::damaged;
 
@@ -204,7 +205,9 @@ fn assets_of_format_1_still_serve() {
     assert_eq!(hex::encode(tutti_circuit::digest(&circuit).unwrap()), stored["circuit_digest"]);
     for (witness, batch) in FACTORS.witnesses.iter().zip(stored["batches"].as_array().unwrap()) {
         let packed = pack_for(&circuit, witness).unwrap();
-        assert_eq!(hex::encode(&packed), *batch);
+        let as_stored = without_checksum(&packed);
+        assert_eq!(hex::encode(&as_stored), *batch);
+        assert_eq!(circuit.split(&as_stored.into()), circuit.split(&packed));
         check(&circuit, &circuit.split(&packed).unwrap()).unwrap();
     }
     assert_says(pack_for(&circuit, &with_wire_changed(2)), "main.product");
@@ -214,7 +217,7 @@ proptest! {
     #![proptest_config(ProptestConfig::with_cases(2000))]
 
     #[test]
-    fn a_damaged_batch_proves_nothing_false(batch in damaged(&pack(&FACTORS.witnesses[0]).unwrap())) {
+    fn a_damaged_batch_proves_nothing_false(batch in damaged(&without_checksum(&pack(&FACTORS.witnesses[0]).unwrap()))) {
         if let Ok(split) = FACTORS.circuit.split(&batch) {
             match check(&FACTORS.circuit, &split) {
                 Ok(()) => prop_assert_eq!(split.public_inputs, [0, 35].map(Fr::from)),

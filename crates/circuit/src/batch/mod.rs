@@ -1,19 +1,23 @@
 //! Batch files: the header that every circuit's batches start with, a plain container, and a [`Reader`].
 //!
 //! ```text
-//! header      "tutti/b1"   the circuit's kind, padded with zeros to 16 bytes   its fingerprint, 8 bytes
-//! container   header   the count of inputs, u32   each one's length, u32   the public inputs   the inputs
+//! header      "tutti/b2"   the circuit's kind, padded with zeros to 16 bytes   its fingerprint, 8 bytes
+//! container   header   the count of inputs, u32   each one's length, u32   the public inputs   the inputs   checksum
 //! ```
+//!
+//! A batch that starts with "tutti/b1" is the same, but has no [checksum](Output).
 //!
 //! Numbers are big-endian, and a field element is a word of 32 bytes, as in SPEC.md. A circuit whose first slices
 //! can be proven before its batch ends may use the other container, that of [`StreamSplitter`].
 
+mod checksum;
 mod encoding;
 mod stream;
 
 use ark_ff::{BigInteger, PrimeField};
 use bytes::{BufMut, Bytes};
 
+pub use self::checksum::{CHECKSUM_BYTES, EndCheck, Output, is_intact, without_checksum};
 pub use self::encoding::{Reader, WORD_BYTES, Word, from_word, malformed, to_word};
 pub use self::stream::{StreamSplitter, put_end_of_smaller_size, put_streamed_input};
 use crate::{BatchError, Shape, Sizes, SliceId, Split};
@@ -21,7 +25,9 @@ use crate::{BatchError, Shape, Sizes, SliceId, Split};
 /// The length of the header.
 pub const HEADER_BYTES: usize = 32;
 
-const MAGIC: &[u8; 8] = b"tutti/b1";
+const MAGIC: &[u8; 8] = b"tutti/b2";
+/// It differs from the other in two bits, and a checksum would be too many bytes for such a batch.
+const MAGIC_WITHOUT_CHECKSUM: &[u8; 8] = b"tutti/b1";
 const KIND_BYTES: usize = 16;
 
 /// Says which circuit a batch is for.
@@ -42,15 +48,20 @@ impl Header {
         header
     }
 
-    /// The start of a batch.
+    /// The start of a batch that has no checksum. Prefer an [`Output`].
     pub fn to_vec(&self) -> Vec<u8> {
-        [MAGIC.as_slice(), &self.kind, &self.fingerprint].concat()
+        self.with_magic(MAGIC_WITHOUT_CHECKSUM)
     }
 
-    /// Checks that `batch` starts with this header, and returns a reader of the rest.
+    fn with_magic(&self, magic: &[u8; 8]) -> Vec<u8> {
+        [magic.as_slice(), &self.kind, &self.fingerprint].concat()
+    }
+
+    /// Checks that `batch` starts with this header, and returns a reader of the rest. Give an [`EndCheck`] the place where
+    /// the contents end.
     pub fn open<'a>(&self, batch: &'a [u8]) -> Result<Reader<'a>, BatchError> {
         let mut reader = Reader::new(batch);
-        if reader.array().ok() != Some(MAGIC) {
+        if !matches!(reader.array(), Ok(MAGIC | MAGIC_WITHOUT_CHECKSUM)) {
             return Err(malformed("it does not start as a Tutti batch does"));
         }
         let found = Header { kind: *reader.array()?, fingerprint: *reader.array()? };
@@ -66,7 +77,8 @@ impl Header {
 
     /// Whether a batch that is still arriving has all of its header yet. It is an error if that cannot be this one.
     pub fn has_arrived(&self, body: &[u8]) -> Result<bool, BatchError> {
-        if body.len() < HEADER_BYTES && body.iter().zip(MAGIC).all(|(byte, expected)| byte == expected) {
+        let may_start_with = |magic: &[u8; 8]| body.iter().zip(magic).all(|(byte, expected)| byte == expected);
+        if body.len() < HEADER_BYTES && [MAGIC, MAGIC_WITHOUT_CHECKSUM].into_iter().any(may_start_with) {
             return Ok(false);
         }
         self.open(body).map(|_| true)
@@ -74,12 +86,13 @@ impl Header {
 
     /// A batch in the plain container: the public inputs, and one input for each active slice.
     pub fn pack<F: PrimeField>(&self, public_inputs: &[F], inputs: &[impl AsRef<[u8]>]) -> Bytes {
-        let mut batch = self.to_vec();
+        let mut output = Output::new(self);
+        let batch = &mut output.unsent;
         batch.put_u32(inputs.len() as u32);
         inputs.iter().for_each(|input| batch.put_u32(input.as_ref().len() as u32));
         public_inputs.iter().for_each(|&value| batch.extend(to_word(value)));
         inputs.iter().for_each(|input| batch.extend(input.as_ref()));
-        batch.into()
+        output.finish()
     }
 
     /// Splits a batch in the plain container, with no copying. Read each input with [`open_input`].
@@ -95,7 +108,7 @@ impl Header {
         lengths[0] += shape.public_inputs as usize * WORD_BYTES;
         let inputs = lengths.into_iter().map(|length| Ok(batch.slice_ref(reader.bytes(length)?)));
         let inputs = inputs.collect::<Result<Vec<_>, BatchError>>()?;
-        reader.finish()?;
+        EndCheck::default().finish(batch, batch.len() - reader.rest().len())?;
         Ok(Split { public_inputs: open_input(shape, 0, &inputs[0])?.0, inputs })
     }
 
@@ -116,7 +129,7 @@ impl Header {
     }
 }
 
-/// The longest batch in the plain container, if no input is longer than `input_bytes_max`.
+/// The longest batch in the plain container, without its checksum, if no input is longer than `input_bytes_max`.
 pub fn container_bytes_max(shape: Shape, input_bytes_max: usize) -> usize {
     HEADER_BYTES + 4 + shape.public_inputs as usize * WORD_BYTES + shape.active as usize * (4 + input_bytes_max)
 }

@@ -1,7 +1,7 @@
 //! A container that can be written and split a slice at a time.
 //!
 //! ```text
-//! header   for slices 1, 2 and on, and then for slice 0:   the input's length, u32   the input
+//! header   for slices 1, 2 and on, and then for slice 0:   the input's length, u32   the input      and then the checksum
 //! ```
 //!
 //! Slice 0 comes last because its input starts with the public inputs, which are seldom known before the end. A batch of
@@ -10,12 +10,12 @@
 use ark_ff::PrimeField;
 use bytes::{BufMut, Bytes};
 
-use super::{HEADER_BYTES, Header, Reader, WORD_BYTES, malformed, open_input, to_word};
+use super::{EndCheck, HEADER_BYTES, Header, Reader, WORD_BYTES, malformed, open_input, to_word};
 use crate::{BatchError, Shape, Sizes, SliceId, Split, Splitter};
 
 const SMALLER_SIZE_MARK: u32 = u32::MAX;
 
-/// Adds the next slice's input to a batch that started with [`Header::to_vec`]. Only slice 0 has `public_inputs`.
+/// Adds the next slice's input to the unsent bytes of an [`Output`](super::Output). Only slice 0 has `public_inputs`.
 pub fn put_streamed_input<F: PrimeField>(batch: &mut Vec<u8>, public_inputs: &[F], input: &[u8]) {
     batch.put_u32((public_inputs.len() * WORD_BYTES + input.len()) as u32);
     public_inputs.iter().for_each(|&value| batch.extend(to_word(value)));
@@ -39,12 +39,13 @@ pub struct StreamSplitter {
     offset: usize,
     /// The inputs of the slices from 1 on, as far as they have come.
     inputs: Vec<Bytes>,
+    end_check: EndCheck,
 }
 
 impl StreamSplitter {
     /// A splitter for a batch of at most `bytes_max`. [`container_bytes_max`](super::container_bytes_max) gives a bound.
     pub fn new(header: Header, shape: Shape, bytes_max: usize) -> Self {
-        StreamSplitter { header, shape, smaller_sizes: Vec::new(), bytes_max, offset: HEADER_BYTES, inputs: Vec::new() }
+        StreamSplitter { header, shape, smaller_sizes: Vec::new(), bytes_max, offset: HEADER_BYTES, inputs: Vec::new(), end_check: EndCheck::default() }
     }
 
     /// The same splitter, for a batch of any of these sizes.
@@ -74,9 +75,10 @@ impl StreamSplitter {
             }
             let Ok(input) = reader.bytes(length as usize) else { return Ok(None) };
             if self.inputs.len() + 1 == self.shape.active as usize {
-                return if end == body.len() { Ok(Some(input)) } else { Err(malformed("it goes on after its end")) };
+                return self.end_check.advance_to_end(body, end).map(|()| Some(input));
             }
             self.inputs.push(keep(input));
+            self.end_check.advance(&body[..end]);
             self.offset = end;
         }
     }
@@ -92,6 +94,7 @@ impl<F: PrimeField> Splitter<F> for StreamSplitter {
     fn finish(mut self: Box<Self>, body: &Bytes) -> Result<Split<F>, BatchError> {
         self.header.open(body)?;
         let first = self.read(body, |input| body.slice_ref(input))?.ok_or_else(|| malformed("it ends too soon"))?;
+        self.end_check.finish(body, self.offset + 4 + first.len())?;
         self.inputs.insert(0, body.slice_ref(first));
         Ok(Split { public_inputs: open_input(self.shape, 0, first)?.0, inputs: self.inputs })
     }

@@ -7,7 +7,7 @@
 //! A slice's input is the sections that overlap it. Any slicing works, and one that lines up wastes nothing.
 //!
 //! ```text
-//! file       header   checkpoint   (section   checkpoint | padding)*   0: u32   with blobs, the point
+//! file       header   checkpoint   (section   checkpoint | padding)*   0: u32   with blobs, the point   checksum
 //! section    payments: u32   body's length: u32   words: u32   body   a bit for each word   (word | offset: u32)*
 //! padding    0xffffffff: u32   slots: u32
 //!

@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use bytes::{BufMut, Bytes};
-use tutti_circuit::batch::{HEADER_BYTES, Header, Reader, WORD_BYTES, Word, malformed, to_word};
+use tutti_circuit::batch::{EndCheck, HEADER_BYTES, Header, Reader, WORD_BYTES, Word, malformed, to_word};
 use tutti_circuit::{BatchError, SliceId, Split, Splitter};
 
 use super::late::{ACCESS_BYTES, put_accesses};
@@ -25,6 +25,7 @@ pub(crate) struct PaymentsSplitter<F> {
     /// How long the body must be before it is worth trying that part again.
     wanted_bytes: usize,
     has_ended: bool,
+    end_check: EndCheck,
     /// See [`Splitter::expect_saved`].
     is_saved: bool,
     /// Whether the last part was a note.
@@ -65,6 +66,7 @@ impl<F: PaymentField> Splitter<F> for PaymentsSplitter<F> {
         if !self.has_ended {
             return Err(malformed("it ends too soon"));
         }
+        self.end_check.finish(body, self.offset)?;
         self.make_final_inputs();
         let (first, last) = (self.checkpoints[0], self.checkpoints[self.sections.len()]);
         let mut split = match (self.top.take(), &self.slices, self.point) {
@@ -97,6 +99,7 @@ impl<F: PaymentField> PaymentsSplitter<F> {
             offset: HEADER_BYTES,
             wanted_bytes: 0,
             has_ended: false,
+            end_check: EndCheck::default(),
             is_saved: false,
             has_note: false,
             checkpoints: Vec::new(),
@@ -126,8 +129,9 @@ impl<F: PaymentField> PaymentsSplitter<F> {
                 self.offset += length;
             }
         }
-        if self.has_ended && body.len() > self.offset {
-            return Err(malformed("it goes on after its end"));
+        self.end_check.advance(&body[..self.offset]);
+        if self.has_ended {
+            self.end_check.advance_to_end(body, self.offset)?;
         }
         self.finish_sections();
         Ok(())

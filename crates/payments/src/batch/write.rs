@@ -3,15 +3,13 @@
 use bytes::{BufMut, Bytes};
 use indexmap::IndexMap;
 use rustc_hash::FxBuildHasher;
-use tutti_circuit::batch::to_word;
+use tutti_circuit::batch::{Output, to_word};
 
 use super::{END, NOTE, PADDING, Section, header, note, put_checkpoint};
 use crate::{Checkpoint, Cut, PaymentField};
 
 pub(crate) struct Writer<F> {
-    unsent: Vec<u8>,
-    /// How many bytes came before those.
-    sent_bytes: usize,
+    output: Output,
     /// Where each word first stands in the file. A plain table would scatter a million words over memory.
     offsets: IndexMap<F, u32, FxBuildHasher>,
     /// After each section, how many slots are filled, and how long the file is.
@@ -20,13 +18,13 @@ pub(crate) struct Writer<F> {
 
 impl<F: PaymentField> Writer<F> {
     pub fn new(chain_id: u64, blobs: bool, first: Checkpoint<F>) -> Self {
-        let mut unsent = header::<F>(chain_id, blobs).to_vec();
-        put_checkpoint(&mut unsent, first);
-        Writer { unsent, sent_bytes: 0, offsets: IndexMap::default(), section_ends: Vec::new() }
+        let mut output = Output::new(&header::<F>(chain_id, blobs));
+        put_checkpoint(&mut output.unsent, first);
+        Writer { output, offsets: IndexMap::default(), section_ends: Vec::new() }
     }
 
     pub fn put_section(&mut self, section: &Section<F>, end: Checkpoint<F>) {
-        let file = &mut self.unsent;
+        let (sent_bytes, file) = (self.output.sent_bytes(), &mut self.output.unsent);
         let (body, words) = section.encode();
         [section.payments.len(), body.len(), words.len()].into_iter().for_each(|size| file.put_u32(size as u32));
         file.extend(body);
@@ -37,40 +35,40 @@ impl<F: PaymentField> Writer<F> {
                 file[repeats + index / 8] |= 1 << (index % 8);
                 file.put_u32(offset);
             } else {
-                self.offsets.extend(u32::try_from(self.sent_bytes + file.len()).map(|offset| (word, offset)));
+                self.offsets.extend(u32::try_from(sent_bytes + file.len()).map(|offset| (word, offset)));
                 file.extend(to_word(word));
             }
         }
         put_checkpoint(file, end);
-        self.section_ends.push((section.range().end, self.sent_bytes + file.len()));
+        self.section_ends.push((section.range().end, sent_bytes + file.len()));
     }
 
     pub fn put_note(&mut self, cut: Cut, words: Vec<F>) {
         let note = Vec::from_iter(note::name(cut).into_iter().chain(words.into_iter().flat_map(to_word)));
-        self.unsent.put_u32(NOTE);
-        self.unsent.put_u32(note.len() as u32);
-        self.unsent.extend(note);
+        self.output.unsent.put_u32(NOTE);
+        self.output.unsent.put_u32(note.len() as u32);
+        self.output.unsent.extend(note);
     }
 
     pub fn put_padding(&mut self, slots: u32) {
-        self.unsent.put_u32(PADDING);
-        self.unsent.put_u32(slots);
+        self.output.unsent.put_u32(PADDING);
+        self.output.unsent.put_u32(slots);
     }
 
-    /// A batch has a `point` if it has blobs.
-    pub fn put_end(&mut self, point: Option<F>) {
-        self.unsent.put_u32(END);
+    /// Ends the batch, and gives the rest of its bytes. A batch has a `point` if it has blobs.
+    pub fn finish(&mut self, point: Option<F>) -> Bytes {
+        self.output.unsent.put_u32(END);
         if let Some(point) = point {
-            self.unsent.extend(to_word(point));
+            self.output.unsent.extend(to_word(point));
         }
         // The seal need not wait for so much memory to be freed.
         let offsets = std::mem::take(&mut self.offsets);
         rayon::spawn(|| drop(offsets));
+        self.output.finish()
     }
 
     /// What was written since the last call.
     pub fn take(&mut self) -> Bytes {
-        self.sent_bytes += self.unsent.len();
-        std::mem::take(&mut self.unsent).into()
+        self.output.take()
     }
 }

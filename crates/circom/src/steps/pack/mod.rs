@@ -13,7 +13,7 @@ use ark_ff::PrimeField;
 use bytes::Bytes;
 use serde_json::{Map, Value};
 use tutti_circuit::SliceId;
-use tutti_circuit::batch::{put_end_of_smaller_size, put_streamed_input};
+use tutti_circuit::batch::{Output, put_end_of_smaller_size, put_streamed_input};
 
 use self::given::GivenSteps;
 use self::hints::RunSteps;
@@ -85,8 +85,8 @@ impl<F: PrimeField> Circom<F> {
             (run_by, Some(_)) => (Box::new(GivenSteps::new(self, steps, start, run_by)?), Some(start.clone())),
             (_, None) => (Box::new(RunSteps::new(self, steps, start, Limits::default())?), None),
         };
-        let unsent = self.header.to_vec();
-        Ok(StepPacker { circuit: self, steps, form, start, count: 0, unsent, next_slice: 1, next_slice_needs: None })
+        let output = Output::new(&self.header);
+        Ok(StepPacker { circuit: self, steps, form, start, count: 0, output, next_slice: 1, next_slice_needs: None })
     }
 
     /// Those of the smallest size that holds this many steps.
@@ -97,21 +97,21 @@ impl<F: PrimeField> Circom<F> {
     /// Ends a batch of `count` steps, which has the inputs of the slices from 1 up to `next_slice`.
     fn seal(
         &self,
-        mut batch: Vec<u8>,
+        mut output: Output,
         next_slice: SliceId,
         count: usize,
         public_inputs: &[F],
         inputs: impl Fn(Range<SliceId>) -> Result<Vec<Vec<u8>>, PackError>,
     ) -> Result<Bytes, PackError> {
-        let active = self.active_slices(count);
+        let (active, batch) = (self.active_slices(count), &mut output.unsent);
         for input in inputs(next_slice..active)? {
-            put_streamed_input::<F>(&mut batch, &[], &input);
+            put_streamed_input::<F>(batch, &[], &input);
         }
         if active < self.params.shape.active {
-            put_end_of_smaller_size(&mut batch);
+            put_end_of_smaller_size(batch);
         }
-        put_streamed_input(&mut batch, public_inputs, &inputs(0..1)?[0]);
-        Ok(batch.into())
+        put_streamed_input(batch, public_inputs, &inputs(0..1)?[0]);
+        Ok(output.finish())
     }
 }
 
@@ -125,7 +125,7 @@ pub struct StepPacker<'a, F> {
     start: Option<BatchStart>,
     /// How many steps there are.
     count: usize,
-    unsent: Vec<u8>,
+    output: Output,
     /// The first slice whose input is not written, and how many slots that takes, once this has been looked up.
     next_slice: SliceId,
     next_slice_needs: Option<u64>,
@@ -179,9 +179,9 @@ impl<F: PrimeField> StepPacker<'_, F> {
             self.next_slice_needs = None;
         }
         for input in self.form.inputs(start..self.next_slice)? {
-            put_streamed_input::<F>(&mut self.unsent, &[], &input);
+            put_streamed_input::<F>(&mut self.output.unsent, &[], &input);
         }
-        Ok(std::mem::take(&mut self.unsent).into())
+        Ok(self.output.take())
     }
 
     /// Ends the batch, and gives the rest of its bytes.
@@ -190,6 +190,6 @@ impl<F: PrimeField> StepPacker<'_, F> {
             return Err(PackError::StepCount { steps: 0, capacity: self.steps.capacity });
         }
         let public_inputs = self.form.end()?;
-        self.circuit.seal(self.unsent, self.next_slice, self.count, &public_inputs, |slices| self.form.inputs(slices))
+        self.circuit.seal(self.output, self.next_slice, self.count, &public_inputs, |slices| self.form.inputs(slices))
     }
 }

@@ -4,6 +4,7 @@ use std::path::Path;
 
 use ark_ff::PrimeField;
 use bytes::Bytes;
+use tutti_circuit::batch::Output;
 use rayon::prelude::*;
 
 use crate::files::wtns::Wtns;
@@ -31,7 +32,7 @@ impl<F: PrimeField> Circom<F> {
             Ok(values)
         };
         let inputs = |slices| self.pack_inputs(slices, gather);
-        self.seal(self.header.to_vec(), 1, paths.len(), &chain.public_inputs(&steps), inputs)
+        self.seal(Output::new(&self.header), 1, paths.len(), &chain.public_inputs(&steps), inputs)
     }
 
     fn chain_of(&self, steps: &Steps, paths: &[&Path]) -> Result<Chain<F>, PackError> {

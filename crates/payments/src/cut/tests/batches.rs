@@ -7,6 +7,7 @@ use ark_bls12_381::Fr;
 use bytes::Bytes;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
+use tutti_circuit::batch::without_checksum;
 use tutti_circuit::{Broken, Circuit, check, split_in_pieces};
 
 use super::forger::Target;
@@ -34,7 +35,7 @@ fn each_fill_holds_at_its_smallest_size_and_says_what_it_says_with_no_cut() {
         let split = circuit.split(&batch).unwrap();
         assert_eq!(split.inputs.len() as u32, circuit.sizes().smallest_for(count.into()).unwrap().active);
         assert_eq!(split.public_inputs, uncut.split(&batch).unwrap().public_inputs);
-        assert!(batch.len() <= circuit.batch_bytes_max());
+        assert!(without_checksum(&batch).len() <= circuit.batch_bytes_max());
         assert_eq!(check(&circuit, &split), Ok(()), "{count} payments");
     }
 }
@@ -102,7 +103,7 @@ fn a_batch_that_was_packed_without_the_keys_has_the_leader_hash_no_path() {
     let key = tutti_circuit::batch::to_word(genesis().accounts()[0].key[0]);
     let hashes_a_path = |cut| {
         let batch = genesis().pack(&payments(&[(0, 9)]), Packing { cut, ..packing(&circuit) }).unwrap();
-        let mut changed = batch.to_vec();
+        let mut changed = without_checksum(&batch);
         changed[batch.windows(key.len()).position(|word| word == key).unwrap() + key.len() - 1] ^= 1;
         circuit.split(&batch).unwrap().inputs[0] != circuit.split(&changed.into()).unwrap().inputs[0]
     };
@@ -121,7 +122,7 @@ fn any_notes_may_be_missing_however_the_sections_arrive() {
         let notes = Vec::from_iter((0..noted.len()).filter(|&at| noted[at..].starts_with(&[255, 255, 255, 254])));
         assert_eq!(notes.len(), 6);
         for missing in 0..1 << notes.len() {
-            let mut batch = noted.to_vec();
+            let mut batch = without_checksum(&noted);
             // A note on another cut is skipped.
             (0..notes.len()).filter(|k| missing >> k & 1 == 1).for_each(|k| batch[notes[k] + 8] += 1);
             let batch = Bytes::from(batch);
@@ -211,9 +212,9 @@ fn accounts_beyond_the_keys_stay_in_the_tree_and_no_payment_can_name_them() {
 #[test]
 fn a_false_note_fails_its_batch() {
     let circuit = circuit();
-    let batch = genesis().pack(&payments(&[(0, 9), (20, 30)]), packing(&circuit)).unwrap();
+    let batch = without_checksum(&genesis().pack(&payments(&[(0, 9), (20, 30)]), packing(&circuit)).unwrap());
     let spoiled = |at: usize| {
-        let mut bytes = batch.to_vec();
+        let mut bytes = batch.clone();
         bytes[at] ^= 1;
         refusal(&circuit, &bytes.into())
     };
@@ -241,6 +242,7 @@ fn damaged_bytes_never_panic() {
     };
     for cut in [Some(CUT), None] {
         let batch = genesis().pack(&payments(&[(0, 9), (9, 200)]), Packing { cut, ..packing(&circuit) }).unwrap();
+        let batch = Bytes::from(without_checksum(&batch));
         assert!((0..500).filter(|_| circuit.split(&damage(&batch)).is_err()).count() > 0);
         for (slice, input) in (0..).zip(circuit.split(&batch).unwrap().inputs) {
             assert!((0..25).filter(|_| circuit.witness(slice, &damage(&input)).is_err()).count() > 0);
