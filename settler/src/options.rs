@@ -8,7 +8,7 @@ use alloy_primitives::Address;
 use alloy_primitives::utils::{ParseUnits, parse_units};
 use anyhow::{Context, Result, bail};
 use clap::{ArgGroup, Parser, value_parser};
-use tutti_client::{Client, Url};
+use tutti_client::{Client, LedgerId, Url};
 
 use crate::fees::Caps;
 use crate::proof::Proof;
@@ -32,6 +32,9 @@ pub struct Options {
     /// The queue to follow
     #[arg(long, env = "TUTTI_QUEUE", default_value = "default")]
     pub queue: String,
+    /// Read only from coordinators of the ledger with this id, which `tutti status` shows
+    #[arg(long, env = "TUTTI_LEDGER_ID", value_name = "ID")]
+    ledger_id: Option<LedgerId>,
     /// For keys with blobs, the packer's folder STATE.blobs
     #[arg(long, value_name = "FOLDER")]
     pub blobs: Option<PathBuf>,
@@ -121,6 +124,7 @@ impl Options {
         let ca = ca.as_deref().map(tutti_files::text::decode);
         Ok(Client::new(self.url.clone(), &token, ca.as_deref().map(str::as_bytes))?
             .for_queue(&self.queue)
+            .with_ledger(self.ledger_id)
             .with_patience(CLUSTER_PATIENCE))
     }
 }

@@ -10,7 +10,9 @@ use bytes::Bytes;
 use reqwest::{Method, RequestBuilder, Response, StatusCode, header};
 use rustls::CertificateError;
 use tokio::time::{Instant, sleep, sleep_until};
-use tutti_api::{CONTENT_DIGEST, NO_SUCH_BATCH, Problem, TICKET_HEADER, UPLOAD_BROKE_OFF};
+use tutti_api::{
+    Acknowledgement, CONTENT_DIGEST, LEDGER_HEADER, NO_SUCH_BATCH, Problem, TICKET_HEADER, UPLOAD_BROKE_OFF,
+};
 
 use crate::progress::{CHUNK_BYTES, Progress};
 use crate::request::{Body, Request};
@@ -72,10 +74,10 @@ impl Client {
         progress: Progress,
     ) -> Result<Bytes, AttemptError> {
         match self.exchange_once(coordinator, request, &progress).await {
-            // An open batch can be refused before its digest is checked, for damage that a second copy would not have.
-            Err(AttemptError::Rejected { status: 400 | 413 | 422, .. }) if matches!(request.body, Body::Open(_)) => {
-                self.exchange_once(coordinator, request, &progress).await
-            }
+            // An open batch has no digest, so it can be refused for damage that a second copy would not have.
+            Err(
+                AttemptError::Rejected { status: 400 | 413 | 422, .. } | AttemptError::Final(Error::IdIsTaken { .. }),
+            ) if matches!(request.body, Body::Open(_)) => self.exchange_once(coordinator, request, &progress).await,
             answer => answer,
         }
     }
@@ -94,6 +96,9 @@ impl Client {
         if let Some(key) = &request.idempotency_key {
             http = http.header("idempotency-key", key);
         }
+        if let Some(ledger) = self.ledger {
+            http = http.header(LEDGER_HEADER, ledger.to_string());
+        }
         if request.is_batch {
             http = http.header(header::CONTENT_TYPE, "application/octet-stream");
         }
@@ -109,7 +114,7 @@ impl Client {
             }
             Body::Open(body) => {
                 let (body, sending) = body.to_http(progress);
-                (http.header(header::TRAILER, CONTENT_DIGEST).body(body), Some(sending))
+                (http.body(body), Some(sending))
             }
         };
         let too_late = async {
@@ -125,10 +130,22 @@ impl Client {
         };
         tokio::select! {
             biased;
-            result = async { read(request, self.at_least, send(request, http).await?, progress).await } => {
+            result = async { read(request, self.at_least, self.of_its_ledger(send(request, http).await?)?, progress).await } => {
                 result.map_err(|error| self.doubt_a_denial(request, error))
             }
             result = too_late => result,
+        }
+    }
+
+    /// A coordinator of another ledger refuses the request, unless a gateway has dropped its header.
+    fn of_its_ledger(&self, response: Response) -> Result<Response, AttemptError> {
+        let named = response.headers().get(LEDGER_HEADER).and_then(|id| id.to_str().ok()?.parse().ok());
+        match self.ledger.zip(named) {
+            Some((expected, named)) if expected != named => Err(AttemptError::Failed(format!(
+                "{} serves the ledger {named}, and not {expected}; check the URL, and that coordinator's --archive or --ledger",
+                response.url().origin().ascii_serialization()
+            ))),
+            _ => Ok(response),
         }
     }
 
@@ -177,35 +194,33 @@ async fn read(
     if let Some(error) = misfit(request, at_least, response.status(), &body) {
         return Err(AttemptError::Final(error));
     }
+    // No gateway's answer is final. It says nothing of the request, which may have got through, or may the next time.
+    let not_tuttis = |status: StatusCode| AttemptError::Failed(format!("{status}: {} ({NOT_TUTTI})", detail(&body)));
     match response.status() {
-        status if status.is_success() && request.has_empty_answer == (status == StatusCode::NO_CONTENT) => {
-            Ok(body.into())
-        }
-        status if status.is_success() || status.is_redirection() => {
-            Err(AttemptError::Rejected { status: status.as_u16(), detail: NOT_TUTTI.into() })
+        status if status.is_success() => {
+            let is_awaited = match request.is_batch {
+                true => serde_json::from_slice::<Acknowledgement>(&body).is_ok(),
+                false => request.has_empty_answer == (status == StatusCode::NO_CONTENT),
+            };
+            if is_awaited { Ok(body.into()) } else { Err(not_tuttis(status)) }
         }
         status @ (StatusCode::TOO_MANY_REQUESTS | StatusCode::SERVICE_UNAVAILABLE) => Err(AttemptError::Refused {
             everywhere: status == StatusCode::TOO_MANY_REQUESTS,
             retry_after: retry_after(&response).unwrap_or_default().clamp(RETRY_PAUSE, RETRY_AFTER_MAX),
             detail: detail(&body),
         }),
-        status @ (StatusCode::UNAUTHORIZED | StatusCode::FORBIDDEN) => {
-            Err(AttemptError::Denied { status: status.as_u16(), detail: detail(&body) })
-        }
         status if status.is_server_error() || status == StatusCode::REQUEST_TIMEOUT => {
             Err(AttemptError::Failed(format!("{status}: {}", detail(&body))))
         }
-        StatusCode::BAD_REQUEST if detail(&body) == UPLOAD_BROKE_OFF => Err(AttemptError::Failed(detail(&body))),
-        // Callers take these for facts about a batch, and a gateway with no route gives them too.
-        status @ (StatusCode::NOT_FOUND
-        | StatusCode::CONFLICT
-        | StatusCode::GONE
-        | StatusCode::UNPROCESSABLE_ENTITY)
-            if serde_json::from_slice::<Problem>(&body).is_err() =>
-        {
-            Err(AttemptError::Failed(format!("{status}: {NOT_TUTTI}")))
-        }
-        status => Err(AttemptError::Rejected { status: status.as_u16(), detail: detail(&body) }),
+        status => match (status.as_u16(), serde_json::from_slice(&body)) {
+            (400, Ok(Problem { detail, .. })) if detail == UPLOAD_BROKE_OFF => Err(AttemptError::Failed(detail)),
+            (status @ (401 | 403), Ok(Problem { detail, .. })) => Err(AttemptError::Denied { status, detail }),
+            // A coordinator rejects a request with no other status.
+            (status @ (400 | 404 | 405 | 409 | 410 | 412 | 413 | 422), Ok(Problem { detail, .. })) => {
+                Err(AttemptError::Rejected { status, detail })
+            }
+            _ => Err(not_tuttis(status)),
+        },
     }
 }
 
@@ -241,7 +256,7 @@ fn retry_after(response: &Response) -> Option<Duration> {
 fn detail(body: &[u8]) -> String {
     match serde_json::from_slice::<Problem>(body) {
         Ok(problem) => problem.detail,
-        Err(_) => String::from_utf8_lossy(body).chars().take(200).collect(),
+        Err(_) => Vec::from_iter(String::from_utf8_lossy(&body[..body.len().min(200)]).split_whitespace()).join(" "),
     }
 }
 

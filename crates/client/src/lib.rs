@@ -52,6 +52,7 @@ use serde::de::{self, DeserializeOwned};
 pub use tutti_api as api;
 use tutti_api::{Acknowledgement, Draining, KeySets, Snapshot, Timeline};
 pub use tutti_api::{Batch, Rewind, State, Status};
+pub use tutti_protocol::LedgerId;
 
 const CONNECT_TIME_MAX: Duration = Duration::from_secs(5);
 const LIVENESS_TIME_MAX: Duration = Duration::from_secs(2);
@@ -185,6 +186,8 @@ pub struct Client {
     patience: Duration,
     /// An id that the queue is known to have given out, or 0.
     at_least: u64,
+    /// The only ledger whose coordinators may answer.
+    ledger: Option<LedgerId>,
     underway: named::Underway,
 }
 
@@ -202,6 +205,7 @@ impl Client {
             preferred: Arc::default(),
             patience: Duration::from_secs(600),
             at_least: 0,
+            ledger: None,
             underway: named::Underway::default(),
         })
     }
@@ -209,6 +213,12 @@ impl Client {
     /// Sets how long a request is tried before it is given up. Ten minutes unless set.
     pub fn with_patience(self, patience: Duration) -> Self {
         Client { patience, ..self }
+    }
+
+    /// The same client, for a caller who knows the ledger's id, which the [`Status`] has. A coordinator of any other ledger
+    /// saves nothing for it, and is passed over like one that is down. `None` takes any ledger.
+    pub fn with_ledger(self, ledger: Option<LedgerId>) -> Self {
+        Client { ledger, ..self }
     }
 
     /// The same client, for the batches, outcomes, keys and status of another queue.

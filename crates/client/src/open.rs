@@ -5,13 +5,9 @@
 
 use bytes::Bytes;
 use futures::channel::oneshot;
-use futures::stream::{self, Stream, StreamExt, TryStreamExt};
-use http_body::Frame;
-use http_body_util::StreamBody;
+use futures::stream::{self, Stream};
 use reqwest::Method;
-use reqwest::header::HeaderMap;
 use tokio::sync::watch;
-use tutti_api::{CONTENT_DIGEST, ContentHasher};
 
 use crate::progress::Progress;
 use crate::request::{Body, Request};
@@ -24,7 +20,6 @@ pub struct BatchWriter(watch::Sender<Written>);
 struct Written {
     parts: Vec<Bytes>,
     bytes: usize,
-    hasher: ContentHasher,
     is_sealed: bool,
 }
 
@@ -39,7 +34,6 @@ impl BatchWriter {
         if !part.is_empty() {
             self.0.send_modify(|written| {
                 written.bytes += part.len();
-                written.hasher.update(&part);
                 written.parts.push(part);
             });
         }
@@ -104,15 +98,10 @@ impl OpenBody {
         self.0.clone().wait_for(|written| written.is_sealed).await.map(drop).map_err(|_| Error::Abandoned)
     }
 
-    /// One attempt's body, with its digest as a trailer.
+    /// One attempt's body. It has no digest, since a trailer does not pass every proxy. A batch ends with its own checksum.
     pub fn to_http(&self, progress: &Progress) -> (reqwest::Body, Sending) {
-        let ((parts, sending), written) = (self.replay(), self.0.clone());
-        let trailer = stream::once(async move {
-            let (mut fields, digest) = (HeaderMap::new(), written.borrow().hasher.digest());
-            fields.insert(CONTENT_DIGEST, digest.to_string().parse().expect("a digest is spelt in ASCII"));
-            Ok(Frame::trailers(fields))
-        });
-        (reqwest::Body::wrap(StreamBody::new(progress.track(parts).map_ok(Frame::data).chain(trailer))), sending)
+        let (parts, sending) = self.replay();
+        (reqwest::Body::wrap_stream(progress.track(parts)), sending)
     }
 
     /// The body from its start. Unless the batch is sealed, it ends in an error, so that no coordinator takes a part of

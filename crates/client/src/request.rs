@@ -22,7 +22,7 @@ pub(crate) struct Request {
     pub path: String,
     pub body: Body,
     pub is_batch: bool,
-    /// That of a whole batch. An open one has its own, from its seal on.
+    /// That of a whole batch.
     pub digest: Option<ContentDigest>,
     /// The id that a batch names.
     pub batch_id: Option<u64>,

@@ -12,6 +12,8 @@ use tokio::net::TcpListener;
 use tokio::sync::{mpsc, oneshot};
 use tutti_client::{Client, Error, Url};
 
+const MALFORMED: (u16, &str) = (400, r#"{"title": "Bad Request", "status": 400, "detail": "no batch"}"#);
+
 struct Coordinator {
     url: Url,
     uploads: mpsc::UnboundedReceiver<Upload>,
@@ -32,6 +34,7 @@ impl Coordinator {
         let (sender, uploads) = mpsc::unbounded_channel();
         let submit = async move |headers: HeaderMap, body: Body| {
             assert_eq!(headers["idempotency-key"], "key");
+            assert!(!headers.contains_key("trailer"));
             let (answer, answered) = oneshot::channel();
             sender.send(Upload { body: body.into_data_stream(), answer }).unwrap();
             let (status, text) = answered.await.unwrap_or((500, ""));
@@ -156,19 +159,19 @@ async fn a_rejection_ends_the_upload_before_the_seal() {
     writer.write("one".into());
     for _ in 0..2 {
         let upload = only.receives("one").await;
-        upload.answer.send((400, "no batch")).unwrap();
+        upload.answer.send(MALFORMED).unwrap();
     }
     assert!(matches!(submitted.await.unwrap(), Err(Error::Rejected { status: 400, .. })));
 }
 
 #[tokio::test]
-async fn a_rejection_of_one_copy_before_its_digest_is_not_final() {
+async fn a_rejection_of_one_copy_is_not_final() {
     let mut only = Coordinator::start().await;
     let (mut writer, upload) = client(&[&only]).open_batch("key", false);
     let submitted = tokio::spawn(upload);
     writer.write("one".into());
     let damaged = only.receives("one").await;
-    damaged.answer.send((400, "no batch")).unwrap();
+    damaged.answer.send(MALFORMED).unwrap();
     let sound = only.receives("one").await;
     writer.seal();
     sound.expect_seal_and_save().await;

@@ -15,6 +15,8 @@ type Seen = Arc<Mutex<Vec<(Instant, String)>>>;
 const GAP: (u16, &str) = (409, r#"{"title": "Conflict", "status": 409, "detail": "", "last_accepted": 5}"#);
 const NO_SUCH_BATCH: (u16, &str) = (404, r#"{"title": "Not Found", "status": 404, "detail": "no batch has id 7"}"#);
 const PRUNED: (u16, &str) = (410, r#"{"title": "Gone", "status": 410, "detail": ""}"#);
+const UNAUTHORIZED: (u16, &str) = (401, r#"{"title": "Unauthorized", "status": 401, "detail": ""}"#);
+const FORBIDDEN: (u16, &str) = (403, r#"{"title": "Forbidden", "status": 403, "detail": ""}"#);
 const SAVED: (u16, &str) = (202, r#"{"batch_id": 7}"#);
 
 /// Gives the answers in turn, and repeats the last. Every answer says `Retry-After: 1`.
@@ -158,7 +160,7 @@ async fn a_rejection_is_final_and_explained() {
 #[tokio::test]
 async fn one_coordinators_stale_list_of_tokens_stops_no_request() {
     const FAILED: (u16, &str) = (200, r#"{"batch_id": 7, "state": "failed", "reason": "payment 3"}"#);
-    for script in [&[(401, "{}")], &[(403, "{}")]] {
+    for script in [&[UNAUTHORIZED], &[FORBIDDEN]] {
         let (stale, _) = scripted(script).await;
         let (healthy, _) = scripted(&[SAVED, (500, "restarting"), FAILED]).await;
         let client = client(&[&stale, &healthy]);
@@ -169,8 +171,8 @@ async fn one_coordinators_stale_list_of_tokens_stops_no_request() {
 
 #[tokio::test]
 async fn a_token_that_every_coordinator_denies_is_rejected() {
-    let (first, _) = scripted(&[(401, "{}")]).await;
-    let (second, _) = scripted(&[(500, "restarting"), (401, "{}")]).await;
+    let (first, _) = scripted(&[UNAUTHORIZED]).await;
+    let (second, _) = scripted(&[(500, "restarting"), UNAUTHORIZED]).await;
     assert!(matches!(client(&[&first, &second]).status().await, Err(Error::Rejected { status: 401, .. })));
 }
 
@@ -227,7 +229,7 @@ async fn a_stranger_s_answer_is_an_error() {
 
 #[tokio::test]
 async fn a_rejection_keeps_the_doubt_of_an_earlier_attempt() {
-    const TOO_LARGE: (u16, &str) = (413, "too large");
+    const TOO_LARGE: (u16, &str) = (413, r#"{"title": "Too Large", "status": 413, "detail": "too large"}"#);
     let is_in_doubt = async |first: &Url, script| {
         let (second, _) = scripted(script).await;
         let error = client(&[first, &second]).submit("batch".into(), "key").await.unwrap_err();
@@ -237,7 +239,7 @@ async fn a_rejection_keeps_the_doubt_of_an_earlier_attempt() {
     let (paused, _listener) = silent().await;
     assert!(is_in_doubt(&paused, &[TOO_LARGE]).await);
     assert!(is_in_doubt(&scripted(&[(502, "the answer was lost")]).await.0, &[TOO_LARGE]).await);
-    assert!(is_in_doubt(&scripted(&[(503, "the leader changed"), (401, "{}")]).await.0, &[(401, "{}")]).await);
+    assert!(is_in_doubt(&scripted(&[(503, "the leader changed"), UNAUTHORIZED]).await.0, &[UNAUTHORIZED]).await);
 
     let (only, _) = scripted(&[(429, "{}"), TOO_LARGE]).await;
     let error = client(&[&only]).submit("batch".into(), "key").await.unwrap_err();
@@ -247,7 +249,7 @@ async fn a_rejection_keeps_the_doubt_of_an_earlier_attempt() {
 #[tokio::test]
 async fn a_strangers_page_confirms_no_change() {
     for script in [&[(200, "<html>")], &[(200, "")], &[(200, r#"{"batch_id": 8, "draining": "another"}"#)]] {
-        let client = client(&[&scripted(script).await.0]);
+        let client = client(&[&scripted(script).await.0]).with_patience(Duration::from_secs(1));
         assert!(client.cancel(7).await.is_err());
         assert!(client.drain("worker").await.is_err());
         assert!(client.remove_queue("queue").await.is_err());
@@ -264,6 +266,48 @@ async fn a_gateway_with_no_route_denies_no_batch() {
         r#"{"type": "about:blank", "title": "Not Found", "status": 404, "detail": "No route matches."}"#;
     let (url, _) = scripted(&[(404, NO_ROUTE), WAITS]).await;
     assert_eq!(client(&[&url]).batch(7).await.unwrap().batch_id, 7);
+}
+
+#[tokio::test]
+async fn no_gateways_answer_ends_a_batch() {
+    const CUT_OFF: (u16, &str) = (499, r#"{"title": "Client Closed Request", "status": 499, "detail": ""}"#);
+    const PAGES: [(u16, &str); 9] =
+        [(499, ""), CUT_OFF, (400, "<html>"), (401, ""), (403, ""), (413, ""), (302, ""), (200, "<html>"), SAVED];
+    let whole = client(&[&scripted(&PAGES).await.0]).submit("batch".into(), "key").await.unwrap();
+    let (writer, upload) = client(&[&scripted(&PAGES).await.0]).open_batch_as(7, Rewind::No);
+    writer.seal();
+    assert_eq!([whole.batch_id, upload.await.unwrap().batch_id], [7, 7]);
+}
+
+/// The repeat of a saved batch was damaged on its way, and so looked like another batch.
+#[tokio::test]
+async fn an_open_batch_is_sent_twice_before_its_id_counts_as_taken() {
+    const TAKEN: (u16, &str) = (409, r#"{"title": "Conflict", "status": 409, "detail": "", "last_accepted": 7}"#);
+    let send = async |script| {
+        let (writer, upload) = client(&[&scripted(script).await.0]).open_batch_as(7, Rewind::No);
+        writer.seal();
+        upload.await
+    };
+    assert_eq!(send(&[TAKEN, SAVED]).await.unwrap().batch_id, 7);
+    assert!(matches!(send(&[TAKEN]).await, Err(Error::IdIsTaken { .. })));
+}
+
+/// The stray coordinator is behind a gateway that drops the request's header.
+#[tokio::test]
+async fn a_client_that_names_its_ledger_takes_no_answer_from_another() {
+    const LEDGERS: [&str; 2] = ["00000000000000010000000000000001", "00000000000000020000000000000002"];
+    let mut urls = Vec::new();
+    for (batch_id, ledger) in (1..).zip(LEDGERS) {
+        let answer = async move |headers: HeaderMap| {
+            assert_eq!(headers["tutti-ledger"], LEDGERS[1]);
+            ([("tutti-ledger", ledger)], format!(r#"{{"batch_id": {batch_id}}}"#))
+        };
+        let (url, listener) = silent().await;
+        tokio::spawn(axum::serve(listener, axum::Router::new().fallback(answer)).into_future());
+        urls.push(url);
+    }
+    let client = client(&[&urls[0], &urls[1]]).with_ledger(LEDGERS[1].parse().ok());
+    assert_eq!(client.submit("batch".into(), "key").await.unwrap().batch_id, 2);
 }
 
 /// A copy that was held up could cancel the batch that gets this id later.
@@ -285,7 +329,8 @@ async fn no_redirect_is_followed() {
     let (gateway, listener) = silent().await;
     let redirect = async move || axum::response::Redirect::to(elsewhere.as_str());
     tokio::spawn(axum::serve(listener, axum::Router::new().fallback(redirect)).into_future());
-    assert!(matches!(client(&[&gateway]).cancel(7).await, Err(Error::Rejected { status: 303, .. })));
+    let client = client(&[&gateway, &scripted(&[NO_SUCH_BATCH]).await.0]);
+    assert!(matches!(client.cancel(7).await, Err(Error::Rejected { status: 404, .. })));
     assert!(seen.lock().unwrap().is_empty());
 }
 

@@ -7,6 +7,7 @@ use std::sync::{Arc, OnceLock};
 use anyhow::{Context, Result, bail};
 use bytes::Bytes;
 use futures::FutureExt;
+use tutti_circuit::batch::is_intact;
 use tutti_client::{BatchWriter, Client, Error, Rewind, State, Submitted};
 
 use crate::blocking::blocking;
@@ -148,13 +149,14 @@ impl Options {
         if let Err(Error::Abandoned) = submitted {
             copying.await?.context("cannot read the batch, so nothing was saved")?;
         }
-        // A malformed batch, such as one whose packer has failed, is of no use.
-        let is_worth_keeping = match &submitted {
-            Err(Error::Rejected { status: 400, detail, .. }) => !detail.starts_with(MALFORMED),
-            submitted => submitted.is_err(),
-        };
-        if is_worth_keeping && let Some(parts) = sealed.get() {
-            keep(&parts.concat());
+        if let (Err(error), Some(parts)) = (&submitted, sealed.get()) {
+            let batch = parts.concat();
+            // A malformed batch, such as one whose packer has failed, is of no use. But the damage may have come on its way.
+            let is_refused =
+                matches!(error, Error::Rejected { status: 400, detail, .. } if detail.starts_with(MALFORMED));
+            if !is_refused || is_intact(&batch) {
+                keep(&batch);
+            }
         }
         Ok(submitted)
     }
