@@ -437,10 +437,9 @@ fn another_circuits_batch_is_recognised() {
 #[test]
 fn mutated_batches_never_panic_and_pass_only_if_valid() {
     let circuit = Random::<Fr>::new(Params { rows_log2: 3, slices: 4, plain: true }).unwrap();
-    let good = circuit.generate(1);
+    let good = tutti_circuit::batch::without_checksum(&circuit.generate(1));
     // The batch ends with the three values that are copied between slices, each twice, and then one more word.
     let copied = good.len() - 7 * 32..good.len() - 32;
-    let good = tutti_circuit::batch::without_checksum(&good);
     proptest!(Config::with_cases(3000), |(batch in damaged(&good))| {
         if circuit.split(&batch).is_ok_and(|split| check(&circuit, &split).is_ok()) {
             // A run of zeros can change both ends of a copy alike, which makes another valid batch.

@@ -10,6 +10,7 @@ use bytes::Bytes;
 use tutti_circuit::batch::{Word, to_word};
 use tutti_files::{Access, Draft, Ending, Sink, Transaction};
 
+use crate::genesis::{self, Purpose};
 use crate::json::{self, Settings};
 use crate::pipe::Arrivals;
 use crate::state::large_vec;
@@ -99,6 +100,16 @@ pub enum FileError {
     Curve(String),
     #[error("{} has accounts on {found}, and this program is built for {expected}", .path.display())]
     OtherCurve { path: PathBuf, found: String, expected: &'static str },
+    #[error(
+        "the keys in {} are not on the curve for {curve}, so their funds could never move. They are all keys for {suits}. \
+         Give that as the genesis's \"curve\" and the cluster's --curve, or make keys for {curve}", .path.display()
+    )]
+    KeysOfAnotherCurve { path: PathBuf, curve: &'static str, suits: &'static str },
+    #[error(
+        "the key of account {index} in {} is not on the curve for {curve}, so its funds could never move; give its x and \
+         then its y, as docs/payments.md says", .path.display()
+    )]
+    KeyOffCurve { path: PathBuf, index: usize, curve: &'static str },
     #[error("the cluster would refuse the batch, so nothing was written: {0}")]
     WouldBeRefused(String),
     #[error(
@@ -175,7 +186,7 @@ pub fn pack_files(
     }
     let state_file = StateFile::lock(files.state)?;
     let files = PackFiles { state: state_file.path(), ..files };
-    match AnyState::open(files.state, files.genesis)? {
+    match AnyState::open(files.state, files.genesis, Purpose::Start)? {
         AnyState::Bn254(_) if packing.blobs => Err(FileError::BlobsOnBn254),
         AnyState::Bn254(state) => pack(state, files, packing, admit),
         AnyState::Bls12_381(state) => pack(state, files, packing, admit),
@@ -190,7 +201,7 @@ pub(crate) enum AnyState {
 
 impl AnyState {
     /// The state in the file `state`, or the first one if there is a genesis and no such file.
-    pub fn open(state: &Path, genesis_file: Option<&Path>) -> Result<Self, FileError> {
+    pub fn open(state: &Path, genesis_file: Option<&Path>, purpose: Purpose) -> Result<Self, FileError> {
         match (genesis_file, state.exists()) {
             (None, false) => Err(FileError::NoState(state.into())),
             (Some(_), true) => Err(FileError::StateExists(state.into())),
@@ -199,8 +210,8 @@ impl AnyState {
                 let bytes = read(path)?;
                 let settings = Settings::read(&bytes).map_err(json_error(path))?;
                 match settings.curve.as_deref().unwrap_or(Bn254::NAME) {
-                    Bn254::NAME => genesis(path, &bytes, &settings).map(Self::Bn254),
-                    Bls12_381::NAME => genesis(path, &bytes, &settings).map(Self::Bls12_381),
+                    Bn254::NAME => genesis::state(path, &bytes, &settings, purpose).map(Self::Bn254),
+                    Bls12_381::NAME => genesis::state(path, &bytes, &settings, purpose).map(Self::Bls12_381),
                     other => Err(FileError::Curve(other.into())),
                 }
             }
@@ -284,10 +295,6 @@ fn rewind<F: PaymentField>(mut state: State<F>, path: &Path, target: Target) -> 
     replace(path, &state.to_bytes())?;
     log.forget_genesis();
     Ok(rewound)
-}
-
-fn genesis<F: PaymentField>(path: &Path, bytes: &[u8], settings: &Settings) -> Result<State<F>, FileError> {
-    Ok(State::genesis(json::accounts(bytes).map_err(json_error(path))?, settings.chain_id())?)
 }
 
 fn pack<F: PaymentField>(
@@ -416,7 +423,7 @@ impl<F: PaymentField> State<F> {
         let bytes = read(path)?;
         let settings = Settings::read(&bytes).map_err(json_error(path))?;
         match settings.curve.as_deref().unwrap_or(Bn254::NAME) {
-            curve if curve == F::NAME => genesis(path, &bytes, &settings),
+            curve if curve == F::NAME => genesis::state(path, &bytes, &settings, Purpose::Start),
             curve => Err(FileError::OtherCurve { path: path.into(), found: curve.into(), expected: F::NAME }),
         }
     }

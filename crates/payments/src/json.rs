@@ -8,7 +8,7 @@ use num_bigint::BigUint;
 use serde::de::{self, Visitor};
 use serde::{Deserialize, Deserializer};
 use serde_json::{Value, from_str};
-use tutti_files::json::{Exact, Object, integer};
+use tutti_files::json::{Exact, integer};
 use tutti_files::{END_MARK, Ending, Piece, Progress, text};
 
 use crate::{Account, CHAIN_ID_DEFAULT, Funds, Payment, PaymentField, Signature};
@@ -71,12 +71,14 @@ pub(crate) fn parse_batch<F: PaymentField>(json: &[u8]) -> serde_json::Result<Ve
     Ending::Closed.check(progress).map(|()| payments)
 }
 
+/// It cannot ask `Deserializer::end` whether more follows, as a pipe's reader does: in a string, that counts every line so far.
 fn parse<F: PaymentField>(json: &[u8]) -> serde_json::Result<(Vec<Payment<F>>, Progress)> {
-    let mut payments = Vec::new();
-    let progress = read_pieces(serde_json::Deserializer::from_str(&text::decode(json)), Ending::Closed, |payment| {
-        payments.push(payment);
-        true
-    })?;
+    let (mut payments, mut progress) = (Vec::new(), Progress::Empty);
+    for group in serde_json::Deserializer::from_str(&text::decode(json)).into_iter() {
+        let Group(piece, more) = group?;
+        progress = Ending::Closed.after(progress, piece)?;
+        payments.extend(more);
+    }
     Ok((payments, progress))
 }
 
@@ -84,16 +86,9 @@ fn parse<F: PaymentField>(json: &[u8]) -> serde_json::Result<(Vec<Payment<F>>, P
 pub(crate) fn each_payment<F: PaymentField>(
     json: impl Read,
     ending: Ending,
-    take: impl FnMut(Payment<F>) -> bool,
-) -> serde_json::Result<()> {
-    ending.check(read_pieces(serde_json::Deserializer::from_reader(text::piped(json)), ending, take)?)
-}
-
-fn read_pieces<'de, F: PaymentField>(
-    mut json: serde_json::Deserializer<impl serde_json::de::Read<'de>>,
-    ending: Ending,
     mut take: impl FnMut(Payment<F>) -> bool,
-) -> serde_json::Result<Progress> {
+) -> serde_json::Result<()> {
+    let mut json = serde_json::Deserializer::from_reader(text::piped(json));
     let mut progress = Progress::Empty;
     loop {
         match json.end() {
@@ -101,8 +96,23 @@ fn read_pieces<'de, F: PaymentField>(
             Err(error) if error.is_syntax() => {
                 progress = ending.after(progress, json.deserialize_any(GroupVisitor(&mut take, PhantomData))?)?;
             }
-            ended => return ended.map(|()| progress),
+            ended => return ended.and_then(|()| ending.check(progress)),
         }
+    }
+}
+
+/// One of a file's values, and its payments.
+struct Group<F>(Piece, Vec<Payment<F>>);
+
+impl<'de, F: PaymentField> Deserialize<'de> for Group<F> {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        let mut payments = Vec::new();
+        let keep = |payment| {
+            payments.push(payment);
+            true
+        };
+        let piece = deserializer.deserialize_any(GroupVisitor(keep, PhantomData))?;
+        Ok(Group(piece, payments))
     }
 }
 
@@ -127,7 +137,7 @@ impl<'de, F: PaymentField, T: FnMut(Payment<F>) -> bool> Visitor<'de> for GroupV
     }
 
     fn visit_seq<A: de::SeqAccess<'de>>(mut self, mut list: A) -> Result<Piece, A::Error> {
-        while let Some(payment) = list.next_element()? {
+        while let Some(Fields(payment)) = list.next_element()? {
             self.take(payment)?;
         }
         Ok(Piece::List)
@@ -138,30 +148,49 @@ impl<'de, F: PaymentField, T: FnMut(Payment<F>) -> bool> Visitor<'de> for GroupV
     }
 }
 
+/// Any other field is refused. Nothing would sign it or act on it, whatever its writer expects of a `fee` or a `token`.
 #[derive(Deserialize)]
-#[serde(bound = "F: PaymentField")]
+#[serde(deny_unknown_fields, bound = "F: PaymentField")]
 struct PaymentJson<F> {
     from: Number<u32>,
     to: Number<u32>,
     amount: Number<u64>,
     nonce: Number<u32>,
-    signature: SignatureJson<F>,
-    /// A wallet may add fields of its own.
-    #[serde(flatten)]
-    _others: Object<de::IgnoredAny>,
+    signature: Fields<SignatureJson<F>>,
 }
 
 #[derive(Deserialize)]
-#[serde(bound = "F: PaymentField", rename_all = "UPPERCASE")]
+#[serde(deny_unknown_fields, bound = "F: PaymentField", rename_all = "UPPERCASE")]
 struct SignatureJson<F> {
     r8: [Element<F>; 2],
     s: Element<F>,
-    #[serde(flatten)]
-    _others: Object<de::IgnoredAny>,
+}
+
+/// A struct that must be written as an object. Serde would take a list of its values too.
+struct Fields<T>(T);
+
+impl<'de, T: Deserialize<'de>> Deserialize<'de> for Fields<T> {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        deserializer.deserialize_map(FieldsVisitor(PhantomData))
+    }
+}
+
+struct FieldsVisitor<T>(PhantomData<T>);
+
+impl<'de, T: Deserialize<'de>> Visitor<'de> for FieldsVisitor<T> {
+    type Value = Fields<T>;
+
+    fn expecting(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        f.write_str("an object")
+    }
+
+    fn visit_map<A: de::MapAccess<'de>>(self, fields: A) -> Result<Self::Value, A::Error> {
+        T::deserialize(de::value::MapAccessDeserializer::new(fields)).map(Fields)
+    }
 }
 
 impl<F: PaymentField> From<PaymentJson<F>> for Payment<F> {
-    fn from(PaymentJson { from, to, amount, nonce, signature, .. }: PaymentJson<F>) -> Self {
+    fn from(PaymentJson { from, to, amount, nonce, signature: Fields(signature) }: PaymentJson<F>) -> Self {
         let signature = Signature { r8: signature.r8.map(|element| element.0), s: signature.s.0 };
         Payment { from: from.0, to: to.0, amount: amount.0, nonce: nonce.0, signature }
     }

@@ -38,6 +38,7 @@ mod cut;
 mod field;
 mod files;
 mod gadgets;
+mod genesis;
 mod json;
 mod lanes;
 mod layout;

@@ -242,8 +242,11 @@ fn the_gates_and_the_formats_are_pinned() {
     let batch = generate(&mut state, &circuit, Traffic::default());
     let (contents, checksum) = batch.split_at(batch.len() - 32);
     assert_eq!((&contents[..8], checksum), (&b"tutti/b2"[..], &blake3::hash(contents).as_bytes()[..]));
-    let digests =
-        [&[4, 2].map(|slices| digest(&self::circuit::<Fr>(slices)).unwrap()).concat()[..], &without_checksum(&batch), &state.to_bytes()];
+    let digests = [
+        &[4, 2].map(|slices| digest(&self::circuit::<Fr>(slices)).unwrap()).concat()[..],
+        &without_checksum(&batch),
+        &state.to_bytes(),
+    ];
     assert_eq!(digests.map(|bytes| blake3::hash(bytes).to_hex()[..8].to_owned()), ["eecacdf5", "0dff2835", "7e0ea6da"]);
     // A coordinator sends these to workers, which may be of a neighbouring release.
     assert_eq!(&blake3::hash(&circuit.split(&batch).unwrap().inputs.concat()).to_hex()[..8], "41c04383");

@@ -163,11 +163,43 @@ fn files_from_python_and_from_windows_are_read_exactly_and_repeat_no_key() {
     assert_eq!(pack(&unquoted(&genesis), &unquoted(&payments)).unwrap(), pack(&genesis, &payments).unwrap());
 
     let with = |field: &str, more: &str| pack(&genesis, &payments.replacen(field, &format!("{more}, {field}"), 1));
-    with(r#""from""#, r#""memo": 1"#).unwrap();
     assert!(with(r#""from""#, r#""amount": 1"#).unwrap_err().contains("duplicate field `amount`"));
     for field in [r#""from""#, r#""R8""#] {
-        assert!(with(field, r#""memo": 1, "memo": 2"#).unwrap_err().contains("the key `memo` is repeated"));
+        assert!(with(field, r#""fee": "5""#).unwrap_err().contains("unknown field `fee`"));
     }
+    assert!(pack(&genesis, r#"[[0, 1, 10, 0, {"R8": [1, 2], "S": 3}]]"#).unwrap_err().contains("expected an object"));
+}
+
+/// If each value cost as much as the lines before it, this would take a day.
+#[test]
+fn a_file_of_millions_of_lines_is_read() {
+    let payments = fixture("bn254", "payments.json");
+    let read = |json: &str| parse_payments::<ark_bn254::Fr>(json.as_bytes());
+    assert_eq!(read(&("[]\n".repeat(5_000_000) + &payments)).unwrap(), read(&payments).unwrap());
+    assert_eq!(read("[]\n[]\n{}").unwrap_err().line(), 3);
+}
+
+#[test]
+fn a_genesis_with_a_key_off_its_curve_starts_no_rollup() {
+    let changed = |curve, change: &dyn Fn(&mut serde_json::Value)| {
+        let mut genesis = serde_json::from_str(&fixture(curve, "accounts.json")).unwrap();
+        change(&mut genesis);
+        let folder = Folder::new();
+        let refusal = folder.pack(Some(&genesis.to_string()), "[]", CHECKED).unwrap_err();
+        assert!(!folder.path("state").exists());
+        (folder, refusal)
+    };
+    for [real, named] in [["bn254", "bls12-381"], ["bls12-381", "bn254"]] {
+        let (_, refusal) = changed(real, &|genesis| genesis["curve"] = named.into());
+        assert!(refusal.contains(&format!("They are all keys for {real}")), "{refusal}");
+    }
+    let swap = |genesis: &mut serde_json::Value| genesis["accounts"][2]["public_key"].as_array_mut().unwrap().reverse();
+    let (folder, refusal) = changed("bls12-381", &swap);
+    assert!(refusal.starts_with("the key of account 2 "), "{refusal}");
+    assert!(State::<ark_bls12_381::Fr>::load_genesis(&folder.path("accounts")).is_err());
+    // A rollup that has started with such a key can still be followed.
+    rebuild_files(&folder.path("state"), Some(&folder.path("accounts")), &[], None).unwrap();
+    folder.pack(None, "[]", CHECKED).unwrap();
 }
 
 #[test]

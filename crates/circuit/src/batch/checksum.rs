@@ -67,7 +67,9 @@ impl EndCheck {
             return Err(malformed("it ends too soon"));
         }
         if has_checksum(body) && self.0.finalize() != body[end..] {
-            return Err(malformed("it does not match its checksum, so it is damaged (if that happened on its way, just send it again)"));
+            return Err(malformed(
+                "it does not match its checksum, so it is damaged (if that happened on its way, just send it again)",
+            ));
         }
         Ok(())
     }

@@ -45,7 +45,15 @@ pub struct StreamSplitter {
 impl StreamSplitter {
     /// A splitter for a batch of at most `bytes_max`. [`container_bytes_max`](super::container_bytes_max) gives a bound.
     pub fn new(header: Header, shape: Shape, bytes_max: usize) -> Self {
-        StreamSplitter { header, shape, smaller_sizes: Vec::new(), bytes_max, offset: HEADER_BYTES, inputs: Vec::new(), end_check: EndCheck::default() }
+        StreamSplitter {
+            header,
+            shape,
+            smaller_sizes: Vec::new(),
+            bytes_max,
+            offset: HEADER_BYTES,
+            inputs: Vec::new(),
+            end_check: EndCheck::default(),
+        }
     }
 
     /// The same splitter, for a batch of any of these sizes.

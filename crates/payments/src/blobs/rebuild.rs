@@ -13,6 +13,7 @@ use tutti_circuit::batch::Word;
 use super::{Blobs, decode_blobs};
 use crate::field::hash;
 use crate::files::{AnyState, read, replace};
+use crate::genesis::Purpose;
 use crate::pack::Overlay;
 use crate::{CheckpointWords, FileError, Invalid, Payment, State, StateFile, UndoLog};
 
@@ -27,7 +28,7 @@ pub fn rebuild_files(
     ends_at: Option<CheckpointWords>,
 ) -> Result<CheckpointWords, FileError> {
     let _lock = StateFile::lock(state)?;
-    let AnyState::Bls12_381(mut rebuilt) = AnyState::open(state, genesis)? else {
+    let AnyState::Bls12_381(mut rebuilt) = AnyState::open(state, genesis, Purpose::Rebuild)? else {
         return Err(FileError::BlobsOnBn254);
     };
     UndoLog::of(state).all_or_none(|log| {

@@ -4,8 +4,8 @@ use std::path::Path;
 
 use ark_ff::PrimeField;
 use bytes::Bytes;
-use tutti_circuit::batch::Output;
 use rayon::prelude::*;
+use tutti_circuit::batch::Output;
 
 use crate::files::wtns::Wtns;
 use crate::run::Run;
