@@ -17,6 +17,7 @@ use tutti_circuit::{
 use crate::encoding::load;
 use crate::slice::{Slice, StoredLayout, links_by_size};
 use crate::steps::cluster::{HINTS_FOLLOW, Runner, STEPS_FOLLOW, STEPS_TO_SOLVE_FOLLOW};
+use crate::vetting::{HintsOnly, UNNAMED_WASM};
 use crate::{HintCounts, InCluster, SetupError, Steps};
 
 /// The [`Recipe::kind`] of circom circuits.
@@ -176,7 +177,13 @@ impl<F: PrimeField> Circuit<F> for Circom<F> {
     }
 
     fn splitter(self: Arc<Self>) -> Box<dyn Splitter<F>> {
-        if self.splits_early() { self.step_splitter() } else { Box::new(AtTheEnd(self)) }
+        match self.splits_early() {
+            true if self.has_unnamed_wasm() => {
+                Box::new(HintsOnly { splitter: self.step_splitter(), shape: self.shape(), is_saved: false })
+            }
+            true => self.step_splitter(),
+            false => Box::new(AtTheEnd(self)),
+        }
     }
 
     /// A `.wtns` file is whole before any of it is packed, so only steps are worth sending as they come.
@@ -192,6 +199,9 @@ impl<F: PrimeField> Circuit<F> for Circom<F> {
         let (public_inputs, input) = open_input(self.shape(), slice, input)?;
         let hints = match (self.params.in_cluster, input.rest()) {
             (None, hints) | (Some(_), [HINTS_FOLLOW, hints @ ..]) => hints,
+            (Some(_), [STEPS_FOLLOW | STEPS_TO_SOLVE_FOLLOW, ..]) if self.has_unnamed_wasm() => {
+                return Err(Refusal(UNNAMED_WASM.into()).into());
+            }
             (Some(_), [form @ (STEPS_FOLLOW | STEPS_TO_SOLVE_FOLLOW), steps @ ..]) => {
                 return self.witness_from_steps(slice, &public_inputs, steps, *form == STEPS_TO_SOLVE_FOLLOW);
             }

@@ -241,6 +241,33 @@ fn a_batch_does_not_fit_keys_that_have_its_constraints_and_another_wasm() {
     }
 }
 
+/// Keys with no mark of vetting are from before the header depended on the wasm.
+#[test]
+fn steps_are_run_by_no_wasm_that_their_batch_does_not_name() {
+    let names = RECIPE.assets.hashes().keys().filter(|name| !name.starts_with("vetted-"));
+    let assets = names.map(|name| (name.clone(), RECIPE.assets.read(name).unwrap())).collect();
+    let early = Arc::new(Circom::<Fr>::new(&Recipe { assets, ..RECIPE.clone() }).unwrap());
+    for run_by in [RunBy::Cluster, RunBy::ClusterSkippingAsserts] {
+        let json = inputs(100, 5).to_string();
+        let of_steps = PURSE.pack_steps(json.as_bytes(), run_by).unwrap();
+        assert_says(early.clone().splitter().finish(&of_steps), "Pack it again");
+        let mut saved = early.clone().splitter();
+        saved.expect_saved();
+        assert_says(check(&*early, &saved.finish(&of_steps).unwrap()), "Pack it again");
+
+        let packed_again = early.pack_steps(json.as_bytes(), run_by).unwrap();
+        check(&*early, &early.clone().splitter().finish(&packed_again).unwrap()).unwrap();
+    }
+}
+
+#[test]
+fn setup_knows_the_smallest_slices_in_which_the_cluster_runs_a_step() {
+    let lowered = Lowered::<Fr>::new(&FILES, Some(CAPACITY)).unwrap();
+    let least = lowered.rows_log2_to_run_steps().unwrap();
+    let runs_steps = |rows_log2| lowered.estimate(rows_log2, None).unwrap().in_cluster.is_some();
+    assert_eq!([least - 1, least].map(runs_steps), [false, true]);
+}
+
 #[test]
 fn pack_runs_steps_that_give_no_state_and_steps_that_span_many_slices() {
     let without =

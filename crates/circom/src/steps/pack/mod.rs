@@ -80,7 +80,8 @@ impl<F: PrimeField> Circom<F> {
     pub fn step_packer(&self, start: &BatchStart, run_by: impl Into<RunBy>) -> Result<StepPacker<'_, F>, PackError> {
         let steps = self.params.steps.ok_or(PackError::NotSteps)?;
         self.check_may_pack()?;
-        let (form, start): (Box<dyn Form<F>>, _) = match (run_by.into(), self.params.in_cluster) {
+        let in_cluster = self.params.in_cluster.filter(|_| !self.has_unnamed_wasm());
+        let (form, start): (Box<dyn Form<F>>, _) = match (run_by.into(), in_cluster) {
             (RunBy::Packer(limits), _) => (Box::new(RunSteps::new(self, steps, start, limits)?), None),
             (run_by, Some(_)) => (Box::new(GivenSteps::new(self, steps, start, run_by)?), Some(start.clone())),
             (_, None) => (Box::new(RunSteps::new(self, steps, start, Limits::default())?), None),
