@@ -13,8 +13,8 @@ use crate::receipt::Receipt;
 
 /// How much of a file is read to tell what it is. A batch's blobs fit, and so do their openings.
 const HEAD_BYTES: u64 = (BLOBS_MAX as u64 + 1) * BLOB_BYTES as u64;
-/// How a batch starts, unless its circuit has a format of its own.
-const BATCH_MAGIC: &[u8] = b"tutti/b1";
+/// How a batch starts, with a checksum or without, unless its circuit has a format of its own.
+const BATCH_MAGIC: &[u8] = b"tutti/b";
 pub const USUAL_BATCH: Kind = Kind::Batch(BATCH_MAGIC);
 
 /// What a command writes.
