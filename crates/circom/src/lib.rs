@@ -71,5 +71,5 @@ pub use error::{PackError, SetupError, StepError};
 pub use files::Files;
 pub use setup::{Estimate, Lowered};
 pub use slice::HintCounts;
-pub use steps::{BatchStart, InCluster, RunBy, StepPacker, Steps};
+pub use steps::{BatchStart, InCluster, RunBy, STEP_ROWS_MAX, StepPacker, Steps};
 pub use tutti_files::{Ending, Sink};

@@ -6,11 +6,11 @@ use std::collections::btree_map::Entry;
 
 use anyhow::{Result, ensure};
 use ark_ff::PrimeField;
-use tutti_circom::{Estimate, Files, InCluster, KIND, Lowered, Params};
-use tutti_circuit::Recipe;
+use tutti_circom::{Estimate, Files, InCluster, KIND, Lowered, Params, STEP_ROWS_MAX};
+use tutti_circuit::{Recipe, Shape};
 use tutti_coordinator::PUBLIC_INPUTS_MAX;
 
-use crate::{CurveName, Fleet, Request, Size};
+use crate::{CurveName, Fleet, Request, Size, shape};
 
 /// What to say wherever someone who knows snarkjs will see it.
 pub const PRIVACY_NOTE: &str = "A receipt hides the private inputs, by an argument that nobody has audited. Batches, \
@@ -79,12 +79,23 @@ fn rows_log2<F: PrimeField>(lowered: &Lowered<F>, request: &Request) -> u32 {
             let without_fleet = smallest_rows_log2(lowered, SLICES_DEFAULT_MAX).min(ROWS_LOG2_DEFAULT_MAX);
             // The public inputs must all be in the first slice.
             let least = lowered.public_inputs().next_power_of_two().ilog2();
-            let best = request.best_rows_log2(size, without_fleet).max(least);
+            // In smaller slices `pack` would run every step itself, on one machine.
+            let for_steps = lowered.rows_log2_to_run_steps().filter(|&rows_log2| allows(request, size, rows_log2));
+            let best = request.best_rows_log2(size, without_fleet).max(least).max(for_steps.unwrap_or(0));
             let has_sizes =
                 |&rows_log2: &u32| lowered.shape(rows_log2, None).and_then(|shape| lowered.sizes(shape)).is_ok();
             (least..=best).rfind(has_sizes).unwrap_or(best)
         }
     }
+}
+
+/// Whether the workers' memory, and any ceremony's table, allow slices of this size.
+fn allows(request: &Request, size: Size, rows_log2: u32) -> bool {
+    let cut = size.cuts(request.curve()).into_iter().find(|cut| cut.shape.rows_log2 == rows_log2);
+    cut.is_some_and(|cut| {
+        request.ceremony_header.is_none_or(|header| header.serves(&cut.shape))
+            && request.fleet.map_or(rows_log2 <= ROWS_LOG2_DEFAULT_MAX, |fleet| shape::fits_in_memory(cut, fleet))
+    })
 }
 
 /// Fails if no receipt can hold this many.
@@ -120,11 +131,13 @@ pub fn is_for(recipe: &Recipe, files: &Files, request: &Request) -> Result<bool>
 /// What the maker of a circom circuit's keys should know.
 pub fn advice(recipe: &Recipe) -> Option<String> {
     let params = Params::of(recipe).ok()?;
-    let Params { rows, hints, steps, in_cluster, .. } = params;
+    let Params { rows, hints, steps, in_cluster, shape, .. } = params;
     // A batch of steps can pass the usual size: two Poseidon steps in room for 1,000 come near the bound.
     let most = if steps.is_some() { params.inputs_bytes_max() } else { hints.bytes_usual_max() }.div_ceil(1000);
     let least = if in_cluster.is_some() { 1 } else { hints.bytes_min().div_ceil(1000) };
-    let who = steps.map_or(String::new(), |_| format!("{STEP_WASM_NOTE} {}\n", who_runs_steps(in_cluster)));
+    let who = steps.map_or(String::new(), |steps| {
+        format!("{STEP_WASM_NOTE} {}\n", who_runs_steps(in_cluster, rows / u64::from(steps.capacity), shape))
+    });
     Some(format!(
         "The circuit takes {rows} rows. A batch will be {least} to {most} KB, by how large its values are.\n\
          {who}{PRIVACY_NOTE}."
@@ -132,16 +145,19 @@ pub fn advice(recipe: &Recipe) -> Option<String> {
 }
 
 /// A sentence on where the witness of a circuit of steps is computed.
-pub fn who_runs_steps(in_cluster: Option<InCluster>) -> &'static str {
+pub fn who_runs_steps(in_cluster: Option<InCluster>, step_rows: u64, shape: Shape) -> String {
+    const BY_WORKERS: &str = "If each step gives its step_out, the workers compute the witness, by the step's wasm.";
+    const BY_PACK: &str = "`tutti circom pack` computes the witness, and no forecast includes that time.";
+    let holds_a_step = step_rows.next_power_of_two().ilog2();
     match in_cluster.map(|in_cluster| in_cluster.is_solvable) {
-        Some(true) => {
-            "If each step gives its step_out, the workers compute the witness, by the step's wasm. With `tutti circom \
-             pack --skip-asserts` they solve it from the constraints, in about a tenth of that time."
+        Some(true) => format!(
+            "{BY_WORKERS} With `tutti circom pack --skip-asserts` they solve it from the constraints, in about a tenth of \
+             that time."
+        ),
+        Some(false) => BY_WORKERS.into(),
+        None if shape.rows_log2 < holds_a_step && step_rows <= STEP_ROWS_MAX => {
+            format!("{BY_PACK} A step is too large for these slices; with --rows-log2 {holds_a_step} one fits.")
         }
-        Some(false) => "If each step gives its step_out, the workers compute the witness, by the step's wasm.",
-        None => {
-            "`tutti circom pack` computes the witness, since a step is too large for these slices or its .sym file \
-             is not its .wasm's. No forecast includes that time."
-        }
+        None => format!("{BY_PACK} A step is too large for any worker to run, or its .sym file is not its .wasm's."),
     }
 }

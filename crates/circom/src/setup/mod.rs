@@ -53,6 +53,8 @@ pub struct Estimate {
     pub steps_time: Duration,
     /// How the cluster runs the steps, if it can.
     pub in_cluster: Option<InCluster>,
+    /// The rows of one step.
+    pub step_rows: u64,
 }
 
 /// A circuit as rows, not yet cut into slices.
@@ -262,6 +264,7 @@ impl<F: PrimeField> Lowered<F> {
             plain_slices: (pieces.len() * plain_samples / samples.len()) as u32,
             steps_time: params.steps_time(),
             in_cluster: params.in_cluster,
+            step_rows: self.body_rows(),
         })
     }
 

@@ -46,6 +46,12 @@ impl<F: PrimeField> Lowered<F> {
         Ok(Some(Kit::new(&steps, wasm, instance_bytes, signals, constraints, names)))
     }
 
+    /// The size of the smallest slices in which the cluster runs the steps, if there are any.
+    pub fn rows_log2_to_run_steps(&self) -> Option<u32> {
+        let runs_steps = |&rows_log2: &u32| self.shape(rows_log2, None).is_ok_and(|it| self.in_cluster(it).is_some());
+        (0..=STEP_ROWS_MAX.ilog2()).find(runs_steps)
+    }
+
     /// How the cluster runs the steps in this shape, if it does.
     pub(super) fn in_cluster(&self, shape: Shape) -> Option<InCluster> {
         InCluster::new(self.kit.as_ref()?, self.steps.as_ref()?, self.body_rows(), shape)

@@ -33,7 +33,7 @@ use std::ops::Range;
 use ark_ff::PrimeField;
 use serde::{Deserialize, Serialize};
 
-pub use self::cluster::InCluster;
+pub use self::cluster::{InCluster, STEP_ROWS_MAX};
 pub(crate) use self::order::Renaming;
 pub use self::pack::{BatchStart, RunBy, StepPacker};
 pub(crate) use self::step::Step;

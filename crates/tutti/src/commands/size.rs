@@ -114,7 +114,8 @@ impl Options {
         };
         let (fleet, speed) = self.find_fleet(|| Ok(Box::new(cut_for)), job, circuits)?;
         self.report(&Recipe::new(tutti_circom::KIND, &()), cut_for(fleet)?, (fleet, speed), job, circuits)?;
-        println!("{}", crate::circom::who_runs_steps(estimate(Some(fleet))?.in_cluster));
+        let tutti_circom::Estimate { in_cluster, step_rows, shape, .. } = estimate(Some(fleet))?;
+        println!("{}", crate::circom::who_runs_steps(in_cluster, step_rows, shape));
         Ok(())
     }
 
@@ -163,7 +164,17 @@ impl Options {
         if let Some(speed) = self.fleet.speed() {
             return Ok(speed);
         }
-        let speed = crate::timing::measure_speed(job, self.fleet.of(1), circuits)?;
+        // Threads that shared a core would seem slow.
+        let (worker, cores) = (self.fleet.of(1), std::thread::available_parallelism()?.get() as u32);
+        let threads = worker.threads.min(cores);
+        if threads < worker.threads {
+            println!(
+                "This machine has only {}, so it times that many threads, and not {}.",
+                counted(cores, "core"),
+                worker.threads
+            );
+        }
+        let speed = crate::timing::measure_speed(job, Fleet::of_machines(1, threads, worker.memory_mib), circuits)?;
         let (microseconds, kernels) = (speed.row_seconds * 1e6, Backend::current());
         println!("This machine has --row-time {microseconds:.1} on {}, with the {kernels} kernels.", job.curve());
         Ok(speed)

@@ -36,6 +36,12 @@ pub fn pick(cuts: &[Cut], fleet: Fleet) -> Option<Cut> {
     cuts.iter().copied().filter(|cut| ROWS_LOG2.contains(&cut.shape.rows_log2)).min_by_key(badness)
 }
 
+/// Whether each worker of this fleet can hold another's slice beside one of its own.
+#[cfg(feature = "circom")]
+pub fn fits_in_memory(cut: Cut, fleet: Fleet) -> bool {
+    Forecast::new(cut, fleet, Speed::reference(cut.curve)).memory_mib_for_two() <= fleet.memory_mib
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;

@@ -46,8 +46,8 @@ pub(crate) const SIGNALS_ASSET: &str = "signals";
 /// Each slice runs every step that it has a row of. So the cluster runs no step that is larger than one slice, or than
 /// this many if the constraints give its wires. Beyond that, the repeated work would near that of proving.
 const SOLVED_STEP_SLICES_MAX: u64 = 4;
-/// Nor does it run a step with more rows than this, whose constraints every executor would have to hold.
-pub(crate) const STEP_ROWS_MAX: u64 = 1 << 22;
+/// The cluster runs no step with more rows than this, whose constraints every executor would have to hold.
+pub const STEP_ROWS_MAX: u64 = 1 << 22;
 
 /// A step's fuel is a few seconds, and more for each row. circomlib's templates need a fifth of the latter. An endless
 /// loop must run out of fuel, and so be named, well before a coordinator's check runs out of time.
