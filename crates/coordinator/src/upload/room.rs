@@ -22,6 +22,7 @@ use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore, watch};
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 use tokio_util::task::TaskTracker;
 use tutti_circuit::BatchError;
+use tutti_circuit::batch::CHECKSUM_BYTES;
 use tutti_records::{Digest, QueueName, QueueRecord, checksum};
 use tutti_scheduler::EARLIER_IDS_WAIT_MAX;
 
@@ -108,7 +109,7 @@ impl Uploads {
     /// Makes room for the batches of all a queue's keys. A set that was removed may still have its batch repeated.
     pub fn allow_for(&self, queue: &QueueRecord) -> Arc<QueueUploads> {
         let new = || Arc::new(QueueUploads::new(self.limits));
-        let bytes = queue.sets.all.iter().map(|set| set.batch_bytes_max as usize).max().unwrap_or(0);
+        let bytes = queue.sets.all.iter().map(|set| set.batch_bytes_max as usize + CHECKSUM_BYTES).max().unwrap_or(0);
         let uploads = self.by_queue.lock().entry(queue.name.clone()).or_insert_with(new).clone();
         uploads.allow_for(bytes);
         uploads
