@@ -186,7 +186,8 @@ pub fn pack_files(
     }
     let state_file = StateFile::lock(files.state)?;
     let files = PackFiles { state: state_file.path(), ..files };
-    match AnyState::open(files.state, files.genesis, Purpose::Start)? {
+    let purpose = if packing.unchecked { Purpose::Other } else { Purpose::Start };
+    match AnyState::open(files.state, files.genesis, purpose)? {
         AnyState::Bn254(_) if packing.blobs => Err(FileError::BlobsOnBn254),
         AnyState::Bn254(state) => pack(state, files, packing, admit),
         AnyState::Bls12_381(state) => pack(state, files, packing, admit),

@@ -13,8 +13,8 @@ use crate::{Account, FileError, PaymentField, State};
 pub(crate) enum Purpose {
     /// To start a rollup, so each key must be one that can sign.
     Start,
-    /// To follow a rollup that has started, whatever its keys are.
-    Rebuild,
+    /// To follow a rollup that has started, or to test a cluster, whatever the keys are.
+    Other,
 }
 
 /// The first state, from the bytes of the file at `path`.

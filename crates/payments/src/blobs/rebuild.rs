@@ -28,7 +28,7 @@ pub fn rebuild_files(
     ends_at: Option<CheckpointWords>,
 ) -> Result<CheckpointWords, FileError> {
     let _lock = StateFile::lock(state)?;
-    let AnyState::Bls12_381(mut rebuilt) = AnyState::open(state, genesis, Purpose::Rebuild)? else {
+    let AnyState::Bls12_381(mut rebuilt) = AnyState::open(state, genesis, Purpose::Other)? else {
         return Err(FileError::BlobsOnBn254);
     };
     UndoLog::of(state).all_or_none(|log| {
