@@ -59,7 +59,8 @@ fn a_circuit_with_no_splitter_of_its_own_gives_all_at_the_end() {
 #[test]
 fn either_container_is_refused_if_any_bit_has_flipped_or_any_byte_is_missing() {
     let random = Arc::new(Random::<Fr>::new(Params { rows_log2: 6, slices: 2, plain: false }).unwrap());
-    let cases: [(Bytes, &dyn Fn() -> Box<dyn Splitter<Fr>>); 2] =
+    type NewSplitter<'a> = &'a dyn Fn() -> Box<dyn Splitter<Fr>>;
+    let cases: [(Bytes, NewSplitter); 2] =
         [(batch().into(), &splitter), (random.generate(1), &|| random.clone().splitter())];
     for (batch, splitter) in cases {
         let sound = splitter().finish(&batch).unwrap();
