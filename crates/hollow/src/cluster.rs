@@ -33,36 +33,21 @@ pub struct Cluster {
 }
 
 impl Cluster {
-    /// Starts the coordinators, with the keys in `dir`. Several get a replicated ledger.
+    /// Starts the coordinators, with the keys in `dir`.
     pub async fn start(dir: &Path, coordinators: usize, workers: u32) -> Result<Self> {
         let (others, ports, apis, listening) = Default::default();
         let mut cluster = Cluster { dir: dir.into(), coordinators: Vec::new(), others, ports, apis, listening };
         credentials::create(&cluster.credentials())?;
-        let ledger = if coordinators > 1 {
-            format!("--ledger={}", cluster.start_ledger(coordinators).await?)
-        } else {
-            cluster.run("ledger init --data-dir=coordinator-0 --archive=archive").await?;
-            String::new()
-        };
+        cluster.listening = (0..coordinators).map(|_| cluster.address()).collect::<Result<_>>()?;
+        let copies = format!("--archive=archive --coordinators={}", cluster.listening.join(","));
+        cluster.run(&format!("ledger init --credentials=credentials {copies}")).await?;
         for k in 0..coordinators {
-            let (api, listen) = (cluster.address()?, cluster.address()?);
-            let flags = format!("--api={api} --listen={listen} --keys=keys --archive=archive --workers={workers}");
-            cluster.coordinators.push(cluster.start_node("coordinator", k, &format!("{flags} {ledger}"))?);
+            let (api, listen) = (cluster.address()?, &cluster.listening[k]);
+            let flags = format!("--api={api} --listen={listen} --advertise={listen} --keys=keys --workers={workers}");
+            cluster.coordinators.push(cluster.start_node("coordinator", k, &format!("{flags} {copies}"))?);
             cluster.apis.push(format!("http://{api}"));
-            cluster.listening.push(listen);
         }
         Ok(cluster)
-    }
-
-    /// Returns the members' addresses.
-    async fn start_ledger(&mut self, count: usize) -> Result<String> {
-        let member = |_| Ok(format!("{}/{}/{}", self.address()?, self.port()?, self.port()?));
-        let members = (0..count).map(member).collect::<Result<Vec<_>>>()?.join(",");
-        for k in 0..count {
-            self.others.push(self.start_node("ledger", k, &format!("--member={k} --members={members}"))?);
-        }
-        self.run(&format!("ledger init --members={members} --credentials=credentials --archive=archive")).await?;
-        Ok(members)
     }
 
     pub fn start_real_workers(&mut self, workers: u32, cores: u32) -> Result<()> {
@@ -114,11 +99,7 @@ impl Cluster {
     }
 
     fn address(&mut self) -> Result<String> {
-        Ok(format!("127.0.0.1:{}", self.port()?))
-    }
-
-    fn port(&mut self) -> Result<u16> {
-        Ok(self.ports.push_mut(Port::any()?).number)
+        Ok(format!("127.0.0.1:{}", self.ports.push_mut(Port::any()?).number))
     }
 
     fn start_node(&self, role: &str, k: usize, flags: &str) -> Result<Child> {

@@ -1,6 +1,6 @@
 //! A benchmark of the leader, on a fleet far larger than the machine that it runs on: docs/benchmark.md.
 //!
-//! The coordinators and the ledger are the real ones, each in a process of its own (`cluster`). The workers are
+//! The coordinators are the real ones, each in a process of its own (`cluster`). The workers are
 //! *hollow*: they have a real worker's links and agenda, but sleep in place of each task (`fleet`). No check is
 //! skipped. The circuit is so plain (`circuit`) that replies which add up to a valid proof cost next to nothing
 //! (`replies`), and both the leader and this program verify every proof (`measure`).
@@ -47,8 +47,8 @@ struct Options {
     /// How many times they do so, after one batch to warm up
     #[arg(long, value_name = "N", default_value_t = 3, value_parser = clap::value_parser!(u32).range(1..))]
     trials: u32,
-    /// Run three coordinators on a replicated ledger, and kill the leader in one more trial. It needs etcd on the PATH
-    // Measures what a takeover adds to a wait. Off, since it needs etcd, and more processes share the cores. Turn it on
+    /// Run three coordinators, and kill the leader in one more trial
+    // Measures what a takeover adds to a wait. Off, since more processes share the cores. Turn it on
     // after changing the takeover: journal/seal.md.
     #[arg(long)]
     kill_leader: bool,
@@ -64,7 +64,6 @@ struct Options {
 }
 
 fn main() -> anyhow::Result<ExitCode> {
-    tutti_guard::serve_if_lobby();
     if cluster::is_node() {
         return Ok(tutti::main(circuit::Circuits));
     }

@@ -3,17 +3,20 @@
 use std::io::{BufRead, BufReader, Write};
 use std::net::TcpListener;
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
-use object_store::RetryConfig;
 use object_store::aws::AmazonS3Builder;
+use object_store::{ClientOptions, RetryConfig};
 use tutti_store::{Bucket, Fault, Store};
 use tutti_testing::Seaweed;
 
 fn bucket(variables: &[(&str, &str)], prefix: &str) -> Bucket {
     #[allow(deprecated, reason = "ring is the only provider that is linked")]
     let _already_installed = rustls::crypto::ring::default_provider().install_default();
-    let builder = AmazonS3Builder::new().with_bucket_name("bucket").with_allow_http(true);
+    // SeaweedFS lets rival creates through seconds apart.
+    let options = ClientOptions::new().with_allow_http(true).with_timeout(Duration::from_secs(240));
+    let builder = AmazonS3Builder::new().with_bucket_name("bucket").with_client_options(options);
     let builder =
         variables.iter().fold(builder, |it, (key, value)| it.with_config(key.to_lowercase().parse().unwrap(), *value));
     let client = builder.with_retry(RetryConfig { max_retries: 0, ..RetryConfig::default() }).build().unwrap();

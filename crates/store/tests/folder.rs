@@ -2,6 +2,7 @@
 
 use std::fs::{self, File};
 use std::os::unix::fs::{PermissionsExt, symlink};
+use std::process::Command;
 use std::time::{Duration, SystemTime};
 
 use bytes::Bytes;
@@ -98,10 +99,13 @@ async fn no_name_leads_out_of_the_folder() {
 #[tokio::test]
 async fn a_disk_keeps_its_reserve_from_bodies_and_then_says_that_it_is_full() {
     let Some(disk) = std::env::var_os("SMALL_DISK") else {
-        let (dir, _) = folder();
-        let mut again = std::process::Command::new("unshare");
+        let ((dir, _), namespace) = (folder(), ["--map-root-user", "--mount"]);
+        if !Command::new("unshare").args(namespace).arg("true").status().is_ok_and(|status| status.success()) {
+            return eprintln!("SKIPPED: this test needs a kernel that lets users make namespaces");
+        }
+        let mut again = Command::new("unshare");
         let script = r#"mount -t tmpfs -o size=196m tmpfs "$SMALL_DISK" && exec "$0" a_disk_keeps_its_reserve"#;
-        again.args(["--map-root-user", "--mount", "sh", "-c", script]).arg(std::env::current_exe().unwrap());
+        again.args(namespace).args(["sh", "-c", script]).arg(std::env::current_exe().unwrap());
         let output = again.env("SMALL_DISK", dir.path()).output().unwrap();
         return assert!(String::from_utf8_lossy(&output.stdout).contains("ok. 1 passed"), "{output:?}");
     };

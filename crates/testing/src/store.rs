@@ -59,14 +59,15 @@ async fn lists_have_whole_names_at_any_depth_in_order(store: &dyn Store) {
 }
 
 async fn one_of_many_creates_wins(store: &dyn Store) {
-    for round in 0..20 {
-        let name = format!("chain/log/{round}/0");
+    let contest = async |era| {
+        let name = format!("chain/log/{era}/0");
         let answers = join_all((0..8).map(|rival| store.create(&name, vec![rival; 5000].into()))).await;
         let winners = Vec::from_iter((0..8).filter(|&rival| answers[usize::from(rival)].clone().unwrap()));
         assert_eq!(winners.len(), 1);
         assert!(store.get(&name).await == Ok(Some(vec![winners[0]; 5000].into())));
         store.delete(&name).await.unwrap();
-    }
+    };
+    join_all((0..20).map(contest)).await;
 }
 
 /// A store that has folders removes the empty ones.

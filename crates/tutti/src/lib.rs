@@ -4,8 +4,8 @@
 //! command. Answers go to stdout, and progress and logs to stderr. Wherever test keys are made or shown, they are
 //! called insecure.
 //!
-//! This crate knows nothing of how a proof is made or scheduled. Beyond starting the daemons, it sees a cluster only as
-//! any client does.
+//! This crate knows nothing of how a proof is made or scheduled. Beyond starting the daemons and tending the ledger's
+//! copies, it sees a cluster only as any client does.
 //!
 //! # Example
 //!
@@ -39,6 +39,7 @@ mod description;
 mod files;
 mod filling;
 mod keys;
+mod ledger;
 mod local;
 mod log_queue;
 mod logs;
@@ -50,6 +51,7 @@ mod progress;
 mod python_json;
 mod real_keys;
 mod receipt;
+mod removed;
 mod roster;
 mod secrecy;
 mod settings;
@@ -82,7 +84,6 @@ pub fn main(circuits: impl Circuits + 'static) -> ExitCode {
         panics::withhold_values();
         tutti_executor::serve(&circuits);
     }
-    tutti_guard::serve_if_lobby();
     let _even_after_a_panic = logs::FlushOnDrop;
     closed_pipe::ends_quietly(|| {
         run(Arc::new(circuits)).unwrap_or_else(|error| {
@@ -95,7 +96,7 @@ pub fn main(circuits: impl Circuits + 'static) -> ExitCode {
 fn run(circuits: Arc<dyn Circuits>) -> Result<ExitCode> {
     local::end_with_launcher()?;
     let args: Vec<_> = std::env::args_os().collect();
-    let matches = settings::apply(commands::help::grouped(Cli::command()), &args)?.get_matches_from(args);
+    let matches = settings::apply(commands::help::grouped(removed::refused(Cli::command())), &args)?.get_matches_from(args);
     let cli = Cli::from_arg_matches(&matches).unwrap_or_else(|error| error.exit());
     cli.logs.install()?;
     if matches!(cli.command, Command::Coordinator(_) | Command::Worker(_)) {

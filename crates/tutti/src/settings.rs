@@ -96,13 +96,17 @@ fn alternatives(command: &str, flag: &str) -> &'static [&'static str] {
         (
             "bench",
             "dir" | "circuit" | "curve" | "slices" | "rows-log2" | "rows" | "payments" | "payments-per-slice"
-            | "chain-id" | "blobs" | "steps" | "workers" | "threads" | "worker-memory" | "coordinators" | "etcd"
+            | "chain-id" | "blobs" | "steps" | "workers" | "threads" | "worker-memory" | "coordinators" | "members"
             | "sizes" | "accounts-max" | "api-tls" | "coordinator-flag" | "worker-flag" | "fault" | "zones"
             | "spot-percent",
         ) => &["url"],
         ("export-verifier", "dir") => &["url", "keys", "key"],
         ("export-verifier", "keys" | "queue") => &["key"],
-        ("init" | "backup" | "restore", "data-dir") => &["members"],
+        // Another archive is another ledger, whose mirrors the settings do not name. But `init` must hear of the mirrors.
+        ("status" | "repair" | "mirrors" | "backup" | "restore" | "fork", "archive" | "members") => {
+            &["coordinators", "data-dir"]
+        }
+        ("status" | "repair" | "mirrors" | "backup" | "restore", "data-dir") => &["coordinators"],
         (_, "dir") => &["url", "keys", "credentials"],
         (_, "token-file") => &["token"],
         _ => &[],
@@ -140,7 +144,7 @@ impl<'a> Call<'a> {
     /// The flags that must not be taken from the settings.
     fn ignored(&self) -> BTreeSet<String> {
         self.flags(|arg| {
-            self.is_overridden(arg) || (self.is_the_coordinators(arg) && self.source(arg) == Some(Source::File(0)))
+            self.is_overridden(arg) || self.is_the_members(arg) || (self.is_the_coordinators(arg) && self.source(arg) == Some(Source::File(0)))
         })
     }
 
@@ -190,11 +194,8 @@ impl<'a> Call<'a> {
                 && weak.get_long() == Some("keys")
                 && !self.has_url()
         };
-        // In `[ledger]` this is a member's folder, which goes with `members` and holds no embedded ledger.
-        let is_members_folder = matches!((name, flag), ("init" | "backup" | "restore", "data-dir"))
-            && self.source(strong) == Some(Source::File(1));
         self.source(strong) > self.source(weak)
-            && !is_members_folder
+            && !self.is_the_members(strong)
             && !self.is_switched_off(strong)
             && (is_listed || is_wrong_queues() || conflicts(strong, weak) || conflicts(weak, strong))
     }
@@ -215,13 +216,18 @@ impl<'a> Call<'a> {
         words(self.tables[depth]?.get(flag)?).ok()?.into_iter().next()
     }
 
+    /// In `[ledger]`, `data-dir` is a member's folder, and no mirror. So the commands under `ledger` pass it over.
+    fn is_the_members(&self, arg: &Arg) -> bool {
+        arg.get_long() == Some("data-dir") && self.tables.len() > 2 && self.source(arg) == Some(Source::File(1))
+    }
+
     fn has_url(&self) -> bool {
         let url = self.command.get_arguments().find(|arg| arg.get_long() == Some("url"));
         url.is_some_and(|url| self.source(url).is_some() && !self.is_overridden(url))
     }
 
-    /// To a coordinator these flags are defaults for every queue. To `tutti queue` they replace one queue's own settings,
-    /// which can prune its proofs. So it takes them neither from the environment nor from the file's top.
+    /// To a coordinator these flags are defaults for every queue. To `tutti queue` they replace one queue's own settings.
+    /// So it takes them neither from the environment nor from the file's top.
     fn is_the_coordinators(&self, arg: &Arg) -> bool {
         matches!(self.command.get_name(), "add" | "set")
             && matches!(arg.get_long(), Some("cadence" | "deadline" | "backlog-max" | "keep-outcomes"))

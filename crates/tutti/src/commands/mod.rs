@@ -122,7 +122,7 @@ pub enum Command {
     Coordinator(tutti_coordinator::Options),
     /// Run a worker: it proves slices
     Worker(tutti_worker::Options),
-    /// Run a member of the replicated ledger, or create, back up or restore a ledger
+    /// Create, check, back up or restore the ledger, or run one of its members
     Ledger(ledger::Options),
     /// Keep a Kubernetes Deployment at the number of workers that the leader wants
     Autoscale(autoscale::Options),
@@ -226,10 +226,10 @@ impl Cli {
 }
 
 impl Command {
-    /// Only a coordinator has enough sockets for several threads. A thousand workers on one host must each be small.
+    /// Only a coordinator and the ledger have enough sockets for several threads. A thousand workers on one host must each be small.
     pub fn runtime(&self) -> Builder {
         match self {
-            Command::Coordinator(_) => Builder::new_multi_thread(),
+            Command::Coordinator(_) | Command::Ledger(_) => Builder::new_multi_thread(),
             _ => Builder::new_current_thread(),
         }
     }
@@ -262,7 +262,7 @@ mod tests {
         std::fs::write(&path, file)?;
         let line = format!("tutti {line} --config={}", path.path().display());
         let args = Vec::from_iter(line.split(' ').map(std::ffi::OsString::from));
-        Ok(crate::settings::apply(Cli::command(), &args)?.try_get_matches_from(args)?)
+        Ok(crate::settings::apply(crate::removed::refused(Cli::command()), &args)?.try_get_matches_from(args)?)
     }
 
     /// The flags, of those in `file`, that the command on `line` gets.
@@ -312,9 +312,13 @@ mod tests {
             ("token = 'stale'", "status --token-file token", &[]),
             ("key = 'fleet.hex'", "export-verifier --keys store", &[]),
             ("key = 'fleet.hex'", "audit --dir sandbox", &["key"]),
-            (ledger, "ledger restore --last-id 1", &["members", "data-dir"]),
-            (ledger, "ledger restore --last-id 1 --data-dir sandbox", &[]),
-            (ledger, "ledger backup --out backup --data-dir sandbox", &[]),
+            (ledger, "ledger restore --last-id 1", &["members"]),
+            (ledger, "ledger restore --last-id 1 --data-dir stopped", &["members"]),
+            (ledger, "ledger restore --last-id 1 --archive sandbox", &[]),
+            ("archive = 'fleet'\n[ledger]\ncoordinators = 'fleet:7701'", "ledger repair", &["archive", "coordinators"]),
+            ("archive = 'fleet'\n[ledger]\ncoordinators = 'fleet:7701'", "ledger fork --from b --archive trial", &[]),
+            ("archive = 'fleet'\n[ledger]\ncoordinators = 'fleet:7701'", "ledger repair --data-dir d", &["archive"]),
+            ("[ledger]\ncoordinators = 'fleet:7701'", "ledger init --data-dir old", &["coordinators"]),
             (ledger, "ledger --member 0 --credentials own --data-dir disk", &["members"]),
             ("all-queues = true", "credentials add-token one --role read --queue one", &[]),
             ("back = 3", "payments rewind --state state --to 1", &[]),
@@ -327,10 +331,10 @@ mod tests {
 
     #[test]
     fn the_coordinators_defaults_do_not_replace_a_queues_own_settings() {
-        let defaults = "keep-outcomes = 2\ncadence = 9\ndeadline = 8\nbacklog-max = 7";
+        let defaults = "cadence = 9\ndeadline = 8\nbacklog-max = 7";
         for line in ["queue set inkwell --background", "queue add inkwell"] {
             assert_eq!(flags_taken(defaults, line), [""; 0], "{line}");
-            assert_eq!(flags_taken(&format!("[queue]\n{defaults}"), line).len(), 4, "{line}");
+            assert_eq!(flags_taken(&format!("[queue]\n{defaults}"), line).len(), 3, "{line}");
         }
     }
 
@@ -358,6 +362,7 @@ mod tests {
             let flag = arg.get_long().unwrap();
             let value = match flag {
                 "curve" => "=bn254",
+                "members" => "=3",
                 _ if arg.get_action().takes_values() => "=1",
                 _ => "",
             };

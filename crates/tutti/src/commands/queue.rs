@@ -74,12 +74,6 @@ pub struct Change {
     /// With this many batches waiting, new ones are refused [default: the coordinators' --backlog-max]
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u32).range(1..))]
     backlog_max: Option<u32>,
-    /// Delete all but this many of its latest outcomes [default: the coordinators' --keep-outcomes]
-    // Bounds the ledger, where a batch takes about 3,600 bytes, and would fill etcd's quota in about five years. Off,
-    // since deleting what was confirmed is the operator's choice. Turn it on for a replicated ledger that will run
-    // for a year, once outcomes are copied elsewhere: journal/ledger.md, "Pruning".
-    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u64).range(1..))]
-    keep_outcomes: Option<u64>,
     /// Only say whether it would fit, and exit with 0 if it would
     // Tests for room with no change. Off, since the command is meant to make one. Turn it on to plan a fleet. There
     // is no gain to measure: journal/admission.md, "Whether a queue fits".
@@ -134,7 +128,6 @@ impl Change {
             deadline: self.deadline,
             background: self.background.then_some(true),
             backlog_max: self.backlog_max,
-            keep_outcomes: self.keep_outcomes,
             dry_run: self.dry_run,
             force: self.force,
             new: false,

@@ -6,7 +6,6 @@ use std::sync::Arc;
 use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
 use tutti_keys::Secrecy;
-use tutti_ledger::Address;
 
 use super::Options;
 use super::ports::Port;
@@ -14,10 +13,7 @@ use crate::description::LAUNCH_FILE;
 use crate::keys::Keys;
 use crate::{Circuits, Request, files};
 
-/// A coordinator's two, and the three of the ledger member beside it.
-const PORTS_PER_COORDINATOR: usize = 5;
-
-#[derive(Serialize, Deserialize)]
+#[derive(Default, Serialize, Deserialize)]
 pub struct Launch {
     circuit: Request,
     /// Whether this launch names a circuit. If not, the keys say it all, and a circom circuit's files may be gone.
@@ -26,48 +22,43 @@ pub struct Launch {
     pub workers: Option<u32>,
     pub zones: Option<u32>,
     pub spot_percent: Option<u32>,
-    /// Whether the ledger was made. It is made just once: empty disks may be a loss, and ids must not start again.
+    /// Whether an earlier version made a ledger here, which must then be imported.
+    #[serde(default)]
     pub ledger_made: bool,
-    /// One set for each coordinator.
-    pub ports: Vec<[u16; PORTS_PER_COORDINATOR]>,
+    /// Whether the ledger was made or imported. That is done just once: empty disks may be a loss, and ids must not
+    /// start again.
+    #[serde(default)]
+    pub has_log: bool,
+    /// For each coordinator, the port of its API and then that of its workers.
+    pub ports: Vec<Vec<u16>>,
+    #[serde(default)]
+    pub member_ports: Vec<u16>,
 }
 
 impl Launch {
     /// Fills in `options` from the last launch in `dir`, if there was one, and reserves the ports.
-    pub async fn prepare(dir: &Path, options: &Options) -> Result<(Launch, Vec<Port>)> {
+    pub fn prepare(dir: &Path, options: &Options) -> Result<(Launch, Vec<Port>)> {
         let earlier = match dir.join(LAUNCH_FILE) {
             file if file.exists() => files::read_json(&file)?,
-            _ => Launch {
-                circuit: Request::default(),
-                has_circuit_flags: false,
-                workers: None,
-                zones: None,
-                spot_percent: None,
-                ledger_made: false,
-                ports: vec![[0; PORTS_PER_COORDINATOR]; options.coordinators.unwrap_or(1)],
-            },
+            _ => Launch::default(),
         };
-        let coordinators = earlier.ports.len();
+        let coordinators = options.coordinators.map_or(earlier.ports.len().max(1), usize::from);
+        let members = options.members.map_or(earlier.member_ports.len(), usize::from);
         ensure!(
-            options.coordinators.is_none_or(|wanted| wanted == coordinators),
-            "{} holds the ledger of --coordinators {coordinators}; keep that, or use a new --dir",
-            dir.display()
+            !earlier.has_log || members == earlier.member_ports.len(),
+            "{} has its archive {}; drop --members, or use a new --dir",
+            dir.display(),
+            if earlier.member_ports.is_empty() { "in a folder".into() } else { format!("on {} members", earlier.member_ports.len()) }
         );
-        if coordinators > 1 {
-            tutti_guard::find_etcd(options.etcd.as_deref().unwrap_or("etcd".as_ref()))?;
-        }
 
+        // A port stays the same while it is free.
         let mut held = Vec::new();
-        for &number in earlier.ports.as_flattened() {
-            held.push(match (number, coordinators) {
-                (0, _) => Port::any()?,
-                (_, 1) => Port::exactly(number).map_or_else(Port::any, Ok)?,
-                // etcd's members keep each other's addresses on disk, so theirs cannot move.
-                _ => Port::once_released(number)
-                    .await
-                    .with_context(|| format!("this cluster needs port {number}; free it"))?,
-            });
-        }
+        let mut reserve = |count, earlier: Option<&Vec<u16>>| {
+            let port = |k| earlier.and_then(|ports| Port::exactly(*ports.get(k)?)).map_or_else(Port::any, Ok);
+            (0..count).map(|k| Ok(held.push_mut(port(k)?).number)).collect::<Result<Vec<_>>>()
+        };
+        let ports = (0..coordinators).map(|k| reserve(2, earlier.ports.get(k))).collect::<Result<_>>()?;
+        let member_ports = reserve(members, Some(&earlier.member_ports))?;
         let workers = options.workers.or(earlier.workers);
         let fleet = workers.map(|workers| options.fleet(workers)).transpose()?;
         let launch = Launch {
@@ -76,8 +67,9 @@ impl Launch {
             workers,
             zones: options.zones.or(earlier.zones),
             spot_percent: options.spot_percent.or(earlier.spot_percent),
-            ledger_made: earlier.ledger_made,
-            ports: held.chunks(PORTS_PER_COORDINATOR).map(|set| std::array::from_fn(|k| set[k].number)).collect(),
+            ports,
+            member_ports,
+            ..earlier
         };
         Ok((launch, held))
     }
@@ -109,15 +101,9 @@ impl Launch {
         Ok(keys)
     }
 
-    /// The members of the replicated ledger, or none if it is embedded.
-    pub fn members(&self) -> Vec<Address> {
-        let member = |&[.., client_port, peer_port, guard_port]: &[u16; PORTS_PER_COORDINATOR]| Address {
-            host: "127.0.0.1".into(),
-            client_port,
-            peer_port,
-            guard_port,
-        };
-        self.ports.iter().filter(|_| self.ports.len() > 1).map(member).collect()
+    /// The members' addresses, if they are the archive.
+    pub fn members(&self) -> Vec<String> {
+        self.member_ports.iter().map(|port| format!("127.0.0.1:{port}")).collect()
     }
 
     pub fn save(&self, dir: &Path) -> Result<()> {

@@ -2,7 +2,7 @@
 //!
 //! ```text
 //! DIR/keys/  DIR/credentials/    made once, and shared by the nodes
-//! DIR/archive/                   the ledger's archive, from which lost disks get it back
+//! DIR/archive/                   the ledger's archive, unless members are that
 //! DIR/data/NAME/                 one node's disk, which may be deleted
 //! DIR/shared/                    what a crowd of workers shares, which may be deleted too
 //! DIR/logs/NAME.log
@@ -13,6 +13,7 @@
 pub mod detach;
 mod fleet;
 mod launch;
+mod ledger;
 mod nodes;
 mod options;
 mod ports;
@@ -26,7 +27,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, bail};
 use launch::Launch;
 pub use nodes::is_spot;
-pub use options::Options;
+pub use options::{Options, one_three_or_five};
 pub use ports::Port;
 use process::Process;
 pub use process::{LAUNCHER_VARIABLE, end_with_launcher};
@@ -53,8 +54,7 @@ pub struct Cluster {
     pub client: Client,
     /// In the order of the description's.
     processes: Vec<Process>,
-    /// The replicated ledger, unless it is embedded.
-    ledger: Option<tutti_guard::Cluster>,
+    members: Option<tutti_members::Client>,
     _ports: Vec<ports::Port>,
     _lock: File,
 }
@@ -73,7 +73,7 @@ impl Cluster {
         lock.try_lock().ok().with_context(|| format!("a cluster already runs in {}; stop it first", dir.display()))?;
         Description::remove_stale(&dir)?;
 
-        let (mut launch, ports) = Launch::prepare(&dir, options).await?;
+        let (mut launch, ports) = Launch::prepare(&dir, options)?;
         let keys = launch.keys(&dir.join(KEYS), circuits).await?;
         let credentials = dir.join(CREDENTIALS);
         credentials::ensure(&credentials)?;
@@ -93,7 +93,7 @@ impl Cluster {
             processes: plan.nodes(),
         };
         let client = description.client()?;
-        let ledger = (launch.ports.len() > 1).then(|| tutti_guard::Cluster { members: launch.members(), credentials });
+        let site = plan.site();
         let mut cluster = Cluster {
             dir,
             keys,
@@ -101,49 +101,44 @@ impl Cluster {
             description,
             client,
             processes: Vec::new(),
-            ledger,
+            members: site.member_client()?,
             _ports: ports,
             _lock: lock,
         };
+        cluster.start_nodes(launch.member_ports.len())?;
+        let dir = cluster.dir.clone();
+        tokio::select! {
+            prepared = ledger::prepare(&dir, &site, &mut launch) => prepared?,
+            ended = cluster.first_end() => return Err(ended),
+        }
         let spinner = progress::spinner("Starting the nodes, and waiting until the workers hold their keys");
-        if cluster.ledger.is_none() && !launch.ledger_made {
-            let (_, coordinator) = cluster.nodes(Role::Coordinator).next().expect("a cluster has a coordinator");
-            // Earlier releases did not note that they had made an embedded ledger, and its folder may be lost.
-            if !coordinator.log.exists() {
-                tutti_ledger::Ledger::embedded(&coordinator.data_dir)?.declare_new().await?;
-            }
-            launch.ledger_made = true;
-            launch.save(&cluster.dir)?;
-        }
-        let has_lost_every_member = cluster.nodes(Role::Ledger).all(|(_, member)| !member.data_dir.exists());
-        for node in &mut cluster.description.processes {
-            cluster.processes.push(Process::start(node, &[])?);
-        }
-        if let Some(ledger) = cluster.ledger.as_ref().filter(|_| !launch.ledger_made) {
-            tutti_guard::init(ledger).await?;
-            tutti_ledger::Ledger::etcd(&ledger.members, &ledger.credentials)?.declare_new().await?;
-            launch.ledger_made = true;
-            launch.save(&cluster.dir)?;
-        } else if let Some(members) = cluster.ledger.as_ref().filter(|_| has_lost_every_member) {
-            cluster.restore(members).await?;
-        }
+        cluster.start_nodes(cluster.description.processes.len())?;
         cluster.ready(progress::hindrances(&spinner)).await?;
         Ok(cluster)
     }
 
-    /// Fills members that have all lost their folders from the archive.
-    async fn restore(&self, members: &tutti_guard::Cluster) -> Result<()> {
-        let archive = tutti_coordinator::open_archive(&self.dir.join("archive").display().to_string())?;
-        let ledger = tutti_ledger::Ledger::etcd(&members.members, &members.credentials)?.with_archive(archive);
-        if ledger.is_archive_empty().await? {
-            eprintln!(
-                "The ledger's folders are lost, and there is no archive. Run `tutti ledger restore` with a backup."
-            );
-            return Ok(());
+    /// Starts more nodes, in their order, until `count` run.
+    fn start_nodes(&mut self, count: usize) -> Result<()> {
+        for node in &mut self.description.processes[self.processes.len()..count] {
+            self.processes.push(Process::start(node, &[])?);
         }
-        tutti_guard::init(members).await?;
-        // The coordinators then replay the archive, as a lone one does on an empty disk.
-        Ok(ledger.declare_new().await?)
+        Ok(())
+    }
+
+    async fn first_end(&mut self) -> anyhow::Error {
+        loop {
+            if let Err(ended) = self.check_running() {
+                return ended;
+            }
+            tokio::time::sleep(READY_POLL_PERIOD).await;
+        }
+    }
+
+    fn check_running(&mut self) -> Result<()> {
+        if let Some((node, status)) = self.newly_ended().first() {
+            bail!("{} ended ({status}). The end of {}:\n{}", node.name, node.log.display(), log_tail(&node.log));
+        }
+        Ok(())
     }
 
     /// Waits until every node works and every worker holds its keys, then writes `cluster.json`.
@@ -151,9 +146,7 @@ impl Cluster {
     pub async fn ready(&mut self, mut tell: impl FnMut(String)) -> Result<()> {
         let began = Instant::now();
         loop {
-            if let Some((node, status)) = self.newly_ended().first() {
-                bail!("{} ended ({status}). The end of {}:\n{}", node.name, node.log.display(), log_tail(&node.log));
-            }
+            self.check_running()?;
             match self.hindrance((began.elapsed() / 10).clamp(LOOK_TIME_MIN, LOOK_TIME_MAX)).await? {
                 Some(hindrance) => tell(hindrance),
                 None => break,
@@ -182,8 +175,8 @@ impl Cluster {
         if let Some(url) = self.client.unready().await.first() {
             return Ok(Some(format!("the coordinator at {url} is not ready yet")));
         }
-        let Some(ledger) = &self.ledger else { return Ok(None) };
-        Ok(tutti_guard::status(ledger).await?.iter().find(|member| !member.works).map(ToString::to_string))
+        let Some(members) = &self.members else { return Ok(None) };
+        Ok(members.status().await.problems().into_iter().next())
     }
 
     /// A name is revoked for good, so a worker that has one of these makes way for one with the next free name.

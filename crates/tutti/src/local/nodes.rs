@@ -6,9 +6,11 @@ use anyhow::{Result, ensure};
 use rustix::process::{Resource, getrlimit};
 
 use super::launch::Launch;
+use super::ledger::ARCHIVE;
 use super::{Node, Options, Role};
 use crate::credentials::{CREDENTIALS, JOIN_TOKEN};
 use crate::keys::{KEYS, Keys};
+use crate::ledger::Site;
 use crate::{Fleet, logs, settings};
 
 /// Files that a coordinator needs besides one socket for each worker.
@@ -20,7 +22,7 @@ const CROWD_MIN: u32 = 64;
 
 const JOIN_FLAG: &str = "--join-token-file=";
 
-/// What a coordinator's first two ports are for.
+/// What a coordinator's two ports are for.
 #[derive(Clone, Copy)]
 enum Service {
     Api,
@@ -68,15 +70,16 @@ impl<'a> Plan<'a> {
         members.chain(coordinators).chain(workers).collect()
     }
 
-    fn members(&self) -> String {
-        self.launch.members().iter().map(ToString::to_string).collect::<Vec<_>>().join(",")
+    /// Where the archive is. A --coordinator-flag may name another than the cluster's own.
+    pub fn site(&self) -> Site {
+        let given = self.options.coordinator_flag.iter().rev().find_map(|flag| flag.strip_prefix("--archive="));
+        let (members, own) = (self.launch.members(), self.dir.join(ARCHIVE).display().to_string());
+        let archive = members.is_empty().then(|| given.map_or(own, String::from));
+        Site { archive, members, credentials: Some(self.dir.join(CREDENTIALS)), ..Site::default() }
     }
 
     fn member(&self, k: usize) -> Node {
-        let mut flags = vec![format!("--member={k}"), format!("--members={}", self.members())];
-        let etcd = self.options.etcd.as_ref().map(|path| path.canonicalize().unwrap_or(path.clone()));
-        flags.extend(etcd.map(|path| format!("--etcd={}", path.display())));
-        self.node(Role::Ledger, k, flags)
+        self.node(Role::Ledger, k, vec![format!("--member={k}"), format!("--members={}", self.launch.members().join(","))])
     }
 
     fn coordinator(&self, k: usize) -> Node {
@@ -86,9 +89,12 @@ impl<'a> Plan<'a> {
             format!("--keys={}", self.dir.join(KEYS).display()),
             format!("--workers={}", self.fleet.workers),
         ];
-        flags.extend((self.launch.ports.len() > 1).then(|| format!("--ledger={}", self.members())));
-        if !self.options.coordinator_flag.iter().any(|flag| flag == "--no-archive") {
-            flags.push(format!("--archive={}", self.dir.join("archive").display()));
+        flags.push(match self.site() {
+            Site { archive: Some(archive), .. } => format!("--archive={archive}"),
+            Site { members, .. } => format!("--ledger={}", members.join(",")),
+        });
+        if let listening @ [_, _, ..] = &self.addresses(Service::Workers)[..] {
+            flags.extend([format!("--coordinators={}", listening.join(",")), format!("--advertise={}", listening[k])]);
         }
         flags.extend(self.options.api_tls.then(|| "--api-tls".to_owned()));
         self.node(Role::Coordinator, k, overridden(flags, &self.options.coordinator_flag))

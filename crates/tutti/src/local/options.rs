@@ -1,7 +1,5 @@
 //! The flags that say which local cluster to run.
 
-use std::path::PathBuf;
-
 use crate::Request;
 
 #[derive(Clone, Debug, Default, clap::Args)]
@@ -18,9 +16,12 @@ pub struct Options {
     /// Each worker's memory budget [default: an even share of half of the machine's]
     #[arg(long, value_name = "MIB", help_heading = "The nodes")]
     pub worker_memory: Option<usize>,
-    /// One, with an embedded ledger, or three or five, each with an etcd member [default: 1]
+    /// How many coordinators to run, each with a mirror of the ledger [default: as last time, or 1]
     #[arg(long, value_name = "1|3|5", value_parser = one_three_or_five, help_heading = "The nodes")]
-    pub coordinators: Option<usize>,
+    pub coordinators: Option<u8>,
+    /// Keep the ledger's archive on this many members [default: as last time, or in the folder DIR/archive]
+    #[arg(long, value_name = "3|5", value_parser = three_or_five, help_heading = "The nodes")]
+    pub members: Option<u8>,
     /// How many zones the nodes of each role are dealt over [default: one for each coordinator]
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u32).range(1..), help_heading = "The nodes")]
     pub zones: Option<u32>,
@@ -29,9 +30,6 @@ pub struct Options {
     // try a fleet of spot machines: journal/leaving.md.
     #[arg(long, value_name = "PERCENT", value_parser = clap::value_parser!(u32).range(..=100), help_heading = "The nodes")]
     pub spot_percent: Option<u32>,
-    /// The etcd program, for several coordinators [default: the one on the PATH]
-    #[arg(long, value_name = "PATH", help_heading = "The nodes")]
-    pub etcd: Option<PathBuf>,
     /// Serve the API over TLS
     // Lets a client be tried against TLS, as a real cluster should serve it. Off, since this cluster is on one
     // machine, and each client would need api-ca.pem. Turn it on for such a trial. Its cost was not measured. The
@@ -46,6 +44,10 @@ pub struct Options {
     pub worker_flag: Vec<String>,
 }
 
-fn one_three_or_five(text: &str) -> Result<usize, &'static str> {
+fn three_or_five(text: &str) -> Result<u8, &'static str> {
+    text.parse().ok().filter(|count| matches!(count, 3 | 5)).ok_or("choose 3 or 5")
+}
+
+pub fn one_three_or_five(text: &str) -> Result<u8, &'static str> {
     text.parse().ok().filter(|count| matches!(count, 1 | 3 | 5)).ok_or("choose 1, 3 or 5")
 }

@@ -9,7 +9,6 @@
 
 use std::net::{Ipv4Addr, UdpSocket};
 use std::ops::Range;
-use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 use tokio::net::TcpSocket;
@@ -17,9 +16,6 @@ use tokio::net::TcpSocket;
 /// Above most services' ports, and below Linux's ephemeral range unless that was widened.
 const CANDIDATES: Range<u16> = 10_000..32_768;
 const DRAWS_MAX: usize = 10_000;
-/// How long the processes of a cluster that was just stopped may take to let go of their ports, on a busy machine.
-const RELEASE_TIME_MAX: Duration = Duration::from_secs(30);
-const RELEASE_POLL_PERIOD: Duration = Duration::from_millis(20);
 
 /// A TCP port on the loopback address, reserved until this is dropped.
 pub struct Port {
@@ -55,17 +51,6 @@ impl Port {
         tcp.bind(address.into()).ok()?;
         Some(Port { number, _against_launchers: udp, _against_the_kernel: tcp })
     }
-
-    /// A port of the last launch, whose processes may still be ending.
-    pub async fn once_released(number: u16) -> Option<Port> {
-        let began = Instant::now();
-        loop {
-            match Port::exactly(number) {
-                None if began.elapsed() < RELEASE_TIME_MAX => tokio::time::sleep(RELEASE_POLL_PERIOD).await,
-                port => return port,
-            }
-        }
-    }
 }
 
 #[cfg(test)]
@@ -88,22 +73,12 @@ mod tests {
         assert!(TcpSocket::new_v4().unwrap().bind((Ipv4Addr::LOCALHOST, port.number).into()).is_err());
     }
 
-    #[tokio::test]
-    async fn a_port_that_is_held_on_another_address_can_be_resumed_and_is_not_drawn() {
+    #[test]
+    fn a_port_that_is_held_on_another_address_can_be_resumed_and_is_not_drawn() {
         let port = Port::any().unwrap();
         let (number, _held) = (port.number, UdpSocket::bind(("127.0.0.2", port.number)).unwrap());
         drop(port);
-        drop(Port::once_released(number).await.unwrap());
+        drop(Port::exactly(number).unwrap());
         assert!(Port::unused(number).is_none());
-    }
-
-    #[tokio::test]
-    async fn a_port_of_the_last_launch_is_awaited() {
-        let number = Port::any().unwrap().number;
-        let ending_node = TcpListener::bind((Ipv4Addr::LOCALHOST, number)).unwrap();
-        let mut port = std::pin::pin!(Port::once_released(number));
-        assert!(futures::poll!(&mut port).is_pending());
-        drop(ending_node);
-        assert!(port.await.is_some());
     }
 }

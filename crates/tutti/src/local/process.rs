@@ -9,6 +9,7 @@ use rustix::process::{self, Pid, Signal};
 use tokio::process::{Child, Command};
 
 use super::{Node, Role};
+use crate::ledger::MemberFlags;
 use crate::settings;
 
 /// Holds the launcher's pid. It is not a flag, so that anyone can run a node's argv again.
@@ -73,7 +74,7 @@ fn flags_of(role: Role) -> clap::Command {
     match role {
         Role::Coordinator => tutti_coordinator::Options::augment_args(node),
         Role::Worker => tutti_worker::Options::augment_args(node),
-        Role::Ledger => tutti_guard::Options::augment_args(node),
+        Role::Ledger => MemberFlags::augment_args(node),
     }
 }
 

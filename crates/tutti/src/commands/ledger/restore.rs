@@ -1,0 +1,175 @@
+//! `tutti ledger restore` and `fork`.
+
+use std::sync::Arc;
+
+use anyhow::{Result, bail, ensure};
+use tutti_ledger::admin::{self, Copies, Waiting};
+use tutti_records::{BatchId, DEFAULT_QUEUE, LastIds, QueueName, check_queue_name};
+use tutti_store::Store;
+
+use super::report;
+use crate::blocking::blocking;
+use crate::ledger::{self, Founded, Site, Wishes};
+use crate::words::counted;
+
+#[derive(clap::Args)]
+#[group(skip)]
+pub struct Options {
+    /// A backup. May be repeated. With no --last-id, its proofs only fill in ids that an earlier restore has lost
+    #[arg(long, value_name = "BACKUP")]
+    from: Vec<String>,
+    #[command(flatten)]
+    last_ids: LastIdFlags,
+    /// The last entry to keep, if the copies hold histories that conflict. The refusal names each
+    #[arg(long, value_name = "ENTRY", requires = "last_id")]
+    at: Option<String>,
+    #[command(flatten)]
+    lost: Lost,
+    /// Carry the plan out without asking
+    // Lets a script restore. Off, since a restore gives entries up. Turn it on once the plan has been read. There is
+    // no gain to measure: journal/recovery.md.
+    #[arg(long)]
+    yes: bool,
+    #[command(flatten)]
+    site: Site,
+}
+
+#[derive(clap::Args)]
+#[group(skip)]
+pub struct Fork {
+    /// The backup. The archive must be empty
+    #[arg(long, value_name = "BACKUP")]
+    from: String,
+    #[command(flatten)]
+    site: Site,
+}
+
+#[derive(clap::Args)]
+#[group(skip)]
+pub struct LastIdFlags {
+    /// The last id that any client was given, once for each queue. A bare ID is for `default`. No id up to it is used
+    /// again, so if in doubt, go higher
+    #[arg(long, value_name = "[QUEUE=]ID", value_parser = parse_last_id)]
+    last_id: Vec<(QueueName, BatchId)>,
+    /// What becomes of the waiting batches, if one may have been cancelled in an entry that is lost
+    #[arg(long, value_name = "lose|prove", value_parser = ["lose", "prove"], hide_possible_values = true, requires = "last_id")]
+    waiting: Option<String>,
+}
+
+#[derive(clap::Args)]
+#[group(skip)]
+pub struct Lost {
+    /// The mirrors that do not answer are gone for good, so rely on the others and the archive
+    // Goes on without most mirrors. Off, since one that is merely cut off may hold entries that the archive has lost.
+    // Turn it on once those disks cannot come back: journal/recovery.md.
+    #[arg(long)]
+    lost: bool,
+}
+
+impl Options {
+    pub async fn run(self) -> Result<()> {
+        let Options { from, last_ids: flags, at, lost, yes, site } = self;
+        site.await_members().await?;
+        if has_old(&from).await? {
+            return import(&site, Wishes { from, last_ids: flags.parse()?, waiting: flags.waiting() }).await;
+        }
+        let (_locks, backups) = (site.lock()?, open_all(&from)?);
+        let Some(last_ids) = flags.parse()? else {
+            ensure!(
+                !from.is_empty(),
+                "give --last-id, with the last id that any client was given. Lost disks need no restore: their \
+                 coordinators and members refill themselves. If only the archive is lost, run `tutti ledger init --new-archive`"
+            );
+            let added = admin::add_abandoned(&lost.copies(&site).await?, backups).await?;
+            println!("Added {}. The leader brings back each lost proof that is among them.", counted(added, "object"));
+            return Ok(());
+        };
+        site.make_archive()?;
+        let copies = lost.copies(&site).await?;
+        let wishes = admin::Wishes { last_ids, at, waiting: flags.waiting(), now_ms: ledger::now_ms(), fork: None };
+        let plan = admin::plan_restore(&copies, backups, wishes).await?;
+        println!("{plan}");
+        ensure!(yes || agrees().await?, "nothing was changed; answer `yes`, or add --yes");
+        site.race().await?;
+        let view = plan.carry_out().await?;
+        println!("Restored.");
+        report::print_next_ids(&view.state().last_ids());
+        Ok(())
+    }
+}
+
+impl Fork {
+    pub async fn run(self) -> Result<()> {
+        let Fork { from, site } = self;
+        site.await_members().await?;
+        ensure!(!site.has_ledger().await?, "the archive has a ledger already; a fork needs an empty one of its own");
+        ensure!(!tutti_import::is_old(&from).await?, "{from} is an earlier version's; import it with `tutti ledger init --from`");
+        let (backups, fork) = (open_all(&[from])?, Some((ledger::new_id(), site.mirrors())));
+        site.make_archive()?;
+        site.race().await?;
+        let wishes = admin::Wishes { last_ids: LastIds::default(), at: None, waiting: None, now_ms: ledger::now_ms(), fork };
+        let copies = Copies::new(site.archive()?);
+        let view = admin::plan_restore(&copies, backups, wishes).await?.carry_out().await?;
+        println!("The archive has a ledger of its own, {}.", view.state().ledger());
+        report::print_next_ids(&view.state().last_ids());
+        Ok(())
+    }
+}
+
+/// An import gives nothing up, since it writes only to an archive that has no ledger.
+async fn import(site: &Site, wishes: Wishes) -> Result<()> {
+    ensure!(wishes.last_ids.is_some(), "an earlier version's backup needs --last-id, the last id that any client was given");
+    let Founded::Imported(summary) = site.found(site.mirrors(), wishes).await? else {
+        bail!("the archive has a ledger, and an earlier version's backup goes only into an empty one; nothing was changed")
+    };
+    println!("{summary}");
+    Ok(())
+}
+
+async fn has_old(places: &[String]) -> Result<bool> {
+    for place in places {
+        if tutti_import::is_old(place).await? {
+            return Ok(true);
+        }
+    }
+    Ok(false)
+}
+
+fn open_all(places: &[String]) -> Result<Vec<Arc<dyn Store>>> {
+    places.iter().map(|place| ledger::open(place)).collect()
+}
+
+async fn agrees() -> Result<bool> {
+    eprint!("Carry this out? Answer yes or no: ");
+    let answer = blocking(|| std::io::stdin().lines().next()).await.transpose()?;
+    eprintln!();
+    Ok(answer.is_some_and(|answer| ["y", "yes"].contains(&&*answer.trim().to_lowercase())))
+}
+
+impl Lost {
+    pub async fn copies(&self, site: &Site) -> Result<Copies> {
+        let copies = site.copies().await?;
+        Ok(if self.lost { copies.with_lost_mirrors() } else { copies })
+    }
+}
+
+impl LastIdFlags {
+    /// `None` if no --last-id is given.
+    pub fn parse(&self) -> Result<Option<LastIds>> {
+        let mut last_ids = LastIds::default();
+        for (queue, id) in &self.last_id {
+            ensure!(last_ids.0.insert(queue.clone(), *id).is_none(), "give only one --last-id for `{queue}`");
+        }
+        Ok((!last_ids.0.is_empty()).then_some(last_ids))
+    }
+
+    pub fn waiting(&self) -> Option<Waiting> {
+        self.waiting.as_ref().map(|choice| if choice == "lose" { Waiting::Lose } else { Waiting::Prove })
+    }
+}
+
+fn parse_last_id(text: &str) -> Result<(QueueName, BatchId), String> {
+    let (queue, id) = text.split_once('=').unwrap_or((DEFAULT_QUEUE, text));
+    check_queue_name(queue)?;
+    Ok((queue.into(), id.parse().map_err(|_| format!("`{id}` is not a batch's id"))?))
+}

@@ -1,0 +1,148 @@
+//! `tutti ledger status`.
+
+use std::collections::BTreeMap;
+
+use anyhow::{Context, Result, ensure};
+use serde::Serialize;
+use tutti_ledger::{View, admin};
+use tutti_records::BatchId;
+
+use crate::ledger::{self, Site};
+use crate::words::counted;
+
+#[derive(clap::Args)]
+#[group(skip)]
+#[command(after_help = "Exits with 0 only if every copy and member that it is given works.")]
+pub struct Options {
+    /// Read every object of this backup instead, or of any other copy. Nothing is written
+    #[arg(long, value_name = "BACKUP")]
+    from: Option<String>,
+    /// Print JSON
+    // Gives a script fields to read. Off, since people read the text. Turn it on in scripts. There is no gain to
+    // measure. No journal entry covers it.
+    #[arg(long)]
+    json: bool,
+    #[command(flatten)]
+    site: Site,
+}
+
+#[derive(Default, Serialize)]
+struct Report {
+    #[serde(flatten)]
+    log: Option<Log>,
+    copies: Vec<Copy>,
+    #[serde(flatten)]
+    members: Option<tutti_members::Status>,
+    problems: Vec<String>,
+}
+
+#[derive(Serialize)]
+struct Log {
+    ledger: String,
+    entry: String,
+    mirrors: u8,
+    queues: BTreeMap<String, Queue>,
+}
+
+#[derive(Serialize)]
+struct Queue {
+    last_id: BatchId,
+    last_published: BatchId,
+    waiting: usize,
+}
+
+#[derive(Serialize)]
+struct Copy {
+    name: String,
+    mirror: Option<u8>,
+    last: Option<String>,
+    problem: Option<String>,
+}
+
+impl Options {
+    pub async fn run(self) -> Result<()> {
+        let report = match &self.from {
+            Some(backup) => Report::of_backup(backup).await?,
+            None => Report::of_site(&self.site).await?,
+        };
+        if self.json {
+            println!("{}", serde_json::to_string_pretty(&report)?);
+        } else {
+            report.print();
+        }
+        ensure!(report.problems.is_empty(), "{}", report.problems.join("; "));
+        if !self.json {
+            println!("\n{}", if self.from.is_some() { "Every object is sound.".into() } else { report.verdict() });
+        }
+        Ok(())
+    }
+}
+
+impl Report {
+    async fn of_backup(place: &str) -> Result<Self> {
+        ensure!(
+            !tutti_import::is_old(place).await?,
+            "{place} is an earlier version's. To check it, import it into a scratch folder: `tutti ledger init --archive \
+             FOLDER --from {place}`"
+        );
+        let view = admin::check(ledger::open(place)?).await.with_context(|| format!("{place} is no whole backup"))?;
+        Ok(Report { log: Some(Log::of(&view)), ..Report::default() })
+    }
+
+    async fn of_site(site: &Site) -> Result<Self> {
+        let (copies, members) = (site.copies().await?, site.member_client()?);
+        let members = futures::future::OptionFuture::from(members.as_ref().map(|members| members.status()));
+        let (status, members) = tokio::join!(admin::status(&copies), members);
+        let status = status?;
+        let copies = status.copies.into_iter().map(|copy| Copy {
+            name: copy.name,
+            mirror: copy.mirror,
+            last: copy.last.map(|last| last.to_string()),
+            problem: copy.problem,
+        });
+        let mut report = Report { log: status.view.as_ref().map(Log::of), copies: copies.collect(), members, problems: vec![] };
+        let of_copies = report.copies.iter().filter_map(|it| Some(format!("{}: {}", it.name, it.problem.as_ref()?)));
+        let of_members = report.members.iter().flat_map(tutti_members::Status::problems);
+        report.problems = status.problem.into_iter().chain(of_copies).chain(of_members).collect();
+        Ok(report)
+    }
+
+    fn print(&self) {
+        if let Some(Log { ledger, entry, mirrors, queues }) = &self.log {
+            println!("ledger     {ledger}, with {}, up to entry {entry}", counted((*mirrors).into(), "mirror"));
+            for (name, Queue { last_id, waiting, .. }) in queues {
+                println!("queue      {name} is at batch {last_id}, with {waiting} waiting");
+            }
+        }
+        for Copy { name, last, problem, .. } in &self.copies {
+            let extent = last.as_ref().map(|last| format!(", up to entry {last}")).unwrap_or_default();
+            match problem {
+                None => println!("copy       {name} works{extent}"),
+                Some(problem) => println!("copy       {name} DOES NOT WORK{extent}: {problem}"),
+            }
+        }
+        self.members.iter().for_each(|members| println!("{members}"));
+    }
+
+    /// What may be stopped, when nothing is wrong.
+    fn verdict(&self) -> &'static str {
+        let asked = self.copies.iter().filter(|copy| copy.mirror.is_some()).count();
+        match self.log.as_ref().map_or(0, |log| usize::from(log.mirrors)) {
+            mirrors if asked < mirrors => "These copies work. To learn whether a coordinator can be spared, give all --coordinators.",
+            1 => "Every copy works. The one coordinator cannot be spared, but its disk can.",
+            _ => "Every copy works, so any one coordinator may be stopped.",
+        }
+    }
+}
+
+impl Log {
+    fn of(view: &View) -> Self {
+        let state = view.state();
+        let queue = |(name, last_id): (&tutti_records::QueueName, _)| {
+            let (last_published, waiting) = (state.progress(name).last_published, state.batches(name).count());
+            (name.to_string(), Queue { last_id, last_published, waiting })
+        };
+        let queues = state.last_ids().iter().map(queue).collect();
+        Log { ledger: state.ledger().to_string(), entry: view.position().to_string(), mirrors: state.mirrors(), queues }
+    }
+}
