@@ -18,7 +18,7 @@ use tutti_kernels::Backend;
 use tutti_keys::{
     FIRST_KEYS, INSECURE_WARNING, KeyKind, KeySet, KeyStore, Secrecy, VERIFYING_KEY_FILE, VERIFYING_KEYS_FILE,
 };
-use tutti_ledger::{DEFAULT_QUEUE, check_queue_name};
+use tutti_records::{DEFAULT_QUEUE, check_queue_name};
 
 use crate::connection::Api;
 use crate::description::{Description, LAUNCH_FILE};

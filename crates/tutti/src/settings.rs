@@ -102,10 +102,8 @@ fn alternatives(command: &str, flag: &str) -> &'static [&'static str] {
         ) => &["url"],
         ("export-verifier", "dir") => &["url", "keys", "key"],
         ("export-verifier", "keys" | "queue") => &["key"],
-        // Another archive is another ledger, whose mirrors the settings do not name. But `init` must hear of the mirrors.
-        ("status" | "repair" | "mirrors" | "backup" | "restore" | "fork", "archive" | "members") => {
-            &["coordinators", "data-dir"]
-        }
+        // A trial in a scratch archive must not write to the mirrors that the settings name.
+        ("restore" | "fork", "archive" | "members") => &["coordinators", "data-dir"],
         ("status" | "repair" | "mirrors" | "backup" | "restore", "data-dir") => &["coordinators"],
         (_, "dir") => &["url", "keys", "credentials"],
         (_, "token-file") => &["token"],

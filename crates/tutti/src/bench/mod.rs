@@ -29,7 +29,7 @@ use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 use trial::{Record, Trial};
 use tutti_client::Client;
-use tutti_ledger::DEFAULT_QUEUE;
+use tutti_records::DEFAULT_QUEUE;
 use upload::Upload;
 use usage::Usage;
 

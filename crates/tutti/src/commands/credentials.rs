@@ -3,7 +3,7 @@
 use std::path::{Path, PathBuf};
 
 use anyhow::Result;
-use tutti_ledger::{DEFAULT_QUEUE, check_queue_name};
+use tutti_records::{DEFAULT_QUEUE, check_queue_name};
 use tutti_net::credentials::{Authority, JoinTokens, TokenRole, Tokens, lock, rotation, workers};
 
 use crate::credentials::CREDENTIALS;

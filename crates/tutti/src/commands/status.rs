@@ -9,7 +9,7 @@ use anyhow::{Context, Result, ensure};
 use time::OffsetDateTime;
 use tutti_api::Credentials;
 use tutti_client::{Client, Status};
-use tutti_ledger::DEFAULT_QUEUE;
+use tutti_records::DEFAULT_QUEUE;
 
 use crate::connection::{BRIEFLY, Connection};
 use crate::roster::{Groups, Roster};

@@ -162,7 +162,7 @@ impl Options {
     }
 
     fn note_for(&self, client: &Client, batch: &[u8]) -> Option<Note> {
-        let queue = self.connection.queue.as_deref().unwrap_or(tutti_ledger::DEFAULT_QUEUE);
+        let queue = self.connection.queue.as_deref().unwrap_or(tutti_records::DEFAULT_QUEUE);
         Note::open(&self.file, batch, queue, self.rewind, client.token()).ok()
     }
 

@@ -77,7 +77,7 @@ impl Site {
 
     /// The latest ledger of an earlier version in the archive, the data folders or `from`.
     pub async fn old_ledger(&self, from: Vec<String>) -> Result<Option<Source>> {
-        Ok(tutti_import::find(Places { archive: self.archive()?, data_dirs: self.data_dir.clone(), from }).await?)
+        Ok(tutti_import::find(Places { archive: self.archive()?, data_dirs: self.data_dir.clone(), from, open: super::store_at }).await?)
     }
 
     /// Fails unless the archive can order a log.

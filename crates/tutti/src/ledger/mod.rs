@@ -13,7 +13,7 @@ use anyhow::{Context, Result, bail, ensure};
 use tutti_ledger::admin::Copies;
 use tutti_records::LedgerId;
 use tutti_store::remote::{Remote, Tls};
-use tutti_store::{Folder, Store};
+use tutti_store::{Folder, PlaceError, Store};
 
 use self::address::check_list;
 pub use self::address::parse_address;
@@ -143,7 +143,16 @@ fn lock(dir: &Path) -> Result<File> {
 
 /// The archive or backup in a folder or a bucket. Nothing is read or made yet.
 pub fn open(place: &str) -> Result<Arc<dyn Store>> {
-    Ok(tutti_store::open(place, tutti_keys::open_object_store)?)
+    Ok(store_at(place)?)
+}
+
+fn store_at(place: &str) -> Result<Arc<dyn Store>, PlaceError> {
+    tutti_store::open(place, tutti_keys::open_object_store)
+}
+
+/// Whether `place` holds an earlier version's data.
+pub async fn is_old(place: &str) -> Result<bool> {
+    Ok(tutti_import::is_old(place, store_at).await?)
 }
 
 /// The same, but a missing folder is made.

@@ -6,7 +6,7 @@ use anyhow::{Result, bail, ensure};
 use tutti_ledger::admin;
 
 use super::launch::Launch;
-use crate::ledger::{Founded, Site, Wishes};
+use crate::ledger::{Founded, Site, Wishes, is_old};
 
 /// The folder in a cluster's that is its archive, unless members are.
 pub const ARCHIVE: &str = "archive";
@@ -41,7 +41,7 @@ pub async fn prepare(dir: &Path, site: &Site, launch: &mut Launch) -> Result<()>
 async fn import_or_begin(dir: &Path, site: &Site, launch: &Launch) -> Result<()> {
     let own = dir.join(ARCHIVE).display().to_string();
     let is_elsewhere = site.archive.as_ref() != Some(&own) && dir.join(ARCHIVE).exists();
-    let from = Vec::from_iter((is_elsewhere && tutti_import::is_old(&own).await?).then_some(own));
+    let from = Vec::from_iter((is_elsewhere && is_old(&own).await?).then_some(own));
     // Some earlier versions did not note that they had made a ledger.
     if launch.ledger_made || dir.join("logs/coordinator-0.log").exists() {
         site.make_archive()?;

@@ -7,7 +7,7 @@ use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
 use serde::Deserialize;
-use tutti_ledger::{DEFAULT_QUEUE, check_queue_name};
+use tutti_records::{DEFAULT_QUEUE, check_queue_name};
 
 use crate::bench::faults::Fault as Kind;
 use crate::files;

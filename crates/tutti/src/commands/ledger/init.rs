@@ -51,7 +51,7 @@ impl Options {
                 println!("The archive has a ledger already, and nothing was changed.");
             }
             Founded::Empty => {
-                println!("The ledger is ready, for {}.", crate::words::counted(site.mirrors().into(), "coordinator"));
+                println!("The ledger is ready, for {}.", crate::words::counted(site.mirrors(), "coordinator"));
                 if let Some(skipped) = skipped {
                     report::print_next_ids(&skipped);
                     println!("Before clients return, repeat every revocation, and every change of a queue or its keys.");

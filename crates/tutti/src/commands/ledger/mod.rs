@@ -69,7 +69,7 @@ impl Options {
             Command::Mirrors { count, lost, site } => {
                 let _locks = site.lock()?;
                 admin::set_mirrors(&lost.copies(&site).await?, count).await?;
-                println!("The ledger has {}. Any other coordinator may go.", crate::words::counted(count.into(), "mirror"));
+                println!("The ledger has {}. Any other coordinator may go.", crate::words::counted(count, "mirror"));
             }
             Command::Backup(options) => options.run().await?,
             Command::Restore(options) => options.run().await?,

@@ -103,7 +103,7 @@ impl Fork {
         let Fork { from, site } = self;
         site.await_members().await?;
         ensure!(!site.has_ledger().await?, "the archive has a ledger already; a fork needs an empty one of its own");
-        ensure!(!tutti_import::is_old(&from).await?, "{from} is an earlier version's; import it with `tutti ledger init --from`");
+        ensure!(!ledger::is_old(&from).await?, "{from} is an earlier version's; import it with `tutti ledger init --from`");
         let (backups, fork) = (open_all(&[from])?, Some((ledger::new_id(), site.mirrors())));
         site.make_archive()?;
         site.race().await?;
@@ -128,7 +128,7 @@ async fn import(site: &Site, wishes: Wishes) -> Result<()> {
 
 async fn has_old(places: &[String]) -> Result<bool> {
     for place in places {
-        if tutti_import::is_old(place).await? {
+        if ledger::is_old(place).await? {
             return Ok(true);
         }
     }

@@ -81,7 +81,7 @@ impl Options {
 impl Report {
     async fn of_backup(place: &str) -> Result<Self> {
         ensure!(
-            !tutti_import::is_old(place).await?,
+            !ledger::is_old(place).await?,
             "{place} is an earlier version's. To check it, import it into a scratch folder: `tutti ledger init --archive \
              FOLDER --from {place}`"
         );
@@ -109,7 +109,7 @@ impl Report {
 
     fn print(&self) {
         if let Some(Log { ledger, entry, mirrors, queues }) = &self.log {
-            println!("ledger     {ledger}, with {}, up to entry {entry}", counted((*mirrors).into(), "mirror"));
+            println!("ledger     {ledger}, with {}, up to entry {entry}", counted(mirrors, "mirror"));
             for (name, Queue { last_id, waiting, .. }) in queues {
                 println!("queue      {name} is at batch {last_id}, with {waiting} waiting");
             }
