@@ -142,7 +142,7 @@ impl<'a> Call<'a> {
     /// The flags that must not be taken from the settings.
     fn ignored(&self) -> BTreeSet<String> {
         self.flags(|arg| {
-            self.is_overridden(arg) || self.is_the_members(arg) || (self.is_the_coordinators(arg) && self.source(arg) == Some(Source::File(0)))
+            self.is_overridden(arg) || self.is_the_members(arg) || self.lists_nodes(arg) || (self.is_the_coordinators(arg) && self.source(arg) == Some(Source::File(0)))
         })
     }
 
@@ -194,19 +194,30 @@ impl<'a> Call<'a> {
         };
         self.source(strong) > self.source(weak)
             && !self.is_the_members(strong)
+            && !self.lists_nodes(strong)
             && !self.is_switched_off(strong)
             && (is_listed || is_wrong_queues() || conflicts(strong, weak) || conflicts(weak, strong))
     }
 
     /// Whether a flag that takes no value is set to `false`, which chooses no alternative.
     fn is_switched_off(&self, arg: &Arg) -> bool {
-        let flag = arg.get_long().unwrap_or_default();
-        let value = match self.source(arg) {
-            Some(Source::Environment) => std::env::var(variable(flag)).ok(),
-            Some(Source::File(depth)) => self.value_in_file(depth, flag),
-            Some(Source::CommandLine) | None => None,
-        };
-        !arg.get_action().takes_values() && value.is_some_and(|value| value != "true")
+        !arg.get_action().takes_values() && self.setting(arg).is_some_and(|value| value != "true")
+    }
+
+    /// Whether the settings list a fleet's nodes under a flag by which this command counts a local cluster's.
+    fn lists_nodes(&self, arg: &Arg) -> bool {
+        matches!((self.command.get_name(), arg.get_long()), ("up" | "bench", Some("coordinators" | "members")))
+            && self.setting(arg).is_some_and(|value| value.contains(':'))
+    }
+
+    /// A flag's value, if that comes from the environment or the file.
+    fn setting(&self, arg: &Arg) -> Option<String> {
+        let flag = arg.get_long()?;
+        match self.source(arg)? {
+            Source::Environment => std::env::var(variable(flag)).ok(),
+            Source::File(depth) => self.value_in_file(depth, flag),
+            Source::CommandLine => None,
+        }
     }
 
     /// Of a list, the first value.

@@ -283,7 +283,7 @@ impl<F: PaymentField> Sequencer<F> {
         }
         match outcome {
             Err(error @ Error::Rejected { status: 410, .. }) => Err(error).context(format!(
-                "an outcome was pruned before it was read; raise --keep-outcomes. To send its block again, run `rewind {}`",
+                "the cluster no longer has an outcome that was not read yet. To send its block again, run `rewind {}`",
                 self.progress.proven
             )),
             outcome => Ok(outcome?),

@@ -23,9 +23,7 @@ const PATIENCE: Duration = Duration::from_secs(240);
 const KEY: &str = "keys/verifying-key.hex";
 
 fn main() -> ExitCode {
-    // A guard starts its lobby with none of this environment.
-    let is_lobby = std::env::args().nth(1).is_some_and(|argument| argument == "ledger_lobby");
-    if is_lobby || std::env::var_os(AS_TUTTI).is_some() {
+    if std::env::var_os(AS_TUTTI).is_some() {
         return tutti::main(tutti::Builtin);
     }
     let test = Trial::test("every_block_is_proven_whatever_fails", || {
@@ -56,8 +54,8 @@ fn main() -> ExitCode {
         another_rollup_with_the_same_last_id_keeps_its_chain();
         Ok(())
     });
-    let pruned = Trial::test("a_cancelled_block_is_sent_again_though_the_last_receipts_id_is_pruned", || {
-        a_cancelled_block_is_sent_again_though_the_last_receipts_id_is_pruned();
+    let pruned = Trial::test("a_cancelled_block_is_sent_again_though_the_last_receipts_id_is_lost", || {
+        a_cancelled_block_is_sent_again_though_the_last_receipts_id_is_lost();
         Ok(())
     });
     let pending = Trial::test("a_pending_rewind_leaves_another_rollups_chain_alone", || {
@@ -146,7 +144,7 @@ fn main() -> ExitCode {
     libtest_mimic::run(&Arguments::from_args(), trials).exit_code()
 }
 
-/// Block 2 is in flight. The tests in which a restore loses something run with no archive.
+/// Block 2 is in flight.
 fn a_cluster_that_has_an_archive_loses_its_disks_unnoticed() {
     let rollup = Rollup::start("");
     succeeds(rollup.sequencer("make-up --blocks 3 --payments 2"));
@@ -224,12 +222,12 @@ fn a_refusal_gives_leave_to_take_over_only_that_queue() {
 
 /// The backup has one proof on each queue. After the restore, the id of the last receipt shows as lost on both.
 fn ids_that_a_restore_skipped_give_no_leave_to_take_a_queue_over() {
-    let flags = "--coordinator-flag=--no-archive --coordinator-flag=--workers-needed=0";
+    let flags = "--coordinator-flag=--workers-needed=0";
     let rollup = Rollup::start(flags);
     let dir = &rollup.dir.path().to_owned();
     let patiently = |args: &str| succeeds(tutti(dir, &format!("{args} --timeout {}", PATIENCE.as_secs())));
     let ledger = |args: &str| {
-        succeeds(tutti(dir, &format!("ledger {args} --data-dir data/coordinator-0 --credentials credentials")))
+        succeeds(tutti(dir, &format!("ledger {args} --data-dir data/coordinator-0 --archive archive")))
     };
     patiently("queue add theirs --keys-folder first --background --force");
     succeeds(tutti(dir, "generate --dir . --seed 1 --out stray"));
@@ -242,8 +240,8 @@ fn ids_that_a_restore_skipped_give_no_leave_to_take_a_queue_over() {
     succeeds(rollup.run_until(3, KEY));
     let restore = |rollup: Rollup, last_id: u64| {
         succeeds(tutti(dir, "down --dir ."));
-        fs::remove_dir_all(dir.join("data")).unwrap();
-        ledger(&format!("restore --from backup --last-id default={last_id} --last-id theirs={last_id}"));
+        lose_every_copy(dir);
+        ledger(&format!("restore --yes --waiting prove --from backup --last-id default={last_id} --last-id theirs={last_id}"));
         Rollup::start_in(rollup.dir, flags)
     };
 
@@ -284,13 +282,13 @@ fn blocks_in_flight_outlast_a_change_to_blobs_and_back() {
 
 /// Block 2 waits in the backup, with its idempotency key. It may have been proven since, so its cancel shows as lost.
 fn a_block_that_is_cancelled_after_a_restore_is_sent_again() {
-    let rollup = Rollup::start("--coordinator-flag=--no-archive --coordinator-flag=--workers-needed=0");
+    let rollup = Rollup::start("--coordinator-flag=--workers-needed=0");
     let dir = rollup.dir.path();
     let nodes = rollup.description["processes"].as_array().unwrap();
     let node = nodes.iter().find(|node| node["role"] == "coordinator").unwrap();
     let argv: Vec<String> = serde_json::from_value(node["argv"].clone()).unwrap();
     let ledger =
-        |args: &str| tutti(dir, &format!("ledger {args} --data-dir data/coordinator-0 --credentials credentials"));
+        |args: &str| tutti(dir, &format!("ledger {args} --data-dir data/coordinator-0 --archive archive"));
     succeeds(rollup.sequencer("make-up --blocks 2 --payments 2"));
     succeeds(rollup.run_until(1, KEY));
 
@@ -299,9 +297,10 @@ fn a_block_that_is_cancelled_after_a_restore_is_sent_again() {
     eventually("block 2 is saved", || rollup.status()["last_accepted"] == 2);
     drop(running);
     kill_process(Pid::from_raw(node["pid"].as_i64().unwrap() as i32).unwrap(), Signal::KILL).unwrap();
-    eventually("the coordinator has ended", || ledger("backup --out backup").output().unwrap().status.success());
-    fs::remove_dir_all(dir.join("data/coordinator-0")).unwrap();
-    succeeds(ledger("restore --from backup --last-id 2"));
+    eventually("the coordinator has ended", || fs::File::open(dir.join("data/coordinator-0/lock")).unwrap().try_lock().is_ok());
+    succeeds(ledger("backup --out backup"));
+    lose_every_copy(dir);
+    succeeds(ledger("restore --yes --waiting prove --from backup --last-id 2"));
     let _coordinator = Running(tutti(dir, "").args(&argv[1..]).spawn().unwrap());
     fails_saying(tutti(dir, &format!("cancel 2 --timeout {}", PATIENCE.as_secs())), "will get no new proof");
     rollup.signal_workers(Signal::CONT);
@@ -313,14 +312,14 @@ fn a_block_that_is_cancelled_after_a_restore_is_sent_again() {
 
 /// Block 2 waits in the backup. Until it is proven again, nobody knows where the chain ends. The proof of block 3 is lost.
 fn a_pending_rewind_waits_for_a_restored_cluster_to_catch_up() {
-    let rollup = Rollup::start("--coordinator-flag=--no-archive --coordinator-flag=--workers-needed=0");
+    let rollup = Rollup::start("--coordinator-flag=--workers-needed=0");
     let dir = rollup.dir.path();
     let nodes = rollup.description["processes"].as_array().unwrap();
     let node = nodes.iter().find(|node| node["role"] == "coordinator").unwrap();
     let argv: Vec<String> = serde_json::from_value(node["argv"].clone()).unwrap();
     let start_coordinator = || Running(tutti(dir, "").args(&argv[1..]).spawn().unwrap());
     let ledger =
-        |args: &str| tutti(dir, &format!("ledger {args} --data-dir data/coordinator-0 --credentials credentials"));
+        |args: &str| tutti(dir, &format!("ledger {args} --data-dir data/coordinator-0 --archive archive"));
     succeeds(rollup.sequencer("make-up --blocks 3 --payments 2"));
     succeeds(rollup.run_until(1, KEY));
 
@@ -329,7 +328,8 @@ fn a_pending_rewind_waits_for_a_restored_cluster_to_catch_up() {
     eventually("block 2 is saved", || rollup.status()["last_accepted"] == 2);
     drop(running);
     kill_process(Pid::from_raw(node["pid"].as_i64().unwrap() as i32).unwrap(), Signal::KILL).unwrap();
-    eventually("the coordinator has ended", || ledger("backup --out backup").output().unwrap().status.success());
+    eventually("the coordinator has ended", || fs::File::open(dir.join("data/coordinator-0/lock")).unwrap().try_lock().is_ok());
+    succeeds(ledger("backup --out backup"));
     let coordinator = start_coordinator();
     rollup.signal_workers(Signal::CONT);
     succeeds(rollup.run_until(3, KEY));
@@ -337,8 +337,8 @@ fn a_pending_rewind_waits_for_a_restored_cluster_to_catch_up() {
 
     rollup.signal_workers(Signal::STOP);
     drop(coordinator);
-    fs::remove_dir_all(dir.join("data/coordinator-0")).unwrap();
-    succeeds(ledger("restore --from backup --last-id 3"));
+    lose_every_copy(dir);
+    succeeds(ledger("restore --yes --waiting prove --from backup --last-id 3"));
     let _coordinator = start_coordinator();
     assert_eq!(rollup.status()["last_published"], 1);
     let run = rollup.run_until(3, KEY);
@@ -351,24 +351,23 @@ fn a_pending_rewind_waits_for_a_restored_cluster_to_catch_up() {
     assert_eq!(rollup.proven_ids(), [1, 2, 4]);
 }
 
-/// A restore with no backup has lost the proof of block 1, so nothing keeps its id from being pruned.
-fn a_cancelled_block_is_sent_again_though_the_last_receipts_id_is_pruned() {
+/// A restore with no backup has lost the proof of block 1.
+fn a_cancelled_block_is_sent_again_though_the_last_receipts_id_is_lost() {
     let flags =
-        "--coordinator-flag=--no-archive --coordinator-flag=--workers-needed=0 --coordinator-flag=--keep-outcomes=1";
+        "--coordinator-flag=--workers-needed=0";
     let rollup = Rollup::start(flags);
     succeeds(rollup.sequencer("make-up --blocks 2 --payments 2"));
     succeeds(rollup.run_until(1, KEY));
     let rollup = rollup.restore(1, flags);
     rollup.cancel_unseen(2);
     rollup.signal_workers(Signal::CONT);
-    eventually("batch 1 is pruned", || rollup.status()["last_pruned"] == 1);
     succeeds(rollup.run_until(2, KEY));
     assert_eq!(rollup.proven_ids(), [1, 3]);
 }
 
 /// A restore loses the batch of block 2 before the sequencer has its receipt, and block 3 is saved after the restore.
 fn a_block_that_was_sent_after_a_lost_one_is_sent_again() {
-    let flags = "--coordinator-flag=--no-archive --coordinator-flag=--workers-needed=0";
+    let flags = "--coordinator-flag=--workers-needed=0";
     let rollup = Rollup::start(flags);
     let progress = rollup.dir.path().join("rollup/progress.json");
     succeeds(rollup.sequencer("make-up --blocks 3 --payments 2"));
@@ -659,6 +658,10 @@ fn receipts_outlive_the_progress(rollup: &Rollup) {
     assert_eq!(fs::read(path("abandoned/12.1.json")).unwrap(), receipt);
 }
 
+fn lose_every_copy(dir: &Path) {
+    ["archive", "data/coordinator-0"].iter().for_each(|copy| fs::remove_dir_all(dir.join(copy)).unwrap());
+}
+
 /// A cluster, with the sequencer's folder inside its own.
 struct Rollup {
     _cluster: Running,
@@ -684,12 +687,12 @@ impl Rollup {
         Rollup { _cluster: cluster, description, dir }
     }
 
-    /// Loses every disk of the cluster, and restores its ledger with no backup.
+    /// Loses every copy of the ledger, and carries its ids on with no backup.
     fn restore(self, last_id: u64, flags: &str) -> Self {
         succeeds(tutti(self.dir.path(), "down --dir ."));
-        fs::remove_dir_all(self.dir.path().join("data")).unwrap();
-        let ledger = "--data-dir data/coordinator-0 --credentials credentials";
-        succeeds(tutti(self.dir.path(), &format!("ledger restore --last-id {last_id} {ledger}")));
+        lose_every_copy(self.dir.path());
+        let ledger = "--data-dir data/coordinator-0 --archive archive";
+        succeeds(tutti(self.dir.path(), &format!("ledger init --last-id {last_id} {ledger}")));
         Self::start_in(self.dir, flags)
     }
 

@@ -96,7 +96,9 @@ impl Site {
     }
 
     fn tls(&self) -> Result<Tls> {
-        Ok(Tls::load(self.credentials.as_deref().context("give --credentials, the folder that `tutti setup` made")?)?)
+        let flag = if self.members.is_empty() { "--coordinators" } else { "--members" };
+        let missing = format!("{flag} needs --credentials, the folder that `tutti setup` made");
+        Ok(Tls::load(self.credentials.as_deref().context(missing)?)?)
     }
 
     /// The archive and the mirrors. To write to them, take [`Site::lock`] first.

@@ -9,8 +9,41 @@ use std::thread;
 use std::time::Duration;
 
 use rustix::process::Signal;
+use tutti_client::Batch;
 
 use crate::support::*;
+
+#[tokio::test]
+async fn without_its_archive_a_cluster_serves_published_proofs_and_answers_503_to_the_rest() {
+    for flags in ["--coordinators 1", "--coordinators 3", "--coordinators 3 --members 3"] {
+        let mut cluster = Cluster::start(&format!("{TINY} --workers 2 {flags}")).await;
+        let (first, away) = (cluster.prove(1).await, cluster.dir().join("away"));
+        for name in cluster.names("coordinator") {
+            eventually("it has the proof", async || cluster.status_code(&name, "/v1/outcomes").await == Some(200)).await;
+        }
+        cluster.end_all("ledger").await;
+        let was_folder = fs::rename(cluster.archive(), &away).is_ok();
+
+        for name in cluster.names("coordinator") {
+            let proof = cluster.request(&name, "GET", "/v1/batches/1").send().await.unwrap().bytes().await.unwrap();
+            assert_eq!(serde_json::from_slice::<Batch>(&proof).unwrap(), first);
+            let read = cluster.request(&name, "GET", "/v1/batches/2");
+            let upload = cluster.request(&name, "PUT", "/v1/batches/2").body(cluster.generate(2));
+            for request in [read, upload] {
+                assert_eq!(request.send().await.unwrap().status(), 503);
+            }
+        }
+        let status = async || cluster.request("coordinator-0", "GET", "/v1/status").send().await.unwrap().text().await;
+        eventually("the status names the archive", async || status().await.unwrap().contains("archive")).await;
+
+        if was_folder {
+            fs::rename(&away, cluster.archive()).unwrap();
+        }
+        cluster.restart_all("ledger");
+        assert_eq!(cluster.prove(3).await.batch_id, 2);
+        eventually("the archive is no problem", async || !cluster.has_problem("archive").await).await;
+    }
+}
 
 #[tokio::test]
 async fn a_leader_that_alone_loses_its_archive_gives_way_and_is_named_until_that_is_mended() {
@@ -31,16 +64,12 @@ async fn a_leader_that_alone_loses_its_archive_gives_way_and_is_named_until_that
     let leader = cluster.client.status().await.unwrap().leader;
     fs::remove_file(mount(&leader)).unwrap();
     assert_eq!(cluster.prove(2).await.batch_id, 2);
-    eventually("it is named", async || cluster.has_problem(&format!("{leader} cannot serve")).await).await;
+    eventually("it is named", async || cluster.has_problem(&leader).await).await;
     assert_eq!(readyz(&leader).await, Some(503));
 
     symlink(dir.join("archive"), mount(&leader)).unwrap();
-    eventually("its gauge falls", async || {
-        let metrics = cluster.request(&leader, "GET", "/metrics").send().await.unwrap().text().await.unwrap();
-        metrics.contains("\ntutti_archive_behind 0")
-    })
-    .await;
-    eventually("it is no longer named", async || !cluster.has_problem("the archive").await).await;
+    eventually("it is ready again", async || readyz(&leader).await == Some(200)).await;
+    eventually("it is no longer named", async || !cluster.has_problem(&leader).await).await;
 }
 
 #[tokio::test]
@@ -50,39 +79,15 @@ async fn a_repeat_brings_back_a_body_of_which_no_copy_is_left() {
             Cluster::start(&format!("{TINY} --workers 1 --coordinators {coordinators} {ALWAYS_ADMIT}")).await;
         cluster.end("worker-0", Signal::KILL).await;
         assert_eq!(cluster.submit(1).await, 1);
-        let keepers = [cluster.names("coordinator"), cluster.names("ledger")].concat();
-        for name in &keepers {
-            cluster.end(name, Signal::TERM).await;
-        }
-        let holders = ["archive", "data"].into_iter().flat_map(|top| fs::read_dir(cluster.dir().join(top)).unwrap());
-        let removed = holders.filter(|it| fs::remove_dir_all(it.as_ref().unwrap().path().join("bodies")).is_ok());
-        assert!(removed.count() > coordinators);
-        cluster.names("").iter().for_each(|name| cluster.restart(name, &[]));
+        cluster.copies_work().await;
+        cluster.end_all("coordinator").await;
+        let mirrors = cluster.names("coordinator").into_iter().map(|name| cluster.data_dir(&name));
+        mirrors.chain([cluster.archive()]).for_each(|copy| fs::remove_dir_all(copy.join("chain/bodies")).unwrap());
+        cluster.restart_all("");
 
         assert_eq!(cluster.submit(1).await, 1);
         cluster.proof(1).await;
     }
-}
-
-#[tokio::test]
-async fn the_status_names_a_fault_that_only_a_standby_has_met() {
-    let flags = format!("{TINY} --workers 2 --coordinators 3 --coordinator-flag=--keep-outcomes=1");
-    let cluster = Cluster::start(&flags).await;
-    let leader = cluster.client.status().await.unwrap().leader;
-    let standby = cluster.names("coordinator").into_iter().rfind(|name| *name != leader).unwrap();
-    // A file in place of its folder of second copies.
-    let folder = cluster.data_dir(&standby).join("pruned-outcomes");
-    eventually("the folder is replaced", async || {
-        let _ = fs::remove_dir_all(&folder);
-        fs::write(&folder, "").is_ok()
-    })
-    .await;
-    let body = cluster.generate(1);
-    for id in 1..=66 {
-        cluster.client.submit(body.clone(), &format!("key-{id}")).await.unwrap();
-        cluster.client.outcome(id).await.unwrap();
-    }
-    eventually("it is named", async || cluster.has_problem(&format!("on {standby}, the archive")).await).await;
 }
 
 /// Makes each read of `file` take `delay`, by giving each reader a named pipe of its own. `spare` is a free path.
@@ -104,18 +109,16 @@ fn slow_down(file: PathBuf, spare: PathBuf, delay: Duration) {
     });
 }
 
-/// Each status reads that entry.
-fn slow_down_last_entry(dir: &Path, delay: Duration) {
-    let tops = fs::read_dir(dir.join("archive")).unwrap();
-    let log = tops.flat_map(|top| fs::read_dir(top.unwrap().path().join("log"))).flatten();
-    slow_down(log.map(|entry| entry.unwrap().path()).max().unwrap(), dir.join("pipe"), delay);
+/// Each fresh answer reads the label.
+fn slow_down_label(dir: &Path, delay: Duration) {
+    slow_down(dir.join("archive/chain/label"), dir.join("pipe"), delay);
 }
 
 #[tokio::test]
 async fn a_slow_archive_does_not_take_the_status_away() {
     let cluster = Cluster::start(&format!("{TINY} --workers 1 --coordinators 1")).await;
     cluster.prove(1).await;
-    slow_down_last_entry(cluster.dir(), Duration::from_millis(4500));
+    slow_down_label(cluster.dir(), Duration::from_millis(4500));
     for _ in 0..2 {
         assert_eq!(cluster.request("coordinator-0", "GET", "/v1/status").send().await.unwrap().status(), 200);
     }
@@ -126,6 +129,6 @@ async fn a_cluster_whose_status_takes_over_a_second_comes_up() {
     let cluster = Cluster::start(&format!("{TINY} --workers 1")).await;
     let first = cluster.prove(1).await;
     let dir = cluster.stop(Signal::TERM).await;
-    slow_down_last_entry(dir.path(), Duration::from_millis(1200));
+    slow_down_label(dir.path(), Duration::from_millis(1200));
     assert_eq!(Cluster::start_in(dir, "").await.proof(1).await.state, first.state);
 }

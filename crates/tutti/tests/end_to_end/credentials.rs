@@ -78,7 +78,7 @@ async fn a_new_leader_knows_every_revocation_from_its_first_moment() {
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn every_authority_and_a_token_are_replaced_while_batches_are_proven() {
-    let mut cluster = Cluster::start(&format!("{TINY} {CLUSTER}")).await;
+    let mut cluster = Cluster::start(&format!("{TINY} {CLUSTER} --members 3")).await;
     give_workers_their_own_certificates(&mut cluster).await;
     for file in ["workers/worker-0.pem", "ledger/cert.pem", "ledger/key.pem", "api-ca.pem"] {
         copy(&cluster, file, &format!("old/{file}"));
@@ -128,14 +128,15 @@ async fn every_authority_and_a_token_are_replaced_while_batches_are_proven() {
     );
     fails_saying(&mut cluster.tutti(&format!("status --url {url} --token x --ca old/api-ca.pem")), "certificate");
     copy(&cluster, "ledger/ca.pem", "old/ledger/ca.pem");
-    let members = cluster.flag("ledger-0", "--members");
-    let output =
-        cluster.tutti(&format!("ledger status --quick --members {members} --credentials old")).output().unwrap();
-    let said = String::from_utf8_lossy(&output.stdout);
-    assert!(said.matches("has no guard that answers").count() == 3 && !output.status.success(), "{said}");
-    let etcd =
-        tutti_ledger::Ledger::etcd(&[members.split(',').next().unwrap().parse().unwrap()], &cluster.dir().join("old"));
-    assert!(etcd.unwrap().all_progress().await.is_err());
+    let output = cluster.ledger("status --json").output().unwrap();
+    let mut thief = cluster.tutti("");
+    thief.args(cluster.ledger("status --json").get_args().map(|it| if it == "credentials" { "old".as_ref() } else { it }));
+    for (output, answers) in [(output, true), (thief.output().unwrap(), false)] {
+        let said: serde_json::Value = serde_json::from_slice(&output.stdout).unwrap();
+        let nodes = [&said["copies"], &said["members"]].map(|nodes| nodes.as_array().unwrap().clone()).concat();
+        assert!(nodes.len() == 7 && (answers || nodes.iter().all(|node| node["problem"].is_string())), "{said}");
+        assert_eq!(said["ledger"].is_string(), answers, "{said}");
+    }
     copy(&cluster, "worker/ca.pem", "old/worker/ca.pem");
     std::fs::rename(cluster.dir().join("old/workers/worker-0.pem"), cluster.dir().join("old/worker/own.pem")).unwrap();
     let mut thief = cluster.argv("worker-0");
@@ -198,8 +199,7 @@ async fn roll_out(cluster: &mut Cluster, load: &Load, how: Signal) {
         cluster.end(&node, how).await;
         cluster.restart(&node, &[own_credentials(cluster, &node)]);
         if node.starts_with("ledger") {
-            let works = async || cluster.ledger("status --quick").output().unwrap().status.success();
-            eventually("every member of the ledger works", works).await;
+            members_work(cluster).await;
         } else {
             let url = format!("https://{}", cluster.flag(&node, "--api"));
             let mut status = cluster.tutti(&format!("status --wait-ready --url {url} --ca credentials/api-ca.pem"));
@@ -210,6 +210,11 @@ async fn roll_out(cluster: &mut Cluster, load: &Load, how: Signal) {
     until_ready(cluster).await;
 }
 
+async fn members_work(cluster: &Cluster) {
+    let mut status = cluster.tutti(&format!("ledger status {}", cluster.archive_flags()));
+    eventually("every member of the ledger works", async || status.output().unwrap().status.success()).await;
+}
+
 fn copy_to_machines(cluster: &Cluster) {
     let ledger = ["ledger/ca.pem", "ledger/cert.pem", "ledger/key.pem"];
     let coordinator =
@@ -217,7 +222,7 @@ fn copy_to_machines(cluster: &Cluster) {
     for node in cluster.names("") {
         let files = match node.split('-').next().unwrap() {
             "worker" => vec!["worker/ca.pem"],
-            "ledger" => [&ledger[..], &["ledger/ca.key"]].concat(),
+            "ledger" => ledger.to_vec(),
             _ => [&ledger[..], &["api-ca.pem"], &coordinator.each_ref().map(String::as_str)].concat(),
         };
         files.iter().for_each(|file| copy(cluster, file, &format!("machines/{node}/{file}")));

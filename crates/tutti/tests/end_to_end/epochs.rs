@@ -1,24 +1,22 @@
-//! An old disk that lacks no change, but only some elections.
+//! Old copies that lack no change, but only some elections.
 
 use rustix::process::Signal;
 use tutti_client::api::TICKET_HEADER;
 
-use crate::old_ledger::{keep_copy, old_copy};
 use crate::support::*;
 
 const LONE: &str = "coordinator-0";
 
-/// Starts a lone coordinator twice from the same disk, and returns the epoch and the first ticket of each term.
-async fn two_terms_from_one_disk(flags: &str) -> Vec<(u64, String)> {
-    let mut cluster = Cluster::start(&format!("{TINY} --workers 1 {flags}")).await;
-    let (disk, mut terms) = (cluster.data_dir(LONE), Vec::new());
+/// Starts a lone coordinator twice from the same copies, and returns the epoch and the first ticket of each term.
+async fn two_terms(copies: &[&str]) -> Vec<(u64, String)> {
+    let mut cluster = Cluster::start(&format!("{TINY} --workers 1")).await;
+    let (copies, mut terms) = (Vec::from_iter(copies.iter().map(|copy| cluster.dir().join(copy))), Vec::new());
     cluster.end(LONE, Signal::KILL).await;
-    keep_copy(&disk);
+    copies.iter().for_each(|copy| keep_copy(copy));
     for is_old in [false, true] {
         if is_old {
             cluster.end(LONE, Signal::KILL).await;
-            cluster.wipe(LONE);
-            std::fs::rename(old_copy(&disk), &disk).unwrap();
+            copies.iter().for_each(|copy| put_back(copy));
         }
         cluster.restart(LONE, &[]);
         let mut ticket = None;
@@ -36,12 +34,14 @@ async fn two_terms_from_one_disk(flags: &str) -> Vec<(u64, String)> {
 
 #[tokio::test]
 async fn an_epoch_is_not_used_again() {
-    let terms = two_terms_from_one_disk("").await;
-    assert!(terms[1].0 > terms[0].0, "{terms:?}");
+    for copy in ["data/coordinator-0", "archive"] {
+        let terms = two_terms(&[copy]).await;
+        assert!(terms[1].0 > terms[0].0, "{copy}: {terms:?}");
+    }
 }
 
 #[tokio::test]
-async fn a_ticket_is_not_used_again_even_with_no_archive() {
-    let terms = two_terms_from_one_disk(NO_ARCHIVE).await;
+async fn a_ticket_is_not_used_again_even_if_every_copy_goes_back() {
+    let terms = two_terms(&["data/coordinator-0", "archive"]).await;
     assert_ne!(terms[1].1, terms[0].1);
 }

@@ -9,12 +9,12 @@ use crate::support::*;
 
 #[tokio::test]
 async fn a_benchmarks_stop_leaves_the_keys_and_nothing_that_would_halt_the_next_ledger() {
-    let mut cluster = Cluster::start(&format!("{TINY} --workers 2 {NO_ARCHIVE}")).await;
+    let mut cluster = Cluster::start(&format!("{TINY} --workers 2")).await;
     cluster.prove(1).await;
 
     // Where the script puts a coordinator's disk, a lone worker's, and that of one of several on a host.
     let state = cluster.dir().join("state");
-    let disks = [("coordinator-0", "ledger-mark"), ("worker-0", "lone"), ("worker-1", "several/1")]
+    let disks = [("coordinator-0", "ledger-mirror"), ("worker-0", "lone"), ("worker-1", "several/1")]
         .map(|(name, folder)| (name, state.join("7700").join(folder)));
     for (name, disk) in &disks {
         cluster.end(name, Signal::KILL).await;
@@ -31,7 +31,8 @@ async fn a_benchmarks_stop_leaves_the_keys_and_nothing_that_would_halt_the_next_
             Vec::from_iter(disk.read_dir().unwrap().map(|entry| entry.unwrap().file_name().into_string().unwrap()));
         assert!(left.iter().any(|file| file.starts_with("keys-")), "{name} has lost its keys");
     }
-    succeeds(cluster.tutti("ledger init --data-dir").arg(&disks[0].1));
+    fs::remove_dir_all(cluster.archive()).unwrap();
+    succeeds(cluster.tutti("ledger init --archive archive --data-dir").arg(&disks[0].1));
     for (name, disk) in &disks {
         cluster.restart(name, &[format!("--data-dir={}", disk.display())]);
     }

@@ -4,7 +4,6 @@ use std::time::{Duration, Instant};
 
 use rustix::process::Signal;
 use serde_json::Value;
-use tutti_client::State;
 
 use crate::load::Load;
 use crate::support::*;
@@ -20,7 +19,7 @@ async fn a_killed_cluster_resumes_and_proves_what_it_had_acknowledged() {
     let dir = cluster.stop(Signal::KILL).await;
 
     fails_saying(&mut tutti(dir.path(), "up --dir . --slices 8"), "use a new --dir");
-    fails_saying(&mut tutti(dir.path(), "up --dir . --coordinators 3"), "use a new --dir");
+    fails_saying(&mut tutti(dir.path(), "up --dir . --members 3"), "use a new --dir");
     let cluster = Cluster::start_in(dir, "").await;
     assert_eq!(cluster.proof(1).await.state, first.state);
     cluster.proof(2).await;
@@ -158,7 +157,7 @@ async fn no_other_test_can_draw_the_ports_of_a_cluster_that_is_stopped() {
 
 #[tokio::test]
 async fn three_coordinators_resume_name_what_is_down_and_take_wiped_nodes_back() {
-    let cluster = Cluster::start(&format!("{TINY} --coordinators 3")).await;
+    let cluster = Cluster::start(&format!("{TINY} --coordinators 3 --members 3")).await;
     let first = cluster.prove(1).await;
     let mut cluster = Cluster::start_in(cluster.stop(Signal::INT).await, "").await;
     for name in ["ledger-1", "worker-1"] {
@@ -166,59 +165,38 @@ async fn three_coordinators_resume_name_what_is_down_and_take_wiped_nodes_back()
         cluster.wipe(name);
     }
     cluster.end("coordinator-2", Signal::KILL).await;
-    let names_the_member = async || cluster.client.status().await.unwrap().problems.concat().contains("tutti ledger");
-    eventually("the status names the ledger's member", names_the_member).await;
+    let member = cluster.flag("ledger-1", "--members").split(',').nth(1).unwrap().to_owned();
+    eventually("the status names the ledger's member", async || cluster.has_problem(&member).await).await;
     let status = String::from_utf8(cluster.tutti("status --timeout 240").output().unwrap().stdout).unwrap();
     assert!(status.contains("does not answer: restart it"), "{status}");
 
     ["ledger-1", "worker-1", "coordinator-2"].iter().for_each(|name| cluster.restart(name, &[]));
-    let (members, credentials) = (cluster.flag("ledger-1", "--members"), "--credentials credentials");
-    succeeds(&mut cluster.tutti(&format!("ledger init --members {members} {credentials}")));
+    assert!(succeeds(&mut cluster.ledger("init")).contains("nothing was changed"));
     cluster.ready().await;
     assert_eq!(cluster.proof(1).await.state, first.state);
     assert_eq!(cluster.prove(2).await.batch_id, 2);
 }
 
 #[tokio::test]
-async fn a_restored_ledger_keeps_its_proofs_and_uses_no_id_twice() {
-    let replicated = Cluster::start(&format!("{TINY} --coordinators 3")).await;
-    let first = replicated.prove(1).await;
-    succeeds(&mut replicated.tutti("queue add earlier --keys-folder first --background --force"));
-    succeeds(&mut replicated.tutti("queue remove earlier"));
-    let members = replicated.flag("ledger-0", "--members");
-    succeeds(
-        &mut replicated.tutti(&format!("ledger backup --out backup --members {members} --credentials credentials")),
-    );
-    replicated.prove(2).await;
+async fn a_cluster_resumes_in_another_folder_on_other_ports_with_any_number_of_coordinators() {
+    for members in ["", "--members 3"] {
+        let mut cluster = Cluster::start(&format!("{TINY} --workers 1 {members}")).await;
+        let first = cluster.prove(1).await;
+        for (id, coordinators) in (2..).zip([3, 5, 1, 3]) {
+            let (url, before) = (cluster.url().to_owned(), cluster.stop(Signal::KILL).await);
+            let launch: Value = serde_json::from_slice(&std::fs::read(before.path().join("launch.json")).unwrap()).unwrap();
+            let ports = [&launch["ports"][0][0], &launch["member_ports"][0]].map(Value::as_u64);
+            let _taken = ports.map(|port| port.map(|port| std::net::TcpListener::bind(("127.0.0.1", port as u16)).unwrap()));
+            let dir = Folder::new();
+            std::fs::rename(before.path(), dir.path()).unwrap();
 
-    // Test keys are the same everywhere, so the backup fits a new cluster, here with the other engine.
-    let dir = Folder::new();
-    std::fs::copy(replicated.dir().join("backup"), dir.path().join("backup")).unwrap();
-    let flags = "--data-dir data/coordinator-0 --archive archive --from backup";
-    fails_saying(&mut tutti(dir.path(), &format!("ledger restore --last-id 2 {flags}")), "is empty or missing");
-    let restore = |id| tutti(dir.path(), &format!("ledger restore --last-id {id} {flags} --new-archive"));
-    fails_saying(&mut restore(0), "goes up to 1");
-    succeeds(&mut restore(2));
-    fails_saying(&mut restore(2), "in use");
-    fails_saying(&mut restore(2), "nothing is left to do");
-    fails_saying(&mut restore(3), "restore to a new one");
-    let restored = Cluster::start_in(dir, TINY).await;
-    assert_eq!(restored.proof(1).await.state, first.state);
-    assert!(matches!(restored.client.batch(2).await.unwrap().state, State::Failed { .. }));
-    // Batch 2 was proven, so nothing may say that it was not.
-    assert_eq!(restored.client.get::<serde_json::Value>("v1/batches/2").await.unwrap()["lost"], true);
-    for command in ["receipt 2", "cancel 2"] {
-        fails_saying(&mut restored.tutti(command), "may have been proven");
+            cluster = Cluster::start_in(dir, &format!("--coordinators {coordinators}")).await;
+            assert_ne!(cluster.url(), url);
+            assert_eq!((cluster.proof(1).await.state, cluster.prove(id).await.batch_id), (first.state.clone(), id));
+            cluster.copies_work().await;
+            assert!(succeeds(&mut cluster.ledger("status")).contains(&format!("with {coordinators} mirror")));
+        }
     }
-    assert_eq!(restored.prove(3).await.batch_id, 3);
-
-    // A queue may have been added after the backup, and have given out ids.
-    let add = "queue add later --keys-folder first --background --force";
-    fails_saying(&mut restored.tutti(add), "--last-id later=ID");
-    succeeds(&mut restored.tutti(&format!("{add} --new")));
-    // So may one that was removed, for which a restore demands no id.
-    fails_saying(&mut restored.tutti(&add.replace("later", "earlier")), "--last-id earlier=ID");
-    succeeds(&mut restored.tutti(&format!("{} --new", add.replace("later", "earlier"))));
 }
 
 /// For this long after its start, a leader takes missing workers to be on their way.

@@ -1,26 +1,19 @@
-//! Disks that are old or empty, beside a sound archive. The workers come back with empty disks and new names, so only the
-//! archive remembers anything.
+//! One group of copies forgets, and nothing is lost. The workers come back with empty disks and new names, so only the
+//! other group remembers anything.
 
-use std::process::Command;
+use std::path::PathBuf;
 
 use rustix::process::Signal;
 use tutti_client::Batch;
 
-use crate::old_ledger::{cluster_with_old_copies, go_back, keep_copy, lose_the_machines, old_copy};
 use crate::support::*;
 
 const LONE: &str = "coordinator-0";
 
 /// Ends every node in this role, and empties its disk.
 async fn lose_all(cluster: &Cluster, role: &str) {
-    for node in cluster.names(role) {
-        cluster.end(&node, Signal::KILL).await;
-        cluster.wipe(&node);
-    }
-}
-
-fn start_coordinators(cluster: &mut Cluster) {
-    cluster.names("coordinator").iter().for_each(|coordinator| cluster.restart(coordinator, &[]));
+    cluster.end_all(role).await;
+    cluster.names(role).iter().for_each(|node| cluster.wipe(node));
 }
 
 fn start_workers_under_new_names(cluster: &mut Cluster) {
@@ -30,7 +23,7 @@ fn start_workers_under_new_names(cluster: &mut Cluster) {
 }
 
 /// Each coordinator's first answer, other than 503, must be the batch as it was.
-async fn assert_kept(cluster: &Cluster, batch: &Batch) {
+pub async fn assert_kept(cluster: &Cluster, batch: &Batch) {
     let path = format!("/v1/batches/{}", batch.batch_id);
     for coordinator in cluster.names("coordinator") {
         eventually("the coordinator answers", async || {
@@ -47,77 +40,82 @@ async fn assert_kept(cluster: &Cluster, batch: &Batch) {
     }
 }
 
-#[tokio::test]
-async fn a_replicated_ledger_that_has_gone_back_with_all_its_coordinators_loses_nothing() {
-    let mut cluster = cluster_with_old_copies("").await;
-    let second = cluster.prove(2).await;
-    cluster.client.revoke("worker-0").await.unwrap();
-    lose_all(&cluster, "worker").await;
-    lose_all(&cluster, "coordinator").await;
-    go_back(&mut cluster).await;
-    start_coordinators(&mut cluster);
-    start_workers_under_new_names(&mut cluster);
-
-    assert_kept(&cluster, &second).await;
-    assert_eq!(cluster.client.status().await.unwrap().credentials.unwrap().revoked, ["worker-0"]);
-    assert_eq!(cluster.prove(3).await.batch_id, 3);
+fn disks(cluster: &Cluster, role: &str) -> Vec<PathBuf> {
+    cluster.names(role).iter().map(|name| cluster.data_dir(name)).collect()
 }
 
-#[tokio::test]
-async fn a_replicated_ledger_that_has_gone_back_reuses_no_id_before_its_first_worker_comes() {
-    let mut cluster = cluster_with_old_copies(&format!("--workers 1 {ALWAYS_ADMIT}")).await;
+/// These copies go back to before a proof, an idempotency key and a revocation.
+async fn goes_back(flags: &str, copies: fn(&Cluster) -> Vec<PathBuf>) {
+    let mut cluster = Cluster::start(&format!("{TINY} --workers 2 {ALWAYS_ADMIT} {flags}")).await;
+    let (keepers, copies) = (["coordinator", "ledger"], copies(&cluster));
+    cluster.prove(1).await;
+    for role in keepers {
+        cluster.end_all(role).await;
+    }
+    copies.iter().for_each(|copy| keep_copy(copy));
+    keepers.iter().for_each(|role| cluster.restart_all(role));
     let second = cluster.prove(2).await;
-    lose_all(&cluster, "worker").await;
-    lose_all(&cluster, "coordinator").await;
-    go_back(&mut cluster).await;
-    start_coordinators(&mut cluster);
-    assert_eq!([cluster.submit(12).await, cluster.submit(13).await], [3, 4]);
+    cluster.client.revoke_by_force("worker-0").await.unwrap();
 
+    cluster.end_all("").await;
+    lose_all(&cluster, "worker").await;
+    copies.iter().for_each(|copy| put_back(copy));
+    keepers.iter().for_each(|role| cluster.restart_all(role));
+    assert_eq!([cluster.submit(12).await, cluster.submit(2).await, cluster.submit(13).await], [3, 2, 4]);
     start_workers_under_new_names(&mut cluster);
     cluster.proof(4).await;
     assert_kept(&cluster, &second).await;
+    assert_eq!(cluster.client.status().await.unwrap().credentials.unwrap().revoked, ["worker-0"]);
+    cluster.copies_work().await;
+}
+
+#[tokio::test]
+async fn mirrors_that_all_go_back_lose_nothing_and_reuse_no_id() {
+    for flags in ["--coordinators 1", "--coordinators 3", "--coordinators 3 --members 3"] {
+        goes_back(flags, |cluster| disks(cluster, "coordinator")).await;
+    }
+}
+
+#[tokio::test]
+async fn an_archive_that_goes_back_loses_nothing_and_reuses_no_id() {
+    for flags in ["--coordinators 1", "--coordinators 3"] {
+        goes_back(flags, |cluster| vec![cluster.archive()]).await;
+    }
+    goes_back("--coordinators 3 --members 3", |cluster| disks(cluster, "ledger")).await;
+}
+
+#[tokio::test]
+async fn an_archive_that_goes_back_under_a_running_leader_is_filled_again() {
+    let mut cluster = Cluster::start(&format!("{TINY} --workers 1 --coordinators 3")).await;
+    cluster.prove(1).await;
+    let while_paused = |change: fn(&std::path::Path)| {
+        cluster.names("coordinator").iter().for_each(|name| cluster.signal_with_children(name, Signal::STOP));
+        change(&cluster.archive());
+        cluster.names("coordinator").iter().for_each(|name| cluster.signal_with_children(name, Signal::CONT));
+    };
+    while_paused(keep_copy);
+    let second = cluster.prove(2).await;
+    while_paused(put_back);
+    assert_eq!(cluster.prove(3).await.batch_id, 3);
+
+    // Now the other group's turn may come.
+    cluster.copies_work().await;
+    lose_all(&cluster, "coordinator").await;
+    cluster.restart_all("coordinator");
+    assert_kept(&cluster, &second).await;
+    assert_eq!(cluster.prove(4).await.batch_id, 4);
 }
 
 #[tokio::test]
 async fn a_new_ledger_that_was_made_in_place_of_a_restore_is_the_old_one() {
     let mut cluster = Cluster::start(&format!("{TINY} --coordinators 3")).await;
     let first = cluster.prove(1).await;
-    lose_all(&cluster, "worker").await;
-    lose_the_machines(&mut cluster).await;
-
-    // The operator does not even name the archive.
-    succeeds(&mut cluster.ledger("init"));
-    start_coordinators(&mut cluster);
+    lose_all(&cluster, "").await;
+    assert!(succeeds(&mut cluster.ledger("init")).contains("nothing was changed"));
+    cluster.restart_all("coordinator");
     start_workers_under_new_names(&mut cluster);
     assert_kept(&cluster, &first).await;
     assert_eq!(cluster.prove(2).await.batch_id, 2);
-}
-
-#[tokio::test]
-async fn a_lone_coordinator_with_an_old_or_a_new_disk_loses_nothing() {
-    let mut cluster = Cluster::start(TINY).await;
-    let disk = cluster.data_dir(LONE);
-    cluster.prove(1).await;
-    cluster.end(LONE, Signal::KILL).await;
-    keep_copy(&disk);
-    cluster.restart(LONE, &[]);
-    let mut last = cluster.prove(2).await;
-
-    let mut put_old_disk_back = Command::new("mv");
-    put_old_disk_back.args([old_copy(&disk), disk.clone()]);
-    let mut make_new_ledger = cluster.tutti("ledger init --data-dir");
-    make_new_ledger.arg(&disk);
-    for (id, step) in (3..).zip([Some(put_old_disk_back), None, Some(make_new_ledger)]) {
-        lose_all(&cluster, "").await;
-        if let Some(mut step) = step {
-            succeeds(&mut step);
-        }
-        start_coordinators(&mut cluster);
-        start_workers_under_new_names(&mut cluster);
-        assert_kept(&cluster, &last).await;
-        last = cluster.prove(id).await;
-        assert_eq!(last.batch_id, id);
-    }
 }
 
 #[tokio::test]
@@ -125,7 +123,7 @@ async fn a_lone_coordinator_that_needs_no_worker_reuses_no_id_while_it_has_none(
     let mut cluster = Cluster::start(&format!("{TINY} --workers 2 {ALWAYS_ADMIT}")).await;
     let first = cluster.prove(1).await;
     lose_all(&cluster, "").await;
-    start_coordinators(&mut cluster);
+    cluster.restart_all("coordinator");
     assert_eq!([cluster.submit(2).await, cluster.submit(1).await], [2, 1]);
     assert_kept(&cluster, &first).await;
 }
@@ -138,17 +136,20 @@ async fn ids_outlast_every_disk_and_a_rotation_until_a_new_ledger_is_made_on_pur
     for step in ["begin", "switch", "finish"] {
         succeeds(&mut cluster.tutti(&format!("credentials rotate {step}")));
     }
-    start_coordinators(&mut cluster);
+    cluster.restart_all("coordinator");
     start_workers_under_new_names(&mut cluster);
     assert_kept(&cluster, &first).await;
     assert_eq!(cluster.prove(2).await.batch_id, 2);
 
     lose_all(&cluster, "coordinator").await;
     std::fs::remove_dir_all(cluster.flag(LONE, "--archive")).unwrap();
-    start_coordinators(&mut cluster);
-    eventually("the coordinator has ended", async || has_ended(cluster.pid(LONE))).await;
-    assert!(cluster.log(LONE).contains("tutti ledger init"), "{}", cluster.log(LONE));
-    succeeds(cluster.tutti("ledger init --archive archive --data-dir").arg(cluster.data_dir(LONE)));
-    start_coordinators(&mut cluster);
+    cluster.restart_all("coordinator");
+    eventually("the coordinator says what it waits for", async || {
+        let Ok(answer) = cluster.request(LONE, "GET", "/v1/status").send().await else { return false };
+        assert_eq!(answer.status(), 503);
+        answer.text().await.unwrap().contains("tutti ledger init")
+    })
+    .await;
+    succeeds(&mut cluster.ledger("init"));
     assert_eq!(cluster.prove(3).await.batch_id, 1);
 }

@@ -9,6 +9,9 @@ const FLEET: &str = "
     url = 'http://127.0.0.1:1'
     token-file = 'missing'
     keys = 'missing'
+    archive = 'missing'
+    members = ['127.0.0.1:1', '127.0.0.1:2', '127.0.0.1:3']
+    coordinators = ['127.0.0.1:4']
     [coordinator]
     ledger = 'no address'
     [worker]
@@ -149,7 +152,7 @@ async fn the_coordinators_variable_does_not_hide_a_setting_for_queues() {
 }
 
 #[test]
-fn a_members_folder_is_not_taken_for_an_embedded_ledger() {
+fn a_members_folder_is_not_taken_for_a_mirror() {
     let dir = Folder::new();
     let settings = "members = ['127.0.0.1:7702', '127.0.0.2:7702', '127.0.0.3:7702']\n[ledger]\ndata-dir = 'member'";
     std::fs::write(dir.path().join("fleet.toml"), settings).unwrap();
@@ -157,5 +160,6 @@ fn a_members_folder_is_not_taken_for_an_embedded_ledger() {
         let mut command = tutti(dir.path(), &format!("ledger {command}"));
         fails_saying(command.env("TUTTI_CONFIG", "fleet.toml"), "--members needs --credentials");
     }
-    assert!(!dir.path().join("member").exists());
+    let mut restore = tutti(dir.path(), "ledger restore --last-id 1 --archive archive --config fleet.toml");
+    assert!(!restore.output().unwrap().status.success() && !dir.path().join("member").exists());
 }

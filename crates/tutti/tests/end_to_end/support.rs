@@ -1,7 +1,7 @@
 //! Running the program, and a cluster of it.
 
 use std::fs::File;
-use std::net::{Ipv4Addr, UdpSocket};
+use std::net::UdpSocket;
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Output, Stdio};
 use std::time::{Duration, Instant};
@@ -11,6 +11,7 @@ use rustix::process::{Pid, Signal, kill_process};
 use serde_json::Value;
 use tempfile::TempDir;
 use tutti_client::{Batch, Client, State};
+pub use tutti_testing::is_taken;
 
 use crate::stalls::Stalls;
 
@@ -20,8 +21,6 @@ pub const PATIENCE: Duration = Duration::from_secs(240);
 pub const TINY: &str = "--circuit random --slices 4 --rows-log2 8";
 /// For [`Cluster::hold`]. Otherwise a batch is refused as soon as the leader notices that its workers are paused.
 pub const ALWAYS_ADMIT: &str = "--coordinator-flag=--workers-needed=0";
-/// For a test of what a ledger does by itself: halting, restoring from a backup, or pruning for good.
-pub const NO_ARCHIVE: &str = "--coordinator-flag=--no-archive";
 
 pub fn repository() -> PathBuf {
     Path::new(env!("CARGO_MANIFEST_DIR")).join("../..")
@@ -71,7 +70,7 @@ fn assert_failed_saying(output: &Output, words: &str, command: &Command) {
 
 /// What a command says of a node that was too slow for it. A node on a crowded machine can be, at any one moment.
 /// Any other refusal is an answer, and is judged.
-const NO_ANSWER: [&str; 10] = [
+const NO_ANSWER: [&str; 7] = [
     "the last said: nothing",
     "the last said: error sending request",
     "gave no answer in",
@@ -79,9 +78,6 @@ const NO_ANSWER: [&str; 10] = [
     "no longer leads",
     "the ledger does not answer",
     "too many requests wait for the ledger",
-    "no member of the ledger answers",
-    "has no quorum",
-    "has no guard that answers",
 ];
 
 /// A node that gave no answer is excused if the machine stalled the cluster for one part in this many of the command's time.
@@ -152,9 +148,19 @@ fn process_stat(pid: u32) -> Option<procfs::process::Stat> {
     procfs::process::Process::new(pid as i32).and_then(|process| process.stat()).ok()
 }
 
-/// Whether a port is reserved, so that `tutti up` would not draw it.
-pub fn is_taken(port: u16) -> bool {
-    UdpSocket::bind((Ipv4Addr::UNSPECIFIED, port)).is_err()
+fn old_copy(path: &Path) -> PathBuf {
+    path.with_added_extension("old")
+}
+
+/// Copies a folder or a file, for [`put_back`].
+pub fn keep_copy(path: &Path) {
+    succeeds(Command::new("cp").arg("-aT").arg(path).arg(old_copy(path)));
+}
+
+/// Puts the copy that [`keep_copy`] made in place of the original.
+pub fn put_back(path: &Path) {
+    succeeds(Command::new("rm").arg("-rf").arg(path));
+    std::fs::rename(old_copy(path), path).unwrap();
 }
 
 /// A child that is killed when it is dropped.
@@ -207,11 +213,13 @@ struct Restarted {
 pub struct Folder {
     dir: TempDir,
     held_ports: Vec<UdpSocket>,
+    /// The environment of the cluster's nodes and commands.
+    pub variables: Vec<(String, String)>,
 }
 
 impl Folder {
     pub fn new() -> Folder {
-        Folder { dir: tempfile::tempdir().unwrap(), held_ports: Vec::new() }
+        Folder { dir: tempfile::tempdir().unwrap(), held_ports: Vec::new(), variables: Vec::new() }
     }
 
     pub fn path(&self) -> &Path {
@@ -222,7 +230,8 @@ impl Folder {
     /// until it stops.
     fn hold_ports(&mut self) {
         let launch: Value = serde_json::from_slice(&std::fs::read(self.path().join("launch.json")).unwrap()).unwrap();
-        let ports: Vec<Vec<u16>> = serde_json::from_value(launch["ports"].clone()).unwrap();
+        let mut ports: Vec<Vec<u16>> = serde_json::from_value(launch["ports"].clone()).unwrap();
+        ports.push(serde_json::from_value(launch["member_ports"].clone()).unwrap());
         // After the first launch they are held already.
         self.held_ports.extend(ports.concat().into_iter().flat_map(|port| UdpSocket::bind(("127.0.0.2", port))));
     }
@@ -234,8 +243,7 @@ impl Drop for Folder {
         let logs = logs.map(|log| log.path()).chain([self.path().join("up.log")]);
         for log in logs.filter(|_| std::thread::panicking()) {
             let text = std::fs::read_to_string(&log).unwrap_or_default();
-            // etcd writes such a line for each attempt to reach a member that is down.
-            let lines: Vec<_> = text.lines().filter(|line| !line.contains("grpc: ")).collect();
+            let lines: Vec<_> = text.lines().collect();
             eprintln!(
                 "--- {}\n{}",
                 log.file_name().unwrap().display(),
@@ -273,6 +281,7 @@ impl Cluster {
         let (file, log) = (dir.path().join("cluster.json"), dir.path().join("up.log"));
         let _ = std::fs::remove_file(&file);
         let mut up = program(path, dir.path(), &format!("up --dir . --threads 1 {flags}"));
+        up.envs(dir.variables.clone());
         let mut launcher = Running(up.stderr(File::create(&log).unwrap()).spawn().unwrap());
         eventually("the cluster is up", async || {
             assert!(launcher.0.try_wait().unwrap().is_none(), "{}", std::fs::read_to_string(&log).unwrap());
@@ -316,7 +325,9 @@ impl Cluster {
     }
 
     pub fn tutti(&self, args: &str) -> Command {
-        tutti(self.dir(), args)
+        let mut command = tutti(self.dir(), args);
+        command.envs(self.dir.variables.clone());
+        command
     }
 
     /// A file among the nodes' logs, for the output of another process. It is shown if the test fails.
@@ -356,12 +367,41 @@ impl Cluster {
         self.argv(name).iter().find_map(|arg| arg.strip_prefix(flag)?.strip_prefix('=')).unwrap().to_owned()
     }
 
-    /// Signals a node, and waits until it has ended. A guard's etcd ends just after it, and may write until then.
+    /// Signals a node, and waits until it has ended.
     pub async fn end(&self, name: &str, how: Signal) {
-        let mut processes = if name.starts_with("ledger") { self.children(name) } else { Vec::new() };
-        processes.push(self.pid(name));
         signal(self.pid(name), how);
-        eventually(&format!("{name} has ended"), async || processes.iter().copied().all(has_ended)).await;
+        eventually(&format!("{name} has ended"), async || has_ended(self.pid(name))).await;
+    }
+
+    /// Kills the nodes whose role starts with `role`, and that still run.
+    pub async fn end_all(&self, role: &str) {
+        let running = Vec::from_iter(self.names(role).into_iter().filter(|name| !has_ended(self.pid(name))));
+        futures::future::join_all(running.iter().map(|name| self.end(name, Signal::KILL))).await;
+    }
+
+    pub fn restart_all(&mut self, role: &str) {
+        self.names(role).iter().for_each(|name| self.restart(name, &[]));
+    }
+
+    /// Kills the coordinators, and deletes their disks and the archive's folder.
+    pub async fn lose_every_copy(&self) {
+        self.end_all("coordinator").await;
+        self.names("coordinator").iter().for_each(|name| self.wipe(name));
+        std::fs::remove_dir_all(self.archive()).unwrap();
+    }
+
+    /// The archive's folder.
+    pub fn archive(&self) -> PathBuf {
+        self.dir().join("archive")
+    }
+
+    pub async fn leader(&self) -> String {
+        self.client.status().await.unwrap().leader
+    }
+
+    pub async fn standbys(&self) -> Vec<String> {
+        let leader = self.leader().await;
+        self.names("coordinator").into_iter().filter(|name| *name != leader).collect()
     }
 
     /// The processes that a node has started, and that have not ended.
@@ -373,7 +413,7 @@ impl Cluster {
             .collect()
     }
 
-    /// Signals a node and the processes that it has started, such as a guard's etcd. After `STOP`, waits until they have stopped.
+    /// Signals a node and the processes that it has started. After `STOP`, waits until they have stopped.
     pub fn signal_with_children(&self, name: &str, how: Signal) {
         let (pid, children) = (self.pid(name), self.children(name));
         if how == Signal::STOP {
@@ -391,10 +431,35 @@ impl Cluster {
         std::fs::remove_dir_all(self.data_dir(name)).unwrap();
     }
 
-    /// `tutti ledger` with these arguments, on the replicated ledger.
+    /// `tutti ledger` with these arguments, on the archive and the running coordinators.
     pub fn ledger(&self, args: &str) -> Command {
-        let members = self.flag("ledger-0", "--members");
-        self.tutti(&format!("ledger {args} --members {members} --credentials credentials"))
+        let coordinators = Vec::from_iter(self.names("coordinator").iter().map(|name| self.flag(name, "--listen")));
+        self.tutti(&format!("ledger {args} {} --coordinators {}", self.archive_flags(), coordinators.join(",")))
+    }
+
+    /// The same, on the disks of coordinators that are stopped.
+    pub fn stopped_ledger(&self, args: &str) -> Command {
+        let mut command = self.tutti(&format!("ledger {args} {}", self.archive_flags()));
+        command.args(self.names("coordinator").iter().map(|name| format!("--data-dir={}", self.data_dir(name).display())));
+        command
+    }
+
+    /// How a command reaches the archive.
+    pub fn archive_flags(&self) -> String {
+        match self.names("ledger").first() {
+            Some(member) => format!("--members {} --credentials credentials", self.flag(member, "--members")),
+            None => format!("--archive {} --credentials credentials", self.flag("coordinator-0", "--archive")),
+        }
+    }
+
+    /// Waits until every copy and member works, and has caught up.
+    pub async fn copies_work(&self) {
+        eventually("every copy works", async || self.ledger("status").output().unwrap().status.success()).await;
+    }
+
+    /// What one coordinator answers to a `GET`, if anything.
+    pub async fn status_code(&self, coordinator: &str, path: &str) -> Option<u16> {
+        Some(self.request(coordinator, "GET", path).send().await.ok()?.status().as_u16())
     }
 
     /// One request to one coordinator, with the token and with no retries.
@@ -406,12 +471,6 @@ impl Cluster {
         let http = reqwest::Client::builder().no_proxy().tls_certs_only([]).timeout(PATIENCE).build().unwrap();
         let url = format!("http://{}{path}", self.flag(coordinator, "--api"));
         http.request(method.parse().unwrap(), url).bearer_auth(token)
-    }
-
-    /// Has a node run this program from its next restart on.
-    pub fn use_program(&mut self, name: &str, path: &str) {
-        let index = self.index(name);
-        self.description["processes"][index]["argv"][0] = path.into();
     }
 
     /// Runs a node's argv again, with each of `changes` in place of the flag of that name.
@@ -426,7 +485,7 @@ impl Cluster {
         let log = File::options().append(true).open(self.node(name)["log"].as_str().unwrap()).unwrap();
         let log_bytes = self.log(name).len();
         let mut command = Command::new(&argv[0]);
-        command.current_dir(self.dir());
+        command.current_dir(self.dir()).envs(self.dir.variables.clone());
         let child = command.args(&argv[1..]).args(changes).envs(variables.iter().copied()).stderr(log).spawn().unwrap();
         let index = self.index(name);
         self.description["processes"][index]["pid"] = child.id().into();
