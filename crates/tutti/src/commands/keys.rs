@@ -102,7 +102,7 @@ fn ensure_not_mistyped(name: &str, left: &[KeySet]) -> Result<()> {
 
 fn print(KeySets { sets, fetching }: &KeySets) {
     let width = sets.iter().map(|set| set.name.len()).max().unwrap_or(0);
-    for KeySet { name, key, role, first_batch_id, insecure } in sets {
+    for KeySet { name, key, role, first_batch_id, insecure, .. } in sets {
         let role = format!("{role:?}").to_lowercase();
         let from = first_batch_id.map(|id| format!("  from batch {id}")).unwrap_or_default();
         println!("{name:width$}  {role:8}  {key}{from}{}", if *insecure { "  INSECURE test keys" } else { "" });

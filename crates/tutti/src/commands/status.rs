@@ -119,6 +119,7 @@ fn print(status: &Status, zones: &Groups, kernels: &Groups, releases: &BTreeMap<
     for (release, names) in releases {
         println!("release    {release} on {}", some_of(names));
     }
+    print_ledger(status);
     status.credentials.iter().for_each(print_credentials);
     if let Some(queue) = status.queues.iter().find(|queue| queue.name == status.queue && queue.open > 0) {
         println!("open       {} still being uploaded", queue.open);
@@ -139,6 +140,16 @@ fn print(status: &Status, zones: &Groups, kernels: &Groups, releases: &BTreeMap<
     status.problems.iter().for_each(|problem| println!("! {problem}"));
     if let Some(keys) = status.keys {
         println!("{keys}.");
+    }
+}
+
+fn print_ledger(status: &Status) {
+    println!("ledger     {}", status.ledger_id);
+    let copies = status.copies.iter().map(|copy| ("copy", &copy.name, copy.works, copy.silent_ms));
+    let members = status.ledger.iter().map(|member| ("member", &member.address, member.works, member.silent_ms));
+    for (kind, name, works, silent_ms) in copies.chain(members) {
+        let age = silent_ms.map_or("has not answered".into(), |ms| format!("answered {:.1} s ago", ms as f64 / 1e3));
+        println!("{kind:10} {name} {}, and {age}", if works { "works" } else { "DOES NOT WORK" });
     }
 }
 
