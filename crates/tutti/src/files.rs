@@ -26,11 +26,6 @@ pub fn replace_private(path: &Path, bytes: &[u8]) -> Result<()> {
     Ok(Output::new(path).write(bytes, Access::Private)?)
 }
 
-/// Whether `path` is `-`, or names a pipe, a device or an open file.
-pub fn is_stream(path: &Path) -> bool {
-    Output::new(path).is_stream()
-}
-
 pub fn create_dir(path: &Path) -> Result<()> {
     tutti_files::create_folder(path).with_context(|| format!("cannot make the folder {}", path.display()))
 }

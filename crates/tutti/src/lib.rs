@@ -96,7 +96,8 @@ pub fn main(circuits: impl Circuits + 'static) -> ExitCode {
 fn run(circuits: Arc<dyn Circuits>) -> Result<ExitCode> {
     local::end_with_launcher()?;
     let args: Vec<_> = std::env::args_os().collect();
-    let matches = settings::apply(commands::help::grouped(removed::refused(Cli::command())), &args)?.get_matches_from(args);
+    let matches =
+        settings::apply(commands::help::grouped(removed::refused(Cli::command())), &args)?.get_matches_from(args);
     let cli = Cli::from_arg_matches(&matches).unwrap_or_else(|error| error.exit());
     cli.logs.install()?;
     if matches!(cli.command, Command::Coordinator(_) | Command::Worker(_)) {

@@ -14,9 +14,17 @@ const REMOVED: [(&[&str], &str, &str); 9] = [
     (&["up"], "etcd", NO_ETCD),
     (&["bench"], "etcd", NO_ETCD),
     (&["ledger"], "etcd", NO_ETCD),
-    (&["ledger"], "quota-mib", "a member uses its whole disk, and refuses bodies before that is full. Take the flag out"),
+    (
+        &["ledger"],
+        "quota-mib",
+        "a member uses its whole disk, and refuses bodies before that is full. Take the flag out",
+    ),
     (&["ledger"], "memory-mib", NO_ETCD),
-    (&["ledger", "status"], "quick", "the status always is. `status --from FOLDER` reads a whole copy. Take the flag out"),
+    (
+        &["ledger", "status"],
+        "quick",
+        "the status always is. `status --from FOLDER` reads a whole copy. Take the flag out",
+    ),
     (
         &["ledger", "restore"],
         "new-archive",
@@ -37,7 +45,8 @@ pub fn refused(program: Command) -> Command {
 
 fn with_flag(command: Command, path: &[&str], flag: Arg) -> Command {
     let Some((name, rest)) = path.split_first() else { return command.arg(flag) };
-    command.mut_subcommands(|inner| if inner.get_name() == *name { with_flag(inner, rest, flag.clone()) } else { inner })
+    command
+        .mut_subcommands(|inner| if inner.get_name() == *name { with_flag(inner, rest, flag.clone()) } else { inner })
 }
 
 #[derive(Clone)]

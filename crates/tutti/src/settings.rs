@@ -142,7 +142,10 @@ impl<'a> Call<'a> {
     /// The flags that must not be taken from the settings.
     fn ignored(&self) -> BTreeSet<String> {
         self.flags(|arg| {
-            self.is_overridden(arg) || self.is_the_members(arg) || self.lists_nodes(arg) || (self.is_the_coordinators(arg) && self.source(arg) == Some(Source::File(0)))
+            self.is_overridden(arg)
+                || self.is_the_members(arg)
+                || self.lists_nodes(arg)
+                || (self.is_the_coordinators(arg) && self.source(arg) == Some(Source::File(0)))
         })
     }
 

@@ -226,9 +226,8 @@ fn ids_that_a_restore_skipped_give_no_leave_to_take_a_queue_over() {
     let rollup = Rollup::start(flags);
     let dir = &rollup.dir.path().to_owned();
     let patiently = |args: &str| succeeds(tutti(dir, &format!("{args} --timeout {}", PATIENCE.as_secs())));
-    let ledger = |args: &str| {
-        succeeds(tutti(dir, &format!("ledger {args} --data-dir data/coordinator-0 --archive archive")))
-    };
+    let ledger =
+        |args: &str| succeeds(tutti(dir, &format!("ledger {args} --data-dir data/coordinator-0 --archive archive")));
     patiently("queue add theirs --keys-folder first --background --force");
     succeeds(tutti(dir, "generate --dir . --seed 1 --out stray"));
     patiently("submit stray --queue theirs --wait");
@@ -241,7 +240,9 @@ fn ids_that_a_restore_skipped_give_no_leave_to_take_a_queue_over() {
     let restore = |rollup: Rollup, last_id: u64| {
         succeeds(tutti(dir, "down --dir ."));
         lose_every_copy(dir);
-        ledger(&format!("restore --yes --waiting prove --from backup --last-id default={last_id} --last-id theirs={last_id}"));
+        ledger(&format!(
+            "restore --yes --waiting prove --from backup --last-id default={last_id} --last-id theirs={last_id}"
+        ));
         Rollup::start_in(rollup.dir, flags)
     };
 
@@ -287,8 +288,7 @@ fn a_block_that_is_cancelled_after_a_restore_is_sent_again() {
     let nodes = rollup.description["processes"].as_array().unwrap();
     let node = nodes.iter().find(|node| node["role"] == "coordinator").unwrap();
     let argv: Vec<String> = serde_json::from_value(node["argv"].clone()).unwrap();
-    let ledger =
-        |args: &str| tutti(dir, &format!("ledger {args} --data-dir data/coordinator-0 --archive archive"));
+    let ledger = |args: &str| tutti(dir, &format!("ledger {args} --data-dir data/coordinator-0 --archive archive"));
     succeeds(rollup.sequencer("make-up --blocks 2 --payments 2"));
     succeeds(rollup.run_until(1, KEY));
 
@@ -297,7 +297,9 @@ fn a_block_that_is_cancelled_after_a_restore_is_sent_again() {
     eventually("block 2 is saved", || rollup.status()["last_accepted"] == 2);
     drop(running);
     kill_process(Pid::from_raw(node["pid"].as_i64().unwrap() as i32).unwrap(), Signal::KILL).unwrap();
-    eventually("the coordinator has ended", || fs::File::open(dir.join("data/coordinator-0/lock")).unwrap().try_lock().is_ok());
+    eventually("the coordinator has ended", || {
+        fs::File::open(dir.join("data/coordinator-0/lock")).unwrap().try_lock().is_ok()
+    });
     succeeds(ledger("backup --out backup"));
     lose_every_copy(dir);
     succeeds(ledger("restore --yes --waiting prove --from backup --last-id 2"));
@@ -318,8 +320,7 @@ fn a_pending_rewind_waits_for_a_restored_cluster_to_catch_up() {
     let node = nodes.iter().find(|node| node["role"] == "coordinator").unwrap();
     let argv: Vec<String> = serde_json::from_value(node["argv"].clone()).unwrap();
     let start_coordinator = || Running(tutti(dir, "").args(&argv[1..]).spawn().unwrap());
-    let ledger =
-        |args: &str| tutti(dir, &format!("ledger {args} --data-dir data/coordinator-0 --archive archive"));
+    let ledger = |args: &str| tutti(dir, &format!("ledger {args} --data-dir data/coordinator-0 --archive archive"));
     succeeds(rollup.sequencer("make-up --blocks 3 --payments 2"));
     succeeds(rollup.run_until(1, KEY));
 
@@ -328,7 +329,9 @@ fn a_pending_rewind_waits_for_a_restored_cluster_to_catch_up() {
     eventually("block 2 is saved", || rollup.status()["last_accepted"] == 2);
     drop(running);
     kill_process(Pid::from_raw(node["pid"].as_i64().unwrap() as i32).unwrap(), Signal::KILL).unwrap();
-    eventually("the coordinator has ended", || fs::File::open(dir.join("data/coordinator-0/lock")).unwrap().try_lock().is_ok());
+    eventually("the coordinator has ended", || {
+        fs::File::open(dir.join("data/coordinator-0/lock")).unwrap().try_lock().is_ok()
+    });
     succeeds(ledger("backup --out backup"));
     let coordinator = start_coordinator();
     rollup.signal_workers(Signal::CONT);
@@ -353,8 +356,7 @@ fn a_pending_rewind_waits_for_a_restored_cluster_to_catch_up() {
 
 /// A restore with no backup has lost the proof of block 1.
 fn a_cancelled_block_is_sent_again_though_the_last_receipts_id_is_lost() {
-    let flags =
-        "--coordinator-flag=--workers-needed=0";
+    let flags = "--coordinator-flag=--workers-needed=0";
     let rollup = Rollup::start(flags);
     succeeds(rollup.sequencer("make-up --blocks 2 --payments 2"));
     succeeds(rollup.run_until(1, KEY));

@@ -3,8 +3,8 @@
 use std::path::{Path, PathBuf};
 
 use anyhow::Result;
-use tutti_records::{DEFAULT_QUEUE, check_queue_name};
 use tutti_net::credentials::{Authority, JoinTokens, TokenRole, Tokens, lock, rotation, workers};
+use tutti_records::{DEFAULT_QUEUE, check_queue_name};
 
 use crate::credentials::CREDENTIALS;
 

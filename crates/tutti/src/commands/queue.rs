@@ -131,6 +131,7 @@ impl Change {
             dry_run: self.dry_run,
             force: self.force,
             new: false,
+            keep_outcomes: None,
         }
     }
 

@@ -50,7 +50,8 @@ impl Site {
             return Ok(if is_new { Founded::Empty } else { Founded::Nothing });
         };
         eprintln!("Importing {source}.");
-        let restoring = wishes.last_ids.map(|last_ids| Restoring { last_ids, waiting: wishes.waiting, now_ms: now_ms() });
+        let restoring =
+            wishes.last_ids.map(|last_ids| Restoring { last_ids, waiting: wishes.waiting, now_ms: now_ms() });
         Ok(Founded::Imported(source.import(&copies, mirrors, restoring).await?))
     }
 
@@ -77,7 +78,13 @@ impl Site {
 
     /// The latest ledger of an earlier version in the archive, the data folders or `from`.
     pub async fn old_ledger(&self, from: Vec<String>) -> Result<Option<Source>> {
-        Ok(tutti_import::find(Places { archive: self.archive()?, data_dirs: self.data_dir.clone(), from, open: super::store_at }).await?)
+        Ok(tutti_import::find(Places {
+            archive: self.archive()?,
+            data_dirs: self.data_dir.clone(),
+            from,
+            open: super::store_at,
+        })
+        .await?)
     }
 
     /// Fails unless the archive can order a log.

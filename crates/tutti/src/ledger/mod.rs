@@ -17,8 +17,8 @@ use tutti_store::{Folder, PlaceError, Store};
 
 use self::address::check_list;
 pub use self::address::parse_address;
-pub use self::member::{Flags as MemberFlags, Member};
 pub use self::founding::{Founded, Wishes};
+pub use self::member::{Flags as MemberFlags, Member};
 
 /// The file in a coordinator's folder that it keeps locked while it runs.
 const LOCK: &str = "lock";

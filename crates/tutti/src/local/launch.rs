@@ -48,7 +48,11 @@ impl Launch {
             !earlier.has_log || members == earlier.member_ports.len(),
             "{} has its archive {}; drop --members, or use a new --dir",
             dir.display(),
-            if earlier.member_ports.is_empty() { "in a folder".into() } else { format!("on {} members", earlier.member_ports.len()) }
+            if earlier.member_ports.is_empty() {
+                "in a folder".into()
+            } else {
+                format!("on {} members", earlier.member_ports.len())
+            }
         );
 
         // A port stays the same while it is free.

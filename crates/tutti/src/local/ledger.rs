@@ -47,7 +47,9 @@ async fn import_or_begin(dir: &Path, site: &Site, launch: &Launch) -> Result<()>
         site.make_archive()?;
         ensure!(site.old_ledger(from.clone()).await?.is_some(), all_is_lost(dir, site, launch.ports.len() as u8));
     }
-    if let Founded::Imported(summary) = site.found(launch.ports.len() as u8, Wishes { from, ..Wishes::default() }).await? {
+    if let Founded::Imported(summary) =
+        site.found(launch.ports.len() as u8, Wishes { from, ..Wishes::default() }).await?
+    {
         eprintln!("{summary}");
     }
     Ok(())
@@ -84,10 +86,14 @@ fn all_is_lost(dir: &Path, site: &Site, mirrors: u8) -> String {
 /// The flags by which a command reaches this cluster's copies, while its coordinators are stopped.
 fn flags(dir: &Path, site: &Site, mirrors: u8) -> String {
     let archive = match (&site.archive, &site.credentials) {
-        (None, Some(credentials)) => format!("--members {} --credentials {}", site.members.join(","), credentials.display()),
+        (None, Some(credentials)) => {
+            format!("--members {} --credentials {}", site.members.join(","), credentials.display())
+        }
         (archive, _) => format!("--archive {}", archive.as_deref().unwrap_or_default()),
     };
-    folders(dir, "coordinator", mirrors).iter().fold(archive, |flags, it| format!("{flags} --data-dir {}", it.display()))
+    folders(dir, "coordinator", mirrors)
+        .iter()
+        .fold(archive, |flags, it| format!("{flags} --data-dir {}", it.display()))
 }
 
 fn folders(dir: &Path, role: &str, count: u8) -> Vec<PathBuf> {

@@ -79,7 +79,11 @@ impl<'a> Plan<'a> {
     }
 
     fn member(&self, k: usize) -> Node {
-        self.node(Role::Ledger, k, vec![format!("--member={k}"), format!("--members={}", self.launch.members().join(","))])
+        self.node(
+            Role::Ledger,
+            k,
+            vec![format!("--member={k}"), format!("--members={}", self.launch.members().join(","))],
+        )
     }
 
     fn coordinator(&self, k: usize) -> Node {

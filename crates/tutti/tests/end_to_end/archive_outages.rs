@@ -19,7 +19,8 @@ async fn without_its_archive_a_cluster_serves_published_proofs_and_answers_503_t
         let mut cluster = Cluster::start(&format!("{TINY} --workers 2 {flags}")).await;
         let (first, away) = (cluster.prove(1).await, cluster.dir().join("away"));
         for name in cluster.names("coordinator") {
-            eventually("it has the proof", async || cluster.status_code(&name, "/v1/outcomes").await == Some(200)).await;
+            eventually("it has the proof", async || cluster.status_code(&name, "/v1/outcomes").await == Some(200))
+                .await;
         }
         cluster.end_all("ledger").await;
         let was_folder = fs::rename(cluster.archive(), &away).is_ok();

@@ -221,7 +221,8 @@ async fn a_bad_bit_in_a_standbys_last_entry_does_not_halt_the_ledger() {
     let leader = cluster.client.status().await.unwrap().leader;
     let standby = cluster.names("coordinator").into_iter().find(|name| *name != leader).unwrap();
     let State::Published { proof, .. } = cluster.proof(1).await.state else { unreachable!() };
-    eventually("the standby has the proof", async || cluster.status_code(&standby, "/v1/batches/1").await == Some(200)).await;
+    eventually("the standby has the proof", async || cluster.status_code(&standby, "/v1/batches/1").await == Some(200))
+        .await;
     flip_in(&cluster, &standby, proof.as_bytes());
 
     eventually("the standby answers again", async || {

@@ -173,8 +173,7 @@ async fn a_restored_ledger_denies_no_proof_that_came_after_its_backup() {
     for id in [2, 5] {
         assert_cancel_is_in_doubt(id).await;
     }
-    for (id, why) in [(2, "cancelled"), (4, "rewind"), (5, "does not hold this batch")]
-    {
+    for (id, why) in [(2, "cancelled"), (4, "rewind"), (5, "does not hold this batch")] {
         let outcome = tokio::time::timeout(PATIENCE, cluster.client.outcome(id)).await.expect("an outcome");
         assert!(matches!(outcome, Err(Error::OutcomeLost { .. })), "batch {id}: {outcome:?}");
         let state = cluster.client.batch(id).await.unwrap().state;

@@ -130,7 +130,9 @@ async fn every_authority_and_a_token_are_replaced_while_batches_are_proven() {
     copy(&cluster, "ledger/ca.pem", "old/ledger/ca.pem");
     let output = cluster.ledger("status --json").output().unwrap();
     let mut thief = cluster.tutti("");
-    thief.args(cluster.ledger("status --json").get_args().map(|it| if it == "credentials" { "old".as_ref() } else { it }));
+    thief.args(
+        cluster.ledger("status --json").get_args().map(|it| if it == "credentials" { "old".as_ref() } else { it }),
+    );
     for (output, answers) in [(output, true), (thief.output().unwrap(), false)] {
         let said: serde_json::Value = serde_json::from_slice(&output.stdout).unwrap();
         let nodes = [&said["copies"], &said["members"]].map(|nodes| nodes.as_array().unwrap().clone()).concat();

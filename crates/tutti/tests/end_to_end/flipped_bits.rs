@@ -52,7 +52,8 @@ pub fn destroy(copy: &Path, bytes: &[u8]) {
 }
 
 async fn until_all_hold(cluster: &Cluster, bytes: &[u8]) {
-    eventually("every copy has the bytes", async || copies(cluster).iter().all(|it| !holders(it, bytes).is_empty())).await;
+    eventually("every copy has the bytes", async || copies(cluster).iter().all(|it| !holders(it, bytes).is_empty()))
+        .await;
 }
 
 /// Saves a batch that no worker proves until it is woken, and kills the coordinators, which have it in memory.

@@ -26,7 +26,8 @@ const DIGITS_MAX: usize = 24;
 async fn rounds_that_run_ahead_of_a_save_give_only_the_proof_of_the_saved_seed() {
     /// A busy machine may give the save up before the rounds have run. The test then tries again with the next id.
     const PAUSE_MAX: Duration = Duration::from_secs(3);
-    let flags = format!("{TINY} --curve bn254 --workers 1 --coordinators 3 --members 3 --log-level debug {ALWAYS_ADMIT}");
+    let flags =
+        format!("{TINY} --curve bn254 --workers 1 --coordinators 3 --members 3 --log-level debug {ALWAYS_ADMIT}");
     let cluster = Cluster::start(&flags).await;
     let signal_ledger = |how| cluster.names("ledger").iter().for_each(|name| cluster.signal_with_children(name, how));
     let mut id = 0;
@@ -43,7 +44,10 @@ async fn rounds_that_run_ahead_of_a_save_give_only_the_proof_of_the_saved_seed()
             signal_ledger(Signal::STOP);
             upload.write(b"0\r\n\r\n").await;
             let end = Instant::now() + PAUSE_MAX;
-            eventually("the pause is over", async || (rounds() >= all_rounds && seed_of(&cluster, &body).is_some()) || Instant::now() > end).await;
+            eventually("the pause is over", async || {
+                (rounds() >= all_rounds && seed_of(&cluster, &body).is_some()) || Instant::now() > end
+            })
+            .await;
             let first_seed = seed_of(&cluster, &body);
             // If the batch is saved anew, its seed stays on the disks until it has been read.
             cluster.pause_workers();
@@ -164,7 +168,8 @@ fn seed_of(cluster: &Cluster, body: &[u8]) -> Option<Seed> {
         let files = files_in(&upload.path());
         files.iter().find(|file| std::fs::read(file).is_ok_and(|chunk| chunk.starts_with(body)))?;
         let seal = files.iter().find(|file| file.file_name().unwrap().to_string_lossy().starts_with("seal"))?;
-        let order = Vec::from_iter(upload.file_name().to_str()?.split('-').map(|number| number.parse::<u64>().unwrap()));
+        let order =
+            Vec::from_iter(upload.file_name().to_str()?.split('-').map(|number| number.parse::<u64>().unwrap()));
         Some((order, *std::fs::read(seal).ok()?.first_chunk()?))
     });
     seeds.max().map(|(_, seed)| Seed::insecure(seed))

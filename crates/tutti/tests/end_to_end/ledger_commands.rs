@@ -58,8 +58,10 @@ async fn one_coordinator_goes_on_alone_only_once_the_others_are_declared_lost() 
 #[test]
 fn each_removed_flag_is_refused_with_advice_from_any_source() {
     let dir = crate::keys::real_keys();
-    let member = "ledger --member 0 --members 127.0.0.1:1,127.0.0.1:2,127.0.0.1:3 --credentials missing --data-dir data";
-    let coordinator = "coordinator --keys missing --credentials credentials --workers 1 --data-dir data --archive archive";
+    let member =
+        "ledger --member 0 --members 127.0.0.1:1,127.0.0.1:2,127.0.0.1:3 --credentials missing --data-dir data";
+    let coordinator =
+        "coordinator --keys missing --credentials credentials --workers 1 --data-dir data --archive archive";
     for (command, table, flag, value, advice) in [
         (member, "ledger", "etcd", "etcd", "no longer runs etcd"),
         (member, "ledger", "quota-mib", "1", "whole disk"),
@@ -83,7 +85,10 @@ fn each_removed_flag_is_refused_with_advice_from_any_source() {
             fails_saying(tutti(dir.path(), command).env(variable, value), advice);
         }
     }
-    fails_saying(&mut tutti(dir.path(), "ledger recover --members 127.0.0.1:1 --archive archive"), "init --new-archive");
+    fails_saying(
+        &mut tutti(dir.path(), "ledger recover --members 127.0.0.1:1 --archive archive"),
+        "init --new-archive",
+    );
     fails_saying(&mut tutti(dir.path(), "ledger restore --archive archive"), "refill themselves");
     fails_saying(&mut tutti(dir.path(), &member.replace(":1,", ":1/2/3,")), "only one port");
     assert!(!dir.path().join("archive").exists());

@@ -85,8 +85,7 @@ async fn a_coordinator_that_starts_without_its_ledger_says_why() {
         assert_eq!(answer.status(), 503, "{path}");
         answer.text().await.unwrap()
     };
-    eventually("it says why", async || text_of(&cluster, "/v1/status").await.contains("archive"))
-        .await;
+    eventually("it says why", async || text_of(&cluster, "/v1/status").await.contains("archive")).await;
     assert!(!text_of(&cluster, "/readyz").await.contains("archive"), "that route needs no token");
     text_of(&cluster, "/v1/key").await;
     for path in ["/", "/metrics", "/openapi.yaml", &first_key] {

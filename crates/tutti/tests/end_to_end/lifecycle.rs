@@ -184,9 +184,11 @@ async fn a_cluster_resumes_in_another_folder_on_other_ports_with_any_number_of_c
         let first = cluster.prove(1).await;
         for (id, coordinators) in (2..).zip([3, 5, 1, 3]) {
             let (url, before) = (cluster.url().to_owned(), cluster.stop(Signal::KILL).await);
-            let launch: Value = serde_json::from_slice(&std::fs::read(before.path().join("launch.json")).unwrap()).unwrap();
+            let launch: Value =
+                serde_json::from_slice(&std::fs::read(before.path().join("launch.json")).unwrap()).unwrap();
             let ports = [&launch["ports"][0][0], &launch["member_ports"][0]].map(Value::as_u64);
-            let _taken = ports.map(|port| port.map(|port| std::net::TcpListener::bind(("127.0.0.1", port as u16)).unwrap()));
+            let _taken =
+                ports.map(|port| port.map(|port| std::net::TcpListener::bind(("127.0.0.1", port as u16)).unwrap()));
             let dir = Folder::new();
             std::fs::rename(before.path(), dir.path()).unwrap();
 

@@ -78,7 +78,8 @@ async fn with_one_member_down_and_a_second_restarted_the_error_names_the_one_to_
     }
     fails_saying(&mut cluster.ledger("status"), &down);
     // A probe asks only whether the member's own port and disk work.
-    let probe = |member| cluster.tutti(&format!("ledger probe {} --credentials credentials", address(&cluster, member)));
+    let probe =
+        |member| cluster.tutti(&format!("ledger probe {} --credentials credentials", address(&cluster, member)));
     eventually("the restarted member passes its probe", async || probe(1).output().unwrap().status.success()).await;
     fails_saying(&mut probe(0), &down);
 

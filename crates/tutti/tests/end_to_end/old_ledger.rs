@@ -28,7 +28,8 @@ async fn go_back(cluster: &mut Cluster) -> String {
     cluster.prove(1).await;
     cluster.copies_work().await;
     let names = cluster.names("coordinator");
-    let copies = Vec::from_iter(names.iter().map(|name| cluster.data_dir(name).join("chain")).chain([cluster.archive()]));
+    let copies =
+        Vec::from_iter(names.iter().map(|name| cluster.data_dir(name).join("chain")).chain([cluster.archive()]));
     names.iter().for_each(|name| cluster.signal_with_children(name, Signal::STOP));
     copies.iter().for_each(|copy| keep_copy(copy));
     names.iter().for_each(|name| cluster.signal_with_children(name, Signal::CONT));

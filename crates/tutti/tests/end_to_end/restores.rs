@@ -164,7 +164,10 @@ async fn a_check_of_a_backup_finds_each_damaged_entry_and_no_backup_replaces_a_f
     let cluster = Cluster::start(&format!("{TINY} --workers 1")).await;
     cluster.prove(1).await;
     back_up(&cluster, "backup", 1, 0).await;
-    for entry in fs::read_dir(cluster.dir().join("backup/chain/log")).unwrap().flat_map(|era| era.unwrap().path().read_dir().unwrap()) {
+    for entry in fs::read_dir(cluster.dir().join("backup/chain/log"))
+        .unwrap()
+        .flat_map(|era| era.unwrap().path().read_dir().unwrap())
+    {
         let (path, mut check) = (entry.unwrap().path(), cluster.tutti("ledger status --from backup"));
         let bytes = fs::read(&path).unwrap();
         fs::write(&path, &bytes[..bytes.len() / 2]).unwrap();

@@ -440,7 +440,8 @@ impl Cluster {
     /// The same, on the disks of coordinators that are stopped.
     pub fn stopped_ledger(&self, args: &str) -> Command {
         let mut command = self.tutti(&format!("ledger {args} {}", self.archive_flags()));
-        command.args(self.names("coordinator").iter().map(|name| format!("--data-dir={}", self.data_dir(name).display())));
+        command
+            .args(self.names("coordinator").iter().map(|name| format!("--data-dir={}", self.data_dir(name).display())));
         command
     }
 
@@ -471,6 +472,12 @@ impl Cluster {
         let http = reqwest::Client::builder().no_proxy().tls_certs_only([]).timeout(PATIENCE).build().unwrap();
         let url = format!("http://{}{path}", self.flag(coordinator, "--api"));
         http.request(method.parse().unwrap(), url).bearer_auth(token)
+    }
+
+    /// Has a node run this program from its next restart on.
+    pub fn use_program(&mut self, name: &str, path: &str) {
+        let index = self.index(name);
+        self.description["processes"][index]["argv"][0] = path.into();
     }
 
     /// Runs a node's argv again, with each of `changes` in place of the flag of that name.

@@ -34,9 +34,12 @@ impl Options {
             out != "-" && Path::new(&out).metadata().ok().is_none_or(|found| found.is_dir()),
             "a backup is a folder or a bucket, and `{out}` is neither; give another --out"
         );
-        let same = |place: &Path| place.canonicalize().is_ok_and(|it| Path::new(&out).canonicalize().is_ok_and(|out| it == out));
+        let same = |place: &Path| {
+            place.canonicalize().is_ok_and(|it| Path::new(&out).canonicalize().is_ok_and(|out| it == out))
+        };
         ensure!(
-            !site.archive.iter().any(|place| *place == out || same(place.as_ref())) && !site.data_dir.iter().any(|dir| same(dir)),
+            !site.archive.iter().any(|place| *place == out || same(place.as_ref()))
+                && !site.data_dir.iter().any(|dir| same(dir)),
             "`{out}` is one of the ledger's own copies; give another --out"
         );
         let (copies, store) = (site.copies().await?, ledger::make(&out)?);

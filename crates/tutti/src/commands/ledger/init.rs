@@ -54,7 +54,9 @@ impl Options {
                 println!("The ledger is ready, for {}.", crate::words::counted(site.mirrors(), "coordinator"));
                 if let Some(skipped) = skipped {
                     report::print_next_ids(&skipped);
-                    println!("Before clients return, repeat every revocation, and every change of a queue or its keys.");
+                    println!(
+                        "Before clients return, repeat every revocation, and every change of a queue or its keys."
+                    );
                 }
             }
             Founded::Imported(summary) => println!("{summary}"),

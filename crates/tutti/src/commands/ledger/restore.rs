@@ -103,11 +103,15 @@ impl Fork {
         let Fork { from, site } = self;
         site.await_members().await?;
         ensure!(!site.has_ledger().await?, "the archive has a ledger already; a fork needs an empty one of its own");
-        ensure!(!ledger::is_old(&from).await?, "{from} is an earlier version's; import it with `tutti ledger init --from`");
+        ensure!(
+            !ledger::is_old(&from).await?,
+            "{from} is an earlier version's; import it with `tutti ledger init --from`"
+        );
         let (backups, fork) = (open_all(&[from])?, Some((ledger::new_id(), site.mirrors())));
         site.make_archive()?;
         site.race().await?;
-        let wishes = admin::Wishes { last_ids: LastIds::default(), at: None, waiting: None, now_ms: ledger::now_ms(), fork };
+        let wishes =
+            admin::Wishes { last_ids: LastIds::default(), at: None, waiting: None, now_ms: ledger::now_ms(), fork };
         let copies = Copies::new(site.archive()?);
         let view = admin::plan_restore(&copies, backups, wishes).await?.carry_out().await?;
         println!("The archive has a ledger of its own, {}.", view.state().ledger());
@@ -118,9 +122,14 @@ impl Fork {
 
 /// An import gives nothing up, since it writes only to an archive that has no ledger.
 async fn import(site: &Site, wishes: Wishes) -> Result<()> {
-    ensure!(wishes.last_ids.is_some(), "an earlier version's backup needs --last-id, the last id that any client was given");
+    ensure!(
+        wishes.last_ids.is_some(),
+        "an earlier version's backup needs --last-id, the last id that any client was given"
+    );
     let Founded::Imported(summary) = site.found(site.mirrors(), wishes).await? else {
-        bail!("the archive has a ledger, and an earlier version's backup goes only into an empty one; nothing was changed")
+        bail!(
+            "the archive has a ledger, and an earlier version's backup goes only into an empty one; nothing was changed"
+        )
     };
     println!("{summary}");
     Ok(())

@@ -100,7 +100,8 @@ impl Report {
             last: copy.last.map(|last| last.to_string()),
             problem: copy.problem,
         });
-        let mut report = Report { log: status.view.as_ref().map(Log::of), copies: copies.collect(), members, problems: vec![] };
+        let mut report =
+            Report { log: status.view.as_ref().map(Log::of), copies: copies.collect(), members, problems: vec![] };
         let of_copies = report.copies.iter().filter_map(|it| Some(format!("{}: {}", it.name, it.problem.as_ref()?)));
         let of_members = report.members.iter().flat_map(tutti_members::Status::problems);
         report.problems = status.problem.into_iter().chain(of_copies).chain(of_members).collect();
@@ -128,7 +129,9 @@ impl Report {
     fn verdict(&self) -> &'static str {
         let asked = self.copies.iter().filter(|copy| copy.mirror.is_some()).count();
         match self.log.as_ref().map_or(0, |log| usize::from(log.mirrors)) {
-            mirrors if asked < mirrors => "These copies work. To learn whether a coordinator can be spared, give all --coordinators.",
+            mirrors if asked < mirrors => {
+                "These copies work. To learn whether a coordinator can be spared, give all --coordinators."
+            }
             1 => "Every copy works. The one coordinator cannot be spared, but its disk can.",
             _ => "Every copy works, so any one coordinator may be stopped.",
         }
