@@ -10,7 +10,8 @@ use std::time::Duration;
 use async_trait::async_trait;
 use bytes::Bytes;
 use tokio::time::timeout;
-use tutti_ledger::admin::{self, Waiting};
+use tutti_import::{Summary, find};
+use tutti_ledger::admin::{self, Copies, Waiting};
 use tutti_store::{Fault, Memory, Store};
 
 use crate::rig::*;
@@ -88,6 +89,16 @@ fn old_archive(fixture: &Fixture) -> BTreeMap<String, Bytes> {
     fixture.files("archive/").iter().map(|file| (name_of(file), fs::read(file).unwrap().into())).collect()
 }
 
+/// These packs are so small that a fixture fills several.
+fn in_packs(archive: Arc<dyn Store>) -> Copies {
+    Copies::new(archive).with_pack_entries(1)
+}
+
+async fn import_in_packs(fixture: &Fixture, archive: Arc<dyn Store>) -> tutti_import::Result<Summary> {
+    let source = find(fixture.places(archive.clone(), &[""; 0])).await?.expect("there is an old ledger");
+    source.import(&in_packs(archive), 1, None).await
+}
+
 /// `leftovers` are in the archive from the start.
 async fn at_each_call(fixture: &Fixture, mishap: Mishap, leftovers: BTreeMap<String, Bytes>) {
     let old = old_archive(fixture);
@@ -95,20 +106,22 @@ async fn at_each_call(fixture: &Fixture, mishap: Mishap, leftovers: BTreeMap<Str
         let store = Arc::new(Memory::default());
         store.replace(old.clone().into_iter().chain(leftovers.clone()).collect());
         let faulty = Arc::new(Faulty { store: store.clone(), mishap, at_call, calls: AtomicUsize::new(0) });
-        let ended = timeout(KILL_TIME, import(fixture.places(faulty.clone(), &[""; 0]), None)).await;
+        let ended = timeout(KILL_TIME, import_in_packs(fixture, faulty.clone())).await;
         let context = format!("{mishap:?} at call {at_call}: {ended:?}");
         if !matches!(admin::label(&*store).await, Ok(Some(_))) {
             assert!(!matches!(ended, Ok(Ok(_))), "{context}");
-            let again = import(fixture.places(store.clone(), &[""; 0]), None).await;
+            let again = import_in_packs(fixture, store.clone()).await;
             again.unwrap_or_else(|error| panic!("{context}, and then: {error}"));
         }
-        let view = admin::check(store.clone()).await.unwrap_or_else(|error| panic!("{context}, and then: {error}"));
+        let status = admin::status(&in_packs(store.clone())).await.unwrap();
+        let view = status.view.unwrap_or_else(|| panic!("{context}, and then: {:?}", status.problem));
         fixture.assert_whole(&view).await;
         assert!(
             store.snapshot().into_iter().filter(|(name, _)| !name.starts_with("chain/")).eq(old.clone()),
             "{context}"
         );
         if faulty.calls.load(SeqCst) <= at_call {
+            assert!(store.list("chain/packs/").await.unwrap().len() > 3);
             return assert!(at_call > 30 && matches!(ended, Ok(Ok(_))), "{context}");
         }
     }

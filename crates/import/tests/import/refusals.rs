@@ -174,7 +174,7 @@ async fn damage_to_a_file_is_refused_or_does_no_harm() {
             }
         }
         assert!(refusals > 0, "{file}");
-        fs::write(fixture.path(file), &sound[..sound.len() / 8]).unwrap();
+        fs::write(fixture.path(file), &sound[..10_000]).unwrap();
         assert_says(fixture.refusal(&from).await, "is damaged");
     }
 }
