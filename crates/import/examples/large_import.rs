@@ -2,7 +2,7 @@
 //!
 //! ```text
 //! large_import write FOLDER OUTCOMES OUTCOME_BYTES
-//! large_import import FOLDER [CACHE_FILE]
+//! large_import import FOLDER
 //! ```
 
 use std::collections::BTreeMap;
@@ -25,14 +25,14 @@ async fn main() -> Result<(), Box<dyn Error>> {
     let words = Vec::from_iter(std::env::args().skip(1));
     match Vec::from_iter(words.iter().map(String::as_str))[..] {
         ["write", folder, outcomes, bytes] => Ok(write(folder.as_ref(), outcomes.parse()?, bytes.parse()?)?),
-        ["import", folder, ref cache @ ..] => import(folder, cache.first().copied()).await,
-        _ => Err("usage: large_import write FOLDER OUTCOMES OUTCOME_BYTES, or import FOLDER [CACHE_FILE]".into()),
+        ["import", folder] => import(folder).await,
+        _ => Err("usage: large_import write FOLDER OUTCOMES OUTCOME_BYTES, or import FOLDER".into()),
     }
 }
 
-async fn import(folder: &str, cache: Option<&str>) -> Result<(), Box<dyn Error>> {
+async fn import(folder: &str) -> Result<(), Box<dyn Error>> {
     let (began, archive) = (Instant::now(), Arc::new(Folder::new(folder)));
-    let copies = cache.into_iter().fold(Copies::new(archive.clone()), |copies, file| copies.with_cache(file.into()));
+    let copies = Copies::new(archive.clone());
     let open = |place: &str| tutti_store::open(place, |_| Err("this example takes no bucket"));
     let source = find(Places { archive, data_dirs: Vec::new(), from: Vec::new(), open }).await?;
     println!("{}", source.ok_or("write the archive first")?.import(&copies, 1, None).await?);

@@ -31,7 +31,10 @@ impl Source {
         let ledger = id_of(&self.0.copies[0].head);
         let start = Edit::Start { ledger, mirrors, old_slot: self.0.old_slot.clone() };
 
-        let mut founder = Founder::begin(copies, start.clone()).await?;
+        // The comparison indexes every id and key. With no folder for that index, it stays in memory.
+        let scratch = tempfile::tempdir().ok();
+        let copies = scratch.iter().fold(copies.clone(), |copies, it| copies.with_cache(it.path().join("cache.redb")));
+        let mut founder = Founder::begin(&copies, start.clone()).await?;
         let Converted { queues, unowned_keys } = conversion.run(&mut founder).await?;
         let founded = founder.finish().await?;
 
