@@ -1,0 +1,124 @@
+//! A backup is one more copy.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use crate::rig::*;
+
+fn nothing() -> Vec<Snapshot> {
+    vec![Snapshot::new(); 6]
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_backup_has_all_that_was_confirmed_before_it_and_alone_restores_the_ledger() {
+    let (rig, term) = Rig::led(3).await;
+    prove(&term, 1..=20).await;
+    term.submit(Request::Revoke("worker".into())).await.unwrap();
+    save(&term, "waits").await.unwrap();
+    let backup = rig.back_up().await;
+    let before = backup.snapshot();
+
+    rig.put_back(&nothing());
+    let term = rig.restore(&[&backup], wishes(21, Some(Waiting::Prove))).await.unwrap();
+    assert_eq!(term.view().body(QUEUE, 21).await, Ok(("waits".into(), SEED)));
+    assert_eq!(term.view().outcomes(QUEUE, 1..22).await.unwrap().len(), 20);
+    assert_eq!(save(&term, "batch 2").await, Ok(Accepted::Repeat(2)));
+    assert!(term.view().state().revoked().contains("worker"));
+    assert_eq!(backup.snapshot(), before);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_backup_holds_no_batch_of_which_no_client_was_told() {
+    let (rig, term) = Rig::led(1).await;
+    prove(&term, 1..=1).await;
+    rig.whole().await;
+    let slots = rig.archive.names("log/");
+    rig.hosts[0].disk.spoil(|kind, name| (kind == Kind::Write && name.contains("log/")).then_some(Spoil::Hold));
+    let _saving = tokio::spawn(async move { save(&term, "unconfirmed").await });
+    until("the slot", async || rig.archive.names("log/").last() != slots.last()).await;
+    let view = admin::backup(&rig.copies(), Arc::<Disk>::default()).await.unwrap();
+    assert_eq!(view.state().progress(QUEUE).last_accepted, 1);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_backup_that_follows_a_busy_ledger_is_whole_at_every_moment() {
+    let (rig, term) = Rig::led(3).await;
+    let (out, copies) = (Arc::<Disk>::default(), rig.copies());
+    out.spoil(|_, _| Some(Spoil::Slow(Duration::from_millis(3))));
+    let (mut ends, mut moments) = (Vec::new(), Vec::new());
+    let load = async {
+        for id in 1..=40 {
+            prove(&term, id..=id).await;
+            tokio::time::sleep(Duration::from_millis(170)).await;
+            moments.push(out.snapshot());
+        }
+        tokio::time::sleep(Duration::from_secs(5)).await;
+    };
+    let told = |view: Result<&View, &Error>| ends.push(view.unwrap().state().progress(QUEUE).last_published);
+    tokio::select! { biased; () = load => {}, () = async { admin::follow(&copies, out.clone(), Duration::from_millis(200), told).await } => {} }
+    assert_eq!(ends.last(), Some(&40));
+    assert!(out.names("bodies/").is_empty() && out.names("log/").len() < 12);
+    for moment in moments.into_iter().filter(|moment| moment.contains_key("chain/backup-end")) {
+        rig.put_back(&nothing());
+        let plan = admin::plan_restore(&rig.stopped_copies().await, vec![Disk::holding(moment)], wishes(40, Some(Waiting::Prove)));
+        assert!(!plan.await.unwrap().to_string().contains("waiting batches show as lost"));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_backup_replaces_nothing_that_is_not_from_its_own_past() {
+    let (rig, term) = Rig::led(1).await;
+    prove(&term, 1..=2).await;
+    rig.whole().await;
+    let old = rig.snapshots();
+    prove(&term, 3..=4).await;
+    let backup = rig.back_up().await;
+    let before = backup.snapshot();
+
+    rig.put_back(&old);
+    assert!(refusal(admin::backup(&rig.stopped_copies().await, backup.clone()).await).contains("the ledger lacks"));
+    let _term = rig.restore(&[], wishes(4, None)).await.unwrap();
+    assert!(refusal(admin::backup(&rig.copies(), backup.clone()).await).contains("the ledger lacks"));
+    let other = Rig::stopped(1, 4);
+    admin::init(&other.copies(), LedgerId { made_ms: 2, random: 2 }, 1, None).await.unwrap();
+    assert!(refusal(admin::backup(&other.copies(), backup.clone()).await).contains("another ledger"));
+    assert_eq!(backup.snapshot(), before);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_check_finds_a_backup_that_lacks_an_entry_or_a_body_and_the_next_backup_mends_it() {
+    let rig = Rig::stopped(1, 256);
+    admin::init(&rig.copies(), LEDGER, 1, None).await.unwrap();
+    rig.start_all();
+    let term = rig.lead(0).await;
+    add_queue(&term, QUEUE).await;
+    prove(&term, 1..=300).await;
+    save(&term, "waits").await.unwrap();
+    let backup = rig.back_up().await;
+    for name in [backup.names("packs/").remove(0), backup.names("bodies/").remove(0)] {
+        assert_eq!(admin::check(backup.clone()).await.unwrap().state().progress(QUEUE).last_accepted, 301);
+        backup.ruin(&name);
+        assert!(admin::check(backup.clone()).await.is_err());
+        admin::backup(&rig.copies(), backup.clone()).await.unwrap();
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_fork_is_another_ledger_and_never_touches_the_live_one() {
+    let (live, term) = Rig::led(3).await;
+    prove(&term, 1..=9).await;
+    let backup = live.back_up().await;
+    let fork = Wishes { fork: Some((LedgerId { made_ms: 2, random: 2 }, 1)), now_ms: 5, ..Wishes::default() };
+    live.whole().await;
+    let before = live.snapshots();
+    refusal(admin::plan_restore(&live.copies(), vec![backup.clone()], fork.clone()).await);
+
+    let trial = Rig::stopped(1, 4);
+    let trial_term = trial.restore(&[&backup], fork).await.unwrap();
+    assert_proven(&trial_term, 9).await;
+    assert_eq!(save(&trial_term, "trial").await, Ok(Accepted::New(10)));
+    let stray = Ledger::open(live.archive.clone(), Disk::holding(trial.hosts[0].disk.snapshot()), Default::default(), trial.options.clone());
+    until("the refusal", async || stray.health().trouble.is_some_and(|it| it.contains("another ledger"))).await;
+    assert!(stray.bid().await.is_err());
+    assert_eq!(live.snapshots(), before);
+}

@@ -1,0 +1,98 @@
+//! Bad bits and ruined objects.
+
+use bytes::Bytes;
+
+use crate::rig::*;
+
+async fn used_ledger(mirrors: u8) -> Rig {
+    let (rig, term) = Rig::led(mirrors).await;
+    prove(&term, 1..=6).await;
+    save_body(&term, QUEUE, "waits", body()).await.unwrap();
+    rig.whole().await;
+    rig.stop_all();
+    rig
+}
+
+fn body() -> Bytes {
+    Bytes::from_iter((0..1_100_000u32).map(|it| (it % 251) as u8))
+}
+
+async fn assert_opens_whole(rig: &Rig) -> Term {
+    rig.start_all();
+    let term = rig.lead(0).await;
+    let view = term.view();
+    assert_eq!(view.outcomes(QUEUE, 1..8).await.unwrap(), Vec::from_iter((1..=6).map(|id| Outcome::Proof(proof(id)))));
+    assert_eq!(save(&term, "batch 1").await, Ok(Accepted::Repeat(1)));
+    assert!(view.body(QUEUE, 7).await == Ok((body(), SEED)));
+    term
+}
+
+#[tokio::test(start_paused = true)]
+async fn one_bad_bit_in_every_object_of_the_only_copy_loses_nothing() {
+    let rig = used_ledger(1).await;
+    let sound = rig.archive.snapshot();
+    for bit in [0, 77, 262_143, 262_144, 8_000_001, usize::MAX] {
+        rig.put_back(&[sound.clone(), Snapshot::new()]);
+        sound.keys().for_each(|name| rig.archive.flip(name, bit));
+        assert_opens_whole(&rig).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn any_ruined_or_missing_object_of_one_copy_is_mended_from_another() {
+    let rig = used_ledger(1).await;
+    let sound = rig.snapshots();
+    for (copy, disk) in rig.disks().enumerate() {
+        for (name, is_missing) in disk.names("").into_iter().flat_map(|name| [(name.clone(), false), (name, true)]) {
+            // An archive with no label is one that is not mounted.
+            if is_missing && copy == 0 && name == "chain/label" {
+                continue;
+            }
+            rig.put_back(&sound);
+            if is_missing { disk.edit(|objects| drop(objects.remove(&name))) } else { disk.ruin(&name) }
+            let _term = assert_opens_whole(&rig).await;
+            rig.whole().await;
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_entry_that_is_ruined_in_every_copy_comes_back_from_the_next() {
+    let rig = used_ledger(3).await;
+    let (sound, names) = (rig.snapshots(), rig.archive.names("log/"));
+    for name in &names[..names.len() - 1] {
+        rig.put_back(&sound);
+        rig.disks().for_each(|disk| disk.ruin(name));
+        assert_opens_whole(&rig).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_last_entry_that_is_sound_nowhere_halts_the_ledger() {
+    let rig = used_ledger(3).await;
+    rig.disks().for_each(|disk| disk.ruin(disk.names("log/").last().unwrap()));
+    rig.start_all();
+    assert!(rig.halt(0).await.contains("damaged in every copy"));
+}
+
+#[tokio::test(start_paused = true)]
+async fn what_is_replaced_is_set_aside_but_no_body_is() {
+    let rig = used_ledger(1).await;
+    let ruined = [rig.archive.names("log/").remove(1), rig.archive.names("bodies/").remove(0)];
+    ruined.iter().for_each(|name| rig.archive.ruin(name));
+    let _term = assert_opens_whole(&rig).await;
+    rig.whole().await;
+    let aside = rig.archive.names("set-aside/");
+    assert!(aside.len() == 1 && aside[0].contains("log-"), "{aside:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_mirror_that_garbles_a_write_does_not_count() {
+    let (rig, term) = Rig::led(1).await;
+    rig.hosts[0].disk.spoil(|kind, name| (kind == Kind::Write && name.contains("log/")).then_some(Spoil::Garble));
+    let saving = tokio::spawn(async move { save(&term, "one").await });
+    until("the obstacle", async || rig.ledger(0).health().trouble.is_some_and(|it| it.contains("did not keep"))).await;
+    assert!(!saving.is_finished());
+    rig.hosts[0].disk.heal();
+    assert_eq!(saving.await.unwrap(), Ok(Accepted::New(1)));
+}

@@ -1,0 +1,134 @@
+//! Who leads, and what a leader that has been deposed can still say.
+
+use std::sync::atomic::Ordering::SeqCst;
+use std::time::Duration;
+
+use tokio::time::{Instant, sleep, timeout};
+
+use crate::rig::*;
+
+#[tokio::test(start_paused = true)]
+async fn a_standby_takes_over_from_a_silent_leader_within_a_second_and_from_no_other() {
+    let (rig, term) = Rig::led(3).await;
+    prove(&term, 1..=2).await;
+    assert!(timeout(Duration::from_secs(60), rig.ledger(1).vacancy()).await.is_err());
+    rig.cut_off(2, true);
+    assert!(timeout(Duration::from_secs(60), rig.ledger(2).vacancy()).await.is_err());
+    rig.cut_off(2, false);
+    rig.whole().await;
+
+    sleep(Duration::from_secs(3)).await;
+    rig.cut_off(0, true);
+    let began = Instant::now();
+    let next = rig.lead(1).await;
+    assert!(began.elapsed() < Duration::from_millis(700), "{:?}", began.elapsed());
+    assert!(next.epoch() > term.epoch());
+    assert_proven(&next, 2).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_leader_that_resigns_is_followed_at_once_and_comes_last() {
+    let (rig, term) = Rig::led(3).await;
+    rig.whole().await;
+    term.resign().await;
+    let (began, ledger) = (Instant::now(), rig.ledger(0));
+    tokio::select! {
+        biased;
+        () = ledger.vacancy() => panic!("the old leader came first"),
+        _ = rig.lead(1) => assert!(began.elapsed() < Duration::from_millis(100)),
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_leader_that_alone_cannot_use_the_archive_gives_way() {
+    let rules: [fn(Kind, &str) -> Option<Spoil>; 4] = [
+        |_, _| Some(down()),
+        |_, _| Some(Spoil::Hold),
+        |kind, _| (kind == Kind::Write).then(down),
+        |kind, name| (kind == Kind::Write && name.contains("bodies/")).then(down),
+    ];
+    for rule in rules {
+        let (rig, term) = Rig::led(3).await;
+        rig.whole().await;
+        rig.hosts[0].archive.spoil(rule);
+        assert!(save(&term, "one").await.is_err());
+        assert_eq!(save(&rig.lead(1).await, "one").await, Ok(Accepted::New(1)));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_lead_does_not_go_round_while_the_archive_takes_nobodys_bodies() {
+    let (rig, term) = Rig::led(3).await;
+    rig.hosts.iter().for_each(|host| host.archive.spoil(|kind, name| (kind == Kind::Write && name.contains("bodies/")).then(down)));
+    assert!(save(&term, "one").await.is_err());
+    assert!(timeout(Duration::from_secs(60), rig.lead(1)).await.is_err());
+    rig.hosts.iter().for_each(|host| host.archive.heal());
+    assert_eq!(eventually("a save", async || save(&term, "one").await.ok()).await, Accepted::New(1));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_deposed_leader_neither_saves_nor_refuses_nor_reads_from_its_memory() {
+    let (rig, old) = Rig::led(3).await;
+    rig.whole().await;
+    rig.cut_off(0, true);
+    let new = rig.lead(1).await;
+    save(&new, "one").await.unwrap();
+    assert!(old.submit(Request::Cancel { queue: QUEUE.into(), id: 1, reason: Cancel::Asked }).await.is_err());
+    assert!(rig.ledger(0).fresh().await.is_err());
+    assert!(old.submit(Request::Revoke("worker".into())).await.is_err());
+    rig.cut_off(0, false);
+    old.ended().await;
+    assert!(rig.fresh(0).await.state().batch(QUEUE, 1).is_some_and(|batch| !batch.is_cancelled()));
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_epoch_never_falls_with_old_disks() {
+    let (rig, _first) = Rig::led(1).await;
+    let old = rig.hosts[0].disk.snapshot();
+    rig.start_all();
+    let second = rig.lead(0).await;
+    rig.stop_all();
+    rig.hosts[0].disk.objects.replace(old);
+    rig.start_all();
+    assert!(rig.lead(0).await.epoch() > second.epoch());
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_takeover_costs_an_aged_ledger_no_more_calls_than_a_new_one() {
+    let mut calls = Vec::new();
+    for batches in [5, 200] {
+        let (rig, term) = Rig::led(3).await;
+        prove(&term, 1..=batches).await;
+        rig.whole().await;
+        rig.stop(0);
+        let before = rig.hosts[1].archive.calls.load(SeqCst);
+        rig.ledger(1).bid().await.unwrap();
+        calls.push(rig.hosts[1].archive.calls.load(SeqCst) - before);
+    }
+    assert!(calls[1] <= calls[0] + 2 && calls[0] <= 12, "{calls:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_term_tells_its_backlog_and_then_each_change_once() {
+    let (rig, term) = Rig::led(1).await;
+    save(&term, "one").await.unwrap();
+    drop(term);
+    let term = rig.lead(0).await;
+    let mut changes = term.changes();
+    save(&term, "two").await.unwrap();
+    save(&term, "two").await.unwrap();
+    let told = Vec::from_iter(std::iter::from_fn(|| changes.try_recv().ok()));
+    assert!(matches!(told[..], [Change::Queue { .. }, Change::Saved { id: 1, .. }, Change::Saved { id: 2, .. }]), "{told:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn hints_and_records_reach_the_others_and_hints_outlast_a_stop_of_all() {
+    let (rig, term) = Rig::led(3).await;
+    term.set_hint("load", "heavy".into());
+    rig.ledger(2).announce("here".into());
+    until("the record", async || rig.ledger(1).health().others.get(&2).is_some_and(|peer| peer.record == "here")).await;
+    rig.whole().await;
+    rig.stop_all();
+    let ledger = rig.start(1);
+    until("the hint", async || ledger.hint("load") == Some("heavy".into())).await;
+}

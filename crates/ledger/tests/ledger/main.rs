@@ -1,0 +1,14 @@
+//! Scripted faults against the real log, over stores in memory and on a virtual clock.
+
+mod backups;
+mod bodies;
+mod damage;
+mod elections;
+mod forgetting;
+mod formats;
+mod mirrors;
+mod outages;
+mod packs;
+mod restores;
+mod rig;
+mod strangers;

@@ -1,0 +1,120 @@
+//! A ledger keeps to its own copies.
+
+use std::time::Duration;
+
+use tokio::time::sleep;
+
+use crate::rig::*;
+
+async fn other_ledger() -> Snapshot {
+    let rig = Rig::stopped(1, 4);
+    admin::init(&rig.copies(), LedgerId { made_ms: 2, random: 2 }, 1, None).await.unwrap();
+    rig.start_all();
+    add_queue(&rig.lead(0).await, QUEUE).await;
+    rig.stop_all();
+    rig.archive.snapshot()
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_empty_archive_or_another_ledgers_is_left_as_it_is() {
+    for stranger in [Snapshot::new(), other_ledger().await] {
+        let (rig, term) = Rig::led(1).await;
+        rig.whole().await;
+        let own = rig.archive.snapshot();
+        rig.archive.objects.replace(stranger.clone());
+        until("the trouble", async || rig.ledger(0).health().trouble.is_some()).await;
+        assert!(save(&term, "one").await.is_err());
+        sleep(Duration::from_secs(700)).await;
+        assert!(rig.start(0).bid().await.is_err());
+        sleep(Duration::from_secs(60)).await;
+        assert_eq!(rig.archive.snapshot(), stranger);
+
+        rig.archive.objects.replace(own);
+        assert_eq!(save(&rig.lead(0).await, "one").await, Ok(Accepted::New(1)));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_mirror_of_another_ledger_is_neither_written_to_nor_counted() {
+    let (rig, term) = Rig::led(3).await;
+    let stranger = other_ledger().await;
+    rig.stop(2);
+    rig.hosts[2].disk.objects.replace(stranger.clone());
+    rig.start(2);
+    prove(&term, 1..=3).await;
+    sleep(Duration::from_secs(60)).await;
+    assert!(rig.ledger(2).health().trouble.unwrap().contains("another ledger"));
+    assert!(stranger.iter().eq(rig.hosts[2].disk.snapshot().iter().filter(|(name, _)| name.starts_with("chain/"))));
+    rig.stop(1);
+    assert!(save(&term, "needs two").await.is_err());
+}
+
+#[tokio::test(start_paused = true)]
+async fn init_makes_a_ledger_once_and_never_over_one_that_has_lost_its_label() {
+    let (rig, term) = Rig::led(1).await;
+    prove(&term, 1..=1).await;
+    rig.stop_all();
+    let other = LedgerId { made_ms: 2, random: 2 };
+    assert_eq!(admin::init(&rig.copies(), other, 1, None).await, Ok(false));
+    rig.archive.edit(|objects| drop(objects.remove("chain/label")));
+    let before = rig.archive.snapshot();
+    assert!(refusal(admin::init(&rig.copies(), other, 1, None).await).contains("lost its label"));
+    assert_eq!(rig.archive.snapshot(), before);
+}
+
+#[tokio::test(start_paused = true)]
+async fn init_can_skip_the_ids_of_a_ledger_that_has_no_copy_left() {
+    let rig = Rig::stopped(1, 4);
+    admin::init(&rig.copies(), LEDGER, 1, Some([(QUEUE.into(), 300_000)].into())).await.unwrap();
+    rig.start_all();
+    let term = rig.lead(0).await;
+    add_queue(&term, QUEUE).await;
+    assert_eq!(save(&term, "one").await, Ok(Accepted::New(300_001)));
+    assert!(outcome(&term.view(), 7).await.unwrap().is_lost());
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_archive_that_lets_two_writers_win_stops_its_leader() {
+    let rig = Rig::new(1).await;
+    rig.hosts[0].archive.spoil(|_, _| Some(Spoil::Overwrite));
+    let term = rig.lead(0).await;
+    until("the verdict", async || rig.ledger(0).health().trouble.is_some_and(|it| it.contains("If-None-Match"))).await;
+    assert!(term.submit(Request::Revoke("worker".into())).await.is_err());
+}
+
+#[tokio::test(start_paused = true)]
+async fn two_lone_coordinators_on_one_archive_share_no_id_and_name_each_other() {
+    let (rig, first) = Rig::led(1).await;
+    let twin = Ledger::open(rig.archive.clone(), Disk::holding(Snapshot::new()), Default::default(), rig.options.clone());
+    let second = eventually("the twin's term", async || twin.bid().await.ok()).await;
+    assert_eq!(save(&second, "one").await, Ok(Accepted::New(1)));
+    assert!(save(&first, "two").await.is_err());
+    assert_eq!(save(&rig.lead(0).await, "two").await, Ok(Accepted::New(2)));
+    assert!(rig.ledger(0).health().warnings.iter().any(|it| it.contains("another coordinator has led")));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_standby_with_a_stale_copy_of_the_archive_is_named_and_gives_no_stale_answer() {
+    let (mut rig, term) = Rig::led(3).await;
+    rig.stop(2);
+    let stale = Disk::holding(rig.archive.snapshot());
+    let others = [0, 1].map(|number| (number, rig.ledger(number.into()).mirror()));
+    rig.options.number = 2;
+    let standby = Ledger::open(stale, rig.hosts[2].disk.clone(), others.into(), rig.options.clone());
+    prove(&term, 1..=2).await;
+    until("the warning", async || standby.health().warnings.iter().any(|it| it.contains("stays behind"))).await;
+    prove(&term, 3..=3).await;
+    assert!(standby.fresh().await.map_or(true, |view| view.state().progress(QUEUE).last_published == 3));
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_imported_ledger_halts_if_the_old_one_goes_on() {
+    let rig = Rig::stopped(1, 4);
+    let start = Edit::Start { ledger: LEDGER, mirrors: 1, old_slot: Some("log/9".into()) };
+    admin::Founder::begin(&rig.copies(), start).await.unwrap().finish().await.unwrap().label().await.unwrap();
+    rig.start_all();
+    let term = rig.lead(0).await;
+    rig.archive.put("log/9", "an old entry".into()).await.unwrap();
+    assert!(rig.halt(0).await.contains("log/9"));
+    assert!(matches!(term.submit(Request::Revoke("worker".into())).await, Err(Error::Halted(_))));
+}
