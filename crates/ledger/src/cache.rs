@@ -33,8 +33,8 @@ const FIRST: Key = [0; 24];
 const BEYOND: Key = [0xff; 24];
 const CHECKSUM_BYTES: usize = 8;
 const MEMORY_BYTES: usize = 32 << 20;
-/// How many packs' indexes go into one transaction.
-const INDEXES_MAX: usize = 256;
+/// A transaction takes no more indexes once it has this many subjects.
+const SUBJECTS_MAX: usize = 200_000;
 
 #[derive(Serialize, Deserialize)]
 struct Row {
@@ -98,10 +98,11 @@ impl Cache {
         let is_new = |mark: &Mark| last.is_none_or(|last| mark.position > last.position);
         let mut next = Some(base).filter(is_new);
         while next.is_some() {
-            let mut indexes = Vec::new();
-            while let Some(mark) = next.filter(|_| indexes.len() < INDEXES_MAX) {
+            let (mut indexes, mut subjects) = (Vec::new(), 0);
+            while let Some(mark) = next.filter(|_| subjects < SUBJECTS_MAX) {
                 let index = sources.index_ending_in(mark).await?;
                 next = index.parent.filter(is_new);
+                subjects += index.subjects().count() + sources.pack_entries as usize;
                 indexes.push(index);
             }
             let covers = next.is_none().then_some(base);

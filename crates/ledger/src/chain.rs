@@ -44,8 +44,12 @@ impl Tip {
         (Arc::new(Tip { checksum: digest(&encode(&state)), last, state, closed, needs }), changes)
     }
 
+    pub fn is_intact(&self) -> bool {
+        digest(&encode(&self.state)) == self.checksum
+    }
+
     fn checked_state(&self) -> State {
-        assert!(digest(&encode(&self.state)) == self.checksum, "the ledger's state has changed in memory");
+        assert!(self.is_intact(), "the ledger's state has changed in memory");
         self.state.clone()
     }
 

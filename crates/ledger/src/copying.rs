@@ -191,10 +191,12 @@ impl<'a> Copying<'a> {
         let (pack_entries, target) = (self.sources.pack_entries, &*self.target);
         let Some(base) = self.chain.base_mark() else { return Ok(()) };
         let (listed, loose) = (BTreeSet::from_iter(target.list(PACKS).await?), layout::loose(target).await?);
+        let before_last = self.packs_newest_first().nth(1);
         let is_lacking = |first: Position| {
             let lacks = |part| check == Check::Contents || !listed.contains(&first.part(part));
             if self.chain.has_packed(first, pack_entries) {
-                return lacks(Part::Index) || lacks(Part::Entries) && !is_short_of_room;
+                let lacks_more = lacks(Part::Entries) || Some(first) == before_last && lacks(Part::State);
+                return lacks(Part::Index) || lacks_more && !is_short_of_room;
             }
             let mut slots = (0..pack_entries).map(|offset| first.plus(offset)).take_while(|&it| self.chain.passes(it));
             slots.any(|position| check == Check::Contents || !loose.contains(&position))
@@ -232,7 +234,11 @@ impl<'a> Copying<'a> {
             return Ok(only_index().await?);
         }
         let entries = match self.sources.run(index.first, last).await {
-            Ok(entries) if is_pack => return Ok(Pack { entries, tip: None }.write(&*self.target).await?),
+            Ok(entries) if is_pack => {
+                let keeps_state = self.packs_newest_first().nth(1) == Some(index.first);
+                let tip = if keeps_state { self.sources.tip(last).await.ok() } else { None };
+                return Ok(Pack { entries, tip }.write(&*self.target).await?);
+            }
             Ok(entries) => entries,
             // The index still leads to the earlier packs, and still shows which keys are taken.
             Err(hole) if is_pack => return only_index().await.map_err(Error::from).and(Err(hole.into())),

@@ -7,7 +7,6 @@ use std::time::Duration;
 
 use tokio::time::{Instant, sleep_until};
 
-const SAMPLE_PERIOD: Duration = Duration::from_millis(200);
 const SAMPLES: usize = 10;
 /// So many of the longest samples are left out, since a stall that has passed is no reason to change the leader.
 const OUTLIERS: usize = 2;
@@ -30,8 +29,8 @@ impl DelaySamples {
     /// Waits until the next sample is due, times `probe`, and returns the delay. The time counts from when the sample was
     /// due, so it includes any wait for the processor. A probe that returns `false` has failed, and the delay is then
     /// unknown until there are enough samples again.
-    pub async fn take(&mut self, probe: impl Future<Output = bool>) -> Option<Duration> {
-        let due = Instant::now() + SAMPLE_PERIOD;
+    pub async fn take(&mut self, period: Duration, probe: impl Future<Output = bool>) -> Option<Duration> {
+        let due = Instant::now() + period;
         sleep_until(due).await;
         if !probe.await {
             self.0.clear();
@@ -57,7 +56,7 @@ mod tests {
                 tokio::time::sleep(Duration::from_millis(ms)).await;
                 ms > 0
             };
-            delay = samples.take(probe).await;
+            delay = samples.take(Duration::from_millis(200), probe).await;
         }
         delay
     }

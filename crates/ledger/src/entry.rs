@@ -78,8 +78,12 @@ impl Entry {
         self.parent.filter(|_| self.attests)
     }
 
+    pub fn is_intact(&self) -> bool {
+        digest(&self.bytes) == self.mark.hash
+    }
+
     pub fn bytes(&self) -> Bytes {
-        assert!(digest(&self.bytes) == self.mark.hash, "the entry {} has changed in memory", self.mark);
+        assert!(self.is_intact(), "the entry {} has changed in memory", self.mark);
         self.bytes.clone()
     }
 

@@ -6,9 +6,10 @@ use std::time::Duration;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use tokio::time::{Instant, sleep, timeout};
-use tutti_records::digest;
-use tutti_store::{RaceError, Store, race_as};
+use tutti_records::{UploadId, digest};
+use tutti_store::{Fault, RaceError, Store, race_as};
 
+use crate::body::CHUNK_BYTES;
 use crate::cache::Cache;
 use crate::calls::MirrorLink;
 use crate::chain::Chain;
@@ -19,7 +20,7 @@ use crate::entry::Mark;
 use crate::error::{Error, Result};
 use crate::heartbeat::{Hints, Known, Role};
 use crate::label::{self, Label, Labelled, NO_LABEL};
-use crate::layout::{HINTS, MIRROR_NUMBER, Position};
+use crate::layout::{self, HINTS, MIRROR_NUMBER, Position};
 use crate::log::Memory;
 use crate::node::Node;
 use crate::object::{self, decode, encode, is_taken};
@@ -42,6 +43,7 @@ pub fn start(node: &Arc<Node>) {
     node.spawn(probe_archive(node.clone()));
     node.spawn(check_archive(node.clone()));
     node.spawn(race_archive(node.clone()));
+    node.spawn(retry_bodies(node.clone()));
     node.spawn(measure_delay(node.clone()));
     node.spawn(make_packs(node.clone()));
     node.spawn(keep_hints(node.clone()));
@@ -197,6 +199,7 @@ async fn probe_archive(node: Arc<Node>) {
             }
             status.archive_fault = probed.err();
         }
+        node.is_probed.set(true);
         sleep(if is_sound { node.options.periods.probe } else { 2 * RETRY_PAUSE }).await;
     }
 }
@@ -272,10 +275,29 @@ async fn race_archive(node: Arc<Node>) {
     }
 }
 
+/// Finds out when the archive takes bodies again.
+async fn retry_bodies(node: Arc<Node>) {
+    let archive = Bounded(node.copies.archive.clone());
+    loop {
+        node.body_fault.until(Option::is_some).await;
+        sleep(node.options.periods.probe).await;
+        if node.why_not_fresh().is_none() {
+            // Every state condemns this upload.
+            let (object, hash) = object::wrap_pieces(&[&vec![0; CHUNK_BYTES]]);
+            let name = layout::chunk(UploadId { epoch: 0, number: u64::MAX }, 0, &hash);
+            node.body_fault.set(archive.put(&name, object).await.err().filter(|fault| *fault != Fault::Full));
+        }
+    }
+}
+
 async fn measure_delay(node: Arc<Node>) {
     let mut samples = DelaySamples::default();
     loop {
-        let delay = samples.take(async { timeout(PATIENCE, hear_most(&node.copies)).await == Ok(true) }).await;
+        let delay = samples
+            .take(2 * node.options.periods.heartbeat, async {
+                timeout(PATIENCE, hear_most(&node.copies)).await == Ok(true)
+            })
+            .await;
         let mut status = node.status.lock();
         status.delay = delay.zip(status.archive_times).map(|(delay, [last, before])| delay + last.min(before));
     }

@@ -53,10 +53,14 @@ impl Freshness {
 
     pub async fn view(&self) -> Result<View> {
         let node = &self.node;
-        let is_surveyed = timeout(CONFIRMATION_PATIENCE, node.is_surveyed.until(|&is| is));
-        if node.copies.ledger.get().is_some() || node.why_not_fresh().is_none() {
-            let _ = is_surveyed.await;
-        }
+        // A coordinator that has just started gets a moment to find out how things stand.
+        let has_started = async {
+            node.is_probed.until(|&is| is).await;
+            if node.why_not_fresh().is_none() {
+                node.is_surveyed.until(|&is| is).await;
+            }
+        };
+        let _ = timeout(CONFIRMATION_PATIENCE, has_started).await;
         loop {
             node.why_not_fresh().map_or(Ok(()), Err)?;
             let (latest, mirrors) = self.next_check().await?;

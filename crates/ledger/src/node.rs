@@ -1,13 +1,15 @@
 //! What one coordinator's tasks share, and its health as that follows from their findings.
 
 use std::collections::BTreeMap;
+use std::panic::AssertUnwindSafe;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures::FutureExt;
 use parking_lot::Mutex;
 use tokio::time::Instant;
-use tutti_store::{Endpoint, Store};
+use tutti_store::{Endpoint, Fault, Store};
 
 use crate::append::Appender;
 use crate::cache::{self, Cache};
@@ -40,10 +42,15 @@ pub struct Node {
     pub doubts: Signal<u64>,
     /// Whether the copies have been surveyed since the start, and so are known to keep what `--mark-file` remembers.
     pub is_surveyed: Signal<bool>,
+    /// Whether a probe of the archive has ended since the start.
+    pub is_probed: Signal<bool>,
     pub wants_survey: Signal<bool>,
     /// The last entry for which a write of `--mark-file` has ended.
     pub marked: Signal<Option<Position>>,
+    /// Set from an upload that the archive did not take, until it takes a body again.
+    pub body_fault: Signal<Option<Fault>>,
     pub is_closed: Signal<bool>,
+    pub has_panicked: Signal<bool>,
 }
 
 pub struct Status {
@@ -102,19 +109,41 @@ impl Node {
             record: Bytes::new(),
             warnings: BTreeMap::new(),
         };
-        let (role, doubts, is_surveyed, wants_survey, marked, is_closed) = Default::default();
+        let (role, doubts, is_surveyed, is_probed, wants_survey, marked, body_fault, is_closed, has_panicked) =
+            Default::default();
         let (log, status) = (Log::new(sources, options.cache.clone()), Mutex::new(status));
-        Node { options, copies, disk, mirror, log, status, role, doubts, is_surveyed, wants_survey, marked, is_closed }
+        Node {
+            options,
+            copies,
+            disk,
+            mirror,
+            log,
+            status,
+            role,
+            doubts,
+            is_surveyed,
+            is_probed,
+            wants_survey,
+            marked,
+            body_fault,
+            is_closed,
+            has_panicked,
+        }
     }
 
-    /// Runs a task until the ledger is closed.
+    /// Runs a task until the ledger is closed. A panic closes the ledger, so that no heartbeat vouches for what is left.
     pub fn spawn(self: &Arc<Self>, task: impl Future<Output = ()> + Send + 'static) {
         let node = self.clone();
         tokio::spawn(async move {
             tokio::select! {
                 biased;
                 () = node.is_closed.until(|&is_closed| is_closed) => {}
-                () = task => {}
+                result = AssertUnwindSafe(task).catch_unwind() => {
+                    if result.is_err() {
+                        node.has_panicked.set(true);
+                        node.is_closed.set(true);
+                    }
+                }
             }
         });
     }
@@ -206,8 +235,13 @@ impl Node {
         self.why_not_fresh().or_else(|| appender?.obstacle().map(Error::Unavailable))
     }
 
-    /// Why this coordinator should not lead.
+    /// Why another coordinator would be a better leader.
     pub fn trouble(&self) -> Option<String> {
+        self.why_unable().or_else(|| Some(format!("{ARCHIVE} takes no body: {}", self.body_fault.get()?)))
+    }
+
+    /// Why this coordinator could not even publish the batches that wait.
+    pub fn why_unable(&self) -> Option<String> {
         let saving = self.why_not_saving().map(|error| error.to_string());
         saving.or_else(|| self.why_too_few_mirrors()).or_else(|| self.why_cache_is_useless())
     }

@@ -41,6 +41,8 @@ pub struct Shown {
     pub slots: Vec<Slot>,
     /// The slots among those that cannot be read.
     pub damaged: Vec<Position>,
+    /// The last of those slots that another ledger's leader has filled, before it saw the label. That is a loser too.
+    pub foreign: Option<Position>,
     pub is_settled: bool,
 }
 
@@ -63,11 +65,12 @@ impl Shown {
         loose: BTreeSet<Position>,
         known: Option<Position>,
     ) -> Result<Shown> {
-        let (mut slots, mut damaged) = (Vec::<Slot>::new(), Vec::new());
+        let (mut slots, mut damaged, mut foreign) = (Vec::<Slot>::new(), Vec::new(), None);
         for &position in loose.iter().rev().take_while(|position| position.era >= label.era) {
             match Slot::get(store, position).await? {
                 Taken::By { slot, .. } if slot.entry.ledger == label.ledger => slots.push(slot),
-                Taken::By { .. } | Taken::Damaged => damaged.push(position),
+                Taken::By { .. } => foreign = foreign.or(Some(position)),
+                Taken::Damaged => damaged.push(position),
                 Taken::Free => {}
             }
             if known.is_some_and(|known| position <= known) || slots.last().is_some_and(|slot| slot.entry.attests) {
@@ -75,7 +78,7 @@ impl Shown {
             }
         }
         let era = loose.last().map_or(0, |last| last.era).max(era).max(label.era);
-        Ok(Shown { label, era, loose, slots, damaged, is_settled: true })
+        Ok(Shown { label, era, loose, slots, damaged, foreign, is_settled: true })
     }
 
     pub fn has(&self, mark: Mark) -> bool {
@@ -211,7 +214,10 @@ impl Survey {
         let standing = |shown: &Shown| {
             let loser = shown.slots.iter().map(|slot| slot.entry.mark).find(|mark| losers.contains(mark));
             let damage = shown.damaged.first().map(|&position| (position, Stray::Damage));
-            Standing { era: shown.era, stray: loser.map(|mark| (mark.position, Stray::Loser)).or(damage) }
+            Standing {
+                era: shown.era,
+                stray: loser.map(|mark| mark.position).max(shown.foreign).map(|at| (at, Stray::Loser)).or(damage),
+            }
         };
         Ok(Findings {
             seen: seen.collect(),

@@ -16,7 +16,7 @@ use crate::layout::{self, PACKS, Part, Position};
 use crate::node::Node;
 use crate::object::{self, Stored};
 use crate::pack::{self, Index};
-use crate::waiting::{PATIENCE, RETRY_PAUSE, Signal, within};
+use crate::waiting::{PATIENCE, Signal, within};
 
 pub struct Tender {
     node: Arc<Node>,
@@ -67,7 +67,7 @@ impl Tender {
                 let base = chain.base_mark();
                 loop {
                     let position = node.log.until(|_| true).await.position();
-                    sleep(2 * RETRY_PAUSE).await;
+                    sleep(2 * periods.heartbeat).await;
                     let head = node.mirror.head().await.ok().filter(|_| !self.is_archive);
                     let lags = head.is_some_and(|head| {
                         head.last < Some(position) || !head.is_settled && node.leader(&None).0.is_some()

@@ -161,7 +161,12 @@ impl Open {
             if (failure.is_some() || sealed_at.elapsed() > FAILING_MAX) && !std::mem::replace(&mut has_doubted, true) {
                 node.doubt();
             }
-            failure.map_or(Ok(()), Err)?;
+            if let Some(error) = failure {
+                let of_archive =
+                    self.progress.read(|progress| progress.failing.get(&None).map(|(fault, _)| fault.clone()));
+                node.body_fault.set(of_archive.filter(|fault| *fault != Fault::Full));
+                return Err(error);
+            }
         }
         Ok(())
     }

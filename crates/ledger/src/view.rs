@@ -45,6 +45,11 @@ impl View {
         self.chain.state()
     }
 
+    /// Whether the state still has the checksum that it had when it was made.
+    pub fn is_intact(&self) -> bool {
+        self.chain.tip.is_intact()
+    }
+
     /// The entry's place in the log.
     pub fn position(&self) -> Position {
         self.chain.position()

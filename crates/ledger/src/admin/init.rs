@@ -165,6 +165,7 @@ impl Founded {
     pub async fn label(&self) -> Result<()> {
         let chain = &self.view.chain;
         self.archive.create(LABEL, chain.label().object()).await?;
+        label::raise(&self.archive, chain.label()).await?;
         let last = Slot::get(&self.archive, chain.position()).await?.slot();
         if label(&self.archive).await? != Some(chain.label()) || last.is_none_or(|last| last.entry.mark != chain.head())
         {

@@ -149,7 +149,8 @@ impl Reading {
     async fn refuse_conflict(&self, chain: &Chain, confirmed: &BTreeSet<Mark>) -> Result<()> {
         let beneath =
             confirmed.iter().filter(|mark| mark.position <= chain.position() && mark.position.era >= chain.label().era);
-        let mut checked = BTreeSet::new();
+        let foreign = self.pool.entries.values().filter(|entry| entry.ledger != self.ledger);
+        let mut checked = BTreeSet::from_iter(foreign.filter_map(|entry| entry.parent));
         for &mark in beneath.rev() {
             if !checked.contains(&mark) && !self.sources.is_on(chain, mark).await? {
                 return Err(Error::Refused(format!(
@@ -164,7 +165,7 @@ impl Reading {
 
     pub async fn left_behind(&self, kept: &Chain) -> Result<LeftBehind> {
         let (mut left, confirmed) = (LeftBehind::default(), self.pool.confirmed());
-        let is_off = |entry: &&Arc<Entry>| kept.has(entry.mark) == Some(false);
+        let is_off = |entry: &&Arc<Entry>| entry.ledger == self.ledger && kept.has(entry.mark) == Some(false);
         for entry in self.pool.entries.values().filter(is_off) {
             left.add(entry, confirmed.contains(&entry.mark), kept);
         }

@@ -163,9 +163,15 @@ async fn work_out(copies: &Copies, from: &[Arc<dyn Store>], wishes: &Wishes, is_
 
     let left = reading.left_behind(&kept).await?;
     let attested_ids = LastIds::from_iter(state.last_ids().iter().chain(left.attested_ids.iter()));
-    if is_strict && wishes.fork.is_none() && !wishes.last_ids.covers(&attested_ids) {
-        let least = LastIds::from_iter(attested_ids.iter().chain(wishes.last_ids.iter()));
-        return Err(Error::Refused(format!("the copies show that more ids were given out; give at least {least}")));
+    let in_service =
+        Vec::from_iter(state.queues().into_iter().filter(|queue| !queue.is_removed).map(|queue| (&queue.name, 0)));
+    let names_all = in_service.iter().all(|(queue, _)| wishes.last_ids.0.contains_key(*queue));
+    if is_strict && wishes.fork.is_none() && !(names_all && wishes.last_ids.covers(&attested_ids)) {
+        let least = LastIds::from_iter(attested_ids.iter().chain(wishes.last_ids.iter()).chain(in_service));
+        let why = format!(
+            "a restore needs the last id that any client of each queue was given; the copies show at least {least}"
+        );
+        return Err(Error::Refused(why));
     }
     let mut lose = Vec::new();
     for (queue, id, body) in

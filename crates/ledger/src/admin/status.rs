@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 
 use futures::future::join_all;
+use tutti_records::BatchId;
 use tutti_store::{BODIES, Store};
 
 use super::reach::{identify, label};
@@ -80,13 +81,13 @@ pub async fn status(copies: &Copies) -> Result<Status> {
     let statuses = all.into_iter().map(|(name, mirror, store, shown): (String, _, _, Result<&Shown>)| {
         let is_failing =
             heads.iter().any(|(number, head)| Some(*number) == mirror && head.as_ref().is_ok_and(|it| it.is_failing));
-        let (chain, survey) = (&chain, &survey);
+        let (copies, chain, survey) = (&copies, &chain, &survey);
         async move {
             let problem = match (&shown, chain) {
                 (Err(error), _) => Some(error.to_string()),
                 _ if is_failing => Some("its disk hangs, or fails writes".into()),
                 (Ok(_), Some(chain)) => {
-                    let lack = within(PATIENCE, lack(Copying::new(chain, &survey.sources, store)));
+                    let lack = within(PATIENCE, lack(copies, Copying::new(chain, &survey.sources, store)));
                     lack.await.unwrap_or_else(|error| Some(error.to_string()))
                 }
                 (Ok(_), None) => None,
@@ -102,7 +103,7 @@ pub async fn status(copies: &Copies) -> Result<Status> {
 }
 
 /// What the copy still lacks of the chain.
-async fn lack(copying: Copying<'_>) -> Result<Option<String>> {
+async fn lack(copies: &Copies, copying: Copying<'_>) -> Result<Option<String>> {
     let (chain, target, pack_entries): (&Chain, &dyn Store, _) =
         (copying.chain, &*copying.target, copying.sources.pack_entries);
     let loose = layout::loose(target).await?;
@@ -122,9 +123,16 @@ async fn lack(copying: Copying<'_>) -> Result<Option<String>> {
         // A seal that no copy has belongs to a batch that has been published since.
         let Ok(seal) = Seal::read(copying.sources, body).await else { continue };
         let mut names = seal.names(body.upload).into_iter().map(|(name, _)| name).chain([layout::seal(body)]);
-        if names.any(|name| !listed.contains(&name)) {
+        if names.any(|name| !listed.contains(&name)) && waits_still(copies, queue, id).await {
             return Ok(Some(format!("it still lacks the body of batch {id} of `{queue}`")));
         }
     }
     Ok(None)
+}
+
+/// Whether the batch waits at the very end of the log. Its body goes as soon as its outcome is confirmed.
+async fn waits_still(copies: &Copies, queue: &str, id: BatchId) -> bool {
+    let log = Log::new(copies.sources(), None);
+    let findings = Survey::read(copies, &log, Grace::BRIEF).await.findings(&log, &[]).await;
+    findings.iter().flat_map(|findings| &findings.seen).all(|seen| seen.chain.state().batch(queue, id).is_some())
 }

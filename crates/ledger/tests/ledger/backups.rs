@@ -1,5 +1,6 @@
 //! A backup is one more copy.
 
+use std::cell::Cell;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -45,23 +46,25 @@ async fn a_backup_that_follows_a_busy_ledger_is_whole_at_every_moment() {
     let (rig, term) = Rig::led(3).await;
     let (out, copies) = (Arc::<Disk>::default(), rig.copies());
     out.spoil(|_, _| Some(Spoil::Slow(Duration::from_millis(3))));
-    let (mut ends, mut moments) = (Vec::new(), Vec::new());
+    let (end, mut moments) = (Cell::new(0), Vec::new());
     let load = async {
         for id in 1..=40 {
             prove(&term, id..=id).await;
             tokio::time::sleep(Duration::from_millis(170)).await;
-            moments.push(out.snapshot());
+            moments.push((end.get(), out.snapshot()));
         }
         tokio::time::sleep(Duration::from_secs(5)).await;
     };
-    let told = |view: Result<&View, &Error>| ends.push(view.unwrap().state().progress(QUEUE).last_published);
+    let told = |view: Result<&View, &Error>| end.set(view.unwrap().state().progress(QUEUE).last_accepted);
     tokio::select! { biased; () = load => {}, () = async { admin::follow(&copies, out.clone(), Duration::from_millis(200), told).await } => {} }
-    assert_eq!(ends.last(), Some(&40));
+    assert_eq!(end.get(), 40);
     assert!(out.names("bodies/").is_empty() && out.names("log/").len() < 12);
-    for moment in moments.into_iter().filter(|moment| moment.contains_key("chain/backup-end")) {
+    for (end, moment) in moments.into_iter().filter(|&(end, _)| end > 0) {
         rig.put_back(&nothing());
-        let plan = admin::plan_restore(&rig.stopped_copies().await, vec![Disk::holding(moment)], wishes(40, Some(Waiting::Prove)));
-        assert!(!plan.await.unwrap().to_string().contains("waiting batches show as lost"));
+        let view = rig.restore(&[&Disk::holding(moment)], wishes(40, Some(Waiting::Prove))).await.unwrap().view();
+        for id in 1..=end {
+            assert!(view.body(QUEUE, id).await.is_ok() || outcome(&view, id).await == Some(Outcome::Proof(proof(id))));
+        }
     }
 }
 
@@ -117,7 +120,12 @@ async fn a_fork_is_another_ledger_and_never_touches_the_live_one() {
     let trial_term = trial.restore(&[&backup], fork).await.unwrap();
     assert_proven(&trial_term, 9).await;
     assert_eq!(save(&trial_term, "trial").await, Ok(Accepted::New(10)));
-    let stray = Ledger::open(live.archive.clone(), Disk::holding(trial.hosts[0].disk.snapshot()), Default::default(), trial.options.clone());
+    let stray = Ledger::open(
+        live.archive.clone(),
+        Disk::holding(trial.hosts[0].disk.snapshot()),
+        Default::default(),
+        trial.options.clone(),
+    );
     until("the refusal", async || stray.health().trouble.is_some_and(|it| it.contains("another ledger"))).await;
     assert!(stray.bid().await.is_err());
     assert_eq!(live.snapshots(), before);

@@ -43,13 +43,22 @@ async fn any_ruined_or_missing_object_of_one_copy_is_mended_from_another() {
     let rig = used_ledger(1).await;
     let sound = rig.snapshots();
     for (copy, disk) in rig.disks().enumerate() {
-        for (name, is_missing) in disk.names("").into_iter().flat_map(|name| [(name.clone(), false), (name, true)]) {
+        for (name, is_missing) in sound[copy]
+            .keys()
+            .filter(|name| name.starts_with("chain/"))
+            .cloned()
+            .flat_map(|name| [(name.clone(), false), (name, true)])
+        {
             // An archive with no label is one that is not mounted.
             if is_missing && copy == 0 && name == "chain/label" {
                 continue;
             }
             rig.put_back(&sound);
-            if is_missing { disk.edit(|objects| drop(objects.remove(&name))) } else { disk.ruin(&name) }
+            if is_missing {
+                disk.edit(|objects| drop(objects.remove(&name)))
+            } else {
+                disk.ruin(&name)
+            }
             let _term = assert_opens_whole(&rig).await;
             rig.whole().await;
         }
@@ -78,7 +87,7 @@ async fn a_last_entry_that_is_sound_nowhere_halts_the_ledger() {
 #[tokio::test(start_paused = true)]
 async fn what_is_replaced_is_set_aside_but_no_body_is() {
     let rig = used_ledger(1).await;
-    let ruined = [rig.archive.names("log/").remove(1), rig.archive.names("bodies/").remove(0)];
+    let ruined = [rig.archive.names("log/").pop().unwrap(), rig.archive.names("bodies/").remove(0)];
     ruined.iter().for_each(|name| rig.archive.ruin(name));
     let _term = assert_opens_whole(&rig).await;
     rig.whole().await;

@@ -59,10 +59,18 @@ async fn a_leader_that_alone_cannot_use_the_archive_gives_way() {
 #[tokio::test(start_paused = true)]
 async fn the_lead_does_not_go_round_while_the_archive_takes_nobodys_bodies() {
     let (rig, term) = Rig::led(3).await;
-    rig.hosts.iter().for_each(|host| host.archive.spoil(|kind, name| (kind == Kind::Write && name.contains("bodies/")).then(down)));
+    rig.hosts
+        .iter()
+        .for_each(|host| host.archive.spoil(|kind, name| (kind == Kind::Write && name.contains("bodies/")).then(down)));
     assert!(save(&term, "one").await.is_err());
-    assert!(timeout(Duration::from_secs(60), rig.lead(1)).await.is_err());
+    assert!(save(&rig.lead(1).await, "one").await.is_err());
+    let term = rig.lead(2).await;
+    assert!(save(&term, "one").await.is_err());
+    assert!(timeout(Duration::from_secs(60), rig.lead(0)).await.is_err());
+    rig.stop(2);
+    let term = rig.lead(0).await;
     rig.hosts.iter().for_each(|host| host.archive.heal());
+    until("health", async || rig.ledger(0).health().trouble.is_none()).await;
     assert_eq!(eventually("a save", async || save(&term, "one").await.ok()).await, Accepted::New(1));
 }
 
@@ -118,7 +126,10 @@ async fn a_term_tells_its_backlog_and_then_each_change_once() {
     save(&term, "two").await.unwrap();
     save(&term, "two").await.unwrap();
     let told = Vec::from_iter(std::iter::from_fn(|| changes.try_recv().ok()));
-    assert!(matches!(told[..], [Change::Queue { .. }, Change::Saved { id: 1, .. }, Change::Saved { id: 2, .. }]), "{told:?}");
+    assert!(
+        matches!(told[..], [Change::Queue { .. }, Change::Saved { id: 1, .. }, Change::Saved { id: 2, .. }]),
+        "{told:?}"
+    );
 }
 
 #[tokio::test(start_paused = true)]

@@ -101,7 +101,8 @@ async fn a_deposed_leader_that_wins_a_forgotten_slot_confirms_nothing_and_the_fo
 #[tokio::test(start_paused = true)]
 async fn both_groups_go_back_and_the_mark_halts_the_ledger_until_a_restore_skips_its_ids() {
     let mut rig = Rig::new(1).await;
-    (rig.options.mark, rig.options.mark_name) = (Some(Disk::holding(Snapshot::new())), "mark".into());
+    rig.options.mark = Some(Disk::holding(Snapshot::new()));
+    rig.options.mark_name = "mark".into();
     rig.start_all();
     let term = rig.lead(0).await;
     add_queue(&term, QUEUE).await;

@@ -19,7 +19,6 @@ async fn what_is_written_is_pinned() {
     admin::repair(&rig.stopped_copies().await).await.unwrap();
     let backup = std::sync::Arc::<Disk>::default();
     admin::backup(&rig.stopped_copies().await, backup.clone()).await.unwrap();
-    if std::env::var("PIN").is_ok() { std::fs::write("tests/ledger/format-5.txt", text(&backup.snapshot())).unwrap(); }
     assert_eq!(text(&backup.snapshot()), STORED);
 }
 

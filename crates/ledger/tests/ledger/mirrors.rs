@@ -12,7 +12,10 @@ async fn mirrors_are_added_and_removed_while_the_ledger_runs() {
         rig.start_all();
         let _old = rig.lead(0).await;
         if count > before {
-            until("the advice", async || rig.ledger(before).health().trouble.is_some_and(|it| it.contains("ledger mirrors"))).await;
+            until("the advice", async || {
+                rig.ledger(before).health().trouble.is_some_and(|it| it.contains("ledger mirrors"))
+            })
+            .await;
             assert!(rig.ledger(before).fresh().await.is_err());
         }
         admin::set_mirrors(&rig.copies(), count as u8).await.unwrap();

@@ -134,7 +134,8 @@ async fn a_flood_in_one_queue_gets_only_its_turn() {
     let (_rig, term) = Rig::led(1).await;
     add_queue(&term, "small").await;
     let keep = |queue: &str, number: usize| {
-        let (term, request) = (term.clone(), Request::VerifyingKey { queue: queue.into(), key: vec![number as u8; 50_000].into() });
+        let (term, request) =
+            (term.clone(), Request::VerifyingKey { queue: queue.into(), key: vec![number as u8; 50_000].into() });
         tokio::spawn(async move { term.submit(request).await.unwrap() })
     };
     let flood = Vec::from_iter((0..60).map(|number| keep(QUEUE, number)));

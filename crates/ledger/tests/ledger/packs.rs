@@ -77,7 +77,7 @@ async fn a_key_whose_entry_cannot_be_read_gets_no_second_id() {
     prove(&term, 1..=20).await;
     rig.whole().await;
     rig.stop_all();
-    rig.disks().for_each(|disk| disk.ruin(&disk.names("packs/")[0]));
+    rig.disks().for_each(|disk| disk.ruin(&disk.names("packs/")[2]));
     rig.start_all();
     let term = rig.lead(0).await;
     assert!(matches!(save(&term, "batch 1").await, Err(Error::Unavailable(_))));

@@ -188,7 +188,8 @@ async fn an_abandoned_proof_that_does_not_verify_stays_lost() {
     let (rig, term) = Rig::led(1).await;
     let early = rig.back_up().await;
     save(&term, "batch 1").await.unwrap();
-    let forged = Request::Publish { queue: QUEUE.into(), id: 1, outcome: Outcome::Proof("forged".into()), is_late: false };
+    let forged =
+        Request::Publish { queue: QUEUE.into(), id: 1, outcome: Outcome::Proof("forged".into()), is_late: false };
     term.submit(forged).await.unwrap();
     prove(&term, 2..=2).await;
     let late = rig.back_up().await;

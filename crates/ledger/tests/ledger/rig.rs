@@ -301,8 +301,11 @@ impl Rig {
 
     /// Waits until every copy has the same entries, packs and bodies, and the last entry is a `Note`.
     pub async fn whole(&self) {
-        let is_shared = |name: &String| ["log/", "packs/", "bodies/", "label"].iter().any(|it| name.starts_with(&format!("chain/{it}")));
-        let shared = |disk: &Arc<Disk>| Snapshot::from_iter(disk.snapshot().into_iter().filter(|(name, _)| is_shared(name)));
+        let is_shared = |name: &String| {
+            ["log/", "packs/", "bodies/", "label"].iter().any(|it| name.starts_with(&format!("chain/{it}")))
+        };
+        let shared =
+            |disk: &Arc<Disk>| Snapshot::from_iter(disk.snapshot().into_iter().filter(|(name, _)| is_shared(name)));
         until("whole copies", async || {
             let before = shared(&self.archive);
             sleep(Duration::from_secs(1)).await;

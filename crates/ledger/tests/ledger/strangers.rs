@@ -85,7 +85,8 @@ async fn an_archive_that_lets_two_writers_win_stops_its_leader() {
 #[tokio::test(start_paused = true)]
 async fn two_lone_coordinators_on_one_archive_share_no_id_and_name_each_other() {
     let (rig, first) = Rig::led(1).await;
-    let twin = Ledger::open(rig.archive.clone(), Disk::holding(Snapshot::new()), Default::default(), rig.options.clone());
+    let twin =
+        Ledger::open(rig.archive.clone(), Disk::holding(Snapshot::new()), Default::default(), rig.options.clone());
     let second = eventually("the twin's term", async || twin.bid().await.ok()).await;
     assert_eq!(save(&second, "one").await, Ok(Accepted::New(1)));
     assert!(save(&first, "two").await.is_err());
@@ -117,4 +118,22 @@ async fn an_imported_ledger_halts_if_the_old_one_goes_on() {
     rig.archive.put("log/9", "an old entry".into()).await.unwrap();
     assert!(rig.halt(0).await.contains("log/9"));
     assert!(matches!(term.submit(Request::Revoke("worker".into())).await, Err(Error::Halted(_))));
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_entry_that_another_ledgers_leader_has_left_in_the_archive_is_only_a_loser() {
+    let (other, term) = Rig::led(1).await;
+    prove(&term, 1..=1).await;
+    other.whole().await;
+    let rig = Rig::stopped(1, 4);
+    admin::init(&rig.copies(), LedgerId { made_ms: 2, random: 2 }, 1, None).await.unwrap();
+    let own = rig.archive.snapshot();
+    for name in other.archive.names("log/").into_iter().filter(|name| !own.contains_key(name)) {
+        rig.put_back(&[own.clone(), Snapshot::new()]);
+        rig.archive.put(&name, other.archive.snapshot()[&name].clone()).await.unwrap();
+        rig.start_all();
+        let term = rig.lead(0).await;
+        add_queue(&term, QUEUE).await;
+        prove(&term, 1..=5).await;
+    }
 }
