@@ -146,7 +146,8 @@ impl Default for Catalogue {
 }
 
 impl Catalogue {
-    pub(crate) fn apply(&mut self, entry: &Entry) -> Option<bool> {
+    /// Applies the next entry, and returns its answer.
+    pub fn apply(&mut self, entry: &Entry) -> Option<bool> {
         self.applied = entry.log_id;
         self.floor = self.floor.max(Serial { term: entry.log_id.leader_id.term, number: 0 });
         let EntryPayload::Normal(command) = &entry.payload else { return Some(false) };

@@ -1,6 +1,7 @@
 //! The members, on real sockets and files and in a simulation.
 
 mod real;
+mod sim;
 
 #[test]
 fn the_runtime_passes_openrafts_suite() {
