@@ -3,6 +3,7 @@
 //! All that a member sends, hears and writes passes through its boot, and nothing passes once the boot has ended.
 
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -39,6 +40,8 @@ pub struct Boot {
     pub members: u8,
     pub machine: Arc<dyn Machine>,
     pub disk: Arc<WatchedDisk>,
+    /// Set while the member leads, and wants another to be elected.
+    pub withholds_appends: AtomicBool,
     clocks: Mutex<[Duration; 3]>,
     end: CancellationToken,
 }
@@ -46,7 +49,16 @@ pub struct Boot {
 impl Boot {
     pub fn new(number: u8, members: u8, machine: Arc<dyn Machine>, disk: Arc<WatchedDisk>) -> Arc<Self> {
         let (id, clocks) = (machine.random(), Mutex::new(machine.clocks()));
-        Arc::new(Self { id, number, members, machine, disk, clocks, end: CancellationToken::new() })
+        Arc::new(Self {
+            id,
+            number,
+            members,
+            machine,
+            disk,
+            withholds_appends: false.into(),
+            clocks,
+            end: CancellationToken::new(),
+        })
     }
 
     /// Reads the clocks, and ends the boot if one has jumped.

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -25,6 +26,8 @@ const UPLOADS_AT_ONCE_MAX: usize = 16;
 const NAMES_PER_PAGE: usize = 4096;
 /// A leader whose disk has taken this long over one call hands over to a member whose disk has not.
 const DISK_DELAY_MAX: Duration = Duration::from_millis(400);
+/// If nobody else has been elected by now, a silent leader speaks again.
+const SILENCE_MAX: Duration = Duration::from_secs(1);
 const WATCH_EVERY: Duration = Duration::from_millis(20);
 
 pub struct Leader {
@@ -167,22 +170,19 @@ impl Leader {
         self.raft.is_leader().then(|| Instant::now() - openraft::Instant::elapsed(&*at))
     }
 
-    /// A leader whose lease has lapsed refuses writes, and yet its late heartbeats keep the others from electing.
-    pub async fn hand_over_when_links_are_slow(&self) {
+    /// A leader whose lease has lapsed refuses writes, and yet its late heartbeats keep the others from electing. It cannot
+    /// tell which of them has fast links. So it falls silent, and the fastest wins.
+    pub async fn fall_silent_when_links_are_slow(&self) {
         let (boot, lease) = (&self.storage.boot, Duration::from_millis(self.raft.config().election_timeout_max));
         let mut heard = Instant::now();
         loop {
             sleep(WATCH_EVERY).await;
-            heard = if self.raft.is_leader() {
-                self.heard_most_at().map_or(heard, |at| at.max(heard))
-            } else {
-                Instant::now()
-            };
-            if heard.elapsed() > lease {
-                let step = 1 + (boot.machine.random() % u64::from(boot.members - 1)) as u8;
-                self.raft.trigger().transfer_leader((boot.number + step) % boot.members).await.ok();
-                heard = Instant::now() + lease;
+            if !self.raft.is_leader() || heard.elapsed() > SILENCE_MAX {
+                heard = Instant::now();
+            } else if !boot.withholds_appends.load(Ordering::Relaxed) {
+                heard = self.heard_most_at().map_or(heard, |at| at.max(heard));
             }
+            boot.withholds_appends.store(heard.elapsed() > lease, Ordering::Relaxed);
         }
     }
 

@@ -85,7 +85,7 @@ impl Member {
         tokio::select! {
             biased;
             _ = stopped.metrics(|metrics| metrics.running_state.is_err(), "stopped") => {}
-            () = leader.hand_over_when_links_are_slow(), if hands_over => {}
+            () = leader.fall_silent_when_links_are_slow(), if hands_over => {}
             () = leader.hand_over_when_disk_is_slow(), if hands_over => {}
             () = self.files.keep_scrubbing() => {}
             _ = self.files.keep_sweeping() => return None,

@@ -1,6 +1,7 @@
 //! Calls to the other members, and openraft's network on top of them.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 
 use openraft::errors::{RPCError, ReplicationClosed, StreamingError, Unreachable};
 use openraft::impls::EmptyNode;
@@ -40,7 +41,8 @@ pub struct Peer {
 
 impl Peer {
     async fn call(&self, request: Request) -> Option<Reply> {
-        if self.boot.disk.is_hung() { None } else { call(&self.boot, self.to, request).await }
+        let is_withheld = matches!(request, Request::Append(_)) && self.boot.withholds_appends.load(Ordering::Relaxed);
+        if is_withheld || self.boot.disk.is_hung() { None } else { call(&self.boot, self.to, request).await }
     }
 
     async fn ask_for_vote(&self, request: Request) -> Result<VoteResponse<Types>, RPCError<Types>> {

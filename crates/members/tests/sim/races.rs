@@ -146,8 +146,6 @@ fn a_cold_start_asks_twice() {
         machine(L, |it| it.health = Health::Hung);
         link(&[&[L, A]]);
         write().await;
-        filter(|_, _, request| if matches!(request, Request::Join) { Fate::Refuse } else { Fate::Pass });
-        link(&[&[L, A, B]]);
         world(|w| w.held = [(L, B), (B, L)].into());
         filter(|_, to, request| match request {
             Request::Join => Fate::Refuse,
