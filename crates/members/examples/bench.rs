@@ -127,7 +127,7 @@ impl Bench {
                 let names = |round| stream::iter(0..382).map(move |k| format!("chain/bodies/1-{round}/{k}"));
                 let began = Instant::now();
                 is_arriving.set(true);
-                let put = async |name: String| drop(self.client.create(&name, chunk.clone()).await.unwrap());
+                let put = async |name: String| assert!(self.client.create(&name, chunk.clone()).await.unwrap());
                 names(round).for_each_concurrent(8, &put).await;
                 is_arriving.set(false);
                 uploads.push(began.elapsed());

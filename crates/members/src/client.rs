@@ -8,7 +8,7 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use futures::future::{FutureExt, join_all, select_all};
 use tokio::time::{Instant, sleep, timeout};
-use tutti_store::remote::{Remote, Tls};
+use tutti_store::remote::{FRAME_BYTES_MAX, Remote, Tls};
 use tutti_store::{Endpoint, Fault, Store};
 
 use crate::boot::hedge;
@@ -19,6 +19,8 @@ use crate::status::{Role, Standing, Status};
 /// The log's small objects stay in the catalogue. They are few, since packs replace them.
 const INLINE_PREFIXES: [&str; 3] = ["chain/label", "chain/eras/", "chain/log/"];
 const INLINE_BYTES_MAX: usize = 16 << 10;
+/// It leaves room in a frame for the envelope.
+const OBJECT_BYTES_MAX: usize = FRAME_BYTES_MAX - 1024;
 /// If the last leader has not answered by now, the others are asked whether they lead.
 const HEDGE_AFTER: Duration = Duration::from_millis(50);
 const ASK_AGAIN_AFTER: Duration = Duration::from_millis(15);
@@ -118,6 +120,9 @@ impl Client {
     }
 
     async fn write(&self, name: &str, bytes: Bytes, replaces: bool) -> Result<bool, Fault> {
+        if name.len() + bytes.len() > OBJECT_BYTES_MAX {
+            return Err(Fault::Down(format!("the members take no object of over {OBJECT_BYTES_MAX} bytes")));
+        }
         let is_inline = bytes.len() <= INLINE_BYTES_MAX && INLINE_PREFIXES.iter().any(|it| name.starts_with(it));
         let writer = Writer { call: self.next_call.fetch_add(1, Ordering::Relaxed), replaces };
         match self.ask(Request::Write { name: name.into(), bytes, is_inline, writer }).await? {

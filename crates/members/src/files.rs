@@ -85,17 +85,18 @@ impl Files {
 
     /// What this member alone has of a blob.
     pub async fn read(&self, blob: Blob) -> Option<Found> {
-        let mut bytes = None;
-        if self.on_disk.lock().contains_key(&blob) {
+        let (mut bytes, is_listed) = (None, self.on_disk.lock().contains_key(&blob));
+        if is_listed {
             bytes = self.boot.read(blob.file()).await?.ok();
         }
         if let Some(bytes) = bytes.take_if(|bytes| blob.matches(bytes)) {
+            self.on_disk.lock().entry(blob).and_modify(|is_sound| *is_sound = true);
             return Some(Found::Sound(bytes));
         }
         if self.catalogue.lock().has_buried(&blob) {
             return Some(Found::Buried);
         }
-        if self.on_disk.lock().get_mut(&blob).is_some_and(std::mem::take) {
+        if is_listed && self.on_disk.lock().get_mut(&blob).is_some_and(std::mem::take) {
             tracing::warn!(file = blob.file(), "a file is damaged or gone; it will be fetched from another member");
         }
         Some(Found::Lost(bytes))

@@ -20,7 +20,8 @@ use crate::runtime::Runtime;
 use crate::status::{Role, Standing};
 use crate::storage::{Raft, Storage};
 
-const CHECK_AGAIN_AFTER: Duration = Duration::from_millis(50);
+/// A check fails when a blob cannot be had now. Each further attempt costs the leader an entry and a snapshot.
+const CHECK_AGAIN_AFTER: Duration = Duration::from_millis(500);
 const PROBE_DISK_EVERY: Duration = Duration::from_secs(2);
 /// A member that has heard no leader, or a leader that has not heard most members, for this long does not work.
 const SILENCE_MAX: Duration = Duration::from_secs(1);
@@ -109,8 +110,8 @@ impl Member {
     /// `None` if the request cannot be answered now.
     pub async fn answer(&self, request: Request) -> Option<Reply> {
         let Storage { boot, journal, .. } = &self.storage;
-        if let Request::Report = request {
-            return Some(Reply::Report { boot: boot.id, log: journal.log.lock().tidied() });
+        if let Request::Report { with_log } = request {
+            return Some(Reply::Report { boot: boot.id, log: with_log.then(|| journal.log.lock().tidied()) });
         }
         (!boot.disk.is_hung()).then_some(())?;
         if let Request::Fetch(blob) = request {
@@ -151,7 +152,7 @@ impl Member {
                 }
                 self.files.write(blob, bytes).await.map(|()| Reply::Done(true))
             }
-            Request::Standing | Request::Report | Request::Fetch(_) => None,
+            Request::Standing | Request::Report { .. } | Request::Fetch(_) => None,
         }
     }
 

@@ -51,7 +51,7 @@ pub enum Request {
     Transfer(TransferLeaderRequest<Types>),
     // The start check's.
     Join,
-    Report,
+    Report { with_log: bool },
     // Blobs.
     Push { blob: Blob, bytes: Bytes, is_body: bool },
     Fetch(Blob),
@@ -85,7 +85,7 @@ pub enum Reply {
     },
     Report {
         boot: u64,
-        log: Log,
+        log: Option<Log>,
     },
 }
 
@@ -101,7 +101,7 @@ impl Request {
             Self::Append(_) | Self::Delete(_) | Self::List { .. } => moving(0),
             Self::Write { bytes, .. } => moving(bytes.len() as u64) * 2,
             Self::Push { blob, .. } | Self::Fetch(blob) => moving(blob.length),
-            Self::Get(_) | Self::Snapshot(..) | Self::Join | Self::Report => moving(8 << 20),
+            Self::Get(_) | Self::Snapshot(..) | Self::Join | Self::Report { .. } => moving(8 << 20),
         }
     }
 }

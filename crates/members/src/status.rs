@@ -150,7 +150,7 @@ impl fmt::Display for Status {
         }
         f.write_str(match (self.works(), self.can_spare_one()) {
             (true, true) => "The members work, and any one can be spared.",
-            (true, false) => "The members work, but none that works can be spared.",
+            (true, false) => "The members work, but stop no more of them now.",
             (false, _) => "The members do not work.",
         })
     }

@@ -302,3 +302,22 @@ fn bad_options_and_a_later_releases_journal_stop_a_member_with_a_reason() {
         assert!(matches!(run(second).await, Err(Error::InUse(_))));
     });
 }
+
+/// A member's folder in the journal's format 1, with one round in its snapshot and one in its log.
+#[test]
+fn a_stored_disk_opens() {
+    block_on(async {
+        let mut cluster = Cluster::stopped(3);
+        fs::create_dir_all(cluster.folder(0)).unwrap();
+        for file in fs::read_dir(concat!(env!("CARGO_MANIFEST_DIR"), "/tests/stored")).unwrap().map(Result::unwrap) {
+            fs::copy(file.path(), cluster.folder(0).join(file.file_name())).unwrap();
+        }
+        (0..3).for_each(|k| cluster.start(k));
+        let (client, names) =
+            (cluster.client(), ["chain/log/0/0", "chain/log/0/1", "chain/packs/0/0", "chain/packs/0/1"]);
+        assert_eq!(client.list("").await.unwrap(), names);
+        for name in names {
+            assert_eq!(client.get(name).await, Ok(Some(name.into())));
+        }
+    });
+}

@@ -183,3 +183,27 @@ fn a_member_ends_when_its_raft_stops() {
         });
     }
 }
+
+#[test]
+fn a_follower_that_was_cut_off_does_not_depose_the_leader() {
+    check(3, || async {
+        let (client, leader) = started().await;
+        let term = || world(|w| w.entries.last().unwrap().log_id.leader_id);
+        let before = term();
+        for is_cut_off in [true, false] {
+            machine((leader + 1) % 3, |it| it.is_cut_off = is_cut_off);
+            sleep_ms(3000).await;
+        }
+        assert!(call(&client, Call::Put, "chain/label").await);
+        assert_eq!(term(), before);
+    });
+}
+
+#[test]
+fn an_object_that_fits_no_frame_is_refused_at_once() {
+    let world = play(0, 3, async {
+        let refusal = client().put("chain/packs/0/0", vec![0; tutti_store::remote::FRAME_BYTES_MAX].into()).await;
+        assert!(refusal.unwrap_err().to_string().contains("take no object of over"));
+    });
+    assert_eq!(world.failure, None);
+}

@@ -107,7 +107,7 @@ fn a_starting_member_spends_its_vote() {
                 .vote
         };
         let won = term(B);
-        filter(|_, _, request| if matches!(request, Request::Report) { Fate::Pass } else { Fate::Refuse });
+        filter(|_, _, request| if matches!(request, Request::Report { .. }) { Fate::Pass } else { Fate::Refuse });
         link(&[&[L, A, B]]);
         restart_empty(A);
         until_checked(A).await;
@@ -149,7 +149,7 @@ fn a_cold_start_asks_twice() {
         world(|w| w.held = [(L, B), (B, L)].into());
         filter(|_, to, request| match request {
             Request::Join => Fate::Refuse,
-            Request::Report if to == B => {
+            Request::Report { .. } if to == B => {
                 link(&[&[A, B], &[L, B]]);
                 Fate::Pass
             }
@@ -158,6 +158,7 @@ fn a_cold_start_asks_twice() {
         machine(L, |it| it.slow_ms = 10);
         let entries = world(|w| w.entries.len());
         restart_empty(A);
+        world(|w| w.held.insert((A, L)));
         until("the write is committed", async || world(|w| w.entries.len() > entries)).await;
         kill(L);
         machine(L, |it| it.health = Health::Well);
@@ -221,7 +222,11 @@ fn a_member_whose_clocks_jump_runs_its_start_check_again() {
 #[test]
 fn a_reply_never_reaches_a_later_boot() {
     race(3, || async {
-        hold_replies(|request| matches!(request, Request::Join));
+        filter(|_, _, request| match request {
+            Request::Join => Fate::HoldReply,
+            Request::Report { .. } => Fate::Refuse,
+            _ => Fate::Pass,
+        });
         restart_empty(A);
         sleep_ms(200).await;
         machine(A, |it| it.clocks_ahead_ms[0] += 10_000);
