@@ -139,36 +139,42 @@ fn the_barrier_of_a_warm_start_is_a_write() {
     });
 }
 
-/// A loses a write that it acknowledged. B reports before it gets that write, and L after it has lost it.
+/// A loses a write that it acknowledged. B reports its log before it gets that write, and L after it has lost it.
 #[test]
-fn a_cold_start_asks_twice() {
-    race(3, || async {
-        machine(L, |it| it.health = Health::Hung);
-        link(&[&[L, A]]);
-        write().await;
-        world(|w| w.held = [(L, B), (B, L)].into());
-        filter(|_, to, request| match request {
-            Request::Join => Fate::Refuse,
-            Request::Report { .. } if to == B => {
-                link(&[&[A, B], &[L, B]]);
+fn a_cold_start_asks_twice_and_nobody_may_restart_in_between() {
+    for is_first_round_heard in [false, true] {
+        race(3, || async move {
+            machine(L, |it| it.health = Health::Hung);
+            link(&[&[L, A]]);
+            write().await;
+            world(|w| w.held = [(L, B), (B, L)].into());
+            filter(move |_, to, request| {
+                match (to, request) {
+                    (_, Request::Join) => return Fate::Refuse,
+                    (L, Request::Report { .. }) => world(|w| _ = w.held.insert((A, L))),
+                    (B, Request::Report { with_log }) if *with_log || !is_first_round_heard => {
+                        world(|w| w.held = [(A, L)].into())
+                    }
+                    _ => {}
+                }
                 Fate::Pass
+            });
+            let entries = world(|w| w.entries.len());
+            restart_empty(A);
+            if !is_first_round_heard {
+                world(|w| w.held.insert((A, L)));
             }
-            _ => Fate::Pass,
+            until("the write is committed", async || world(|w| w.entries.len() > entries)).await;
+            kill(L);
+            machine(L, |it| it.health = Health::Well);
+            start(L);
+            sleep_ms(50).await;
+            filter(|_, _, request| if matches!(request, Request::Join) { Fate::Refuse } else { Fate::Pass });
+            link(&[&[A, B], &[A, L]]);
+            until_checked(A).await;
+            restart_empty(B);
         });
-        machine(L, |it| it.slow_ms = 10);
-        let entries = world(|w| w.entries.len());
-        restart_empty(A);
-        world(|w| w.held.insert((A, L)));
-        until("the write is committed", async || world(|w| w.entries.len() > entries)).await;
-        kill(L);
-        machine(L, |it| it.health = Health::Well);
-        start(L);
-        sleep_ms(50).await;
-        filter(|_, _, request| if matches!(request, Request::Join) { Fate::Refuse } else { Fate::Pass });
-        link(&[&[A, B], &[A, L]]);
-        until_checked(A).await;
-        restart_empty(B);
-    });
+    }
 }
 
 /// B remembers a campaign that A has forgotten, and says so just before A wins an earlier term.
