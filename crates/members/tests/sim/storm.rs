@@ -41,24 +41,24 @@ async fn storm() {
                     start(number);
                 }
             }
-            ..52 => {
+            0..52 => {
                 machine(number, |it| it.health = Health::Well);
                 start(number);
             }
-            ..57 => hold(links.filter(|_| chance(holds))),
-            ..60 => hold(links.filter(|&(a, b)| a == number || b == number)),
-            ..72 => hold([].into_iter()),
-            ..76 => {
+            52..57 => hold(links.filter(|_| chance(holds))),
+            57..60 => hold(links.filter(|&(a, b)| a == number || b == number)),
+            60..72 => hold([].into_iter()),
+            72..76 => {
                 if let Some(raft) = node(number).and_then(|node| node.raft()) {
                     tokio::spawn(async move { raft.trigger().elect(false).await });
                 }
             }
-            ..78 => {
+            76..78 => {
                 let by_ms = if chance(0.5) { fastrand::i64(2100..60_000) } else { -fastrand::i64(200..60_000) };
                 machine(number, |it| it.clocks_ahead_ms[fastrand::usize(..3)] += by_ms);
                 count("jumps of clocks");
             }
-            ..81 => {
+            78..81 => {
                 machine(number, |it| it.health = [Health::Short, Health::Full, Health::Hung][fastrand::usize(..3)]);
                 count("short, full or hung disks");
             }
