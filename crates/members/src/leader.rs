@@ -72,10 +72,10 @@ impl Leader {
         if is_inline {
             return self.propose(Change::Write(name.into(), Value::Inline(bytes), writer)).await;
         }
-        self.raft.is_leader().then_some(())?;
+        let term = self.own_term()?;
         let place = self.upload_places.acquire().await;
         let upload = Upload::begin(&self.uploads);
-        let blob = Blob::of(Serial { term: self.term(), number: upload.1 }, &bytes);
+        let blob = Blob::of(Serial { term, number: upload.1 }, &bytes);
         if !self.spread(blob, bytes, name.starts_with(BODIES)).await? {
             return Some(Reply::Full);
         }
@@ -117,7 +117,7 @@ impl Leader {
     }
 
     pub async fn propose(&self, change: Change) -> Option<Reply> {
-        let term = self.term();
+        let term = self.own_term()?;
         let number = {
             let uploads = self.uploads.lock();
             uploads.unfinished.first().copied().unwrap_or(uploads.next)
@@ -152,7 +152,7 @@ impl Leader {
     pub async fn join(&self) -> Option<Reply> {
         self.propose(Change::Barrier).await?;
         let catalogue = self.storage.catalogue.lock().clone();
-        Some(Reply::Joined { catalogue, term: self.term() })
+        Some(Reply::Joined { catalogue, term: self.storage.journal.log.lock().term() })
     }
 
     async fn read<T>(&self, read: impl FnOnce(&Catalogue) -> T) -> Option<T> {
@@ -160,8 +160,9 @@ impl Leader {
         Some(read(&self.storage.catalogue.lock()))
     }
 
-    fn term(&self) -> u64 {
-        self.storage.journal.log.lock().term()
+    /// A term that this member has led. Only a term's leader may number blobs in it, since only its floor sweeps them.
+    fn own_term(&self) -> Option<u64> {
+        Some(self.raft.as_leader().ok()?.leader_id().term)
     }
 
     /// When this member sent the last message that most members have answered, if it leads.

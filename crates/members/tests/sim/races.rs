@@ -299,3 +299,25 @@ fn a_create_that_is_repeated_across_an_election_still_wins() {
         });
     }
 }
+
+/// A write waits for its turn at a leader, which is deposed meanwhile. A file that it then numbered in its successor's
+/// term would be beyond the reach of that term's sweeps.
+#[test]
+fn a_deposed_leader_leaves_no_file_behind() {
+    race(3, || async {
+        for _ in 0..100 {
+            assert!(call(&client(), Call::Put, "chain/packs/0/0").await);
+        }
+        hold_replies(|request| matches!(request, Request::Push { .. }));
+        let puts = Vec::from_iter(
+            (0..20).map(|_| tokio::spawn(async { call(&client(), Call::Put, "chain/packs/0/0").await })),
+        );
+        sleep_ms(100).await;
+        node(L).unwrap().raft().unwrap().trigger().transfer_leader(A).await.unwrap();
+        until("it leads", async || node(A).unwrap().raft().unwrap().is_leader()).await;
+        world(|w| w.filter = None);
+        for put in puts {
+            assert!(put.await.unwrap());
+        }
+    });
+}
