@@ -111,7 +111,7 @@ impl Appender {
                 Ok(result) => return result,
                 Err(error) => error.of(ARCHIVE),
             };
-            limit = if began.elapsed() >= limit { CALL_MAX.min(2 * limit) } else { limit };
+            limit = next_limit(limit, began);
             self.under_way.lock().iter_mut().for_each(|(_, last_fault)| *last_fault = Some(fault.clone()));
             sleep(RETRY_PAUSE).await;
         }
@@ -216,11 +216,18 @@ pub async fn boundary(copies: &Copies, position: Position) -> Result<Option<Posi
     .max())
 }
 
+/// The limit for the call after one that had `limit`.
+fn next_limit(limit: Duration, began: Instant) -> Duration {
+    (2 * began.elapsed().min(limit)).clamp(PATIENCE, CALL_MAX)
+}
+
 async fn keep_sending(link: MirrorLink, spread: Arc<Signal<Spread>>) {
-    let mut answered = None;
+    let (mut answered, mut limit) = (None, PATIENCE);
     loop {
         let chain = spread.find(|spread| spread.chain.clone().filter(|chain| Some(chain.head()) != answered)).await;
-        let ack = within(PATIENCE, send(&link, &chain)).await.unwrap_or_else(Ack::Fails);
+        let began = Instant::now();
+        let ack = within(limit, send(&link, &chain)).await.unwrap_or_else(Ack::Fails);
+        limit = next_limit(limit, began);
         answered = (!matches!(ack, Ack::Fails(_))).then(|| chain.head());
         spread.change(|spread| spread.acks.insert(link.number, (chain.position(), ack)));
         if answered.is_none() {

@@ -165,7 +165,9 @@ impl Tender {
     async fn keep_sweeping(&self) {
         loop {
             let chain = self.node.log.until(|_| true).await;
-            if self.node.halt().is_none() && self.node.is_surveyed.get() {
+            // A coordinator that has neither surveyed the copies nor heard a leader would not know of a halt.
+            let is_informed = self.node.is_surveyed.get() || self.node.leader(&None).0.is_some();
+            if is_informed && self.node.halt().is_none() {
                 // The next sweep finds whatever this one leaves.
                 let _ = self.copying(&chain).sweep().await;
             }

@@ -87,8 +87,9 @@ async fn a_deposed_leader_that_wins_a_forgotten_slot_confirms_nothing_and_the_fo
 
     rig.stop(1);
     rig.archive.objects.replace(before);
+    let last = rig.hosts[0].disk.names("log/").pop();
     rig.hosts[0].archive.heal();
-    until("the loser", async || rig.hosts[0].disk.names("log/") == rig.archive.names("log/")).await;
+    until("the loser", async || rig.hosts[0].disk.names("log/").pop() != last).await;
     rig.start(1);
     rig.cut_off(0, false);
     assert_eq!(late.await.unwrap(), Err(Error::InDoubt));
