@@ -24,6 +24,8 @@ use crate::waiting::{PATIENCE, within};
 pub enum Bid {
     /// This chain ends in the new `Term`, which is confirmed.
     Won(Arc<Chain>, Appender),
+    /// Another coordinator was quicker.
+    Yielded,
     /// The copies disagree, and only a repair can go on.
     Forked,
     /// This era is open and has no entry, so a repair is under way or was interrupted.
@@ -45,8 +47,8 @@ impl Takeover<'_> {
         Ok((survey, findings))
     }
 
-    /// Reads the archive and most mirrors, fills the archive, and appends a `Term`.
-    pub async fn bid(&self, name: &str, address: &str) -> Result<Bid> {
+    /// Reads the archive and most mirrors, fills the archive, and appends a `Term`, unless it `yields` to the last leader there.
+    pub async fn bid(&self, name: &str, address: &str, yields: impl Fn(&LeaderRecord) -> bool) -> Result<Bid> {
         let (survey, findings) = match self.survey(Grace::BRIEF).await {
             Ok((survey, findings)) if findings.takeover().is_some() => (survey, findings),
             Err(error @ Error::Unavailable(_)) => return Err(error),
@@ -60,6 +62,9 @@ impl Takeover<'_> {
                 None => Err(must_hear_more(&survey, &findings)),
             };
         };
+        if head.state().leader().is_some_and(yields) {
+            return Ok(Bid::Yielded);
+        }
         let leader = LeaderRecord { name: name.into(), address: address.into(), epoch: head.state().epoch() + 1 };
         let chain = head.followed_by(vec![Edit::Term { leader, carried: Vec::new() }]).0;
         if self.fill_archive(&survey, head, head.position().era).await? == Filled::Forked {

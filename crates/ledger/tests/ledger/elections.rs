@@ -143,3 +143,18 @@ async fn hints_and_records_reach_the_others_and_hints_outlast_a_stop_of_all() {
     let ledger = rig.start(1);
     until("the hint", async || ledger.hint("load") == Some("heavy".into())).await;
 }
+
+#[tokio::test(start_paused = true)]
+async fn of_two_standbys_that_bid_together_the_slower_deposes_nobody() {
+    for lag_ms in 0..12 {
+        let (rig, _term) = Rig::led(3).await;
+        rig.whole().await;
+        rig.stop(0);
+        let (first, second) = (rig.ledger(1), rig.ledger(2));
+        let (first, second) = tokio::join!(first.bid(), async {
+            sleep(Duration::from_millis(lag_ms)).await;
+            second.bid().await
+        });
+        assert_eq!(save(&first.or(second).unwrap(), "one").await, Ok(Accepted::New(1)));
+    }
+}
