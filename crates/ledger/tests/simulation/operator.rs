@@ -1,0 +1,168 @@
+//! What an operator does: the commands, and the wait until the cluster is well again.
+
+use std::rc::Rc;
+use std::sync::Arc;
+use std::time::Duration;
+
+use tokio::task::JoinHandle;
+use tokio::time::{Instant, sleep};
+use tutti_ledger::admin::{self, Waiting, Wishes};
+use tutti_ledger::{Copies, Result};
+use tutti_records::LastIds;
+use tutti_store::{Memory, Store};
+
+use crate::clients::{self, QUEUES, User};
+use crate::cluster::Cluster;
+use crate::referee::Told;
+use crate::stored::LABEL;
+use crate::whole;
+
+/// How long a cluster may take to be well, once nothing fails. A call may hang for a minute before it is given up.
+const RECOVERY_MAX: Duration = Duration::from_secs(150);
+/// The Unix time at a run's start, in milliseconds.
+const START_MS: u64 = 1_000_000;
+
+#[derive(Clone)]
+pub enum Command {
+    Repair,
+    Mirrors(u8),
+    NewArchive,
+    Status,
+    Backup(Arc<Memory>),
+    AddAbandoned(Arc<Memory>),
+    Restore { from: Option<Arc<Memory>>, last_ids: LastIds },
+}
+
+impl Command {
+    /// Starts the command. It reaches the `stopped` coordinators by their disks. The result is `None` if it is killed, and
+    /// holds the entry at which a backup or a restore ends.
+    pub fn start(self, cluster: &Rc<Cluster>, stopped: Vec<u8>) -> JoinHandle<Option<Result<Option<Rc<Told>>>>> {
+        let (shared, process) = (cluster.clone(), cluster.command());
+        cluster.trace(format_args!("p{} is the command {}", process.id, self.name()));
+        cluster.spawn(&process.clone(), async move {
+            let copies = shared.copies(&process, stopped).await;
+            let result = self.carry_out(&shared, &copies, |backup| shared.backup_store(&process, backup)).await;
+            shared.trace(format_args!("p{} ends with {:?}", process.id, result.as_ref().err()));
+            process.death.open();
+            result
+        })
+    }
+
+    pub async fn run(self, cluster: &Rc<Cluster>, stopped: Vec<u8>) -> Option<Result<Option<Rc<Told>>>> {
+        self.start(cluster, stopped).await.expect("the command does not panic")
+    }
+
+    fn name(&self) -> String {
+        match self {
+            Command::Repair => "repair".into(),
+            Command::Mirrors(count) => format!("mirrors {count}"),
+            Command::NewArchive => "init --new-archive".into(),
+            Command::Status => "status".into(),
+            Command::Backup(_) => "backup".into(),
+            Command::AddAbandoned(_) => "restore --from".into(),
+            Command::Restore { from, last_ids } => format!("restore {last_ids}, with a backup: {}", from.is_some()),
+        }
+    }
+
+    async fn carry_out(
+        self,
+        cluster: &Cluster,
+        copies: &Copies,
+        reach: impl Fn(&Arc<Memory>) -> Arc<dyn Store>,
+    ) -> Result<Option<Rc<Told>>> {
+        let view = match self {
+            Command::Repair => admin::repair(copies).await.map(|_| None),
+            Command::Mirrors(count) => admin::set_mirrors(copies, count).await.map(|()| None),
+            Command::NewArchive => admin::new_archive(copies).await.map(|_| None),
+            Command::Status => admin::status(copies).await.map(|status| status.view),
+            Command::Backup(out) => admin::backup(copies, reach(&out)).await.map(Some),
+            Command::AddAbandoned(from) => admin::add_abandoned(copies, vec![reach(&from)]).await.map(|_| None),
+            Command::Restore { from, last_ids } => {
+                let waiting = Some(if cluster.has_cancels.get() { Waiting::Lose } else { Waiting::Prove });
+                let wishes = Wishes { last_ids, waiting, now_ms: START_MS + cluster.network.now_ms(), ..Wishes::default() };
+                admin::plan_restore(copies, from.iter().map(reach).collect(), wishes).await?.carry_out().await.map(Some)
+            }
+        };
+        Ok(view?.map(|view| cluster.referee.hear(&view)))
+    }
+}
+
+/// Ends every fault, lets the calls and commands that are under way end, and starts each coordinator that is down.
+pub async fn heal(cluster: &Rc<Cluster>) {
+    cluster.trace(format_args!("the faults end"));
+    cluster.network.heal();
+    for number in (0..cluster.shape.hosts).filter(|&number| cluster.coordinator(number).is_none()) {
+        clients::serve(cluster, &cluster.start(number));
+    }
+    // What has been held up gets its chance to do harm.
+    sleep(cluster.dice().millis(50..=400)).await;
+    cluster.is_busy.set(false);
+    cluster.running().iter().filter(|it| cluster.is_twin(it)).for_each(|twin| cluster.kill(twin));
+    until(cluster, async || {
+        let is_over = cluster.commands().is_empty() && !cluster.network.has_stragglers();
+        if is_over { Ok(()) } else { Err("a command or a call never ends".into()) }
+    })
+    .await;
+}
+
+/// Waits until `is_well` has no complaint.
+pub async fn until<T>(cluster: &Cluster, mut is_well: impl AsyncFnMut() -> Result<T, String>) -> T {
+    let began = Instant::now();
+    loop {
+        let complaint = match is_well().await {
+            Ok(result) => return result,
+            Err(complaint) => complaint,
+        };
+        if began.elapsed() > RECOVERY_MAX {
+            let healths = cluster.running().into_iter().map(|coordinator| {
+                let health = coordinator.ledger.health();
+                format!("\n  c{} at {:?}: {:?} {:?}", health.number, health.confirmed, health.trouble, health.warnings)
+            });
+            panic!("NO RECOVERY: {complaint}{}", String::from_iter(healths));
+        }
+        sleep(Duration::from_millis(100) + began.elapsed() / 5).await;
+    }
+}
+
+/// Gives an archive that has lost its label the command that it waits for.
+pub async fn refill_archive(cluster: &Rc<Cluster>) -> Result<(), String> {
+    if !cluster.archive.snapshot().contains_key(LABEL) {
+        Command::NewArchive.run(cluster, Vec::new()).await.transpose().map_err(|error| format!("--new-archive: {error}"))?;
+    }
+    Ok(())
+}
+
+/// Why the cluster does not serve: a leader must save a batch, and each coordinator that counts must then answer fresh.
+pub async fn try_serving(cluster: &Rc<Cluster>) -> Result<(), String> {
+    let leader = cluster.leaders().pop().ok_or("nobody leads")?;
+    let (user, term) = (User { cluster, coordinator: &leader }, leader.term().ok_or("nobody leads")?);
+    let reply = user.send(&term, user.new_batch(QUEUES[1])).await.map_err(|error| format!("no batch is saved: {error}"))?;
+    reply.accepted().map_err(|refusal| format!("a batch is refused: {refusal}"))?;
+    let state = term.view().state().clone();
+    for (queue, _, _) in state.waiting().filter(|(.., body)| body.upload.epoch < cluster.bodies_kept_from.get()) {
+        for _ in 0..2 * state.batches(queue).count() {
+            user.prove(&term, queue).await.map_err(|error| format!("no outcome is published: {error}"))?;
+        }
+    }
+    for coordinator in cluster.running().iter().filter(|coordinator| coordinator.number < state.mirrors()) {
+        let read = User { cluster, coordinator }.read_fresh(8).await;
+        read.map_err(|error| format!("c{} does not answer: {error}", coordinator.number))?;
+    }
+    Ok(())
+}
+
+/// Waits until every copy has all that the others have, and nothing is under way. Either group may forget after that.
+pub async fn until_whole(cluster: &Rc<Cluster>) {
+    until(cluster, async || {
+        whole::check_bodies(cluster);
+        whole::lack(cluster)?;
+        let head = cluster.referee.head().map(|head| head.mark);
+        sleep(Duration::from_millis(150)).await;
+        let leaders = cluster.leaders().len();
+        whole::lack(cluster)?;
+        let is_at_rest = leaders == 1 && head == cluster.referee.head().map(|head| head.mark);
+        if is_at_rest { Ok(()) } else { Err(format!("the log does not come to rest, and {leaders} lead")) }
+    })
+    .await;
+    cluster.trace(format_args!("every copy is whole"));
+}
