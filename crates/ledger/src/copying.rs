@@ -219,12 +219,15 @@ impl<'a> Copying<'a> {
         result
     }
 
-    /// Copies the loose end of the closed era that has this position.
-    pub async fn closed_end(&self, position: Position) -> Result<()> {
-        let Some(&last) = self.chain.tip.closed.iter().find(|last| last.position.era == position.era) else {
-            return Ok(());
-        };
-        self.older_pack(&self.sources.index_ending_in(last).await?, last, false).await
+    /// Reads and mends the loose ends of the closed eras before the last pack, which no pack will ever replace.
+    pub async fn closed_ends(&self) -> Result<()> {
+        let base = self.chain.base_mark().map(|base| base.position);
+        let is_loose =
+            |last: &&Mark| Some(last.position) < base && !last.position.ends_a_pack(self.sources.pack_entries);
+        for &last in Vec::from_iter(self.chain.tip.closed.iter().filter(is_loose)) {
+            self.older_pack(&self.sources.index_ending_in(last).await?, last, false).await?;
+        }
+        Ok(())
     }
 
     async fn older_pack(&self, index: &Index, last: Mark, is_short_of_room: bool) -> Result<()> {

@@ -134,10 +134,6 @@ impl Slot {
 }
 
 impl Taken {
-    pub fn is_clean(&self) -> bool {
-        matches!(self, Taken::By { was_mended: false, .. })
-    }
-
     pub fn slot(self) -> Option<Slot> {
         if let Taken::By { slot, .. } = self { Some(slot) } else { None }
     }

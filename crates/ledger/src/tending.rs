@@ -9,7 +9,7 @@ use tutti_store::{BODIES, Store};
 use crate::chain::Chain;
 use crate::copies::ARCHIVE;
 use crate::copying::{Check, Copying, Filled};
-use crate::entry::Slot;
+
 use crate::error::{Error, Result};
 use crate::label::replace;
 use crate::layout::{self, PACKS, Part, Position};
@@ -141,7 +141,7 @@ impl Tender {
         copying.last_pack(Check::Contents).await?;
         let filled = copying.entries(&layout::loose(&*copying.target).await?, Check::Contents, |_| false).await?;
         self.is_forked.change(|is_forked| *is_forked |= filled == Filled::Forked);
-        let older = copying.older_packs(Check::Names, is_short_of_room).await;
+        let older = copying.older_packs(Check::Names, is_short_of_room).await.and(copying.closed_ends().await);
         if chain.base.is_none() || self.node.halt().is_some() {
             return older;
         }
@@ -234,18 +234,13 @@ impl Tender {
         Ok(replace(&*copying.target, name, object::wrap(&sound.payload)).await?)
     }
 
-    /// Reads a loose slot: one since the last pack, or one at the end of a closed era.
+    /// Reads a slot since the last pack.
     async fn scrub_slot(&self, copying: &Copying<'_>, turn: u64) -> Result<()> {
-        let (chain, pack_entries) = (copying.chain, self.node.options.pack_entries);
-        let is_loose = |position: &Position| chain.passes(*position) && !chain.has_packed(*position, pack_entries);
-        let loose = Vec::from_iter(layout::loose(&*copying.target).await?.into_iter().filter(is_loose));
-        let Some(&position) = loose.get((turn % loose.len().max(1) as u64) as usize) else { return Ok(()) };
-        copying.heading().await?;
-        match chain.slot_at(position) {
-            Some(slot) if copying.place(&slot, true).await? == Filled::Forked => self.is_forked.set(true),
-            Some(_) => {}
-            None if Slot::get(&*copying.target, position).await?.is_clean() => {}
-            None => copying.closed_end(position).await?,
+        let slot = copying.chain.slot((turn % copying.chain.entries.len() as u64) as usize);
+        if object::is_taken(&*copying.target, &slot.entry.position().name()).await? {
+            copying.heading().await?;
+            let filled = copying.place(&slot, true).await?;
+            self.is_forked.change(|is_forked| *is_forked |= filled == Filled::Forked);
         }
         Ok(())
     }

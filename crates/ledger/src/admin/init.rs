@@ -54,7 +54,8 @@ pub async fn new_archive(copies: &Copies) -> Result<Position> {
     if !chain.tip.needs.is_met_by(survey.mirrors.keys().copied().collect()) {
         return Err(survey.too_few(chain.tip.needs));
     }
-    let copying = Copying::new(&chain, &survey.sources, copies.archive.clone());
+    // A late write may have landed in the emptied archive. A rival to an attested entry is a loser, and is set aside.
+    let copying = Copying { open_era: u64::MAX, ..Copying::new(&chain, &survey.sources, copies.archive.clone()) };
     if label::owner_of_entries(&*copying.target).await?.is_some_and(|owner| owner != label.ledger) {
         return Err(Error::Refused("the archive holds entries of another ledger; give an empty place".into()));
     }
