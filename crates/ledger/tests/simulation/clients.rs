@@ -28,12 +28,27 @@ fn seed_of(job: u64) -> Seed {
     Seed::insecure(digest(&job.to_le_bytes()))
 }
 
+/// Starts each coordinator that is down, with this chance.
+pub fn revive(cluster: &Rc<Cluster>, percent: u64) {
+    for number in 0..cluster.shape.hosts {
+        if cluster.coordinator(number).is_none() && cluster.dice().percent(percent) {
+            serve(cluster, &cluster.start(number));
+        }
+    }
+}
+
 /// Starts the coordinator's bidder, clients and readers.
 pub fn serve(cluster: &Rc<Cluster>, coordinator: &Rc<Coordinator>) {
     let (shared, own) = (cluster.clone(), coordinator.clone());
     cluster.spawn(&coordinator.process, async move {
         let user = User { cluster: &shared, coordinator: &own };
-        futures::join!(user.keep_bidding(), user.keep_sending(), user.keep_sending(), user.keep_proving(), user.keep_reading());
+        futures::join!(
+            user.keep_bidding(),
+            user.keep_sending(),
+            user.keep_sending(),
+            user.keep_proving(),
+            user.keep_reading()
+        );
     });
 }
 
@@ -58,9 +73,14 @@ impl User<'_> {
 
     pub async fn bid(self) -> Result<Term> {
         let (cluster, id) = (self.cluster, self.coordinator.process.id);
+        if self.coordinator.is_bidding.replace(true) {
+            return Err(Error::Unavailable("a process makes one bid at a time".into()));
+        }
         cluster.trace(format_args!("p{id} bids"));
         let floor = cluster.referee.floor();
-        let term = self.coordinator.ledger.bid().await.inspect_err(|why| cluster.trace(format_args!("p{id} lost: {why}")))?;
+        let term = self.coordinator.ledger.bid().await;
+        self.coordinator.is_bidding.set(false);
+        let term = term.inspect_err(|why| cluster.trace(format_args!("p{id} lost: {why}")))?;
         cluster.trace(format_args!("p{id} leads"));
         cluster.referee.hear_fresh(&term.view(), floor);
         self.coordinator.term.replace(Some(term.clone()));
@@ -108,18 +128,22 @@ impl User<'_> {
     /// A batch that demands nothing.
     pub fn new_batch(self, queue: &str) -> NewBatch {
         let mut batches = self.cluster.batches.borrow_mut();
-        let (job, bytes) = (batches.len() as u64, if self.cluster.dice().number(0..=1999) == 0 { 1_100_000 } else { 40 });
-        let batch = NewBatch { queue: queue.into(), job, digest: digest(&body_of(job, bytes)), bytes, ..Default::default() };
+        let (job, bytes) =
+            (batches.len() as u64, if self.cluster.dice().number(0..=1999) == 0 { 1_100_000 } else { 40 });
+        let batch =
+            NewBatch { queue: queue.into(), job, digest: digest(&body_of(job, bytes)), bytes, ..Default::default() };
         batches.push(batch.clone());
         batch
     }
 
     fn any_batch(self, view: &View, queue: &str, id: BatchId) -> NewBatch {
         let (dice, mut batch) = (self.cluster.dice(), self.new_batch(queue));
-        batch.idempotency_key = dice.percent(60).then(|| format!("key-{}", batch.job.saturating_sub(dice.number(0..=9) / 9)));
+        batch.idempotency_key =
+            dice.percent(60).then(|| format!("key-{}", batch.job.saturating_sub(dice.number(0..=9) / 9)));
         batch.conditions = Conditions { id: dice.percent(25).then(|| id + dice.number(0..=1)), chain_end: None };
         if queue == QUEUES[0] {
-            let waiting = view.state().batches(queue).next_back().and_then(|(_, batch)| batch.link).map(|link| link.end);
+            let waiting =
+                view.state().batches(queue).next_back().and_then(|(_, batch)| batch.link).map(|link| link.end);
             let start = waiting.unwrap_or(end_of(tip(view, queue)));
             batch.rewinds = dice.percent(30);
             batch.link = Some(StateTransition { start, end: batch.digest, rewinds: batch.rewinds });
@@ -153,7 +177,8 @@ impl User<'_> {
         let view = term.view();
         let Some((id, batch)) = view.state().batches(queue).next_back() else { return Ok(()) };
         let sealed = self.upload(term, batch.job, batch.bytes).await?;
-        let request = Request::Body { queue: queue.into(), id, digest: batch.digest, body: sealed.body(), is_seed_new: false };
+        let request =
+            Request::Body { queue: queue.into(), id, digest: batch.digest, body: sealed.body(), is_seed_new: false };
         self.submit(term, request).await.map(drop)
     }
 
@@ -173,10 +198,14 @@ impl User<'_> {
         let outcome = if batch.is_cancelled() || breaks_chain {
             Outcome::Failure(format!("failure of job {}", batch.job).into())
         } else {
-            let is_excused = view.state().body(queue, id).is_some_and(|it| it.upload.epoch < self.cluster.bodies_kept_from.get());
+            let is_excused =
+                view.state().body(queue, id).is_some_and(|it| it.upload.epoch < self.cluster.bodies_kept_from.get());
             match read_body(&view, queue, id, &batch).await {
                 Err(Error::BodyLost { is_certain: true, .. }) if is_excused => {
-                    return self.submit(term, Request::Cancel { queue: name, id, reason: Cancel::BodyLost }).await.map(drop);
+                    return self
+                        .submit(term, Request::Cancel { queue: name, id, reason: Cancel::BodyLost })
+                        .await
+                        .map(drop);
                 }
                 result => result?,
             }
@@ -191,7 +220,9 @@ impl User<'_> {
             let confirmed = self.coordinator.ledger.confirmed().borrow().clone();
             let _failure = match confirmed {
                 _ if !self.cluster.is_busy.get() => Ok(()),
-                Some(view) if self.cluster.dice().percent(25) => self.read(&view, &self.cluster.referee.hear(&view), 3).await,
+                Some(view) if self.cluster.dice().percent(25) => {
+                    self.read(&view, &self.cluster.referee.hear(&view), 3).await
+                }
                 _ => self.read_fresh(3).await.map(drop),
             };
         }
@@ -209,7 +240,8 @@ impl User<'_> {
         let (dice, queue) = (self.cluster.dice(), self.cluster.dice().one_of(QUEUES));
         let first = dice.number(1..=(told.state.progress(queue).last_accepted + 2).saturating_sub(outcomes).max(1));
         let ids = first..first + outcomes;
-        let key = Subject::of_key(queue, &format!("key-{}", dice.number(0..=self.cluster.batches.borrow().len() as u64)));
+        let key =
+            Subject::of_key(queue, &format!("key-{}", dice.number(0..=self.cluster.batches.borrow().len() as u64)));
         let (outcomes, earlier) = (view.outcomes(queue, ids.clone()).await?, view.earlier(vec![key.clone()]).await?);
         // A view's cache is the coordinator's, and may know what a later entry has done.
         self.cluster.hear_all();
@@ -218,11 +250,15 @@ impl User<'_> {
         let known = ids.clone().map_while(|id| told.outcome(queue, id)).count();
         assert!(outcomes.len() >= known, "WRONG OUTCOMES: {view:?} ends {queue} {ids:?} early, with {outcomes:?}");
         for (outcome, id) in outcomes.into_iter().map(Some).zip(ids) {
-            let is_right = outcome == told.outcome(queue, id) || later.chain().any(|it| it.follows(told) && outcome == it.outcome(queue, id));
+            let is_right = outcome == told.outcome(queue, id)
+                || later.chain().any(|it| it.follows(told) && outcome == it.outcome(queue, id));
             assert!(is_right, "WRONG OUTCOMES: {view:?} gives {outcome:?} for {id} of {queue}");
         }
         let key = [key];
-        assert!(earlier == told.earlier(&key) || earlier == later.earlier(&key), "WRONG KEY: {view:?} gives {earlier:?}");
+        assert!(
+            earlier == told.earlier(&key) || earlier == later.earlier(&key),
+            "WRONG KEY: {view:?} gives {earlier:?}"
+        );
         Ok(())
     }
 }

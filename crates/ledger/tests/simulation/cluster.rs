@@ -41,6 +41,7 @@ pub struct Coordinator {
     pub term: RefCell<Option<Term>>,
     /// Whether it bids when the lead is vacant.
     pub may_bid: Cell<bool>,
+    pub is_bidding: Cell<bool>,
 }
 
 impl Coordinator {
@@ -124,9 +125,18 @@ impl Cluster {
             ..Options::default()
         };
         let archive = network.store(&process, Place::Archive, &self.archive);
-        let ledger = Ledger::open(archive, network.store(&process, Place::Disk(number), &disk), others.collect(), options);
+        let ledger =
+            Ledger::open(archive, network.store(&process, Place::Disk(number), &disk), others.collect(), options);
         self.trace(format_args!("c{number} starts as p{}", process.id));
-        let coordinator = Rc::new(Coordinator { process, number, disk, ledger, term: RefCell::default(), may_bid: Cell::new(true) });
+        let coordinator = Rc::new(Coordinator {
+            process,
+            number,
+            disk,
+            ledger,
+            term: RefCell::default(),
+            may_bid: Cell::new(true),
+            is_bidding: Cell::new(false),
+        });
         self.coordinators.borrow_mut().push(coordinator.clone());
         let (cluster, watched) = (self.clone(), coordinator.clone());
         tokio::task::spawn_local(async move {
@@ -189,7 +199,11 @@ impl Cluster {
     }
 
     /// Runs `work` as a task of this process, which ends if the process dies.
-    pub fn spawn<T: 'static>(&self, process: &Arc<Process>, work: impl Future<Output = T> + 'static) -> JoinHandle<Option<T>> {
+    pub fn spawn<T: 'static>(
+        &self,
+        process: &Arc<Process>,
+        work: impl Future<Output = T> + 'static,
+    ) -> JoinHandle<Option<T>> {
         let death = process.death.clone();
         tokio::task::spawn_local(async move {
             tokio::select! {
@@ -218,10 +232,11 @@ impl Cluster {
     pub async fn copies(&self, process: &Arc<Process>, stopped: impl IntoIterator<Item = u8>) -> Copies {
         let archive = self.network.store(process, Place::Archive, &self.archive);
         let stopped = Vec::from_iter(stopped);
-        let mut copies = (0..self.shape.hosts).filter(|number| !stopped.contains(number)).fold(
-            Copies::new(archive).with_pack_entries(self.shape.pack_entries),
-            |copies, number| copies.with_mirror(number, self.network.endpoint(process, number)),
-        );
+        let mut copies = (0..self.shape.hosts)
+            .filter(|number| !stopped.contains(number))
+            .fold(Copies::new(archive).with_pack_entries(self.shape.pack_entries), |copies, number| {
+                copies.with_mirror(number, self.network.endpoint(process, number))
+            });
         for number in stopped {
             let disk = self.network.store(process, Place::Disk(number), &self.disk(number));
             copies = copies.clone().with_stopped(disk).await.unwrap_or(copies);

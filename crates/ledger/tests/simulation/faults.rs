@@ -73,7 +73,10 @@ impl Faults {
         let leader = dice.any(cluster.leaders()).filter(|_| dice.percent(60));
         let Some(victim) = leader.or_else(|| dice.any(cluster.running())) else { return };
         let time = self.duration();
-        cluster.trace(format_args!("FAULT {fault:?}, for {time:?} if it lasts, and of p{} if it has a victim", victim.process.id));
+        cluster.trace(format_args!(
+            "FAULT {fault:?}, for {time:?} if it lasts, and of p{} if it has a victim",
+            victim.process.id
+        ));
         match (fault, turn) {
             (Fault::Crash, _) => cluster.kill(&victim),
             (Fault::Pause, _) => {
@@ -120,21 +123,12 @@ impl Faults {
         dice.millis(1..=dice.one_of([100, 1000, 1000, 3000, 3000, 15_000]))
     }
 
-    /// Starts each coordinator that is down, with this chance.
-    pub fn revive(&self, percent: u64) {
-        let cluster = &self.cluster;
-        for number in 0..cluster.shape.hosts {
-            if cluster.coordinator(number).is_none() && cluster.dice().percent(percent) {
-                clients::serve(cluster, &cluster.start(number));
-            }
-        }
-    }
-
     fn bid(&self, bidder: Rc<Coordinator>) {
         let cluster = self.cluster.clone();
         if bidder.may_bid.get() && !cluster.is_fenced.get() {
             let process = bidder.process.clone();
-            self.cluster.spawn(&process, async move { User { cluster: &cluster, coordinator: &bidder }.bid().await.is_ok() });
+            self.cluster
+                .spawn(&process, async move { User { cluster: &cluster, coordinator: &bidder }.bid().await.is_ok() });
         }
     }
 
@@ -151,7 +145,8 @@ impl Faults {
         let is_inside = move |number: u8| side & (1 << number) != 0;
         let [outward, inward, archive, disk] = [75, 75, 30, 10].map(|chance| dice.percent(chance));
         let fate = dice.one_of([Fate::Fails, Fate::Fails, Fate::Stalls, Fate::StallsAnswer, Fate::LosesAnswer]);
-        self.cluster.trace(format_args!("  side {side:05b}: {outward} {inward}, archive {archive}, disk {disk}, {fate:?}"));
+        self.cluster
+            .trace(format_args!("  side {side:05b}: {outward} {inward}, archive {archive}, disk {disk}, {fate:?}"));
         let rule = move |call: &Call| {
             let is_from_inside = call.from.number.is_some_and(is_inside);
             let is_cut = match call.to {
@@ -173,7 +168,8 @@ impl Faults {
         let rule = move |call: &Call| {
             let dice = &network.upgrade()?.dice;
             let is_hit = (call.is_write() || !only_writes) && dice.percent(chance);
-            let fate = is_hit.then(|| dice.one_of([Fails, Full, LosesAnswer, Stalls, StallsAnswer, LandsLate, LandsTwice]));
+            let fate =
+                is_hit.then(|| dice.one_of([Fails, Full, LosesAnswer, Stalls, StallsAnswer, LandsLate, LandsTwice]));
             fate.filter(|&fate| fate != Full || matches!(call.verb, Verb::Create | Verb::Put))
         };
         open_after(self.cluster.network.rule(rule), time);
@@ -189,7 +185,9 @@ impl Faults {
             |call| call.verb == Verb::Append || call.verb == Verb::Create && call.name.starts_with(LOG),
             |call| call.to == Place::Archive && call.verb == Verb::Get && call.name.starts_with(ERAS),
             |call| call.to == Place::Archive && call.verb == Verb::Get && call.name.starts_with(LOG),
-            |call| call.is_write() && (call.name.starts_with(ERAS) || call.name.starts_with(PACKS) || call.name == LABEL),
+            |call| {
+                call.is_write() && (call.name.starts_with(ERAS) || call.name.starts_with(PACKS) || call.name == LABEL)
+            },
             |call| call.is_write() && call.name.starts_with(BODIES),
             |call| call.from.number.is_none(),
         ];

@@ -165,7 +165,7 @@ pub struct Network {
     processes: Mutex<usize>,
     calls_at_once: Mutex<(Instant, u64)>,
     began: Instant,
-    is_traced: bool,
+    pub is_traced: bool,
 }
 
 impl Network {
@@ -284,7 +284,9 @@ impl Link {
             Some(Fate::Fails | Fate::LandsLate) => Err(down()),
             Some(Fate::Full) => Err(Fault::Full),
             Some(Fate::Stalls) => self.land_later(&call, &gate).await.unwrap_or_else(|_| Err(down())),
-            Some(Fate::AlsoWins) => self.land(&Call { verb: Verb::Put, ..call.clone() }).await.map(|_| Answer::Created(true)),
+            Some(Fate::AlsoWins) => {
+                self.land(&Call { verb: Verb::Put, ..call.clone() }).await.map(|_| Answer::Created(true))
+            }
             _ => self.land(&call).await,
         };
         match fate {
@@ -337,7 +339,7 @@ impl Link {
             (Some(memory), Verb::List) => memory.list(name).await.map(Answer::Names),
             (Some(memory), _) => memory.delete(name).await.map(|()| Answer::Done),
         };
-        if call.verb != Verb::Beat {
+        if self.network.is_traced && call.verb != Verb::Beat {
             let result = match &answer {
                 Ok(Answer::Created(false)) => "taken",
                 Ok(Answer::Object(None)) => "absent",

@@ -79,7 +79,8 @@ impl Command {
             Command::AddAbandoned(from) => admin::add_abandoned(copies, vec![reach(&from)]).await.map(|_| None),
             Command::Restore { from, last_ids } => {
                 let waiting = Some(if cluster.has_cancels.get() { Waiting::Lose } else { Waiting::Prove });
-                let wishes = Wishes { last_ids, waiting, now_ms: START_MS + cluster.network.now_ms(), ..Wishes::default() };
+                let wishes =
+                    Wishes { last_ids, waiting, now_ms: START_MS + cluster.network.now_ms(), ..Wishes::default() };
                 admin::plan_restore(copies, from.iter().map(reach).collect(), wishes).await?.carry_out().await.map(Some)
             }
         };
@@ -91,9 +92,7 @@ impl Command {
 pub async fn heal(cluster: &Rc<Cluster>) {
     cluster.trace(format_args!("the faults end"));
     cluster.network.heal();
-    for number in (0..cluster.shape.hosts).filter(|&number| cluster.coordinator(number).is_none()) {
-        clients::serve(cluster, &cluster.start(number));
-    }
+    clients::revive(cluster, 100);
     // What has been held up gets its chance to do harm.
     sleep(cluster.dice().millis(50..=400)).await;
     cluster.is_busy.set(false);
@@ -127,16 +126,22 @@ pub async fn until<T>(cluster: &Cluster, mut is_well: impl AsyncFnMut() -> Resul
 /// Gives an archive that has lost its label the command that it waits for.
 pub async fn refill_archive(cluster: &Rc<Cluster>) -> Result<(), String> {
     if !cluster.archive.snapshot().contains_key(LABEL) {
-        Command::NewArchive.run(cluster, Vec::new()).await.transpose().map_err(|error| format!("--new-archive: {error}"))?;
+        Command::NewArchive
+            .run(cluster, Vec::new())
+            .await
+            .transpose()
+            .map_err(|error| format!("--new-archive: {error}"))?;
     }
     Ok(())
 }
 
 /// Why the cluster does not serve: a leader must save a batch, and each coordinator that counts must then answer fresh.
 pub async fn try_serving(cluster: &Rc<Cluster>) -> Result<(), String> {
+    clients::revive(cluster, 100);
     let leader = cluster.leaders().pop().ok_or("nobody leads")?;
     let (user, term) = (User { cluster, coordinator: &leader }, leader.term().ok_or("nobody leads")?);
-    let reply = user.send(&term, user.new_batch(QUEUES[1])).await.map_err(|error| format!("no batch is saved: {error}"))?;
+    let reply =
+        user.send(&term, user.new_batch(QUEUES[1])).await.map_err(|error| format!("no batch is saved: {error}"))?;
     reply.accepted().map_err(|refusal| format!("a batch is refused: {refusal}"))?;
     let state = term.view().state().clone();
     for (queue, _, _) in state.waiting().filter(|(.., body)| body.upload.epoch < cluster.bodies_kept_from.get()) {

@@ -91,10 +91,6 @@ impl Referee {
         self.heard.borrow_mut().is_lost = is_lost;
     }
 
-    pub fn has_heard_of(&self, mark: Mark) -> bool {
-        self.heard.borrow().entries.contains_key(&mark)
-    }
-
     /// Every edit of which anybody has heard.
     pub fn edits(&self) -> Vec<Edit> {
         self.heard.borrow().entries.values().flat_map(|told| told.edits.clone()).collect()
@@ -110,8 +106,12 @@ impl Referee {
         let (position, name) = (view.position(), format!("{view:?}"));
         let mark = {
             let written = self.network.written.lock();
-            let mut marks = written.entries.range(Mark { position, hash: [0; 32] }..=Mark { position, hash: [255; 32] });
-            *marks.find(|(mark, _)| name == format!("View({mark})")).expect("a view ends in an entry that was written").0
+            let mut marks =
+                written.entries.range(Mark { position, hash: [0; 32] }..=Mark { position, hash: [255; 32] });
+            *marks
+                .find(|(mark, _)| name == format!("View({mark})"))
+                .expect("a view ends in an entry that was written")
+                .0
         };
         let told = self.tell(mark);
         assert!(*view.state() == told.state, "WRONG STATE at {mark}");
@@ -127,8 +127,11 @@ impl Referee {
             (entry.parent, entry.edits.clone())
         };
         let parent = parent.map(|parent| self.tell(parent));
-        let (mut state, mut heard) = (parent.as_ref().map(|it| it.state.clone()).unwrap_or_default(), self.heard.borrow_mut());
-        self.network.trace(format_args!("told {mark} {}", String::from_iter(edits.iter().map(summary))));
+        let (mut state, mut heard) =
+            (parent.as_ref().map(|it| it.state.clone()).unwrap_or_default(), self.heard.borrow_mut());
+        if self.network.is_traced {
+            self.network.trace(format_args!("told {mark} {}", String::from_iter(edits.iter().map(summary))));
+        }
         for edit in &edits {
             heard.judge(edit, &state, parent.as_deref());
             apply(&mut state, edit);
@@ -193,7 +196,10 @@ impl Heard {
             Edit::Publish { queue, id, outcome, .. } => self.judge_outcome((queue.clone(), *id), outcome.clone()),
             Edit::Found { queue, id, batch, outcome } => {
                 let given = self.batches.get(&(queue.clone(), *id)).zip(*batch);
-                assert!(given.is_none_or(|(given, found)| *given == found.digest), "ID GIVEN TWICE: {id} of {queue} is found");
+                assert!(
+                    given.is_none_or(|(given, found)| *given == found.digest),
+                    "ID GIVEN TWICE: {id} of {queue} is found"
+                );
                 self.judge_outcome((queue.clone(), *id), Outcome::Proof(outcome.clone()));
             }
             _ => {}
@@ -206,17 +212,29 @@ impl Heard {
         assert!(!(outcome.is_proof() && self.cancelled.contains(&id)), "CANCELLED BATCH PROVEN: {id:?}");
         if !outcome.is_lost() {
             let other = self.outcomes.insert(id.clone(), outcome.clone());
-            assert!(other.as_ref().is_none_or(|other| *other == outcome), "TWO OUTCOMES for {id:?}: {other:?}, {outcome:?}");
+            assert!(
+                other.as_ref().is_none_or(|other| *other == outcome),
+                "TWO OUTCOMES for {id:?}: {other:?}, {outcome:?}"
+            );
         }
     }
 }
 
-/// An edit's kind.
-pub fn kind(edit: &Edit) -> String {
+/// The kinds of edits that a run is meant to reach.
+pub fn kind(edit: &Edit) -> &'static str {
     match edit {
-        Edit::Gap(Some(_)) => "Restore".into(),
-        Edit::Gap(None) => "Repair".into(),
-        edit => format!("{edit:?}").chars().take_while(char::is_ascii_alphabetic).collect(),
+        Edit::Term { .. } => "Term",
+        Edit::Accept { .. } => "Accept",
+        Edit::Publish { .. } => "Publish",
+        Edit::Cancel { .. } => "Cancel",
+        Edit::Body { .. } => "Body",
+        Edit::Revoke(_) => "Revoke",
+        Edit::Key { .. } => "Key",
+        Edit::Mirrors(_) => "Mirrors",
+        Edit::Gap(Some(_)) => "Restore",
+        Edit::Gap(None) => "Repair",
+        Edit::Found { .. } => "Found",
+        _ => "Other",
     }
 }
 

@@ -31,7 +31,8 @@ pub fn simulate<T>(run: impl AsyncFnOnce() -> T) -> Result<T, String> {
         let usual = panic::take_hook();
         panic::set_hook(Box::new(move |panic| {
             let message = format!("{} ({})", panic.payload_as_str().unwrap_or_default(), panic.location().unwrap());
-            PANICS.with_borrow_mut(|panics| panics.as_mut().map_or_else(|| usual(panic), |panics| panics.push(message)));
+            PANICS
+                .with_borrow_mut(|panics| panics.as_mut().map_or_else(|| usual(panic), |panics| panics.push(message)));
         }));
     });
     PANICS.set(Some(Vec::new()));
@@ -61,10 +62,10 @@ pub fn simulate<T>(run: impl AsyncFnOnce() -> T) -> Result<T, String> {
 }
 
 /// How many edits of each kind clients have heard of.
-pub type Tally = BTreeMap<String, u64>;
+pub type Tally = BTreeMap<&'static str, u64>;
 
 pub fn tally(cluster: &Rc<Cluster>) -> Tally {
-    let mut tally = Tally::from([("simulated seconds".into(), cluster.network.now_ms() / 1000)]);
+    let mut tally = Tally::from([("simulated seconds", cluster.network.now_ms() / 1000)]);
     cluster.referee.edits().iter().for_each(|edit| *tally.entry(kind(edit)).or_default() += 1);
     tally
 }
@@ -81,7 +82,7 @@ pub fn run_seeds(
         while let Some(seed) = Some(next.fetch_add(1, Relaxed)).filter(|seed| seeds.contains(seed)) {
             let result = run(seed);
             let (sum, failures) = &mut *results.lock();
-            *sum.entry("runs".into()).or_default() += 1;
+            *sum.entry("runs").or_default() += 1;
             match result {
                 Ok(tally) => tally.into_iter().for_each(|(kind, count)| *sum.entry(kind).or_default() += count),
                 Err(failure) => {

@@ -7,7 +7,7 @@ use std::time::Duration;
 use tokio::time::{Instant, sleep};
 use tutti_store::Memory;
 
-use crate::clients::QUEUES;
+use crate::clients::{QUEUES, revive};
 use crate::cluster::{Cluster, Shape};
 use crate::dice::Dice;
 use crate::faults::{Fault, Faults, Turn};
@@ -27,19 +27,27 @@ struct Story {
 
 pub async fn run(seed: u64) -> Rc<Cluster> {
     let dice = Dice::new(seed);
-    let (hosts, mirrors) = dice.one_of([(1, 1), (1, 1), (1, 1), (3, 1), (3, 3), (3, 3), (3, 3), (3, 3), (5, 3), (5, 5)]);
-    let shape = Shape { hosts, mirrors, pack_entries: dice.one_of([2, 3, 4, 8, 16]), latency_ms_max: dice.one_of([1, 3, 8]) };
+    let (hosts, mirrors) =
+        dice.one_of([(1, 1), (1, 1), (1, 1), (3, 1), (3, 3), (3, 3), (3, 3), (3, 3), (5, 3), (5, 5)]);
+    let shape =
+        Shape { hosts, mirrors, pack_entries: dice.one_of([2, 3, 4, 8, 16]), latency_ms_max: dice.one_of([1, 3, 8]) };
     let cluster = Cluster::new(dice, shape).await;
     cluster.has_cancels.set(cluster.dice().percent(50));
-    let mut story =
-        Story { faults: Faults::new(&cluster), cluster: cluster.clone(), whole_archives: Vec::new(), backups: Vec::new() };
+    let mut story = Story {
+        faults: Faults::new(&cluster),
+        cluster: cluster.clone(),
+        whole_archives: Vec::new(),
+        backups: Vec::new(),
+    };
     story.faults.keep_version();
-    story.faults.revive(100);
+    revive(&cluster, 100);
+    until_whole(&cluster).await;
     for round in 0..cluster.dice().one_of([1, 2, 2, 3]) {
         if round > 0 && cluster.dice().percent(40) {
             story.lose_both_groups().await;
         } else {
-            let turn = cluster.dice().one_of([Turn::Nobody, Turn::Archive, Turn::Archive, Turn::Mirrors, Turn::Mirrors]);
+            let turn =
+                cluster.dice().one_of([Turn::Nobody, Turn::Archive, Turn::Archive, Turn::Mirrors, Turn::Mirrors]);
             story.suffer(turn).await;
         }
         story.recover().await;
@@ -60,7 +68,9 @@ impl Story {
         cluster.is_busy.set(true);
         let (end, gap_ms_max) = (Instant::now() + dice.millis(1000..=4000), dice.one_of([150, 400, 800]));
         let backup = Arc::new(Memory::default());
-        backup.replace(self.backups.last().filter(|_| dice.percent(50)).map(|(objects, _)| objects.clone()).unwrap_or_default());
+        backup.replace(
+            self.backups.last().filter(|_| dice.percent(50)).map(|(objects, _)| objects.clone()).unwrap_or_default(),
+        );
         let mut backing_up = None;
         while Instant::now() < end {
             sleep(dice.millis(1..=gap_ms_max)).await;
@@ -68,13 +78,16 @@ impl Story {
                 self.faults.strike(dice.any(kinds.iter().copied()).expect("there is a kind"), turn);
             }
             self.faults.keep_version();
-            self.faults.revive(60);
+            revive(cluster, 60);
             whole::check_bodies(cluster);
             self.check_halts();
             if backing_up.is_none() && dice.percent(5) {
                 backing_up = Some(Command::Backup(backup.clone()).start(cluster, Vec::new()));
             }
-            if dice.percent(50) && !cluster.archive.snapshot().contains_key(stored::LABEL) && cluster.commands().is_empty() {
+            if dice.percent(50)
+                && !cluster.archive.snapshot().contains_key(stored::LABEL)
+                && cluster.commands().is_empty()
+            {
                 Command::NewArchive.start(cluster, Vec::new());
             }
         }
@@ -106,7 +119,10 @@ impl Story {
             {
                 let head = cluster.referee.head();
                 let restored = self.restore(None).await;
-                assert!(head.is_none_or(|head| restored.follows(&head)), "LOST: a restore gave up what the mirrors held");
+                assert!(
+                    head.is_none_or(|head| restored.follows(&head)),
+                    "LOST: a restore gave up what the mirrors held"
+                );
             }
             operator::try_serving(cluster).await
         })
@@ -149,7 +165,7 @@ impl Story {
         // The first restore meets faults, and coordinators may bid once it has labelled the archive.
         let (before, last_ids) = (stored::restore_in_label(&cluster.archive.snapshot()), cluster.referee.last_ids());
         let is_stopped = dice.percent(30);
-        self.faults.revive(if is_stopped { 0 } else { 100 });
+        revive(cluster, if is_stopped { 0 } else { 100 });
         sleep(dice.millis(1..=500)).await;
         let stopped = Vec::from_iter((0..cluster.shape.hosts).filter(|_| is_stopped));
         let first = Command::Restore { from: from.clone(), last_ids }.start(cluster, stopped);
@@ -163,8 +179,10 @@ impl Story {
             sleep(dice.millis(1..=300)).await;
         }
         let restored = first.await.expect("the restore does not panic").and_then(Result::ok).flatten();
-        self.faults.revive(100);
-        if restored.is_none() && stored::restore_in_label(&cluster.archive.snapshot()) > before.max(Some(least.restored())) {
+        revive(cluster, 100);
+        if restored.is_none()
+            && stored::restore_in_label(&cluster.archive.snapshot()) > before.max(Some(least.restored()))
+        {
             cluster.is_fenced.set(false);
             self.faults.strike(Fault::Repair, Turn::Nobody);
             sleep(dice.millis(1..=1500)).await;
@@ -177,7 +195,8 @@ impl Story {
                 self.restore(from).await
             }
         };
-        let is_kept = restored.follows(&least) || restored.parent.as_ref().is_some_and(|it| it.restored() > least.restored());
+        let is_kept =
+            restored.follows(&least) || restored.parent.as_ref().is_some_and(|it| it.restored() > least.restored());
         assert!(is_kept, "LOST: the restore at {} gave up {}, which a copy held", restored.mark, least.mark);
         cluster.bodies_kept_from.set(restored.state.epoch());
         cluster.referee.set_lost(false);
@@ -211,7 +230,9 @@ impl Story {
         let versions = self.faults.versions.borrow();
         for (number, disk) in cluster.disks.borrow_mut().iter_mut().enumerate() {
             *disk = Arc::default();
-            dice.any(versions.iter().filter(|_| dice.percent(70))).filter(|_| dice.percent(60)).inspect(|it| disk.replace(it[number + 1].clone()));
+            dice.any(versions.iter().filter(|_| dice.percent(70)))
+                .filter(|_| dice.percent(60))
+                .inspect(|it| disk.replace(it[number + 1].clone()));
         }
         let (archive, end) = dice.any(&self.whole_archives).expect("a round has ended").clone();
         let Some((objects, backup_end)) = dice.any(&self.backups).filter(|_| dice.percent(40)).cloned() else {
@@ -232,12 +253,15 @@ impl Story {
             added.map_err(|error| format!("a late backup is refused: {error}"))
         })
         .await;
-        let ids = QUEUES.iter().flat_map(|queue| (1..=end.state.progress(queue).last_published).map(move |id| (queue, id)));
+        let ids =
+            QUEUES.iter().flat_map(|queue| (1..=end.state.progress(queue).last_published).map(move |id| (queue, id)));
         let proven = Vec::from_iter(ids.filter(|(queue, id)| end.outcome(queue, *id).is_some_and(|it| it.is_proof())));
         until(cluster, async || {
             let head = cluster.referee.head().expect("the cluster serves");
             let lost = proven.iter().find(|(queue, id)| head.outcome(queue, *id).is_some_and(|it| it.is_lost()));
-            lost.map_or(Ok(()), |lost| Err(format!("{lost:?} stays lost, though the backup at {} has its proof", end.mark)))
+            lost.map_or(Ok(()), |lost| {
+                Err(format!("{lost:?} stays lost, though the backup at {} has its proof", end.mark))
+            })
         })
         .await;
     }

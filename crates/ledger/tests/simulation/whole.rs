@@ -64,8 +64,12 @@ fn lack_of_entries(objects: &Objects, head: &Told, pack_entries: u64) -> Result<
         if marks.len() as u64 == pack_entries && following >= pack_entries {
             let hashes = Some(Vec::from_iter(marks.iter().map(|mark| mark.hash)));
             let part = |part| objects.get(&stored::pack_name(first, part));
-            require(part("index").and_then(|it| stored::hashes_in_index(it)) == hashes, || format!("lacks the index {first}"))?;
-            require(part("entries").and_then(|it| stored::hashes_in_pack(it)) == hashes, || format!("lacks the pack {first}"))?;
+            require(part("index").and_then(|it| stored::hashes_in_index(it)) == hashes, || {
+                format!("lacks the index {first}")
+            })?;
+            require(part("entries").and_then(|it| stored::hashes_in_pack(it)) == hashes, || {
+                format!("lacks the pack {first}")
+            })?;
             let is_freed = marks.iter().all(|mark| !objects.contains_key(&stored::slot_name(mark.position)));
             require(is_freed, || format!("has not freed the slots of the pack {first}"))?;
             last_pack = Some((first, part("state")));
