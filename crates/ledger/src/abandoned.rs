@@ -42,6 +42,10 @@ impl Pool {
             if part == Part::Entries {
                 self.packs.entry(first).or_default().push(store.clone());
             }
+            // An era's first pack is all that shows the loose end of the era before to be confirmed.
+            if part == Part::Index && first.slot == 0 {
+                self.vouched.extend(pack::Index::get(&**store, first).await?.and_then(|index| index.parent));
+            }
         }
         self.vouched.extend(backup_end(&**store).await?);
         Ok(held)

@@ -37,7 +37,7 @@ impl Labelled {
         let why = match self {
             Labelled::As { label, .. } if label.ledger == ledger => return Ok(label),
             Labelled::As { .. } => "it belongs to another ledger",
-            Labelled::Damaged => "its label is damaged",
+            Labelled::Damaged => "its label is damaged. If an archive stays so, run `tutti ledger init --new-archive`",
             Labelled::Absent => NO_LABEL,
         };
         Err(Error::Unavailable(why.into()))

@@ -231,7 +231,8 @@ impl Node {
 
     /// Why nothing can be saved.
     pub fn why_not_saving(&self) -> Option<Error> {
-        let appender = self.status.lock().appender.upgrade();
+        let appender =
+            self.status.lock().appender.upgrade().filter(|_| matches!(self.role.get(), Role::Leading { .. }));
         self.why_not_fresh().or_else(|| appender?.obstacle().map(Error::Unavailable))
     }
 

@@ -135,8 +135,8 @@ async fn submit(tenure: &Tenure, freshness: &Freshness, request: Request) -> Res
         Answer::Confirmed(reply) => Ok(reply),
         Answer::IfStillLeading(reply) => {
             let view = freshness.view().await?;
-            let leader = view.state().leader().filter(|leader| leader.epoch == tenure.epoch);
-            leader.map(|_| reply).ok_or(Error::Deposed)
+            // The epoch would not do: a process that runs twice, from a snapshot of its memory, shares that with its twin.
+            (view.position() <= tenure.chain().position()).then_some(reply).ok_or(Error::Deposed)
         }
     }
 }

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use tokio::sync::oneshot;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
-use tutti_records::{Earlier, Edit, Reply, UploadId, apply, decide};
+use tutti_records::{Earlier, Edit, UploadId, apply, decide};
 
 use crate::append::Overtaken;
 use crate::chain::Chain;
@@ -21,7 +21,7 @@ const ENTRY_REQUESTS: usize = 1024;
 /// A `Note` waits this long, in case a request comes whose entry does as well.
 const NOTE_AFTER: Duration = Duration::from_millis(100);
 
-type Replies = Vec<(Reply, oneshot::Sender<Result<Answer>>)>;
+type Replies = Vec<(Answer, oneshot::Sender<Result<Answer>>)>;
 
 /// Writes until another writer has taken the term's place. A request whose reply is dropped is in doubt.
 pub async fn write(tenure: &Tenure) -> Overtaken {
@@ -55,7 +55,7 @@ pub async fn write(tenure: &Tenure) -> Overtaken {
         let (mut edits, replies) = decide_waiting(tenure, &chain).await;
         let needs_note = !edits.is_empty();
         if edits.is_empty() && note_due.is_none_or(|due| Instant::now() < due) {
-            replies.into_iter().for_each(|(reply, to)| drop(to.send(Ok(Answer::IfStillLeading(reply)))));
+            replies.into_iter().for_each(|(answer, to)| drop(to.send(Ok(answer))));
             continue;
         }
         let may_drop = edits.is_empty() && has_upload_to_drop(tenure, &chain);
@@ -68,7 +68,7 @@ pub async fn write(tenure: &Tenure) -> Overtaken {
         if let Err(overtaken) = append(tenure, &chain, edits).await {
             return overtaken;
         }
-        replies.into_iter().for_each(|(reply, to)| drop(to.send(Ok(Answer::Confirmed(reply)))));
+        replies.into_iter().for_each(|(answer, to)| drop(to.send(Ok(answer))));
         note_due = needs_note.then(|| Instant::now() + NOTE_AFTER);
     }
 }
@@ -100,13 +100,14 @@ async fn decide_waiting(tenure: &Tenure, chain: &Arc<Chain>) -> (Vec<Edit>, Repl
             subjects.into_iter().filter_map(|subject| Some((subject.clone(), in_this_entry.0.get(&subject)?.clone()))),
         );
         let (decided, reply) = decide(&state, &earlier, request);
+        let answer = if decided.is_empty() { Answer::IfStillLeading(reply) } else { Answer::Confirmed(reply) };
         for edit in decided {
             apply(&mut state, &edit);
             in_this_entry.note(&edit);
             bytes += encode(&edit).len();
             edits.push(edit);
         }
-        replies.push((reply, reply_to));
+        replies.push((answer, reply_to));
     }
     (edits, replies)
 }

@@ -15,7 +15,7 @@ use crate::copies::{ARCHIVE, Copies, mirror_name};
 use crate::copying::{Bounded, Check, Copying};
 use crate::entry::{Entry, Slot};
 use crate::error::{Error, Result};
-use crate::label::{self, Label};
+use crate::label::{self, Label, Labelled};
 use crate::layout::{self, CHAIN, LABEL, Part, Position};
 use crate::log::Log;
 use crate::object::{self, encode};
@@ -38,9 +38,11 @@ pub async fn init(copies: &Copies, ledger: LedgerId, mirrors: u8, last_ids: Opti
     founder.finish().await?.label().await.map(|()| true)
 }
 
-/// Fills an archive that has no label from most mirrors, and returns the last entry that it got.
+/// Fills an archive that has no sound label from most mirrors, and returns the last entry that it got.
 pub async fn new_archive(copies: &Copies) -> Result<Position> {
-    if label(&*copies.archive).await.map_err(|error| error.of(ARCHIVE))?.is_some() {
+    let labelled =
+        label::get(&Bounded(copies.archive.clone())).await.map_err(|fault| Error::from(fault).of(ARCHIVE))?;
+    if labelled.label().is_some() {
         return Err(Error::Refused(
             "the archive holds a ledger already, and coordinators refill it by themselves".into(),
         ));
@@ -61,7 +63,11 @@ pub async fn new_archive(copies: &Copies) -> Result<Position> {
     }
     // The next bidder adds the entries that are not attested yet, and the leader any body that is missing.
     let _bodies = copying.everything(Check::Contents).await.map_err(|error| error.of(ARCHIVE))?;
-    copying.target.create(LABEL, Label { era: survey.restored(), ..label }.object()).await?;
+    let object = Label { era: survey.restored(), ..label }.object();
+    match labelled {
+        Labelled::Damaged => label::replace(&*copying.target, LABEL, object).await?,
+        _ => drop(copying.target.create(LABEL, object).await?),
+    }
     Ok(chain.position())
 }
 
