@@ -218,6 +218,7 @@ impl Faults {
         if cluster.running().len() > usize::from(cluster.shape.hosts) + 1 {
             return;
         }
+        cluster.referee.expect_twins();
         disk.replace(original.disk.snapshot());
         let twin = cluster.launch(original.number, disk);
         clients::serve(&cluster, &twin);

@@ -29,6 +29,30 @@ fn variable<T: std::str::FromStr>(name: &str) -> Option<T> {
     std::env::var(name).ok()?.parse().ok()
 }
 
+/// Each must pass, and between them they must reach every kind of edit.
+fn check(seeds: std::ops::Range<u64>) {
+    let (sum, failures) = run_seeds(seeds, 1, 3, run_seed);
+    assert!(failures.is_empty(), "{failures:#?}");
+    for kind in
+        ["Term", "Accept", "Publish", "Cancel", "Body", "Revoke", "Key", "Mirrors", "Restore", "Repair", "Found"]
+    {
+        assert!(sum.contains_key(kind), "no run has reached a {kind}");
+    }
+}
+
+#[test]
+fn the_first_seeds_keep_every_promise() {
+    check(0..250);
+}
+
+#[test]
+fn a_seed_replays_exactly() {
+    for seed in 0..12 {
+        let head = || simulate(async || story::run(seed).await.referee.head().map(|head| head.mark));
+        assert_eq!(head(), head(), "seed {seed}");
+    }
+}
+
 #[test]
 #[ignore = "a long run, of the seeds that SEEDS names as FIRST..END"]
 fn chosen_seeds() {

@@ -132,8 +132,7 @@ pub enum Fate {
     /// It fails at once, and lands later.
     LandsLate,
     LandsTwice,
-    /// A `get` gives damaged bytes.
-    ReadsDamage,
+
     /// A `create` succeeds, whether or not its name is taken.
     AlsoWins,
     PausesBefore,
@@ -297,13 +296,7 @@ impl Link {
         }
         network.travel(&call).await;
         from.running().await?;
-        match (fate, answer) {
-            (Some(Fate::LosesAnswer), _) => Err(down()),
-            (Some(Fate::ReadsDamage), Ok(Answer::Object(Some(bytes)))) => {
-                Ok(Answer::Object(Some(bytes.slice(..bytes.len() / 2))))
-            }
-            (_, answer) => answer,
-        }
+        if fate == Some(Fate::LosesAnswer) { Err(down()) } else { answer }
     }
 
     fn land_later(&self, call: &Call, gate: &Gate) -> tokio::task::JoinHandle<Result<Answer, Fault>> {

@@ -4,6 +4,7 @@ use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
 
+use bytes::Bytes;
 use tokio::task::JoinHandle;
 use tokio::time::{Instant, sleep};
 use tutti_ledger::admin::{self, Waiting, Wishes};
@@ -14,11 +15,13 @@ use tutti_store::{Memory, Store};
 use crate::clients::{self, QUEUES, User};
 use crate::cluster::Cluster;
 use crate::referee::Told;
-use crate::stored::LABEL;
+use crate::stored::{self, LABEL, LOG};
 use crate::whole;
 
 /// How long a cluster may take to be well, once nothing fails. A call may hang for a minute before it is given up.
 const RECOVERY_MAX: Duration = Duration::from_secs(150);
+/// A shorter label has more damage than one bad bit.
+const LABEL_BYTES_MIN: usize = 36;
 /// The Unix time at a run's start, in milliseconds.
 const START_MS: u64 = 1_000_000;
 
@@ -123,9 +126,13 @@ pub async fn until<T>(cluster: &Cluster, mut is_well: impl AsyncFnMut() -> Resul
     }
 }
 
-/// Gives an archive that has lost its label the command that it waits for.
+/// Runs the command that an archive waits for, if it has no label, or has neither a sound label nor a sound entry.
 pub async fn refill_archive(cluster: &Rc<Cluster>) -> Result<(), String> {
-    if !cluster.archive.snapshot().contains_key(LABEL) {
+    let objects = cluster.archive.snapshot();
+    let has_entry =
+        objects.iter().any(|(name, object)| name.starts_with(LOG) && stored::entry_in_slot(object).is_some());
+    let is_unreadable = |label: &Bytes| label.len() < LABEL_BYTES_MIN;
+    if objects.get(LABEL).is_none_or(|label| is_unreadable(label) && !has_entry) {
         Command::NewArchive
             .run(cluster, Vec::new())
             .await

@@ -65,6 +65,8 @@ struct Heard {
     cancelled: BTreeSet<Id>,
     /// Set from a loss of both groups until its restore, when no answer can be known to be fresh.
     is_lost: bool,
+    /// Twins may write the same entry, and each then takes its changes for its own.
+    has_twins: bool,
 }
 
 pub struct Referee {
@@ -89,6 +91,10 @@ impl Referee {
 
     pub fn set_lost(&self, is_lost: bool) {
         self.heard.borrow_mut().is_lost = is_lost;
+    }
+
+    pub fn expect_twins(&self) {
+        self.heard.borrow_mut().has_twins = true;
     }
 
     /// Every edit of which anybody has heard.
@@ -159,25 +165,26 @@ impl Referee {
     pub fn hear_reply(&self, request: &Request, reply: &Reply, view: &View, floor: Option<Rc<Told>>) {
         let last = self.hear(view);
         let floor = floor.filter(|floor| floor.restored() >= last.restored());
-        let is_since = |told: &&Told| floor.as_ref().is_none_or(|floor| told.mark.position > floor.mark.position);
-        let gets_reply = |state: &State, earlier: &Earlier, next: &[Edit]| {
+        let is_since = |told: &Told| floor.as_ref().is_none_or(|floor| told.mark.position > floor.mark.position);
+        let has_twins = self.heard.borrow().has_twins;
+        let gets_reply = |state: &State, earlier: &Earlier, next: &[Edit], is_since: bool| {
             let (edits, decided) = decide(state, earlier, request.clone());
-            decided == *reply && next.starts_with(&edits)
+            decided == *reply && next.starts_with(&edits) && (is_since || !edits.is_empty())
         };
         let subjects = request.subjects();
         let is_within = |told: &Told| {
             let Some(parent) = &told.parent else { return false };
             let (mut state, mut earlier) = (parent.state.clone(), parent.earlier(&subjects));
             (0..told.edits.len()).any(|index| {
-                let is_here = gets_reply(&state, &earlier, &told.edits[index..]);
+                let is_here = gets_reply(&state, &earlier, &told.edits[index..], is_since(told));
                 apply(&mut state, &told.edits[index]);
                 earlier.note(&told.edits[index]);
                 is_here
             })
         };
         let latest = floor.as_ref().filter(|floor| !last.follows(floor)).unwrap_or(&last);
-        let is_right = last.chain().take_while(is_since).any(is_within)
-            || gets_reply(&latest.state, &latest.earlier(&subjects), &[]);
+        let is_right = gets_reply(&latest.state, &latest.earlier(&subjects), &[], true)
+            || last.chain().take_while(|told| is_since(told) || has_twins).any(is_within);
         assert!(is_right, "WRONG REPLY: {reply:?} at {}, with the log at {}, to {request:?}", last.mark, latest.mark);
     }
 }

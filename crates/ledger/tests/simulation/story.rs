@@ -29,8 +29,12 @@ pub async fn run(seed: u64) -> Rc<Cluster> {
     let dice = Dice::new(seed);
     let (hosts, mirrors) =
         dice.one_of([(1, 1), (1, 1), (1, 1), (3, 1), (3, 3), (3, 3), (3, 3), (3, 3), (5, 3), (5, 5)]);
-    let shape =
-        Shape { hosts, mirrors, pack_entries: dice.one_of([2, 3, 4, 8, 16]), latency_ms_max: dice.one_of([1, 3, 8]) };
+    let shape = Shape {
+        hosts,
+        mirrors,
+        pack_entries: dice.one_of([2, 3, 4, 8, 8, 16, 32]),
+        latency_ms_max: dice.one_of([1, 3, 8]),
+    };
     let cluster = Cluster::new(dice, shape).await;
     cluster.has_cancels.set(cluster.dice().percent(50));
     let mut story = Story {
