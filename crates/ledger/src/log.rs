@@ -28,6 +28,11 @@ impl Memory {
     pub fn of(chain: &Chain) -> Memory {
         Memory { ledger: chain.state().ledger(), mark: chain.head(), last_ids: chain.state().last_ids() }
     }
+
+    /// Whether the chain is long enough to tell if it keeps this memory.
+    fn is_reached_by(&self, chain: &Chain) -> bool {
+        self.ledger != chain.state().ledger() || self.mark.position <= chain.position()
+    }
 }
 
 pub struct Log {
@@ -89,7 +94,7 @@ impl Log {
                 is_unchanged.then(|| base.map_or_else(|| chain.clone(), |base| chain.packed_to(base)))
             });
             if is_taken {
-                self.remembered.lock().take_if(|memory| memory.mark.position <= chain.position());
+                self.remembered.lock().take_if(|memory| memory.is_reached_by(&chain));
                 return Ok(());
             }
         }
@@ -116,7 +121,14 @@ impl Log {
     pub async fn check_keeps_memory(&self, chain: &Chain, sources: &Sources) -> Result<()> {
         let known = self.chain().filter(|known| chain.has(known.head()) != Some(true)).map(|known| Memory::of(&known));
         let remembered = self.remembered.lock().clone();
-        for memory in known.into_iter().chain(remembered).filter(|memory| memory.mark.position <= chain.position()) {
+        for memory in known.into_iter().chain(remembered).filter(|memory| memory.is_reached_by(chain)) {
+            if memory.ledger != chain.state().ledger() {
+                if chain.state().last_ids().covers(&memory.last_ids) {
+                    continue;
+                }
+                let why = "--mark-file shows that an earlier ledger gave out ids that this one has not skipped";
+                return Err(self.halt(why.into(), &[]));
+            }
             let restore = chain.state().restores().last().filter(|restore| restore.era > memory.mark.position.era);
             let is_skipped = restore.is_some_and(|restore| restore.last_ids.covers(&memory.last_ids));
             if !is_skipped && !sources.is_on(chain, memory.mark).await? {

@@ -138,7 +138,8 @@ impl Survey {
 
     /// Has the log take all that the copies attest, the entries that others have `heard` to be confirmed, and its own memory.
     pub async fn learn(&self, log: &Log, heard: &[Mark]) -> Result<()> {
-        let (entries, remembered) = (self.entries(), log.remembered.lock().as_ref().map(|memory| memory.mark));
+        let (entries, ledger) = (self.entries(), self.shown().next().map(|shown| shown.label.ledger));
+        let remembered = log.remembered.lock().as_ref().filter(|it| Some(it.ledger) == ledger).map(|it| it.mark);
         let attested = BTreeSet::from_iter(entries.iter().filter_map(|entry| entry.attested()));
         let told = heard.iter().copied().chain(remembered).filter(|mark| mark.position.era >= self.restored());
         for mark in attested.into_iter().rev().chain(told) {

@@ -178,3 +178,25 @@ async fn a_hole_in_every_copy_halts_the_ledger_and_deletes_nothing() {
     tokio::time::sleep(std::time::Duration::from_secs(60)).await;
     assert_eq!(rig.snapshots(), before);
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_mark_halts_a_new_ledger_unless_that_skips_the_ids_of_the_lost_one() {
+    let mut rig = Rig::new(1).await;
+    rig.options.mark = Some(Disk::holding(Snapshot::new()));
+    rig.options.mark_name = "mark".into();
+    rig.start_all();
+    let term = rig.lead(0).await;
+    add_queue(&term, QUEUE).await;
+    prove(&term, 1..=2).await;
+    let begin_anew = async |last_ids| {
+        rig.put_back(&[Snapshot::new(), Snapshot::new()]);
+        admin::init(&rig.copies(), LedgerId { made_ms: 2, random: 2 }, 1, last_ids).await.unwrap();
+        rig.start_all();
+    };
+    begin_anew(None).await;
+    assert!(rig.halt(0).await.contains("--last-id 2"));
+    begin_anew(Some([(QUEUE.into(), 2)].into())).await;
+    let term = rig.lead(0).await;
+    add_queue(&term, QUEUE).await;
+    assert_eq!(save(&term, "next").await, Ok(Accepted::New(3)));
+}
