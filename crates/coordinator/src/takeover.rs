@@ -25,7 +25,7 @@ use tokio::net::TcpStream;
 use tokio::time::{Instant, sleep, sleep_until, timeout_at};
 use tokio_util::task::AbortOnDropHandle;
 use tracing::{info, warn};
-use tutti_ledger::Ledger;
+use tutti_ledger::{Ledger, is_far_slower};
 use tutti_records::LeaderRecord;
 
 use crate::linked_workers::{Counts, LinkedWorkers};
@@ -44,11 +44,6 @@ const GAIN_MIN: u32 = 2;
 
 /// If leading is itself what makes a coordinator slow, each replaces a slow leader no more often than this.
 const SLOW_TAKEOVER_GAP_MIN: Duration = Duration::from_secs(60);
-/// A change of leader costs about 0.3 s once, and a batch waits for about 20 of its leader's round trips. So a gain of this
-/// much pays within one batch, and zones of one region never differ by as much.
-const DELAY_GAIN_MIN: Duration = Duration::from_millis(40);
-/// When every node is slow, their delays differ by chance, but not by this factor.
-const DELAY_RATIO_MIN: u32 = 4;
 
 /// What a leader's heartbeat says of it.
 #[derive(Clone, Copy)]
@@ -62,14 +57,12 @@ struct Beat {
 struct SlowLeaders(Option<(u64, Instant)>);
 
 impl SlowLeaders {
-    /// `delay` and `linked` are this standby's. A delay that is not known decides nothing. A few workers may always be on their way in or
+    /// `delay` and `linked` are this standby's. A few workers may always be on their way in or
     /// out, but the standby must have nearly as many as the leader, or the leader would take the seat back.
     fn is_due(&mut self, leader: &LeaderRecord, beat: Beat, delay: Option<Duration>, linked: u32) -> bool {
         let is_too_soon =
             self.0.is_some_and(|(epoch, at)| epoch != leader.epoch && at.elapsed() < SLOW_TAKEOVER_GAP_MIN);
-        let is_far_slower =
-            beat.delay.zip(delay).is_some_and(|(its, own)| its >= own * DELAY_RATIO_MIN + DELAY_GAIN_MIN);
-        if is_too_soon || !is_far_slower || linked < beat.workers - beat.workers / 8 {
+        if is_too_soon || !is_far_slower(beat.delay, delay) || linked < beat.workers - beat.workers / 8 {
             return false;
         }
         warn!(leader = leader.name, its_delay = ?beat.delay, own_delay = ?delay, "the leader's network or machine is slow");
