@@ -171,6 +171,9 @@ fn start_watchdog(node: Arc<Node>) -> std::io::Result<()> {
             if !node.uploads.has_intact_limits() {
                 break "its limits for uploads do not match their checksum; test this machine's memory";
             }
+            if !node.ledger.is_intact() {
+                break "its copy of the ledger is damaged in memory, or a task has panicked; test this machine's memory";
+            }
             std::thread::sleep(watchdog::POLL_PERIOD);
         };
         error!("stepping aside and restarting, since {why}");

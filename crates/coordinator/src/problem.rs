@@ -86,6 +86,10 @@ impl Problem {
         Problem { blames_ledger: true, ..Problem::unavailable(detail) }
     }
 
+    pub fn damaged_state() -> Self {
+        Problem::unavailable("this coordinator's memory is damaged, and it will restart; ask another").public()
+    }
+
     pub fn upload_broke_off() -> Self {
         Problem::bad_request(tutti_api::UPLOAD_BROKE_OFF)
     }

@@ -37,6 +37,11 @@ pub(super) async fn pass(State(node): State<Arc<Node>>, request: Request, next: 
         (Ok(()), None) => next.run(request).await,
         (Err(problem), _) => problem.into_response(),
     };
+    // A client takes a refusal as final, and most rest on the ledger's state in memory.
+    let is_final = matches!(response.status().as_u16(), 404 | 409 | 410 | 413 | 422);
+    if is_final && has_token && node.confirmed().is_ok_and(|view| !view.is_intact()) {
+        response = Problem::damaged_state().into_response();
+    }
     // A 404 that a leader has given comes with no `Problem`, and stands.
     if awaits_default && response.status() == StatusCode::NOT_FOUND && response.extensions().get::<Problem>().is_some()
     {

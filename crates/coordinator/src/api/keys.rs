@@ -8,6 +8,7 @@ use axum::response::IntoResponse;
 use serde::Deserialize;
 use tutti_api::{KeyRole, KeySet, KeySets};
 use tutti_keys::{INSECURE_WARNING, is_test_key, key_lines};
+use tutti_ledger::View;
 use tutti_records::{Alternate, DEFAULT_QUEUE, KeyChange, KeySetRecord, QueueChange, Refusal};
 
 use super::call::{Answer, Call, Force, Leading};
@@ -78,7 +79,7 @@ async fn find_set(call @ Call { node, queue, .. }: &Call, digest: Option<&str>) 
         return Ok(first);
     }
     check_may_answer(node)?;
-    let view = call.fresh().await?;
+    let view = Some(call.fresh().await?).filter(View::is_intact).ok_or_else(Problem::damaged_state)?;
     let sets = &view.state().queue(queue).ok_or_else(|| Refusal::NoSuchQueue(queue.clone()))?.sets;
     let Some(digest) = digest else { return Ok(SetKeys::in_ledger(&sets[sets.current])) };
     if let Some(set) = sets.all.iter().rfind(|set| key_digest(&set.verifying_key) == digest) {
@@ -115,6 +116,9 @@ async fn keys_in_manifest(call: &Call, set: &KeySetRecord) -> Answer<Option<Vec<
 
 pub(super) async fn list(Call { node, queue, .. }: Call, leader: Leading) -> Answer<Json<KeySets>> {
     let sets = leader.queue(&queue)?.sets;
+    if !leader.term.view().is_intact() {
+        return Err(Problem::damaged_state());
+    }
     let describe = |(id, set): (_, &KeySetRecord)| KeySet {
         name: set.name.clone(),
         key: key_digest(&set.verifying_key),

@@ -9,9 +9,11 @@ use crate::support::*;
 async fn the_stream_of_outcomes_passes_through_nginx_with_its_defaults() {
     let cluster = Cluster::start(&format!("{TINY} --workers 1")).await;
     let port = tutti_testing::free_port();
-    let folders = ["client_body", "proxy", "fastcgi", "uwsgi", "scgi"].map(|it| format!("{it}_temp_path {it};")).concat();
+    let folders =
+        ["client_body", "proxy", "fastcgi", "uwsgi", "scgi"].map(|it| format!("{it}_temp_path {it};")).concat();
     let server = format!("server {{ listen 127.0.0.1:{port}; location / {{ proxy_pass {}; }} }}", cluster.url());
-    let settings = format!("daemon off; master_process off; pid pid; events {{}} http {{ access_log off; {folders} {server} }}");
+    let settings =
+        format!("daemon off; master_process off; pid pid; events {{}} http {{ access_log off; {folders} {server} }}");
     fs::write(cluster.dir().join("nginx.conf"), settings).unwrap();
     let mut nginx = Command::new("nginx");
     nginx.args(["-e", "stderr", "-c", "nginx.conf", "-p"]).arg(cluster.dir()).stderr(cluster.new_log("nginx"));

@@ -70,7 +70,8 @@ async fn a_new_leader_admits_nothing_until_the_archive_takes_a_body_again() {
     assert_eq!(refusal.status(), 503);
     assert!(!is_admitting().await);
     let has_hint = |name: &String| {
-        fs::read(cluster.data_dir(name).join("hints")).is_ok_and(|it| String::from_utf8_lossy(&it).contains("refused-bodies"))
+        fs::read(cluster.data_dir(name).join("hints"))
+            .is_ok_and(|it| String::from_utf8_lossy(&it).contains("refused-bodies"))
     };
     eventually("every coordinator has heard of it", async || cluster.names("coordinator").iter().all(has_hint)).await;
 
@@ -107,7 +108,8 @@ async fn a_published_proof_and_its_key_need_no_archive_and_every_other_answer_do
     let key = format!("/v1/key?digest={}", cluster.prove(1).await.key.unwrap());
     let coordinators = cluster.names("coordinator");
     for name in &coordinators {
-        eventually("it has the proof", async || cluster.status_code(name, "/v1/batches/1/receipt").await == Some(200)).await;
+        eventually("it has the proof", async || cluster.status_code(name, "/v1/batches/1/receipt").await == Some(200))
+            .await;
     }
     fs::rename(cluster.archive(), cluster.dir().join("unmounted")).unwrap();
     for name in &coordinators {
