@@ -236,3 +236,40 @@ async fn a_backup_from_before_queues_becomes_the_queue_default() {
     }
     assert_ne!(ledgers[0], ledgers[1]);
 }
+
+#[tokio::test]
+async fn a_filed_proof_takes_the_place_of_a_placeholder() {
+    let fixture = Fixture::of("embedded-archived");
+    let reason = "the ledger was restored from a backup that does not hold this batch; submit it again";
+    let placeholder = serde_json::json!({ "batch_id": 1, "state": "failed", "reason": reason, "lost": true });
+    fixture.edit("outcome/inkwell/0000000000000001", |_| Some(placeholder.to_string().into()));
+    fixture.edit("progress/archive", |_| None);
+    fixture.assert_whole(&fixture.import(&["data/coordinator-0"]).await.unwrap().0).await;
+    let (without_files, _) = fixture.import(&["data/coordinator-0/ledger.redb"]).await.unwrap();
+    assert_eq!(outcome(&without_files, "inkwell", 1).await, Outcome::Lost(None));
+}
+
+#[tokio::test]
+async fn a_body_in_several_chunks_or_parts_is_joined_in_order() {
+    let fixture = Fixture::of("embedded");
+    let (file, body) = (&fixture.files("bodies/body.inkwell")[0], fixture.read("random"));
+    for (index, chunk) in body.chunks(20).enumerate() {
+        fs::write(file.with_extension(format!("{index:08x}")), chunk).unwrap();
+    }
+    fixture.edit("batch/inkwell/0000000000000047", |mut record| {
+        *record.as_mut()?.last_mut()? = body.chunks(20).len() as u8;
+        record
+    });
+    fixture.assert_whole(&fixture.import(&fixture.all()).await.unwrap().0).await;
+
+    let fixture = Fixture::of("embedded-archived");
+    let [whole, list] = &fixture.files("/bodies/inkwell.")[..] else { panic!("the body has one part, and a list") };
+    for part in body.chunks(20) {
+        fs::write(whole.with_extension(hex::encode(digest(part))), part).unwrap();
+    }
+    fs::remove_file(whole).unwrap();
+    let (path, seed): (String, Seed) = postcard::from_bytes(&fs::read(list).unwrap()).unwrap();
+    let listed = postcard::to_stdvec(&(path, seed, Vec::from_iter(body.chunks(20).map(digest)))).unwrap();
+    fs::write(list, [&listed[..], &digest(&listed)[..8]].concat()).unwrap();
+    fixture.assert_whole(&fixture.import(&["archive"]).await.unwrap().0).await;
+}

@@ -12,6 +12,9 @@ use crate::support::*;
 const LASTING_FIELDS: [&str; 7] =
     ["name", "keys", "cadence_s", "deadline_s", "backlog_max", "last_accepted", "last_pruned"];
 
+/// A set of keys has this field too now.
+const NEW_FIELD: &str = "smaller_keys";
+
 #[derive(Debug, Deserialize)]
 struct Exchange {
     method: String,
@@ -71,12 +74,20 @@ async fn assert_answers_as_before(cluster: &Cluster) {
             "outcomes?after=0" => {
                 assert!(found.as_array().unwrap().starts_with(earlier.body.as_array().unwrap()), "{}", earlier.path);
             }
+            "keys" => {
+                let mut sets = found["sets"].clone();
+                sets.as_array_mut()
+                    .unwrap()
+                    .iter_mut()
+                    .for_each(|set| drop(set.as_object_mut().unwrap().remove(NEW_FIELD)));
+                assert_eq!(sets, earlier.body["sets"]);
+            }
             _ => assert_eq!(found, earlier.body, "{earlier:?}"),
         }
     }
 
     let token = String::from_utf8(file(cluster, "inkwell-token").into()).unwrap();
-    let key = cluster.proof(3).await.key.unwrap();
+    let key = cluster.client.outcome(3).await.unwrap().key.unwrap();
     let of_another_queue = format!("/v1/queues/inkwell/key?digest={key}");
     let refusal = cluster.request_as(token.trim(), &coordinators[0], "GET", &of_another_queue).send().await.unwrap();
     assert_eq!(refusal.status(), 404);

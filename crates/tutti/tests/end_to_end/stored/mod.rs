@@ -65,7 +65,7 @@ async fn assert_holds_all_that_was_stored(cluster: &Cluster) {
     let inkwell = cluster.client.clone().for_queue("inkwell");
     assert_lists(cluster, "outcomes", "default", 0).await;
     assert_lists(cluster, "inkwell-outcomes", "inkwell", 3).await;
-    fails_saying(&mut cluster.tutti("outcomes --queue inkwell"), "up to batch 3");
+    fails_saying(&mut cluster.tutti("outcomes --queue inkwell"), "up to id 3 were pruned");
 
     let (first, waiting) = (cluster.proof(1).await, cluster.proof(3).await);
     let [first, waiting] = [first, waiting].map(|batch| batch.into_receipt().unwrap().public_inputs);
@@ -160,7 +160,9 @@ fn a_payments_state_goes_back_by_its_stored_undo_records() {
     succeeds(&mut tutti(folder.path(), "payments rewind --state state --back 1"));
     succeeds(&mut tutti(folder.path(), "payments pack --keys keys --state state payment-1.json --out again"));
     let read = |name| std::fs::read(folder.path().join(name)).unwrap();
-    assert_eq!(read("again"), read("batch-3"));
+    // A batch has since got another mark at its start, and a checksum at its end.
+    let again = read("again");
+    assert_eq!([b"tutti/b1", &again[8..again.len() - 32]].concat(), read("batch-3"));
 }
 
 /// `make_beyond.py` made the fixture.
