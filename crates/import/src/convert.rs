@@ -126,7 +126,9 @@ impl Conversion<'_> {
             for (id, stored) in segment {
                 match stored {
                     Stored { outcome: Some(outcome), record } if id != progress.last_published + 1 => {
-                        if let Some(outcome) = tally.classify(id, outcome) {
+                        // The new ledger keeps lost ids as ranges, but would take one among the deleted ids for deleted.
+                        let outcome = tally.classify(id, outcome);
+                        if outcome != Outcome::Lost(None) || id <= last_gone {
                             let batch = record.map(|record| record.batch().fingerprint());
                             sink.edit(Edit::Imported(Imported::Outcome { queue: name.clone(), id, batch, outcome }))
                                 .await?;
@@ -250,20 +252,19 @@ impl Conversion<'_> {
 }
 
 impl Tally {
-    /// `None` for a placeholder, since the new ledger keeps lost ids as ranges.
-    fn classify(&mut self, id: BatchId, outcome: Bytes) -> Option<Outcome> {
+    fn classify(&mut self, id: BatchId, outcome: Bytes) -> Outcome {
         let Fields { state, reason, lost, key } = Fields::of(&outcome);
         if reason.starts_with(PLACEHOLDER) {
             self.lose(id);
-            return None;
+            return Outcome::Lost(None);
         }
         self.named_keys.extend(key);
         *(if lost { &mut self.summary.lost } else { &mut self.summary.outcomes }) += 1;
-        Some(match state.as_str() {
+        match state.as_str() {
             "published" => Outcome::Proof(outcome),
             _ if lost => Outcome::Lost(Some(outcome)),
             _ => Outcome::Failure(outcome),
-        })
+        }
     }
 
     fn lose(&mut self, id: BatchId) {
