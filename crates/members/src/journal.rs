@@ -201,10 +201,12 @@ fn snapshot_file(number: u64) -> String {
 }
 
 fn frame(value: &impl Serialize, out: &mut Vec<u8>) {
-    let body = postcard::to_stdvec(value).expect("every record has a known length");
-    out.extend(u32::try_from(body.len()).expect("a catalogue is under 4 GiB").to_be_bytes());
-    out.extend(crc32c::crc32c(&body).to_be_bytes());
-    out.extend(body);
+    let start = out.len();
+    out.extend([0; 8]);
+    *out = postcard::to_extend(value, std::mem::take(out)).expect("every record has a known length");
+    let (head, body) = out[start..].split_at_mut(8);
+    head[..4].copy_from_slice(&u32::try_from(body.len()).expect("a catalogue is under 4 GiB").to_be_bytes());
+    head[4..].copy_from_slice(&crc32c::crc32c(body).to_be_bytes());
 }
 
 fn unframe<T: DeserializeOwned>(bytes: &mut &[u8]) -> Option<T> {

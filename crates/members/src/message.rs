@@ -1,5 +1,6 @@
 //! What members and clients send each other.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -47,7 +48,7 @@ pub enum Request {
     Append(AppendEntriesRequest<Types>),
     Vote(VoteRequest<Types>),
     PreVote(VoteRequest<Types>),
-    Snapshot(crate::catalogue::Vote, Catalogue),
+    Snapshot(crate::catalogue::Vote, Arc<Catalogue>),
     Transfer(TransferLeaderRequest<Types>),
     // The start check's.
     Join,

@@ -8,8 +8,8 @@ use openraft::impls::EmptyNode;
 use openraft::network::v2::RaftNetworkV2;
 use openraft::network::{RPCOption, RaftNetworkFactory};
 use openraft::raft::{
-    AppendEntriesRequest, AppendResult, SnapshotResponse, TransferLeaderRequest, TransferLeaderResponse, VoteRequest,
-    VoteResponse,
+    AppendEntriesRequest, AppendResult, SnapshotResponse, StreamAppendError, TransferLeaderRequest,
+    TransferLeaderResponse, VoteRequest, VoteResponse,
 };
 use openraft::type_config::alias::SnapshotOf;
 
@@ -47,12 +47,18 @@ impl Peer {
 
     async fn ask_for_vote(&self, request: Request) -> Result<VoteResponse<Types>, RPCError<Types>> {
         let Some(Reply::Vote(mut reply)) = self.call(request).await else { return Err(unreachable()) };
-        // A refusal may carry a vote for this member, from a campaign that it forgot with its disk. openraft would adopt
-        // that vote without ending its present campaign, and panic on winning. So only the term is passed on.
-        if !reply.vote_granted && reply.vote.leader_id.voted_for == self.boot.number {
-            reply.vote = Vote::new(reply.vote.leader_id.term, self.to);
+        if !reply.vote_granted {
+            self.disown(&mut reply.vote);
         }
         Ok(reply)
+    }
+
+    /// A refusal may carry a vote for this member, from a campaign that it forgot with its disk. openraft would adopt that
+    /// vote without ending its present campaign or term, and then panic. So only the vote's term is passed on.
+    fn disown(&self, vote: &mut Vote) {
+        if vote.leader_id.voted_for == self.boot.number {
+            *vote = Vote::new(vote.leader_id.term, self.to);
+        }
     }
 }
 
@@ -61,14 +67,19 @@ fn unreachable<E: From<Unreachable<Types>>>() -> E {
 }
 
 impl RaftNetworkV2<Types> for Peer {
-    type SnapshotData = Catalogue;
+    type SnapshotData = Arc<Catalogue>;
 
     async fn append_entries(
         &mut self,
         append: AppendEntriesRequest<Types>,
         _: RPCOption,
     ) -> Result<AppendResult<Types>, RPCError<Types>> {
-        let Some(Reply::Append(reply)) = self.call(Request::Append(append)).await else { return Err(unreachable()) };
+        let Some(Reply::Append(mut reply)) = self.call(Request::Append(append)).await else {
+            return Err(unreachable());
+        };
+        if let Err(StreamAppendError::HigherVote(vote)) = &mut reply {
+            self.disown(vote);
+        }
         Ok(reply.map_err(Into::into))
     }
 
@@ -99,13 +110,16 @@ impl RaftNetworkV2<Types> for Peer {
     async fn full_snapshot(
         &mut self,
         vote: Vote,
-        snapshot: SnapshotOf<Types, Catalogue>,
+        snapshot: SnapshotOf<Types, Arc<Catalogue>>,
         _: impl Future<Output = ReplicationClosed> + Send + 'static,
         _: RPCOption,
     ) -> Result<SnapshotResponse<Types>, StreamingError<Types>> {
-        let Some(Reply::Snapshot(reply)) = self.call(Request::Snapshot(vote, snapshot.snapshot)).await else {
+        let Some(Reply::Snapshot(mut reply)) = self.call(Request::Snapshot(vote, snapshot.snapshot)).await else {
             return Err(unreachable());
         };
+        if reply.vote != vote {
+            self.disown(&mut reply.vote);
+        }
         Ok(reply)
     }
 }

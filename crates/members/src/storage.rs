@@ -34,7 +34,7 @@ impl Storage {
         StoredMembershipOf::<Types>::new(Some(Catalogue::default().applied), voters)
     }
 
-    pub fn snapshot_of(&self, catalogue: Catalogue) -> SnapshotOf<Types, Catalogue> {
+    pub fn snapshot_of(&self, catalogue: Arc<Catalogue>) -> SnapshotOf<Types, Arc<Catalogue>> {
         let meta = SnapshotMeta { last_log_id: Some(catalogue.applied), last_membership: self.membership() };
         Snapshot { meta, snapshot: catalogue }
     }
@@ -88,17 +88,17 @@ impl RaftLogStorage<Types> for Storage {
 }
 
 impl RaftSnapshotBuilder<Types> for Storage {
-    type SnapshotData = Catalogue;
+    type SnapshotData = Arc<Catalogue>;
 
-    async fn build_snapshot(&mut self) -> io::Result<SnapshotOf<Types, Catalogue>> {
-        let catalogue = self.catalogue.lock().clone();
-        saved(self.journal.save_snapshot(catalogue.clone().into()).await)?;
+    async fn build_snapshot(&mut self) -> io::Result<SnapshotOf<Types, Arc<Catalogue>>> {
+        let catalogue = Arc::new(self.catalogue.lock().clone());
+        saved(self.journal.save_snapshot(catalogue.clone()).await)?;
         Ok(self.snapshot_of(catalogue))
     }
 }
 
 impl RaftStateMachine<Types> for Storage {
-    type SnapshotData = Catalogue;
+    type SnapshotData = Arc<Catalogue>;
     type SnapshotBuilder = Self;
 
     async fn applied_state(&mut self) -> io::Result<(Option<LogId>, StoredMembershipOf<Types>)> {
@@ -123,14 +123,14 @@ impl RaftStateMachine<Types> for Storage {
         self.clone()
     }
 
-    async fn install_snapshot(&mut self, _: &SnapshotMetaOf<Types>, catalogue: Catalogue) -> io::Result<()> {
-        saved(self.journal.save_snapshot(catalogue.clone().into()).await)?;
-        *self.catalogue.lock() = catalogue;
+    async fn install_snapshot(&mut self, _: &SnapshotMetaOf<Types>, catalogue: Arc<Catalogue>) -> io::Result<()> {
+        saved(self.journal.save_snapshot(catalogue.clone()).await)?;
+        *self.catalogue.lock() = Arc::unwrap_or_clone(catalogue);
         Ok(())
     }
 
-    async fn get_current_snapshot(&mut self) -> io::Result<Option<SnapshotOf<Types, Catalogue>>> {
+    async fn get_current_snapshot(&mut self) -> io::Result<Option<SnapshotOf<Types, Arc<Catalogue>>>> {
         let snapshot = self.journal.log.lock().snapshot.clone();
-        Ok(Some(self.snapshot_of(Catalogue::clone(&snapshot))))
+        Ok(Some(self.snapshot_of(snapshot)))
     }
 }

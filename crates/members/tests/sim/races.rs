@@ -197,6 +197,42 @@ fn a_candidate_disowns_votes_for_a_campaign_that_it_forgot() {
     });
 }
 
+/// The same, but B says so only once A leads, in its answer to a heartbeat or to a snapshot.
+#[test]
+fn a_leader_disowns_votes_for_a_campaign_that_it_forgot() {
+    for hears_appends in [true, false] {
+        race(5, || async move {
+            link(&[&[A, B], &[L, D, E]]);
+            let_leases_lapse().await;
+            for _ in 0..3 {
+                campaign(A).await;
+            }
+            restart_empty(A);
+            link(&[&[L, A, D, E]]);
+            until_checked(A).await;
+            sleep_ms(100).await;
+            filter(|_, to, _| if to == B { Fate::Refuse } else { Fate::Pass });
+            link(&[&[L, A, B, D, E]]);
+            node(L).unwrap().raft().unwrap().trigger().transfer_leader(A).await.unwrap();
+            until("it leads", async || node(A).unwrap().raft().unwrap().is_leader()).await;
+            let raft = node(A).unwrap().raft().unwrap();
+            sleep_ms(100).await;
+            raft.trigger().snapshot().await.unwrap();
+            sleep_ms(100).await;
+            raft.trigger().purge_log(u64::MAX - 1).await.unwrap();
+            filter(move |from, to, request| match request {
+                Request::Append(_) if from == A && hears_appends => Fate::Pass,
+                Request::Snapshot(..) if from == A => Fate::Pass,
+                _ if to == B => Fate::Refuse,
+                _ => Fate::Pass,
+            });
+            sleep_ms(1000).await;
+            tokio::spawn(async move { raft.ensure_linearizable(openraft::ReadPolicy::ReadIndex).await });
+            sleep_ms(100).await;
+        });
+    }
+}
+
 /// A's machine is resumed from a snapshot of its memory and disk, which lacks a write that only A and L had.
 #[test]
 fn a_member_whose_clocks_jump_runs_its_start_check_again() {

@@ -148,7 +148,7 @@ pub fn play(seed: u64, members: u8, scenario: impl Future<Output = ()>) -> World
     drop(runtime);
     PANIC.set(None);
     let mut world = WORLD.take();
-    world.failure = world.failure.or(panic);
+    world.failure = panic.or(world.failure);
     world
 }
 
