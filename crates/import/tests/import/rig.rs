@@ -19,6 +19,10 @@ use tutti_store::{Memory, PlaceError, Store};
 pub struct Fixture(TempDir);
 
 impl Fixture {
+    pub fn empty() -> Self {
+        Self(TempDir::new().unwrap())
+    }
+
     pub fn of(kind: &str) -> Self {
         Self::named(&format!("7d0ced82-{kind}.tar.xz"))
     }
