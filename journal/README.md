@@ -23,11 +23,10 @@ Tutti cuts one Plonk circuit into *slices*, which *workers* prove and a *leader*
    slice nor the time. The price is our own framing, and a failure detector that must ration its probes.
 7. **[Only the leader's own check fails a batch](checks.md),** so that no stolen credential, bug or bad bit in a worker can fail a
    valid one. The price is a child process on the leader, and a witness for each complaint.
-8. **[The ledger is etcd, used only through compare-and-set](ledger.md), under [a guard](guard.md),** so that safety rests on no
-   clock, and no old or empty disk votes. The price is that each restart copies the database, and needs both other members of
-   three.
-9. **[Every change goes to an archive outside the cluster](archive.md) before anyone hears of it,** because no replica can help when
-   all the disks are lost or old. The price is a second store to run, one more write for each change, and a listing for each read.
+8. **[The ledger is one log, ordered by an archive and mirrored on every coordinator](one-log/README.md),** so that either group of
+   copies may forget, and no recovery merges histories. The price is that most coordinators must run, and that a restore gives up more.
+9. **[Members on Raft are only an archive](one-log/members.md),** because operators with plain machines own no bucket, and one archive
+   machine stopped everything. The price is a start check of our own, and a cold start that needs every member.
 10. **[Keys come from a ceremony that anyone can audit](ceremony.md),** because whoever knows a setup's secrets can forge any
     state. The price is about an hour and 48 GiB each way for each contributor.
 11. **[The real scheduler runs in a deterministic simulator](simulator.md),** because its bugs need three faults at once, and must
@@ -92,19 +91,14 @@ Tutti cuts one Plonk circuit into *slices*, which *workers* prove and a *leader*
 
 | The ledger | Because | The price |
 |---|---|---|
-| [Bodies are checked files on the members, and not values in etcd](bodies.md) | large bodies shared etcd's log and quota with small, urgent writes | the guards must copy, check and delete bodies themselves |
-| [A standby takes over after 1.2 s without a heartbeat, or sooner if the leader is plainly dead](failover.md) | a wrong takeover costs only time, but a crowded host must not cause them | a paused leader costs the full 1.2 s |
-| [One planner joins every source of a recovery, and writes only the store](recovery.md) | five paths each let one source replace another whole | a catch-up reads the archive's last state |
-| [No client hears of a change that the archive lacks](archive-outages.md) | after an outage and old disks, one id had two receipts | an outage of the archive stops the rollup |
-| [Where two histories look the same to a recovery, it takes the act that loses least](limits-of-recovery.md) | each attempt to tell them apart broke the other history | a few slips and double faults need an operator |
-| [Each coordinator keeps a second copy of pruned outcomes](second-copies.md) | one bad bit in the archive lost 64 proofs | 4 kB of disk for each batch |
+| [After a restore only proofs, revocations and idempotency keys return](one-log/records.md) | joining settings and chains was where the bugs came from | the next batch after a lost id must ask to rewind |
+| [Every copy is a store with five calls](one-log/stores.md) | a folder, a bucket, a mirror and the members then pass one suite | a write may land twice, or late |
+| [An earlier ledger is imported, and never changed](one-log/import.md) | the import can then be killed and run again | one stop, and no way back |
+| [The real log runs under the model's faults, on a virtual clock](one-log/simulation.md) | a model checks rules, and not code | nothing in the ledger may use a thread or a clock of its own |
 | [A leader that cannot save is replaced by a standby that can](leader-that-cannot-save.md) | a heartbeat needs far less than a save does | probes twice a second |
 | [The settler replaces an abandoned transaction with a call that changes nothing](withdrawals.md) | a settled batch cannot be undone | a batch may bid only half of each cap |
 | [A slow leader gives way to a far quicker one](slow-leader.md) | a slow zone kept its heartbeats going, and every save and round crossed its path | constant probes, and a leader whose zone only loses packets stays |
-| [A ledger that goes back further than its archive can mend is halted](rollback.md) | an id must never be given out twice | a sync for each change, and a restore by hand |
 | [A fault is a limit only if two runs look the same and need different answers](limits.md) | three bugs had been called unavoidable | each limit needs its argument |
-| [Each member checks its own copy](damaged-copies.md) | one flipped bit could spread to every disk | slower restarts |
-| [A learner is stopped while it is promoted](promotion.md) | it then confirms no write before it can lead, and serves at once | one more start of etcd in each rejoin |
 | [Published proofs chain, and a batch can be cancelled](chain.md) | no contract accepts a proof that is built on a failed batch | clients must keep their batches in order |
 
 | Running it | Because | The price |
@@ -114,11 +108,13 @@ Tutti cuts one Plonk circuit into *slices*, which *workers* prove and a *leader*
 | [One crate writes every file of a user's](files.md) | each command's own writer had the same bugs | about 50 ms more to read 40,000 payments exactly |
 | [Each worker has its own certificate, and all credentials can change](credentials.md) | a leak must not mean stopping everything | long-lived certificates |
 | [Each coordinator certifies joining workers with an authority in its memory](joining.md) | a spot machine needs a certificate, and no machine should hold the cluster's authority | a second handshake, and each coordinator decides alone which names are in use |
+| [A batch ends with its packer's checksum](batch-checksum.md) | a trailer did not pass proxies, and `curl` sent no digest | a batch that is packed again has other bytes |
+| [A joined worker's name follows from its key](joined-names.md) | any holder of the token could race for a name | a restart gives a new name, so quarantine and revocation go by the label |
+| [A pod's readiness is its own, and it waits for the other copies before it stops](one-log/deployment.md) | Kubernetes 1.37 deletes all unready old pods at once | a Service may pick a coordinator that answers 503 |
 | [The status names every fault that the cluster rides out](watching.md) | otherwise it is one fault from a stop, unnoticed | polling |
 | [A playbook and a chart deploy it](deployment.md) | operators already run Ansible or Kubernetes | two sets of files to keep, and to test |
 | [The chart's workers are a Deployment, and a pod of our own sets their number](chart.md) | a StatefulSet took a minute to replace each worker, and a count in a manifest has two owners | one more pod, and each new worker fetches its keys afresh |
 | [The settler stores nothing, and each step's nonce follows from the chain](settler.md) | a crash, a rival and a reorg are then one case | the operator's account may send nothing else |
-| [Two releases can share a cluster](deployment.md#two-releases-can-share-a-cluster) | an upgrade must not be a stop | a new format of the ledger takes two releases |
 | [One command runs 1,000 real workers on one host](local-cluster.md) | tests should run what a fleet runs | measures that only a crowded host needs |
 
 | Evidence | Because | The price |
@@ -126,10 +122,17 @@ Tutti cuts one Plonk circuit into *slices*, which *workers* prove and a *leader*
 | [Real clusters are judged from outside](fault-harness.md) | the simulator has no sockets or disks, and shares its authors' blind spots | few faults, which cannot be replayed |
 | [Every disk is lost at once, on many small clusters](disk-trials.md) | the archive must give back all that clients were told, on real processes | disks in memory, and no S3, slow archive or power loss |
 | [The leader is measured against workers that sleep, and whose proofs still verify](hollow-workers.md) | no one host can be a fleet of thousands | those workers share the leader's host |
-| [The coordinators' idle load is left as it is](idle-load.md) | it hardly grows with queues or slices, and each poll bounds how late a fault is noticed | 88 transactions a second, and a tenth to a third of a core for each etcd member |
 | [The code is read as an attacker and a newcomer would read it](reviews.md) | tests refuse only the cheats that we thought of | it is still not an audit |
 | [A gain is timed against an old commit, in turns](baseline.md) | shared hosts vary by nearly two times | old programs must be run again |
 | [The kernels are compiled as smaller functions, and CI's steps overlap](build-time.md) | a first build took about 50 minutes of CPU | it still takes about 40, against an aim of 25 |
+| [CI's steps share one pool that counts cores](ci-pool.md) | stages waited for each other, and builds starved the tests with real timeouts | each step must declare its cores |
+
+## The ledger that was replaced
+
+[One log](one-log/README.md) replaced etcd, its guard, and an archive beside them. These pages describe that design, as of `7d0ced82`: [the ledger](ledger.md), [the guard](guard.md),
+[the archive](archive.md), [its outages](archive-outages.md), [bodies](bodies.md), [failover](failover.md), [recovery](recovery.md) and [its limits](limits-of-recovery.md), [second copies](second-copies.md),
+[rollbacks](rollback.md), [damaged copies](damaged-copies.md), [promotion](promotion.md) and [the idle load](idle-load.md). What they taught: each new kind of copy multiplies the pairs that can disagree,
+and a recovery that merges two histories has no right answer.
 
 ## Past runs
 
