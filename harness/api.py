@@ -12,6 +12,8 @@ from urllib.parse import urlsplit
 
 TIMEOUT_S = 5
 HOLD_S_MAX = 70
+# A joined worker's name ends in this. The harness gives no two machines one --name, so it goes by that alone.
+FINGERPRINT = re.compile("~[0-9a-f]+")
 UPLOAD_BYTES_PER_S_MIN = 2_000_000
 
 
@@ -121,7 +123,7 @@ class Api:
             response = connection.getresponse()
             while response.status == 200 and keep_going() and len(seen) < 8 and (line := response.readline()):
                 if line.startswith(b"data:") and line.endswith(b"\n"):
-                    seen.append(self.record.shorten(json.loads(line[5:])))
+                    seen.append(self.record.shorten(json.loads(FINGERPRINT.sub("", line[5:].decode()))))
                     after = seen[-1]["batch_id"]
         except (OSError, http.client.HTTPException):
             pass
@@ -176,7 +178,7 @@ def has_input(connection):
 def decode(response):
     content_type, text = response.getheader("Content-Type", ""), response.read().decode(errors="replace")
     try:
-        body = json.loads(text)
+        body = json.loads(FINGERPRINT.sub("", text))
     except ValueError:
         body = text.strip() if text.startswith("0x") else text[:200]
     return Answer(response.status, body, response.getheader("Retry-After"), content_type)

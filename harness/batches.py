@@ -13,9 +13,15 @@ from random import Random
 import blobs
 
 CHECKPOINT_AT, CHECKPOINT_BYTES, COUNT_AT, PAYMENT_BYTES, END_BYTES = 32, 64, 96, 116, 4
+MAGIC, MAGIC_WITHOUT_CHECKSUM, CHECKSUM_BYTES = b"tutti/b2", b"tutti/b1", 32
 NOTE = bytes.fromhex("fffffffe")
 POISON_LETTERS = {"abort": ord("a"), "loop": ord("l")}
 LOWEST_BYTE_OF = {"amount": 15, "nonce": 19, "signature": 115}
+
+
+def without_checksum(body: bytes) -> bytes:
+    """The same batch in the form whose bytes can be changed."""
+    return MAGIC_WITHOUT_CHECKSUM + body[len(MAGIC) : -CHECKSUM_BYTES] if body.startswith(MAGIC) else body
 
 
 @dataclass
@@ -36,12 +42,13 @@ class Batch:
     def end_of_checkpoints(self) -> int:
         if self.body.startswith(NOTE, COUNT_AT):
             return max((end for _, end in sections(self.body)), default=COUNT_AT)
-        return len(self.body) - END_BYTES - (blobs.POINT_BYTES if self.has_blobs else 0)
+        return len(without_checksum(self.body)) - END_BYTES - (blobs.POINT_BYTES if self.has_blobs else 0)
 
     def distinctive_offsets(self):
         """Where words lie that no earlier batch has: the signatures, and the last checkpoint."""
         signatures = [at + PAYMENT_BYTES - 32 for at in payment_offsets(self.body)]
-        return [*signatures[:2], len(self.body) - END_BYTES - 64, len(self.body) - END_BYTES - 32]
+        end = len(without_checksum(self.body)) - END_BYTES
+        return [*signatures[:2], end - 64, end - 32]
 
 
 def generated(tutti, folder, keys, seed, fills=()):
@@ -95,11 +102,11 @@ class Supply:
     def empty(self, checkpoint, random):
         """A valid batch of no payments, which starts and ends at any checkpoint."""
         point = random.randrange(blobs.ORDER).to_bytes(blobs.POINT_BYTES, "big") if self.has_blobs else b""
-        return self.aside(self.last.body[:CHECKPOINT_AT] + checkpoint + bytes(END_BYTES) + point)
+        return self.aside(without_checksum(self.last.body)[:CHECKPOINT_AT] + checkpoint + bytes(END_BYTES) + point)
 
     def invalid(self, random, original=None):
         """Well formed, with one bit of one payment changed. By default it is a copy of the last valid batch."""
-        body = bytearray((original or self.last).body)
+        body = bytearray(without_checksum((original or self.last).body))
         payment, at = random.choice(list(enumerate(payment_offsets(body))))
         flaw = random.choice(list(LOWEST_BYTE_OF))
         body[at + LOWEST_BYTE_OF[flaw]] ^= 1
@@ -138,7 +145,7 @@ class Supply:
     def public_inputs(self, body):
         batch = Batch("", bytes(body), self.has_blobs)
         checkpoints = ["0x" + (batch.start + batch.end)[at : at + 32].hex() for at in range(0, 128, 32)]
-        return checkpoints + (blobs.public_inputs(body, payment_offsets(body)) if self.has_blobs else [])
+        return checkpoints + (blobs.public_inputs(without_checksum(body), payment_offsets(body)) if self.has_blobs else [])
 
 
 def payment_offsets(body):

@@ -50,7 +50,7 @@ coordinators beside three members, it now has three coordinators and a folder.
 | `a_replay_keeps_a_lone_coordinators_only_sound_copy_of_a_body` | `a_lone_coordinators_only_sound_copy_of_a_body_is_kept` |
 | `a_submit_that_is_run_again_after_its_outcome_is_deleted_saves_nothing` | `--keep-outcomes` is gone. **Only an imported ledger has deleted outcomes, and no case runs `submit` against one** |
 | `one_queues_token_reads_no_key_that_an_earlier_release_kept_for_another` | The import gives such a key only to the queues whose outcomes name it. `one_queues_token_reads_no_key_of_another` stays |
-| `steps_that_an_earlier_release_packed_run_under_no_other_wasm`, `a_leader_that_cannot_vet_its_keys_gives_way_to_a_standby_that_has` | Keys that do not name their wasm are refused, so nothing is vetted |
+| `steps_that_an_earlier_release_packed_run_under_no_other_wasm`, `a_leader_that_cannot_vet_its_keys_gives_way_to_a_standby_that_has` | The cluster runs no steps under keys whose batches do not name their wasm, so nothing is vetted: circom's `steps_are_run_by_no_wasm_that_their_batch_does_not_name` |
 | `a_step_back_stops_no_queue_whose_lost_outcome_waits_to_be_proven_again`, `a_step_back_proves_no_batch_with_zeros_for_its_seed`, `a_backup_has_only_the_kinds_of_item_that_a_build_without_an_archive_reads`, `a_standby_acknowledges_no_new_key_that_an_earlier_leader_has_dropped` | There is no step back, and no mixed cluster (G6) |
 | `a_lone_coordinator_with_a_damaged_page_refuses_and_says_what_to_do` | `a_lone_coordinator_with_damaged_pages_in_its_cache_gives_no_wrong_answer`. The file is only a cache, so there is no advice to give |
 | `a_returning_member_keeps_the_last_copy_of_pruned_outcomes` | `a_returning_mirror_keeps_the_last_copy_of_old_outcomes` |
@@ -64,3 +64,4 @@ coordinators beside three members, it now has three coordinators and a folder.
 | `the_status_names_a_member_that_has_just_been_paused` | `the_status_shows_a_member_that_has_just_been_paused`, by the age of its last answer |
 | `a_leader_that_alone_serves_without_the_archive_gives_way` | `a_leader_that_alone_cannot_reach_the_archive_gives_way` |
 | `a_lost_id_behind_a_waiting_batch_may_have_rewound` | The same, but the id may now read as lost at once |
+| `a_joined_worker_keeps_its_name_at_the_restart_after_a_switch_of_authorities` | A joined worker's name now has its key's fingerprint: net's `no_token_takes_another_workers_name` |
