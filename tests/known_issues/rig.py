@@ -212,20 +212,22 @@ class Cluster:
         self.api = f"--url {self.url} --token-file credentials/token"  # How commands find the API.
         os.environ.update(bucket.env if bucket else {})
 
-    @property
-    def ledger(self):
-        """How commands find the archive, and the mirrors: through their coordinators, or else in their folders."""
-        archive = f"--members {','.join(self.members)}" if self.members else f"--archive {self.archive}"
-        flags = f"{archive} --credentials credentials --coordinators {','.join(self.mirrors)}"
-        names = [f"c{self.links.index(int(mirror.split(':')[1]))}" for mirror in self.mirrors]
-        stopped = [name for name in names if Path(name).exists() and not (name in self.nodes and self.nodes[name].runs())]
-        return " ".join([flags, *(f"--data-dir {name}" for name in stopped)])
-
     def operate(self, words):
-        """Runs `tutti ledger`, and again while it fails, as it may while nodes are starting."""
+        """Runs `tutti ledger`, and again while it fails, as it may while nodes are starting.
+
+        It reaches the mirrors through their coordinators if any of those runs, or if the ledger is new.
+        """
+        flags = f"--members {','.join(self.members)}" if self.members else f"--archive {self.archive}"
+        names = [f"c{self.links.index(int(mirror.split(':')[1]))}" for mirror in self.mirrors]
+        is_new = words.startswith("init") and "--new-archive" not in words
+        if is_new or any(name in self.nodes and self.nodes[name].runs() for name in names):
+            flags += f" --coordinators {','.join(self.mirrors)}"
+        else:
+            flags += "".join(f" --data-dir {name}" for name in names)
+        line = f"tutti ledger {words} {flags} --credentials credentials"
         tries = []
-        until(lambda: tries.append(attempt(f"tutti ledger {words} {self.ledger}")) or not tries[-1].code, PATIENCE / 5)
-        need(not tries[-1].code, f"tutti ledger {words}: {tries[-1].said}")
+        until(lambda: tries.append(attempt(line)) or not tries[-1].code, PATIENCE / 5)
+        need(not tries[-1].code, f"{line}: {tries[-1].said}")
         return tries[-1]
 
     def start(self, flags="", workers=1, worker_flags="--memory 600"):
@@ -300,8 +302,9 @@ class Cluster:
         run(f"tutti setup --dir . --keys keys/{name} {setup}")
         run(f"tutti queue add {name} --force {flags} {self.api}")
 
-    def call(self, method, path, body=None, k=0, token=None, key=None, host="127.0.0.1", seconds=15):
+    def call(self, method, path, body=None, k=0, token=None, key=None, host="127.0.0.1", seconds=15, ledger=None):
         headers = {"Authorization": f"Bearer {token or self.token}"} | ({"Idempotency-Key": key} if key else {})
+        headers |= {"Tutti-Ledger": ledger} if ledger else {}
         with contextlib.closing(http.client.HTTPConnection(host, self.apis[k], timeout=seconds)) as link:
             try:
                 link.request(method, path, body, headers)

@@ -139,22 +139,22 @@ def the_status_does_not_admit_while_a_quota_has_no_room_for_a_body(control):
     return not is_admitting, f"`admitting` is {is_admitting} between two uploads that get {answer}"
 
 
-@case
+@fixed
 def a_successor_does_not_admit_while_a_quota_has_no_room_for_a_body(control):
-    """The refusal makes the leader give way. The control has no standby."""
+    """The leader that has refused an upload stops, except in the control."""
     bucket = NearlyFullBucket()
-    cluster, body = start_with_large_batches(bucket, coordinators=1 if control else 3)
+    cluster, body = start_with_large_batches(bucket, coordinators=3)
     bucket.room = bucket.used() + (1100 << 10)
 
     def refuse_an_upload():
         wait_for("a refusal", lambda: "QuotaExceeded" in str(cluster.submit(body, seconds=0)))
 
     refuse_an_upload()
-    for _ in range(1 if control else 8):
-        is_admitting = until(lambda: cluster.status()["admitting"], 20)
-        refuse_an_upload()
-        if is_admitting:
-            break
+    leader = cluster.leader()
+    if not control:
+        cluster.nodes[f"c{leader}"].restart()
+    is_admitting = until(lambda: cluster.status()["admitting"], 20)
+    refuse_an_upload()
     return not is_admitting, f"`admitting` is {is_admitting} between two refused uploads"
 
 

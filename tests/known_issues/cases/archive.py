@@ -34,7 +34,7 @@ def a_lone_coordinators_only_sound_copy_of_a_body_is_kept(control):
     cluster = Cluster().start(NO_WORKERS, workers=0)
     cluster.save()
     cluster.nodes["c0"].stop()
-    run("rm -r c0/chain/log c0/cache.redb" + ("" if control else " archive/chain/bodies"))
+    run("rm -rf c0/chain/log c0/cache.redb" + ("" if control else " archive/chain/bodies"))
     cluster.nodes["c0"].start()
     cluster.start_worker("w0")
     state = cluster.outcome(1).get("state")
@@ -70,7 +70,7 @@ def outlasts_unreadable_entries(cluster, body):
 
 @fixed
 def a_new_leader_saves_though_many_old_entries_cannot_be_read(control):
-    """A folder under each of twelve names stands for an error of the disk. The control has one."""
+    """A broken link under each of twelve names stands for an error of the disk. The control has one."""
     cluster = Cluster().start()
     body = cluster.generate()
     for _ in range(10):
@@ -78,7 +78,7 @@ def a_new_leader_saves_though_many_old_entries_cannot_be_read(control):
     cluster.nodes["c0"].stop()
     for entry in sorted(Path("archive").glob("chain/log/*/*"))[3 : 4 if control else 15]:
         entry.unlink()
-        entry.mkdir()
+        entry.symlink_to("nowhere")
     return outlasts_unreadable_entries(cluster, body)
 
 

@@ -2,7 +2,7 @@
 
 from pathlib import Path
 
-from rig import Cluster, case, fixed, need, needs_root, run, until, wait_for
+from rig import Cluster, fixed, need, needs_root, run, until, wait_for
 
 
 def restart_with_clock(node, clock, control):
@@ -45,7 +45,7 @@ def a_new_leaders_clock_makes_no_batch_miss_its_deadline(control):
     return took < 1200 and not missed, f"the outcome says {took} s, and the status {missed} missed deadlines"
 
 
-@case
+@fixed
 @needs_root
 def the_clock_of_a_leader_on_another_boot_makes_no_batch_miss_its_deadline(control):
     """As above, but the second leader sees another boot's id, in this case's own namespace of mounts."""
@@ -55,8 +55,9 @@ def the_clock_of_a_leader_on_another_boot_makes_no_batch_miss_its_deadline(contr
     run("echo another > boot_id && mount --bind boot_id /proc/sys/kernel/random/boot_id")
     restart_with_clock(cluster.nodes["c0"], "+1h", control)
     cluster.start_worker("w0")
-    took = need(cluster.outcome(batch_id), "the batch has no outcome")["stats"]["from_seal_ms"] // 1000
-    return took < 1200, f"the outcome says {took} s"
+    stats = need(cluster.outcome(batch_id), "the batch has no outcome")["stats"]
+    is_honest, missed = stats["from_seal_ms"] < 1200_000 or stats.get("estimated"), cluster.status()["deadlines_missed"]
+    return is_honest and not missed, f"the outcome says {stats}, and the status {missed} missed deadlines"
 
 
 @fixed

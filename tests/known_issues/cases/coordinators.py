@@ -6,27 +6,18 @@ from cases.second_ledgers import alone
 from rig import NO_WORKERS, Cluster, case, fixed, need, run, wait_for
 
 
-def start_stray_ledger(control):
-    """A second coordinator has a ledger of its own. In the control it lacks --workers-needed 0."""
+@fixed
+def a_stray_ledger_neither_denies_nor_saves_a_batch_of_a_client_that_names_its_ledger(control):
+    """A second coordinator has a ledger of its own, and needs no workers. The control asks the first coordinator."""
     cluster = Cluster().start(NO_WORKERS, workers=0)
     cluster.save()
     stray = alone(cluster, 1, "second-archive")
     stray.start_ledger()
-    stray.start_coordinator(1, "--workers 1" + f" {NO_WORKERS}" * (not control))
-    wait_for("the stray to lead", lambda: "leading" in cluster.nodes["c1"].said())
-    return cluster
-
-
-@fixed
-def a_stray_ledger_that_needs_no_workers_denies_no_batch(control):
-    answer = start_stray_ledger(control).insist("GET", "/v1/batches/1", k=1, seconds=60)
-    return answer.code != 404, f"the stray answers {answer}"
-
-
-@case
-def a_stray_ledger_that_needs_no_workers_gives_out_no_id(control):
-    answer = start_stray_ledger(control).submit(k=1, seconds=30)
-    return answer.code != 202, f"the stray answers {answer}"
+    stray.start_coordinator(1, f"--workers 1 {NO_WORKERS}")
+    wait_for("the stray to admit", lambda: cluster.call("GET", "/v1/status", k=1).body.get("admitting"))
+    how = {"k": 0 if control else 1, "ledger": cluster.status()["ledger_id"]}
+    read, upload = cluster.call("GET", "/v1/batches/1", **how), cluster.submit(seconds=0, **how)
+    return (read.code, upload.code) == ((200, 202) if control else (503, 503)), f"they get {read}, and {upload}"
 
 
 @case

@@ -9,6 +9,7 @@ from pathlib import Path
 from rig import NO_WORKERS, Cluster, fixed, need, needs_root, run, wait_for
 
 PAGE_BYTES = 4096
+PACKED_AFTER_ENTRIES = 512
 
 
 @fixed
@@ -17,6 +18,9 @@ def a_lone_coordinator_with_damaged_pages_in_its_cache_gives_no_wrong_answer(con
     cluster = Cluster().start(NO_WORKERS, workers=0)
     upload = ("POST", "/v1/batches", cluster.generate())
     need(cluster.insist(*upload, key="first").code == 202, "the batch is not saved")
+    for number in range(PACKED_AFTER_ENTRIES):
+        need(cluster.insist("POST", f"/v1/workers/w{number + 1}/revoke?force=true").code == 200, "a name is not revoked")
+    wait_for("the first pack to be in the cache", Path("c0/cache.redb").exists)
     with Path("c0/cache.redb").open("r+b", buffering=0) as file:
         pages = file.read()
         for at in range(PAGE_BYTES, len(pages), PAGE_BYTES):

@@ -100,11 +100,12 @@ def a_disk_that_is_put_back_after_a_restore_gives_its_batchs_seed(control):
     """Only one mirror's old disk has the body and the seed of batch 1. In the control the archive has them too."""
     cluster = Cluster(coordinators=3).start(NO_WORKERS, workers=0)
     cluster.save()
-    wait_for("the third copy of the body", lambda: len(list(Path("c2").glob("chain/bodies/*/[0s]*"))) == 2)
+    cluster.save()  # A restore keeps a batch only if a later entry shows that it was confirmed.
+    wait_for("the third copy of the body", lambda: len(list(Path("c2").glob("chain/bodies/*/[0s]*"))) == 4)
     cluster.nodes["c2"].kill()
     cluster.destroy("c0", "c1")
     run("mv c2 away" + ("" if control else " && rm -r archive/chain/bodies"))
-    cluster.operate(f"{RESTORE} --last-id 1 --lost")
+    cluster.operate(f"{RESTORE} --last-id 2")
     for name in "c0", "c1":
         cluster.nodes[name].start()
     cluster.start_worker("w0")
