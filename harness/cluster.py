@@ -72,7 +72,7 @@ class Cluster:
 
     def command(self, *words):
         """Runs `tutti`, which must succeed, and returns what it prints."""
-        done = subprocess.run([self.tutti, *words], capture_output=True, text=True)
+        done = subprocess.run([self.tutti, *words], capture_output=True, text=True, timeout=START_S_MAX)
         if done.returncode:
             raise RuntimeError(f"tutti {' '.join(words)} failed: {done.stderr}")
         return done.stdout

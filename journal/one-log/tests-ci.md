@@ -68,3 +68,4 @@ coordinators beside three members, it now has three coordinators and a folder.
 | `a_stray_ledger_that_needs_no_workers_denies_no_batch`, `a_stray_ledger_that_needs_no_workers_gives_out_no_id` | `a_stray_ledger_neither_denies_nor_saves_a_batch_of_a_client_that_names_its_ledger`. **A client that names no ledger now gets 404 from a second ledger,** which has an archive of its own and so looks like any new cluster |
 | `the_clock_of_a_leader_on_another_boot_makes_no_batch_miss_its_deadline` | The same, but a wrong time passes if it is marked as an estimate. No deadline may count as missed |
 | `a_new_leader_saves_though_many_old_entries_cannot_be_read` | The same, with broken links in place of folders. The leader now mends those entries, and no file can be renamed over a folder |
+| `a_disk_that_is_put_back_after_a_restore_gives_its_batchs_seed` | `a_disk_that_is_put_back_gives_a_waiting_batchs_body_and_seed`, where no restore is needed. **A restore that finds no copy of a body names that batch in its plan, and loses it** (G2) |

@@ -17,6 +17,7 @@ import rig
 
 HOLDS, SHOWS = 0, 3  # How a case's process ends. Python's own 1 means that the case could not be set up.
 SECONDS_MAX = 900
+SLOWEST = "an_open_upload_gets_no_sound_worker_called_hung"  # It takes as long as all the others, so it begins first.
 # The data lies in memory, so that a neighbour's busy disk is no second fault. The shell stays, to reap orphans.
 PREPARE = 'ip link set lo up && mount -t tmpfs none /dev/shm && TMPDIR=/dev/shm "$0" "$@"; exit $?'
 ALONE = ["unshare", "--net", "--pid", "--mount-proc", "--kill-child", "sh", "-c", PREPARE]
@@ -25,7 +26,7 @@ ALONE = ["unshare", "--net", "--pid", "--mount-proc", "--kill-child", "sh", "-c"
 def parse_options():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--tutti", type=Path, default=rig.ROOT / "target/release/tutti")
-    parser.add_argument("--jobs", type=int, default=6, help="how many cases run at once; they mostly wait")
+    parser.add_argument("--jobs", type=int, default=8, help="how many cases run at once; they mostly wait")
     parser.add_argument("--control", action="store_true", help="leave each trigger out: every case must then hold")
     parser.add_argument("--inside", help=argparse.SUPPRESS)
     parser.add_argument("words", nargs="*", default=[""], help="run only the cases whose names have one of these")
@@ -62,6 +63,7 @@ def main():
         return HOLDS if holds else SHOWS
 
     names = [name for name in rig.CASES if any(word in name for word in options.words)]
+    names.sort(key=lambda name: name != SLOWEST)
     if not names:
         return "no case has such a name"
     can_isolate = os.geteuid() == 0 and subprocess.run([*ALONE, "true"], check=False).returncode == 0

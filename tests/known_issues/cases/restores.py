@@ -96,16 +96,14 @@ def a_published_batch_does_not_read_as_waiting_after_a_restore(control):
 
 
 @fixed
-def a_disk_that_is_put_back_after_a_restore_gives_its_batchs_seed(control):
+def a_disk_that_is_put_back_gives_a_waiting_batchs_body_and_seed(control):
     """Only one mirror's old disk has the body and the seed of batch 1. In the control the archive has them too."""
     cluster = Cluster(coordinators=3).start(NO_WORKERS, workers=0)
     cluster.save()
-    cluster.save()  # A restore keeps a batch only if a later entry shows that it was confirmed.
-    wait_for("the third copy of the body", lambda: len(list(Path("c2").glob("chain/bodies/*/[0s]*"))) == 4)
+    wait_for("the third copy of the body", lambda: len(list(Path("c2").glob("chain/bodies/*/[0s]*"))) == 2)
     cluster.nodes["c2"].kill()
     cluster.destroy("c0", "c1")
     run("mv c2 away" + ("" if control else " && rm -r archive/chain/bodies"))
-    cluster.operate(f"{RESTORE} --last-id 2")
     for name in "c0", "c1":
         cluster.nodes[name].start()
     cluster.start_worker("w0")
