@@ -119,7 +119,7 @@ pub async fn run(options: Options, catalog: Arc<dyn Catalog>) -> anyhow::Result<
     let ledger = copies::open_ledger(&options, &tls, disk.clone())?;
 
     // The other coordinators may need this mirror, however long the rest of the start takes.
-    let acceptor = Acceptor::new(&identity, credentials.admissions.clone())?.of_coordinator(&options.name());
+    let acceptor = Acceptor::new(&identity, credentials.admissions.clone())?;
     let (started_node, for_links) = watch::channel(None);
     let _links = links::start(&options, acceptor.with_mirror(tls.server_config()), ledger.mirror(), for_links)?;
 

@@ -1,15 +1,7 @@
-//! Which workers a coordinator lets in, and for how long: revoked names, join tokens, and the names that are in use.
+//! Which workers a coordinator lets in, and for how long: revoked names, and join tokens.
 //!
-//! A name is in use while a link has it, and nothing is kept of the name afterwards. A joined worker is known by its key,
-//! which lasts as long as its process.
-//!
-//! ```text
-//! the name is held by       a joined worker calls            a worker with an ordinary certificate calls
-//! nobody                    let in                           let in
-//! a joined worker           let in only with the same key,   let in, and the joined worker is shut out
-//!                           or a claim of a higher rank
-//! an ordinary certificate   refused                          let in; the scheduler chooses between the two
-//! ```
+//! A joined worker's [name](tutti_protocol::joined_name) follows from its key, so no two workers contend for one, and nothing
+//! is kept of a name once its links have ended. Its key ends with its process, so a revocation goes by its label.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::future::pending;
@@ -18,14 +10,16 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 use tokio::sync::watch;
-use tokio_util::sync::CancellationToken;
 use tracing::{info, warn};
+use tutti_protocol::{joined_name, label_of};
 
-use crate::claims::Rank;
-use crate::credentials::{Certificate, JoinToken, JoinTokens};
+use crate::credentials::{JoinToken, JoinTokens};
 use crate::join::Refusal;
 
-/// One coordinator's rules for workers, and the names that its links hold.
+/// Finding a key with another's fingerprint takes 2^80 tries.
+const FINGERPRINT_DIGITS: usize = 20;
+
+/// One coordinator's rules for workers.
 pub struct Admissions {
     credentials: PathBuf,
     /// Workers' names, and the ids of join tokens.
@@ -33,50 +27,21 @@ pub struct Admissions {
     join_tokens: watch::Sender<JoinTokens>,
     /// Held while the list is read, so that an older list never replaces a newer. It says whether the last read failed.
     reading: Arc<tokio::sync::Mutex<bool>>,
-    holders: Mutex<BTreeMap<String, Holder>>,
+    /// How many links of joined workers have each label, and each token's id. No label looks like such an id.
+    in_use: Mutex<BTreeMap<String, usize>>,
 }
 
-/// What a joined worker's certificate says, besides its name.
-#[derive(Clone)]
-pub(crate) struct Joined {
-    pub token_id: String,
-    pub public_key: Vec<u8>,
-    /// That of its claim from before this coordinator's start, while such claims count.
-    pub rank: Option<Rank>,
-}
-
-impl Joined {
-    pub fn of(certificate: &Certificate) -> Self {
-        let unit = certificate.unit.as_deref().unwrap_or_default();
-        let (token_id, rank) = unit.split_once(' ').unwrap_or((unit, ""));
-        Joined { token_id: token_id.into(), public_key: certificate.public_key.clone(), rank: rank.parse().ok() }
-    }
-
-    /// The certificate's organizational unit, which [`Joined::of`] reads.
-    pub fn unit(&self) -> String {
-        self.rank.map_or_else(|| self.token_id.clone(), |rank| format!("{} {rank}", self.token_id))
-    }
-
-    fn may_follow(&self, holder: &Joined) -> bool {
-        self.public_key == holder.public_key || self.rank > holder.rank
-    }
-}
-
-#[derive(Default)]
-struct Holder {
-    /// `None` for an ordinary certificate.
-    joined: Option<Joined>,
-    links: usize,
-    /// Cancelled when the holder is taken out of the table with its links still open.
-    evicted: CancellationToken,
-}
-
-/// One link's hold on its worker's name, until it is dropped.
+/// One link's leave to stay, until it is dropped.
 pub struct Admission {
     admissions: Arc<Admissions>,
-    name: String,
+    /// What its certificate says: a name, or a joined worker's label.
+    certified: String,
     token_id: Option<String>,
-    evicted: CancellationToken,
+}
+
+/// The name of the joined worker with this label and this key.
+pub(crate) fn name_of(label: &str, public_key: &[u8]) -> String {
+    joined_name(label, &blake3::hash(public_key).to_hex()[..FINGERPRINT_DIGITS])
 }
 
 impl Admissions {
@@ -87,7 +52,7 @@ impl Admissions {
             revoked,
             join_tokens: watch::Sender::default(),
             reading: Arc::default(),
-            holders: Mutex::default(),
+            in_use: Mutex::default(),
         })
     }
 
@@ -110,9 +75,9 @@ impl Admissions {
         let _ = tokio::task::spawn_blocking(reload).await;
     }
 
-    /// Whether a linked worker has joined by the token with this id.
-    pub fn has_joined_by(&self, token_id: &str) -> bool {
-        self.holders.lock().values().flat_map(|holder| &holder.joined).any(|joined| joined.token_id == token_id)
+    /// Whether a linked worker has joined by the token with this id, or by this label.
+    pub fn has_joined_by(&self, id_or_label: &str) -> bool {
+        self.in_use.lock().contains_key(id_or_label)
     }
 
     /// Whether the list, as it is now, has a token with this id.
@@ -127,50 +92,38 @@ impl Admissions {
         holds(&self.join_tokens.borrow())
     }
 
-    /// Whether the holder of `token` may have a certificate. The name is not taken until a link shows that certificate.
-    pub(crate) async fn check_join(
-        self: &Arc<Self>,
-        name: &str,
-        token: &JoinToken,
-        joined: &Joined,
-    ) -> Result<(), Refusal> {
+    /// Whether the holder of `token` may have a certificate.
+    pub(crate) async fn check_join(self: &Arc<Self>, label: &str, token: &JoinToken) -> Result<(), Refusal> {
         if !self.is_true_of_list(|list| list.contains(token)).await {
             return Err(Refusal::UnknownToken(token.id()));
         }
-        self.check(name, Some(joined), self.holders.lock().get(name))
+        self.check(label, Some(&token.id()))
     }
 
-    /// Gives `name` to a link whose certificate has that name.
-    pub(crate) fn admit(self: &Arc<Self>, name: &str, joined: Option<Joined>) -> Result<Admission, Refusal> {
-        let mut holders = self.holders.lock();
-        self.check(name, joined.as_ref(), holders.get(name))?;
-        let holder = holders.entry(name.into()).or_default();
-        if holder.joined.as_ref().is_some_and(|held| joined.as_ref().is_none_or(|it| it.public_key != held.public_key))
-        {
-            std::mem::take(holder).evicted.cancel();
-        }
-        let token_id = joined.as_ref().map(|joined| joined.token_id.clone());
-        holder.joined = joined;
-        holder.links += 1;
-        Ok(Admission { admissions: self.clone(), name: name.into(), token_id, evicted: holder.evicted.clone() })
+    /// Lets a link in, by what its certificate says. Only a joined worker's has a token's id.
+    pub(crate) fn admit(self: &Arc<Self>, certified: &str, token_id: Option<String>) -> Result<Admission, Refusal> {
+        self.check(certified, token_id.as_deref())?;
+        let admission = Admission { admissions: self.clone(), certified: certified.into(), token_id };
+        admission.uses().for_each(|word| *self.in_use.lock().entry(word.into()).or_default() += 1);
+        Ok(admission)
     }
 
-    fn check(&self, name: &str, joined: Option<&Joined>, holder: Option<&Holder>) -> Result<(), Refusal> {
-        let is_revoked = |name| self.revoked.borrow().contains(name);
-        if is_revoked(name) {
-            return Err(Refusal::Revoked(name.into()));
-        }
-        let Some(joined @ Joined { token_id, .. }) = joined else { return Ok(()) };
-        if is_revoked(token_id) {
-            Err(Refusal::WithdrawnToken(token_id.clone()))
-        } else if !self.join_tokens.borrow().has_id(token_id) {
-            Err(Refusal::UnknownToken(token_id.clone()))
-        } else if holder.is_some_and(|holder| holder.joined.as_ref().is_none_or(|held| !joined.may_follow(held))) {
-            Err(Refusal::NameInUse(name.into()))
-        } else {
-            Ok(())
+    fn check(&self, certified: &str, token_id: Option<&str>) -> Result<(), Refusal> {
+        let revoked = self.revoked.borrow();
+        match token_id {
+            _ if is_revoked(&revoked, certified, token_id.is_some()) => Err(Refusal::Revoked(certified.into())),
+            Some(id) if revoked.contains(id) => Err(Refusal::WithdrawnToken(id.into())),
+            Some(id) if !self.join_tokens.borrow().has_id(id) => Err(Refusal::UnknownToken(id.into())),
+            _ => Ok(()),
         }
     }
+}
+
+/// A joined worker's revoked name stands for its label, or a restart would undo the revocation.
+fn is_revoked(revoked: &BTreeSet<String>, certified: &str, has_joined: bool) -> bool {
+    let first_with_label = || revoked.range(joined_name(certified, "")..).next();
+    revoked.contains(certified)
+        || has_joined && first_with_label().is_some_and(|name| label_of(name) == Some(certified))
 }
 
 impl Admission {
@@ -185,10 +138,14 @@ impl Admission {
             }
         };
         tokio::select! {
-            () = until(revoked.clone(), |revoked| revoked.contains(&self.name)) => "it is revoked",
+            () = until(revoked.clone(), |revoked| is_revoked(revoked, &self.certified, self.token_id.is_some())) => "it is revoked",
             () = withdrawal => "its join token is withdrawn",
-            () = self.evicted.cancelled() => "a worker with a certificate for its name, or with a better claim to it, has connected",
         }
+    }
+
+    /// Its entries in [`Admissions::in_use`].
+    fn uses(&self) -> impl Iterator<Item = &str> {
+        self.token_id.iter().flat_map(|id| [id.as_str(), &self.certified])
     }
 }
 
@@ -200,14 +157,13 @@ async fn until<T>(mut watched: watch::Receiver<T>, holds: impl FnMut(&T) -> bool
 
 impl Drop for Admission {
     fn drop(&mut self) {
-        let mut holders = self.admissions.holders.lock();
-        if self.evicted.is_cancelled() {
-            return;
-        }
-        let holder = holders.get_mut(&self.name).expect("a holder stays until it is evicted or its last link ends");
-        holder.links -= 1;
-        if holder.links == 0 {
-            holders.remove(&self.name);
+        let mut in_use = self.admissions.in_use.lock();
+        for word in self.uses() {
+            let links = in_use.get_mut(word).expect("an entry stays until its last link ends");
+            *links -= 1;
+            if *links == 0 {
+                in_use.remove(word);
+            }
         }
     }
 }
@@ -222,14 +178,14 @@ mod tests {
         let mut list = JoinTokens::default();
         let token = list.add("").unwrap();
         admissions.join_tokens.send_replace(list);
-        let joined = Joined { token_id: token.id(), public_key: vec![1], rank: None };
         for number in 0..10_000 {
-            let name = format!("spot-{number}");
-            admissions.check_join(&name, &token, &joined).await.unwrap();
-            let _links = [(); 2].map(|()| admissions.admit(&name, Some(joined.clone())).unwrap());
-            let _owner = (number % 2 == 0).then(|| admissions.admit(&name, None).unwrap());
-            assert_eq!(admissions.holders.lock().len(), 1);
+            let label = format!("spot-{number}");
+            admissions.check_join(&label, &token).await.unwrap();
+            let _links = [(); 2].map(|()| admissions.admit(&label, Some(token.id())).unwrap());
+            let _ordinary = (number % 2 == 0).then(|| admissions.admit(&label, None).unwrap());
+            assert!(admissions.has_joined_by(&label) && admissions.has_joined_by(&token.id()));
+            assert_eq!(admissions.in_use.lock().len(), 2);
         }
-        assert!(admissions.holders.lock().is_empty());
+        assert!(admissions.in_use.lock().is_empty());
     }
 }

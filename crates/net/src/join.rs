@@ -6,16 +6,12 @@
 //! ```
 //!
 //! The first connection agrees on no protocol version, so a change to its messages needs another name in ALPN.
-//! The worker offers `tutti-join/2` in second place. If the coordinator takes that, the request is followed by the worker's
-//! last [claim](crate::claims), if any, and a certificate by its new one.
 
 use serde::{Deserialize, Serialize};
 
 use crate::credentials::{JoinToken, PublicKey};
-use crate::link::Stream;
 
 pub(crate) const ALPN_JOIN: &[u8] = b"tutti-join/1";
-pub(crate) const ALPN_JOIN_WITH_CLAIMS: &[u8] = b"tutti-join/2";
 pub(crate) const ALPN_JOINED: &[u8] = b"tutti-joined/1";
 /// The largest frame before a worker is accepted. The worker may be revoked, and may have a whole lobby of connections,
 /// so it must cost no more than a stranger.
@@ -24,13 +20,8 @@ pub(crate) const GREETING_BYTES_MAX: usize = 4 << 10;
 #[derive(Serialize, Deserialize)]
 pub(crate) struct JoinRequest {
     pub token: JoinToken,
-    pub name: String,
+    pub label: String,
     pub public_key: PublicKey,
-}
-
-/// Whether both ends of a first connection know claims.
-pub(crate) fn has_claims(stream: &Stream) -> bool {
-    stream.get_ref().1.alpn_protocol() == Some(ALPN_JOIN_WITH_CLAIMS)
 }
 
 /// A certificate, as PEM.
@@ -48,8 +39,6 @@ pub(crate) enum Refusal {
     WithdrawnToken(String),
     #[error("worker {0} is revoked for good; give the machine another name, by a certificate or a join token")]
     Revoked(String),
-    #[error("the name {0} is in use by a worker that is connected; stop that worker, or choose another --name")]
-    NameInUse(String),
     #[error("{0}")]
     BadName(String),
 }

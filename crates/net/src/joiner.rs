@@ -4,25 +4,18 @@
 
 use std::collections::HashMap;
 use std::path::{Path, PathBuf};
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
-use std::time::Duration;
 
 use parking_lot::Mutex;
+use rcgen::PublicKeyData;
 use tokio::time::Instant;
 use tracing::{info, warn};
 use tutti_protocol::Hello;
 
 use crate::Error;
-use crate::claims::Claim;
+use crate::admissions::name_of;
 use crate::credentials::{self, JOINED_LIFETIME, JoinToken, PublicKey, workers};
-use crate::join::{
-    ALPN_JOIN, ALPN_JOIN_WITH_CLAIMS, ALPN_JOINED, GREETING_BYTES_MAX, JoinAnswer, JoinRequest, Refusal, has_claims,
-};
+use crate::join::{ALPN_JOIN, ALPN_JOINED, GREETING_BYTES_MAX, JoinAnswer, JoinRequest};
 use crate::link::{Connector, HANDSHAKE_TIME_MAX, Link, dial, in_time};
-
-/// A coordinator that has restarted knows no names. So a worker that has found its name in use gives the name's holder
-/// this long to dial first. The holder dials several times in each second.
-const HEAD_START: Duration = Duration::from_secs(2);
 
 /// Links a worker to coordinators by a join token.
 pub struct Joiner {
@@ -37,9 +30,6 @@ pub struct Joiner {
     anonymous: Connector,
     /// By the address of the coordinator that signed it.
     certificates: Mutex<HashMap<String, Held>>,
-    /// By the address of the coordinator that made it.
-    claims: Mutex<HashMap<String, Claim>>,
-    has_found_name_in_use: AtomicBool,
 }
 
 struct Held {
@@ -50,15 +40,12 @@ struct Held {
 
 impl Joiner {
     /// Makes this process's key. It reads the token and the authorities now, so that a mistake shows at the start.
-    pub fn new(credentials: &Path, token_file: &Path, name: &str) -> Result<Self, credentials::Error> {
-        workers::check_worker_name(name)?;
+    pub fn new(credentials: &Path, token_file: &Path, label: &str) -> Result<Self, credentials::Error> {
+        workers::check_worker_name(label)?;
         let (public_key, private_key) = PublicKey::generate()?;
         let dir = credentials.to_owned();
-        let anonymous = move || {
-            let mut config = workers::anonymous_config(&dir)?;
-            config.alpn_protocols.push(ALPN_JOIN_WITH_CLAIMS.into());
-            Ok(config)
-        };
+        let anonymous = move || workers::anonymous_config(&dir);
+        info!(name = name_of(label, public_key.der_bytes()), "joining with a token");
         Ok(Joiner {
             credentials: credentials.into(),
             token_file: token_file.into(),
@@ -66,13 +53,12 @@ impl Joiner {
             public_key,
             private_key,
             anonymous: Connector::offering(Some(ALPN_JOIN), anonymous)?,
-            claims: Mutex::default(),
             certificates: Mutex::default(),
-            has_found_name_in_use: AtomicBool::new(false),
         })
     }
 
-    /// As [`dial`], but first gets a certificate from that coordinator if it holds none that works there.
+    /// As [`dial`], but first gets a certificate from that coordinator if it holds none that works there. The hello has
+    /// the worker's label, to which the coordinator adds the fingerprint of its key.
     pub async fn dial(&self, address: &str, hello: &Hello, frame_bytes_max: usize) -> Result<Link, Error> {
         let held = self.certificates.lock().remove(address).filter(|held| Instant::now() < held.renew_at);
         // This fails if the coordinator has restarted, or its clock has jumped.
@@ -82,12 +68,7 @@ impl Joiner {
             return Ok(link);
         }
         let held = self.join(address, &hello.name).await?;
-        if self.has_found_name_in_use.load(Relaxed) {
-            tokio::time::sleep(HEAD_START).await;
-        }
-        let link = self.dial_with(held, address, hello, frame_bytes_max).await?;
-        self.has_found_name_in_use.store(false, Relaxed);
-        Ok(link)
+        self.dial_with(held, address, hello, frame_bytes_max).await
     }
 
     /// Keeps the certificate only if it works.
@@ -99,23 +80,13 @@ impl Joiner {
         Ok(link)
     }
 
-    async fn join(&self, address: &str, name: &str) -> Result<Held, Error> {
-        let stream = self.anonymous.connect(address).await?;
-        let (has_claims, mut link) = (has_claims(&stream), Link::new(stream, GREETING_BYTES_MAX)?);
+    async fn join(&self, address: &str, label: &str) -> Result<Held, Error> {
+        let mut link = Link::new(self.anonymous.connect(address).await?, GREETING_BYTES_MAX)?;
         let request =
-            JoinRequest { token: self.newest_token(), name: name.into(), public_key: self.public_key.clone() };
-        link.sender.queue(&request)?;
-        if has_claims {
-            link.sender.queue(&self.claims.lock().get(address))?;
-        }
-        link.sender.flush().await?;
+            JoinRequest { token: self.newest_token(), label: label.into(), public_key: self.public_key.clone() };
+        link.sender.send(&request).await?;
         let answer: JoinAnswer = in_time(HANDSHAKE_TIME_MAX, link.receiver.receive()).await?;
-        self.has_found_name_in_use.fetch_or(matches!(answer, Err(Refusal::NameInUse(_))), Relaxed);
         let pem = answer.map_err(|refusal| Error::Refused(refusal.to_string()))?;
-        if has_claims {
-            let claim = in_time(HANDSHAKE_TIME_MAX, link.receiver.receive()).await?;
-            self.claims.lock().insert(address.into(), claim);
-        }
         info!(coordinator = address, by = request.token.id(), "got a certificate");
         Ok(Held { pem, renew_at: Instant::now() + JOINED_LIFETIME / 2 })
     }

@@ -34,7 +34,6 @@
 
 mod acceptor;
 mod admissions;
-mod claims;
 mod client_socket;
 pub mod credentials;
 mod frame;

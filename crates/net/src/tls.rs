@@ -15,27 +15,18 @@ use rustls::{ClientConfig, DigitallySignedStruct, RootCertStore, ServerConfig, S
 
 /// Every certificate is valid from 1 January 1975, which is this long after the Unix epoch.
 const VALID_FROM: Duration = Duration::from_hours((5 * 365 + 1) * 24);
-/// Begins the line of a `key.pem` that has [`Identity::earlier_claims_key`]. Readers of PEM pass over that line.
-pub(crate) const EARLIER_KEY_LABEL: &str = "Earlier key for claims: ";
 
 /// A node's certificate and key, and the authorities that it trusts.
 pub struct Identity {
     roots: Arc<RootCertStore>,
     certificate: CertificateDer<'static>,
     key: PrivateKeyDer<'static>,
-    /// Only a coordinator has one, in the second half of a rotation.
-    pub(crate) earlier_claims_key: Option<[u8; 32]>,
 }
 
 impl Identity {
     /// An identity that shows `certificate`, and trusts only those that one of `authorities` has signed.
     pub fn from_pem(authorities: &str, certificate: &str, key: &str) -> Result<Self, rustls::Error> {
-        Ok(Identity {
-            roots: roots(authorities)?.into(),
-            certificate: decode(certificate)?,
-            key: decode(key)?,
-            earlier_claims_key: earlier_key_in(key),
-        })
+        Ok(Identity { roots: roots(authorities)?.into(), certificate: decode(certificate)?, key: decode(key)? })
     }
 
     /// The settings for the end that dials.
@@ -73,18 +64,12 @@ impl Identity {
         server_config_for_anyone(self.certificate.clone(), self.key.clone_key())
     }
 
-    /// A secret that lasts as long as this identity's key, and says nothing of that key.
-    pub(crate) fn derive_key(&self, purpose: &str) -> [u8; 32] {
-        blake3::derive_key(purpose, self.key.secret_der())
-    }
-
     /// The same certificate and key, with other authorities to trust.
     pub(crate) fn trusting_only(&self, authorities: &str) -> Result<Self, rustls::Error> {
         Ok(Identity {
             roots: roots(authorities)?.into(),
             certificate: self.certificate.clone(),
             key: self.key.clone_key(),
-            earlier_claims_key: self.earlier_claims_key,
         })
     }
 }
@@ -126,10 +111,6 @@ impl ServerCertVerifier for AsClient {
     fn supported_verify_schemes(&self) -> Vec<SignatureScheme> {
         self.0.supported_verify_schemes()
     }
-}
-
-fn earlier_key_in(pem: &str) -> Option<[u8; 32]> {
-    hex::FromHex::from_hex(pem.lines().find_map(|line| line.strip_prefix(EARLIER_KEY_LABEL))?.trim()).ok()
 }
 
 /// The settings for a server whose callers show no certificate.

@@ -24,6 +24,7 @@
 mod bundle;
 mod delta;
 mod group;
+mod joined_name;
 mod keys;
 mod ledger;
 mod message;
@@ -37,6 +38,7 @@ use serde::{Deserialize, Serialize};
 pub use crate::bundle::Bundle;
 pub use crate::delta::{Delta, KnownTag, RecentReplies};
 pub use crate::group::{AddReplies, Grouping, Sum, first_of_sum, in_sum, whole_groups};
+pub use crate::joined_name::{joined_name, label_of};
 pub use crate::keys::{KeyId, KeySetId, NamedKeys, SrsId};
 pub use crate::ledger::LedgerId;
 pub use crate::message::*;

@@ -191,6 +191,35 @@ fn a_liar_that_comes_back_after_its_place_was_reused_is_still_in_quarantine() {
 }
 
 #[test]
+fn a_joined_liar_that_restarts_under_a_new_name_is_still_in_quarantine() {
+    for is_place_reused in [false, true] {
+        let mut fleet = idle();
+        fleet.start_transient(2, "liar~1", 7, 0..4);
+        fleet.handle(common::report(LinkId(2), Report::Failed));
+        fleet.handle(Event::Left(LinkId(2)));
+        if is_place_reused {
+            pass(&mut fleet, 4 * SECOND);
+            fleet.start_transient(2, "sound~2", 7, 0..4);
+        }
+        fleet.start_transient(3, "liar~3", 7, 0..4);
+        assert!(fleet.summary().problems.concat().contains("liar~3: in quarantine"));
+    }
+}
+
+#[test]
+fn a_label_names_a_joined_worker_only_while_no_other_has_it() {
+    let mut fleet = idle();
+    fleet.start_transient(2, "spot~1", 7, 0..4);
+    assert_eq!(fleet.scheduler.link_of("spot"), Some(LinkId(2)));
+    fleet.start_transient(3, "spot~2", 8, 0..4);
+    assert_eq!(fleet.summary().alive, 4);
+    assert_eq!(
+        ["spot", "spot~1", "spot~2"].map(|name| fleet.scheduler.link_of(name)),
+        [None, Some(LinkId(2)), Some(LinkId(3))]
+    );
+}
+
+#[test]
 fn a_successor_is_not_held_to_what_a_departed_worker_did_in_a_batch() {
     for refuses in [false, true] {
         let mut fleet = Fleet::new(1, 1, JOB);

@@ -6,7 +6,6 @@
 
 use std::sync::Arc;
 
-use rcgen::PublicKeyData;
 use rustls::ServerConfig;
 use time::OffsetDateTime;
 use tokio::net::TcpStream;
@@ -14,12 +13,9 @@ use tokio_rustls::LazyConfigAcceptor;
 use tutti_protocol::{Hello, PROTOCOL_VERSION, common_version};
 
 use crate::Error;
-use crate::admissions::{Admission, Admissions, Joined};
-use crate::claims::Claims;
+use crate::admissions::{Admission, Admissions, name_of};
 use crate::credentials::{self, Identity, JoinAuthority, workers};
-use crate::join::{
-    ALPN_JOIN, ALPN_JOIN_WITH_CLAIMS, ALPN_JOINED, GREETING_BYTES_MAX, JoinAnswer, JoinRequest, Refusal, has_claims,
-};
+use crate::join::{ALPN_JOIN, ALPN_JOINED, GREETING_BYTES_MAX, JoinAnswer, JoinRequest, Refusal};
 use crate::link::{HANDSHAKE_TIME_MAX, Link, Stream, in_time, is_coordinator, too_far_apart};
 use crate::socket::Socket;
 use crate::{Receiver, Sender};
@@ -57,7 +53,6 @@ pub struct Acceptor {
     for_joined: Arc<ServerConfig>,
     for_mirror: Option<Arc<ServerConfig>>,
     join_authority: Arc<JoinAuthority>,
-    claims: Claims,
     admissions: Arc<Admissions>,
 }
 
@@ -72,19 +67,12 @@ impl Acceptor {
         let join_authority = JoinAuthority::generate()?;
         Ok(Acceptor {
             for_nodes: offering(&[], identity.server_config()?),
-            for_joining: offering(&[ALPN_JOIN_WITH_CLAIMS, ALPN_JOIN], identity.server_config_for_anyone()?),
+            for_joining: offering(&[ALPN_JOIN], identity.server_config_for_anyone()?),
             for_joined: offering(&[ALPN_JOINED], identity.trusting_only(&join_authority.pem())?.server_config()?),
             for_mirror: None,
             join_authority: join_authority.into(),
-            claims: Claims::new(identity),
             admissions,
         })
-    }
-
-    /// The same acceptor, for the coordinator with this name, which stays the same across restarts.
-    #[must_use]
-    pub fn of_coordinator(self, name: &str) -> Self {
-        Acceptor { claims: self.claims.of_coordinator(name), ..self }
     }
 
     /// The same acceptor, which uses `config` for a caller whose first offer in ALPN is one of its protocols.
@@ -128,25 +116,15 @@ impl Acceptor {
     }
 
     async fn certify(&self, mut stream: Stream) -> Result<Caller, Error> {
-        let has_claims = has_claims(&stream);
-        let mut receiver = Receiver::new(&mut stream, GREETING_BYTES_MAX);
-        let JoinRequest { token, name, public_key } = receiver.receive().await?;
-        let shown = if has_claims { receiver.receive().await? } else { None };
-        let (claim, rank) = self.claims.renew(shown, &name, public_key.der_bytes());
-        let joined = Joined { token_id: token.id(), public_key: public_key.der_bytes().into(), rank };
+        let JoinRequest { token, label, public_key } = Receiver::new(&mut stream, GREETING_BYTES_MAX).receive().await?;
         // The token comes first, so that a stranger learns nothing of names, and gets no text of its own into the log.
-        let verdict = self.admissions.check_join(&name, &token, &joined).await;
-        let check_name = |()| workers::check_worker_name(&name).map_err(|error| Refusal::BadName(error.to_string()));
-        let answer: JoinAnswer = match verdict.and_then(check_name) {
-            Ok(()) => Ok(self.join_authority.certify(&name, &joined.unit(), &public_key, OffsetDateTime::now_utc())?),
+        let verdict = self.admissions.check_join(&label, &token).await;
+        let check_label = |()| workers::check_worker_name(&label).map_err(|error| Refusal::BadName(error.to_string()));
+        let answer: JoinAnswer = match verdict.and_then(check_label) {
+            Ok(()) => Ok(self.join_authority.certify(&label, &token.id(), &public_key, OffsetDateTime::now_utc())?),
             Err(refusal) => Err(refusal),
         };
-        let mut sender = Sender::new(&mut stream);
-        sender.queue(&answer)?;
-        if has_claims && answer.is_ok() {
-            sender.queue(&claim)?;
-        }
-        sender.flush().await?;
+        Sender::new(&mut stream).send(&answer).await?;
         match answer {
             Ok(_) => Ok(Caller::Certified),
             // Anyone can cause this, so it counts as a stranger's failed handshake, which floods no log.
@@ -168,9 +146,11 @@ impl Acceptor {
         } else if certified != hello.name {
             Err(format!("worker {} has the certificate of {certified:?}; drop --name, or give it its own", hello.name))
         } else {
-            let joined = has_joined.then(|| Joined::of(&link.peer));
-            let joined = joined.map(|it| Joined { rank: it.rank.filter(|_| self.claims.are_contested()), ..it });
-            match self.admissions.admit(&hello.name, joined) {
+            let token_id = has_joined.then(|| link.peer.unit.clone().unwrap_or_default());
+            match self.admissions.admit(&hello.name, token_id) {
+                Ok(admission) if has_joined => {
+                    Ok((Hello { name: name_of(&hello.name, &link.peer.public_key), ..hello }, admission))
+                }
                 Ok(admission) => Ok((hello, admission)),
                 Err(refusal) => Err(refusal.to_string()),
             }

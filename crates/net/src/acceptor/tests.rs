@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::fs;
 use std::path::Path;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tempfile::TempDir;
@@ -137,140 +137,57 @@ async fn the_certificate_and_not_the_hello_says_whether_a_worker_is_transient() 
 }
 
 #[tokio::test]
-async fn a_token_takes_no_name_that_is_in_use_revoked_or_malformed() {
+async fn a_token_takes_no_label_that_is_revoked_or_malformed() {
     let (rig, token) = Rig::new();
-    let (first, second) = (rig.joiner(), rig.joiner());
-    let _base = rig.dial(&rig.ordinary("base"), &hello("base")).await.unwrap();
-    let links = [rig.join(&first, "spot").await.unwrap(), rig.join(&first, "spot").await.unwrap()];
+    let name = rig.join(&rig.joiner(), "spot").await.unwrap().hello.name;
     rig.revoked.send_replace(["thief".to_owned()].into());
-    for (name, words) in
-        [("base", "in use"), ("spot", "in use"), ("thief", "revoked"), ("..", "URL"), (&token.id(), "join token")]
+    for (label, words) in
+        [("thief", "revoked"), ("..", "URL"), (&token.id(), "join token"), (&name, "cannot be a name")]
     {
-        assert_fails(rig.join(&second, name).await, words);
-    }
-    drop(links);
-    let freed_at = Instant::now();
-    let _successor = rig.join(&second, "spot").await.unwrap();
-    assert!(freed_at.elapsed() > Duration::from_secs(1), "the holder had no time to dial again");
-    // The first still holds a good certificate for that name.
-    assert_fails(rig.join(&first, "spot").await, "in use");
-}
-
-#[tokio::test]
-async fn a_joined_worker_keeps_its_name_at_a_coordinator_that_restarts() {
-    let (mut rig, _) = Rig::new();
-    let (owner, other) = (rig.joiner(), rig.joiner());
-    drop(rig.join(&owner, "spot").await.unwrap());
-    rig.restart();
-    let _earlier = rig.join(&other, "spot").await;
-    if let Err(error) = rig.join(&owner, "spot").await {
-        assert!(error.to_string().contains("in use"), "{error}");
-        panic!("another machine took the name");
+        assert_fails(rig.join(&rig.joiner(), label).await, words);
     }
 }
 
+/// At each restart another holder of the token comes first, under the same label. So does one that had the label earlier.
 #[tokio::test]
-async fn a_joined_worker_keeps_its_name_at_each_step_of_two_rotations() {
-    let (mut rig, _) = Rig::new();
-    let owner = rig.joiner();
-    drop(rig.join(&owner, "spot").await.unwrap());
-    for step in ROTATION.repeat(2) {
-        step(rig.operator.path()).unwrap();
-        rig.copy_authorities();
-        rig.restart();
-        let racer = rig.join(&rig.joiner(), "spot").await.unwrap();
-        let _link = rig.join(&owner, "spot").await.unwrap();
-        assert!(soon(racer.admission.until_shut_out()).await.contains("better claim"));
-    }
-}
-
-/// Whoever has stolen the coordinators' earlier key can make such claims.
-#[tokio::test]
-async fn a_claim_from_before_a_finished_rotation_takes_no_name() {
-    let (mut rig, _) = Rig::new();
-    let earlier = rig.joiner();
-    drop(rig.join(&earlier, "spot").await.unwrap());
-    ROTATION.iter().for_each(|step| step(rig.operator.path()).unwrap());
-    rig.copy_authorities();
-    rig.restart();
-    let _link = rig.join(&rig.joiner(), "spot").await.unwrap();
-    assert_fails(rig.join(&earlier, "spot").await, "in use");
-}
-
-async fn end_the_contest() {
-    tokio::time::pause();
-    tokio::time::advance(crate::claims::CONTEST_TIME).await;
-    tokio::time::resume();
-}
-
-/// Each takes the name in a coordinator's first minute, and the owner keeps it past that minute.
-#[tokio::test]
-#[should_panic(expected = "known issue: the former holder has the name")]
-async fn a_former_holder_takes_no_name_back_at_a_later_restart() {
+async fn no_token_takes_another_workers_name() {
     let (mut rig, _) = Rig::new();
     let (former, owner) = (rig.joiner(), rig.joiner());
     drop(rig.join(&former, "spot").await.unwrap());
-    rig.restart();
-    let link = rig.join(&owner, "spot").await.unwrap();
-    end_the_contest().await;
-    drop(link);
-    rig.restart();
-    let _link = rig.join(&owner, "spot").await.unwrap();
-    assert!(rig.join(&former, "spot").await.is_err(), "known issue: the former holder has the name");
-}
-
-#[tokio::test]
-async fn a_racer_gains_nothing_by_coming_first_at_every_restart() {
-    let (mut rig, _) = Rig::new();
-    let (owner, racer) = (rig.joiner(), rig.joiner());
-    drop(rig.join(&owner, "spot").await.unwrap());
-    for _ in 0..2 {
+    let name = rig.join(&owner, "spot").await.unwrap().hello.name;
+    assert_eq!(tutti_protocol::label_of(&name), Some("spot"));
+    let no_step: Step = |_| Ok(());
+    for step in [no_step; 2].into_iter().chain(ROTATION) {
+        step(rig.operator.path()).unwrap();
+        rig.copy_authorities();
         rig.restart();
-        let early = rig.join(&racer, "spot").await.unwrap();
-        let _link = rig.join(&owner, "spot").await.unwrap();
-        assert!(soon(early.admission.until_shut_out()).await.contains("better claim"));
-        assert_fails(rig.join(&racer, "spot").await, "in use");
+        let mut links = Vec::new();
+        for joiner in [&rig.joiner(), &owner, &former] {
+            links.push(rig.join(joiner, "spot").await.unwrap());
+        }
+        links.push(rig.dial(&rig.ordinary("spot"), &hello("spot")).await.unwrap());
+        assert_eq!([&*links[1].hello.name, &*links[3].hello.name], [&*name, "spot"]);
+        assert_eq!(BTreeSet::from_iter(links.iter().map(|link| &link.hello.name)).len(), 4);
+        for link in &links {
+            let shut_out = tokio::time::timeout(Duration::ZERO, link.admission.until_shut_out()).await;
+            assert!(shut_out.is_err(), "{shut_out:?}");
+        }
     }
 }
 
 #[tokio::test]
-async fn a_claim_takes_no_name_from_a_successor_or_at_another_coordinator_or_late() {
-    let (mut rig, _) = Rig::new();
-    let (first, successor) = (rig.joiner(), rig.joiner());
-    drop(rig.join(&first, "spot").await.unwrap());
-    end_the_contest().await;
-    drop(rig.join(&successor, "spot").await.unwrap());
-    rig.restart();
-    let _link = rig.join(&successor, "spot").await.unwrap();
-    assert_fails(rig.join(&first, "spot").await, "in use");
-
-    rig.restart();
-    rig.acceptor = rig.acceptor.clone().of_coordinator("another");
-    let _link = rig.join(&rig.joiner(), "spot").await.unwrap();
-    assert_fails(rig.join(&successor, "spot").await, "in use");
-
-    rig.restart();
-    let _link = rig.join(&rig.joiner(), "spot").await.unwrap();
-    end_the_contest().await;
-    assert_fails(rig.join(&successor, "spot").await, "in use");
-}
-
-#[tokio::test]
-async fn a_worker_joins_a_coordinator_that_knows_no_claims() {
-    let (mut rig, _) = Rig::new();
-    Arc::make_mut(&mut rig.acceptor.for_joining).alpn_protocols = vec![ALPN_JOIN.into()];
-    assert!(rig.join(&rig.joiner(), "spot").await.unwrap().hello.is_transient);
-}
-
-#[tokio::test]
-async fn an_ordinary_certificate_gets_its_name_back() {
-    let (rig, _) = Rig::new();
-    let joiner = rig.joiner();
-    let squatter = rig.join(&joiner, "base").await.unwrap();
-    let _owner = rig.dial(&rig.ordinary("base"), &hello("base")).await.unwrap();
-    assert!(soon(squatter.admission.until_shut_out()).await.contains("certificate for its name"));
-    drop(squatter);
-    assert_fails(rig.join(&joiner, "base").await, "in use");
+async fn a_joined_worker_that_is_revoked_by_its_name_or_its_label_stays_out_after_a_restart() {
+    for is_by_label in [false, true] {
+        let (rig, _) = Rig::new();
+        let link = rig.join(&rig.joiner(), "spot").await.unwrap();
+        rig.revoked.send_replace([if is_by_label { "spot".into() } else { link.hello.name.clone() }].into());
+        assert!(soon(link.admission.until_shut_out()).await.contains("revoked"));
+        assert_fails(rig.join(&rig.joiner(), "spot").await, "revoked");
+        for other in ["spo", "spot-2"] {
+            rig.join(&rig.joiner(), other).await.unwrap();
+        }
+        assert_eq!(rig.dial(&rig.ordinary("spot"), &hello("spot")).await.is_ok(), !is_by_label);
+    }
 }
 
 #[tokio::test]

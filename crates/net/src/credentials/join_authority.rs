@@ -28,16 +28,16 @@ impl JoinAuthority {
         self.0.pem()
     }
 
-    /// A certificate, as PEM, that names a worker. Its `unit` says how it joined.
-    pub fn certify(&self, name: &str, unit: &str, key: &PublicKey, now: OffsetDateTime) -> Result<String, Error> {
-        let mut params = worker_params(name);
+    /// A certificate, as PEM, with a worker's label. Its `unit` is the id of the token by which it joined.
+    pub fn certify(&self, label: &str, unit: &str, key: &PublicKey, now: OffsetDateTime) -> Result<String, Error> {
+        let mut params = worker_params(label);
         params.distinguished_name.push(DnType::OrganizationalUnitName, unit);
         params.not_after = now + JOINED_LIFETIME;
         Ok(params.signed_by(key, &self.0)?.pem())
     }
 }
 
-/// The public half of a joining worker's key. Nothing but this and the name is the worker's to choose, as it would be in
+/// The public half of a joining worker's key. Nothing but this and the label is the worker's to choose, as it would be in
 /// a signing request. TLS has the worker prove that it holds the private half.
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct PublicKey(Vec<u8>);

@@ -22,7 +22,7 @@ use super::certificate::Certificate;
 use super::error::Error;
 use super::files::{read, read_text, remove, write_private};
 use super::workers;
-use crate::{claims, tls};
+use crate::tls;
 
 /// How long an authority lasts, unless the operator says otherwise.
 pub const DAYS_DEFAULT: u16 = 5 * 365;
@@ -152,12 +152,6 @@ pub fn finish(dir: &Path) -> Result<(), Error> {
         ));
     }
     check_has_switched(dir)?;
-    let key_file = dir.join("coordinator/key.pem");
-    if let Ok(pem) = read_text(&key_file)
-        && let Some((key, _)) = pem.split_once(tls::EARLIER_KEY_LABEL)
-    {
-        write_private(&key_file, key)?;
-    }
     for authority in Authority::ALL {
         let trusted = read_text(&dir.join(authority.trust_files()[0]))?;
         trust(dir, authority, &trusted[trusted.rfind(BEGIN).unwrap_or(0)..])?;
@@ -182,10 +176,7 @@ fn sign_with_next(dir: &Path) -> Result<(), Error> {
         let signer = authority.signer(dir)?;
         match authority {
             Authority::Nodes => {
-                let mut coordinator =
-                    signer.certify_hosts(vec![COORDINATOR_NAME.into()], vec![ClientAuth, ServerAuth])?;
-                // A new cluster has no key yet, and a rotation must be able to replace a damaged one.
-                coordinator.key.extend(super::coordinator(dir).as_ref().map(claims::earlier_key_line));
+                let coordinator = signer.certify_hosts(vec![COORDINATOR_NAME.into()], vec![ClientAuth, ServerAuth])?;
                 coordinator.save_in(&dir.join("coordinator"))?;
                 workers::issue(dir, &workers::issued(dir)?)?;
             }

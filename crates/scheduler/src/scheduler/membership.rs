@@ -9,7 +9,7 @@ use crate::{Action, LinkId, Note};
 
 impl Scheduler {
     pub(super) fn on_joined(&mut self, link: LinkId, hello: Hello) {
-        match self.link_of(&hello.name) {
+        match self.workers.named(&hello.name).and_then(|id| self.workers[id].link) {
             Some(_) => self.rivals.add(link, hello),
             None => self.connect(link, &hello),
         }
@@ -17,7 +17,8 @@ impl Scheduler {
 
     /// Gives a name to a link, in place of any other.
     pub(super) fn connect(&mut self, link: LinkId, hello: &Hello) {
-        let id = self.workers.named(&hello.name).unwrap_or_else(|| {
+        let known = self.workers.named(&hello.name).or_else(|| self.workers.rename_predecessor(&hello.name));
+        let id = known.unwrap_or_else(|| {
             let is_involved = |id| self.queues.iter().flat_map(Queue::proving).any(|batch| batch.involves(id));
             let id = self.workers.add(&hello.name, is_involved, self.now, &self.config.tuning);
             self.queues.proving_mut().for_each(|batch| _ = batch.bytes_sent.remove(&id));

@@ -24,12 +24,12 @@ const SLOWNESS_NAMED: f32 = 3.0;
 impl Scheduler {
     /// The link of the worker of this name, if it is connected.
     pub fn link_of(&self, name: &str) -> Option<LinkId> {
-        self.workers[self.workers.named(name)?].link
+        self.workers[self.workers.called(name)?].link
     }
 
     /// Whether this worker has been drained, and has yet to say that it knows. Until it does, the drain ends with this term.
     pub fn is_unaware_of_drain(&self, name: &str) -> bool {
-        self.workers.named(name).is_some_and(|id| self.workers[id].is_draining && !self.workers[id].knows_of_drain)
+        self.workers.called(name).is_some_and(|id| self.workers[id].is_draining && !self.workers[id].knows_of_drain)
     }
 
     /// The fleet in a few numbers, as the clients of one queue see it. `None` if there is no such queue.

@@ -1,6 +1,7 @@
 //! Forgetting the workers that have gone for good, and giving their places in the list to new names.
 //!
 //! A worker that joined with a token is *transient*: its machine may go at any time, and its successor has another name.
+//! A new process has a new name too. It is taken for the absent worker with its label, if any, so a restart ends no quarantine.
 //!
 //! ```text
 //!            its link ends            a few seconds,                a new name comes, and no
@@ -16,6 +17,8 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
+
+use tutti_protocol::label_of;
 
 use super::worker::Quarantine;
 use super::{Health, Worker, WorkerId, Workers};
@@ -53,14 +56,36 @@ impl Offenders {
 
     /// Gives a worker that seems new its past offences, if it has any.
     fn recall(&mut self, worker: &mut Worker) {
-        if let Some(past) = self.0.iter().position(|it| it.name == worker.name).and_then(|index| self.0.remove(index)) {
+        if let Some(past) =
+            self.0.iter().position(|it| succeeds(&worker.name, &it.name)).and_then(|index| self.0.remove(index))
+        {
             (worker.boot, worker.quarantine) = (past.boot, past.quarantine);
             (worker.convictions, worker.suspensions) = (past.convictions, past.suspensions);
         }
     }
 }
 
+/// Whether a worker of this name goes on from the one of the `earlier` name.
+fn succeeds(name: &str, earlier: &str) -> bool {
+    name == earlier || label_of(name).is_some_and(|label| label_of(earlier) == Some(label))
+}
+
 impl Workers {
+    /// Gives a joined worker's new name to an absent worker with the same label, if there is one.
+    pub fn rename_predecessor(&mut self, name: &str) -> Option<WorkerId> {
+        let id = self.ids().find(|&id| self[id].link.is_none() && succeeds(name, &self[id].name))?;
+        let earlier = std::mem::replace(&mut self[id].name, name.into());
+        self.by_name.remove(&earlier);
+        self.by_name.insert(self[id].name.clone(), id);
+        Some(id)
+    }
+
+    /// The worker that an operator means: the one of this name, or else the only connected one with this label.
+    pub fn called(&self, name: &str) -> Option<WorkerId> {
+        let mut labelled = self.ids().filter(|&id| self[id].link.is_some() && label_of(&self[id].name) == Some(name));
+        self.named(name).or_else(|| labelled.next().filter(|_| labelled.next().is_none()))
+    }
+
     /// Adds a worker with a new name. It gets a free place in the list if there is one that no batch `is_involved` with.
     pub fn add(
         &mut self,
