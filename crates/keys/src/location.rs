@@ -24,8 +24,12 @@ const REQUEST_TIME_MAX: &str = "1h";
 const ERROR_PAGE_BYTES_MAX: usize = 2 << 10;
 /// A read that brings nothing for this long is tried again. A key store gives up sooner by itself, to ask another mirror.
 const READ_SILENCE_MAX: Duration = Duration::from_secs(45);
-const FORBIDDEN_READ_ADVICE: &str = "S3, and a CDN in front of it, also give this answer for a file that is merely \
-    absent, unless the reader has s3:ListBucket. Allow that, beside s3:GetObject. The server said: ";
+/// The answer to a `HEAD` has no page, so this names both causes.
+const FORBIDDEN_READ_ADVICE: &str = "check the credentials. If they are right: S3, and a CDN in front of it, also give this \
+    answer for a file that is merely absent, unless the reader has s3:ListBucket. Allow that, beside s3:GetObject. The server said: ";
+const WRONG_CREDENTIALS_CODES: [&str; 3] = ["InvalidAccessKeyId", "SignatureDoesNotMatch", "RequestTimeTooSkewed"];
+const WRONG_CREDENTIALS_ADVICE: &str = "the store does not accept the request's signature. Check AWS_ACCESS_KEY_ID, \
+    AWS_SECRET_ACCESS_KEY, the region and this machine's clock. The server said: ";
 /// If one of these options is set, the S3 client does not fall back to the machine's own role.
 #[cfg(feature = "s3")]
 const CREDENTIAL_OPTIONS: [&str; 5] = [
@@ -198,8 +202,15 @@ impl HttpService for Client {
         {
             page.extend(chunk.iter().take(ERROR_PAGE_BYTES_MAX - page.len()));
         }
-        let advice = if is_read && head.status == StatusCode::FORBIDDEN { FORBIDDEN_READ_ADVICE } else { "" };
-        Ok(HttpResponse::from_parts(head, format!("{advice}{}", String::from_utf8_lossy(&page)).into()))
+        let page = String::from_utf8_lossy(&page);
+        let advice = match head.status {
+            StatusCode::FORBIDDEN if WRONG_CREDENTIALS_CODES.iter().any(|code| page.contains(code)) => {
+                WRONG_CREDENTIALS_ADVICE
+            }
+            StatusCode::FORBIDDEN if is_read => FORBIDDEN_READ_ADVICE,
+            _ => "",
+        };
+        Ok(HttpResponse::from_parts(head, format!("{advice}{page}").into()))
     }
 }
 

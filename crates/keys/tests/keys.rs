@@ -479,6 +479,14 @@ async fn a_refused_read_names_the_permission_that_may_be_missing() {
 }
 
 #[tokio::test]
+async fn a_wrong_secret_is_not_put_down_to_a_permission() {
+    let store =
+        KeyStore::open(&serve_page("403 Forbidden", "<Error><Code>SignatureDoesNotMatch</Code></Error>")).unwrap();
+    let refused = store.ensure_vacant().await.unwrap_err().to_string();
+    assert!(refused.contains("AWS_SECRET_ACCESS_KEY") && !refused.contains("s3:ListBucket"), "{refused}");
+}
+
+#[tokio::test]
 async fn a_file_with_no_length_is_read_whole_or_not_at_all() {
     for (rest, expected) in [
         ("\r\nbytes", Some("bytes")),
@@ -502,12 +510,20 @@ async fn a_file_with_no_length_is_read_whole_or_not_at_all() {
 
 /// The URL of a server that gives every request this status.
 fn serve_only(status: &'static str) -> String {
+    serve_page(status, "")
+}
+
+fn serve_page(status: &'static str, page: &'static str) -> String {
     let listener = TcpListener::bind("127.0.0.1:0").unwrap();
     let url = format!("http://{}", listener.local_addr().unwrap());
     std::thread::spawn(move || {
         for mut stream in listener.incoming().flatten() {
             BufReader::new(&stream).lines().map_while(Result::ok).find(String::is_empty);
-            let _ = write!(stream, "HTTP/1.1 {status}\r\nContent-Length: 0\r\nConnection: close\r\n\r\n");
+            let _ = write!(
+                stream,
+                "HTTP/1.1 {status}\r\nContent-Length: {}\r\nConnection: close\r\n\r\n{page}",
+                page.len()
+            );
         }
     });
     url
