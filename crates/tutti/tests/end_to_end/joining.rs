@@ -12,9 +12,10 @@ async fn a_joined_worker_proves_and_comes_back_until_its_token_is_taken_off_the_
     let token = Token::add(&cluster, "spot");
     let first = token.start_worker(&cluster, "spot-1", "first");
     until_alive(&cluster, &[("spot-1", true), ("worker-0", false)]).await;
-    for name in ["spot-1", "worker-0"] {
-        token.start_worker(&cluster, name, &format!("second-{name}")).until_logged("is in use", 1).await;
-    }
+    let namesakes = ["spot-1", "worker-0"].map(|name| token.start_worker(&cluster, name, &format!("second-{name}")));
+    until_alive(&cluster, &[("spot-1", true), ("spot-1", true), ("worker-0", false), ("worker-0", true)]).await;
+    assert!(!cluster.log("worker-0").contains("disconnected"), "{}", cluster.log("worker-0"));
+    drop(namesakes);
     cluster.end("worker-0", Signal::KILL).await;
     cluster.prove(1).await;
     assert!(!first.log().contains("disconnected"), "{}", first.log());
@@ -112,6 +113,19 @@ async fn a_secret_or_a_mistyped_id_is_not_taken_for_a_name_to_revoke() {
 }
 
 #[tokio::test]
+async fn a_joined_worker_is_drained_and_revoked_by_its_label() {
+    let cluster = Cluster::start(&format!("{TINY} --workers 1")).await;
+    let token = Token::add(&cluster, "spot");
+    let [drained, revoked] = ["drained", "revoked"].map(|label| token.start_worker(&cluster, label, label));
+    until_alive(&cluster, &[("drained", true), ("revoked", true), ("worker-0", false)]).await;
+    succeeds_once_answered(&mut cluster.tutti("drain drained"));
+    eventually("the drained worker ends", async || has_ended(drained.process.0.id())).await;
+    succeeds_once_answered(&mut cluster.tutti("revoke revoked"));
+    revoked.until_logged("revoked for good", 1).await;
+    until_alive(&cluster, &[("worker-0", false)]).await;
+}
+
+#[tokio::test]
 async fn joined_workers_that_have_gone_leave_no_trace() {
     let cluster = Cluster::start(&format!("{TINY} --workers 1")).await;
     let token = Token::add(&cluster, "spot");
@@ -183,12 +197,12 @@ fn copy_authorities(cluster: &Cluster) {
     tutti_net::credentials::write_private(&cluster.dir().join("image/worker/ca.pem"), &text).unwrap();
 }
 
-/// Waits until just these workers are alive. Each comes with whether it is transient.
+/// Waits until just these workers are alive. Each has its name or its label, and whether it is transient.
 async fn until_alive(cluster: &Cluster, expected: &[(&str, bool)]) {
     eventually(&format!("the workers are {expected:?}"), async || {
         let workers = cluster.client.snapshot().await.unwrap().workers;
-        let mut alive =
-            Vec::from_iter(workers.iter().filter(|it| it.state.is_alive()).map(|it| (&*it.name, it.transient)));
+        let alive = workers.iter().filter(|it| it.state.is_alive());
+        let mut alive = Vec::from_iter(alive.map(|it| (it.name.split('~').next().unwrap(), it.transient)));
         alive.sort_unstable();
         alive == expected
     })
