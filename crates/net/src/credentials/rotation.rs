@@ -22,7 +22,6 @@ use super::certificate::Certificate;
 use super::error::Error;
 use super::files::{read, read_text, remove, write_private};
 use super::workers;
-use crate::tls;
 
 /// How long an authority lasts, unless the operator says otherwise.
 pub const DAYS_DEFAULT: u16 = 5 * 365;
