@@ -42,4 +42,6 @@ and promise 132 lets no token take it from the successor. A longer contest only 
 
 **Cause.** A name that is taken in such a minute keeps its low rank for as long as its link lasts.
 
-**Still open.** No fix was tried. The worker could join again once that minute is over, but a handshake at such a time would have to fit its budget of bytes. The expected failure is `a_former_holder_takes_no_name_back_at_a_later_restart`.
+**Fix.** The claims are gone, with their ranks, their minute and their key. [A name now follows from the worker's key](../joined-names.md), so there is nothing to race for. That also ends the limit on a worker that comes late.
+
+**Test.** `no_token_takes_another_workers_name` replaces the tests that this page names.

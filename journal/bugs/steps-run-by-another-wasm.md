@@ -36,5 +36,13 @@ has saved is proven under the set that it was saved with.
 
 **Test.** The same end-to-end test, and `two_earlier_sets_that_differ_only_in_their_wasm_share_no_batch`.
 
-**Still open.** An earlier release packs the same bytes for both sets. So if only one set is in service, no reader can tell that a batch was meant for the other.
-The expected failure is `steps_that_an_earlier_release_packed_run_under_no_other_wasm`.
+## Only one such set is in service
+
+An earlier release packs the same bytes for both sets, so no reader can tell that a batch was meant for the other. But only a batch that leaves its steps to the cluster depends on the wasm. A batch of hints does not.
+
+**Fix.** Under keys with no mark of vetting, `pack` runs the steps itself, and the cluster refuses a batch of steps: with 422 at its upload, or at its witness if it was saved earlier.
+That replaces the comparison of two sets, above. Refusing such keys altogether was the other choice, but would have forced a new verifier on a rollup whose keys are sound.
+
+**Cost.** With such keys, the client computes the witness until new keys are made.
+
+**Test.** `steps_are_run_by_no_wasm_that_their_batch_does_not_name`.
