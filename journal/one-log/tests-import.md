@@ -12,3 +12,6 @@
 | `formats.rs`: `a_later_format_is_refused_even_by_a_coordinator_that_runs` | For old data, `refusals::a_halt_an_unfinished_restore_and_an_unknown_format_are_refused` |
 | `formats.rs`: `a_ledger_from_before_queues_is_refused_and_left_as_it_was`, `the_file_of_a_refused_embedded_ledger_is_not_written` | `whole::a_backup_from_before_queues_becomes_the_queue_default` has the refusals. Files are opened only to be read, and `whole::an_embedded_ledger_opens_whole` compares their digests. No test has an etcd file from before queues |
 | `formats.rs`: `a_backup_from_before_queues_carries_its_outcomes_revocations_and_chain_over` | `pinned::a_backup_from_before_queues_carries_its_revocations_and_its_chain_over`, `stored::before_queues` |
+| `stored::circom::two_earlier_sets_that_differ_only_in_their_wasm_share_no_batch` | The cluster runs no steps under such keys, so both may be in service. `of_two_earlier_sets_that_differ_only_in_their_wasm_neither_judges_the_others_batch`, and circom's `steps_are_run_by_no_wasm_that_their_batch_does_not_name` |
+| `stored::circom::doubtful_keys_enter_service_only_by_force_and_each_batch_is_run_by_its_own_wasm` | `unsound_keys_enter_no_service_and_each_batch_is_run_by_its_own_wasm` has all but the refusals of such a pair of sets, which are gone for the same reason |
+| `stored::circom::earlier_keys_wait_for_the_key_store_only_until_they_are_vetted_once` | `earlier_keys_need_the_key_store_only_until_they_are_vetted_once`. **It is weaker:** keys are vetted as they are opened, so a coordinator whose first keys lack a file now exits, where it used to start and refuse batches |

@@ -56,22 +56,13 @@ fn keys_for_a_gadget_of_bn254s_on_bls12_381_get_no_contract() {
 }
 
 #[tokio::test]
-async fn doubtful_keys_enter_service_only_by_force_and_each_batch_is_run_by_its_own_wasm() {
+async fn unsound_keys_enter_no_service_and_each_batch_is_run_by_its_own_wasm() {
     let cluster = Cluster::start_in(folder(), "--workers 1").await;
     let run = |args: &str| cluster.tutti(args);
     fails_saying(&mut run("queue add crossed"), "`step_out.count` the next one's");
     fails_saying(&mut run("queue add gadget"), "circomlib's Poseidon");
     fails_saying(&mut run("keys add gadget"), "circomlib's Poseidon");
     fails_saying(&mut run("keys add crossed"), "`step_out.count` the next one's");
-    fails_saying(&mut run("keys add strict"), "another wasm");
-    succeeds(&mut run("keys add strict --force"));
-    fails_saying(&mut run("keys switch strict"), "another wasm");
-    let status = String::from_utf8(run("status").output().unwrap().stdout).unwrap();
-    assert!(status.contains("wasm"), "{status}");
-    succeeds(&mut run("keys remove strict"));
-    succeeds(&mut run("queue remove default"));
-    fails_saying(&mut run("queue add default --keys-folder strict"), "another wasm");
-    succeeds(&mut run("queue add default --keys-folder first"));
 
     compiler::compile_changed("ratio", &[("input a, b;", "input a, b; assert(a != 8);")], cluster.dir());
     succeeds(&mut run("setup --keys keys/v2 --circuit ratio.r1cs --steps 2 --insecure-test-keys"));
@@ -102,14 +93,16 @@ fn keys_whose_fields_come_out_with_other_names_still_pass_their_audit() {
 }
 
 #[tokio::test]
-async fn two_earlier_sets_that_differ_only_in_their_wasm_share_no_batch() {
+async fn of_two_earlier_sets_that_differ_only_in_their_wasm_neither_judges_the_others_batch() {
     let cluster = Cluster::start_in(folder(), "--workers 1").await;
     let steps = r#"{"step_in": [1], "steps": [{"a": 8, "b": 2, "step_out": [5]}]}"#;
     fs::write(cluster.dir().join("steps.json"), steps).unwrap();
-    succeeds(&mut cluster.tutti("keys add strict --force")); // As the earlier program did unasked.
-    succeeds(&mut cluster.tutti("circom pack steps.json --keys keys/strict --out batch"));
-    let submitted = cluster.tutti("submit batch --wait").output().unwrap();
-    assert!(!submitted.status.success(), "the other set's wasm ran the batch");
+    succeeds(&mut cluster.tutti("keys add strict"));
+    // A batch for these keys cannot name its wasm, so the packer runs the steps, and the cluster runs none.
+    fails_saying(&mut cluster.tutti("circom pack steps.json --keys keys/strict --out batch"), "an assertion failed");
+    succeeds(&mut cluster.tutti("circom pack steps.json --keys keys --out batch"));
+    succeeds(&mut cluster.tutti("keys switch strict"));
+    succeeds(&mut cluster.tutti("submit batch --wait"));
 }
 
 #[tokio::test]
@@ -142,7 +135,7 @@ async fn a_batch_for_crossed_keys_gets_no_proof_even_if_it_was_packed_or_saved_e
 }
 
 #[tokio::test]
-async fn earlier_keys_wait_for_the_key_store_only_until_they_are_vetted_once() {
+async fn earlier_keys_need_the_key_store_only_until_they_are_vetted_once() {
     let dir = folder();
     fs::write(dir.path().join("steps.json"), r#"{"step_in": [1], "steps": [{"a": 8, "b": 2}]}"#).unwrap();
     succeeds(&mut tutti(dir.path(), "circom pack steps.json --keys keys --out batch"));
@@ -151,9 +144,9 @@ async fn earlier_keys_wait_for_the_key_store_only_until_they_are_vetted_once() {
     let names = dir.path().join("keys/objects").join(manifest["assets"]["names-0"].as_str().unwrap());
     let aside = dir.path().join("names");
     fs::rename(&names, &aside).unwrap();
-    let mut cluster = Cluster::start_in(dir, "--workers 1").await;
-    fails_saying(&mut cluster.tutti("submit batch --timeout 3"), "until they are vetted");
+    fails_saying(&mut tutti(dir.path(), "up --dir . --workers 1"), "cannot read the circuit's file `names-0`");
     fs::rename(&aside, &names).unwrap();
+    let mut cluster = Cluster::start_in(dir, "--workers 1").await;
     succeeds(&mut cluster.tutti("submit batch --wait"));
 
     cluster.end("coordinator-0", Signal::TERM).await;
