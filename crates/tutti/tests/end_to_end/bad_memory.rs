@@ -6,6 +6,7 @@ use std::os::unix::fs::FileExt;
 use ark_ff::PrimeField;
 use procfs::process::{MMPermissions, Process};
 use rustix::process::{Pid, Signal, kill_process};
+use tutti_circuit::batch::without_checksum;
 use tutti_client::State;
 
 use crate::on_chain::unhex;
@@ -63,7 +64,7 @@ async fn a_bad_bit_in_a_batch_does_not_fail_it() {
         cluster.end(&worker, Signal::KILL).await;
     }
     let id = cluster.submit(1).await;
-    let batch = std::fs::read(cluster.dir().join("batch")).unwrap();
+    let batch = without_checksum(&std::fs::read(cluster.dir().join("batch")).unwrap());
     flip_in_leader(&cluster, &batch[batch.len() - 64..]).await;
     cluster.names("worker").iter().for_each(|worker| cluster.restart(worker, &[]));
     cluster.proof(id).await;
@@ -78,7 +79,7 @@ async fn a_bad_bit_in_a_free_public_input_is_not_published() {
         cluster.end(&worker, Signal::KILL).await;
     }
     let id = cluster.submit(1).await;
-    let batch = std::fs::read(cluster.dir().join("batch")).unwrap();
+    let batch = without_checksum(&std::fs::read(cluster.dir().join("batch")).unwrap());
     let point = &batch[batch.len() - 32..];
     flip_in_leader(&cluster, point).await;
     cluster.names("worker").iter().for_each(|worker| cluster.restart(worker, &[]));

@@ -9,6 +9,7 @@ use std::path::Path;
 use revm::primitives::U256;
 use rustix::process::Signal;
 use serde_json::{Value, json};
+use tutti_circuit::batch::without_checksum;
 
 use crate::on_chain::{Chain, SpecId, compile, deploy_verifier, receipt, unhex};
 use crate::support::*;
@@ -41,8 +42,9 @@ async fn a_published_circuit_is_split_over_workers_that_fail() {
     // `pack` refuses a bad witness, so these two are made by hand. The coordinator confirms each fault itself.
     let reason = cluster.failure(submit(&cluster, &with_last_slice_of(&first, &second), "swapped").await).await;
     assert!(reason.contains("must be a copy of"), "{reason}");
-    let mut flipped = first.clone();
-    flipped[first.len() - last_slice_bytes(&first)] ^= 1;
+    let mut flipped = without_checksum(&first);
+    let last_slice = flipped.len() - last_slice_bytes(&first);
+    flipped[last_slice] ^= 1;
     let reason = cluster.failure(submit(&cluster, &flipped, "flipped").await).await;
     assert!(reason.contains("slice 6"), "{reason}");
 
@@ -97,7 +99,7 @@ async fn an_invalid_batch_fails_while_the_key_store_is_down() {
     eventually("the coordinator has the slices' files", async || (0..slices).all(has_copy)).await;
     std::fs::rename(cluster.dir().join("keys/objects"), cluster.dir().join("hidden")).unwrap();
 
-    let mut batch = std::fs::read(cluster.dir().join("batch")).unwrap();
+    let mut batch = without_checksum(&std::fs::read(cluster.dir().join("batch")).unwrap());
     batch[LENGTHS_OFFSET + 4 * slices + 31] ^= 1;
     let reason = cluster.failure(cluster.client.submit(batch.into(), "bad").await.unwrap().batch_id).await;
     assert!(reason.contains("slice"), "{reason}");
@@ -122,7 +124,7 @@ async fn a_running_cluster_goes_over_to_a_circom_circuit_with_its_files_fetched_
     std::fs::rename(&hidden, &objects).unwrap();
 
     // The leader checks a bad batch against the new circuit. The last byte of the first public input is changed.
-    let mut batch = std::fs::read(cluster.dir().join("batch")).unwrap();
+    let mut batch = without_checksum(&std::fs::read(cluster.dir().join("batch")).unwrap());
     let slices = cluster.client.status().await.unwrap().circuit.unwrap().shape.active as usize;
     batch[LENGTHS_OFFSET + 4 * slices + 31] ^= 1;
     let reason = cluster.failure(cluster.client.submit(batch.into(), "bad").await.unwrap().batch_id).await;
@@ -500,7 +502,7 @@ fn last_slice_bytes(batch: &[u8]) -> usize {
 }
 
 fn with_last_slice_of(batch: &[u8], other: &[u8]) -> Vec<u8> {
-    let bytes = last_slice_bytes(other);
+    let (bytes, [batch, other]) = (last_slice_bytes(other), &[batch, other].map(without_checksum));
     let mut mixed = [&batch[..batch.len() - last_slice_bytes(batch)], &other[other.len() - bytes..]].concat();
     mixed[LENGTHS_OFFSET + 4 * 6..][..4].copy_from_slice(&(bytes as u32).to_be_bytes());
     mixed

@@ -678,13 +678,13 @@ async fn a_piped_batch_that_gets_a_400_is_kept_unless_a_coordinator_calls_it_mal
     let cluster = Cluster::start(&format!("{TINY} --workers 1")).await;
     let (dir, batch) = (Folder::new(), cluster.dir().join("junk"));
     fs::write(&batch, "junk").unwrap();
-    let submit = |url: &str, words: &str| {
-        let args = format!("submit - --url {url} --token {} --timeout {}", cluster.token(), PATIENCE.as_secs());
+    let submit = |url: &str, seconds: u64, words: &str| {
+        let args = format!("submit - --url {url} --token {} --timeout {seconds}", cluster.token());
         fails_saying(tutti(dir.path(), &args).stdin(File::open(&batch).unwrap()), words);
         Vec::from_iter(contents(dir.path()).into_values())
     };
-    assert!(submit(cluster.url(), "malformed").is_empty());
-    assert_eq!(submit(&gateway_that_refuses("header too large"), "400: header too large"), [b"junk"]);
+    assert!(submit(cluster.url(), PATIENCE.as_secs(), "malformed").is_empty());
+    assert_eq!(submit(&gateway_that_refuses("header too large"), 3, "no coordinator answered"), [b"junk"]);
 }
 
 #[test]

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 
 use rustix::process::Signal;
+use tutti_circuit::batch::without_checksum;
 use tutti_client::State;
 
 use crate::support::*;
@@ -149,7 +150,9 @@ async fn a_batch_that_is_invalid_or_crashes_or_hangs_gets_its_id_at_the_seal_and
 #[tokio::test]
 async fn after_a_lost_connection_only_the_part_that_differs_is_worked_on_again() {
     let cluster = start("").await;
-    let mut batch = cluster.generate_early(1, Poison::Harmless);
+    let early = cluster.generate_early(1, Poison::Harmless);
+    let (marker, packed) = early.split_at(8);
+    let mut batch = [marker, &without_checksum(packed)].concat();
     let send_again = async |upload: Upload, batch: &[u8]| {
         drop(upload);
         uploads_are_open(&cluster, 0).await;
@@ -253,8 +256,8 @@ async fn a_client_streams_payments_past_a_killed_leader_and_a_paused_one() {
     let flags = "--circuit payments --slices 4 --rows-log2 15 --coordinators 3 --log-level debug";
     let mut cluster = Cluster::start(flags).await;
     let batch = cluster.generate(1);
-    // The last four bytes end the batch.
-    let (middle, end) = (batch.len() * 3 / 4, batch.len() - 4);
+    // Four bytes and the checksum end the batch.
+    let (middle, end) = (batch.len() * 3 / 4, batch.len() - 4 - 32);
 
     // The answer to a malformed batch does not wait for its end, and reaches a client that goes on sending.
     for coordinator in cluster.names("coordinator") {

@@ -59,7 +59,7 @@ async fn no_batch_replaces_a_file_of_a_ledger_or_its_archive() {
     cluster.submit(2).await;
     let dir = cluster.stop(Signal::TERM).await;
     // The archive has the body of the batch that waits.
-    spares_all_in(dir.path(), &[PACK], |path, bytes| !path.ends_with("batch") && bytes.starts_with(b"tutti/b1"));
+    spares_all_in(dir.path(), &[PACK], |path, bytes| !path.ends_with("batch") && bytes.starts_with(b"tutti/b2"));
     spares_all_in(dir.path(), &[PACK], |path, _| !path.ends_with("batch"));
 }
 

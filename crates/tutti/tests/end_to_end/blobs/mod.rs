@@ -13,6 +13,7 @@ use std::process::Stdio;
 use ark_ff::{BigInteger, PrimeField};
 use revm::primitives::U256;
 use serde_json::{Value, json};
+use tutti_circuit::batch::without_checksum;
 use tutti_payments::{BLOB_BYTES, BLOBS_MAX, Blobs, RECORD_BITS, RECORDS_PER_BLOB, decode_blobs, encode_blobs};
 
 use self::anvil::{Anvil, Refused, Transaction};
@@ -162,6 +163,7 @@ fn payments_hashes(receipt: &Receipt) -> [[u8; 32]; 2] {
 
 /// The same batch, but ending with the point of these blobs.
 fn at_point(batch: &[u8], blobs: &Blobs) -> Vec<u8> {
+    let batch = without_checksum(batch);
     [&batch[..batch.len() - 32], &blobs.point()].concat()
 }
 
