@@ -17,6 +17,9 @@ Syncing them only when this call made them is wrong: a second writer can find a 
 | `O_TMPFILE` and `linkat` | NFS lacks it, so the named partial file would have to stay as a second path |
 | Partial files in one folder of their own | The write then touches two folders, and its object's folder can be removed under it. A partial file beside the object keeps that folder from being empty |
 
+**A folder that was just copied is synced before its first write.** Otherwise a power cut could take old entries from the archive and a mirror at once. The sync covers the files that changed in the last five minutes,
+and begins at the first read, so that a standby has finished before its takeover. One `syncfs` waits for every other program's writes, so it is used only beyond 4,096 such files, as after an import.
+
 A delete is not synced. A body has up to a thousand chunks, and their syncs would compete with the next save. An object that a power cut brings back is swept again.
 
 ## The bucket

@@ -20,12 +20,12 @@ Files are in `crates/tutti/tests/end_to_end`, unless a path says otherwise. A te
 | `archive_outages::a_leader_that_alone_loses_its_archive_…` | The same name. It waits for `/readyz`, since the gauge `tutti_archive_behind` is gone |
 | `epochs::a_ticket_is_not_used_again_even_with_no_archive` | `epochs::a_ticket_is_not_used_again_even_if_every_copy_goes_back` |
 | `five_members::with_one_machine_dead_others_restart_and_batches_go_on` | `members::with_one_machine_of_five_dead_others_restart_and_batches_go_on` |
-| `ledger_trouble::with_one_member_down_and_a_second_restarted_…` | The same name, in `members` |
+| `ledger_trouble::with_one_member_down_and_a_second_restarted_…` | `members::with_one_member_down_and_a_second_restarted_the_errors_lead_to_the_one_to_start`. **Weaker:** a coordinator's 503 names `tutti ledger status`, and only that names the member |
 | `ledger_trouble::saved_batches_outlast_a_disk_that_another_program_fills_…`, `with_the_ledgers_disk_full_…` | The same names, in `full_disks`. The disk has 208 MiB in place of 16, for the reserve |
 | `ledger_trouble::an_etcd_whose_files_the_guard_cannot_read_is_refused` | etcd is gone. `ledger_commands::each_removed_flag_is_refused_with_advice_from_any_source` |
 | `ledger_trouble::no_id_is_told_while_one_member_has_the_body_and_a_stopped_member_shows_at_once` | `ledger_trouble::no_id_is_told_while_only_one_mirror_has_the_batch`, `members::a_stopped_member_shows_in_the_status`. **Weaker:** a stopped member shows within the leader's next poll, with the age of its last answer, and not at once |
 | `lost_disks::a_replicated_ledger_that_has_gone_back_with_all_its_coordinators_loses_nothing`, `…_reuses_no_id_before_its_first_worker_comes`, `a_lone_coordinator_with_an_old_or_a_new_disk_loses_nothing` | `lost_disks::mirrors_that_all_go_back_lose_nothing_and_reuse_no_id`, `an_archive_that_goes_back_…`, and the empty disks of `archive` |
-| `old_ledger::standbys_stop_a_forgetful_leader_from_giving_out_a_published_id_again` | `old_ledger::a_standby_stops_forgetful_copies_from_giving_out_a_published_id_again` |
+| `old_ledger::standbys_stop_a_forgetful_leader_from_giving_out_a_published_id_again` | `old_ledger::a_standby_that_remembers_refills_copies_that_have_all_gone_back`, `a_standby_that_wakes_after_the_others_have_gone_on_without_a_batch_halts_them` |
 | `old_ledger::a_coordinator_remembers_an_unproven_id_across_its_own_crash`, `coordinators_remember_a_revocation_across_their_own_crash` | A mirror remembers, and nothing halts: `lost_disks::an_archive_that_goes_back_loses_nothing_and_reuses_no_id`. With the mirrors too: `marks::a_mark_halts_a_ledger_whose_every_copy_has_gone_back_until_it_is_restored`. The check of a queue's token is in `old_ledger` |
 | `old_ledger::a_revocation_that_is_listed_after_a_restore_outlasts_the_coordinators` | `restores::a_restored_ledger_keeps_its_proofs_…`: an abandoned revocation returns in the log |
 | `old_ledger::an_old_embedded_ledger_is_refused_and_a_new_one_must_be_deliberate` | `archive::up_takes_no_empty_folder_…`, `marks::a_mark_halts_…` |
@@ -37,6 +37,9 @@ Files are in `crates/tutti/tests/end_to_end`, unless a path says otherwise. A te
 | `pruning::old_outcomes_go_under_load_while_leaders_die` | Pruning is gone. `long_log::packed_outcomes_and_keys_outlast_dying_leaders_and_every_mirror` |
 | `pruning::`, the other five | Pruning, `--keep-outcomes` and etcd's memory are gone |
 | `separate_ledgers::workers_serve_one_ledger_whichever_they_reach_first`, `a_new_worker_serves_a_replicated_ledger_only_if_most_of_its_coordinators_keep_it` | `separate_ledgers::workers_serve_the_ledger_of_most_coordinators_whichever_they_reach_first`. The status no longer says which other ledger a worker serves |
+| `separate_ledgers::a_stray_ledger_that_no_worker_reaches_denies_no_batch`, `a_stray_ledger_with_ids_of_its_own_denies_no_batch` | `separate_ledgers::a_stray_ledger_neither_denies_nor_takes_a_batch_of_a_client_that_names_its_own`. A missing flag no longer makes a stray: that takes a second `init`. **Weaker:** such a ledger answers 404 to a client that names no ledger |
+| `credentials::the_ledger_of_a_coordinator_that_is_no_longer_trusted_holds_no_worker` | Gone: workers put no ledger first, and serve that of most of their list. `restores::running_workers_serve_a_ledger_whose_ids_carry_on_with_no_backup` |
+| `ledger_trouble::a_coordinator_that_is_cut_off_…` | The same name. The workers resume only after the wait has ended, since a coordinator without its archive now serves a proof that is published |
 | `separate_ledgers::an_older_ledger_that_was_never_used_takes_no_worker` | Gone: workers do not compare ledgers' ages |
 | `separate_ledgers::one_coordinator_of_a_ledger_that_came_back_from_its_archive_is_enough` | Given up: most coordinators must run. `ledger_commands::one_coordinator_goes_on_alone_only_once_the_others_are_declared_lost` |
 | `separate_ledgers::a_lone_coordinator_with_a_new_disk_still_has_its_batches` | `archive::a_folder_gives_any_number_of_coordinators_their_ledger_back` |

@@ -4,7 +4,7 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::{Result, bail};
-use tutti_client::{Client, Url};
+use tutti_client::{Client, LedgerId, Url};
 
 use crate::description::Description;
 use crate::files;
@@ -41,6 +41,9 @@ pub struct Api {
     /// The authority to trust for https URLs: `api-ca.pem` among the credentials [default: the system's]
     #[arg(long, value_name = "FILE")]
     ca: Option<PathBuf>,
+    /// Ask only coordinators of the ledger with this id, which `tutti status` shows
+    #[arg(long, value_name = "ID")]
+    ledger_id: Option<LedgerId>,
 }
 
 /// For a question that a person is waiting on.
@@ -52,7 +55,9 @@ impl Connection {
     /// A client that keeps trying for `patience`, unless --timeout says otherwise.
     pub fn client(&self, patience: Duration) -> Result<Client> {
         let client = if self.api.url.is_empty() {
-            Description::read(&self.dir.clone().unwrap_or_else(|| ".".into()))?.client()?
+            Description::read(&self.dir.clone().unwrap_or_else(|| ".".into()))?
+                .client()?
+                .with_ledger(self.api.ledger_id)
         } else {
             self.api.client()?
         };
@@ -71,7 +76,7 @@ impl Connection {
 impl Api {
     pub fn client(&self) -> Result<Client> {
         let ca_pem = self.ca.as_deref().map(files::read_text).transpose()?.map(String::into_bytes);
-        Ok(Client::new(self.url.clone(), &self.token()?, ca_pem.as_deref())?)
+        Ok(Client::new(self.url.clone(), &self.token()?, ca_pem.as_deref())?.with_ledger(self.ledger_id))
     }
 
     fn token(&self) -> Result<String> {

@@ -99,13 +99,13 @@ fn alternatives(command: &str, flag: &str) -> &'static [&'static str] {
             | "chain-id" | "blobs" | "steps" | "workers" | "threads" | "worker-memory" | "coordinators" | "members"
             | "sizes" | "accounts-max" | "api-tls" | "coordinator-flag" | "worker-flag" | "fault" | "zones"
             | "spot-percent",
-        ) => &["url"],
-        ("export-verifier", "dir") => &["url", "keys", "key"],
+        ) => &["url", "ledger-id"],
+        ("export-verifier", "dir") => &["url", "ledger-id", "keys", "key"],
         ("export-verifier", "keys" | "queue") => &["key"],
         // A trial in a scratch archive must not write to the mirrors that the settings name.
         ("restore" | "fork", "archive" | "members") => &["coordinators", "data-dir"],
         ("status" | "repair" | "mirrors" | "backup" | "restore", "data-dir") => &["coordinators"],
-        (_, "dir") => &["url", "keys", "credentials"],
+        (_, "dir") => &["url", "ledger-id", "keys", "credentials"],
         (_, "token-file") => &["token"],
         _ => &[],
     }

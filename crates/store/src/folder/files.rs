@@ -4,7 +4,7 @@
 //! free name, over NFS too. Each call works from one handle of the root, so a root that is moved or unmounted meanwhile
 //! never makes an object look absent.
 
-use std::collections::HashMap;
+use std::collections::{BTreeSet, HashMap};
 use std::fs::{DirBuilder, File};
 use std::io::{self, ErrorKind, Read, Write};
 use std::os::unix::fs::{DirBuilderExt, MetadataExt};
@@ -23,6 +23,11 @@ const PARTIAL_AGE_MAX: Duration = Duration::from_secs(300);
 const ATTEMPTS_MAX: usize = 64;
 /// Each upload has a folder, so the folders that are remembered need a bound. Forgetting one costs a sync.
 const SYNCED_FOLDERS_MAX: usize = 1024;
+
+/// The kernel has written a file out by itself long before this age.
+const UNSYNCED_AGE_MAX: Duration = Duration::from_secs(300);
+/// For more files than this the whole disk is synced, though that waits for other programs' writes too.
+const SINGLE_SYNCS_MAX: usize = 4096;
 
 /// The size of a disk.
 #[derive(Clone, Copy, Debug)]
@@ -60,7 +65,7 @@ impl Root {
 
     /// Fails with [`ErrorKind::InvalidData`] if the name is taken by something that cannot be read.
     pub fn read(&self, name: &str) -> io::Result<Option<Vec<u8>>> {
-        let Some(mut file) = unless_missing(open_at(&self.0, name, OFlags::NONBLOCK))? else {
+        let Some(mut file) = unless_missing(open_at(&self.0, name, OFlags::RDONLY))? else {
             let is_broken_link = rustix::fs::readlinkat(&self.0, name, Vec::new()).is_ok();
             return if is_broken_link { Err(ErrorKind::InvalidData.into()) } else { Ok(None) };
         };
@@ -129,6 +134,26 @@ impl Root {
         }
         synced.insert(path.into(), identity);
         Ok(())
+    }
+
+    /// Syncs what has lately changed under `prefix`. A folder that an operator has just copied may be only in the
+    /// kernel's memory.
+    pub fn sync_recent(&self, prefix: &str) -> io::Result<()> {
+        let names = self.list(prefix)?;
+        let since = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().saturating_sub(UNSYNCED_AGE_MAX).as_secs();
+        let is_recent = |name: &&str| {
+            rustix::fs::statat(&self.0, *name, AtFlags::empty()).is_ok_and(|found| found.st_ctime as u64 >= since)
+        };
+        let files = names.iter().map(String::as_str).filter(is_recent);
+        let recent = BTreeSet::from_iter(files.flat_map(|name| folders_down_to(name).chain(["."])));
+        if recent.len() > SINGLE_SYNCS_MAX {
+            return Ok(rustix::fs::syncfs(&self.0)?);
+        }
+        // An object that cannot be opened is damaged, and must not keep its mending out.
+        let files = recent.into_iter().flat_map(|name| open_at(&self.0, name, OFlags::NONBLOCK));
+        files
+            .filter(|file| file.metadata().is_ok_and(|it| it.is_file() || it.is_dir()))
+            .try_for_each(|file| file.sync_all())
     }
 
     /// Also removes the folders that this leaves empty.

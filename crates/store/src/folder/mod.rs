@@ -6,6 +6,7 @@ mod threads;
 use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use async_trait::async_trait;
 use bytes::Bytes;
@@ -15,18 +16,39 @@ use self::files::{Naming, Root, SyncedFolders};
 use self::threads::Threads;
 use crate::{BODIES, Fault, RESERVE_BYTES, Store};
 
+const CHAIN: &str = "chain/";
+
 /// A folder on a local disk, or on a network's file system that has hard links.
 pub struct Folder {
     root: PathBuf,
     threads: Arc<Threads>,
     synced: Arc<SyncedFolders>,
+    inherited: Arc<Inherited>,
+}
+
+/// The log that was in the folder before this process. Nothing is added to that log until it is synced.
+#[derive(Default)]
+struct Inherited {
+    has_sync_begun: AtomicBool,
+    is_synced: AtomicBool,
+}
+
+impl Inherited {
+    /// Callers do not wait for each other, since one may hang on a mount that has been replaced since.
+    fn sync(&self, root: &Root) -> io::Result<()> {
+        if !self.is_synced.load(Ordering::Acquire) {
+            root.sync_recent(CHAIN)?;
+            self.is_synced.store(true, Ordering::Release);
+        }
+        Ok(())
+    }
 }
 
 impl Folder {
     /// The objects under `root`. Nothing is read or made yet. While `root` is missing, the store is down: its disk may
     /// not be mounted.
     pub fn new(root: impl Into<PathBuf>) -> Self {
-        Self { root: root.into(), threads: Threads::new(), synced: Arc::default() }
+        Self { root: root.into(), threads: Threads::new(), synced: Arc::default(), inherited: Arc::default() }
     }
 
     /// The same, but it makes `root`, and the folders above it, if they are missing. It blocks.
@@ -64,10 +86,13 @@ impl Folder {
     }
 
     async fn write(&self, name: &str, bytes: Bytes, naming: Naming) -> Result<bool, Fault> {
-        let synced = self.synced.clone();
+        let (synced, inherited) = (self.synced.clone(), self.inherited.clone());
         let write = move |root: &Root, name: &str| {
             if name.starts_with(BODIES) && root.space()?.free_bytes < RESERVE_BYTES + bytes.len() as u64 {
                 return Err(io::ErrorKind::StorageFull.into());
+            }
+            if name.starts_with(CHAIN) {
+                inherited.sync(root)?;
             }
             root.write(name, &bytes, naming, &synced)
         };
@@ -86,7 +111,13 @@ impl Store for Folder {
     }
 
     async fn get(&self, name: &str) -> Result<Option<Bytes>, Fault> {
-        Ok(self.run(name, Root::read).await?.map(Bytes::from))
+        let found = self.run(name, Root::read).await?;
+        // Begun now, the sync does not hold up a standby's first write, which is its takeover.
+        if found.is_some() && name.starts_with(CHAIN) && !self.inherited.has_sync_begun.swap(true, Ordering::Relaxed) {
+            let (root, inherited) = (self.root.clone(), self.inherited.clone());
+            let _else_a_write_syncs = std::thread::Builder::new().spawn(move || inherited.sync(&Root::open(&root)?));
+        }
+        Ok(found.map(Bytes::from))
     }
 
     async fn list(&self, prefix: &str) -> Result<Vec<String>, Fault> {

@@ -163,6 +163,7 @@ async fn the_status_names_a_standby_that_has_another_archive() {
             problems.iter().any(|problem| problem.contains(&standby) && problem.contains("archive"))
         })
         .await;
+        eventually("it answers", async || cluster.status_code(&standby, "/healthz").await.is_some()).await;
         assert_eq!(cluster.status_code(&standby, "/v1/batches/9").await, Some(503));
     }
     cluster.prove(1).await;

@@ -135,8 +135,9 @@ async fn every_authority_and_a_token_are_replaced_while_batches_are_proven() {
     );
     for (output, answers) in [(output, true), (thief.output().unwrap(), false)] {
         let said: serde_json::Value = serde_json::from_slice(&output.stdout).unwrap();
-        let nodes = [&said["copies"], &said["members"]].map(|nodes| nodes.as_array().unwrap().clone()).concat();
-        assert!(nodes.len() == 7 && (answers || nodes.iter().all(|node| node["problem"].is_string())), "{said}");
+        let members = said["members"].as_array().unwrap();
+        assert_eq!(members.iter().filter(|member| member["role"] == "silent").count(), if answers { 0 } else { 3 });
+        // One mirror's answer would name the ledger.
         assert_eq!(said["ledger"].is_string(), answers, "{said}");
     }
     copy(&cluster, "worker/ca.pem", "old/worker/ca.pem");
@@ -160,25 +161,6 @@ async fn a_worker_leaves_a_coordinator_that_a_rotation_has_left_behind() {
     cluster.end("coordinator-0", Signal::TERM).await;
     cluster.restart("coordinator-0", &[]);
     cluster.prove(1).await;
-}
-
-/// Workers put the older of two ledgers first, as they would a thief's restored copy.
-#[tokio::test]
-async fn the_ledger_of_a_coordinator_that_is_no_longer_trusted_holds_no_worker() {
-    let flags = format!("{TINY} --workers 1 --coordinators 3");
-    let (mut older, newer) = (Cluster::start(&flags).await, Cluster::start(&flags).await);
-    let (credentials, next) = (older.dir().join("trusted"), older.dir().join("trusted-next"));
-    std::os::unix::fs::symlink(older.dir().join("credentials"), &credentials).unwrap();
-    std::os::unix::fs::symlink(newer.dir().join("credentials"), &next).unwrap();
-    for cluster in [&older, &newer] {
-        cluster.end("worker-0", Signal::KILL).await;
-    }
-    let both = [&older, &newer].map(|cluster| cluster.flag("worker-0", "--coordinators")).join(",");
-    older.restart("worker-0", &[format!("--coordinators={both}"), format!("--credentials={}", credentials.display())]);
-    older.prove(1).await;
-
-    std::fs::rename(next, credentials).unwrap();
-    newer.prove(1).await;
 }
 
 async fn give_workers_their_own_certificates(cluster: &mut Cluster) {

@@ -82,9 +82,9 @@ async fn with_the_ledgers_disk_full_the_status_does_not_say_that_batches_are_adm
     let snapshot: Value = cluster.client.get("v1/cluster").await.unwrap();
     let list: Value = cluster.client.get("v1/queues").await.unwrap();
     for queue in [&status["queues"][0], &snapshot["queues"][0], &list[0]] {
-        assert!(queue["admitting"] == false && queue["problems"].to_string().contains("the ledger is full"), "{queue}");
+        assert!(queue["admitting"] == false && queue["problems"].to_string().contains("disk is full"), "{queue}");
     }
-    fails_once_answered(&mut cluster.tutti("status"), "the ledger is full");
+    fails_once_answered(&mut cluster.tutti("status"), "disk is full");
 
     filler.set_len(0).unwrap();
     eventually("it admits batches", async || cluster.client.status().await.unwrap().admitting).await;

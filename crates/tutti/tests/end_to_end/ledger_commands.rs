@@ -31,7 +31,7 @@ async fn a_running_cluster_shrinks_to_one_coordinator_and_grows_again() {
     }
     let second = cluster.prove(2).await;
 
-    fails_saying(&mut cluster.ledger("mirrors 3"), "");
+    fails_saying(&mut cluster.ledger("mirrors 3"), "mirror 1 does not answer");
     for name in ["coordinator-1", "coordinator-2"] {
         cluster.restart(name, &[]);
         eventually("it answers", async || cluster.status_code(name, "/healthz").await.is_some()).await;

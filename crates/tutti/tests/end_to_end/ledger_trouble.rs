@@ -18,7 +18,7 @@ async fn relay(member: String, is_cut: watch::Receiver<bool>) -> String {
     let address = listener.local_addr().unwrap().to_string();
     tokio::spawn(async move {
         while let Ok((mut near, _)) = listener.accept().await {
-            let mut far = TcpStream::connect(&member).await.unwrap();
+            let Ok(mut far) = TcpStream::connect(&member).await else { continue };
             let mut is_cut = is_cut.clone();
             tokio::spawn(async move {
                 tokio::select! {
@@ -57,13 +57,17 @@ async fn a_coordinator_that_is_cut_off_ends_its_streams_and_waits_and_is_not_rea
     assert!(!wait.is_finished() && !stream.is_finished(), "a ledger with no news is not a silent one");
 
     is_cut.send_replace(true);
-    cluster.signal_workers(Signal::CONT);
     let _ = timeout(NOTICE_TIME_MAX, stream).await.expect("the stream ends");
     let answer = timeout(NOTICE_TIME_MAX, wait).await.expect("the wait ends").unwrap().unwrap();
     assert_eq!(answer.status(), 503);
     assert_eq!(cluster.status_code(CUT_OFF, "/readyz").await, Some(503));
     assert_eq!(cluster.status_code(CUT_OFF, "/healthz").await, Some(200));
+    cluster.signal_workers(Signal::CONT);
     cluster.proof(1).await;
+    eventually("it serves the published proof", async || {
+        cluster.status_code(CUT_OFF, "/v1/batches/1").await == Some(200)
+    })
+    .await;
     assert_eq!(cluster.status_code("coordinator-0", "/readyz").await, Some(200));
 
     is_cut.send_replace(false);

@@ -142,7 +142,7 @@ async fn ids_outlast_every_disk_and_a_rotation_until_a_new_ledger_is_made_on_pur
     assert_eq!(cluster.prove(2).await.batch_id, 2);
 
     lose_all(&cluster, "coordinator").await;
-    std::fs::remove_dir_all(cluster.flag(LONE, "--archive")).unwrap();
+    std::fs::remove_dir_all(cluster.archive().join("chain")).unwrap();
     cluster.restart_all("coordinator");
     eventually("the coordinator says what it waits for", async || {
         let Ok(answer) = cluster.request(LONE, "GET", "/v1/status").send().await else { return false };

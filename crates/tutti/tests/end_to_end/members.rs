@@ -60,7 +60,7 @@ async fn no_node_may_be_stopped_while_another_of_its_kind_is_down() {
 }
 
 #[tokio::test]
-async fn with_one_member_down_and_a_second_restarted_the_error_names_the_one_to_start() {
+async fn with_one_member_down_and_a_second_restarted_the_errors_lead_to_the_one_to_start() {
     let mut cluster = Cluster::start(&format!("{TINY} --coordinators 3 --members 3")).await;
     let batch = cluster.generate(1);
     cluster.end("ledger-0", Signal::KILL).await;
@@ -72,7 +72,7 @@ async fn with_one_member_down_and_a_second_restarted_the_error_names_the_one_to_
         eventually("the error says what is wrong", async || {
             let request = cluster.request("coordinator-0", method, path).body(batch.clone());
             let Ok(answer) = request.send().await else { return false };
-            answer.text().await.unwrap().contains(&down)
+            answer.text().await.unwrap().contains("`tutti ledger status`")
         })
         .await;
     }

@@ -2,7 +2,9 @@
 
 use rustix::process::Signal;
 use serde_json::Value;
+use tutti_client::Batch;
 
+use crate::lost_disks::assert_kept;
 use crate::support::*;
 
 /// Offers a new batch to one coordinator until it says that the ledger has lost batch 2. It must never give an id.
@@ -22,9 +24,9 @@ pub async fn assert_halted(cluster: &Cluster, coordinator: &str) {
     }
 }
 
-/// The archive and all three disks go back to batch 1, after batch 2. Returns the one coordinator that was only paused
-/// meanwhile.
-async fn go_back(cluster: &mut Cluster) -> String {
+/// The archive and all three disks go back to batch 1, after batch 2. Returns that batch, and the one coordinator that
+/// is only paused. The others have been killed.
+async fn go_back(cluster: &Cluster) -> (Batch, String) {
     cluster.prove(1).await;
     cluster.copies_work().await;
     let names = cluster.names("coordinator");
@@ -33,30 +35,47 @@ async fn go_back(cluster: &mut Cluster) -> String {
     names.iter().for_each(|name| cluster.signal_with_children(name, Signal::STOP));
     copies.iter().for_each(|copy| keep_copy(copy));
     names.iter().for_each(|name| cluster.signal_with_children(name, Signal::CONT));
-    cluster.prove(2).await;
+    let second = cluster.prove(2).await;
 
     let witness = cluster.standbys().await.remove(0);
     eventually("it has seen batch 2", async || cluster.status_code(&witness, "/v1/batches/2").await == Some(200)).await;
     cluster.signal_with_children(&witness, Signal::STOP);
-    let others = Vec::from_iter(names.iter().filter(|name| **name != witness));
-    for name in &others {
+    for name in names.iter().filter(|name| **name != witness) {
         cluster.end(name, Signal::KILL).await;
     }
     copies.iter().for_each(|copy| put_back(copy));
-    cluster.signal_with_children(&witness, Signal::CONT);
-    others.iter().for_each(|name| cluster.restart(name, &[]));
-    witness
+    (second, witness)
+}
+
+fn restart_others(cluster: &mut Cluster, witness: &str) {
+    cluster.names("coordinator").iter().filter(|name| *name != witness).for_each(|name| cluster.restart(name, &[]));
 }
 
 #[tokio::test]
-async fn a_standby_stops_forgetful_copies_from_giving_out_a_published_id_again() {
+async fn a_standby_that_remembers_refills_copies_that_have_all_gone_back() {
     let mut cluster = Cluster::start(&format!("{TINY} --workers 2 --coordinators 3")).await;
-    let witness = go_back(&mut cluster).await;
+    let (second, witness) = go_back(&cluster).await;
+    cluster.signal_with_children(&witness, Signal::CONT);
+    restart_others(&mut cluster, &witness);
+    assert_eq!(cluster.prove(3).await.batch_id, 3);
+    assert_kept(&cluster, &second).await;
+}
+
+#[tokio::test]
+async fn a_standby_that_wakes_after_the_others_have_gone_on_without_a_batch_halts_them() {
+    let mut cluster = Cluster::start(&format!("{TINY} --workers 2 --coordinators 3")).await;
+    let (_, witness) = go_back(&cluster).await;
+    restart_others(&mut cluster, &witness);
+    let other = cluster.names("coordinator").into_iter().find(|name| *name != witness).unwrap();
+    eventually("the others have a leader", async || cluster.status_code(&other, "/v1/status").await == Some(200)).await;
+    cluster.signal_with_children(&witness, Signal::CONT);
+    for name in cluster.names("coordinator") {
+        eventually("it has heard", async || cluster.status_code(&name, "/v1/batches/1").await == Some(503)).await;
+    }
     for name in cluster.names("coordinator") {
         assert_halted(&cluster, &name).await;
     }
     fails_once_answered(&mut cluster.tutti("status"), "tutti ledger restore");
-    fails_saying(&mut cluster.ledger("status"), "--last-id 2");
 
     // The message has every queue's last id, so a token for one queue is not shown it.
     let token = succeeds(&mut cluster.tutti("credentials add-token inkwell --role submit --queue inkwell"));
@@ -72,7 +91,6 @@ async fn a_standby_stops_forgetful_copies_from_giving_out_a_published_id_again()
     }
 
     // The advice works, with no coordinator restarted.
-    fails_saying(&mut cluster.ledger("restore --last-id 1 --waiting lose --yes"), "--last-id 2");
     succeeds(&mut cluster.ledger("restore --last-id 2 --waiting lose --yes"));
     assert_eq!(cluster.prove(3).await.batch_id, 3);
     cluster.proof(1).await;

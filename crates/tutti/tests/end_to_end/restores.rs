@@ -60,7 +60,7 @@ async fn a_restored_ledger_keeps_its_proofs_and_uses_no_id_twice_and_a_late_back
     back_up(&cluster, "late", 2, 0).await;
     cluster.lose_every_copy().await;
 
-    fails_saying(&mut cluster.stopped_ledger("restore --from backup --last-id 0 --yes"), "--last-id 1");
+    fails_saying(&mut cluster.stopped_ledger("restore --from backup --last-id 0 --yes"), "--last-id default=1");
     fails_saying(&mut cluster.stopped_ledger("restore --from missing --last-id 2 --yes"), "missing");
     let mut restore = cluster.stopped_ledger("restore --from backup --last-id 2");
     fails_saying(&mut restore, "nothing was changed");
@@ -155,24 +155,32 @@ async fn a_fork_has_the_backups_proofs_and_never_touches_the_live_ledger() {
     assert_eq!([trial.prove(2).await.batch_id, trial.prove(3).await.batch_id, live.prove(4).await.batch_id], [2, 3, 2]);
 
     let backup = live.dir().join("backup");
-    fails_saying(trial.ledger("backup --out").arg(&backup), "");
+    fails_saying(trial.ledger("backup --out").arg(&backup), "another ledger");
     assert!(has(&live, "backup", 1, 0));
 }
 
 #[tokio::test]
-async fn a_check_of_a_backup_finds_each_damaged_entry_and_no_backup_replaces_a_file_or_a_copy() {
+async fn a_check_of_a_backup_finds_each_lost_entry_and_no_backup_replaces_a_file_or_a_copy() {
     let cluster = Cluster::start(&format!("{TINY} --workers 1")).await;
     cluster.prove(1).await;
     back_up(&cluster, "backup", 1, 0).await;
-    for entry in fs::read_dir(cluster.dir().join("backup/chain/log"))
-        .unwrap()
-        .flat_map(|era| era.unwrap().path().read_dir().unwrap())
-    {
-        let (path, mut check) = (entry.unwrap().path(), cluster.tutti("ledger status --from backup"));
-        let bytes = fs::read(&path).unwrap();
-        fs::write(&path, &bytes[..bytes.len() / 2]).unwrap();
-        fails_saying(&mut check, "backup");
-        fs::write(&path, bytes).unwrap();
+    let mut entries = Vec::from_iter(
+        cluster
+            .dir()
+            .join("backup/chain/log")
+            .read_dir()
+            .unwrap()
+            .flat_map(|era| era.unwrap().path().read_dir().unwrap().map(|entry| entry.unwrap().path())),
+    );
+    entries.sort();
+    assert!(entries.len() > 4, "{entries:?}");
+    // Each entry is in its child's object too.
+    for pair in entries.windows(2) {
+        let (mut check, bytes) =
+            (cluster.tutti("ledger status --from backup"), [0, 1].map(|k| fs::read(&pair[k]).unwrap()));
+        pair.iter().for_each(|entry| fs::write(entry, "destroyed").unwrap());
+        fails_saying(&mut check, "is no whole backup");
+        pair.iter().zip(bytes).for_each(|(entry, bytes)| fs::write(entry, bytes).unwrap());
         succeeds(&mut check);
     }
     for out in ["batch", "-", "archive", "./archive/"] {

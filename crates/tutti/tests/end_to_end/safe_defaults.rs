@@ -213,7 +213,9 @@ fn a_password_in_a_url_is_refused_and_not_shown() {
     ] {
         for args in [
             format!("setup {TINY} --keys {url}"),
-            format!("coordinator {node} --workers 1 --api 127.0.0.1:0 --listen 127.0.0.1:0 --keys {url}"),
+            format!(
+                "coordinator {node} --archive archive --workers 1 --api 127.0.0.1:0 --listen 127.0.0.1:0 --keys {url}"
+            ),
             format!("worker {node} --coordinators 127.0.0.1:1 --keys {url}"),
             format!("generate --seed 1 --out batch --keys {url}"),
             format!("ceremony show {url}"),

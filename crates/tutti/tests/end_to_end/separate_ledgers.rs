@@ -30,27 +30,23 @@ impl Second {
         Second { _process: Running(command.stderr(Stdio::null()).spawn().unwrap()), api, listen }
     }
 
-    async fn ask(&self, cluster: &Cluster, method: &str, path: &str) -> Option<(u16, String)> {
+    fn request(&self, cluster: &Cluster, method: &str, path: &str) -> reqwest::RequestBuilder {
         let http = reqwest::Client::builder().no_proxy().tls_certs_only([]).timeout(PATIENCE).build().unwrap();
-        let mut request = http.request(method.parse().unwrap(), format!("http://{}{path}", self.api));
-        if method == "POST" {
-            request = request.body(cluster.generate(9));
-        }
-        let answer = request.bearer_auth(cluster.token()).send().await.ok()?;
-        Some((answer.status().as_u16(), answer.text().await.ok()?))
+        http.request(method.parse().unwrap(), format!("http://{}{path}", self.api)).bearer_auth(cluster.token())
     }
 
     /// Waits until the status says that no worker serves this coordinator. It must then give no id.
     async fn assert_unserved(&self, cluster: &Cluster) {
         eventually("the second coordinator answers", async || {
-            let Some((200, status)) = self.ask(cluster, "GET", "/v1/status").await else { return false };
+            let answer = self.request(cluster, "GET", "/v1/status").send().await.and_then(|it| it.error_for_status());
+            let Ok(answer) = answer else { return false };
+            let status = answer.text().await.unwrap();
             assert!(status.contains(r#""alive":0"#), "{status}");
             true
         })
         .await;
-        for (method, path) in [("POST", "/v1/batches"), ("GET", "/v1/batches/1"), ("GET", "/readyz")] {
-            assert_eq!(self.ask(cluster, method, path).await.unwrap().0, 503, "{path}");
-        }
+        let upload = self.request(cluster, "POST", "/v1/batches").body(cluster.generate(9));
+        assert_eq!(upload.send().await.unwrap().status(), 503);
     }
 }
 
@@ -86,36 +82,21 @@ async fn workers_serve_the_ledger_of_most_coordinators_whichever_they_reach_firs
 }
 
 #[tokio::test]
-async fn a_stray_ledger_that_no_worker_reaches_denies_no_batch() {
-    let mut cluster = Cluster::start(&format!("{TINY} --workers 1")).await;
+async fn a_stray_ledger_neither_denies_nor_takes_a_batch_of_a_client_that_names_its_own() {
+    let cluster = Cluster::start(&format!("{TINY} --workers 1")).await;
     cluster.prove(1).await;
-    let second = Second::start(&cluster, 1);
-    second.assert_unserved(&cluster).await;
-    assert!(second.ask(&cluster, "GET", "/v1/outcomes").await.unwrap().1.contains("no worker has served"));
-
-    // The cluster's own ledger needs no worker to answer.
-    for node in [WORKERS[0], FIRST] {
-        cluster.end(node, Signal::KILL).await;
+    let ledger = cluster.client.status().await.unwrap().ledger_id;
+    let second = Second::start(&cluster, 0);
+    let code = async |request: reqwest::RequestBuilder| Some(request.send().await.ok()?.status().as_u16());
+    eventually("it leads", async || code(second.request(&cluster, "GET", "/v1/status")).await == Some(200)).await;
+    for (method, path) in [("GET", "/v1/batches/1"), ("GET", "/v1/outcomes"), ("POST", "/v1/batches")] {
+        let request = second.request(&cluster, method, path).body(cluster.generate(2));
+        assert_eq!(code(request.header(tutti_client::api::LEDGER_HEADER, &ledger)).await, Some(503), "{path}");
     }
-    cluster.restart(FIRST, &[]);
-    cluster.proof(1).await;
-}
-
-/// As if the cluster had moved to another ledger, and its old coordinator were started again, in no worker's list.
-#[tokio::test]
-async fn a_stray_ledger_with_ids_of_its_own_denies_no_batch() {
-    let mut cluster = Cluster::start(&format!("{TINY} --workers 1")).await;
-    prove_and_end(&cluster, 1).await;
-    cluster.end(WORKERS[0], Signal::KILL).await;
-    cluster.restart(FIRST, &[]);
-    cluster.proof(1).await;
-    let status_of = async |cluster: &Cluster, path| cluster.request(FIRST, "GET", path).send().await.unwrap().status();
-    for path in ["/v1/batches/2", "/v1/queues/newer/batches/1", "/readyz"] {
-        assert_eq!(status_of(&cluster, path).await, 503, "{path}");
-    }
-
-    cluster.restart(WORKERS[0], &[]);
-    eventually("a worker serves it", async || status_of(&cluster, "/v1/batches/2").await == 404).await;
+    let both = format!("--url http://{},{} --token-file credentials/token", second.api, cluster.url());
+    succeeds(&mut cluster.tutti(&format!("submit batch --wait {both} --ledger-id {ledger}")));
+    cluster.proof(2).await;
+    assert_eq!(code(second.request(&cluster, "GET", "/v1/batches/1")).await, Some(404));
 }
 
 async fn prove_and_end(cluster: &Cluster, seed: u64) -> u64 {

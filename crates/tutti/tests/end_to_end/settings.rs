@@ -142,12 +142,12 @@ async fn a_fleets_settings_mean_the_keys_that_are_in_service() {
 async fn the_coordinators_variable_does_not_hide_a_setting_for_queues() {
     let cluster = Cluster::start(&format!("{TINY} --workers 1")).await;
     let file = cluster.dir().join("fleet.toml");
-    for settings in ["[queue]\nkeep-outcomes = 1000", "keep-outcomes = 3"] {
+    for settings in ["[queue]\nbacklog-max = 1000", "backlog-max = 3"] {
         std::fs::write(&file, settings).unwrap();
         let mut set = cluster.tutti("queue set default --force");
-        succeeds(set.env("TUTTI_CONFIG", &file).env("TUTTI_KEEP_OUTCOMES", "2"));
+        succeeds(set.env("TUTTI_CONFIG", &file).env("TUTTI_BACKLOG_MAX", "2"));
         let listed = succeeds(&mut cluster.tutti("queue list --json"));
-        assert!(listed.contains(r#""keep_outcomes": 1000"#), "{settings}: {listed}");
+        assert!(listed.contains(r#""backlog_max": 1000"#), "{settings}: {listed}");
     }
 }
 

@@ -68,7 +68,7 @@ impl Options {
             }
             Command::Mirrors { count, lost, site } => {
                 let _locks = site.lock()?;
-                admin::set_mirrors(&lost.copies(&site).await?, count).await?;
+                admin::set_mirrors(&lost.copies(&site).await?, count).await.map_err(|error| lost.explain(error))?;
                 println!("The ledger has {}. Any other coordinator may go.", crate::words::counted(count, "mirror"));
             }
             Command::Backup(options) => options.run().await?,

@@ -6,9 +6,9 @@ use tutti_records::{DEFAULT_QUEUE, LastIds};
 
 use crate::ledger::Site;
 
-/// The ledger as its copies show it.
+/// The ledger as its archive shows it.
 pub async fn view(site: &Site) -> Result<View> {
-    let status = admin::status(&site.copies().await?).await?;
+    let status = admin::status(&admin::Copies::new(site.archive()?)).await?;
     status.view.with_context(|| status.problem.unwrap_or_else(|| "the ledger cannot be read".into()))
 }
 

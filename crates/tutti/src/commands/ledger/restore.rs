@@ -2,7 +2,8 @@
 
 use std::sync::Arc;
 
-use anyhow::{Result, bail, ensure};
+use anyhow::{Result, anyhow, bail, ensure};
+use tutti_ledger::Error;
 use tutti_ledger::admin::{self, Copies, Waiting};
 use tutti_records::{BatchId, DEFAULT_QUEUE, LastIds, QueueName, check_queue_name};
 use tutti_store::Store;
@@ -10,7 +11,6 @@ use tutti_store::Store;
 use super::report;
 use crate::blocking::blocking;
 use crate::ledger::{self, Founded, Site, Wishes};
-use crate::words::counted;
 
 #[derive(clap::Args)]
 #[group(skip)]
@@ -81,7 +81,7 @@ impl Options {
                  coordinators and members refill themselves. If only the archive is lost, run `tutti ledger init --new-archive`"
             );
             let added = admin::add_abandoned(&lost.copies(&site).await?, backups).await?;
-            println!("Added {}. The leader brings back each lost proof that is among them.", counted(added, "object"));
+            println!("The archive has {added} abandoned entries. The leader brings back each lost proof among them.");
             return Ok(());
         };
         site.make_archive()?;
@@ -156,6 +156,14 @@ async fn agrees() -> Result<bool> {
 }
 
 impl Lost {
+    /// Names the flag, if the copies that do not answer may be why a command failed.
+    pub fn explain(&self, error: Error) -> anyhow::Error {
+        match error {
+            Error::Unavailable(why) if !self.lost => anyhow!("{why}. If most mirrors are gone for good, add --lost"),
+            error => error.into(),
+        }
+    }
+
     pub async fn copies(&self, site: &Site) -> Result<Copies> {
         let copies = site.copies().await?;
         Ok(if self.lost { copies.with_lost_mirrors() } else { copies })

@@ -14,7 +14,7 @@ use crate::words::counted;
 #[group(skip)]
 #[command(after_help = "Exits with 0 only if every copy and member that it is given works.")]
 pub struct Options {
-    /// Read every object of this backup instead, or of any other copy. Nothing is written
+    /// Read every entry and body of this backup instead, or of any other copy. Nothing is written
     #[arg(long, value_name = "BACKUP")]
     from: Option<String>,
     /// Print JSON
@@ -72,7 +72,10 @@ impl Options {
         }
         ensure!(report.problems.is_empty(), "{}", report.problems.join("; "));
         if !self.json {
-            println!("\n{}", if self.from.is_some() { "Every object is sound.".into() } else { report.verdict() });
+            println!(
+                "\n{}",
+                if self.from.is_some() { "Every entry and waiting body can be read." } else { report.verdict() }
+            );
         }
         Ok(())
     }
@@ -93,7 +96,11 @@ impl Report {
         let (copies, members) = (site.copies().await?, site.member_client()?);
         let members = futures::future::OptionFuture::from(members.as_ref().map(|members| members.status()));
         let (status, members) = tokio::join!(admin::status(&copies), members);
-        let status = status?;
+        let status = status.unwrap_or_else(|error| admin::Status {
+            view: None,
+            copies: vec![],
+            problem: Some(error.to_string()),
+        });
         let copies = status.copies.into_iter().map(|copy| Copy {
             name: copy.name,
             mirror: copy.mirror,
