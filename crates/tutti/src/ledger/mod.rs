@@ -3,6 +3,7 @@
 mod address;
 mod founding;
 mod member;
+mod patient;
 
 use std::fs::{File, TryLockError};
 use std::path::{Path, PathBuf};
@@ -19,6 +20,7 @@ use self::address::check_list;
 pub use self::address::parse_address;
 pub use self::founding::{Founded, Wishes};
 pub use self::member::{Flags as MemberFlags, Member};
+use self::patient::Patient;
 
 /// The file in a coordinator's folder that it keeps locked while it runs.
 const LOCK: &str = "lock";
@@ -45,6 +47,9 @@ pub struct Site {
     /// The credentials, to go with --members or --coordinators
     #[arg(long, value_name = "DIR")]
     pub credentials: Option<PathBuf>,
+    /// Whether a call to members that have no leader fails at once.
+    #[arg(skip)]
+    pub is_brief: bool,
 }
 
 /// Keeps coordinators from starting on the folders that a command writes to.
@@ -56,7 +61,8 @@ impl Site {
     pub fn archive(&self) -> Result<Arc<dyn Store>> {
         match (&self.archive, self.member_client()?) {
             (Some(place), _) => open(place),
-            (None, Some(members)) => Ok(Arc::new(members)),
+            (None, Some(members)) if self.is_brief => Ok(Arc::new(members)),
+            (None, Some(members)) => Ok(Arc::new(Patient(members))),
             (None, None) => bail!("give --archive FOLDER, --archive s3://BUCKET/PREFIX or --members A,B,C"),
         }
     }

@@ -64,7 +64,7 @@ async fn a_standby_that_remembers_refills_copies_that_have_all_gone_back() {
 #[tokio::test]
 async fn a_standby_that_wakes_after_the_others_have_gone_on_without_a_batch_halts_them() {
     let mut cluster = Cluster::start(&format!("{TINY} --workers 2 --coordinators 3")).await;
-    let (_, witness) = go_back(&cluster).await;
+    let (second, witness) = go_back(&cluster).await;
     restart_others(&mut cluster, &witness);
     let other = cluster.names("coordinator").into_iter().find(|name| *name != witness).unwrap();
     eventually("the others have a leader", async || cluster.status_code(&other, "/v1/status").await == Some(200)).await;
@@ -91,8 +91,16 @@ async fn a_standby_that_wakes_after_the_others_have_gone_on_without_a_batch_halt
     }
 
     // The advice works, with no coordinator restarted.
-    succeeds(&mut cluster.ledger("restore --last-id 2 --waiting lose --yes"));
+    let restore = "restore --last-id 2 --waiting lose --yes";
+    let output = cluster.ledger(restore).output().unwrap();
+    // If the witness has filled its own mirror again, that holds a second history.
+    if !output.status.success() {
+        let said = String::from_utf8(output.stderr).unwrap();
+        let choice = said.split("--at ").nth(1).expect(&said).split(' ').next().unwrap();
+        succeeds(&mut cluster.ledger(&format!("{restore} --at {choice}")));
+    }
     assert_eq!(cluster.prove(3).await.batch_id, 3);
     cluster.proof(1).await;
-    assert_eq!(cluster.client.get::<Value>("v1/batches/2").await.unwrap()["lost"], true);
+    let shown: Value = cluster.client.get("v1/batches/2").await.unwrap();
+    assert!(shown["lost"] == true || serde_json::from_value::<Batch>(shown).unwrap().state == second.state);
 }

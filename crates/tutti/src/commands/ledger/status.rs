@@ -63,7 +63,7 @@ impl Options {
     pub async fn run(self) -> Result<()> {
         let report = match &self.from {
             Some(backup) => Report::of_backup(backup).await?,
-            None => Report::of_site(&self.site).await?,
+            None => Report::of_site(&Site { is_brief: true, ..self.site }).await?,
         };
         if self.json {
             println!("{}", serde_json::to_string_pretty(&report)?);
