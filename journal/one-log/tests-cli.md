@@ -18,6 +18,7 @@ Files are in `crates/tutti/tests/end_to_end`, unless a path says otherwise. A te
 | `archive::a_cluster_that_has_neither_an_archive_nor_declined_one_takes_no_real_keys` | Gone: every coordinator has an archive. `archive::a_coordinator_needs_an_archive_…` |
 | `archive_outages::the_status_names_a_fault_that_only_a_standby_has_met` | Second copies are gone. A standby's fault: `archive::the_status_names_a_standby_that_has_another_archive`, `marks::the_status_names_each_mark_that_could_not_be_saved` |
 | `archive_outages::a_leader_that_alone_loses_its_archive_…` | The same name. It waits for `/readyz`, since the gauge `tutti_archive_behind` is gone |
+| `archive_outages::a_slow_archive_does_not_take_the_status_away` | The same name, with the label slowed, and a batch proven too. **Weaker:** when reads jump to 4.5 s, the status gets 503 until the first of them has ended, since an archive counts as down after 3 s |
 | `epochs::a_ticket_is_not_used_again_even_with_no_archive` | `epochs::a_ticket_is_not_used_again_even_if_every_copy_goes_back` |
 | `five_members::with_one_machine_dead_others_restart_and_batches_go_on` | `members::with_one_machine_of_five_dead_others_restart_and_batches_go_on` |
 | `ledger_trouble::with_one_member_down_and_a_second_restarted_…` | `members::with_one_member_down_and_a_second_restarted_the_errors_lead_to_the_one_to_start`. **Weaker:** a coordinator's 503 names `tutti ledger status`, and only that names the member |

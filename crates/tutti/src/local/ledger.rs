@@ -17,7 +17,8 @@ pub async fn prepare(dir: &Path, site: &Site, launch: &mut Launch) -> Result<()>
     site.await_members().await?;
     let mirrors = launch.ports.len() as u8;
     let with = |data_dir| Site { data_dir, ..site.clone() };
-    if !site.has_ledger().await? {
+    // A ledger that cannot be read is left to its coordinators, which mend it or say why they cannot.
+    if !site.has_ledger().await.or_else(|error| if launch.has_log { Ok(true) } else { Err(error) })? {
         let site = with([folders(dir, "coordinator", 5), folders(dir, "ledger", 5)].concat());
         if launch.has_log || site.labelled_data_dir().await?.is_some() {
             return lost_archive(dir, &site, mirrors).await;
@@ -27,7 +28,6 @@ pub async fn prepare(dir: &Path, site: &Site, launch: &mut Launch) -> Result<()>
     launch.has_log = true;
     launch.save(dir)?;
 
-    // A ledger that cannot be read is left to its coordinators, which mend it or say why they cannot.
     let status = admin::status(&site.copies().await?).await.ok();
     let before = status.and_then(|status| status.view).map_or(mirrors, |view| view.state().mirrors());
     if before != mirrors {

@@ -136,6 +136,33 @@ async fn up_takes_no_empty_folder_for_a_new_ledger_and_its_advice_works_as_typed
     }
 }
 
+#[tokio::test]
+async fn up_keeps_emptied_members_running_until_its_advice_is_followed() {
+    let cluster = Cluster::start(&format!("{TINY} --workers 1 --coordinators 3 --members 3")).await;
+    let first = cluster.prove(1).await;
+    let dir = cluster.stop(Signal::KILL).await;
+    (0..3).for_each(|k| fs::remove_dir_all(dir.path().join(format!("data/ledger-{k}"))).unwrap());
+    let path = dir.path().to_owned();
+    let follow_advice = async {
+        let said = || fs::read_to_string(path.join("up.log")).unwrap();
+        eventually("`up` says what to do", async || said().contains("--new-archive") && said().ends_with("`\n")).await;
+        succeeds(&mut tutti(&path, said().rsplit("`tutti ").next().unwrap().split('`').next().unwrap()));
+    };
+    let (cluster, ()) = tokio::join!(Cluster::start_in(dir, ""), follow_advice);
+    assert_eq!((cluster.proof(1).await, cluster.prove(2).await.batch_id), (first, 2));
+}
+
+#[tokio::test]
+async fn up_starts_a_cluster_whose_archive_has_a_damaged_label() {
+    let cluster = Cluster::start(&format!("{TINY} --workers 1")).await;
+    let first = cluster.prove(1).await;
+    let dir = cluster.stop(Signal::KILL).await;
+    fs::write(dir.path().join("archive/chain/label"), "destroyed").unwrap();
+    fails_saying(&mut tutti(dir.path(), "ledger init --archive archive"), "damaged");
+    let cluster = Cluster::start_in(dir, "").await;
+    assert_eq!((cluster.proof(1).await, cluster.prove(2).await.batch_id), (first, 2));
+}
+
 #[test]
 fn a_coordinator_needs_an_archive_that_is_apart_from_its_mirror() {
     let dir = crate::keys::real_keys();

@@ -120,9 +120,13 @@ async fn a_slow_archive_does_not_take_the_status_away() {
     let cluster = Cluster::start(&format!("{TINY} --workers 1 --coordinators 1")).await;
     cluster.prove(1).await;
     slow_down_label(cluster.dir(), Duration::from_millis(4500));
+    // Until its first slow answer, the archive looks just like one that is down.
+    let answers = async || cluster.status_code("coordinator-0", "/v1/status").await == Some(200);
+    eventually("the archive has answered", answers).await;
     for _ in 0..2 {
         assert_eq!(cluster.request("coordinator-0", "GET", "/v1/status").send().await.unwrap().status(), 200);
     }
+    assert_eq!(cluster.prove(2).await.batch_id, 2);
 }
 
 #[tokio::test]
