@@ -4,12 +4,12 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use bytes::Bytes;
-use openraft::{Config, SnapshotPolicy};
+use openraft::{Config, RaftMetrics, SnapshotPolicy};
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 
 use crate::boot::Boot;
-use crate::catalogue::{Change, blobs_of};
+use crate::catalogue::{Change, Types, blobs_of};
 use crate::check::start_check;
 use crate::files::{Files, Found};
 use crate::journal::{Journal, LaterFormat};
@@ -82,10 +82,18 @@ impl Member {
             Err(fatal) => return Some(fatal.to_string()),
         };
         let leader = self.running.get_or_init(|| Leader::new(raft, storage, self.files.clone()));
-        let stopped = leader.raft.wait(None);
+        let (watch, known) = (leader.raft.wait(None), Mutex::new(None));
+        let has_stopped = |metrics: &RaftMetrics<Types>| {
+            if let Some(leader) = metrics.current_leader
+                && known.lock().replace(metrics.current_term) != Some(metrics.current_term)
+            {
+                tracing::info!(leader, term = metrics.current_term, "the members have a leader");
+            }
+            metrics.running_state.is_err()
+        };
         tokio::select! {
             biased;
-            _ = stopped.metrics(|metrics| metrics.running_state.is_err(), "stopped") => {}
+            _ = watch.metrics(has_stopped, "stopped") => {}
             () = leader.fall_silent_when_links_are_slow(), if hands_over => {}
             () = leader.hand_over_when_disk_is_slow(), if hands_over => {}
             () = self.files.keep_scrubbing() => {}

@@ -83,7 +83,7 @@ impl MemberStatus {
             }
             (Role::Out, _) => (role, Some("it is in touch with no leader, or with too few members".into())),
             (Role::Follower, _) if lag > LAG_ENTRIES_MAX => (Role::Out, Some(format!("it is {lag} entries behind"))),
-            _ if free_bytes.is_some_and(|free| free < RESERVE_BYTES) => {
+            _ if is_short(free_bytes) => {
                 (role, Some(format!("its disk has under {} MiB free; make room", RESERVE_BYTES >> 20)))
             }
             _ if blobs_lacking > 0 => (role, Some(format!("it has no sound copy of {blobs_lacking} objects"))),
@@ -95,6 +95,10 @@ impl MemberStatus {
     fn works(&self) -> bool {
         matches!(self.role, Role::Leader | Role::Follower)
     }
+}
+
+fn is_short(free_bytes: Option<u64>) -> bool {
+    free_bytes.is_some_and(|free| free < RESERVE_BYTES)
 }
 
 impl Status {
@@ -110,10 +114,11 @@ impl Status {
         self.members.iter().any(|member| member.role == Role::Leader) && self.is_most(self.members.iter())
     }
 
-    /// Whether this member may stop now: the others are enough, and none of them is in its start check.
+    /// Whether this member may stop now: enough others work and have room, and none is in its start check.
     pub fn can_spare(&self, number: u8) -> bool {
         let others = self.members.iter().filter(|member| member.number != number);
-        self.is_most(others.clone()) && others.into_iter().all(|member| member.role != Role::Checking)
+        self.is_most(others.clone().filter(|member| !is_short(member.free_bytes)))
+            && others.into_iter().all(|member| member.role != Role::Checking)
     }
 
     /// Whether any one member may stop now.

@@ -155,7 +155,7 @@ impl Disk for Process {
     async fn free_bytes(&self) -> Result<u64, Fault> {
         let free = |_: &mut Drive, health| match health {
             Health::Full => 0,
-            Health::Short => tutti_store::RESERVE_BYTES,
+            Health::Short => tutti_store::RESERVE_BYTES - 1,
             _ => 1 << 40,
         };
         Ok(self.step("", free).await)

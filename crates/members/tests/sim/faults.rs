@@ -123,6 +123,8 @@ fn a_body_is_refused_only_when_most_disks_are_short_of_room_and_the_log_goes_on(
         for short in members() {
             members().for_each(|k| machine(k, |it| it.health = if k == short { Health::Short } else { Health::Well }));
             assert_eq!(client.put("chain/bodies/1-1/0", "chunk".into()).await, Ok(()));
+            let status = until_status("it is named", |it| it.problems().len() == 1 && it.can_spare(short)).await;
+            assert!(status.works() && !status.can_spare_one(), "{status}");
             machine((short + 1) % 3, |it| it.health = Health::Short);
             assert_eq!(client.create("chain/bodies/1-1/1", "chunk".into()).await, Err(Fault::Full));
             assert_eq!(client.get("chain/bodies/1-1/1").await, Ok(None));
