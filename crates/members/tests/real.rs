@@ -321,3 +321,8 @@ fn a_stored_disk_opens() {
         }
     });
 }
+
+#[test]
+fn the_runtime_passes_openrafts_suite() {
+    openraft_rt::testing::Suite::<tutti_members::parts::Orderly>::test_all();
+}
