@@ -115,13 +115,16 @@ impl<'a> Copying<'a> {
     }
 
     pub async fn body_object(&self, name: &str, hash: Digest) -> Result<()> {
-        if matches!(object::get(&*self.target, name).await?, Stored::Readable(it) if it.hash == hash && !it.was_mended)
-        {
+        let stored = object::get(&*self.target, name).await?;
+        if matches!(&stored, Stored::Readable(it) if it.hash == hash && !it.was_mended) {
             return Ok(());
         }
         let payload = self.sources.payload(name, hash).await;
         let payload = payload.map_err(|miss| Error::BodyLost { seed: None, is_certain: miss.silence.is_none() })?;
-        Ok(self.target.put(name, object::wrap(&payload)).await?)
+        Ok(match stored {
+            Stored::Absent => self.target.create(name, object::wrap(&payload)).await.map(drop),
+            _ => self.target.put(name, object::wrap(&payload)).await,
+        }?)
     }
 
     /// Copies the entries since the last pack, oldest first. `loose` is the copy's listing, and `is_held` is true of entries that

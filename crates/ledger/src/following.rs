@@ -30,7 +30,6 @@ use crate::survey::{Grace, Shown, Survey};
 use crate::takeover::Takeover;
 use crate::waiting::{PATIENCE, RETRY_PAUSE, within};
 
-const DAY: Duration = Duration::from_secs(24 * 3600);
 /// A write of `--mark-file` that takes longer than this is reported, and no longer waited for.
 pub const MARK_PATIENCE: Duration = Duration::from_secs(1);
 /// What a leader takes for written while the mark cannot be, so that it does not wait.
@@ -187,6 +186,9 @@ async fn probe_archive(node: Arc<Node>) {
                     .await
                     .map(|()| time)
                     .map_err(|it| (it, true))
+            }
+            Err(fault) if node.copies.ledger.get().is_none() => {
+                Err((Error::Unavailable(format!("{fault}. If the cluster is new, run `tutti ledger init`")), true))
             }
             Err(fault) => Err((fault.into(), node.status.lock().archive_times.is_none())),
         };
@@ -387,7 +389,7 @@ async fn notice_repairs(node: Arc<Node>) {
                 "the ledger's copies disagreed, and were repaired in era {era}. Nothing was lost, but the archive has gone back, \
                  or has let two writers win"
             );
-            node.warn_until("repair", Some(warning), Some(Instant::now() + DAY));
+            node.warn_for_a_day("repair", warning);
         }
     }
 }

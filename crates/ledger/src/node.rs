@@ -169,6 +169,10 @@ impl Node {
         self.warn_until(subject, warning, None);
     }
 
+    pub fn warn_for_a_day(&self, subject: &'static str, warning: String) {
+        self.warn_until(subject, Some(warning), Some(Instant::now() + Duration::from_secs(24 * 3600)));
+    }
+
     pub fn warn_until(&self, subject: &'static str, warning: Option<String>, lapses: Option<Instant>) {
         let warnings = &mut self.status.lock().warnings;
         match warning {

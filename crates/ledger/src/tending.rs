@@ -3,8 +3,10 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
+use async_trait::async_trait;
+use bytes::Bytes;
 use tokio::time::{Instant, sleep, timeout};
-use tutti_store::{BODIES, Store};
+use tutti_store::{BODIES, Fault, Store};
 
 use crate::chain::Chain;
 use crate::copies::ARCHIVE;
@@ -12,11 +14,13 @@ use crate::copying::{Check, Copying, Filled};
 
 use crate::error::{Error, Result};
 use crate::label::replace;
-use crate::layout::{self, PACKS, Part, Position};
+use crate::layout::{self, LABEL, PACKS, Part, Position};
 use crate::node::Node;
 use crate::object::{self, Stored};
 use crate::pack::{self, Index};
 use crate::waiting::{PATIENCE, Signal, within};
+
+const MIRROR: &str = "the mirror in --data-dir";
 
 pub struct Tender {
     node: Arc<Node>,
@@ -31,11 +35,18 @@ pub struct Tender {
 impl Tender {
     pub fn of_mirror(node: Arc<Node>) -> Tender {
         let (is_forked, has_fallen_behind) = Default::default();
-        Tender { target: node.own_store(), node, is_archive: false, is_forked, has_fallen_behind }
+        Tender {
+            target: Arc::new(Mending { store: node.own_store(), name: MIRROR, node: node.clone() }),
+            node,
+            is_archive: false,
+            is_forked,
+            has_fallen_behind,
+        }
     }
 
     pub fn of_archive(node: Arc<Node>) -> Tender {
-        Tender { target: node.copies.archive.clone(), is_archive: true, ..Tender::of_mirror(node) }
+        let target = Arc::new(Mending { store: node.copies.archive.clone(), name: ARCHIVE, node: node.clone() });
+        Tender { target, is_archive: true, ..Tender::of_mirror(node) }
     }
 
     pub async fn run(&self) {
@@ -46,8 +57,12 @@ impl Tender {
         Copying::new(chain, self.node.sources(), self.target.clone())
     }
 
+    fn name(&self) -> &'static str {
+        if self.is_archive { ARCHIVE } else { MIRROR }
+    }
+
     fn report(&self, subject: &'static str, result: &Result<()>) {
-        let copy = if self.is_archive { ARCHIVE } else { "the mirror in --data-dir" };
+        let copy = self.name();
         self.node.warn(subject, result.as_ref().err().map(|error| format!("{copy} cannot be kept whole: {error}")));
     }
 
@@ -163,13 +178,19 @@ impl Tender {
     }
 
     async fn keep_sweeping(&self) {
+        let mut has_failed = false;
         loop {
             let chain = self.node.log.until(|_| true).await;
             // A coordinator that has neither surveyed the copies nor heard a leader would not know of a halt.
             let is_informed = self.node.is_surveyed.get() || self.node.leader(&None).0.is_some();
             if is_informed && self.node.halt().is_none() {
-                // The next sweep finds whatever this one leaves.
-                let _ = self.copying(&chain).sweep().await;
+                let failure = self.copying(&chain).sweep().await.err();
+                let warning = failure
+                    .as_ref()
+                    .filter(|_| has_failed)
+                    .map(|error| format!("{} does not delete the bodies of finished batches: {error}", self.name()));
+                self.node.warn(if self.is_archive { "archive's bodies" } else { "mirror's bodies" }, warning);
+                has_failed = failure.is_some();
             }
             let condemns_more = |later: &Chain| {
                 later
@@ -251,4 +272,39 @@ async fn scrub_body(copying: &Copying<'_>, name: &str) -> Result<()> {
     let Some((_, hash)) = layout::of_body_object(name).filter(|&(upload, _)| is_waiting(upload)) else { return Ok(()) };
     copying.heading().await?;
     copying.body_object(name, hash).await
+}
+
+/// Tending `put`s only over damage or a loser, and the operator should hear of either.
+struct Mending {
+    store: Arc<dyn Store>,
+    name: &'static str,
+    node: Arc<Node>,
+}
+
+#[async_trait]
+impl Store for Mending {
+    async fn create(&self, name: &str, bytes: Bytes) -> Result<bool, Fault> {
+        self.store.create(name, bytes).await
+    }
+
+    async fn put(&self, name: &str, bytes: Bytes) -> Result<(), Fault> {
+        self.store.put(name, bytes).await?;
+        if name != LABEL {
+            let warning = format!("{} had a damaged or wrong object, which has been mended; test its disk", self.name);
+            self.node.warn_for_a_day(self.name, warning);
+        }
+        Ok(())
+    }
+
+    async fn get(&self, name: &str) -> Result<Option<Bytes>, Fault> {
+        self.store.get(name).await
+    }
+
+    async fn list(&self, prefix: &str) -> Result<Vec<String>, Fault> {
+        self.store.list(prefix).await
+    }
+
+    async fn delete(&self, name: &str) -> Result<(), Fault> {
+        self.store.delete(name).await
+    }
 }

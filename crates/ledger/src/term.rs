@@ -154,7 +154,7 @@ async fn serve(tenure: Arc<Tenure>, freshness: Arc<Freshness>) {
     }
     tenure.end(Role::Standby);
     node.wants_survey.set(true);
-    ["archive", "archive's packs"].into_iter().for_each(|subject| node.warn(subject, None));
+    ["archive", "archive's packs", "archive's bodies"].into_iter().for_each(|subject| node.warn(subject, None));
 }
 
 /// Returns once one copy is known to differ from the others, and every mirror answers. Until then the term serves on.

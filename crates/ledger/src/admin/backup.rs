@@ -84,7 +84,7 @@ async fn advance(copies: &Copies, log: &Log, out: &Arc<dyn Store>, check: Check)
     }
     copy(&Copying::new(&chain, &survey.sources, out), check).await.map_err(|error| error.of(BACKUP))?;
     bodies
-        .map_err(|_| Error::Refused("the backup lacks the body of a waiting batch, which no copy could give".into()))?;
+        .map_err(|_| Error::Refused("the backup lacks the body of a waiting batch, which no copy could give. If the cluster was killed, name its mirrors too".into()))?;
     Ok(View::offline(chain, survey.sources, None))
 }
 
@@ -114,6 +114,11 @@ async fn settled_end(copies: &Copies, log: &Log) -> Result<(Survey, Arc<Chain>)>
         }
         sleep(2 * RETRY_PAUSE).await;
         (survey, chain) = attested(copies, log).await?;
+    }
+    if Some(chain.position()) < changed {
+        tracing::warn!(
+            "the log's last change is left out, since nothing shows it to be confirmed; name the mirrors too"
+        );
     }
     // Nobody else packs this log in memory.
     while let Some(base) = Pack::due(&chain, copies.pack_entries).and_then(|pack| pack.tip) {

@@ -130,3 +130,13 @@ async fn a_fork_is_another_ledger_and_never_touches_the_live_one() {
     assert!(stray.bid().await.is_err());
     assert_eq!(live.snapshots(), before);
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_backup_of_a_cluster_that_was_killed_has_its_last_change() {
+    let (rig, term) = Rig::led(3).await;
+    prove(&term, 1..=1).await;
+    until("the sweep", async || rig.disks().all(|disk| disk.names("bodies/").is_empty())).await;
+    rig.stop_all();
+    let view = admin::backup(&rig.stopped_copies().await, Arc::<Disk>::default()).await.unwrap();
+    assert_eq!(view.state().progress(QUEUE).last_published, 1);
+}

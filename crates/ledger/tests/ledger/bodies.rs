@@ -131,3 +131,15 @@ async fn a_body_is_whole_if_each_chunk_is_sound_somewhere_and_is_not_called_lost
     rig.start(1);
     assert_eq!(term.view().body(QUEUE, 1).await, Err(Error::BodyLost { seed: Some(SEED), is_certain: true }));
 }
+
+#[tokio::test(start_paused = true)]
+async fn the_status_names_a_copy_that_deletes_no_body_for_as_long_as_that_lasts() {
+    let (rig, term) = Rig::led(1).await;
+    save(&term, "batch 1").await.unwrap();
+    rig.hosts[0].archive.spoil(|kind, name| (kind == Kind::Write && name.contains("bodies/")).then(down));
+    publish(&term, 1).await;
+    let is_named = || rig.ledger(0).health().warnings.iter().any(|it| it.contains("does not delete"));
+    until("the warning", async || is_named()).await;
+    rig.hosts[0].archive.heal();
+    until("the sweep", async || !is_named() && has_no_body(&rig)).await;
+}

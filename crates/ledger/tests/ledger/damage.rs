@@ -91,6 +91,7 @@ async fn what_is_replaced_is_set_aside_but_no_body_is() {
     ruined.iter().for_each(|name| rig.archive.ruin(name));
     let _term = assert_opens_whole(&rig).await;
     rig.whole().await;
+    assert!(rig.ledger(0).health().warnings.iter().any(|it| it.contains("the archive had a damaged")));
     let aside = rig.archive.names("set-aside/");
     assert!(aside.len() == 1 && aside[0].contains("log-"), "{aside:?}");
 }
