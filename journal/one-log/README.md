@@ -71,6 +71,8 @@ None of these changes a modelled rule.
 | A backup ends at an attested entry | It names that entry in `backup-end` | The entry that attests it may itself be unconfirmed, and so is not copied. Without the name a restore would drop the backup's last change |
 | A restore keeps the longest whole chain | It drops a last entry that nothing attests and that most mirrors lack, and skips that entry's ids | Such an entry may be a fork's loser, whose id a client knows as another batch's |
 | `--waiting` is needed if a `Cancel` may be unreadable | It is needed whenever a batch waits | No copy can show that the lost entries held no `Cancel` |
+| A backup ends at an attested entry | Or at one that the archive and most mirrors hold | That is what confirmed means. A cluster that was killed within 100 ms of a `Publish` could otherwise not be backed up: the attested state still waited for a body that was gone |
+| A restore keeps, or brings back, idempotency keys | A key is free while its id shows as lost | Its client is told to send the batch again, and got 202 with the lost id |
 | `Mirrors` is appended by the leader, at a call | The command takes a term of its own | That also works on stopped disks and with `--lost`, so there is one way and not two. It costs one takeover |
 | Each new leader races the archive | The race runs beside the term | SeaweedFS 4.18 takes 8 s over four rival creates. Meanwhile the mirrors refuse a second entry |
 | A fork imports a backup | It is a restore into an empty archive, whose `Gap` has a new id | No second path through the entries |

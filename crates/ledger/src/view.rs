@@ -55,8 +55,16 @@ impl View {
         self.chain.position()
     }
 
-    /// The latest edit that has each subject.
+    /// The latest edit that has each subject. After a restore, that of each idempotency key comes with its id's outcome.
     pub async fn earlier(&self, subjects: Vec<Subject>) -> Result<Earlier> {
+        let mut earlier = self.look_up(subjects).await?;
+        if !self.state().restores().is_empty() {
+            earlier.0.extend(self.look_up(earlier.outcomes_of_keys()).await?.0);
+        }
+        Ok(earlier)
+    }
+
+    async fn look_up(&self, subjects: Vec<Subject>) -> Result<Earlier> {
         let mut wanted = BTreeSet::from_iter(subjects);
         let mut places = BTreeMap::<Mark, Vec<Subject>>::new();
         for entry in self.chain.entries.iter().rev() {

@@ -70,6 +70,7 @@ pub struct GivenId {
     id: BatchId,
     last_accepted: BatchId,
     pub(crate) batch: Option<Fingerprint>,
+    is_lost: bool,
 }
 
 impl Conditions {
@@ -112,8 +113,8 @@ impl GivenId {
 
     /// The answer to a request that names this id, and whose body has this digest.
     pub fn answer(self, digest: Digest, rewinds: bool) -> Accepted {
-        let GivenId { id, last_accepted, batch } = self;
-        match batch {
+        let GivenId { id, last_accepted, batch, is_lost } = self;
+        match batch.filter(|_| !is_lost) {
             Some(batch) if batch.matches(request_digest(digest, rewinds)) => Accepted::Repeat(id),
             Some(_) => Accepted::Unmet(Unmet::IdIsTaken { last_accepted }),
             None => Accepted::Unmet(Unmet::IdIsForgotten { last_accepted }),
@@ -126,6 +127,21 @@ impl State {
     pub fn given_id(&self, earlier: &Earlier, queue: &str, id: BatchId) -> Option<GivenId> {
         let last_accepted = self.progress(queue).last_accepted;
         let batch = self.batch(queue, id).map(Batch::fingerprint).or_else(|| earlier.fingerprint(queue, id));
-        (1..=last_accepted).contains(&id).then_some(GivenId { id, last_accepted, batch })
+        (1..=last_accepted).contains(&id).then_some(GivenId {
+            id,
+            last_accepted,
+            batch,
+            is_lost: self.is_lost(earlier, queue, id),
+        })
+    }
+
+    /// What an idempotency key stands for. The client of a lost batch is told to send it again, so that batch's key is free.
+    /// It needs [`crate::Subject::of_key`], and then [`Earlier::outcomes_of_keys`].
+    pub fn key(&self, earlier: &Earlier, queue: &str, idempotency_key: &str) -> Option<(BatchId, Digest)> {
+        earlier.key(queue, idempotency_key).filter(|&(id, _)| !self.is_lost(earlier, queue, id))
+    }
+
+    fn is_lost(&self, earlier: &Earlier, queue: &str, id: BatchId) -> bool {
+        self.outcome(earlier, queue, id).is_some_and(|outcome| outcome.is_lost())
     }
 }

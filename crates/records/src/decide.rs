@@ -92,7 +92,7 @@ fn accept(state: &State, earlier: &Earlier, new: NewBatch) -> Decision {
 /// names. A new key of a repeat is saved, so that it finds the batch from then on.
 fn answer_to_repeat(state: &State, earlier: &Earlier, new: &NewBatch) -> Option<(Option<Edit>, Accepted)> {
     let (key, request) = (new.idempotency_key.as_deref(), request_digest(new.digest, new.rewinds));
-    if let Some(saved) = key.and_then(|key| earlier.key(&new.queue, key)) {
+    if let Some(saved) = key.and_then(|key| state.key(earlier, &new.queue, key)) {
         return Some((None, new.conditions.answer_to_key(saved, request)));
     }
     let id = new.conditions.id?;
@@ -166,7 +166,7 @@ fn revoke(state: &State, worker: String) -> Decision {
 }
 
 fn save_key(state: &State, earlier: &Earlier, queue: QueueName, key: &str, saved: (BatchId, Digest)) -> Decision {
-    if let Some(saved) = earlier.key(&queue, key) {
+    if let Some(saved) = state.key(earlier, &queue, key) {
         return Ok((Vec::new(), Reply::Key(saved)));
     }
     let (id, request) = saved;

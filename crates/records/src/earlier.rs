@@ -21,6 +21,15 @@ impl Earlier {
         self.0.get(&Subject::of_key(queue, idempotency_key))?.key().map(|(_, saved)| saved)
     }
 
+    /// The outcomes of the ids that the idempotency keys here stand for, which [`crate::State::key`] needs after a restore.
+    pub fn outcomes_of_keys(&self) -> Vec<Subject> {
+        let of_keys = self.0.iter().filter(|(subject, _)| matches!(subject, Subject::Key { .. }));
+        of_keys
+            .filter_map(|(_, edit)| edit.id())
+            .map(|(queue, id)| Subject::Outcome { queue: queue.clone(), id })
+            .collect()
+    }
+
     pub(crate) fn outcome(&self, queue: &str, id: BatchId) -> Option<Outcome> {
         match self.0.get(&Subject::Outcome { queue: queue.into(), id })? {
             Edit::Publish { outcome, .. } | Edit::Imported(Imported::Outcome { outcome, .. }) => Some(outcome.clone()),

@@ -60,7 +60,7 @@ fn an_id_whose_record_is_gone_is_neither_confirmed_nor_denied() {
     let mut log = Log::new();
     log.save(batch(1));
     log.restore(100, &[(QUEUE, 2)], &[1]);
-    assert_eq!(log.accept(named(1, batch(1))), Ok(Accepted::Repeat(1)));
+    assert_eq!(log.accept(named(1, batch(1))), unmet(Unmet::IdIsForgotten { last_accepted: 2 }));
     assert_eq!(log.accept(named(2, batch(2))), unmet(Unmet::IdIsForgotten { last_accepted: 2 }));
 }
 

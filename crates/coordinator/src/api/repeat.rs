@@ -42,7 +42,7 @@ impl<'a> Repeat<'a> {
         let of_id = terms.id.into_iter().flat_map(|id| Subject::of_id(queue, id));
         let subjects = of_id.chain(names.iter().map(|name| Subject::of_key(queue, name))).collect();
         let earlier = view.earlier(subjects).await?;
-        let saved = match Vec::from_iter(names.iter().filter_map(|name| earlier.key(queue, name))) {
+        let saved = match Vec::from_iter(names.iter().filter_map(|name| view.state().key(&earlier, queue, name))) {
             by_key if !by_key.is_empty() => Some(Saved::UnderKey(by_key)),
             _ => terms.id.and_then(|id| view.state().given_id(&earlier, queue, id)).map(Saved::UnderId),
         };

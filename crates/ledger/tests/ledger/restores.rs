@@ -199,3 +199,22 @@ async fn an_abandoned_proof_that_does_not_verify_stays_lost() {
     found(&term, 2).await;
     assert!(outcome(&term.view(), 1).await.unwrap().is_lost());
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_lost_batch_that_is_sent_again_is_saved_and_not_acknowledged_under_its_lost_id() {
+    for waiting in [Waiting::Lose, Waiting::Prove] {
+        let (rig, term) = Rig::led(1).await;
+        save(&term, "lost").await.unwrap();
+        rig.stop_all();
+        let term = rig.restore(&[], wishes(1, Some(waiting))).await.unwrap();
+        if waiting == Waiting::Prove {
+            let outcome = Outcome::Failure("it failed".into());
+            term.submit(Request::Publish { queue: QUEUE.into(), id: 1, outcome, is_late: false }).await.unwrap();
+        }
+        let earlier = term.view().earlier(Subject::of_id(QUEUE, 1).into()).await.unwrap();
+        let named = term.view().state().given_id(&earlier, QUEUE, 1).unwrap().answer(digest(b"lost"), false);
+        assert_eq!(named, Accepted::Unmet(Unmet::IdIsForgotten { last_accepted: 1 }));
+        assert_eq!(save(&term, "lost").await, Ok(Accepted::New(2)));
+        assert_eq!(save(&term, "lost").await, Ok(Accepted::Repeat(2)));
+    }
+}
