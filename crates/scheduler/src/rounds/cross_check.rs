@@ -14,7 +14,7 @@ use tutti_protocol::{SliceId, TaskId, TaskSet};
 
 use super::slice::UnconfirmedReply;
 use super::{Effect, ProvingBatch, Sender};
-use crate::workers::WorkerId;
+use crate::workers::{Author, WorkerId};
 
 /// How long one try may wait for workers that could confirm its replies: enough to fetch some keys, or to restart.
 const CONFIRMERS_WAIT_MAX: Duration = Duration::from_secs(30);
@@ -76,16 +76,15 @@ impl ProvingBatch {
         }
     }
 
-    /// A slice has failed. If some of its replies were confirmed, the authors of the others are the likelier culprits.
-    pub(super) fn doubt_unconfirmed_authors(&mut self, slice: SliceId) {
+    /// The authors of a slice's unconfirmed replies, if others of its replies were confirmed. Should the slice fail, these are
+    /// the likelier culprits.
+    pub(super) fn unconfirmed_authors(&self, slice: SliceId) -> BTreeSet<Author> {
         let state = &self.slices[slice as usize];
         if state.co_authors.is_empty() {
-            return;
+            return BTreeSet::new();
         }
         let unchecked = self.table.replies() - state.missing - state.confirmed();
-        for worker in BTreeSet::from_iter(unchecked.iter().map(|task| state.authors[task.index()].worker)) {
-            self.doubt(slice, worker);
-        }
+        unchecked.iter().map(|task| state.authors[task.index()]).collect()
     }
 
     fn unconfirmed(&self) -> impl Iterator<Item = (SliceId, &UnconfirmedReply)> {

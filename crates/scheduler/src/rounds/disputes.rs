@@ -88,7 +88,10 @@ impl ProvingBatch {
         for &slice in slices {
             let given = self.table.replies() - self.slices[slice as usize].missing;
             let mut authors = BTreeSet::from_iter(self.slices[slice as usize].co_authors.values().copied());
-            self.doubt_unconfirmed_authors(slice);
+            let unconfirmed = self.unconfirmed_authors(slice);
+            for worker in BTreeSet::from_iter(unconfirmed.iter().map(|author| author.worker)) {
+                self.doubt(slice, worker);
+            }
             for task in given.iter() {
                 let state = &self.slices[slice as usize];
                 let author = state.authors[task.index()];
@@ -102,7 +105,9 @@ impl ProvingBatch {
                 self.effects.push(Effect::Discard(worker, slice));
             }
             let is_alone = is_traced && authors.len() == 1;
-            self.failed_tries.extend(authors.into_iter().map(|author| FailedTry { author, slice, is_alone }));
+            // To suspend those who only agreed with another worker would leave the culprit's replies unconfirmed again.
+            let suspects = if unconfirmed.is_empty() { authors } else { unconfirmed };
+            self.failed_tries.extend(suspects.into_iter().map(|author| FailedTry { author, slice, is_alone }));
             self.note(Note::Disputed { job: self.job, slice });
             // A slice that fails a second time suggests that the batch itself is invalid, so check the whole batch.
             if !self.disputed.insert(slice) {
