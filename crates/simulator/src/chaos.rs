@@ -32,6 +32,7 @@ impl Scenario {
             seed,
             config: config(rng, slices, workers),
             coordinators: pick(rng, &[1, 3, 3]),
+            heartbeat_slowness: if seed.is_multiple_of(4) { 1 } else { 3 },
             machines,
             network: Network {
                 delay: Duration::from_micros(pick(rng, &[100, 500, 5000])),

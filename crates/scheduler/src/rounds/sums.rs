@@ -186,6 +186,22 @@ mod tests {
     }
 
     #[test]
+    fn a_worker_that_only_confirmed_replies_spends_no_try_of_a_slice_that_fails() {
+        let (mut batch, now) = (batch_of(2, 1), Duration::ZERO);
+        let [sound, mut liar] = [sender(), sender()];
+        liar.author.worker = WorkerId(1);
+        batch.is_cross_checked = true;
+        for attempt in 1..=2 {
+            batch.on_reply(0, TaskId(0), "r".into(), &liar, now);
+            batch.on_reply(0, TaskId(0), "r".into(), &sound, now);
+            batch.on_reply(0, TaskId(1), "w".into(), &liar, now);
+            batch.on_unconfirmable(0, TaskId(1), false, now);
+            batch.on_verdict(attempt, Verdict::Suspect(vec![0]), now);
+        }
+        assert_eq!(Vec::from_iter(batch.spent_authors()), [(0, liar.author)]);
+    }
+
+    #[test]
     fn a_reply_that_lost_its_race_to_a_sum_is_not_taken_for_a_wrong_one() {
         let mut batch = batch();
         batch.on_sum(sum(&[0, 1, 2]), &sender(), Duration::ZERO);

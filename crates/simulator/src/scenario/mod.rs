@@ -19,6 +19,9 @@ pub struct Scenario {
     pub config: Config,
     /// One, three or five. Each has a mirror of the ledger.
     pub coordinators: usize,
+    /// The ledger's heartbeats, and its wait before a takeover, take this many times their real periods. Heartbeats are half
+    /// of a small cluster's cost, so most random scenarios slow them down: journal/one-log/simulator.md.
+    pub heartbeat_slowness: u32,
     /// The workers' machines.
     pub machines: Machines,
     /// This many of the workers, the first ones, have joined with a token. So have their successors.
@@ -56,6 +59,7 @@ impl Scenario {
             seed,
             config: Config { workers_min: (workers * 3).div_ceil(4), ..Config::new(workers) },
             coordinators: 1,
+            heartbeat_slowness: 1,
             machines,
             transient_workers: 0,
             leader_costs: None,

@@ -33,6 +33,8 @@ impl World<'_> {
             |mirror| (mirror as u8, Arc::new(ToMirror { caller: caller.clone(), mirror }) as Arc<dyn Endpoint>);
         let others = (0..self.mirrors()).filter(|&mirror| mirror != number).map(path_to).collect();
         let mut options = Options { number: number as u8, name: caller.coordinator.to_string(), ..Options::default() };
+        options.periods.heartbeat *= self.scenario.heartbeat_slowness;
+        options.periods.silence *= self.scenario.heartbeat_slowness;
         options.nonce = model::mix([caller.coordinator as u64, caller.life.into()]);
         options.pack_entries = self.scenario.archive.map_or(options.pack_entries, |archive| archive.pack_entries);
         let archive = ToArchive { caller: caller.clone(), archive, defect: self.scenario.defect };
