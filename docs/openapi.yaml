@@ -687,7 +687,7 @@ paths:
     get:
       operationId: getReadiness
       summary: Whether this coordinator can use the ledger, for a load balancer
-      description: It turns to 503 within 3 s of losing the archive or the leader, or if this coordinator could not save a batch. A shortage of workers does not change it.
+      description: It turns to 503 within 3 s of losing the archive or the leader, if its workers all serve another ledger, or if it could not save a batch. A shortage of workers does not change it, but a lone coordinator that needs workers waits for its first.
       security: []
       responses:
         "200": { description: It can. }

@@ -76,6 +76,7 @@ mod real_keys;
 mod restart;
 mod roster;
 mod splitters;
+mod stray;
 mod takeover;
 mod upload;
 mod watchdog;

@@ -4,7 +4,7 @@
 //! latest few are kept.
 
 use std::collections::BTreeMap;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 
 use parking_lot::Mutex;
 use time::OffsetDateTime;
@@ -19,6 +19,8 @@ pub(crate) struct LinkedWorkers {
     /// Each worker's open links, the oldest first.
     by_name: Mutex<BTreeMap<String, BTreeMap<u64, Link>>>,
     links_made: AtomicU64,
+    /// Whether any worker has followed a leader of this coordinator's ledger, since this process started.
+    has_any_served: AtomicBool,
 }
 
 /// What is known of one link.
@@ -27,6 +29,7 @@ struct Link {
     replaced: CancellationToken,
     /// The epoch of the leader that the worker says it follows.
     led_in: Option<u64>,
+    serves_another: bool,
 }
 
 /// Keeps a link in the table, until it is dropped.
@@ -49,7 +52,7 @@ impl LinkedWorkers {
     pub fn add<'a>(&'a self, worker: &'a str, certificate_expires: OffsetDateTime) -> Entry<'a> {
         let number = self.links_made.fetch_add(1, Relaxed);
         let replaced = CancellationToken::new();
-        let link = Link { certificate_expires, replaced: replaced.clone(), led_in: None };
+        let link = Link { certificate_expires, replaced: replaced.clone(), led_in: None, serves_another: false };
         let mut by_name = self.by_name.lock();
         let links = by_name.entry(worker.to_owned()).or_default();
         links.insert(number, link);
@@ -59,6 +62,17 @@ impl LinkedWorkers {
 
     pub fn count(&self) -> u32 {
         self.by_name.lock().len() as u32
+    }
+
+    pub fn has_any_served(&self) -> bool {
+        self.has_any_served.load(Relaxed)
+    }
+
+    /// Whether workers are linked, and all say that they serve another ledger. So no worker's word can silence a coordinator
+    /// that others serve.
+    pub fn all_serve_another(&self) -> bool {
+        let by_name = self.by_name.lock();
+        !by_name.is_empty() && by_name.values().flat_map(BTreeMap::values).all(|link| link.serves_another)
     }
 
     pub fn contains(&self, worker: &str) -> bool {
@@ -83,9 +97,18 @@ impl LinkedWorkers {
 
 impl Entry<'_> {
     pub fn note_led_in(&self, epoch: Option<u64>) {
+        self.table.has_any_served.fetch_or(epoch.is_some(), Relaxed);
+        self.update(|link| link.led_in = epoch);
+    }
+
+    pub fn note_serves_another(&self, does: bool) {
+        self.update(|link| link.serves_another = does);
+    }
+
+    fn update(&self, change: impl FnOnce(&mut Link)) {
         let mut by_name = self.table.by_name.lock();
         let link = by_name.get_mut(self.worker).and_then(|links| links.get_mut(&self.number)).expect("it is listed");
-        link.led_in = epoch;
+        change(link);
     }
 }
 
@@ -122,5 +145,16 @@ mod tests {
         let link = table.add("a", OffsetDateTime::UNIX_EPOCH);
         link.note_led_in(Some(4));
         assert_eq!([3, 4, 5].map(|epoch| table.counts(epoch).led), [1, 1, 0]);
+    }
+
+    #[test]
+    fn a_coordinator_is_unserved_only_while_every_linked_worker_says_so() {
+        let table = LinkedWorkers::default();
+        assert!(!table.all_serve_another());
+        let [objector, other] = ["a", "b"].map(|name| table.add(name, OffsetDateTime::UNIX_EPOCH));
+        objector.note_serves_another(true);
+        assert!(!table.all_serve_another());
+        drop(other);
+        assert!(table.all_serve_another() && !table.has_any_served());
     }
 }

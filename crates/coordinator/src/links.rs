@@ -172,6 +172,7 @@ async fn serve_worker(node: &Node, hello: &Hello, link: Link, admission: &Admiss
                         None => return Err(Error::Refused("a report names a tag that was never sent".into())),
                     },
                     Up::LedIn(epoch) => entry.note_led_in(epoch),
+                    Up::ServesAnother(does) => entry.note_serves_another(does),
                     Up::Follows(epoch) => {
                         drop(following.take());
                         reports.clear();

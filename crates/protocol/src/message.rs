@@ -54,13 +54,17 @@ pub enum Up {
     Report(Report),
     /// The reports from here on are for this epoch.
     Follows(u64),
-    /// The epoch of the leader that the worker follows, on any link. A coordinator assumes `None` on a new link, and this
-    /// is sent only when it changes. Standbys use it to notice a leader that is cut off from the workers.
+    /// The epoch of the leader that the worker follows, if that leads this coordinator's ledger. A coordinator assumes `None`
+    /// on a new link, and this is sent only when it changes.
+    /// Standbys use it to notice a leader that is cut off from the workers.
     LedIn(Option<u64>),
     /// A [`Report::Done`] in fewer bytes.
     Delta(Delta),
     /// A [`Report::Done`] whose tag has lately been sent on this link.
     KnownTag(KnownTag),
+    /// Whether most of the worker's coordinators keep another ledger than this one's. A coordinator assumes `false` on a new
+    /// link, and this is sent only when it changes.
+    ServesAnother(bool),
 }
 
 /// From the leader to a worker.

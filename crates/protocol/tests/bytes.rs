@@ -129,5 +129,6 @@ fn from_a_worker() {
         (Up::LedIn(Some(4)), "020104"),
         (Up::Delta(delta), "0397836e46abc2fe1401020172010304050607070707"),
         (Up::KnownTag(known_tag), "040901020172"),
+        (Up::ServesAnother(true), "0501"),
     ]);
 }

@@ -25,6 +25,11 @@ impl Ledgers {
         let own = self.0[address];
         own.is_some() && 2 * self.0.values().filter(|&&ledger| ledger == own).count() > self.0.len()
     }
+
+    /// Whether the worker serves another ledger than the one that the coordinator at `address` has named.
+    pub fn serves_another_than(&self, address: &str) -> bool {
+        self.0[address].is_some() && !self.is_served(address) && self.0.keys().any(|other| self.is_served(other))
+    }
 }
 
 #[cfg(test)]

@@ -203,7 +203,8 @@ impl Worker {
         let point_ns = new_pool("speed", 1, options.nice)?.install(speed::point_ns);
         info!(threads, point_ns, "started");
 
-        let machine = Machine { cores: threads as u32, disk_bytes: cache.room_bytes(), point_ns };
+        let disk_bytes = cache.room_bytes().min(options.disk.map_or(u64::MAX, |mib| mib.saturating_mul(1 << 20)));
+        let machine = Machine { cores: threads as u32, disk_bytes, point_ns };
         let agenda = Agenda::new(machine, boot, cache.held());
         let loaded = Arc::new(LoadedKeys::default());
         let worker = Arc::new(Worker {

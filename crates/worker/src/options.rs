@@ -40,6 +40,9 @@ pub struct Options {
     /// Where to cache keys. It is safe to lose
     #[arg(long, value_name = "DIR")]
     pub data_dir: PathBuf,
+    /// The most disk that this worker may count on for keys, where others share that disk [default: all that is free]
+    #[arg(long, value_name = "MIB")]
+    pub disk: Option<u64>,
     /// A folder through which this host's workers share their keys, on the same disk as --data-dir. It is safe to lose
     // Keeps one copy of a key on a host: 7.5 GiB and not 16, for 1,024 slices. Off, since a machine usually has one
     // worker. Turn it on where several share a disk, as `tutti up` does: journal/local-cluster.md, "Keys filled the

@@ -36,6 +36,8 @@ struct State {
     /// Each open link, by address. An epoch is forgotten with its link, so that a cluster whose ledger was replaced
     /// can start again from epoch 1.
     links: BTreeMap<String, CoordinatorLink>,
+    /// The last [`Up::LedIn`] and [`Up::ServesAnother`] on each open link.
+    told: BTreeMap<String, (Option<u64>, bool)>,
     ledgers: Ledgers,
     /// The link to the coordinator that leads the served ledger in the highest epoch.
     leader: Option<CoordinatorLink>,
@@ -55,6 +57,7 @@ impl SharedAgenda {
             agenda,
             meter: UsageMeter::default(),
             links: BTreeMap::new(),
+            told: BTreeMap::new(),
             ledgers: Ledgers::new(coordinators),
             leader: None,
         };
@@ -141,7 +144,9 @@ impl SharedAgenda {
     /// with the highest epoch, and sends it an inventory if it is new.
     pub(crate) fn set_link(&self, address: &str, link: Option<CoordinatorLink>) {
         let mut state = self.lock();
-        let is_new = state.links.remove(address).is_none();
+        if state.links.remove(address).is_none() {
+            state.told.remove(address);
+        }
         if let Some(link) = link {
             if link.epoch.is_some() && !state.ledgers.is_served(address) {
                 warn!(coordinator = address, "not following this leader until most of --coordinators name its ledger");
@@ -153,14 +158,7 @@ impl SharedAgenda {
         let best = leaders.max_by_key(|link| link.epoch).cloned();
         let before = std::mem::replace(&mut state.leader, best.clone());
 
-        // Standbys learn from this that a leader has lost its workers, though it still holds the ledger.
-        let [epoch_before, epoch] = [&before, &best].map(|leader| leader.as_ref().and_then(|leader| leader.epoch));
-        for (other, link) in &state.links {
-            let told = if is_new && other == address { None } else { epoch_before };
-            if told != epoch {
-                let _ = link.outbox.send(Up::LedIn(epoch));
-            }
-        }
+        state.tell_whom_it_serves();
         if let Some(CoordinatorLink { epoch: Some(epoch), outbox }) = best
             && before.is_none_or(|before| before.epoch != Some(epoch) || !before.outbox.same_channel(&outbox))
         {
@@ -208,6 +206,21 @@ impl SharedAgenda {
 }
 
 impl State {
+    /// Standbys learn from this that a leader has lost its workers, and any coordinator that its ledger is a stray one.
+    fn tell_whom_it_serves(&mut self) {
+        let epoch = self.leader.as_ref().and_then(|leader| leader.epoch);
+        for (address, link) in &self.links {
+            let now = (epoch.filter(|_| self.ledgers.is_served(address)), self.ledgers.serves_another_than(address));
+            let before = self.told.insert(address.clone(), now).unwrap_or_default();
+            if now.0 != before.0 {
+                let _ = link.outbox.send(Up::LedIn(now.0));
+            }
+            if now.1 != before.1 {
+                let _ = link.outbox.send(Up::ServesAnother(now.1));
+            }
+        }
+    }
+
     /// Reports are queued under the lock, so they leave in the order in which they were made.
     fn update<T>(&mut self, change: impl FnOnce(&mut Agenda, &mut Vec<Report>) -> T) -> T {
         let mut reports = Vec::new();

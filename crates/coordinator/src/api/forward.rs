@@ -1,7 +1,6 @@
 //! Finding the leader, and passing requests on to it.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use axum::body::Body;
@@ -10,6 +9,7 @@ use axum::http::{self, StatusCode};
 use axum::middleware::Next;
 use axum::response::Response;
 use hyper_util::rt::TokioIo;
+use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 use tutti_api::{LEDGER_HEADER, TICKET_HEADER};
 use tutti_records::LeaderRecord;
@@ -22,16 +22,26 @@ use crate::problem::Problem;
 /// How long a request waits for there to be a leader. A change of leader takes less, so clients do not notice one.
 pub(super) const LEADER_WAIT_MAX: Duration = Duration::from_secs(4);
 pub(super) const POLL_PERIOD: Duration = Duration::from_millis(100);
-/// How many calls to the archive, one after another, a request may wait for: those of a fresh check, and of a change.
+/// How many answers of the archive, one after another, a request may wait for: those of fresh checks, and of a change.
 const ARCHIVE_CALLS_MAX: u32 = 10;
 /// How long a standby waits for a leader that it can reach. The leader's own limit is lower, however slow its archive.
 const RELAY_TIME_MAX: Duration = Duration::from_secs(28);
+const ARCHIVE_WAIT_MAX: Duration = Duration::from_secs(20);
 const ANSWER_BYTES_MAX: usize = 64 << 20;
 
 /// Who leads, by the confirmed view. A leader confirms its own term before it answers.
 pub(super) enum Route {
     Here(Arc<Leader>),
     There(LeaderRecord),
+}
+
+/// How far a request for the leader has come, which decides how long it may take.
+#[derive(Clone, Copy)]
+enum Stage {
+    Seeking,
+    Relayed,
+    /// This coordinator leads, and its fresh check has taken this long, or is under way.
+    Here(Option<Duration>),
 }
 
 /// Why a forwarded request has no answer.
@@ -66,11 +76,18 @@ pub(super) fn no_leader() -> Problem {
 /// Middleware for requests that only the leader can answer, have no body, and are safe to repeat.
 pub(super) async fn to_leader(call: Call, _: Request, next: Next) -> Answer<Response> {
     let (node, mut head) = (&call.node, call.head.clone());
-    let is_with_leader = AtomicBool::new(false);
+    let stage = Mutex::new(Stage::Seeking);
+    let check = async || {
+        let began = Instant::now();
+        *stage.lock() = Stage::Here(None);
+        let view = call.fresh().await;
+        *stage.lock() = Stage::Here(Some(began.elapsed()));
+        view
+    };
     let answer = async {
         loop {
             match route(node)? {
-                Some(Route::Here(leader)) if leader.is_leading_in(&call.fresh().await?) => {
+                Some(Route::Here(leader)) if leader.is_leading_in(&check().await?) => {
                     leader.catch_up(); // The scheduler must know all that any coordinator has shown.
                     head.extensions.insert(leader.clone());
                     let response = next.clone().run(Request::from_parts(head.clone(), Body::empty())).await;
@@ -86,11 +103,11 @@ pub(super) async fn to_leader(call: Call, _: Request, next: Next) -> Answer<Resp
                     if let Some(ticket) = head.headers.get(TICKET_HEADER) {
                         request = request.header(TICKET_HEADER, ticket);
                     }
-                    is_with_leader.store(true, Relaxed);
+                    *stage.lock() = Stage::Relayed;
                     if let Ok(response) = ask(&call, &leader, request, Body::empty()).await {
                         return Ok(response);
                     }
-                    is_with_leader.store(false, Relaxed);
+                    *stage.lock() = Stage::Seeking;
                 }
                 Some(Route::Here(_)) | None => {}
             }
@@ -100,18 +117,20 @@ pub(super) async fn to_leader(call: Call, _: Request, next: Next) -> Answer<Resp
     tokio::select! {
         biased;
         answer = call.caller.share.leader.in_turn(answer) => answer,
-        () = until_overdue(node, &is_with_leader) => Err(no_leader()),
+        () = until_overdue(node, &stage) => Err(no_leader()),
     }
 }
 
 /// A leader that waits for a slow archive is not missing. Only it knows how slow its own is, so a standby leaves the limit to it.
-async fn until_overdue(node: &Node, is_with_leader: &AtomicBool) {
+async fn until_overdue(node: &Node, stage: &Mutex<Stage>) {
     let time_max = || {
-        if is_with_leader.load(Relaxed) && node.leader_contact.is_flawless() {
-            RELAY_TIME_MAX
-        } else {
-            LEADER_WAIT_MAX + ARCHIVE_CALLS_MAX * node.ledger.health().delay.unwrap_or_default()
-        }
+        let answer_time = match *stage.lock() {
+            Stage::Relayed if node.leader_contact.is_flawless() => return RELAY_TIME_MAX,
+            Stage::Here(check_time) => check_time.unwrap_or(ARCHIVE_WAIT_MAX),
+            Stage::Seeking | Stage::Relayed => Duration::ZERO,
+        };
+        let answer_time = answer_time.max(node.ledger.health().delay.unwrap_or_default());
+        LEADER_WAIT_MAX + ARCHIVE_WAIT_MAX.min(ARCHIVE_CALLS_MAX * answer_time)
     };
     let began = Instant::now();
     sleep(LEADER_WAIT_MAX).await;

@@ -18,6 +18,7 @@ use super::shares::Share;
 use crate::node::Node;
 use crate::problem::Problem;
 use crate::roster::SILENCE_MAX;
+use crate::stray;
 
 /// The time of three heartbeats.
 const CATCH_UP_TIME: Duration = Duration::from_millis(300);
@@ -29,6 +30,9 @@ pub(super) async fn pass(State(node): State<Arc<Node>>, request: Request, next: 
     let is_operator = request.extensions().get::<Caller>().is_some_and(|caller| caller.scope.is_none());
     // Only a read can be refused once it has been carried out. The other answers are small.
     let reader = request.extensions().get::<Caller>().filter(|_| request.method() == Method::GET).cloned();
+    let is_of_batch =
+        split_path(request.uri().path()).is_some_and(|(_, route)| matches!(route[..], ["batches", _, ..]));
+    let why_in_doubt = (is_of_batch && request.method() != Method::PUT).then(|| stray::why_in_doubt(&node)).flatten();
     let is_of_default =
         split_path(request.uri().path()).is_some_and(|(queue, _)| queue.is_none_or(|it| it == DEFAULT_QUEUE));
     let awaits_default = is_of_default && node.leader().is_none() && node.queues.borrow().is_empty();
@@ -37,6 +41,9 @@ pub(super) async fn pass(State(node): State<Arc<Node>>, request: Request, next: 
         (Ok(()), None) => next.run(request).await,
         (Err(problem), _) => problem.into_response(),
     };
+    if let Some(why) = why_in_doubt.filter(|_| response.status() == StatusCode::NOT_FOUND) {
+        response = Problem::unavailable(why).into_response();
+    }
     // A client takes a refusal as final, and most rest on the ledger's state in memory.
     let is_final = matches!(response.status().as_u16(), 404 | 409 | 410 | 413 | 422);
     if is_final && has_token && node.confirmed().is_ok_and(|view| !view.is_intact()) {
@@ -73,11 +80,13 @@ fn admit(node: &Node, request: &Request) -> Answer<()> {
     check_origin(request)?;
     let Some((_, route)) = split_path(request.uri().path()) else { return Ok(()) };
     check_ledger_is_meant(node, request)?;
-    // These routes can give the first verifying keys without the ledger. They make the check themselves for any others.
-    if matches!(route[..], ["key" | "verifying-keys"]) {
-        return Ok(());
+    match route[..] {
+        // These routes can give the first verifying keys without the ledger. They make the check themselves for any others.
+        ["key" | "verifying-keys"] => return Ok(()),
+        // A coordinator that no worker serves still describes itself, so that an operator can see why.
+        ["status" | "cluster"] => return check_started(node),
+        _ => check_may_answer(node)?,
     }
-    check_may_answer(node)?;
     let is_direct = request.extensions().get::<Caller>().is_none_or(|caller| caller.via.is_none());
     if is_direct
         && matches!(route[..], ["batches", ..])
@@ -117,6 +126,11 @@ fn check_ledger_is_meant(node: &Node, request: &Request) -> Answer<()> {
 
 /// Whether this coordinator may answer from its ledger.
 pub(super) fn check_may_answer(node: &Node) -> Answer<()> {
+    check_started(node)?;
+    stray::why_unserved(node).map_or(Ok(()), |why| Err(Problem::unavailable(why)))
+}
+
+fn check_started(node: &Node) -> Answer<()> {
     if let Some(halt) = node.ledger.health().halt {
         return Err(Error::Halted(halt).into());
     }
@@ -135,7 +149,9 @@ pub(super) async fn readyz(State(node): State<Arc<Node>>) -> Answer<&'static str
     let is_ready = node.has_started()
         && node.contact.is_working()
         && node.ledger.health().trouble.is_none()
-        && node.why_out_of_service().is_none();
+        && node.why_out_of_service().is_none()
+        && stray::why_unserved(&node).is_none()
+        && !stray::awaits_worker(&node);
     healthy_if(is_ready, detail)
 }
 

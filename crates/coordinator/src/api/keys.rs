@@ -98,6 +98,7 @@ async fn find_set(call @ Call { node, queue, .. }: &Call, digest: Option<&str>) 
 /// A key that one of the queue's outcomes may name. The ledger keeps such a key for ever, whatever has become of its set. So
 /// the confirmed view serves it, and a published proof can be checked while the archive is down.
 fn kept_in_ledger(call: &Call, digest: &str) -> Option<SetKeys> {
+    check_may_answer(&call.node).ok()?;
     let view = call.node.confirmed().ok()?;
     let key = view.state().verifying_keys(&call.queue).find(|key| key_digest(key) == digest)?;
     let sets = view.state().queue(&call.queue).map_or(&[][..], |record| &record.sets.all);

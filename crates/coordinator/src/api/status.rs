@@ -13,6 +13,7 @@ use crate::leader::{Leader, Overview, QueueOverview};
 use crate::node::Node;
 use crate::problem::Problem;
 use crate::roster::{CoordinatorRecord, OtherCoordinator};
+use crate::stray;
 
 /// One queue, and the fleet as it affects that queue. Only a token for the whole fleet is told of any other problems.
 pub(super) async fn status(Call { node, caller, queue: name, .. }: Call, leader: Leading) -> Answer<Json<Status>> {
@@ -27,6 +28,7 @@ pub(super) async fn status(Call { node, caller, queue: name, .. }: Call, leader:
 
     summary.problems.extend(daemon_problems(&node, &leader, record));
     if caller.scope.is_none() {
+        summary.problems.extend(node.workers.all_serve_another().then(|| stray::SERVE_ANOTHER.into()));
         summary.problems.extend(problems_for_operators(&node, &leader, &name, &overview));
         summary.problems.extend(copies::problems(&node, &health).into_iter().chain(member_problems));
     } else {

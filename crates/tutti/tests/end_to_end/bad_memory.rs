@@ -329,7 +329,6 @@ async fn a_standby_with_a_bad_bit_in_its_time_limit_for_uploads_restarts() {
 async fn a_coordinator_with_a_bad_bit_in_its_first_key_knows_its_ledger_after_an_outage() {
     let mut cluster = Cluster::start(&format!("{TINY} --workers 1 --coordinators 3 --members 3")).await;
     let key = unhex(std::fs::read_to_string(cluster.dir().join("keys/verifying-key.hex")).unwrap().trim());
-    // A leader has the key in its copy of the queue too, and may restart for that, which would mend the bit.
     let leader = cluster.client.status().await.unwrap().leader;
     let standby = cluster.names("coordinator").into_iter().find(|name| *name != leader).unwrap();
     let is_ready = async |cluster: &Cluster| {
@@ -340,9 +339,7 @@ async fn a_coordinator_with_a_bad_bit_in_its_first_key_knows_its_ledger_after_an
     for member in cluster.names("ledger") {
         cluster.end(&member, Signal::KILL).await;
     }
-    // This read fails at its deadline, so those that began before it have failed too.
-    let read = cluster.request(&standby, "GET", "/v1/batches/1").send().await;
-    assert_eq!(read.unwrap().status(), 503);
+    eventually("it refuses a read", async || cluster.status_code(&standby, "/v1/batches/1").await == Some(503)).await;
     eventually("it has lost the ledger", async || !is_ready(&cluster).await).await;
     cluster.names("ledger").iter().for_each(|member| cluster.restart(member, &[]));
     eventually("it is ready again", async || {

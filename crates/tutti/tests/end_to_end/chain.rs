@@ -122,9 +122,9 @@ async fn the_chain_and_a_cancel_hold_across_a_restore() {
     cluster.proof(submit(&cluster, &first).await).await;
     cluster.hold([second.clone(), third.clone(), second.clone()]).await;
     cluster.client.cancel(3).await.unwrap();
+    succeeds(&mut cluster.ledger("backup --out backup"));
     cluster.end("coordinator-0", Signal::KILL).await;
 
-    succeeds(&mut cluster.stopped_ledger("backup --out backup"));
     restore(&cluster, 100).await;
     cluster.restart("coordinator-0", &[]);
     cluster.signal_workers(Signal::CONT);
@@ -155,8 +155,8 @@ async fn a_restored_ledger_denies_no_proof_that_came_after_its_backup() {
     cluster.proof(submit(&cluster, &first).await).await;
     cluster.hold([second.clone(), third.clone(), third]).await;
     cluster.client.cancel(3).await.unwrap();
+    succeeds(&mut cluster.ledger("backup --out backup"));
     cluster.end("coordinator-0", Signal::KILL).await;
-    succeeds(&mut cluster.stopped_ledger("backup --out backup"));
     cluster.restart("coordinator-0", &[]);
     cluster.signal_workers(Signal::CONT);
     cluster.proof(4).await;

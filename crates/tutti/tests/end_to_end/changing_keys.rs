@@ -316,8 +316,8 @@ async fn a_restore_in_the_middle_of_a_change_keeps_the_keys_the_chain_a_cancel_a
     // Ids 3 to 6 wait, for one set of keys and the other by turns. The cancelled one would otherwise be proven.
     cluster.hold([3, 4, 4, 5].map(batch)).await;
     client.cancel(4).await.unwrap();
+    succeeds(&mut cluster.ledger("backup --out backup"));
     cluster.end("coordinator-0", Signal::KILL).await;
-    succeeds(&mut cluster.stopped_ledger("backup --out backup"));
     restore(&cluster, 20).await;
     cluster.restart("coordinator-0", &[]);
     cluster.signal_workers(Signal::CONT);
@@ -646,8 +646,8 @@ async fn a_backup_from_before_a_change_of_keys_goes_on_after_the_old_keys_are_de
     succeeds(&mut cluster.tutti(&format!("setup --keys keys/v2 --curve bn254 {TINY}")));
     let old = generate(&cluster, "first", 1);
     proven_under(&cluster, "first", cluster.client.submit(old, "before the backup").await.unwrap().batch_id).await;
+    succeeds(&mut cluster.ledger("backup --out backup"));
     cluster.end("coordinator-0", Signal::KILL).await;
-    succeeds(&mut cluster.stopped_ledger("backup --out backup"));
     cluster.restart("coordinator-0", &[]);
     let steps = ["add v2", "switch v2", "remove first"];
     for step in steps {

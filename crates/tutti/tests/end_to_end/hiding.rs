@@ -11,6 +11,7 @@ use serde_json::{Value, json};
 use tutti::Builtin;
 use tutti_circuit::batch::from_word;
 use tutti_keys::{KeySet, KeyStore};
+use tutti_ledger::admin;
 use tutti_protocol::Verdict;
 use tutti_prover::{Bn254, Budget, Combiner, Prover, Round, Seed, Task};
 
@@ -63,7 +64,8 @@ async fn rounds_that_run_ahead_of_a_save_give_only_the_proof_of_the_saved_seed()
                 again.timeout(PATIENCE).send().await.is_ok_and(|answer| answer.status() == 202)
             })
             .await;
-            let seed = seed_of(&cluster, &body).or(first_seed);
+            // With the workers paused, only the rounds that ran ahead can have given the batch its outcome.
+            let seed = saved_seed(&cluster, id).await.or(first_seed);
             cluster.signal_workers(Signal::CONT);
             let tutti_client::State::Published { proof, .. } = cluster.proof(id).await.state else { unreachable!() };
             let Some(seed) = seed else { return false };
@@ -158,6 +160,20 @@ async fn hold_for_seed(cluster: &Cluster, id: u64) -> Seed {
     let body = cluster.generate(id);
     cluster.hold([body.clone()]).await;
     seed_of(cluster, &body).unwrap()
+}
+
+/// The seed with which a batch is saved in the members, or `None` if it has its outcome.
+async fn saved_seed(cluster: &Cluster, id: u64) -> Option<Seed> {
+    let members = cluster.flag("ledger-0", "--members").split(',').map(String::from).collect();
+    let tls = tutti_store::remote::Tls::load(&cluster.dir().join("credentials")).unwrap();
+    let (copies, mut seed) = (admin::Copies::new(Arc::new(tutti_members::Client::new(members, tls))), None);
+    eventually("the ledger shows the batch", async || {
+        let Some(view) = admin::status(&copies).await.ok().and_then(|status| status.view) else { return false };
+        seed = view.body("default", id).await.ok().map(|(_, seed)| seed);
+        seed.is_some() || view.state().progress("default").last_published >= id
+    })
+    .await;
+    seed
 }
 
 /// The seed of the latest upload of this body that a mirror has. A seal begins with it.

@@ -228,24 +228,18 @@ async fn a_queue_whose_keys_are_missing_holds_up_no_other() {
 #[tokio::test]
 async fn a_leader_that_cannot_open_a_queues_keys_says_so_and_gives_way_to_one_that_can() {
     let mut cluster = Cluster::start(&format!("{TINY} --workers 1 --coordinators 3")).await;
-    let (without_keys, with_keys) = ("coordinator-0", "coordinator-1");
-    for name in [without_keys, "coordinator-2"] {
-        cluster.end(name, Signal::TERM).await;
-    }
     let ink = Queue::add(&cluster, "ink", "--circuit random --curve bn254 --rows-log2 8 --slices 2", "--force");
     ink.prove(1).await;
     let (client, batch) = (ink.client.clone(), ink.generate(2));
 
-    cluster.end(with_keys, Signal::TERM).await;
-    std::fs::rename(cluster.dir().join("keys/ink"), cluster.dir().join("hidden")).unwrap();
-    cluster.restart(without_keys, &[]);
+    restart_without_keys(&mut cluster, |_| ()).await;
     eventually("the status says that only the leader is at fault", async || {
         let status = client.status().await.unwrap();
         status.ready && !status.admitting && status.problems.iter().any(|it| it.contains("cannot open the keys `ink`"))
     })
     .await;
 
-    cluster.restart(with_keys, &[]);
+    cluster.restart("coordinator-1", &[]);
     let id = client.submit(batch, "second").await.unwrap().batch_id;
     let outcome = Queue::named(&cluster, "ink").outcome(id).await;
     assert!(matches!(outcome.state, State::Published { .. }), "{outcome:?}");
@@ -255,19 +249,11 @@ async fn a_leader_that_cannot_open_a_queues_keys_says_so_and_gives_way_to_one_th
 /// `default`. It also gives a batch for `ink`.
 async fn busy_cluster_without_keys(spoil: impl Fn(&std::path::Path)) -> (Cluster, Bytes) {
     let mut cluster = Cluster::start(&format!("{TINY} --workers 1 --coordinators 3 {ALWAYS_ADMIT}")).await;
-    for name in WITHOUT_KEYS {
-        cluster.end(name, Signal::TERM).await;
-    }
     let own = cluster.generate(1);
     let ink = Queue::add(&cluster, "ink", "--circuit random --curve bn254 --rows-log2 8 --slices 2", "--force");
     let (client, batch) = (ink.client.clone(), ink.generate(1));
     cluster.hold([own]).await;
-    cluster.end("coordinator-1", Signal::TERM).await;
-    std::fs::rename(cluster.dir().join("keys/ink"), cluster.dir().join("hidden")).unwrap();
-    spoil(&cluster.dir().join("keys/ink"));
-    for name in WITHOUT_KEYS {
-        cluster.restart(name, &[]);
-    }
+    restart_without_keys(&mut cluster, spoil).await;
     eventually("the leader knows of its standby", async || {
         let status = client.status().await.unwrap();
         let is_known = |name| status.coordinators.iter().any(|it| it.name == name && !it.url.is_empty());
@@ -278,6 +264,23 @@ async fn busy_cluster_without_keys(spoil: impl Fn(&std::path::Path)) -> (Cluster
 }
 
 const WITHOUT_KEYS: [&str; 2] = ["coordinator-0", "coordinator-2"];
+
+/// Stops the coordinators, and takes the keys of `ink` from the key store. Two start again with empty disks, so only the
+/// third has a copy of those keys.
+async fn restart_without_keys(cluster: &mut Cluster, spoil: impl Fn(&std::path::Path)) {
+    eventually("the third has opened the keys", async || {
+        let metrics = cluster.request("coordinator-1", "GET", "/metrics").send().await.unwrap().text().await.unwrap();
+        metrics.contains("tutti_key_sets_unopened{queue=\"ink\"} 0")
+    })
+    .await;
+    cluster.end_all("coordinator").await;
+    std::fs::rename(cluster.dir().join("keys/ink"), cluster.dir().join("hidden")).unwrap();
+    spoil(&cluster.dir().join("keys/ink"));
+    for name in WITHOUT_KEYS {
+        cluster.wipe(name);
+        cluster.restart(name, &[]);
+    }
+}
 
 async fn has_given_way_after_an_upload(cluster: &Cluster, batch: &Bytes) -> bool {
     let _refused = cluster.request("coordinator-0", "POST", "/v1/queues/ink/batches").body(batch.clone()).send().await;
@@ -488,10 +491,10 @@ async fn a_token_is_held_to_its_queue_on_every_coordinator_and_queues_outlive_th
 async fn the_ids_that_a_restore_skipped_count_as_given_out_and_not_as_backlog() {
     let mut cluster = Cluster::start(&format!("{TINY} --workers 1 {ALWAYS_ADMIT}")).await;
     cluster.hold([cluster.generate(1)]).await;
+    succeeds(&mut cluster.ledger("backup --out backup"));
     for name in ["coordinator-0", "worker-0"] {
         cluster.end(name, Signal::KILL).await;
     }
-    succeeds(&mut cluster.stopped_ledger("backup --out backup"));
     restore(&cluster, 30).await;
     cluster.restart("coordinator-0", &[]);
 

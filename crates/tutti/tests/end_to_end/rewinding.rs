@@ -18,8 +18,8 @@ fn payments(cluster: &Cluster, args: &str) -> std::process::Command {
 async fn a_rewind_undoes_no_proof_that_a_restore_has_lost_and_a_receipt_leads_forward() {
     let mut cluster = Cluster::start(PAYMENTS).await;
     cluster.prove(1).await;
+    succeeds(&mut cluster.ledger("backup --out backup"));
     cluster.end("coordinator-0", Signal::KILL).await;
-    succeeds(&mut cluster.stopped_ledger("backup --out backup"));
     cluster.restart("coordinator-0", &[]);
     cluster.prove(2).await;
     let proven = state(&cluster);
