@@ -57,7 +57,7 @@ pub struct Options {
     pub data_dir: PathBuf,
     /// A file on another disk, in which the leader records how far the ledger has got. A ledger that is behind it halts
     // Shows a loss when the archive and every mirror have gone back together. Off, since each change then waits for one more
-    // disk. Turn it on where one snapshot could put all those copies back: journal/archive.md.
+    // disk. Turn it on where one snapshot could put all those copies back: journal/one-log/README.md.
     #[arg(long, value_name = "FILE")]
     pub mark_file: Option<PathBuf>,
     /// The members that keep the ledger's archive, as `tutti ledger --members` has them. It takes the place of --archive

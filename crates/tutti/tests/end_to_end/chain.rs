@@ -182,7 +182,7 @@ async fn a_restored_ledger_denies_no_proof_that_came_after_its_backup() {
     }
 
     // There is no doubt about the backup's own cancel, nor about a later batch.
-    assert_eq!(submit(&cluster, &second).await, 6);
+    assert_eq!(cluster.client.submit_rewinding(second.clone(), "is cancelled").await.unwrap().batch_id, 6);
     for id in [3, 6] {
         cluster.client.cancel(id).await.unwrap();
         assert!(cluster.failure(id).await.contains("cancelled"));

@@ -76,7 +76,8 @@ fn the_example_settings_are_all_that_each_daemon_needs() {
     let settings =
         deployed("tutti.toml").replace("/etc/tutti", "nowhere").replace("/var/lib", ".").replace("/mnt", ".");
     std::fs::write(dir.path().join("tutti.toml"), settings).unwrap();
-    for daemon in ["worker", "coordinator", "ledger", "ledger status"] {
+    // A coordinator finds itself in the list by its host's name, and this host has another.
+    for daemon in ["worker", "coordinator --advertise coordinator-0:7701", "ledger status"] {
         fails_saying(&mut tutti(dir.path(), &format!("{daemon} --config tutti.toml")), "nowhere/credentials");
     }
 }

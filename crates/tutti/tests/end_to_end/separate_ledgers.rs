@@ -47,6 +47,9 @@ impl Second {
         .await;
         let upload = self.request(cluster, "POST", "/v1/batches").body(cluster.generate(9));
         assert_eq!(upload.send().await.unwrap().status(), 503);
+        for path in ["/v1/batches/1", "/readyz"] {
+            assert_eq!(self.request(cluster, "GET", path).send().await.unwrap().status(), 503, "{path}");
+        }
     }
 }
 
@@ -96,7 +99,42 @@ async fn a_stray_ledger_neither_denies_nor_takes_a_batch_of_a_client_that_names_
     let both = format!("--url http://{},{} --token-file credentials/token", second.api, cluster.url());
     succeeds(&mut cluster.tutti(&format!("submit batch --wait {both} --ledger-id {ledger}")));
     cluster.proof(2).await;
-    assert_eq!(code(second.request(&cluster, "GET", "/v1/batches/1")).await, Some(404));
+    let status = second.request(&cluster, "GET", "/v1/status").send().await.unwrap().text().await.unwrap();
+    assert!(status.contains(r#""last_accepted":0"#) && !status.contains(r#""last_accepted":1"#), "{status}");
+}
+
+#[tokio::test]
+async fn a_stray_ledger_that_no_worker_reaches_denies_no_batch() {
+    let mut cluster = Cluster::start(&format!("{TINY} --workers 1")).await;
+    cluster.prove(1).await;
+    let second = Second::start(&cluster, 1);
+    second.assert_unserved(&cluster).await;
+    let list = second.request(&cluster, "GET", "/v1/outcomes").send().await.unwrap();
+    assert!(list.text().await.unwrap().contains("no worker has served"));
+
+    // The cluster's own ledger needs no worker to answer.
+    for node in [WORKERS[0], FIRST] {
+        cluster.end(node, Signal::KILL).await;
+    }
+    cluster.restart(FIRST, &[]);
+    cluster.proof(1).await;
+}
+
+/// As if the cluster had moved to another ledger, and its old coordinator were started again, in no worker's list.
+#[tokio::test]
+async fn a_stray_ledger_with_ids_of_its_own_denies_no_batch() {
+    let mut cluster = Cluster::start(&format!("{TINY} --workers 1")).await;
+    prove_and_end(&cluster, 1).await;
+    cluster.end(WORKERS[0], Signal::KILL).await;
+    cluster.restart(FIRST, &[]);
+    cluster.proof(1).await;
+    let status_of = async |cluster: &Cluster, path| cluster.request(FIRST, "GET", path).send().await.unwrap().status();
+    for path in ["/v1/batches/2", "/v1/queues/newer/batches/1", "/readyz"] {
+        assert_eq!(status_of(&cluster, path).await, 503, "{path}");
+    }
+
+    cluster.restart(WORKERS[0], &[]);
+    eventually("a worker serves it", async || status_of(&cluster, "/v1/batches/2").await == 404).await;
 }
 
 async fn prove_and_end(cluster: &Cluster, seed: u64) -> u64 {

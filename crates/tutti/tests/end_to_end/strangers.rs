@@ -256,5 +256,5 @@ async fn secrets_are_for_their_owner_alone() {
             secrets += 1;
         }
     }
-    assert!(secrets >= 10);
+    assert!(secrets >= 7, "five keys and two files have secrets, and {secrets} were found");
 }
