@@ -348,6 +348,8 @@ may claim, or on how long something may last. Each says which. Two that were not
 
 ## Backups, restores, and faults of both places
 
+This simulation went with the ledger that it tested. [The worlds now run the one log](one-log/simulator.md).
+
 *2027-01-09.*
 
     cargo run --release -p tutti-simulator -- chaos --restores --seeds 8000
