@@ -301,7 +301,7 @@ impl<'a> Copying<'a> {
     pub async fn sweep(&self) -> Result<()> {
         let mut names = self.target.list(BODIES).await?;
         let state = self.chain.state();
-        names.retain(|name| layout::of_body_object(name).is_some_and(|(upload, _)| state.condemns(upload)));
+        names.retain(|name| layout::upload_of(name).is_some_and(|upload| state.condemns(upload)));
         // A restore may have put a body back, for which this chain no longer speaks.
         if !names.is_empty() && label::get(&*self.target).await?.of(self.label.ledger)?.era <= self.label.era {
             self.delete(names.into_iter()).await?;

@@ -144,10 +144,13 @@ pub fn seal(body: BodyRef) -> String {
     format!("{}seal-{}", upload_folder(body.upload), hex::encode(body.seal))
 }
 
-/// The upload that a chunk or a seal belongs to, and the object's hash.
-pub fn of_body_object(name: &str) -> Option<(UploadId, Digest)> {
-    let (folder, file) = name.strip_prefix(BODIES)?.split_once('/')?;
-    let (epoch, number) = folder.split_once('-')?;
-    let hash = hex::decode(file.split_once('-')?.1).ok()?.try_into().ok()?;
-    Some((UploadId { epoch: epoch.parse().ok()?, number: number.parse().ok()? }, hash))
+/// The upload that a chunk or a seal belongs to.
+pub fn upload_of(name: &str) -> Option<UploadId> {
+    let (epoch, number) = name.strip_prefix(BODIES)?.split_once('/')?.0.split_once('-')?;
+    Some(UploadId { epoch: epoch.parse().ok()?, number: number.parse().ok()? })
+}
+
+/// The hash in a chunk's or a seal's name.
+pub fn hash_in(name: &str) -> Option<Digest> {
+    hex::decode(name.rsplit_once('-')?.1).ok()?.try_into().ok()
 }

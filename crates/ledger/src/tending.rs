@@ -269,7 +269,9 @@ impl Tender {
 
 async fn scrub_body(copying: &Copying<'_>, name: &str) -> Result<()> {
     let is_waiting = |upload| copying.chain.state().waiting().any(|(.., body)| body.upload == upload);
-    let Some((_, hash)) = layout::of_body_object(name).filter(|&(upload, _)| is_waiting(upload)) else { return Ok(()) };
+    let Some(hash) = layout::hash_in(name).filter(|_| layout::upload_of(name).is_some_and(is_waiting)) else {
+        return Ok(());
+    };
     copying.heading().await?;
     copying.body_object(name, hash).await
 }

@@ -143,3 +143,16 @@ async fn the_status_names_a_copy_that_deletes_no_body_for_as_long_as_that_lasts(
     rig.hosts[0].archive.heal();
     until("the sweep", async || !is_named() && has_no_body(&rig)).await;
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_seal_whose_name_is_damaged_still_goes_with_its_batch() {
+    let (rig, term) = Rig::led(1).await;
+    save(&term, "batch 1").await.unwrap();
+    let seal = rig.archive.names("bodies/").pop().unwrap();
+    rig.archive.edit(|objects| {
+        let object = objects.remove(&seal).unwrap();
+        objects.insert(format!("{}!", &seal[..seal.len() - 1]), object);
+    });
+    publish(&term, 1).await;
+    until("the sweep", async || has_no_body(&rig)).await;
+}
