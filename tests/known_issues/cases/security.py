@@ -100,9 +100,11 @@ def an_archives_errors_log_no_digest_of_a_batch(control):
         return is_body and not control
 
     bucket.fault, body, leader = refuse_bodies, cluster.generate(), cluster.nodes["c0"]
-    wait_for("a write", lambda: cluster.submit(body, seconds=0).code == 202 or "AccessDenied" in leader.said())
-    logged = [digest for digest in need(list(digests), "no body is named by a digest") if digest in leader.said()]
-    return not logged, f"the log has these digests of bodies: {logged}"
+    answer = cluster.submit(body, seconds=0)
+    need(answer.code == 202 or "AccessDenied" in str(answer), answer)
+    shown = f"{answer} {cluster.status()} {leader.said()}"
+    logged = [digest for digest in need(list(digests), "no body is named by a digest") if digest in shown]
+    return not logged, f"the log, the status or the answer has these digests of bodies: {logged}"
 
 
 @fixed
