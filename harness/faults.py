@@ -523,7 +523,7 @@ def cut_off_while_waiting(choose, dealer, timed=False):
         waiters = [dealer.clients.spawn(api.hold_open, at, path) for path in paths]
         time.sleep(1)
         demand("the stream and the wait are open", lambda: all(waiter.is_alive() for waiter in waiters), 0)
-        others = [node for node in dealer.keepers() if node is not victim]
+        others = [node for node in dealer.members() + dealer.coordinators() if node is not victim]
         network.cut([victim], others)
         network.cut(others, [victim])
         due = time.monotonic() + SILENCE_S_PROMISED

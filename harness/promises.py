@@ -43,7 +43,7 @@ def the_run_was_whole(history):
 def demands_were_met(history):
     for demand in history.events["demand"]:
         if not demand["met"]:
-            yield demand["promise"], demand, f"not within {demand['within_s']:.0f} s: {demand['what']}"
+            yield demand["promise"], demand, f"not within {demand['within_s']:g} s: {demand['what']}"
 
 
 @check

@@ -53,7 +53,7 @@ class Record:
         self.write("demand", promise=promise, what=what, met=met, began=began, within_s=within_s)
         if not met:
             self.stuck = True
-            self.say(f"NOT within {within_s:.0f} s: {what}")
+            self.say(f"NOT within {within_s:g} s: {what}")
         return met
 
 
