@@ -47,10 +47,10 @@ def only_port(index: int, nodes: list[Node]) -> list[Any]:
 
 
 def any_port(dealer: "Dealer") -> tuple[list[Node], list[Any]]:
-    """One port of a member or of the leader, from every other node. Clients still reach it."""
+    """A member's port, or the leader's port for nodes, from every other node. Clients still reach the leader."""
     node = dealer.random.choice(dealer.members() + dealer.leader())
     others = [other for other in dealer.cluster.nodes if other is not node]
-    return others, only_port(dealer.random.randrange(len(node.ports)), [node])
+    return others, only_port(-1, [node])
 
 
 def any_link(dealer: "Dealer") -> tuple[list[Node], list[Any]]:

@@ -65,7 +65,7 @@ coordinators beside three members, it now has three coordinators and a folder.
 | `a_leader_that_alone_serves_without_the_archive_gives_way` | `a_leader_that_alone_cannot_reach_the_archive_gives_way` |
 | `a_lost_id_behind_a_waiting_batch_may_have_rewound` | The same, but the id may now read as lost at once |
 | `a_joined_worker_keeps_its_name_at_the_restart_after_a_switch_of_authorities` | A joined worker's name now has its key's fingerprint: net's `no_token_takes_another_workers_name` |
-| `a_stray_ledger_that_needs_no_workers_denies_no_batch`, `a_stray_ledger_that_needs_no_workers_gives_out_no_id` | `a_stray_ledger_neither_denies_nor_saves_a_batch_of_a_client_that_names_its_ledger`. **A client that names no ledger now gets 404 from a second ledger,** which has an archive of its own and so looks like any new cluster |
+| `a_stray_ledger_that_needs_no_workers_gives_out_no_id` | `a_stray_ledger_gives_no_id_to_a_client_that_names_its_ledger`. **A client that names no ledger still gets an id there,** since that ledger looks like any new cluster's |
 | `the_clock_of_a_leader_on_another_boot_makes_no_batch_miss_its_deadline` | The same, but a wrong time passes if it is marked as an estimate. No deadline may count as missed |
 | `a_new_leader_saves_though_many_old_entries_cannot_be_read` | The same, with broken links in place of folders. The leader now mends those entries, and no file can be renamed over a folder |
 | `a_disk_that_is_put_back_after_a_restore_gives_its_batchs_seed` | `a_disk_that_is_put_back_gives_a_waiting_batchs_body_and_seed`, where no restore is needed. **A restore that finds no copy of a body names that batch in its plan, and loses it** (G2) |

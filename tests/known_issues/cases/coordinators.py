@@ -6,15 +6,28 @@ from cases.second_ledgers import alone
 from rig import NO_WORKERS, Cluster, case, fixed, need, run, wait_for
 
 
-@fixed
-def a_stray_ledger_neither_denies_nor_saves_a_batch_of_a_client_that_names_its_ledger(control):
-    """A second coordinator has a ledger of its own, and needs no workers. The control asks the first coordinator."""
+def start_stray_ledger(flags):
+    """A second coordinator has a ledger of its own."""
     cluster = Cluster().start(NO_WORKERS, workers=0)
     cluster.save()
     stray = alone(cluster, 1, "second-archive")
     stray.start_ledger()
-    stray.start_coordinator(1, f"--workers 1 {NO_WORKERS}")
-    wait_for("the stray to admit", lambda: cluster.call("GET", "/v1/status", k=1).body.get("admitting"))
+    stray.start_coordinator(1, f"--workers 1 {flags}")
+    wait_for("the stray to lead", lambda: "leading" in cluster.nodes["c1"].said())
+    return cluster
+
+
+@fixed
+def a_stray_ledger_that_needs_no_workers_denies_no_batch(control):
+    """In the control it needs a worker."""
+    answer = start_stray_ledger("" if control else NO_WORKERS).insist("GET", "/v1/batches/1", k=1, seconds=60)
+    return answer.code != 404, f"the stray answers {answer}"
+
+
+@fixed
+def a_stray_ledger_gives_no_id_to_a_client_that_names_its_ledger(control):
+    """The stray needs no workers. The control asks the first coordinator."""
+    cluster = start_stray_ledger(NO_WORKERS)
     how = {"k": 0 if control else 1, "ledger": cluster.status()["ledger_id"]}
     read, upload = cluster.call("GET", "/v1/batches/1", **how), cluster.submit(seconds=0, **how)
     return (read.code, upload.code) == ((200, 202) if control else (503, 503)), f"they get {read}, and {upload}"
